@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// Terms that the cores share with whatever drives them.
+namespace holdfast {
+
+inline constexpr std::uint8_t kProtocolVersion = 1;
+
+// With QUIC's or the fleet's envelope this fits an IPv6 path of 1,280 bytes.
+inline constexpr std::size_t kMaxMessageBytes = 1180;
+inline constexpr std::size_t kMaxContactBytes = 200;
+inline constexpr std::size_t kMaxNameBytes = 32;
+inline constexpr std::size_t kMaxFrameBytes = std::size_t{8} << 20;
+
+enum class Carrier : std::uint8_t { kWebTransport, kWebSocket };
+
+enum class CodecId : std::uint8_t { kSynthetic, kAv1 };
+
+enum class SourceState : std::uint8_t { kNotStarted, kLive, kDisconnected, kEnded };
+
+enum class RefusalReason : std::uint8_t { kVersion, kUnknownStream, kSeats, kEgress, kCpu, kUnavailable };
+
+enum class VisitEnd : std::uint8_t { kLeft, kClosed, kSilent, kReplaced, kMalformed, kFlooded };
+
+}  // namespace holdfast

@@ -1,0 +1,25 @@
+#include <exception>
+#include <iostream>
+#include <map>
+
+#include "commands.h"
+
+int main(int argc, char** argv) try {
+  CLI::App app("Holdfast streams one live desktop to thousands of browsers over lossy links.", "holdfast");
+  app.set_version_flag("--version", "holdfast " HOLDFAST_VERSION);
+  app.require_subcommand(1);
+  std::map<const CLI::App*, std::function<int()>> runners;
+  for (const holdfast::Command& command : holdfast::commands()) {
+    CLI::App* subcommand = app.add_subcommand(command.name, command.summary);
+    runners[subcommand] = command.declare(*subcommand);
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  }
+  return runners.at(app.get_subcommands().front())();
+} catch (const std::exception& error) {
+  std::cerr << "holdfast: " << error.what() << '\n';
+  return holdfast::kExitBadInput;
+}

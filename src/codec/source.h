@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/event.h"
+#include "base/ids.h"
+#include "base/terms.h"
+#include "base/time.h"
+
+namespace holdfast {
+
+struct Capture {
+  FrameId id{};  // rises by one for each capture period
+  Instant at;
+  std::uint32_t change_bytes =
+      0;  // a guess, made before encoding, at the cost of the change since the last one
+  std::uint32_t chain_bytes = 0;  // its cost in a plain chain of deltas, or 0 if unknown
+  bool needs_key = false;         // no earlier picture can be its reference (the size changed)
+};
+
+struct EncodeRequest {
+  FrameId id{};      // the capture taken last
+  FrameKind kind{};  // never kJoinKey. A shared key fills every slot.
+  FrameId reference{};
+  std::uint8_t read_slot = kNoSlot;
+  std::uint8_t refresh_slot = kNoSlot;
+};
+
+struct Encoded {
+  FrameId id{};
+  bool is_join_key = false;
+  Bytes payload;
+};
+
+struct AudioPacket {
+  Instant at;  // when its first sample was captured
+  Bytes opus;  // at most kMaxOpusBytes
+};
+inline constexpr std::size_t kMaxOpusBytes = 250;
+
+struct SourceFormat {
+  CodecId codec{};
+  int fps = 30;
+};
+
+// A screen and its codec, as the encoder core sees them. No call blocks. At most one encode() and one
+// encode_join_key() are unfinished at a time, and they do not delay each other.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  [[nodiscard]] virtual SourceFormat format() const = 0;
+  [[nodiscard]] virtual SourceState state() const = 0;
+
+  // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
+  // It takes none while an encode() is unfinished.
+  virtual std::optional<Capture> take_capture(Instant now) = 0;
+  virtual void encode(Instant now, const EncodeRequest& request) = 0;
+  // Makes a lossless key of the newest finished frame that is not kInner, which is `spine`.
+  virtual void encode_join_key(Instant now, FrameId spine) = 0;
+  virtual std::optional<Encoded> take_encoded(Instant now) = 0;
+  virtual std::optional<AudioPacket> take_audio() = 0;
+
+  // When a take_ call next has something new. A source with its own threads wakes its driver instead.
+  [[nodiscard]] virtual Instant deadline() const = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event.h"
+#include "base/load.h"
+#include "codec/source.h"
+#include "fleet/server_port.h"
+
+namespace holdfast {
+
+struct EncoderConfig {
+  std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
+  std::string stream = "lecture";
+  double max_mbps = 6;  // captures are skipped to stay under it
+};
+
+struct ChildStatus {
+  RelayId relay{};
+  std::string site;
+  std::string contact;
+  Load load;
+  bool counted = false;  // its holdings take part in the intersection
+  Duration round_trip{};
+  double loss = 0;
+};
+
+struct EncoderStatus {
+  Epoch epoch{};
+  SourceState source{};
+  Duration common_age{};
+  std::uint64_t frames = 0;
+  std::uint64_t skipped_captures = 0;
+  std::uint64_t anchors = 0;
+  std::uint64_t keys = 0;
+  std::uint64_t frame_bytes = 0;
+  std::uint64_t reports = 0;
+  Load fleet;
+  std::vector<ChildStatus> children;
+};
+
+// The encoder and the root of the fleet, with no I/O. Give it any number of inputs, then call poll().
+class Encoder {
+ public:
+  Encoder(Instant now, const EncoderConfig& config, Source& source, ServerPort& port, Recorder& recorder);
+  ~Encoder();
+
+  void on_server_message(Instant now, const Address& from, ByteView message);
+  // Does all that is due, and returns when to call it again if no input comes first.
+  Instant poll(Instant now);
+
+  [[nodiscard]] EncoderStatus status(Instant now) const;
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace holdfast

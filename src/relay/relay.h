@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event.h"
+#include "base/load.h"
+#include "relay/relay_host.h"
+
+namespace holdfast {
+
+struct RelayConfig {
+  std::uint64_t seed = 0;  // must differ at each start
+  RelayId id{};
+  std::string stream = "lecture";
+  std::string site;     // at most kMaxNameBytes
+  std::string contact;  // how viewers reach this relay; opaque to the cores, at most kMaxContactBytes
+  Address root;
+  std::uint32_t max_viewers = 1000;
+  double egress_mbps = 10000;
+};
+
+struct RelayStatus {
+  bool attached = false;  // has a session, and has heard its parent lately
+  bool draining = false;
+  RelayId parent = kRoot;
+  SourceState source{};
+  Duration common_age{};
+  Load own;
+  Load fleet;
+  std::uint32_t children = 0;
+  std::uint32_t connections = 0;
+  std::uint64_t redirects = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t repair_bytes = 0;
+  std::uint64_t dropped_connections = 0;  // malformed, flooding, or past the cap on unseated ones
+  std::vector<std::string> other_relays;  // contacts of a few that have room
+};
+
+// A relay with no I/O. Give it any number of inputs, then call poll(). It belongs to one thread.
+class Relay {
+ public:
+  Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder);
+  ~Relay();
+
+  void on_server_message(Instant now, const Address& from, ByteView message);
+  void on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier);
+  void on_viewer_message(Instant now, ConnectionId connection, ByteView message);
+  void on_viewer_closed(Instant now, ConnectionId connection);
+  // Does all that is due, and returns when to call it again if no input comes first.
+  Instant poll(Instant now);
+
+  // How many viewers the CPU can carry, by the driver's measure. Lowering it evicts nobody.
+  void set_cpu_seats(std::uint32_t seats);
+  // After a certificate rotates.
+  void set_contact(std::string contact);
+  // Admits nobody more, and hands viewers and child relays over. Done when status() shows none left.
+  void drain(Instant now);
+
+  [[nodiscard]] RelayStatus status(Instant now) const;
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace holdfast

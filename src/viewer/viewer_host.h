@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/event.h"
+#include "base/terms.h"
+#include "base/time.h"
+
+namespace holdfast {
+
+struct DecodeOrder {
+  CodecId codec{};
+  Epoch epoch{};
+  FrameId frame{};
+  FrameId reference{};
+  FrameKind kind{};
+  std::uint64_t checksum = 0;
+  ByteView payload;  // valid during the call
+  bool display = false;
+  Duration delay{};  // an estimate of the time since its capture
+};
+
+// What a viewer needs from its driver. No method may call the viewer.
+class ViewerHost {
+ public:
+  virtual ~ViewerHost() = default;
+
+  // Answered later by on_opened(), or on_closed() if it fails. The viewer has its own timeouts.
+  virtual void connect(ConnectionId connection, std::string_view contact, Carrier carrier) = 0;
+  // One message, which may be lost.
+  virtual void send(ConnectionId connection, ByteView message) = 0;
+  // The viewer has forgotten the connection, and expects no on_closed(). Messages just sent still go out.
+  virtual void close(ConnectionId connection) = 0;
+
+  // While this is false the viewer orders no decode. Call poll() when it turns true.
+  virtual bool decoder_ready() = 0;
+  // Decode now, in the order of the calls, and show the picture at once if `display` is set.
+  virtual void decode(const DecodeOrder& order) = 0;
+  // One Opus packet, never repeated, in capture order. It is in step with the picture if heard at `play_at`.
+  virtual void play(ByteView opus, Instant play_at) = 0;
+};
+
+}  // namespace holdfast
