@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+// What a server process is told when it starts. An empty text is "not set", and port 0 is "any free port".
+namespace holdfast {
+
+struct ServerSettings {
+  std::string stream = "lecture";
+  std::string fleet_secret;  // needed beyond loopback
+  std::string admin_listen;  // HOST:PORT
+  std::string records;       // a folder
+  std::string log_level = "info";
+};
+
+struct EncoderSettings {
+  ServerSettings server;
+  std::string listen = "127.0.0.1:7400";  // UDP, for relays
+  std::string input;                      // what FFmpeg opens; without it the stream is synthetic
+  std::string scenario;                   // a file whose `stream` section sizes the synthetic stream
+  std::optional<std::uint64_t> seed;      // of the synthetic stream
+  double max_mbps = 6;
+};
+
+struct RelaySettings {
+  ServerSettings server;
+  std::optional<std::uint32_t> id;  // drawn at random if not set
+  std::string site;
+  std::string encoder = "127.0.0.1:7400";
+  std::string listen = "127.0.0.1:4433";  // UDP and TCP, for viewers
+  std::string advertise;                  // HOST or HOST:PORT; by default, where it listens
+  std::string fleet_listen;               // UDP, for other servers; by default a free port
+  std::string certificate;                // PEM files; without them it pins certificates of its own
+  std::string private_key;
+  std::optional<std::uint32_t> max_viewers;  // without it, egress and CPU are the only limits
+  double egress_mbps = 10000;
+  std::uint32_t threads = 1;
+  double drain_timeout_s = 20;
+};
+
+}  // namespace holdfast
