@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+
+#include "base/event.h"
+#include "base/ids.h"
+#include "base/invariant.h"
+#include "codec/source.h"
+
+namespace holdfast {
+
+// Which frame each of an encoder's slots holds. A real codec reads a wrong slot without complaint, so every
+// source checks its requests here.
+class SlotTable {
+ public:
+  void apply(const EncodeRequest& request) {
+    invariant(request.kind != FrameKind::kJoinKey, "a join key is made by encode_join_key");
+    invariant(request.id > newest_, "frames are encoded in order, each once");
+    if (request.kind == FrameKind::kSharedKey) {
+      held_.fill(request.id);
+    } else {
+      invariant(request.read_slot < kSlotCount && request.reference != FrameId{} &&
+                    held_[request.read_slot] == request.reference,
+                "the slot read holds the reference");
+      if (request.refresh_slot != kNoSlot) {
+        invariant(request.refresh_slot < kSlotCount, "the slot refreshed exists");
+        held_[request.refresh_slot] = request.id;
+      }
+    }
+    newest_ = request.id;
+  }
+
+ private:
+  std::array<FrameId, kSlotCount> held_{};
+  FrameId newest_{};
+};
+
+}  // namespace holdfast

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/random.h"
+#include "codec/screen_costs.h"
+#include "codec/screen_model.h"
+#include "codec/slot_table.h"
+#include "codec/source.h"
+
+namespace holdfast {
+
+// How long a synthetic frame of that size takes to encode.
+constexpr Duration modelled_encode_time(std::size_t bytes) {
+  return 8ms + Duration{static_cast<std::int64_t>(bytes / 4)};
+}
+inline constexpr Duration kModelledJoinKeyTime = 100ms;
+
+// A screen whose frames are random bytes, as many as a ScreenModel says, and which take time to make.
+class SyntheticSource final : public Source {
+ public:
+  // Capture 1 falls at `start`, and the rest follow at the frame rate whether or not they are taken.
+  SyntheticSource(ScreenModel model, std::uint64_t seed, Instant start);
+
+  [[nodiscard]] SourceFormat format() const override;
+  [[nodiscard]] SourceState state() const override { return SourceState::kLive; }
+
+  std::optional<Capture> take_capture(Instant now) override;
+  void encode(Instant now, const EncodeRequest& request) override;
+  void encode_join_key(Instant now, FrameId spine) override;
+  std::optional<Encoded> take_encoded(Instant now) override;
+  std::optional<AudioPacket> take_audio() override { return std::nullopt; }
+  [[nodiscard]] Instant deadline() const override;
+
+ private:
+  struct Job {
+    Instant done = kNever;
+    FrameId id{};
+    std::uint32_t bytes = 0;
+    bool is_spine = false;
+
+    [[nodiscard]] bool running() const { return done != kNever; }
+  };
+
+  [[nodiscard]] Instant next_capture_time() const;
+
+  ScreenCosts costs_;
+  Random guesses_;
+  Random payloads_;
+  Instant start_;
+  FrameId taken_{};
+  FrameId newest_spine_{};
+  SlotTable slots_;
+  Job frame_;
+  Job join_key_;
+};
+
+}  // namespace holdfast

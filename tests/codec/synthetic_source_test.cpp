@@ -1,0 +1,123 @@
+#include "codec/synthetic_source.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+namespace holdfast {
+namespace {
+
+constexpr Instant kStart{5s};
+
+// Captures 1 to 3 change 1,000 bytes, capture 4 changes 50,000, and so on round.
+ScreenModel plain_model() {
+  return {.key_bytes = 80000, .floor_bytes = 100, .phases = {{3, 1000, 0.5}, {1, 50000, 1}}};
+}
+
+EncodeRequest key(std::uint64_t id) {
+  return {.id = FrameId{id}, .kind = FrameKind::kSharedKey};
+}
+
+EncodeRequest spine(std::uint64_t id, std::uint64_t reference, std::uint8_t read, std::uint8_t refresh) {
+  return {FrameId{id}, FrameKind::kSpine, FrameId{reference}, read, refresh};
+}
+
+class Synthetic : public testing::Test {
+ protected:
+  void start(const EncodeRequest& request) {
+    while (taken_ < request.id) {
+      now_ = std::max(now_, source_.deadline());
+      taken_ = source_.take_capture(now_).value().id;
+    }
+    source_.encode(now_, request);
+  }
+
+  Bytes make(const EncodeRequest& request) {
+    start(request);
+    now_ = source_.deadline();
+    return source_.take_encoded(now_).value().payload;
+  }
+
+  SyntheticSource source_{plain_model(), 1, kStart};
+  Instant now_ = kStart;
+  FrameId taken_{};
+};
+
+TEST_F(Synthetic, FramesCostWhatTheFormulaSays) {
+  EXPECT_EQ(make(key(1)).size(), 80000);
+  EXPECT_EQ(make(spine(2, 1, 7, 0)).size(), 100 + 1000);
+  EXPECT_EQ(make(spine(3, 1, 7, kNoSlot)).size(), 100 + 1000 + 500);
+  EXPECT_EQ(make(spine(5, 2, 0, 0)).size(), 100 + 1000 + 500 + 50000);
+  EXPECT_EQ(make(spine(9, 1, 3, 1)).size(), 80000) << "no frame costs more than a key";
+}
+
+TEST_F(Synthetic, PayloadsLookRandomAndDiffer) {
+  const Bytes first = make(key(1));
+  EXPECT_EQ(std::set(first.begin(), first.end()).size(), 256);
+  EXPECT_NE(first, make(key(2)));
+}
+
+TEST_F(Synthetic, EncodingTakesTimeBySize) {
+  start(key(1));
+  EXPECT_EQ(source_.deadline(), kStart + 8ms + 20ms);
+  EXPECT_FALSE(source_.take_encoded(kStart + 27ms));
+  EXPECT_TRUE(source_.take_encoded(kStart + 28ms));
+  EXPECT_FALSE(source_.take_encoded(kStart + 1s));
+}
+
+TEST_F(Synthetic, AJoinKeyIsLargeAndSlowButDelaysNoFrame) {
+  make(key(1));
+  const Instant asked = now_;
+  source_.encode_join_key(asked, FrameId{1});
+  EXPECT_EQ(make(spine(2, 1, 0, 0)).size(), 1100);
+  EXPECT_FALSE(source_.take_encoded(asked + 99ms));
+  const Encoded join_key = source_.take_encoded(asked + 100ms).value();
+  EXPECT_TRUE(join_key.is_join_key);
+  EXPECT_EQ(join_key.id, FrameId{1});
+  EXPECT_EQ(join_key.payload.size(), 240000);
+}
+
+TEST_F(Synthetic, EveryCaptureOfAPauseIsOfferedWithItsOwnTime) {
+  for (std::uint64_t id = 1; id <= 301; ++id) {
+    const Capture capture = source_.take_capture(kStart + 10s).value();
+    EXPECT_EQ(capture.id, FrameId{id});
+    EXPECT_NEAR(to_seconds(capture.at - kStart), static_cast<double>(id - 1) / 30, 2e-6);
+  }
+  EXPECT_FALSE(source_.take_capture(kStart + 10s));
+}
+
+TEST_F(Synthetic, StopsOnARequestThatBreaksTheSlotRules) {
+  EXPECT_DEATH(start(spine(1, 0, 0, 0)), "holds the reference");
+  make(key(1));
+  make(spine(2, 1, 0, 0));
+  EXPECT_DEATH(start(spine(3, 1, 0, 1)), "holds the reference");
+  EXPECT_DEATH(start(spine(3, 1, 8, 1)), "holds the reference");
+  EXPECT_DEATH(start(spine(3, 2, 0, 8)), "slot refreshed exists");
+  EXPECT_DEATH(source_.encode_join_key(now_, FrameId{1}), "newest finished spine");
+}
+
+TEST(SyntheticGuess, IsWithinAQuarterOfTheChangeAndRarelyRight) {
+  SyntheticSource source({.key_bytes = 80000, .floor_bytes = 100, .phases = {{1, 1000, 1}}}, 1, kStart);
+  std::set<std::uint32_t> guesses;
+  while (const auto capture = source.take_capture(kStart + 60s)) {
+    EXPECT_EQ(capture->chain_bytes, 1100);
+    guesses.insert(capture->change_bytes);
+  }
+  EXPECT_NEAR(*guesses.begin(), 755, 5);
+  EXPECT_NEAR(*guesses.rbegin(), 1245, 5);
+}
+
+TEST(ScreenCosts, AChangeDependsOnTheSeedAndTheIdAlone) {
+  const ScreenCosts costs(lecture_screen(), 7);
+  const double alone = ScreenCosts(lecture_screen(), 7).change(FrameId{500});
+  std::set<double> changes;
+  for (std::uint64_t id = 1; id <= 600; ++id) changes.insert(costs.change(FrameId{id}));
+  EXPECT_EQ(costs.change(FrameId{500}), alone);
+  EXPECT_NE(ScreenCosts(lecture_screen(), 8).change(FrameId{500}), alone);
+  EXPECT_NEAR(*changes.begin(), 5850 * 0.81, 5850 * 0.01);
+  EXPECT_NEAR(*changes.rbegin(), 5850 * 1.19, 5850 * 0.01);
+}
+
+}  // namespace
+}  // namespace holdfast
