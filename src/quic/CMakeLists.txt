@@ -1,0 +1,2 @@
+pkg_check_modules(ngtcp2 REQUIRED IMPORTED_TARGET GLOBAL libngtcp2 libngtcp2_crypto_gnutls libnghttp3)
+holdfast_library(holdfast_base holdfast_net PkgConfig::ngtcp2)

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "net/certificate.h"
+
+namespace holdfast {
+
+inline constexpr int kStatusOk = 200;
+
+// Hears of a server's sessions. Each method may call send() and close(), for any connection.
+class SessionListener {
+ public:
+  virtual ~SessionListener() = default;
+
+  // The HTTP status for a CONNECT to `path`, which includes the query. kStatusOk is followed at once by
+  // on_opened(); after any other the connection is never heard of again.
+  virtual int authorise(ConnectionId connection, const Address& from, std::string_view path) = 0;
+  virtual void on_opened(Instant now, ConnectionId connection) = 0;
+  virtual void on_message(Instant now, ConnectionId connection, ByteView message) = 0;
+  // Not called after close().
+  virtual void on_closed(Instant now, ConnectionId connection) = 0;
+};
+
+class PacketSink {
+ public:
+  virtual ~PacketSink() = default;
+  // One UDP payload of at most 1,232 bytes, valid during the call. It may not call back.
+  virtual void send_packet(const Address& to, ByteView packet) = 0;
+};
+
+struct WebTransportLimits {
+  // Connections with no session yet. Past this the oldest is dropped.
+  std::uint32_t max_pending = 2000;
+  std::uint32_t max_sessions = 20000;
+  // Handshakes past this rate wait in a short queue, so that a storm takes a bounded share of the core.
+  std::uint32_t handshakes_per_second = 500;
+};
+
+struct WebTransportCounters {
+  std::uint32_t pending = 0;
+  std::uint32_t sessions = 0;
+  std::uint64_t handshakes = 0;
+  std::uint64_t retries = 0;
+  std::uint64_t shed_handshakes = 0;  // past a cap or the rate
+  std::uint64_t failed_connections = 0;
+  std::uint64_t unsent_messages = 0;
+};
+
+// WebTransport datagram sessions, one a connection, with no I/O. Give it any number of packets and messages,
+// then call poll(). It belongs to one thread. Connection ids count up from 1 and stay below 2^62.
+class WebTransportServer {
+ public:
+  WebTransportServer(const WebTransportLimits& limits, const Certificate& certificate, PacketSink& sink,
+                     SessionListener& listener);
+  ~WebTransportServer();
+
+  void on_packet(Instant now, const Address& from, ByteView packet);
+  // One message of at most kMaxMessageBytes, `head` followed by `body`. It goes to the sink at once and
+  // unpaced, or is dropped. An unknown connection is ignored.
+  void send(Instant now, ConnectionId connection, ByteView head, ByteView body = {});
+  // Messages just sent still go out.
+  void close(Instant now, ConnectionId connection);
+  // Does all that is due, and returns when to call it again if no input comes first.
+  Instant poll(Instant now);
+
+  // For later handshakes. Nobody is dropped.
+  void set_certificate(const Certificate& certificate);
+
+  [[nodiscard]] WebTransportCounters counters() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace holdfast
