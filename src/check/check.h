@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <iosfwd>
+
+#include "check/report.h"
+#include "records/record_store.h"
+
+namespace holdfast {
+
+struct CheckOptions {
+  // How far apart the clocks of any two hosts may be. Zero when one clock stamped every record.
+  Duration clock_error{};
+  unsigned threads = 0;  // zero: one for each core
+};
+
+// Judges a run by the ten checks. Throws std::runtime_error if the records are missing or damaged.
+Report check_records(const Records& records, const CheckOptions& options = {});
+
+// The verdict, a table by link class and the first violations; with `verbose`, the figures for tuning too.
+void print_report(const Report& report, std::ostream& out, bool verbose = false);
+
+void write_report_json(const Report& report, const std::filesystem::path& file);
+
+}  // namespace holdfast

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace holdfast {
+
+enum class Check : std::uint8_t {
+  kReferences,
+  kChecksums,
+  kCommon,
+  kMembership,
+  kRecovery,
+  kReturn,
+  kJoin,
+  kNoHiding,
+  kKeyFrames,
+  kMerging,
+};
+
+inline constexpr std::size_t kCheckCount = 10;
+inline constexpr std::array<std::string_view, kCheckCount> kCheckNames{
+    "references", "checksums", "common",    "membership", "recovery",
+    "return",     "join",      "no_hiding", "key_frames", "merging"};
+
+struct Violation {
+  double at_s = 0;  // from the start of the run
+  std::string what;
+};
+
+struct Verdict {
+  std::uint64_t violations = 0;
+  std::vector<Violation> first;  // the earliest few
+};
+
+// Empty when there are no samples.
+using Figure = std::optional<double>;
+
+struct Spread {
+  std::uint64_t samples = 0;
+  Figure mean;
+  Figure p50;
+  Figure p90;
+  Figure p99;
+  Figure p999;
+  Figure max;
+};
+
+struct WorstCase {
+  double ms = 0;
+  double at_s = 0;
+  std::string who;
+};
+
+// The figures of one link class, or of all viewers.
+struct Figures {
+  std::uint64_t viewers = 0;
+  std::uint64_t frames_displayed = 0;
+  Figure fps_min;
+  Figure fps_mean;
+  Figure bytes_ratio;
+  Figure share_over_250ms;
+  Spread net_gap_ms;
+  Spread delay_ms;
+  Spread join_ms;
+  Spread failover_ms;
+  Spread catch_up_ms;
+  std::uint64_t freezes = 0;  // as WebRTC counts them, on net gaps
+  double viewer_seconds = 0;
+  std::uint64_t sent_bytes = 0;       // UDP or TCP payload
+  std::uint64_t key_piece_bytes = 0;  // pieces as the relays recorded them, without the transport's overhead
+  std::uint64_t other_piece_bytes = 0;
+  std::vector<WorstCase> worst_gaps;
+  std::vector<WorstCase> worst_joins;
+};
+
+struct Report {
+  std::string scenario;  // empty if no lab described the run: then the timing promises are not judged
+  std::uint64_t seed = 0;
+  double duration_s = 0;
+  double clock_error_ms = 0;
+  std::uint64_t events = 0;
+  std::uint32_t relays = 0;
+  std::uint64_t asked = 0;
+  std::uint64_t admitted = 0;
+  std::uint64_t refused = 0;
+  std::array<Verdict, kCheckCount> verdicts;
+  std::uint64_t key_frames = 0;
+  std::uint64_t join_keys = 0;
+  std::uint64_t anchors = 0;
+  std::uint64_t key_bytes_to_members = 0;
+  double encoder_reports_per_s = 0;
+  double confirmations_per_s = 0;  // heard by relays, in the busiest second
+  Figure relay_cpu_s;
+  Figure made_bytes_ratio;  // the frames made, keys aside, over a plain chain
+  Spread anchor_bytes;
+  Spread common_age_ms;
+  Figures all;
+  std::map<std::string, Figures> links;
+
+  [[nodiscard]] std::uint64_t violations(Check check) const {
+    return verdicts.at(static_cast<std::size_t>(check)).violations;
+  }
+  [[nodiscard]] bool passed() const {
+    return std::ranges::all_of(verdicts, [](const Verdict& verdict) { return verdict.violations == 0; });
+  }
+};
+
+}  // namespace holdfast

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/event.h"
+#include "records/lab_notes.h"
+#include "records/true_time.h"
+
+namespace holdfast {
+
+enum class NodeRole : std::uint8_t { kEncoder, kRelay, kViewers };
+
+// Who writes a log. Each start of a server opens a new one; any number of viewers may share one.
+struct LogOwner {
+  NodeRole role{};
+  RelayId relay{};
+};
+
+// One log of events, ready to be read with EventReader.
+struct StoredLog {
+  std::string name;
+  LogOwner owner;
+  std::vector<ByteView> blocks;
+};
+
+// All the records of a run.
+struct Records {
+  std::vector<StoredLog> logs;
+  std::vector<LabNote> notes;
+  std::shared_ptr<const void> storage;  // keeps the blocks alive
+};
+
+// Where the records of a run go. Any thread may call it. Failures throw std::runtime_error.
+class RecordStore {
+ public:
+  virtual ~RecordStore() = default;
+
+  // A new log, for one thread at a time. `clock` must outlive the recorder, and the recorder may be destroyed
+  // at any moment: what it took stays in the store.
+  [[nodiscard]] virtual std::unique_ptr<Recorder> open_log(LogOwner owner, const TrueClock& clock) = 0;
+  virtual void note(const LabNote& note) = 0;
+  // Call once every writer has stopped.
+  [[nodiscard]] virtual Records read() const = 0;
+};
+
+// Touches no disk. About 9 bytes an event.
+std::unique_ptr<RecordStore> make_memory_store();
+
+// Creates the folder if need be, and adds to what is there, so that many processes can share it. Each event
+// and note outlives a SIGKILL of the process. Files are named by owner, start time and a counter, so a
+// simulation that opens its logs in a fixed order gives the same folder each time.
+std::unique_ptr<RecordStore> make_folder_store(const std::filesystem::path& folder);
+
+// Throws if the folder holds an earlier run's records, which would be judged together with the new ones.
+void require_no_records(const std::filesystem::path& folder);
+
+// Reads a folder and its subfolders.
+Records read_records(const std::filesystem::path& folder);
+
+}  // namespace holdfast
