@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Lints the files under the given paths (all if none): C++, shell, Python and TypeScript.
+# clang-tidy reads the compile commands in build/, which ./test.sh makes.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit
+mapfile -t files < <(git ls-files --cached --others --exclude-standard -- "${@:-.}" | xargs -r -d '\n' ls -d 2>/dev/null)
+status=0
+
+# Usage: lint PATTERN [XARGS-OPTION...] COMMAND...
+lint() {
+  printf '%s\n' "${files[@]}" | { grep -E "$1" || true; } | xargs -r -d '\n' "${@:2}" || status=1
+}
+
+lint '\.(cpp|h)$' clang-format-19 --dry-run --Werror
+lint '\.sh$|^\.ci/run$' shellcheck
+lint '\.py$' python3 -m flake8 --max-line-length 110
+lint '^(tools|bench)/.*\.py$' -n 1 mypy --strict --ignore-missing-imports --no-error-summary --cache-dir build/mypy
+if printf '%s\n' "${files[@]}" | grep -E '\.ts$' >/dev/null; then
+  { [[ -d web/node_modules ]] || npm --prefix web ci; } &&
+    npm --prefix web run --silent lint && npm --prefix web run --silent typecheck || status=1
+fi
+# src/wasm is compiled apart, for another target.
+mapfile -t files < <(printf '%s\n' "${files[@]}" | grep -v '^src/wasm/')
+lint '\.cpp$' -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 -p build --quiet --extra-arg=-fno-caret-diagnostics \
+  --extra-arg=-Wno-unknown-warning-option
+exit "$status"
