@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 // What a server process is told when it starts. An empty text is "not set", and port 0 is "any free port".
 namespace holdfast {
@@ -11,8 +12,20 @@ struct ServerSettings {
   std::string stream = "lecture";
   std::string fleet_secret;  // needed beyond loopback
   std::string admin_listen;  // HOST:PORT
+  std::string admin_token;   // needed beyond loopback
   std::string records;       // a folder
   std::string log_level = "info";
+};
+
+// Who may watch. With no keys at all, everyone may.
+struct AccessSettings {
+  std::vector<std::string> signing_keys;          // the first signs, and all verify
+  std::vector<std::string> platform_secrets;      // a learning platform's HS256 secrets
+  std::vector<std::string> platform_public_keys;  // its RS256 or ES256 keys, as PEM files
+  std::string platform_issuer;
+  std::string platform_audience = "holdfast";
+  std::uint32_t max_devices = 2;  // for each personal ticket
+  std::uint32_t visit_hours = 4;  // how long a viewer who came in on a good ticket may stay
 };
 
 struct EncoderSettings {
@@ -26,6 +39,7 @@ struct EncoderSettings {
 
 struct RelaySettings {
   ServerSettings server;
+  AccessSettings access;
   std::optional<std::uint32_t> id;  // drawn at random if not set
   std::string site;
   std::string encoder = "127.0.0.1:7400";

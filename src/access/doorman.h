@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "net/certificate.h"
+#include "settings/settings.h"
+
+namespace holdfast {
+
+enum class TicketFault : std::uint8_t {
+  kNone,
+  kMissing,
+  kMalformed,
+  kForged,
+  kExpired,
+  kNotYetValid,
+  kWrongStream,
+  kWrongAudience,
+  kTooManyConnections,
+};
+
+// A short label for logs and metrics, such as "expired".
+const char* name(TicketFault fault);
+// One sentence for the student.
+const char* explain(TicketFault fault);
+int http_status(TicketFault fault);
+
+// Counts as one of a personal ticket's connections until its last copy is destroyed.
+using TicketHold = std::shared_ptr<void>;
+
+struct JoinDecision {
+  TicketFault fault{};
+  std::string pass;  // a ticket to use from now on, good for the whole visit; empty if none is needed
+};
+
+struct ConnectDecision {
+  TicketFault fault{};
+  TicketHold hold;
+};
+
+// Judges the tickets shown to one relay. With no keys configured it lets everyone in. Thread-safe.
+class Doorman {
+ public:
+  // Reads the platform's public keys. Throws std::runtime_error that names a bad one.
+  explicit Doorman(const RelaySettings& settings);
+  ~Doorman();
+
+  // Takes new keys. Connections already made are kept, and stay counted.
+  void reload(const RelaySettings& settings);
+
+  // For GET /join.
+  [[nodiscard]] JoinDecision join(WallTime now, std::string_view ticket) const;
+  // For each WebTransport or WebSocket /watch.
+  [[nodiscard]] ConnectDecision connect(WallTime now, std::string_view ticket);
+
+  [[nodiscard]] std::uint64_t refusals(TicketFault fault) const;
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace holdfast

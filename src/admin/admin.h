@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "access/doorman.h"
+#include "encoder/encoder.h"
+#include "http/message.h"
+#include "relay/relay.h"
+#include "settings/settings.h"
+
+namespace holdfast {
+
+// A figure of the process that no core knows. It is exported as holdfast_<name>.
+struct Figure {
+  std::string name;  // a counter's ends in _total
+  std::string help;
+  double value = 0;
+  std::string label;  // optional, with its value: several figures may then share a name
+  std::string label_value;
+};
+
+// One button on the fleet page. It returns a sentence that says what it did.
+struct DemoControl {
+  std::string name;   // in the URL, such as "kill-relay"
+  std::string label;  // on the button
+  std::function<std::string()> act;
+};
+
+// Hooks are called on the admin listener's thread.
+struct EncoderHooks {
+  std::function<EncoderStatus()> status;
+  std::function<std::vector<Figure>()> figures;  // optional
+  std::vector<DemoControl> controls;
+};
+
+struct RelayHooks {
+  RelayId id{};
+  std::function<RelayStatus()> status;
+  std::function<std::vector<Figure>()> figures;  // optional
+  std::function<void()> drain;
+  std::function<WallTime()> certificate_expiry;  // optional
+  const Doorman* doorman = nullptr;              // optional
+};
+
+// Each answers every request to a server's admin listener, which is apart from the one that students reach.
+HttpHandler encoder_admin(const ServerSettings& settings, EncoderHooks hooks);
+HttpHandler relay_admin(const ServerSettings& settings, RelayHooks hooks);
+
+}  // namespace holdfast
