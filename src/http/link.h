@@ -1,0 +1,77 @@
+#pragma once
+
+#include <boost/asio/buffer.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core/buffers_range.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+namespace holdfast {
+
+// A TCP connection, plain or TLS, as one stream type for Beast. A write is taken whole and at once into an
+// outbox, so that many small messages share one system call and one TLS record. Its owner bounds backlog().
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  using executor_type = boost::asio::io_context::executor_type;  // NOLINT(readability-identifier-naming)
+  using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, executor_type>;
+  using Error = boost::system::error_code;
+
+  // `tls` may be null.
+  Link(Socket socket, boost::asio::ssl::context* tls);
+
+  void handshake(std::function<void(Error)> done);
+  void write(std::string_view bytes);
+  [[nodiscard]] std::size_t backlog() const { return outbox_.size() + writing_.size(); }
+  // Calls `then` once the outbox is empty or the link has failed. Replaces an earlier call.
+  void when_drained(std::function<void()> then);
+  void close();
+
+  executor_type get_executor() { return socket_.get_executor(); }
+
+  template <typename Buffers, typename Handler>
+  void async_read_some(const Buffers& buffers, Handler handler) {
+    boost::asio::mutable_buffer first;
+    for (const boost::asio::mutable_buffer buffer : boost::beast::buffers_range_ref(buffers)) {
+      first = first.size() == 0 ? buffer : first;
+    }
+    read(first, copyable(std::move(handler)));
+  }
+
+  template <typename Buffers, typename Handler>
+  void async_write_some(const Buffers& buffers, Handler handler) {
+    for (const boost::asio::const_buffer buffer : boost::beast::buffers_range_ref(buffers)) {
+      write({static_cast<const char*>(buffer.data()), buffer.size()});
+    }
+    complete(boost::asio::buffer_size(buffers), copyable(std::move(handler)));
+  }
+
+ private:
+  using Completion = std::function<void(Error, std::size_t)>;
+
+  template <typename Handler>
+  static Completion copyable(Handler handler) {
+    return [shared = std::make_shared<Handler>(std::move(handler))](Error error, std::size_t bytes) {
+      (*shared)(error, bytes);
+    };
+  }
+
+  void read(boost::asio::mutable_buffer into, Completion done);
+  void complete(std::size_t bytes, Completion done);
+  void wake_writer();
+  void write_outbox();
+
+  Socket socket_;
+  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  std::string outbox_;
+  std::string writing_;
+  bool writer_awake_ = false;
+  std::function<void()> on_drained_;
+};
+
+}  // namespace holdfast

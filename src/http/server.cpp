@@ -1,0 +1,219 @@
+#include "http/server.h"
+
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <atomic>
+#include <boost/asio/steady_timer.hpp>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "base/time.h"
+#include "http/link.h"
+#include "http/session.h"
+
+namespace holdfast {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using TlsContext = asio::ssl::context;
+
+constexpr int kUnsentLowWaterBytes = 16 << 10;
+constexpr std::size_t kMaxHandedOverBytes = 16 << 20;
+// A TLS handshake costs up to a millisecond, on the thread that serves WebSocket viewers.
+constexpr auto kTlsAcceptGap = 3ms;
+constexpr auto kAcceptErrorGap = 100ms;
+
+struct Batch {
+  struct Item {
+    ConnectionId connection{};
+    std::size_t size = 0;
+    bool closes = false;
+  };
+  std::vector<Item> items;
+  Bytes bytes;
+};
+
+tcp::endpoint to_endpoint(const Address& address) {
+  const asio::ip::address_v6 ip(address.ip);
+  if (ip.is_v4_mapped()) {
+    return {asio::ip::make_address_v4(asio::ip::v4_mapped, ip), address.port};
+  }
+  return {ip, address.port};
+}
+
+std::shared_ptr<TlsContext> load_tls(const HttpServerConfig& config) {
+  if (config.certificate.empty()) {
+    return nullptr;
+  }
+  auto context = std::make_shared<TlsContext>(TlsContext::tls_server);
+  context->set_options(TlsContext::default_workarounds | TlsContext::no_tlsv1 | TlsContext::no_tlsv1_1);
+  context->set_password_callback([](auto /*size*/, auto /*purpose*/) { return std::string(); });
+  Link::Error error;
+  if (context->use_certificate_chain_file(config.certificate, error)) {
+    throw std::runtime_error("certificate " + config.certificate + ": " + error.message());
+  }
+  if (context->use_private_key_file(config.private_key, TlsContext::pem, error) ||
+      SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    throw std::runtime_error("private key " + config.private_key + ": is not the key of " +
+                             config.certificate);
+  }
+  return context;
+}
+
+}  // namespace
+
+class HttpServer::Core {
+ public:
+  explicit Core(HttpServerConfig config) : config_(std::move(config)), tls_(load_tls(config_)) {
+    listen();
+    accept();
+    tick();
+    thread_ = std::thread([this] { io_.run(); });
+  }
+
+  ~Core() {
+    asio::post(io_, [this] {
+      acceptor_.close();
+      accept_timer_.cancel();
+      tick_timer_.cancel();
+      for (const auto& [id, session] : sessions_) {
+        session->abort();
+      }
+    });
+    thread_.join();
+  }
+
+  [[nodiscard]] std::uint16_t port() const { return config_.listen.port; }
+
+  void reload_certificate() {
+    asio::post(io_, [this, tls = load_tls(config_)] { tls_ = tls; });
+  }
+
+  void send(ConnectionId connection, ByteView head, ByteView body) {
+    if (handed_over_bytes_.load(std::memory_order_relaxed) + batch_.bytes.size() < kMaxHandedOverBytes) {
+      batch_.items.push_back({.connection = connection, .size = head.size() + body.size()});
+      batch_.bytes.insert(batch_.bytes.end(), head.begin(), head.end());
+      batch_.bytes.insert(batch_.bytes.end(), body.begin(), body.end());
+    }
+  }
+
+  void close(ConnectionId connection) { batch_.items.push_back({.connection = connection, .closes = true}); }
+
+  void flush() {
+    if (!batch_.items.empty()) {
+      handed_over_bytes_ += batch_.bytes.size();
+      asio::post(io_, [this, batch = std::exchange(batch_, {})] { deliver(batch); });
+    }
+  }
+
+ private:
+  void listen() {
+    const tcp::endpoint endpoint = to_endpoint(config_.listen);
+    acceptor_.open(endpoint.protocol());
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    // Connections inherit these three. Without BBR, which a kernel may lack, TCP takes all loss for
+    // congestion.
+    acceptor_.set_option(tcp::no_delay(true));
+    setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentLowWaterBytes, sizeof(int));
+    setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3);
+    Link::Error error;
+    if (acceptor_.bind(endpoint, error) || acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
+      throw std::system_error(error.value(), std::generic_category(),
+                              "cannot listen on TCP " + endpoint.address().to_string() + " port " +
+                                  std::to_string(endpoint.port()));
+    }
+    config_.listen.port = acceptor_.local_endpoint().port();
+  }
+
+  void accept() {
+    acceptor_.async_accept(io_.get_executor(), [this](Link::Error error, Link::Socket socket) {
+      if (!acceptor_.is_open()) {
+        return;
+      }
+      if (!error && make_room()) {
+        const ConnectionId id{kWebSocketIdBit | ++accepted_};
+        sessions_[id] = HttpSession::start(id, std::make_shared<Link>(std::move(socket), tls_.get()), config_,
+                                           [this, id] { sessions_.erase(id); });
+      }
+      accept_timer_.expires_after(error ? kAcceptErrorGap : tls_ ? kTlsAcceptGap : 0ms);
+      accept_timer_.async_wait([this](Link::Error /*cancelled*/) { accept(); });
+    });
+  }
+
+  bool make_room() {
+    if (sessions_.size() < config_.max_connections) {
+      return true;
+    }
+    const auto oldest =
+        std::ranges::find_if(sessions_, [](auto& entry) { return !entry.second->is_websocket(); });
+    if (oldest == sessions_.end()) {
+      return false;
+    }
+    oldest->second->abort();
+    sessions_.erase(oldest);
+    return true;
+  }
+
+  void tick() {
+    for (const auto& [id, session] : sessions_) {
+      session->tick();
+    }
+    if (acceptor_.is_open()) {
+      tick_timer_.expires_after(1s);
+      tick_timer_.async_wait([this](Link::Error /*cancelled*/) { tick(); });
+    }
+  }
+
+  void deliver(const Batch& batch) {
+    ByteView rest = batch.bytes;
+    for (const Batch::Item& item : batch.items) {
+      if (const auto found = sessions_.find(item.connection); found != sessions_.end()) {
+        item.closes ? found->second->close() : found->second->send(rest.first(item.size));
+      }
+      rest = rest.subspan(item.size);
+    }
+    handed_over_bytes_ -= batch.bytes.size();
+  }
+
+  HttpServerConfig config_;
+  Batch batch_;  // the sending thread's
+  std::atomic<std::size_t> handed_over_bytes_ = 0;
+
+  asio::io_context io_{1};
+  tcp::acceptor acceptor_{io_};
+  asio::steady_timer accept_timer_{io_};
+  asio::steady_timer tick_timer_{io_};
+  std::shared_ptr<TlsContext> tls_;
+  std::uint64_t accepted_ = 0;
+  std::map<ConnectionId, std::shared_ptr<HttpSession>> sessions_;  // oldest first
+  std::thread thread_;
+};
+
+HttpServer::HttpServer(HttpServerConfig config) : core_(std::make_unique<Core>(std::move(config))) {}
+
+HttpServer::~HttpServer() = default;
+
+std::uint16_t HttpServer::port() const {
+  return core_->port();
+}
+
+void HttpServer::reload_certificate() {
+  core_->reload_certificate();
+}
+
+void HttpServer::send(ConnectionId connection, ByteView head, ByteView body) {
+  core_->send(connection, head, body);
+}
+
+void HttpServer::close(ConnectionId connection) {
+  core_->close(connection);
+}
+
+void HttpServer::flush() {
+  core_->flush();
+}
+
+}  // namespace holdfast
