@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "world/fault.h"
+
+namespace holdfast {
+
+// Turns a scenario's events into faults as the run goes on.
+class Schedule {
+ public:
+  // Whether the viewer with that index holds a seat now.
+  using IsAdmitted = std::function<bool(std::uint32_t)>;
+
+  explicit Schedule(const World& world);
+
+  // When take_due() next has work, if no key frame comes first; kForGood if never.
+  [[nodiscard]] TrueTime next_due() const;
+  // The same, if a key frame were made at `now`.
+  [[nodiscard]] TrueTime earliest_due(TrueTime now) const;
+  void on_key_frame(TrueTime made_at);
+  // The faults that start at `now`. The driver gives each to its target's link, and does the rest itself.
+  std::vector<Fault> take_due(TrueTime now, const IsAdmitted& is_admitted);
+
+ private:
+  struct Occurrence {
+    std::uint32_t event = 0;
+    Random random{0};
+    TrueTime at{};
+    TrueTime due{};
+    std::optional<Duration> after_key;  // set while it waits for a key frame
+  };
+
+  void fire(const Occurrence& occurrence, TrueTime now, const IsAdmitted& is_admitted,
+            std::vector<Fault>& out);
+  [[nodiscard]] std::vector<Party> choose(const TargetSpec& spec, Random random, TrueTime now,
+                                          const IsAdmitted& is_admitted) const;
+  [[nodiscard]] std::vector<Party> members(Party target) const;
+
+  const World& world_;
+  std::vector<Occurrence> pending_;  // by falling `at`
+  std::map<Party, TrueTime> busy_until_;
+};
+
+}  // namespace holdfast
