@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "scenario/stream_model.h"
+#include "codec/screen_model.h"
 
 // A scenario file as written: the world outside the system, before anything is drawn.
 namespace holdfast {
@@ -123,7 +123,7 @@ struct CohortSpec {
   bool witness = false;
 };
 
-enum class FaultKind : std::uint8_t {
+enum class Disruption : std::uint8_t {
   kOutage,
   kRate,
   kBloat,
@@ -175,7 +175,7 @@ struct RepeatSpec {
 // One entry of `events`.
 struct FaultSpec {
   Range at_s;
-  FaultKind kind{};
+  Disruption kind{};
   TargetSpec who;
   std::optional<Range> for_s;  // none: for good, or a kind that has no length
   std::optional<RepeatSpec> repeat;
@@ -212,7 +212,7 @@ struct Scenario {
   std::string summary;
   double duration_s = 0;
   std::vector<std::uint64_t> seeds;  // never empty
-  StreamModel stream;
+  ScreenModel stream;
   EncoderLinkSpec encoder_link;
   std::vector<SiteSpec> sites;  // their relay ids never overlap, and may leave holes
   std::vector<LinkSpec> links;  // in the file's order
@@ -227,6 +227,6 @@ Scenario parse_scenario(std::string_view text);
 Scenario load_scenario(const std::string& path);
 
 // The name that a scenario file uses.
-std::string_view name_of(FaultKind kind);
+std::string_view name_of(Disruption kind);
 
 }  // namespace holdfast

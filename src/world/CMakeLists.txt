@@ -1,1 +1,1 @@
-holdfast_library(holdfast_scenario)
+holdfast_library(holdfast_scenario holdfast_records)

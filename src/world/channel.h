@@ -65,7 +65,7 @@ class Loss {
   void next_spell();
 
   Random packets_;
-  TrueTime spell_ends_ = kForGood;
+  TrueTime spell_ends_ = kForever;
   std::array<double, 2> chance_{};
   bool bad_ = false;
   Random spells_;

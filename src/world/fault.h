@@ -23,10 +23,10 @@ struct Peers {
 
 // One event acting on one target, with every number drawn.
 struct Fault {
-  FaultKind kind{};
+  Disruption kind{};
   Party target;  // a group only for kRate: other kinds come as one fault for each member
   TrueTime from{};
-  TrueTime until{};  // kForGood if it never ends; `from` for kDecoderReset and kRebind
+  TrueTime until{};  // kForever if it never ends; `from` for kDecoderReset and kRebind
   Direction direction = Direction::kBoth;
   Effect effect{};
   DiskState state{};

@@ -16,7 +16,7 @@ class Schedule {
 
   explicit Schedule(const World& world);
 
-  // When take_due() next has work, if no key frame comes first; kForGood if never.
+  // When take_due() next has work, if no key frame comes first; kForever if never.
   [[nodiscard]] TrueTime next_due() const;
   // The same, if a key frame were made at `now`.
   [[nodiscard]] TrueTime earliest_due(TrueTime now) const;

@@ -7,14 +7,11 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "records/true_time.h"
 #include "scenario/scenario.h"
 
+// Throughout this folder, a TrueTime counts from the start of the run.
 namespace holdfast {
-
-// Time since the start of the run.
-using TrueTime = Duration;
-// Later than any run, and still safe to add to.
-inline constexpr TrueTime kForGood{std::int64_t{1} << 50};
 
 constexpr Duration from_milliseconds(double milliseconds) {
   return from_seconds(milliseconds / 1000);
@@ -74,7 +71,7 @@ struct ViewerPlan {
   std::vector<RelayId> contacts;  // its home relay, then up to three others
   std::uint32_t home_site = 0;
   TrueTime join_at{};
-  TrueTime leave_at = kForGood;
+  TrueTime leave_at = kForever;
   bool leaves_silently = false;
   Duration rtt{};  // to its home site
   double down_mbps = 0;
