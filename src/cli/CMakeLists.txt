@@ -5,4 +5,5 @@ target_compile_definitions(holdfast PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}
 target_link_libraries(holdfast PRIVATE
   CLI11::CLI11
   holdfast_base
+  holdfast_check
 )

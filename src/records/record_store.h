@@ -61,4 +61,7 @@ void require_no_records(const std::filesystem::path& folder);
 // Reads a folder and its subfolders.
 Records read_records(const std::filesystem::path& folder);
 
+// When each key frame so far was made. Cheap enough to poll while the run goes on.
+std::vector<TrueTime> read_key_frame_times(const std::filesystem::path& folder);
+
 }  // namespace holdfast

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "records/record_store.h"
+
+// The bytes of a log. docs/records.md is the specification.
+namespace holdfast {
+
+inline constexpr std::uint32_t kRecordVersion = 1;
+inline constexpr std::size_t kLogBlockBytes = std::size_t{256} << 10;
+inline constexpr std::size_t kLogHeaderBytes = 20;
+inline constexpr std::size_t kMaxEncodedEventBytes = 160;
+
+struct StampedEvent {
+  TrueTime at{};
+  Event event;
+};
+
+void write_log_header(LogOwner owner, std::uint8_t* out);
+// Throws if `file` is not a log of this version.
+LogOwner read_log_header(const std::string& name, ByteView file);
+
+// What a writer and its reader both remember, so that an event need only say what is new.
+struct LogContext {
+  static constexpr std::size_t kFieldCount = 14;
+  static constexpr std::size_t kKindCount = 64;
+  static constexpr unsigned kTableBits = 14;
+  using Fields = std::array<std::uint64_t, kFieldCount>;
+
+  TrueTime time{};
+  std::array<Fields, kKindCount> last_of_kind{};
+  std::vector<std::uint64_t> table = std::vector<std::uint64_t>(std::size_t{1} << kTableBits);
+};
+
+// Writes at most kMaxEncodedEventBytes over zeroed memory, and returns the end.
+std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event, std::uint8_t* out);
+
+// Gives the events of one log in the order written. Throws on damage.
+class EventReader {
+ public:
+  explicit EventReader(const StoredLog& log) : log_(&log) {}
+
+  bool next(StampedEvent& out);
+
+ private:
+  std::uint8_t take_byte();
+  std::uint64_t take_varint();
+  std::uint64_t take_identifier();
+  [[noreturn]] void fail(const char* what) const;
+
+  const StoredLog* log_;
+  std::size_t next_block_ = 0;
+  ByteView rest_;
+  LogContext context_;
+};
+
+}  // namespace holdfast

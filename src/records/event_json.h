@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "records/event_codec.h"
+
+namespace holdfast {
+
+std::string_view event_name(EventKind kind);
+std::string_view frame_kind_name(FrameKind kind);
+
+// Appends `"event":"...",...`: the kind, and the fields that it fills.
+void append_event_json(const Event& event, std::string& out);
+
+}  // namespace holdfast

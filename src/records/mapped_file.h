@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+
+namespace holdfast {
+
+// An open file. Failures throw std::system_error, naming the path.
+class File {
+ public:
+  File(std::filesystem::path path, int flags);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  struct Unmap {
+    std::size_t size;
+    void operator()(std::uint8_t* start) const;
+  };
+  // Stays valid after the file is closed.
+  using Mapping = std::unique_ptr<std::uint8_t, Unmap>;
+
+  // In one system call, so that the appends of several processes do not interleave.
+  void append(ByteView bytes) const;
+  // Reserves the disk space first, so a full disk is an error here and not a signal later.
+  [[nodiscard]] Mapping map_to_write(std::size_t offset, std::size_t size) const;
+  [[nodiscard]] Mapping map_to_read(std::size_t size) const;
+
+ private:
+  [[nodiscard]] Mapping map(std::size_t offset, std::size_t size, int protection) const;
+  [[noreturn]] void fail(int error) const;
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+}  // namespace holdfast
