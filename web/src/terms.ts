@@ -1,0 +1,97 @@
+// What the page and its Worker say to each other. The lists follow the core's enumerations, by position.
+
+export const viewerStates = [
+  "joining",
+  "notStarted",
+  "live",
+  "reconnecting",
+  "sourceDisconnected",
+  "refused",
+  "tooSlow",
+  "ended",
+  "outdated",
+] as const;
+export const refusalReasons = ["version", "unknownStream", "seats", "egress", "cpu", "unavailable"] as const;
+export const frameKinds = ["inner", "spine", "anchor", "sharedKey", "joinKey"] as const;
+export const carriers = ["WebTransport", "WebSocket"] as const;
+export const codecs = ["synthetic", "AV1"] as const;
+
+export type ViewerState = (typeof viewerStates)[number];
+export type RefusalReason = (typeof refusalReasons)[number];
+export type FrameKind = (typeof frameKinds)[number];
+export type Carrier = (typeof carriers)[number];
+export type Codec = (typeof codecs)[number];
+
+export function isKey(kind: FrameKind): boolean {
+  return kind === "sharedKey" || kind === "joinKey";
+}
+
+export interface ViewerStatus {
+  state: ViewerState;
+  refusal: RefusalReason;
+  retryInMs: number;
+  seated: boolean;
+  member: boolean;
+  relay: number;
+  carrier: Carrier;
+  roundTripMs: number;
+  delayMs: number;
+  loss: number;
+  framesVerified: number;
+  framesDisplayed: number;
+  checksumFailures: number;
+  receivedBytes: number;
+  keys: number;
+  freezes: number;
+  longestGapMs: number;
+  supportCode: string;
+}
+
+/** A verified frame that the core had decoded. */
+export interface FrameNote {
+  codec: Codec;
+  epoch: string;
+  id: number;
+  reference: number;
+  kind: FrameKind;
+  checksum: string;
+  bytes: number;
+  display: boolean;
+  delayMs: number;
+  /** By Date.now(), the one clock that a page and its Worker are sure to share. */
+  orderedAt: number;
+}
+
+export interface Picture {
+  frame: FrameNote;
+  /** The frames decoded since the last picture, this one included. */
+  decoded: FrameNote[];
+  /** The synthetic codec has none. */
+  image?: VideoFrame;
+}
+
+export interface Sound {
+  channels: Float32Array<ArrayBuffer>[];
+  sampleRate: number;
+  /** By Date.now(). */
+  playAt: number;
+}
+
+/** The answer of the join endpoint. */
+export interface Invitation {
+  stream: string;
+  contacts: string[];
+}
+
+export type ToWorker =
+  | { type: "start"; invitation: Invitation; ticket: string | null; visible: boolean }
+  | { type: "contacts"; contacts: string[] }
+  | { type: "visible"; visible: boolean }
+  | { type: "taken"; what: "picture" | "sound" | "status" }
+  | { type: "leave" };
+
+export type FromWorker =
+  | { type: "picture"; picture: Picture }
+  | { type: "sound"; sound: Sound }
+  | { type: "status"; status: ViewerStatus }
+  | { type: "unsupported"; what: "video" | "sound" };

@@ -1,0 +1,199 @@
+// The C++ viewer core, as src/wasm/bindings.cpp exposes it.
+import { carriers, codecs, frameKinds, refusalReasons, viewerStates } from "../terms";
+import type { Carrier, FrameNote, Invitation, ViewerStatus } from "../terms";
+
+/** ViewerHost in C++. No method may call the core, and bytes are valid only during the call. */
+export interface Host {
+  connect(connection: number, contact: string, carrier: Carrier): void;
+  send(connection: number, message: Uint8Array): void;
+  close(connection: number): void;
+  decoderReady(): boolean;
+  decode(frame: FrameNote, payload: Uint8Array): void;
+  /** `playAt` is by performance.now(). */
+  play(opus: Uint8Array, playAt: number): void;
+}
+
+interface Exports {
+  memory: WebAssembly.Memory;
+  _initialize(): void;
+  mailbox(): number;
+  mailboxSize(): number;
+  setStream(size: number): void;
+  gatherContact(size: number): void;
+  start(now: number, id: bigint, seed: bigint, hasWebTransport: boolean, hasWebSocket: boolean): void;
+  addContacts(): void;
+  supportCode(): number;
+  onOpened(now: number, connection: number): void;
+  onMessage(now: number, connection: number, size: number): void;
+  onClosed(now: number, connection: number): void;
+  onDecoderLost(now: number): void;
+  poll(now: number): number;
+  setVisible(visible: boolean): void;
+  leave(now: number): void;
+  tellStatus(now: number): void;
+}
+
+type Decode = [number, bigint, number, number, number, bigint, number, number, number, number];
+
+const utf8 = { decoder: new TextDecoder(), encoder: new TextEncoder() };
+
+function nameOf<Name>(names: readonly Name[], position: number): Name {
+  const name = names[position];
+  if (name === undefined) throw new RangeError(`${String(position)} is not one of ${names.join()}`);
+  return name;
+}
+
+function hex(value: bigint): string {
+  return BigInt.asUintN(64, value).toString(16).padStart(16, "0");
+}
+
+export class Core {
+  private wasm!: Exports;
+  private readonly statusFields = new Map<string, number>();
+
+  static async load(host: Host): Promise<Core> {
+    const core = new Core();
+    const { instance } = await WebAssembly.instantiateStreaming(fetch("viewer.wasm"), {
+      host: core.hostImports(host),
+      wasi_snapshot_preview1: core.libcImports(),
+    });
+    core.wasm = instance.exports as unknown as Exports;
+    core.wasm._initialize();
+    return core;
+  }
+
+  start(invitation: Invitation): void {
+    const [id = 0n, seed = 0n] = crypto.getRandomValues(new BigUint64Array(2));
+    if (this.mail(utf8.encoder.encode(invitation.stream))) {
+      this.wasm.setStream(utf8.encoder.encode(invitation.stream).length);
+    }
+    this.gather(invitation.contacts);
+    this.wasm.start(performance.now(), id, seed, "WebTransport" in self, "WebSocket" in self);
+  }
+
+  addContacts(contacts: string[]): void {
+    this.gather(contacts);
+    this.wasm.addContacts();
+  }
+
+  onOpened(connection: number): void {
+    this.wasm.onOpened(performance.now(), connection);
+  }
+
+  onMessage(connection: number, message: Uint8Array): void {
+    if (this.mail(message)) this.wasm.onMessage(performance.now(), connection, message.length);
+  }
+
+  onClosed(connection: number): void {
+    this.wasm.onClosed(performance.now(), connection);
+  }
+
+  onDecoderLost(): void {
+    this.wasm.onDecoderLost(performance.now());
+  }
+
+  /** Returns when to call it again, by performance.now(). */
+  poll(): number {
+    return this.wasm.poll(performance.now());
+  }
+
+  setVisible(visible: boolean): void {
+    this.wasm.setVisible(visible);
+  }
+
+  leave(): void {
+    this.wasm.leave(performance.now());
+  }
+
+  status(): ViewerStatus {
+    this.wasm.tellStatus(performance.now());
+    const fields = Object.fromEntries(this.statusFields) as Record<keyof ViewerStatus, number>;
+    return {
+      ...fields,
+      state: nameOf(viewerStates, fields.state),
+      refusal: nameOf(refusalReasons, fields.refusal),
+      carrier: nameOf(carriers, fields.carrier),
+      seated: fields.seated !== 0,
+      member: fields.member !== 0,
+      supportCode: this.text(this.wasm.mailbox(), this.wasm.supportCode()),
+    };
+  }
+
+  private gather(contacts: string[]): void {
+    for (const contact of contacts) {
+      const bytes = utf8.encoder.encode(contact);
+      if (this.mail(bytes)) this.wasm.gatherContact(bytes.length);
+    }
+  }
+
+  /** False if the bytes are more than any valid message or text. */
+  private mail(bytes: Uint8Array): boolean {
+    if (bytes.length > this.wasm.mailboxSize()) return false;
+    this.bytes(this.wasm.mailbox(), bytes.length).set(bytes);
+    return true;
+  }
+
+  private bytes(address: number, size: number): Uint8Array {
+    return new Uint8Array(this.wasm.memory.buffer, address, size);
+  }
+
+  private text(address: number, size: number): string {
+    return utf8.decoder.decode(this.bytes(address, size));
+  }
+
+  private hostImports(host: Host): WebAssembly.ModuleImports {
+    return {
+      connect: (connection: number, address: number, size: number, carrier: number) => {
+        host.connect(connection, this.text(address, size), nameOf(carriers, carrier));
+      },
+      send: (connection: number, address: number, size: number) => {
+        host.send(connection, this.bytes(address, size));
+      },
+      close: (connection: number) => {
+        host.close(connection);
+      },
+      decoderReady: () => host.decoderReady(),
+      decode: (...[codec, epoch, id, reference, kind, checksum, address, bytes, display, delayMs]: Decode) => {
+        const frame: FrameNote = {
+          codec: nameOf(codecs, codec),
+          epoch: hex(epoch),
+          id,
+          reference,
+          kind: nameOf(frameKinds, kind),
+          checksum: hex(checksum),
+          bytes,
+          display: display !== 0,
+          delayMs,
+          orderedAt: Date.now(),
+        };
+        host.decode(frame, this.bytes(address, bytes));
+      },
+      play: (address: number, size: number, playAt: number) => {
+        host.play(this.bytes(address, size), playAt);
+      },
+      statusField: (address: number, size: number, value: number) => {
+        this.statusFields.set(this.text(address, size), value);
+      },
+    };
+  }
+
+  /** The core's one use of the C library's I/O is to name a broken invariant before it traps. */
+  private libcImports(): WebAssembly.ModuleImports {
+    const notSupported = () => 58;
+    return {
+      fd_close: notSupported,
+      fd_seek: notSupported,
+      fd_write: (_file: number, vectors: number, count: number, writtenAt: number) => {
+        const memory = new DataView(this.wasm.memory.buffer);
+        let written = 0;
+        for (let at = vectors; at < vectors + 8 * count; at += 8) {
+          const size = memory.getUint32(at + 4, true);
+          if (size > 0) console.error(this.text(memory.getUint32(at, true), size));
+          written += size;
+        }
+        memory.setUint32(writtenAt, written, true);
+        return 0;
+      },
+    };
+  }
+}

@@ -1,0 +1,59 @@
+// Everything that the Worker tells the page. A page that is blocked takes nothing, so each kind has a cap.
+import type { FrameNote, FromWorker, Picture, Sound, ViewerStatus } from "../terms";
+
+const maxUntaken = { picture: 1, sound: 25, status: 1 };
+const maxDecodedNotes = 64;
+
+function post(message: FromWorker, transfer: Transferable[] = []): void {
+  self.postMessage(message, { transfer });
+}
+
+export class Outbox {
+  private readonly untaken = { picture: 0, sound: 0, status: 0 };
+  private waiting: Omit<Picture, "decoded"> | undefined;
+  private decoded: FrameNote[] = [];
+
+  /** Takes over `image`. A picture that still waits for the page gives way to the newer one. */
+  frame(frame: FrameNote, image?: VideoFrame): void {
+    this.decoded = [...this.decoded.slice(1 - maxDecodedNotes), frame];
+    if (!frame.display) {
+      image?.close();
+      return;
+    }
+    this.waiting?.image?.close();
+    this.waiting = { frame, image };
+    this.postPicture();
+  }
+
+  sound(sound: Sound): void {
+    const buffers = sound.channels.map((channel) => channel.buffer);
+    if (this.reserve("sound")) post({ type: "sound", sound }, buffers);
+  }
+
+  status(status: ViewerStatus): void {
+    if (this.reserve("status")) post({ type: "status", status });
+  }
+
+  unsupported(what: "video" | "sound"): void {
+    post({ type: "unsupported", what });
+  }
+
+  taken(what: keyof typeof maxUntaken): void {
+    this.untaken[what] -= 1;
+    this.postPicture();
+  }
+
+  private postPicture(): void {
+    if (!this.waiting || !this.reserve("picture")) return;
+    const picture = { ...this.waiting, decoded: this.decoded };
+    this.waiting = undefined;
+    this.decoded = [];
+    post({ type: "picture", picture }, picture.image ? [picture.image] : []);
+  }
+
+  private reserve(what: keyof typeof maxUntaken): boolean {
+    if (this.untaken[what] >= maxUntaken[what]) return false;
+    this.untaken[what] += 1;
+    return true;
+  }
+}
