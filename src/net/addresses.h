@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -8,6 +9,9 @@
 #include "base/address.h"
 
 namespace holdfast {
+
+// What comes before an IPv4 address in its IPv6-mapped form.
+inline constexpr std::size_t kMappedPrefixBytes = 12;
 
 struct HostPort {
   std::string host;  // a name or an IP address, without brackets

@@ -12,6 +12,7 @@ namespace holdfast {
 
 struct UdpCounters {
   std::uint64_t sent_packets = 0;
+  std::uint64_t sent_batches = 0;    // crossings of the kernel
   std::uint64_t sent_bytes = 0;      // UDP payload
   std::uint64_t unsent_packets = 0;  // that the kernel would not take
   std::uint64_t received_packets = 0;
