@@ -5,28 +5,14 @@
 #include <string>
 #include <string_view>
 
+#include "access/ticket.h"
 #include "net/certificate.h"
 #include "settings/settings.h"
 
 namespace holdfast {
 
-enum class TicketFault : std::uint8_t {
-  kNone,
-  kMissing,
-  kMalformed,
-  kForged,
-  kExpired,
-  kNotYetValid,
-  kWrongStream,
-  kWrongAudience,
-  kTooManyConnections,
-};
-
-// A short label for logs and metrics, such as "expired".
-const char* name(TicketFault fault);
-// One sentence for the student.
-const char* explain(TicketFault fault);
-int http_status(TicketFault fault);
+// A viewer races handshakes and keeps a standby, so one device holds several connections.
+inline constexpr std::uint32_t kConnectionsPerDevice = 4;
 
 // Counts as one of a personal ticket's connections until its last copy is destroyed.
 using TicketHold = std::shared_ptr<void>;

@@ -1,0 +1,42 @@
+#include "access/secrets.h"
+
+#include <gnutls/crypto.h>
+#include <gnutls/gnutls.h>
+
+#include <array>
+
+#include "base/invariant.h"
+
+namespace holdfast {
+namespace {
+
+using Digest = std::array<unsigned char, 32>;
+
+std::string to_hex(const Digest& digest) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string text;
+  for (const unsigned char byte : digest) text += {kDigits[byte >> 4], kDigits[byte & 15]};
+  return text;
+}
+
+}  // namespace
+
+std::string make_secret() {
+  Digest bits;
+  invariant(gnutls_rnd(GNUTLS_RND_KEY, bits.data(), bits.size()) == 0, "the system gives random bits");
+  return to_hex(bits);
+}
+
+std::string make_proof(std::string_view secret, std::string_view purpose) {
+  Digest digest;
+  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, secret.data(), secret.size(), purpose.data(), purpose.size(),
+                             digest.data()) == 0,
+            "GnuTLS has HMAC-SHA-256");
+  return to_hex(digest);
+}
+
+bool same_secret(std::string_view one, std::string_view other) {
+  return one.size() == other.size() && gnutls_memcmp(one.data(), other.data(), one.size()) == 0;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,201 @@
+#include "access/doorman.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "access/secrets.h"
+#include "platform.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+using enum TicketFault;
+using nlohmann::json;
+
+constexpr std::chrono::sys_seconds kNow{1'800'000'000s};
+
+class DoormanTest : public testing::Test {
+ protected:
+  DoormanTest() {
+    settings.access.signing_keys = {key};
+    settings.access.platform_issuer = "https://lms.example.edu";
+    settings.access.platform_audience = "physics-101";
+  }
+
+  ~DoormanTest() override { std::filesystem::remove(key_file); }
+
+  [[nodiscard]] std::string link(const std::string& holder = "") const {
+    return sign_ticket({.stream = "lecture", .holder = holder, .expires = kNow + 1h}, key);
+  }
+
+  // The join endpoint and the connection must agree.
+  TicketFault judge(const std::string& ticket, WallTime now = kNow) const {
+    Doorman doorman(settings);
+    const TicketFault fault = doorman.join(now, ticket).fault;
+    EXPECT_EQ(doorman.connect(now, ticket).fault, fault);
+    EXPECT_EQ(doorman.refusals(fault), fault == kNone ? 0 : 2);
+    return fault;
+  }
+
+  void trust(const std::string& text, const std::string& extension) {
+    key_file = testing::TempDir() + make_secret() + extension;
+    std::ofstream(key_file) << text;
+    settings.access.platform_public_keys = {key_file};
+  }
+
+  const std::string key = make_secret();
+  std::string key_file;
+  RelaySettings settings;
+  json claims{{"iss", "https://lms.example.edu"},
+              {"aud", "physics-101"},
+              {"sub", "student-7"},
+              {"exp", (kNow + 5min).time_since_epoch().count()}};
+};
+
+TEST_F(DoormanTest, LetsEveryoneInWithoutKeys) {
+  settings.access = {};
+  EXPECT_EQ(judge(""), kNone);
+  EXPECT_EQ(Doorman(settings).join(kNow, "").pass, "");
+}
+
+TEST_F(DoormanTest, AdmitsACourseLink) {
+  EXPECT_EQ(judge(link()), kNone);
+}
+
+TEST_F(DoormanTest, RefusesNoTicket) {
+  EXPECT_EQ(judge(""), kMissing);
+  EXPECT_EQ(http_status(kMissing), 401);
+}
+
+TEST_F(DoormanTest, RefusesOutsideTheTicketsTime) {
+  EXPECT_EQ(judge(link(), kNow + 1h + 30s), kNone);
+  EXPECT_EQ(judge(link(), kNow + 1h + 31s), kExpired);
+  EXPECT_EQ(judge(sign_ticket({.stream = "lecture", .starts = kNow + 1h, .expires = kNow + 2h}, key)),
+            kNotYetValid);
+}
+
+TEST_F(DoormanTest, RefusesAnotherStream) {
+  settings.server.stream = "seminar";
+  EXPECT_EQ(judge(link()), kWrongStream);
+  EXPECT_EQ(judge(platform::sign_hmac(claims, key)), kWrongStream);
+}
+
+TEST_F(DoormanTest, RefusesForgeries) {
+  claims["stream"] = "lecture";
+  const std::string real = link();
+  EXPECT_EQ(judge(platform::sign_hmac(claims, key)), kNone);
+  EXPECT_EQ(judge(platform::sign_hmac(claims, make_secret())), kForged);
+  EXPECT_EQ(judge(platform::signed_part("HS256", claims) + real.substr(real.rfind('.'))), kForged);
+  EXPECT_EQ(judge(platform::signed_part("HS256", claims) + '.'), kForged);
+  EXPECT_EQ(judge(platform::signed_part("none", claims) + '.'), kForged);
+}
+
+TEST_F(DoormanTest, RefusesEveryShortenedLink) {
+  const std::string real = link();
+  for (std::size_t size = 1; size < real.size(); ++size) {
+    EXPECT_THAT(judge(real.substr(0, size)), testing::AnyOf(kMalformed, kForged)) << size;
+  }
+  EXPECT_EQ(judge(link(std::string(kMaxTicketBytes, 'x'))), kMalformed);
+}
+
+TEST_F(DoormanTest, KeysOverlapUntilOneIsRetired) {
+  Doorman doorman(settings);
+  const std::string newer = make_secret();
+  const std::string new_link = sign_ticket({.stream = "lecture", .expires = kNow + 1h}, newer);
+  settings.access.signing_keys = {newer, key};
+  doorman.reload(settings);
+  const std::string old_pass = doorman.join(kNow, link()).pass;
+  EXPECT_EQ(doorman.connect(kNow, old_pass).fault, kNone);
+  EXPECT_EQ(doorman.connect(kNow, new_link).fault, kNone);
+
+  settings.access.signing_keys = {newer};
+  doorman.reload(settings);
+  EXPECT_EQ(doorman.connect(kNow, link()).fault, kForged);
+  EXPECT_EQ(doorman.connect(kNow, old_pass).fault, kForged);
+  EXPECT_EQ(doorman.connect(kNow, new_link).fault, kNone);
+}
+
+TEST_F(DoormanTest, APassOutlivesItsLinkAtAnyRelayButIsNeverExtended) {
+  const std::string pass = Doorman(settings).join(kNow, link()).pass;
+  EXPECT_EQ(judge(link(), kNow + 3h), kExpired);
+  EXPECT_EQ(judge(pass, kNow + 3h), kNone);
+  EXPECT_EQ(judge(Doorman(settings).join(kNow + 3h, pass).pass, kNow + 5h), kExpired);
+}
+
+TEST_F(DoormanTest, CapsAPersonalTicketAndItsPassesTogether) {
+  Doorman doorman(settings);
+  const std::string pass = doorman.join(kNow, link("student-7")).pass;
+  std::vector<TicketHold> holds;
+  for (std::uint32_t i = 0; i < settings.access.max_devices * kConnectionsPerDevice; ++i) {
+    const ConnectDecision decision = doorman.connect(kNow, i % 2 == 0 ? pass : link("student-7"));
+    ASSERT_EQ(decision.fault, kNone);
+    holds.push_back(decision.hold);
+  }
+  doorman.reload(settings);
+  EXPECT_EQ(doorman.connect(kNow, pass).fault, kTooManyConnections);
+  EXPECT_EQ(doorman.join(kNow, pass).fault, kTooManyConnections);
+  EXPECT_EQ(doorman.connect(kNow, link("student-8")).fault, kNone);
+  holds.pop_back();
+  EXPECT_EQ(doorman.connect(kNow, pass).fault, kNone);
+}
+
+TEST_F(DoormanTest, NeverCapsACourseLink) {
+  Doorman doorman(settings);
+  std::vector<ConnectDecision> decisions;
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(decisions.emplace_back(doorman.connect(kNow, link())).fault, kNone);
+}
+
+TEST_F(DoormanTest, ChecksAPlatformsClaims) {
+  const std::string secret = make_secret();
+  settings.access.platform_secrets = {secret};
+  const auto with = [&](const json& change) {
+    json changed = claims;
+    changed.merge_patch(change);
+    return judge(platform::sign_hmac(changed, secret));
+  };
+  EXPECT_EQ(with(json::object()), kNone);
+  EXPECT_EQ(with({{"aud", json::array({"library", "physics-101"})}, {"exp", 1'800'000'100.5}}), kNone);
+  EXPECT_EQ(with({{"aud", "library"}}), kWrongAudience);
+  EXPECT_EQ(with({{"aud", nullptr}}), kWrongAudience);
+  EXPECT_EQ(with({{"iss", "https://other.example.edu"}}), kWrongAudience);
+  EXPECT_EQ(with({{"stream", "seminar"}}), kWrongStream);
+  EXPECT_EQ(with({{"exp", 1}}), kExpired);
+  EXPECT_EQ(with({{"exp", nullptr}}), kMalformed);
+  EXPECT_EQ(with({{"exp", "tomorrow"}}), kMalformed);
+}
+
+TEST_F(DoormanTest, TrustsAPemKeyForSignaturesOnly) {
+  const platform::KeyPair pair(/*is_rsa=*/true);
+  trust(pair.pem(), ".pem");
+  EXPECT_EQ(judge(pair.sign(claims)), kNone);
+  EXPECT_EQ(judge(Doorman(settings).join(kNow, pair.sign(claims)).pass, kNow + 2h), kNone);
+  EXPECT_EQ(judge(platform::KeyPair(true).sign(claims)), kForged);
+  for (const char* label : {"HS256", "hs256", "RS256", "ES256"}) {
+    EXPECT_THAT(judge(platform::sign_hmac(claims, pair.pem(), label)), testing::AnyOf(kForged, kMalformed));
+  }
+}
+
+TEST_F(DoormanTest, ReadsAKeySet) {
+  const platform::KeyPair rsa(true);
+  const platform::KeyPair curve(false);
+  trust("\xEF\xBB\xBF" + json{{"keys", {rsa.jwk(), curve.jwk()}}}.dump(), ".json");
+  EXPECT_EQ(judge(rsa.sign(claims)), kNone);
+  // One ECDSA signature in 128 has a number with a leading zero byte.
+  const Doorman doorman(settings);
+  for (int i = 0; i < 600; ++i) ASSERT_EQ(doorman.join(kNow, curve.sign(claims)).fault, kNone);
+  EXPECT_EQ(judge(platform::KeyPair(false).sign(claims)), kForged);
+}
+
+TEST_F(DoormanTest, ABadKeyFileIsNamedAndLeavesTheOldKeys) {
+  Doorman doorman(settings);
+  trust("not a key", ".pem");
+  EXPECT_THAT([&] { doorman.reload(settings); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(key_file)));
+  EXPECT_EQ(doorman.join(kNow, link()).fault, kNone);
+}
+
+}  // namespace
+}  // namespace holdfast
