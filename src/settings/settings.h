@@ -32,6 +32,9 @@ struct EncoderSettings {
   ServerSettings server;
   std::string listen = "127.0.0.1:7400";  // UDP, for relays
   std::string input;                      // what FFmpeg opens; without it the stream is synthetic
+  std::string audio_input;                // if set, sound comes from here instead
+  std::string input_passphrase;           // for SRT
+  std::string save_stream;                // an IVF file to write the AV1 stream to
   std::string scenario;                   // a file whose `stream` section sizes the synthetic stream
   std::optional<std::uint64_t> seed;      // of the synthetic stream
   double max_mbps = 6;
