@@ -3,7 +3,6 @@ find_program(ESBUILD esbuild REQUIRED)
 set(web ${PROJECT_SOURCE_DIR}/web)
 set(built ${CMAKE_BINARY_DIR}/web)
 file(GLOB_RECURSE scripts CONFIGURE_DEPENDS ${web}/src/*.ts)
-file(GLOB static_files CONFIGURE_DEPENDS ${web}/static/*)
 
 add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js
   COMMAND ${ESBUILD} player=${web}/src/page/main.ts worker=${web}/src/worker/main.ts
@@ -12,13 +11,11 @@ add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js
   COMMENT "Bundling the player"
   VERBATIM)
 
-set(files ${static_files} ${built}/player.js ${built}/worker.js ${built}/viewer.wasm)
-add_custom_command(OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/page_files.inc
-  COMMAND ${CMAKE_COMMAND} "-DFILES=${files}" -DOUTPUT=page_files.inc -P ${CMAKE_CURRENT_SOURCE_DIR}/embed.cmake
-  DEPENDS ${files} embed.cmake viewer_wasm
-  COMMENT "Embedding the player"
-  VERBATIM)
-
 holdfast_library(holdfast_base)
-target_sources(holdfast_page PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page_files.inc)
-target_include_directories(holdfast_page SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+add_dependencies(holdfast_page viewer_wasm)
+holdfast_embed(holdfast_page player_html ${web}/static/index.html)
+holdfast_embed(holdfast_page player_css ${web}/static/player.css)
+holdfast_embed(holdfast_page player_icon ${web}/static/icon.svg)
+holdfast_embed(holdfast_page player_js ${built}/player.js)
+holdfast_embed(holdfast_page worker_js ${built}/worker.js)
+holdfast_embed(holdfast_page viewer_wasm ${built}/viewer.wasm)

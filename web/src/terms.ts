@@ -68,6 +68,8 @@ export interface Picture {
   decoded: FrameNote[];
   /** The synthetic codec has none. */
   image?: VideoFrame;
+  /** When the decoder finished it, by Date.now(). */
+  readyAt: number;
 }
 
 export interface Sound {
@@ -81,11 +83,13 @@ export interface Sound {
 export interface Invitation {
   stream: string;
   contacts: string[];
+  /** To show at each connection. An open fleet needs none. */
+  ticket: string | null;
 }
 
 export type ToWorker =
-  | { type: "start"; invitation: Invitation; ticket: string | null; visible: boolean }
-  | { type: "contacts"; contacts: string[] }
+  | { type: "start"; invitation: Invitation; visible: boolean }
+  | { type: "renew"; invitation: Invitation }
   | { type: "visible"; visible: boolean }
   | { type: "taken"; what: "picture" | "sound" | "status" }
   | { type: "leave" };

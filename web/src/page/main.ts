@@ -1,1 +1,14 @@
-export {};
+import { Player } from "./player";
+
+function reload(): void {
+  location.reload();
+}
+
+// A page that comes back from the browser's history has already given up its seat.
+addEventListener("pageshow", ({ persisted }) => {
+  if (persisted) reload();
+});
+// A new link that differs only in its fragment carries a new ticket.
+addEventListener("hashchange", reload);
+
+void new Player().run();

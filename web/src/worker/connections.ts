@@ -94,12 +94,11 @@ function openWebSocket(url: string, events: WireEvents): Wire {
 
 export class Connections {
   private readonly wires = new Map<number, Wire>();
-  private readonly path: string;
+  private path = "/watch";
 
-  constructor(
-    ticket: string | null,
-    private readonly listener: ConnectionListener,
-  ) {
+  constructor(private readonly listener: ConnectionListener) {}
+
+  useTicket(ticket: string | null): void {
     this.path = ticket === null ? "/watch" : `/watch?ticket=${encodeURIComponent(ticket)}`;
   }
 

@@ -39,7 +39,7 @@ const utf8 = { decoder: new TextDecoder(), encoder: new TextEncoder() };
 
 function nameOf<Name>(names: readonly Name[], position: number): Name {
   const name = names[position];
-  if (name === undefined) throw new RangeError(`${String(position)} is not one of ${names.join()}`);
+  if (name === undefined) throw new RangeError(`${position} is not one of ${names.join()}`);
   return name;
 }
 
@@ -64,9 +64,8 @@ export class Core {
 
   start(invitation: Invitation): void {
     const [id = 0n, seed = 0n] = crypto.getRandomValues(new BigUint64Array(2));
-    if (this.mail(utf8.encoder.encode(invitation.stream))) {
-      this.wasm.setStream(utf8.encoder.encode(invitation.stream).length);
-    }
+    const stream = utf8.encoder.encode(invitation.stream);
+    if (this.mail(stream)) this.wasm.setStream(stream.length);
     this.gather(invitation.contacts);
     this.wasm.start(performance.now(), id, seed, "WebTransport" in self, "WebSocket" in self);
   }
@@ -153,7 +152,9 @@ export class Core {
         host.close(connection);
       },
       decoderReady: () => host.decoderReady(),
-      decode: (...[codec, epoch, id, reference, kind, checksum, address, bytes, display, delayMs]: Decode) => {
+      decode: (
+        ...[codec, epoch, id, reference, kind, checksum, address, bytes, display, delayMs]: Decode
+      ) => {
         const frame: FrameNote = {
           codec: nameOf(codecs, codec),
           epoch: hex(epoch),

@@ -21,17 +21,17 @@ export class Driver implements Host {
   private timer: number | undefined;
   private toldState: ViewerState | undefined;
 
-  constructor(ticket: string | null) {
+  constructor() {
     this.soon.port1.onmessage = this.poll.bind(this);
-    this.connections = new Connections(ticket, {
-      opened: (connection) => { this.input((core) => { core.onOpened(connection); }); },
-      message: (connection, message) => { this.input((core) => { core.onMessage(connection, message); }); },
-      closed: (connection) => { this.input((core) => { core.onClosed(connection); }); },
+    this.connections = new Connections({
+      opened: (connection) => this.input((core) => core.onOpened(connection)),
+      message: (connection, message) => this.input((core) => core.onMessage(connection, message)),
+      closed: (connection) => this.input((core) => core.onClosed(connection)),
     });
     this.video = new Video({
       decoded: this.outbox.frame.bind(this.outbox),
       ready: this.queuePoll.bind(this),
-      lost: () => { this.input((core) => { core.onDecoderLost(); }); },
+      lost: () => this.input((core) => core.onDecoderLost()),
       unsupported: this.outbox.unsupported.bind(this.outbox, "video"),
     });
     this.audio = new Audio({
@@ -52,12 +52,14 @@ export class Driver implements Host {
     this.input((core) => {
       switch (order.type) {
         case "start":
+          this.connections.useTicket(order.invitation.ticket);
           core.start(order.invitation);
           core.setVisible(order.visible);
           setInterval(this.tick.bind(this), tickMs);
           break;
-        case "contacts":
-          core.addContacts(order.contacts);
+        case "renew":
+          this.connections.useTicket(order.invitation.ticket);
+          core.addContacts(order.invitation.contacts);
           break;
         case "visible":
           core.setVisible(order.visible);

@@ -21,7 +21,7 @@ export class Outbox {
       return;
     }
     this.waiting?.image?.close();
-    this.waiting = { frame, image };
+    this.waiting = { frame, image, readyAt: Date.now() };
     this.postPicture();
   }
 

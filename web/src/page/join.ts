@@ -1,0 +1,88 @@
+// Asks the join endpoint where to watch, with the student's ticket.
+import type { Invitation } from "../terms";
+
+export type Denial = "ticketMissing" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
+
+export type JoinAnswer =
+  | { outcome: "invited"; invitation: Invitation }
+  | { outcome: "denied"; denial: Denial; reason: string }
+  | { outcome: "unreachable" };
+
+const timeoutMs = 4000;
+const maxReasonLength = 200;
+const maxContacts = 16;
+
+function ticketInLink(): string | null {
+  const inFragment = new URLSearchParams(location.hash.slice(1)).get("ticket");
+  return inFragment ?? new URLSearchParams(location.search).get("ticket");
+}
+
+/** What outlives a reload. History keeps it even in a frame whose storage the browser blocks. */
+export interface Memory {
+  pass?: string;
+  reloadedToUpdate?: boolean;
+}
+
+export function recall(): Memory {
+  return (history.state as Memory | null) ?? {};
+}
+
+export function remember(change: Memory): void {
+  history.replaceState({ ...recall(), ...change }, "");
+}
+
+function denialOf(status: number, code: unknown, ticket: string | null): Denial {
+  if (ticket === null) return "ticketMissing";
+  if (status === 429) return "ticketBusy";
+  return code === "expired" ? "ticketExpired" : "ticketInvalid";
+}
+
+async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer> {
+  try {
+    const query = ticket === null ? "" : `?ticket=${encodeURIComponent(ticket)}`;
+    const response = await fetch(endpoint + query, {
+      cache: "no-store",
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    const body = (await response.json()) as Record<string, unknown>;
+    if ([401, 403, 429].includes(response.status)) {
+      const reason = typeof body.error === "string" ? body.error.slice(0, maxReasonLength) : "";
+      return { outcome: "denied", denial: denialOf(response.status, body.code, ticket), reason };
+    }
+    if (response.ok && typeof body.stream === "string" && Array.isArray(body.contacts)) {
+      const contacts = body.contacts.filter((contact) => typeof contact === "string").slice(0, maxContacts);
+      const pass = typeof body.ticket === "string" && body.ticket !== "" ? body.ticket : ticket;
+      if (contacts.length > 0) {
+        return { outcome: "invited", invitation: { stream: body.stream, contacts, ticket: pass } };
+      }
+    }
+  } catch (error) {
+    console.warn("The join endpoint gave no answer", error);
+  }
+  return { outcome: "unreachable" };
+}
+
+export class Joiner {
+  private endpoints = ["join"];
+  private failures = 0;
+
+  /** Every relay is a front door, so one that does not answer is passed over at the next call. */
+  async join(): Promise<JoinAnswer> {
+    const endpoint = this.endpoints[this.failures % this.endpoints.length] ?? "join";
+    const { pass } = recall();
+    // A pass outlasts the link that it was given for.
+    let answer = await ask(endpoint, pass ?? ticketInLink());
+    if (answer.outcome === "denied" && pass !== undefined)
+      answer = await ask(endpoint, ticketInLink() ?? pass);
+
+    if (answer.outcome === "unreachable") this.failures += 1;
+    if (answer.outcome === "invited") {
+      const { contacts, ticket } = answer.invitation;
+      const others = contacts.map((contact) => `${location.protocol}//${contact.replace(/#.*/, "")}/join`);
+      this.endpoints = ["join", ...others.slice(1)];
+      this.failures = 0;
+      if (ticket !== null) remember({ pass: ticket });
+    }
+    return answer;
+  }
+}

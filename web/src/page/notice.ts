@@ -1,0 +1,124 @@
+// Says what is happening, in a student's words.
+import type { ViewerState } from "../terms";
+import { element, setText } from "./dom";
+import type { Denial } from "./join";
+
+export type PlayerState =
+  | Exclude<ViewerState, "refused">
+  | Denial
+  | "full"
+  | "unavailable"
+  | "unknownStream"
+  | "unreachable"
+  | "updating"
+  | "unsupported";
+
+export interface Situation {
+  state: PlayerState;
+  /** A countdown, or the relay's own words. */
+  aside?: string;
+}
+
+type Tone = "live" | "wait" | "idle" | "trouble" | "warn" | "stop" | "over";
+type Wording = [tone: Tone, badge: string, headline: string, advice: string];
+
+const newLink = "Open the lecture again from your course page to get a new one.";
+const keepOpen = "Keep this page open:";
+
+const wordings: Record<PlayerState, Wording> = {
+  live: ["live", "Live", "The lecture is live", ""],
+  joining: ["wait", "Joining", "Joining the lecture", "This takes a moment."],
+  notStarted: [
+    "idle",
+    "Not started",
+    "The lecture has not started yet",
+    `${keepOpen} it will start by itself.`,
+  ],
+  reconnecting: [
+    "trouble",
+    "Reconnecting",
+    "Reconnecting",
+    "The picture has stopped. It will come back by itself.",
+  ],
+  sourceDisconnected: [
+    "warn",
+    "Paused",
+    "The instructor is disconnected",
+    `Your connection is fine. ${keepOpen} the lecture will go on by itself.`,
+  ],
+  tooSlow: [
+    "warn",
+    "Slow connection",
+    "Your connection is too slow",
+    "Move closer to the Wi-Fi, stop other downloads, or try another network.",
+  ],
+  ended: ["over", "Ended", "The lecture has ended", "You can close this page."],
+  full: ["idle", "Full", "The lecture is full", `${keepOpen} you will be let in when there is room.`],
+  unavailable: [
+    "trouble",
+    "Waiting",
+    "The lecture cannot be reached right now",
+    `${keepOpen} it keeps trying.`,
+  ],
+  unreachable: [
+    "trouble",
+    "No connection",
+    "The server does not answer",
+    "Check your network. This page keeps trying.",
+  ],
+  unknownStream: [
+    "stop",
+    "Not found",
+    "This lecture is not on this server",
+    "Open it again from your course page.",
+  ],
+  updating: ["wait", "Updating", "Updating the player", "This page will reload in a moment."],
+  outdated: [
+    "stop",
+    "Out of date",
+    "This player does not match the server",
+    "The service may be in the middle of an update. Reload in a minute.",
+  ],
+  unsupported: [
+    "stop",
+    "Unsupported",
+    "This browser cannot play the lecture",
+    "Open the link in a recent Chrome, Edge or Firefox.",
+  ],
+  ticketMissing: [
+    "stop",
+    "No ticket",
+    "This link has no ticket",
+    "Open the lecture from your course page, which gives you a personal link.",
+  ],
+  ticketExpired: ["stop", "Link expired", "Your link has expired", newLink],
+  ticketInvalid: ["stop", "Link not valid", "Your link is not valid", newLink],
+  ticketBusy: [
+    "warn",
+    "Link in use",
+    "Your link is open in too many places",
+    "Close it in your other tabs or devices. This page keeps trying.",
+  ],
+};
+
+export class Notice {
+  private readonly player = element("player", HTMLElement);
+  private readonly reload = element("reload", HTMLButtonElement);
+
+  constructor() {
+    this.reload.onclick = () => {
+      location.reload();
+    };
+  }
+
+  show({ state, aside = "" }: Situation, stream: string, supportCode: string): void {
+    const [tone, badge, headline, advice] = wordings[state];
+    Object.assign(this.player.dataset, { state, tone });
+    const texts = { badge, headline, advice, aside, stream, "support-code": supportCode };
+    for (const [id, text] of Object.entries(texts)) setText(element(id, HTMLElement), text);
+    element("support", HTMLElement).hidden = supportCode === "" || state === "live";
+    this.reload.hidden = state !== "outdated";
+    const title = `${badge} · ${stream === "" ? "Holdfast" : stream}`;
+    if (document.title !== title) document.title = title;
+  }
+}

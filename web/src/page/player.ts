@@ -1,0 +1,190 @@
+// Joins, runs the Worker, and keeps the page telling the truth.
+import type { FromWorker, Invitation, Picture, ToWorker, ViewerStatus } from "../terms";
+import { Controls } from "./controls";
+import { sleep } from "./dom";
+import { Joiner, recall, remember } from "./join";
+import type { JoinAnswer } from "./join";
+import { Notice } from "./notice";
+import type { PlayerState, Situation } from "./notice";
+import { Screen } from "./screen";
+import { Speaker } from "./speaker";
+import { Statistics } from "./statistics";
+
+const renderMs = 250;
+// While the core finds no seat, its contacts or its ticket may be out of date. Otherwise they age slowly.
+const rejoinSeatlessMs = 3000;
+const rejoinSeatedMs = 600_000;
+const restartMs = 2000;
+const refusalStates = {
+  version: "outdated",
+  unknownStream: "unknownStream",
+  seats: "full",
+  egress: "full",
+  cpu: "full",
+  unavailable: "unavailable",
+} as const;
+
+/** Thousands of pages meet the same event at once, and must not answer it at once. */
+function spread(ms: number): number {
+  return ms * (0.5 + Math.random());
+}
+
+/** For a page's own scripts and for tests; docs/player.md lists them. */
+function announce(name: "status" | "picture", detail: unknown): void {
+  dispatchEvent(new CustomEvent(`holdfast:${name}`, { detail }));
+}
+
+export class Player {
+  private readonly notice = new Notice();
+  private readonly screen = new Screen();
+  private readonly statistics = new Statistics();
+  private readonly speaker = new Speaker(this.render.bind(this));
+  private readonly controls = new Controls(this.speaker);
+  private readonly joiner = new Joiner();
+  private worker: Worker | undefined;
+  private invitation: Invitation | undefined;
+  private answer: JoinAnswer | undefined;
+  private status: ViewerStatus | undefined;
+  /** A state that nothing but a reload ends. */
+  private final: PlayerState | undefined;
+  private soundUnsupported = false;
+
+  async run(): Promise<void> {
+    if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal)) this.final = "unsupported";
+    document.addEventListener("visibilitychange", () => {
+      this.tell({ type: "visible", visible: !document.hidden });
+      this.render();
+    });
+    addEventListener("pagehide", this.tell.bind(this, { type: "leave" }));
+    setInterval(this.render.bind(this), renderMs);
+    this.render();
+
+    let joinedAt = -Infinity;
+    while (!this.final) {
+      if (this.isLost() || performance.now() - joinedAt > rejoinSeatedMs) {
+        joinedAt = performance.now();
+        this.accept(await this.joiner.join());
+      }
+      await sleep(spread(rejoinSeatlessMs));
+    }
+  }
+
+  private isLost(): boolean {
+    return !this.status || (!this.status.seated && ["joining", "reconnecting"].includes(this.status.state));
+  }
+
+  private accept(answer: JoinAnswer): void {
+    this.answer = answer;
+    if (answer.outcome === "invited") {
+      this.invitation = answer.invitation;
+      if (this.worker) this.tell({ type: "renew", invitation: answer.invitation });
+      else this.startWorker();
+    }
+    this.render();
+  }
+
+  private startWorker(): void {
+    if (this.worker || this.final || !this.invitation) return;
+    this.worker = new Worker("worker.js");
+    this.worker.onmessage = ({ data }: MessageEvent<FromWorker>) => {
+      this.hear(data);
+    };
+    this.worker.onerror = () => {
+      this.stopWorker();
+      setTimeout(this.startWorker.bind(this), spread(restartMs));
+    };
+    this.tell({ type: "start", invitation: this.invitation, visible: !document.hidden });
+  }
+
+  private stopWorker(): void {
+    this.worker?.terminate();
+    this.worker = this.status = undefined;
+  }
+
+  private tell(order: ToWorker): void {
+    this.worker?.postMessage(order);
+  }
+
+  private hear(message: FromWorker): void {
+    if (message.type === "unsupported") {
+      if (message.what === "sound") this.soundUnsupported = true;
+      else this.finish("unsupported");
+      return;
+    }
+    this.tell({ type: "taken", what: message.type });
+    if (message.type === "picture") this.onPicture(message.picture);
+    else if (message.type === "sound") this.speaker.play(message.sound, this.screen.lagMs);
+    else this.onStatus(message.status);
+  }
+
+  private onPicture(picture: Picture): void {
+    const wasFresh = this.screen.isFresh();
+    if (this.screen.paint(picture, this.status)) announce("picture", picture);
+    picture.image?.close();
+    if (!wasFresh) this.render();
+  }
+
+  private onStatus(status: ViewerStatus): void {
+    this.status = status;
+    if (status.seated) this.answer = undefined;
+    if (status.seated && recall().reloadedToUpdate) remember({ reloadedToUpdate: false });
+    if (status.state === "ended" || status.state === "notStarted") this.screen.clear();
+    if (this.situation().state === "outdated") this.update();
+    const { description: picture, lagMs: pictureLagMs } = this.screen;
+    this.statistics.update(status, { picture, pictureLagMs, sound: this.describeSound() });
+    this.render();
+    announce("status", status);
+  }
+
+  /** Reloads once. If the page that comes is no better, a second reload would only start a loop. */
+  private update(): void {
+    if (this.final) return;
+    if (recall().reloadedToUpdate) {
+      this.finish("outdated");
+      return;
+    }
+    remember({ reloadedToUpdate: true });
+    this.finish("updating");
+    setTimeout(location.reload.bind(location), spread(restartMs));
+  }
+
+  private finish(state: PlayerState): void {
+    this.final = state;
+    this.tell({ type: "leave" });
+    this.render();
+  }
+
+  private describeSound(): string {
+    if (this.soundUnsupported) return "not supported here";
+    if (!this.speaker.hasSound()) return "none";
+    const { offsetMs } = this.speaker;
+    if (offsetMs === undefined || this.speaker.isMuted()) return "Opus, off";
+    return `Opus, ${Math.abs(offsetMs).toFixed(0)} ms ${offsetMs < 0 ? "early" : "late"}`;
+  }
+
+  private situation(): Situation {
+    const { status, answer } = this;
+    if (this.final) return { state: this.final };
+    if (this.isLost() && answer?.outcome === "denied") {
+      return { state: answer.denial, aside: answer.denial === "ticketInvalid" ? answer.reason : "" };
+    }
+    const waiting = this.screen.hasPicture() ? "reconnecting" : "joining";
+    if (this.isLost() && waiting === "joining" && answer?.outcome === "unreachable")
+      return { state: "unreachable" };
+    if (!status) return { state: waiting };
+    if (status.state === "refused") {
+      const seconds = Math.max(1, Math.ceil(status.retryInMs / 1000));
+      return { state: refusalStates[status.refusal], aside: `Trying again in ${seconds} s` };
+    }
+    // The core cannot see a decoder or a Worker that has stopped. The page goes by what it has painted.
+    if (status.state === "live" && !document.hidden && !this.screen.isFresh()) return { state: waiting };
+    return { state: status.state };
+  }
+
+  private render(): void {
+    const situation = this.situation();
+    this.notice.show(situation, this.invitation?.stream ?? "", this.status?.supportCode ?? "");
+    this.screen.mark(situation.state === "live" || situation.state === "tooSlow");
+    this.controls.update(situation.state === "live", this.screen.hasPicture());
+  }
+}
