@@ -44,6 +44,7 @@ class Door : private PacketSink {
   EventLoop& loop_;
   UdpSocket socket_;
   WebTransportServer server_;
+  Instant now_;  // read once a turn; kLongAgo between turns
 };
 
 }  // namespace holdfast

@@ -19,8 +19,7 @@ using X509 = Owned<gnutls_x509_crt_t, gnutls_x509_crt_deinit>;
 
 constexpr days kBackdating{1};
 constexpr days kValidity{13};
-constexpr days kTerm{5};
-static_assert(kBackdating + 2 * kTerm < kValidity);
+static_assert(kBackdating + 2 * CertificateRotation::kLongestTerm < kValidity);
 constexpr std::size_t kMaxPemBytes = std::size_t{1} << 20;
 
 X509 make_x509() {
@@ -110,18 +109,19 @@ tl::expected<Certificate, std::string> load_certificate(const std::filesystem::p
   }
 }
 
-CertificateRotation::CertificateRotation(WallTime now)
-    : term_start_(now),
+CertificateRotation::CertificateRotation(WallTime now, std::chrono::seconds term)
+    : term_(std::min(term, kLongestTerm)),
+      term_start_(now),
       current_(make_self_signed_certificate(now)),
       next_(make_self_signed_certificate(now)) {}
 
 bool CertificateRotation::advance(WallTime now) {
   // After a long sleep or a step of the clock, neither certificate would last a term.
-  if (now < term_start_ - kBackdating || now + kTerm > next_.expires) {
-    *this = CertificateRotation(now);
+  if (now < term_start_ - kBackdating || now + term_ > next_.expires) {
+    *this = CertificateRotation(now, term_);
     return true;
   }
-  if (now < term_start_ + kTerm) return false;
+  if (now < term_start_ + term_) return false;
   term_start_ = now;
   current_ = std::exchange(next_, make_self_signed_certificate(now));
   return true;

@@ -33,11 +33,14 @@ Certificate make_self_signed_certificate(WallTime now = std::chrono::system_cloc
 tl::expected<Certificate, std::string> load_certificate(const std::filesystem::path& chain_file,
                                                         const std::filesystem::path& key_file);
 
-// Self-signed certificates in turn. Each is advertised for a whole term of 5 days before it is used, so a
-// contact stays good for at least that long.
+// Self-signed certificates in turn. Each is advertised for a whole term before it is used, so a contact
+// stays good for at least that long.
 class CertificateRotation {
  public:
-  explicit CertificateRotation(WallTime now = std::chrono::system_clock::now());
+  static constexpr std::chrono::seconds kLongestTerm = std::chrono::days{5};
+
+  explicit CertificateRotation(WallTime now = std::chrono::system_clock::now(),
+                               std::chrono::seconds term = kLongestTerm);
 
   // Call it now and then. True if current() and hashes() have changed.
   bool advance(WallTime now = std::chrono::system_clock::now());
@@ -47,6 +50,7 @@ class CertificateRotation {
   [[nodiscard]] std::vector<CertificateHash> hashes() const { return {current_.hash, next_.hash}; }
 
  private:
+  std::chrono::seconds term_;
   WallTime term_start_;
   Certificate current_;
   Certificate next_;

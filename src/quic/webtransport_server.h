@@ -20,8 +20,10 @@ class SessionListener {
   virtual ~SessionListener() = default;
 
   // The HTTP status for a CONNECT to `path`, which includes the query. kStatusOk is followed at once by
-  // on_opened(); after any other the connection is never heard of again.
-  virtual int authorise(ConnectionId connection, const Address& from, std::string_view path) = 0;
+  // on_opened(); after any other the connection is never heard of again. Only a browser sends an
+  // `origin`.
+  virtual int authorise(ConnectionId connection, const Address& from, std::string_view path,
+                        std::string_view origin) = 0;
   virtual void on_opened(Instant now, ConnectionId connection) = 0;
   virtual void on_message(Instant now, ConnectionId connection, ByteView message) = 0;
   // Not called after close().
@@ -37,7 +39,7 @@ class PacketSink {
 
 struct WebTransportLimits {
   // Connections with no session yet. Past this the oldest is dropped.
-  std::uint32_t max_pending = 2000;
+  std::uint32_t max_pending = 1000;
   std::uint32_t max_sessions = 20000;
   // Handshakes past this rate wait in a short queue, so that a storm takes a bounded share of the core.
   std::uint32_t handshakes_per_second = 500;
@@ -67,6 +69,8 @@ class WebTransportServer {
   void send(Instant now, ConnectionId connection, ByteView head, ByteView body = {});
   // Messages just sent still go out.
   void close(Instant now, ConnectionId connection);
+  // As close(), for every connection.
+  void close_all(Instant now);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <ngtcp2/ngtcp2_crypto.h>
+
+#include <memory>
+#include <string>
+
+#include "net/contact.h"
+#include "net/gnutls_support.h"
+
+namespace holdfast::quic {
+
+// Handshakes under way keep a replaced certificate alive.
+using SharedCredentials = std::shared_ptr<gnutls_certificate_credentials_st>;
+
+// The TLS 1.3 handshake of one connection.
+class TlsSession {
+ public:
+  static std::unique_ptr<TlsSession> for_server(SharedCredentials credentials);
+  // Verifies the server as a browser does. Throws std::runtime_error if `ca_file` is needed and unreadable.
+  static std::unique_ptr<TlsSession> for_client(const Contact& server, const std::string& ca_file);
+
+  TlsSession(unsigned flags, SharedCredentials credentials);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  void attach(ngtcp2_conn* connection);
+
+ private:
+  static int verify_pinned(gnutls_session_t session);
+
+  ngtcp2_crypto_conn_ref reference_{};
+  ngtcp2_conn* connection_ = nullptr;
+  Contact server_;
+  SharedCredentials credentials_;
+  Owned<gnutls_session_t, gnutls_deinit> session_;
+};
+
+}  // namespace holdfast::quic

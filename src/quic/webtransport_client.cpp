@@ -1,0 +1,136 @@
+#include "quic/webtransport_client.h"
+
+#include <algorithm>
+
+#include "base/terms.h"
+#include "quic/connection.h"
+
+namespace holdfast {
+namespace {
+
+// A client's connection ids are one random prefix and a count.
+constexpr std::size_t kIdPrefixBytes = 4;
+constexpr std::size_t kIdBytes = kIdPrefixBytes + 1;
+
+std::array<std::uint8_t, kIdPrefixBytes> random_prefix() {
+  std::array<std::uint8_t, kIdPrefixBytes> prefix{};
+  quic::fill_random(prefix);
+  return prefix;
+}
+
+}  // namespace
+
+class WebTransportClient::State final : quic::Connection::Owner {
+ public:
+  State(Instant now, const WebTransportTarget& target, WebTransportClientHost& host)
+      : host_(host),
+        connection_(now, *this, quic::TlsSession::for_client(target.contact, target.ca_file),
+                    quic::connect_request(format_host_port(target.contact.place), target.path)) {}
+
+  [[nodiscard]] bool owns(ByteView packet) const {
+    ngtcp2_version_cid ids{};
+    return !packet.empty() &&
+           ngtcp2_pkt_decode_version_cid(&ids, packet.data(), packet.size(), kIdBytes) == 0 &&
+           ids.dcidlen == kIdBytes && std::equal(id_prefix_.begin(), id_prefix_.end(), ids.dcid);
+  }
+
+  void on_packet(Instant now, ByteView packet) {
+    if (stage_ == Stage::kClosed || !owns(packet)) return;
+    inbox_.clear();
+    connection_.read(now, {}, packet, inbox_);
+    due_ = kLongAgo;
+    if (const auto response = connection_.take_headers()) {
+      if (response->status != "200") return end(now, "HTTP status " + response->status);
+      stage_ = Stage::kOpen;
+      host_.on_opened(now);
+    }
+    for (std::size_t i = 0; i < inbox_.size() && stage_ == Stage::kOpen; ++i)
+      host_.on_message(now, inbox_[i]);
+  }
+
+  void send(Instant now, ByteView message) {
+    if (stage_ != Stage::kOpen || message.size() > kMaxMessageBytes) return;
+    connection_.send_datagram(now, message, {});
+    due_ = kLongAgo;
+  }
+
+  void close(Instant now) {
+    if (stage_ != Stage::kClosed) connection_.close(now);
+    stage_ = Stage::kClosed;
+  }
+
+  Instant poll(Instant now) {
+    if (stage_ == Stage::kClosed) return kNever;
+    if (now < due_) return due_;
+    connection_.service(now);
+    if (connection_.failed()) {
+      end(now, connection_.failure());
+      return kNever;
+    }
+    due_ = std::max(connection_.deadline(), now + 1us);
+    return due_;
+  }
+
+  [[nodiscard]] const std::string& failure() const { return failure_; }
+
+ private:
+  enum class Stage : std::uint8_t { kConnecting, kOpen, kClosed };
+
+  void send_packet(const Address& /*to*/, ByteView packet) override { host_.send_packet(packet); }
+
+  ngtcp2_cid issue_id() override {
+    ngtcp2_cid id{.datalen = kIdBytes};
+    std::ranges::copy(id_prefix_, std::begin(id.data));
+    id.data[kIdPrefixBytes] = ids_issued_++;
+    return id;
+  }
+
+  void retire_id(const ngtcp2_cid& /*id*/) override {}
+
+  void end(Instant now, std::string failure) {
+    failure_ = std::move(failure);
+    close(now);
+    host_.on_closed(now);
+  }
+
+  WebTransportClientHost& host_;
+  std::array<std::uint8_t, kIdPrefixBytes> id_prefix_ = random_prefix();
+  std::uint8_t ids_issued_ = 0;
+  Stage stage_ = Stage::kConnecting;
+  Instant due_ = kLongAgo;
+  quic::Connection connection_;
+  quic::ByteList inbox_;
+  std::string failure_;
+};
+
+WebTransportClient::WebTransportClient(Instant now, const WebTransportTarget& target,
+                                       WebTransportClientHost& host)
+    : state_(std::make_unique<State>(now, target, host)) {}
+
+WebTransportClient::~WebTransportClient() = default;
+
+bool WebTransportClient::owns(ByteView packet) const {
+  return state_->owns(packet);
+}
+
+void WebTransportClient::on_packet(Instant now, ByteView packet) {
+  state_->on_packet(now, packet);
+}
+
+void WebTransportClient::send(Instant now, ByteView message) {
+  state_->send(now, message);
+}
+
+void WebTransportClient::close(Instant now) {
+  state_->close(now);
+}
+
+Instant WebTransportClient::poll(Instant now) {
+  return state_->poll(now);
+}
+
+const std::string& WebTransportClient::failure() const {
+  return state_->failure();
+}
+
+}  // namespace holdfast
