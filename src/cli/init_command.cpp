@@ -1,0 +1,29 @@
+#include <iostream>
+#include <memory>
+
+#include "commands.h"
+#include "config/load.h"
+#include "config/starter.h"
+
+namespace holdfast {
+namespace {
+
+std::function<int()> declare_init(CLI::App& app) {
+  const auto file = std::make_shared<std::string>(kInstalledConfig);
+  const auto plan = std::make_shared<FleetPlan>();
+  app.add_option("--config", *file, "The file to write")->envname("HOLDFAST_CONFIG")->capture_default_str();
+  app.add_option("--encoder", plan->encoder, "HOST[:PORT] where relays reach the encoder");
+  app.add_option("--relay", plan->relays, "HOST[:PORT] where students reach a relay; once for each");
+  app.add_option("--url", plan->url, "The one address that students open; by default, the first relay");
+  app.add_option("--stream", plan->stream, "The lecture's name")->capture_default_str();
+  return [file, plan] {
+    write_starter_config(*file, *plan);
+    std::cout << "Wrote " << *file << " with new credentials. Read it, and copy it to every server.\n";
+    return 0;
+  };
+}
+
+const RegisterCommand kInit({"init", "Write a fleet's config file, with new credentials", declare_init});
+
+}  // namespace
+}  // namespace holdfast

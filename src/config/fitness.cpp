@@ -1,0 +1,56 @@
+#include "config/fitness.h"
+
+#include <fmt/format.h>
+
+#include "config/places.h"
+
+namespace holdfast {
+namespace {
+
+void require_credential(std::string_view key, const std::string& address, std::string_view credential,
+                        bool is_set) {
+  if (is_set || address.empty() || is_loopback(parse_advertised(address, 1).value())) return;
+  throw std::invalid_argument(fmt::format(
+      "{} = {} is beyond loopback, which needs {}; `holdfast init` writes a file that has it, for --config",
+      key, address, credential));
+}
+
+void require_together(bool is_set, std::string_view key, bool other_is_set, std::string_view other) {
+  if (is_set && !other_is_set) throw std::invalid_argument(fmt::format("{} needs {} too", key, other));
+}
+
+}  // namespace
+
+void require_fit(const EncoderSettings& settings) {
+  const ServerSettings& server = settings.server;
+  require_credential("encoder.listen", settings.listen, "fleet.secret", !server.fleet_secret.empty());
+  require_credential("encoder.admin_listen", server.admin_listen, "fleet.admin_token",
+                     !server.admin_token.empty());
+}
+
+void require_fit(const RelaySettings& settings) {
+  const ServerSettings& server = settings.server;
+  const AccessSettings& access = settings.access;
+  const bool has_secret = !server.fleet_secret.empty();
+  const bool has_keys = !access.signing_keys.empty();
+  require_credential("relay.listen", settings.listen, "access.signing_keys", has_keys);
+  require_credential("relay.advertise", settings.advertise, "access.signing_keys", has_keys);
+  require_credential("relay.listen", settings.listen, "fleet.secret", has_secret);
+  require_credential("relay.fleet_listen", settings.fleet_listen, "fleet.secret", has_secret);
+  require_credential("fleet.encoder", settings.encoder, "fleet.secret", has_secret);
+  require_credential("relay.admin_listen", server.admin_listen, "fleet.admin_token",
+                     !server.admin_token.empty());
+
+  require_together(is_wildcard(parse_host_port(settings.listen).value()), "relay.listen on every address",
+                   !settings.advertise.empty(), "relay.advertise");
+  require_together(!settings.certificate.empty(), "relay.certificate", !settings.private_key.empty(),
+                   "relay.private_key");
+  require_together(!settings.private_key.empty(), "relay.private_key", !settings.certificate.empty(),
+                   "relay.certificate");
+  const bool has_platform = !access.platform_secrets.empty() || !access.platform_public_keys.empty();
+  require_together(has_platform, "a platform's key", !access.platform_audience.empty(),
+                   "access.platform_audience");
+  require_together(has_platform, "a platform's key", has_keys, "access.signing_keys");
+}
+
+}  // namespace holdfast

@@ -1,0 +1,209 @@
+#include "config/load.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <fstream>
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
+
+// Puts `where` in front of what `apply` throws.
+template <typename Apply>
+void at(const std::string& where, Apply apply) {
+  try {
+    apply();
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(where + ": " + error.what());
+  }
+}
+
+// A quoted TOML key may hold a line break.
+std::string one_line(std::string_view text) {
+  std::string line(text.substr(0, 64));
+  std::ranges::replace_if(line, [](unsigned char c) { return c < ' '; }, '?');
+  return line;
+}
+
+class ConfigFile {
+ public:
+  explicit ConfigFile(std::filesystem::path path) : path_(std::move(path)) {
+    if (path_.empty()) return;
+    at(path_.string(), [&] { root_ = parse(read()); });
+    for (const auto& [name, node] : root_) {
+      at(where(name, name.str()), [&, section = name.str(), table = node.as_table()] {
+        if (std::ranges::count(kSections, section) == 0) {
+          throw std::invalid_argument(fmt::format("is none of the sections {}", fmt::join(kSections, ", ")));
+        }
+        if (table == nullptr)
+          throw std::invalid_argument(fmt::format("must be a section, as in [{}]", section));
+      });
+    }
+    if (const toml::table* relays = root_["relays"].as_table()) list_relays(*relays);
+  }
+
+  [[nodiscard]] const std::map<std::uint32_t, const toml::table*>& relays() const { return relays_; }
+
+  void apply(const std::vector<Key>& keys, std::optional<std::uint32_t> relay) const {
+    for (const std::string_view section : kSections) {
+      const toml::table* table = root_[section].as_table();
+      if (table != nullptr && section != "relays") apply(keys, *table, section, section);
+    }
+    if (relay && relays_.contains(*relay)) {
+      apply(keys, *relays_.at(*relay), "relay", fmt::format("relays.{}", *relay));
+    }
+  }
+
+ private:
+  static constexpr std::array<std::string_view, 5> kSections{"fleet", "access", "encoder", "relay", "relays"};
+
+  [[nodiscard]] std::string read() const {
+    std::ifstream stream(path_, std::ios::binary);
+    std::string text(kMaxFileBytes + 1, '\0');
+    stream.read(text.data(), static_cast<std::streamsize>(text.size()));
+    if (!stream.is_open() || stream.bad())
+      throw std::invalid_argument(std::generic_category().message(errno));
+    if (!stream.eof()) throw std::invalid_argument("is larger than 1 MiB");
+    text.resize(static_cast<std::size_t>(stream.gcount()));
+    if (text.find('\0') != std::string::npos)
+      throw std::invalid_argument("is not UTF-8 text; save it as UTF-8");
+    return text;
+  }
+
+  static toml::table parse(std::string_view text) try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    // What the parser saw may be part of a secret that lost its quotes.
+    const std::string_view cause = error.description();
+    throw std::invalid_argument(fmt::format("line {}, column {}: {}", error.source().begin.line,
+                                            error.source().begin.column,
+                                            cause.substr(0, cause.find(", saw"))));
+  }
+
+  [[nodiscard]] std::string where(const toml::key& key, std::string_view name) const {
+    return fmt::format("{}: line {}: {}", path_.string(), key.source().begin.line, one_line(name));
+  }
+
+  void list_relays(const toml::table& relays) {
+    for (const auto& [name, node] : relays) {
+      std::uint32_t id = 0;
+      std::from_chars(name.begin(), name.end(), id);
+      if (!node.is_table() || name.str() != std::to_string(id) || id == UINT32_MAX) {
+        throw std::invalid_argument(where(name, fmt::format("relays.{}", name.str())) +
+                                    ": must be a section named by the relay's number, as in [relays.1]");
+      }
+      relays_[id] = node.as_table();
+    }
+  }
+
+  void apply(const std::vector<Key>& keys, const toml::table& table, std::string_view section,
+             std::string_view title) const {
+    for (const auto& [name, node] : table) {
+      at(where(name, fmt::format("{}.{}", title, name.str())),
+         [&, key = name.str(), &value = node] { assign(find_key(keys, section, key), value); });
+    }
+  }
+
+  static const Key& find_key(const std::vector<Key>& keys, std::string_view section, std::string_view name) {
+    if (name == "id") throw std::invalid_argument("the fleet shares this file, so give each relay its --id");
+    std::vector<std::string_view> known;
+    for (const Key& key : keys) {
+      if (key.section != section || key.name == "id") continue;
+      if (key.name == name) return key;
+      known.push_back(key.name);
+    }
+    throw std::invalid_argument(fmt::format("unknown key; this section has {}", fmt::join(known, ", ")));
+  }
+
+  void assign(const Key& key, const toml::node& value) const {
+    if (key.is_number()) {
+      if (value.is_string()) throw std::invalid_argument("must be a number, with no quotes");
+      key.set_number(value.is_number() ? value.value_or<double>(NAN) : NAN);
+    } else if (key.is_list()) {
+      if (!value.is_array()) throw std::invalid_argument(R"(must be a list, as in ["one", "two"])");
+      std::vector<std::string> texts;
+      for (const toml::node& item : *value.as_array()) texts.push_back(text_of(key, item));
+      key.set_list(texts);
+    } else {
+      key.set(text_of(key, value));
+    }
+  }
+
+  [[nodiscard]] std::string text_of(const Key& key, const toml::node& value) const {
+    if (!value.is_string()) throw std::invalid_argument("must be text in quotes");
+    const std::string& text = value.as_string()->get();
+    return key.form == Form::kPath && !text.empty() ? (path_.parent_path() / text).string() : text;
+  }
+
+  std::filesystem::path path_;
+  toml::table root_;
+  std::map<std::uint32_t, const toml::table*> relays_;
+};
+
+void apply_overrides(const std::vector<Key>& keys, const Sources& sources) {
+  for (const auto& entry : sources.variables) {
+    const std::string& name = entry.first;
+    const auto key = std::ranges::find(keys, name, &Key::variable);
+    if (key != keys.end()) {
+      at(name, [&] { key->set(entry.second); });
+    } else if (std::ranges::any_of(keys, [&](const Key& known) {
+                 return name.starts_with(Key{.section = known.section}.variable());
+               })) {
+      throw std::invalid_argument(one_line(name) + ": unknown setting");
+    }
+  }
+  for (const Key& key : keys) {
+    const auto flag = sources.flags.find(key.dotted());
+    if (flag != sources.flags.end()) at(key.flag(), [&] { key.set(flag->second); });
+  }
+}
+
+Settings merge(const ConfigFile& file, const Sources& sources, std::optional<std::uint32_t> relay) {
+  Settings settings;
+  const std::vector<Key> keys = bind_keys(settings);
+  file.apply(keys, relay);
+  apply_overrides(keys, sources);
+  settings.relay.id = relay;
+  ServerSettings shared = settings.relay.server;
+  shared.admin_listen = settings.encoder.server.admin_listen;
+  settings.encoder.server = shared;
+  return settings;
+}
+
+std::vector<RelaySettings> merge_relays(const ConfigFile& file, const Sources& sources) {
+  std::vector<RelaySettings> relays;
+  for (const auto& listed : file.relays()) relays.push_back(merge(file, sources, listed.first).relay);
+  return relays;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> read_environment() {
+  std::map<std::string, std::string> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const std::size_t equals = text.find('=');
+    if (text.starts_with("HOLDFAST_")) variables.emplace(text.substr(0, equals), text.substr(equals + 1));
+  }
+  return variables;
+}
+
+Settings load_settings(const Sources& sources) {
+  const ConfigFile file(sources.file);
+  merge_relays(file, {});
+  Settings overrides;
+  apply_overrides(bind_keys(overrides), sources);
+  return merge(file, sources, overrides.relay.id);
+}
+
+std::vector<RelaySettings> load_listed_relays(const Sources& sources) {
+  return merge_relays(ConfigFile(sources.file), sources);
+}
+
+}  // namespace holdfast

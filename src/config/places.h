@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+
+#include "net/addresses.h"
+
+// Addresses as they stand in settings. Nothing here asks DNS.
+namespace holdfast {
+
+// HOST or HOST:PORT.
+tl::expected<HostPort, std::string> parse_advertised(std::string_view text, std::uint16_t default_port);
+// https://HOST[:PORT], or http://, with no path.
+tl::expected<HostPort, std::string> parse_page_url(std::string_view text);
+
+// Any name but "localhost" may lead anywhere.
+bool is_loopback(const HostPort& place);
+bool is_wildcard(const HostPort& place);
+
+}  // namespace holdfast

@@ -1,0 +1,140 @@
+#include "config/starter.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "access/secrets.h"
+#include "config/load.h"
+#include "config/places.h"
+#include "net/descriptor.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::string_view kTemplate =
+    R"(# One Holdfast fleet. Every server reads this same file. It holds secrets, so keep it from students.
+# HOLDFAST_SECTION_KEY variables and flags override it. A relative path starts from this file's folder.
+
+[fleet]
+stream = {stream}
+# The one address that students open. Any relay, or a name for several, will do.
+url = {url}
+# Where relays reach the encoder, on UDP.
+encoder = {encoder}
+# Servers take nothing from a server that lacks this.
+secret = "{secret}"
+# Opens the fleet page (as the password, with any user name), the metrics and `holdfast status`.
+admin_token = "{admin_token}"
+log_level = "info"
+
+[access]
+# The first key signs the links that `holdfast ticket` makes, and all are accepted.
+signing_keys = ["{signing_key}"]
+# How many devices may use one personal ticket at a relay.
+max_devices = 2
+# How long a student who came in on a good ticket may stay, even if it expires.
+visit_hours = 4
+# To accept a learning platform's JWTs, name its keys (PEM or JWKS) or its HS256 secrets, and this fleet.
+# platform_public_keys = ["platform-jwks.json"]
+# platform_secrets = []
+# platform_issuer = "https://lms.example.edu"
+# platform_audience = "holdfast-physics-101"
+
+[encoder]
+listen = {encoder_listen}
+# The fleet page and metrics, on plain HTTP. Reach it by SSH, or name an address on a management network.
+admin_listen = "127.0.0.1:7401"
+# What FFmpeg opens. Without it the stream is a synthetic test picture.
+# input = "srt://127.0.0.1:9000?mode=listener"
+max_mbps = 6
+
+# What all relays have in common. Each key may be set again under [relays.ID].
+[relay]
+admin_listen = "127.0.0.1:7402"
+{transport}
+# Without these, a relay takes as many viewers as its CPU can serve.
+# max_viewers = 500
+# egress_mbps = 1000
+)";
+
+constexpr std::string_view kWithCertificate = R"(# Servers reach each other here, on UDP.
+fleet_listen = "0.0.0.0:7403"
+# A chain that is good for the host of fleet.url and for this relay's own name.
+certificate = "fullchain.pem"
+private_key = "privkey.pem")";
+
+constexpr std::string_view kOnLoopback = R"(# Browsers need HTTPS anywhere but on loopback.
+# certificate = "fullchain.pem"
+# private_key = "privkey.pem")";
+
+std::string quote(const std::string& text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value(text), toml::format_flags::none);
+  return out.str();
+}
+
+HostPort place_of(std::string_view flag, const std::string& text, std::uint16_t default_port) {
+  const auto place = parse_advertised(text, default_port);
+  if (!place) throw std::invalid_argument(fmt::format("{}: {}", flag, place.error()));
+  if (place->port == 0 || is_wildcard(*place)) {
+    throw std::invalid_argument(fmt::format("{}: needs an address that others can reach", flag));
+  }
+  return *place;
+}
+
+std::string listen_for(const HostPort& place) {
+  const char* any = place.host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+  return quote(format_host_port(is_loopback(place) ? place : HostPort{any, place.port}));
+}
+
+std::string starter_text(const FleetPlan& plan) {
+  if (plan.encoder.empty() != plan.relays.empty()) {
+    throw std::invalid_argument("--encoder and --relay go together");
+  }
+  const HostPort encoder = place_of("--encoder", plan.encoder.empty() ? "127.0.0.1" : plan.encoder, 7400);
+  std::vector<HostPort> relays;
+  relays.reserve(plan.relays.size());
+  for (const std::string& relay : plan.relays) relays.push_back(place_of("--relay", relay, 443));
+  if (relays.empty()) relays.push_back({"127.0.0.1", 4433});
+
+  const bool is_local = is_loopback(relays.front());
+  std::string url = (is_local ? "http://" : "https://") + format_host_port(relays.front());
+  if (!is_local && url.ends_with(":443")) url.resize(url.rfind(':'));
+  if (!plan.url.empty()) url = plan.url;
+  load_settings({.flags = {{"fleet.stream", plan.stream}, {"fleet.url", url}}});
+
+  std::string text =
+      fmt::format(kTemplate, fmt::arg("stream", quote(plan.stream)), fmt::arg("url", quote(url)),
+                  fmt::arg("encoder", quote(format_host_port(encoder))),
+                  fmt::arg("encoder_listen", listen_for(encoder)), fmt::arg("secret", make_secret()),
+                  fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
+                  fmt::arg("transport", is_local ? kOnLoopback : kWithCertificate));
+  for (std::size_t i = 0; i < relays.size(); ++i) {
+    text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
+                        listen_for(relays[i]), quote(format_host_port(relays[i])));
+    const bool shares_host = std::ranges::count(relays, relays[i].host, &HostPort::host) > 1;
+    if (!shares_host) continue;
+    text += fmt::format("admin_listen = \"127.0.0.1:{}\"\n", 7402 + 2 * i);
+    if (!is_local) text += fmt::format("fleet_listen = \"0.0.0.0:{}\"\n", 7403 + 2 * i);
+  }
+  return text;
+}
+
+}  // namespace
+
+void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan) {
+  const std::string text = starter_text(plan);
+  if (file.has_parent_path()) std::filesystem::create_directories(file.parent_path());
+  const Descriptor out(check_system(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640),
+                                    "cannot create " + file.string()));
+  if (::write(out.get(), text.data(), text.size()) != std::ssize(text)) {
+    throw std::system_error(errno, std::generic_category(), file.string());
+  }
+}
+
+}  // namespace holdfast

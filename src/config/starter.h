@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace holdfast {
+
+// A new fleet. With no encoder and no relays, it is one of each on loopback.
+struct FleetPlan {
+  std::string stream = "lecture";
+  std::string encoder;              // HOST[:PORT]
+  std::vector<std::string> relays;  // HOST[:PORT] of each, numbered from 1
+  std::string url;                  // by default, the first relay
+};
+
+// Writes a commented config with fresh credentials, which others cannot read. It never replaces a file.
+void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan);
+
+}  // namespace holdfast

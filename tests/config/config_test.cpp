@@ -1,0 +1,179 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "access/secrets.h"
+#include "access/ticket.h"
+#include "config/fitness.h"
+#include "config/load.h"
+#include "config/starter.h"
+#include "console/links.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+template <typename Act>
+std::string complaint(Act act) try {
+  act();
+  return "accepted";
+} catch (const std::exception& error) {
+  EXPECT_THAT(error.what(), Not(HasSubstr("\n")));
+  return error.what();
+}
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() { std::filesystem::create_directory(folder); }
+  ~ConfigTest() override { std::filesystem::remove_all(folder); }
+
+  Settings load(const std::string& text) {
+    std::ofstream(sources.file, std::ios::binary) << text;
+    return load_settings(sources);
+  }
+
+  std::string refusal(const std::string& text) {
+    return complaint([&] {
+      const Settings settings = load(text);
+      require_fit(settings.encoder);
+      require_fit(settings.relay);
+    });
+  }
+
+  const std::filesystem::path folder = testing::TempDir() + make_secret();
+  Sources sources{.file = folder / "fleet.toml"};
+};
+
+TEST_F(ConfigTest, EachSourceOverridesTheOneBefore) {
+  const std::string text = "[relay]\nsite = 'all'\nmax_viewers = 5\n[relays.7]\nsite = 'own'\n";
+  EXPECT_EQ(load(text).relay.site, "all");
+  sources.flags["relay.id"] = "7";
+  EXPECT_EQ(load(text).relay.site, "own");
+  EXPECT_EQ(load(text).relay.max_viewers, 5);
+  sources.variables["HOLDFAST_RELAY_SITE"] = "variable";
+  EXPECT_EQ(load(text).relay.site, "variable");
+  sources.flags["relay.site"] = "flag";
+  EXPECT_EQ(load(text).relay.site, "flag");
+}
+
+TEST_F(ConfigTest, BothServersShareTheFleetSectionOnly) {
+  const Settings settings =
+      load("fleet.stream = 'optics'\nrelay.admin_listen = '127.0.0.1:9'\nencoder.max_mbps = 3");
+  EXPECT_EQ(settings.encoder.server.stream, "optics");
+  EXPECT_EQ(settings.relay.server.stream, "optics");
+  EXPECT_EQ(settings.encoder.server.admin_listen, "");
+  EXPECT_EQ(settings.encoder.max_mbps, 3);
+}
+
+TEST_F(ConfigTest, ReadsAFileSavedOnWindows) {
+  const Settings settings = load("\xEF\xBB\xBF[relay]\r\nsite = \"Süd\" # note\r\ncertificate = 'a.pem'\r\n");
+  EXPECT_EQ(settings.relay.site, "Süd");
+  EXPECT_EQ(settings.relay.certificate, folder / "a.pem");
+  EXPECT_THAT(refusal(std::string("\xFF\xFE[\0r\0", 6)), HasSubstr("save it as UTF-8"));
+}
+
+TEST_F(ConfigTest, RefusesAMistakeByName) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"[relay]\nmax_veiwers = 1", "line 2: relay.max_veiwers: unknown key"},
+      {"[Relay]", "Relay: is none of the sections"},
+      {"relay = 1", "relay: must be a section"},
+      {"[relays.3]\nSite = 'x'", "relays.3.Site: unknown key"},
+      {"[relays.north]", "relays.north: must be a section named by the relay's number"},
+      {"[relays.03]", "relays.03"},
+      {"relay.id = 3", "--id"},
+      {"relay.max_viewers = -1", "relay.max_viewers: must be a whole number"},
+      {"relay.max_viewers = 1.5", "relay.max_viewers: must be a whole number"},
+      {"relay.max_viewers = true", "relay.max_viewers: must be a whole number"},
+      {"relay.max_viewers = '5'", "no quotes"},
+      {"encoder.max_mbps = nan", "encoder.max_mbps: must be a number"},
+      {"relay.listen = 443", "relay.listen: must be text"},
+      {"relay.listen = '127.0.0.1:65536'", "needs a port"},
+      {"relay.advertise = '0.0.0.0'", "not a wildcard"},
+      {"relay.site = \"a\\nb\"", "control character"},
+      {"relay.\"a\\nb\" = 1", "unknown key"},
+      {"fleet.stream = '<b>'", "fleet.stream: must be"},
+      {"fleet.url = 'lecture.example.edu'", "fleet.url: must be https://"},
+      {"access.signing_keys = 'one'", "must be a list"},
+      {"[fleet]\n[fleet]", "line 2"},
+      {"relay.certificate = 'a.pem'", "needs relay.private_key"},
+  };
+  for (const auto& [text, expected] : cases) EXPECT_THAT(refusal(text), HasSubstr(expected));
+  EXPECT_THAT(refusal(std::string(2 << 20, '#')), HasSubstr("larger than 1 MiB"));
+  EXPECT_THAT(complaint([&] { load_settings({.file = folder}); }), HasSubstr("directory"));
+  EXPECT_THAT(complaint([&] { load_settings({.file = folder / "none"}); }), HasSubstr("No such file"));
+}
+
+TEST_F(ConfigTest, RefusesABadVariableOrFlagByName) {
+  sources.flags["relay.max_viewers"] = "5x";
+  EXPECT_THAT(refusal(""), HasSubstr("--max-viewers: must be"));
+  sources.variables["HOLDFAST_FLEET_SECRTE"] = "x";
+  EXPECT_THAT(refusal(""), HasSubstr("HOLDFAST_FLEET_SECRTE: unknown"));
+}
+
+TEST_F(ConfigTest, NeverQuotesASecret) {
+  for (const char* text : {"fleet.secret = 'hunter2'", "fleet.secret = hunter2", "fleet.secret = trhunter2",
+                           "access.signing_keys = ['hunter2']"}) {
+    EXPECT_THAT(refusal(text), testing::AllOf(HasSubstr("line 1"), Not(HasSubstr("hunter"))));
+  }
+}
+
+TEST_F(ConfigTest, NothingStartsBeyondLoopbackWithoutCredentials) {
+  EXPECT_EQ(refusal("relay.listen = '[::1]:1'\nfleet.encoder = 'localhost:2'"), "accepted");
+  EXPECT_THAT(refusal("encoder.listen = '0.0.0.0:1'"), HasSubstr("needs fleet.secret"));
+  EXPECT_THAT(refusal("fleet.encoder = 'encoder.example.edu:1'"), HasSubstr("needs fleet.secret"));
+  EXPECT_THAT(refusal("relay.fleet_listen = '[::]:1'"), HasSubstr("needs fleet.secret"));
+  EXPECT_THAT(refusal("relay.listen = '192.0.2.1:1'"), HasSubstr("needs access.signing_keys"));
+  EXPECT_THAT(refusal("relay.advertise = 'proxy.example.edu'"), HasSubstr("needs access.signing_keys"));
+  EXPECT_THAT(refusal("relay.admin_listen = '0.0.0.0:1'"), HasSubstr("needs fleet.admin_token"));
+  EXPECT_THAT(refusal("encoder.admin_listen = '0.0.0.0:1'"), HasSubstr("needs fleet.admin_token"));
+  sources.variables["HOLDFAST_ACCESS_SIGNING_KEYS"] = make_secret() + ',' + make_secret();
+  EXPECT_THAT(refusal("relay.listen = '192.0.2.1:1'"), HasSubstr("needs fleet.secret"));
+  sources.variables["HOLDFAST_FLEET_SECRET"] = make_secret();
+  EXPECT_EQ(refusal("relay.listen = '192.0.2.1:1'"), "accepted");
+  EXPECT_THAT(refusal("relay.listen = '0.0.0.0:1'"), HasSubstr("needs relay.advertise"));
+}
+
+TEST_F(ConfigTest, TheStarterFileIsFitPrivateAndNeverReplaced) {
+  write_starter_config(sources.file,
+                       {.encoder = "e.example.edu", .relays = {"r1.example.edu", "[2001:db8::1]:8443"}});
+  const Settings settings = load_settings(sources);
+  EXPECT_EQ(settings.url, "https://r1.example.edu");
+  EXPECT_NO_THROW(require_fit(settings.encoder));
+  std::vector<std::string> listens;
+  for (const RelaySettings& relay : load_listed_relays(sources)) {
+    EXPECT_NO_THROW(require_fit(relay));
+    listens.push_back(relay.listen);
+  }
+  EXPECT_THAT(listens, ElementsAre("0.0.0.0:443", "[::]:8443"));
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(sources.file).permissions() & perms::others_all, perms::none);
+  EXPECT_THAT(complaint([&] { write_starter_config(sources.file, {}); }), HasSubstr("exists"));
+  EXPECT_EQ(load_settings(sources).relay.server.fleet_secret, settings.relay.server.fleet_secret);
+}
+
+TEST_F(ConfigTest, ALinkSaysWhatWasOrdered) {
+  write_starter_config(sources.file, {});
+  const Settings settings = load_settings(sources);
+  const auto links =
+      make_links(settings, {.holders = {"a", "b"}, .valid = "90m", .from = "2027-02-01T09:00+01:00"});
+  ASSERT_EQ(links.size(), 2);
+  ASSERT_THAT(links[1], testing::StartsWith("http://127.0.0.1:4433/#ticket="));
+  const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
+  const auto verified =
+      Keyring(settings.relay.access).verify(links[1].substr(links[1].find('=') + 1), "lecture", start);
+  ASSERT_TRUE(verified);
+  EXPECT_EQ(verified->ticket.holder, "b");
+  EXPECT_EQ(verified->ticket.starts, start);
+  EXPECT_EQ(verified->ticket.expires, start + 90min);
+  EXPECT_THAT(complaint([&] { make_links(settings, {.valid = "4"}); }), HasSubstr("--valid"));
+  EXPECT_THAT(complaint([&] { make_links(settings, {.from = "2027-02-30T09:00Z"}); }), HasSubstr("--from"));
+  EXPECT_THAT(complaint([&] { make_links(settings, {.holders = {"\xff"}}); }), HasSubstr("--for"));
+}
+
+}  // namespace
+}  // namespace holdfast
