@@ -36,7 +36,7 @@ struct RelaySpan {
 struct LossSpec {
   enum class Model : std::uint8_t { kBernoulli, kGilbertElliott };
   Model model{};
-  Range pct;  // Bernoulli; the rest is Gilbert-Elliott
+  Range pct;  // for Gilbert-Elliott, only the stated average
   Range good_pct;
   Range bad_pct;
   Range good_mean_ms;

@@ -56,7 +56,7 @@ class TcpEnd {
   };
 
   void on_acknowledgement(TrueTime now, const TcpSegment& segment);
-  void on_arrived(TrueTime now, std::uint32_t number);
+  void on_arrived(TrueTime now, std::uint32_t number, bool just_now);
   void on_timer(TrueTime now);
   void mark_lost(Sent& sent);
   TcpSegment transmit(TrueTime now, std::size_t position);

@@ -121,6 +121,8 @@ class World {
   void plan_leaves(std::uint32_t cohort, std::uint32_t first_viewer);
   [[nodiscard]] ViewerPlan plan_viewer(std::uint32_t cohort, const WaveSpec& wave,
                                        const std::vector<double>& home_weights) const;
+  [[nodiscard]] bool inside_one_site(Party server, Party other_server) const;
+  [[nodiscard]] SitePlan way_to_core(Party server) const;
 
   Scenario scenario_;
   std::uint64_t seed_;
