@@ -104,7 +104,8 @@ std::vector<std::string> Field::names() const {
 std::vector<Field> Field::items(std::size_t at_least, std::size_t at_most) const {
   if (!value_->is_array()) expected("a list");
   if (value_->size() < at_least || value_->size() > at_most) {
-    const auto wanted = at_least == at_most ? std::to_string(at_most) : fmt::format("{} to {}", at_least, at_most);
+    const auto wanted =
+        at_least == at_most ? std::to_string(at_most) : fmt::format("{} to {}", at_least, at_most);
     refuse(fmt::format("must have {} entries, not {}", wanted, value_->size()));
   }
   std::vector<Field> all;

@@ -92,7 +92,8 @@ TargetSpec read_target(const Field& field, const Scenario& scenario) {
 Direction read_way(const Field& event, Disruption kind) {
   const auto field = event.find("direction");
   if (!field) return Direction::kBoth;
-  constexpr std::array kWays{Direction::kBoth, Direction::kOut, Direction::kIn, Direction::kOut, Direction::kIn};
+  constexpr std::array kWays{Direction::kBoth, Direction::kOut, Direction::kIn, Direction::kOut,
+                             Direction::kIn};
   if (kind == Disruption::kReplay) return kWays.at(field->choice({"both", "out", "in", "up", "down"}));
   if (kind == Disruption::kPartition) return kWays.at(field->choice({"both", "out", "in"}));
   return kWays.at(field->choice({"both", "up", "down"}));
@@ -139,7 +140,8 @@ void read_details(const Field& field, const Scenario& scenario, FaultSpec& event
       read_partition(field, scenario, event);
       break;
     case Disruption::kDegrade:
-      std::tie(event.loss_pct, event.delay_ms) = read_either(field, "loss_pct", kPercent, "delay_ms", kMilliseconds);
+      std::tie(event.loss_pct, event.delay_ms) =
+          read_either(field, "loss_pct", kPercent, "delay_ms", kMilliseconds);
       break;
     case Disruption::kClock:
       std::tie(event.step_ms, event.drift_ppm) =
@@ -162,7 +164,8 @@ void read_timing(const Field& field, const EventRule& rule, const Scenario& scen
     repeat->allow({"every_s", "until_s"});
     event.repeat = {(*repeat)["every_s"].range(kPeriodSeconds), (*repeat)["until_s"].range(kSeconds)};
     const double span_s = std::min(event.repeat->until_s.high, scenario.duration_s) - event.at_s.low;
-    if (span_s / event.repeat->every_s.low > kMaxOccurrences) repeat->refuse("happens more than 100000 times");
+    if (span_s / event.repeat->every_s.low > kMaxOccurrences)
+      repeat->refuse("happens more than 100000 times");
   }
 }
 
@@ -188,7 +191,8 @@ FaultSpec read_event(const Field& field, const Scenario& scenario) {
   read_details(field, scenario, event);
   if (is_relative(event.who)) field["who"].refuse("this role only has a meaning on one side of a partition");
   if (rule.acts_on == (is_viewers(event.who) ? ActsOn::kServers : ActsOn::kViewers)) {
-    field["who"].refuse(std::string(rule.name) + " acts only on " + (is_viewers(event.who) ? "servers" : "viewers"));
+    field["who"].refuse(std::string(rule.name) + " acts only on " +
+                        (is_viewers(event.who) ? "servers" : "viewers"));
   }
   return event;
 }

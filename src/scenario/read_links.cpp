@@ -74,7 +74,8 @@ LinkSpec read_link(const Field& field, std::string name) {
   if (const auto share = field.find("duplicate_pct")) link.duplicate_pct = share->range(kPercent);
   if (const auto mtu = field.find("mtu_bytes")) link.mtu_bytes = mtu->range({68, 65'536});
   if (const auto blocked = field.find("udp_blocked")) link.udp_blocked = blocked->flag();
-  for (const Field& entry : field.optional_items("breaks", kMaxBreaks)) link.breaks.push_back(read_break(entry));
+  for (const Field& entry : field.optional_items("breaks", kMaxBreaks))
+    link.breaks.push_back(read_break(entry));
   return link;
 }
 

@@ -49,7 +49,7 @@ std::string read_new_name(const Field& field, const std::vector<Named>& earlier)
 
 SiteSpec read_site(const Field& field, const std::vector<SiteSpec>& earlier) {
   field.allow({"name", "relays", "core_rtt_ms", "core_loss_pct", "max_viewers", "egress_mbps"});
-  SiteSpec site{read_new_name(field["name"], earlier),    read_relay_span(field["relays"]),
+  SiteSpec site{read_new_name(field["name"], earlier),     read_relay_span(field["relays"]),
                 field["core_rtt_ms"].range(kMilliseconds), field["core_loss_pct"].range(kPercent),
                 field["max_viewers"].whole({0, 1e9}),      field["egress_mbps"].number(kMbps)};
   if (site.name.size() > kMaxNameBytes) field["name"].refuse(fmt::format("is over {} bytes", kMaxNameBytes));
@@ -102,8 +102,8 @@ void read_arrivals(const Field& field, CohortSpec& cohort) {
 }
 
 CohortSpec read_cohort(const Field& field, const Scenario& scenario) {
-  field.allow({"name", "link", "count", "relays", "zipf", "joins", "leaves", "silent_pct", "shared", "decode_fps",
-               "retry_ms", "witness"});
+  field.allow({"name", "link", "count", "relays", "zipf", "joins", "leaves", "silent_pct", "shared",
+               "decode_fps", "retry_ms", "witness"});
   CohortSpec cohort;
   cohort.name = read_new_name(field["name"], scenario.cohorts);
   cohort.link = read_reference(field["link"], scenario.links);
@@ -137,8 +137,8 @@ ChecksSpec read_checks(const Field& field) {
     checks.key_free.push_back({from_s, ends[1].number({from_s, kSeconds.high})});
   }
   if (const auto refusals = field.find("refusals")) {
-    checks.refusals =
-        refusals->choice({"none", "required"}) == 0 ? ChecksSpec::Refusals::kNone : ChecksSpec::Refusals::kRequired;
+    checks.refusals = refusals->choice({"none", "required"}) == 0 ? ChecksSpec::Refusals::kNone
+                                                                  : ChecksSpec::Refusals::kRequired;
   }
   for (const Field& entry : field.optional_items("min_admitted", kMaxListEntries)) {
     entry.allow({"at_s", "count"});
@@ -157,8 +157,9 @@ RelaySpan read_relay_span(const Field& field) {
 
 void require_relays(const Field& field, RelaySpan span, const Scenario& scenario) {
   for (std::uint32_t id = span.first; id <= span.last;) {
-    const auto site = std::ranges::find_if(
-        scenario.sites, [id](const SiteSpec& each) { return each.relays.first <= id && id <= each.relays.last; });
+    const auto site = std::ranges::find_if(scenario.sites, [id](const SiteSpec& each) {
+      return each.relays.first <= id && id <= each.relays.last;
+    });
     if (site == scenario.sites.end()) field.refuse(fmt::format("no site has relay {}", id));
     id = site->relays.last + 1;
   }
@@ -180,7 +181,8 @@ Scenario parse_scenario(std::string_view text) {
   for (const Field& site : top["sites"].items(1, kMaxListEntries)) {
     scenario.sites.push_back(read_site(site, scenario.sites));
   }
-  for (const std::string& name : top["links"].names()) scenario.links.push_back(read_link(top["links"][name], name));
+  for (const std::string& name : top["links"].names())
+    scenario.links.push_back(read_link(top["links"][name], name));
   for (const Field& cohort : top["cohorts"].items(0, kMaxListEntries)) {
     scenario.cohorts.push_back(read_cohort(cohort, scenario));
   }
@@ -195,7 +197,8 @@ Scenario load_scenario(const std::string& path) try {
   std::ifstream file(path, std::ios::binary);
   std::string text(kMaxScenarioBytes + 1, '\0');
   file.read(text.data(), static_cast<std::streamsize>(text.size()));
-  if (!file.is_open() || file.bad()) throw std::system_error(errno, std::generic_category(), "cannot read it");
+  if (!file.is_open() || file.bad())
+    throw std::system_error(errno, std::generic_category(), "cannot read it");
   text.resize(static_cast<std::size_t>(file.gcount()));
   return parse_scenario(text);
 } catch (const std::runtime_error& error) {

@@ -8,11 +8,10 @@ TrueTime shifted(TrueTime at, TrueTime start) {
 }
 
 // In the order of Disruption.
-constexpr std::array kNotedKinds{FaultKind::kOutage,       FaultKind::kRate,   FaultKind::kBloat,
-                                 FaultKind::kStall,        FaultKind::kPause,  FaultKind::kHide,
-                                 FaultKind::kDecoderReset, FaultKind::kReload, FaultKind::kRebind,
-                                 FaultKind::kSleep,        FaultKind::kKill,   FaultKind::kPartition,
-                                 FaultKind::kDegrade,      FaultKind::kReplay, FaultKind::kClock};
+constexpr std::array kNotedKinds{
+    FaultKind::kOutage, FaultKind::kRate,         FaultKind::kBloat,   FaultKind::kStall,  FaultKind::kPause,
+    FaultKind::kHide,   FaultKind::kDecoderReset, FaultKind::kReload,  FaultKind::kRebind, FaultKind::kSleep,
+    FaultKind::kKill,   FaultKind::kPartition,    FaultKind::kDegrade, FaultKind::kReplay, FaultKind::kClock};
 
 void note_run(const World& world, TrueTime start, RecordStore& store) {
   const ChecksSpec& checks = world.scenario().checks;
@@ -46,7 +45,8 @@ void note_viewer(const World& world, const ViewerPlan& plan, TrueTime start, Rec
   for (const BreakPlan& each : plan.breaks) {
     for (TrueTime from = each.first; from < std::min(world.end(), plan.leave_at); from += each.every) {
       if (from + each.length <= plan.join_at) continue;
-      store.note(FaultNote{FaultKind::kBreak, FaultTarget::kViewer, plan.index, start + from, start + from + each.length});
+      store.note(FaultNote{FaultKind::kBreak, FaultTarget::kViewer, plan.index, start + from,
+                           start + from + each.length});
     }
   }
 }
@@ -56,8 +56,8 @@ void note_viewer(const World& world, const ViewerPlan& plan, TrueTime start, Rec
 void note_world(const World& world, TrueTime start, RecordStore& store) {
   note_run(world, start, store);
   for (const RelayPlan& relay : world.relays()) {
-    store.note(RelayNote{relay.id, world.scenario().sites[relay.site].name, world.sites()[relay.site].core_rtt,
-                         relay.max_viewers});
+    store.note(RelayNote{relay.id, world.scenario().sites[relay.site].name,
+                         world.sites()[relay.site].core_rtt, relay.max_viewers});
   }
   for (const ViewerPlan& plan : world.viewers()) note_viewer(world, plan, start, store);
 }

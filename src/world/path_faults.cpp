@@ -31,7 +31,8 @@ Duration PathFaults::bloat(TrueTime now, Direction way) const {
   Duration extra{};
   for (const Fault& fault : faults_) {
     if (fault.kind != Disruption::kBloat || !fault.active(now) || !fault.acts_on(way)) continue;
-    extra += fault.delay * std::min({now - fault.from, fault.until - now, kBloatRamp}).count() / kBloatRamp.count();
+    extra += fault.delay * std::min({now - fault.from, fault.until - now, kBloatRamp}).count() /
+             kBloatRamp.count();
   }
   return extra;
 }

@@ -138,7 +138,8 @@ void Schedule::fire(const Occurrence& occurrence, TrueTime now, const IsAdmitted
   for (const Party target : targets) {
     Fault fault = draw_fault(spec, now, occurrence.random.fork(kNumbers).fork(label_of(target)));
     fault.peers = peers;
-    for (const Party member : members(target)) busy_until_[member] = std::max(busy_until_[member], fault.until);
+    for (const Party member : members(target))
+      busy_until_[member] = std::max(busy_until_[member], fault.until);
     for (const Party each : spec.kind == Disruption::kRate ? std::vector{target} : members(target)) {
       fault.target = each;
       out.push_back(fault);
@@ -160,7 +161,8 @@ std::vector<Party> Schedule::choose(const TargetSpec& spec, Random random, TrueT
       const std::vector<Party> all = members(party);
       return std::ranges::none_of(all, admitted) || std::ranges::any_of(all, busy);
     });
-    const auto wanted = static_cast<std::size_t>(Range{spec.pick.low, std::floor(spec.pick.high) + 1}.draw(random));
+    const auto wanted =
+        static_cast<std::size_t>(Range{spec.pick.low, std::floor(spec.pick.high) + 1}.draw(random));
     const std::size_t count = std::min(wanted, chosen.size());
     std::ranges::partial_sort(chosen, chosen.begin() + static_cast<std::ptrdiff_t>(count), {},
                               [&](Party party) { return random.fork(party.index).next(); });
@@ -174,7 +176,8 @@ std::vector<Party> Schedule::members(Party target) const {
   if (target.role != Party::Role::kGroup) return {target};
   const GroupPlan& group = world_.groups()[target.index];
   std::vector<Party> all(group.size);
-  for (std::uint32_t member = 0; member < group.size; ++member) all[member] = Party::viewer(group.first_viewer + member);
+  for (std::uint32_t member = 0; member < group.size; ++member)
+    all[member] = Party::viewer(group.first_viewer + member);
   return all;
 }
 

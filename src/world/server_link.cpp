@@ -43,7 +43,8 @@ Arrivals ServerLink::receive(TrueTime now, PacketShape packet, Party from) {
     arrives = in_.pass(now, packet.wire_bytes, mbps_);
     if (!arrives || in_loss_.loses(*arrives)) return {};
   }
-  return faults_.quiet(now) ? Arrivals(*arrives) : faults_.filter(now, Direction::kIn, from, Arrivals(*arrives));
+  return faults_.quiet(now) ? Arrivals(*arrives)
+                            : faults_.filter(now, Direction::kIn, from, Arrivals(*arrives));
 }
 
 }  // namespace holdfast

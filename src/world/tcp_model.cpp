@@ -157,8 +157,8 @@ TcpSegment TcpEnd::transmit(TrueTime now, std::size_t position) {
 TcpSegment TcpEnd::acknowledgement() {
   owes_acknowledgement_ = false;
   TcpSegment segment{.complete = complete_, .newest = newest_};
-  for (auto each = early_.lower_bound(std::max(newest_, 64U) - 64); each != early_.end() && each->first < newest_;
-       ++each) {
+  for (auto each = early_.lower_bound(std::max(newest_, 64U) - 64);
+       each != early_.end() && each->first < newest_; ++each) {
     segment.before |= std::uint64_t{1} << (newest_ - 1 - each->first);
   }
   return segment;
@@ -180,8 +180,8 @@ TrueTime TcpOverLink::poll(TrueTime now) {
     arrive(now, entry.mapped().first, std::move(entry.mapped().second));
     transmit(now);
   }
-  return std::min(
-      {viewer_end_.deadline(), relay_end_.deadline(), under_way_.empty() ? kForever : under_way_.begin()->first});
+  return std::min({viewer_end_.deadline(), relay_end_.deadline(),
+                   under_way_.empty() ? kForever : under_way_.begin()->first});
 }
 
 void TcpOverLink::transmit(TrueTime now) {

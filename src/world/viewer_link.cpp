@@ -13,7 +13,8 @@ Random stream_of(const World& world, std::uint32_t viewer, Label label) {
 
 SharedLink::SharedLink(const GroupPlan& plan) : mbps_(plan.mbps), queue_(plan.queue), faults_(Random(0)) {}
 
-ViewerLink::Lane::Lane(const LinkSpec& link, const DirectionSpec& spec, double rate_mbps, Random shape, Random own)
+ViewerLink::Lane::Lane(const LinkSpec& link, const DirectionSpec& spec, double rate_mbps, Random shape,
+                       Random own)
     : mbps(rate_mbps),
       queue(from_milliseconds(spec.queue_ms.draw(own))),
       loss(spec.loss, own.fork(kLoss)),

@@ -20,8 +20,8 @@ TrueTime draw_time(const WaveSpec& wave, Random& random) {
 
 BreakPlan plan_break(const BreakSpec& spec, Random random) {
   const double every_s = spec.every_s.draw(random);
-  return {from_seconds(every_s * random.unit()), from_seconds(every_s), from_milliseconds(spec.ms.draw(random)),
-          spec.effect};
+  return {from_seconds(every_s * random.unit()), from_seconds(every_s),
+          from_milliseconds(spec.ms.draw(random)), spec.effect};
 }
 
 }  // namespace
@@ -44,7 +44,8 @@ void World::plan_servers() {
   encoder_rtt_ = from_milliseconds(scenario_.encoder_link.rtt_ms.draw(draws));
   for (const SiteSpec& spec : scenario_.sites) {
     for (std::uint32_t id = spec.relays.first; id <= spec.relays.last; ++id) {
-      relays_.push_back({RelayId{id}, static_cast<std::uint32_t>(sites_.size()), spec.max_viewers, spec.egress_mbps});
+      relays_.push_back(
+          {RelayId{id}, static_cast<std::uint32_t>(sites_.size()), spec.max_viewers, spec.egress_mbps});
     }
     sites_.push_back({from_milliseconds(spec.core_rtt_ms.draw(draws)), spec.core_loss_pct.draw(draws) / 100});
   }
@@ -102,7 +103,8 @@ ViewerPlan World::plan_viewer(std::uint32_t cohort, const WaveSpec& wave,
     plan.breaks.push_back(plan_break(each, (each.sync ? whole_class : draws).fork(plan.breaks.size())));
   }
   const auto home = std::ranges::lower_bound(home_weights, draws.unit() * home_weights.back());
-  plan.contacts.push_back(RelayId{spec.relays.first + static_cast<std::uint32_t>(home - home_weights.begin())});
+  plan.contacts.push_back(
+      RelayId{spec.relays.first + static_cast<std::uint32_t>(home - home_weights.begin())});
   plan.home_site = relay(plan.contacts.front()).site;
   while (plan.contacts.size() < std::min(kContactsEach, relays_.size())) {
     const RelayId other = relays_[draws.below(relays_.size())].id;
@@ -125,7 +127,8 @@ void World::plan_leaves(std::uint32_t cohort, std::uint32_t first_viewer) {
   std::ranges::sort(departures);
   std::vector<std::uint32_t> to_come(spec.count);
   std::iota(to_come.begin(), to_come.end(), first_viewer);
-  std::ranges::stable_sort(to_come, std::greater{}, [&](std::uint32_t viewer) { return viewers_[viewer].join_at; });
+  std::ranges::stable_sort(to_come, std::greater{},
+                           [&](std::uint32_t viewer) { return viewers_[viewer].join_at; });
   std::vector<std::uint32_t> present;
   for (const auto& [at, silently] : departures) {
     for (; !to_come.empty() && viewers_[to_come.back()].join_at < at; to_come.pop_back()) {
@@ -166,7 +169,8 @@ bool World::inside_one_site(Party server, Party other_server) const {
 }
 
 SitePlan World::way_to_core(Party server) const {
-  return server.role == Party::Role::kEncoder ? SitePlan{encoder_rtt_, 0} : sites_[relay(RelayId{server.index}).site];
+  return server.role == Party::Role::kEncoder ? SitePlan{encoder_rtt_, 0}
+                                              : sites_[relay(RelayId{server.index}).site];
 }
 
 }  // namespace holdfast
