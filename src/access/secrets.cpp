@@ -27,10 +27,11 @@ std::string make_secret() {
   return to_hex(bits);
 }
 
-std::string make_proof(std::string_view secret, std::string_view purpose) {
+std::string drain_proof(std::string_view fleet_secret, std::string_view life) {
+  const std::string purpose = "drain " + std::string(life);
   Digest digest;
-  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, secret.data(), secret.size(), purpose.data(), purpose.size(),
-                             digest.data()) == 0,
+  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, fleet_secret.data(), fleet_secret.size(), purpose.data(),
+                             purpose.size(), digest.data()) == 0,
             "GnuTLS has HMAC-SHA-256");
   return to_hex(digest);
 }

@@ -8,8 +8,9 @@ namespace holdfast {
 // 256 random bits, in hexadecimal.
 std::string make_secret();
 
-// Shows that its maker holds `secret`, for `purpose` alone: HMAC-SHA-256, in hexadecimal.
-std::string make_proof(std::string_view secret, std::string_view purpose);
+// What a relay demands before it drains. The admin token only reads, since it crosses the network at every
+// scrape. `life` is drawn at each start, so a proof that was overheard is good for nothing later.
+std::string drain_proof(std::string_view fleet_secret, std::string_view life);
 
 // Takes the same time wherever the two differ.
 bool same_secret(std::string_view one, std::string_view other);

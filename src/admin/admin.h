@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,7 +28,7 @@ struct DemoControl {
   std::function<std::string()> act;
 };
 
-// Hooks are called on the admin listener's thread.
+// Hooks are called on other threads, from the making of the handler until its end.
 struct EncoderHooks {
   std::function<EncoderStatus()> status;
   std::function<std::vector<Figure>()> figures;  // optional

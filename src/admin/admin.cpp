@@ -1,0 +1,108 @@
+#include "admin/admin.h"
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "access/secrets.h"
+#include "admin/guard.h"
+#include "admin/metrics.h"
+#include "admin/status_json.h"
+#include "net/clock.h"
+
+namespace holdfast {
+
+namespace embedded {
+std::string_view fleet_page();
+std::string_view fleet_script();
+std::string_view fleet_style();
+}  // namespace embedded
+
+namespace {
+
+constexpr const char* kJson = "application/json";
+constexpr const char* kMetrics = "text/plain; version=0.0.4; charset=utf-8";
+
+HttpResponse answer(const char* content_type, std::string_view body) {
+  return {.content_type = content_type, .body = std::string(body)};
+}
+
+HttpResponse plain(int status, const std::string& line) {
+  return {.status = status, .body = line + '\n'};
+}
+
+// Samples on a thread of its own, so that the page has a history to show to whoever opens it after a fault.
+class EncoderAdmin {
+ public:
+  EncoderAdmin(std::string stream, EncoderHooks hooks)
+      : stream_(std::move(stream)), hooks_(std::move(hooks)) {}
+
+  HttpResponse handle(const HttpRequest& request) {
+    const std::string route = request.method + ' ' + std::string(request.path());
+    if (route == "GET /") return answer("text/html; charset=utf-8", embedded::fleet_page());
+    if (route == "GET /fleet.js") return answer("text/javascript", embedded::fleet_script());
+    if (route == "GET /fleet.css") return answer("text/css", embedded::fleet_style());
+    if (route == "GET /healthz") return plain(200, "ok");
+    if (route == "GET /readyz") {
+      return hooks_.status().source == SourceState::kLive ? plain(200, "ready")
+                                                          : plain(503, "the source is not live");
+    }
+    for (const DemoControl& control : hooks_.controls) {
+      if (route == "POST /control/" + control.name) return plain(200, control.act());
+    }
+    const std::lock_guard lock(mutex_);
+    if (route == "GET /status") return answer(kJson, encoder_status_json(stream_, watch_, hooks_.controls));
+    if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(stream_, watch_, hooks_));
+    return plain(404, "no such page");
+  }
+
+ private:
+  void sample(const std::stop_token& stop) {
+    std::condition_variable_any sleep;
+    std::unique_lock lock(mutex_);
+    while (!stop.stop_requested()) {
+      watch_.observe(monotonic_now(), hooks_.status());
+      sleep.wait_for(lock, stop, kWatchPeriod, [] { return false; });
+    }
+  }
+
+  std::string stream_;
+  EncoderHooks hooks_;
+  std::mutex mutex_;
+  FleetWatch watch_;
+  std::jthread sampler_{[this](const std::stop_token& stop) { sample(stop); }};
+};
+
+HttpResponse readiness(const RelayStatus& status) {
+  if (status.draining) return plain(503, "draining");
+  return status.attached ? plain(200, "ready") : plain(503, "not attached to the encoder");
+}
+
+}  // namespace
+
+HttpHandler encoder_admin(const ServerSettings& settings, EncoderHooks hooks) {
+  const auto admin = std::make_shared<EncoderAdmin>(settings.stream, std::move(hooks));
+  return guarded(settings.admin_token,
+                 [admin](const HttpRequest& request) { return admin->handle(request); });
+}
+
+HttpHandler relay_admin(const ServerSettings& settings, RelayHooks hooks) {
+  auto handle = [settings, relay = std::move(hooks), life = make_secret()](const HttpRequest& request) {
+    const std::string route = request.method + ' ' + std::string(request.path());
+    if (route == "GET /healthz") return plain(200, "ok");
+    if (route == "GET /readyz") return readiness(relay.status());
+    if (route == "GET /metrics") return answer(kMetrics, relay_metrics(settings.stream, relay));
+    if (route == "GET /status")
+      return answer(kJson, relay_status_json(settings.stream, relay.id, relay.status(), life));
+    if (route != "POST /drain")
+      return plain(404, "no such page; the fleet page is at the encoder's admin address");
+    if (!same_secret(request.header("x-holdfast-command"), drain_proof(settings.fleet_secret, life))) {
+      return plain(403, "a drain needs fleet.secret; use `holdfast drain`");
+    }
+    relay.drain();
+    return plain(200, "draining");
+  };
+  return guarded(settings.admin_token, std::move(handle));
+}
+
+}  // namespace holdfast

@@ -1,0 +1,121 @@
+#include "admin/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/diagnosis.h"
+
+namespace holdfast {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// One byte that is not UTF-8 in one label would make Prometheus drop the whole scrape.
+std::string as_utf8(const std::string& text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace)).get<std::string>();
+}
+
+class Sheet {
+ public:
+  Sheet(const std::string& role, const std::string& stream,
+        const std::function<std::vector<Figure>()>& figures) {
+    add("build_info", "The server's role and versions", 1,
+        {{"role", role},
+         {"stream", stream},
+         {"version", HOLDFAST_VERSION},
+         {"protocol", std::to_string(kProtocolVersion)}});
+    if (!figures) return;
+    for (const Figure& figure : figures()) {
+      add(figure.name, figure.help, figure.value,
+          figure.label.empty() ? Labels{} : Labels{{figure.label, figure.label_value}});
+    }
+  }
+
+  template <typename Number>
+  void add(const std::string& name, const std::string& help, Number value, Labels labels = {}) {
+    const std::string full_name = "holdfast_" + name;
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      using enum prometheus::MetricType;
+      family = families_.insert(family, {full_name, help, name.ends_with("_total") ? Counter : Gauge});
+    }
+    const auto number = static_cast<double>(value);
+    family->metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
+  }
+
+  void add_load(const std::string& prefix, const Load& load, const Labels& labels = {}) {
+    add(prefix + "_members", "Viewers who count toward the common frame", load.members, labels);
+    add(prefix + "_guests", "Viewers who are joining, catching up or stalled", load.guests, labels);
+    add(prefix + "_lossy_viewers", "Viewers whose own link loses over 5%", load.lossy, labels);
+    add(prefix + "_free_seats", "How many more viewers fit", load.free_seats, labels);
+  }
+
+  [[nodiscard]] std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+}  // namespace
+
+std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks) {
+  const EncoderStatus& status = watch.status();
+  Sheet sheet("encoder", stream, hooks.figures);
+  sheet.add("source_live", "1 while the source gives pictures", status.source == SourceState::kLive);
+  sheet.add("common_frame_age_seconds", "The age of the newest common frame", to_seconds(status.common_age));
+  sheet.add("frames_total", "Frames made", status.frames);
+  sheet.add("frame_bytes_total", "Bytes of frames made", status.frame_bytes);
+  sheet.add("skipped_captures_total", "Captures that were not encoded", status.skipped_captures);
+  sheet.add("anchors_total", "Anchors made", status.anchors);
+  sheet.add("key_frames_total", "Key frames made, shared and join keys alike", status.keys);
+  sheet.add("reports_total", "Reports heard from relays", status.reports);
+  sheet.add("fleet_relays", "Relays attached", status.fleet.relays);
+  sheet.add_load("fleet", status.fleet);
+  sheet.add("fleet_freezes_total", "Freezes that viewers told of", watch.freezes());
+  sheet.add("fleet_refusals_total", "Joins refused", watch.refusals());
+  for (const Finding& finding : diagnose(watch)) {
+    sheet.add("trouble", "The fleet page's verdict: 0 good, 1 warning, 2 bad", raw(finding.level),
+              {{"area", finding.area}});
+  }
+  for (const ChildStatus& child : status.children) {
+    const Labels labels{{"relay", std::to_string(raw(child.relay))}, {"site", as_utf8(child.site)}};
+    sheet.add_load("branch", child.load, labels);
+    sheet.add("branch_round_trip_seconds", "From the encoder to the relay", to_seconds(child.round_trip),
+              labels);
+    sheet.add("branch_loss_ratio", "Of packets from the encoder to the relay", child.loss, labels);
+  }
+  return sheet.text();
+}
+
+std::string relay_metrics(const std::string& stream, const RelayHooks& hooks) {
+  const RelayStatus status = hooks.status();
+  Sheet sheet("relay", stream, hooks.figures);
+  sheet.add("relay_attached", "1 while it hears its parent", status.attached);
+  sheet.add("relay_draining", "1 once it has been told to drain", status.draining);
+  sheet.add("relay_children", "Relays that it feeds", status.children);
+  sheet.add("relay_connections", "Viewers' connections, standbys included", status.connections);
+  sheet.add_load("relay", status.own);
+  sheet.add("relay_freezes_total", "Freezes that its viewers told of", status.own.freezes);
+  sheet.add("relay_refusals_total", "Joins refused", status.own.refusals);
+  sheet.add("relay_redirects_total", "Joins sent to another relay", status.redirects);
+  sheet.add("relay_sent_bytes_total", "Bytes sent to viewers", status.sent_bytes);
+  sheet.add("relay_repair_bytes_total", "Bytes of parity and resends", status.repair_bytes);
+  sheet.add("relay_dropped_connections_total", "Connections closed for misbehaving",
+            status.dropped_connections);
+  if (hooks.certificate_expiry) {
+    sheet.add("relay_certificate_expiry_timestamp_seconds", "When its certificate ends",
+              std::chrono::system_clock::to_time_t(hooks.certificate_expiry()));
+  }
+  for (std::size_t i = 1; hooks.doorman != nullptr && i < kTicketFaultCount; ++i) {
+    const auto fault = static_cast<TicketFault>(i);
+    sheet.add("relay_ticket_refusals_total", "Requests refused for their ticket",
+              hooks.doorman->refusals(fault), {{"reason", name(fault)}});
+  }
+  return sheet.text();
+}
+
+}  // namespace holdfast
