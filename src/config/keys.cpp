@@ -90,6 +90,8 @@ std::vector<Key> bind_keys(Settings& settings) {
       {"encoder", "admin_listen", &encoder.server.admin_listen, kListen,
        "HOST:PORT for the fleet page and metrics"},
       {"encoder", "input", &encoder.input, kAny, "What FFmpeg opens; without it the stream is synthetic"},
+      {"encoder", "audio_input", &encoder.audio_input, kAny, "Where sound comes from, if not from the input"},
+      {"encoder", "input_passphrase", &encoder.input_passphrase},
       {"encoder", "max_mbps", &encoder.max_mbps, kAny, "The stream's highest rate", 0.1, 1000},
 
       {"relay", "id", &relay.id, kAny, "This relay's number, which selects [relays.ID]", 0, 4'294'967'294},

@@ -51,7 +51,8 @@ struct RelaySettings {
   std::string fleet_listen;               // UDP, for other servers; by default a free port
   std::string certificate;                // PEM files; without them it pins certificates of its own
   std::string private_key;
-  std::optional<std::uint32_t> max_viewers;  // without it, egress and CPU are the only limits
+  std::uint32_t certificate_term_s = 5 * 86400;  // how long each pinned certificate serves
+  std::optional<std::uint32_t> max_viewers;      // without it, egress and CPU are the only limits
   double egress_mbps = 10000;
   std::uint32_t threads = 1;
   double drain_timeout_s = 20;

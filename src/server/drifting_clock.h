@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <csignal>
+
+#include "base/time.h"
+#include "net/certificate.h"
+#include "net/clock.h"
+
+namespace holdfast {
+
+// A server's clocks. They are the machine's, unless a trial's `clock` event has skewed them.
+class DriftingClock {
+ public:
+  [[nodiscard]] Instant now() const { return from_machine(monotonic_now()); }
+
+  [[nodiscard]] Instant from_machine(Instant machine) const {
+    return own_origin_ + scaled(machine - machine_origin_, rate_);
+  }
+
+  [[nodiscard]] Instant to_machine(Instant own) const {
+    return own == kNever ? kNever : machine_origin_ + scaled(own - own_origin_, 1 / rate_);
+  }
+
+  // The only method that any thread may call.
+  [[nodiscard]] WallTime wall() const { return std::chrono::system_clock::now() + wall_step_.load(); }
+
+  // SIGRTMIN sets the drift in parts per million, and the next signal steps the wall clock in milliseconds.
+  void on_signal(int signal, int value) {
+    if (signal == SIGRTMIN && value > -1'000'000) {
+      const Instant machine = monotonic_now();
+      own_origin_ = from_machine(machine);
+      machine_origin_ = machine;
+      rate_ = 1 + value * 1e-6;
+    } else if (signal == SIGRTMIN + 1) {
+      wall_step_ = wall_step_.load() + std::chrono::milliseconds(value);
+    }
+  }
+
+ private:
+  static Duration scaled(Duration span, double factor) {
+    return Duration{static_cast<std::int64_t>(static_cast<double>(span.count()) * factor)};
+  }
+
+  Instant machine_origin_;
+  Instant own_origin_;
+  double rate_ = 1;
+  std::atomic<Duration> wall_step_{};
+};
+
+}  // namespace holdfast

@@ -1,0 +1,71 @@
+#include "server/encoder_server.h"
+
+#include <algorithm>
+
+#include "server/log.h"
+#include "server/open_source.h"
+
+namespace holdfast {
+namespace {
+
+// Logs each relay of `these` that is not among `those`.
+void log_difference(std::string_view event, const EncoderStatus& these, const EncoderStatus& those) {
+  for (const ChildStatus& child : these.children) {
+    if (std::ranges::find(those.children, child.relay, &ChildStatus::relay) == those.children.end()) {
+      log_event(LogLevel::kInfo, event, {{"relay", raw(child.relay)}, {"site", child.site}});
+    }
+  }
+}
+
+}  // namespace
+
+EncoderServer::EncoderServer(const EncoderSettings& settings, std::vector<DemoControl> controls)
+    : basics_(settings.server, {.role = NodeRole::kEncoder},
+              [this](int signal) {
+                if (signal == SIGTERM) {
+                  stop();
+                }
+              }),
+      fleet_(basics_.loop(), resolve_setting("listen", settings.listen), settings.server.fleet_secret,
+             [this](const Address& from, ByteView message) {
+               encoder_.on_server_message(basics_.clock().now(), from, message);
+             }),
+      source_(open_source(settings, basics_.loop())),
+      encoder_(basics_.clock().now(),
+               {.seed = draw_seed(), .stream = settings.server.stream, .max_mbps = settings.max_mbps},
+               *source_, fleet_, basics_.recorder()),
+      admin_(settings.server,
+             encoder_admin(settings.server, {.status = [this] { return published_.get().status; },
+                                             .figures =
+                                                 [this] {
+                                                   return std::vector{refused_datagrams_figure(
+                                                       published_.get().refused_datagrams)};
+                                                 },
+                                             .controls = std::move(controls)})) {}
+
+void EncoderServer::run() {
+  log_event(LogLevel::kInfo, "encoder started", {{"fleet_port", fleet_port()}, {"admin_port", admin_port()}});
+  const DriftingClock& clock = basics_.clock();
+  Instant housekeeping = kLongAgo;
+  basics_.loop().run([&](Instant machine_now) {
+    const Instant now = clock.from_machine(machine_now);
+    const Instant due = encoder_.poll(now);
+    fleet_.flush();
+    if (now >= housekeeping) {
+      housekeeping = now + kHousekeepingPeriod;
+      keep_house(now);
+    }
+    return clock.to_machine(std::min(due, housekeeping));
+  });
+  log_event(LogLevel::kInfo, "encoder stopped");
+}
+
+void EncoderServer::keep_house(Instant now) {
+  const EncoderStatus before = published_.get().status;
+  EncoderStatus status = encoder_.status(now);
+  log_difference("relay joined", status, before);
+  log_difference("relay left", before, status);
+  published_.publish({std::move(status), fleet_.refused_datagrams()});
+}
+
+}  // namespace holdfast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "admin/admin.h"
+#include "encoder/encoder.h"
+#include "server/fleet_socket.h"
+#include "server/server_basics.h"
+#include "server/snapshot.h"
+#include "settings/settings.h"
+
+namespace holdfast {
+
+// The encoder core on real sockets. It takes over the process's signals.
+class EncoderServer {
+ public:
+  // Listens at once, or throws with one line that names the cause.
+  explicit EncoderServer(const EncoderSettings& settings, std::vector<DemoControl> controls = {});
+
+  [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
+  [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }
+
+  // Until SIGINT, SIGTERM or stop().
+  void run();
+  // From any thread.
+  void stop() { basics_.loop().stop(); }
+
+ private:
+  struct Published {
+    EncoderStatus status;
+    std::uint64_t refused_datagrams = 0;
+  };
+
+  void keep_house(Instant now);
+
+  ServerBasics basics_;
+  FleetSocket fleet_;
+  std::unique_ptr<Source> source_;
+  Encoder encoder_;
+  Snapshot<Published> published_;
+  AdminListener admin_;
+};
+
+}  // namespace holdfast

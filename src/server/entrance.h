@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "access/doorman.h"
+#include "http/message.h"
+#include "server/drifting_clock.h"
+#include "server/snapshot.h"
+#include "settings/settings.h"
+
+namespace holdfast {
+
+struct WatchDecision {
+  HttpResponse response;  // status 200 lets the viewer in
+  TicketHold hold;        // to be kept for as long as the connection
+};
+
+// Every request that a student can make of a relay: the page, /join, and /watch on either carrier.
+// Thread-safe.
+class Entrance {
+ public:
+  Entrance(const RelaySettings& settings, const DriftingClock& clock);
+
+  [[nodiscard]] HttpResponse answer(const HttpRequest& request) const;
+  [[nodiscard]] WatchDecision watch(const HttpRequest& request);
+
+  // What /join offers, best first.
+  void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }
+  [[nodiscard]] Doorman& doorman() { return doorman_; }
+
+ private:
+  [[nodiscard]] HttpResponse join(const HttpRequest& request) const;
+  [[nodiscard]] bool trusts_origin(std::string_view origin) const;
+
+  std::string stream_;
+  std::string advertised_host_;
+  bool asks_for_tickets_;
+  const DriftingClock& clock_;
+  Doorman doorman_;
+  Snapshot<std::vector<std::string>> contacts_;
+};
+
+}  // namespace holdfast

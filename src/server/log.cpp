@@ -1,0 +1,77 @@
+#include "server/log.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxWaitingLines = 4096;
+
+struct Level {
+  std::string_view name;
+  spdlog::level::level_enum value;
+};
+constexpr std::array<Level, 5> kLevels{{{"debug", spdlog::level::debug},
+                                        {"info", spdlog::level::info},
+                                        {"warn", spdlog::level::warn},
+                                        {"error", spdlog::level::err},
+                                        {"off", spdlog::level::off}}};
+
+spdlog::logger& logger() {
+  static const auto writer = std::make_shared<spdlog::details::thread_pool>(kMaxWaitingLines, 1);
+  static const auto instance = [] {
+    auto made = std::make_shared<spdlog::async_logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>(),
+                                                       writer, spdlog::async_overflow_policy::overrun_oldest);
+    made->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ",%v})", spdlog::pattern_time_type::utc);
+    return made;
+  }();
+  return *instance;
+}
+
+std::string join(std::string text, Fields fields) {
+  for (const Field& field : fields) {
+    text += text.empty() ? "" : ",";
+    text += field.json();
+  }
+  return text;
+}
+
+}  // namespace
+
+Field::Field(std::string_view name, std::string_view text)
+    : json_(fmt::format("\"{}\":{}", name,
+                        nlohmann::json(text).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))) {
+}
+
+std::string Field::number_member(std::string_view name, double number) {
+  return std::isfinite(number) ? fmt::format("\"{}\":{}", name, std::round(number * 1000) / 1000)
+                               : fmt::format("\"{}\":null", name);
+}
+
+void set_log_level(const std::string& level) {
+  const auto* found = std::ranges::find(kLevels, level, &Level::name);
+  if (found == kLevels.end()) {
+    throw std::runtime_error("log level: must be debug, info, warn, error or off");
+  }
+  logger().set_level(found->value);
+}
+
+void log_event(LogLevel level, std::string_view event, Fields fields) {
+  const Level& chosen = kLevels.at(static_cast<std::size_t>(level));
+  if (logger().should_log(chosen.value)) {
+    logger().log(chosen.value, join(join({}, {{"level", chosen.name}, {"event", event}}), fields));
+  }
+}
+
+void announce(Fields fields) {
+  std::cout << '{' << join({}, fields) << "}\n" << std::flush;
+}
+
+}  // namespace holdfast

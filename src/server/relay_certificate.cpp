@@ -1,0 +1,45 @@
+#include "server/relay_certificate.h"
+
+#include <stdexcept>
+
+#include "server/log.h"
+
+namespace holdfast {
+
+RelayCertificate::RelayCertificate(const RelaySettings& settings, WallTime now)
+    : chain_file_(settings.certificate), key_file_(settings.private_key), read_stamps_(stamps()) {
+  if (chain_file_.empty()) {
+    rotation_.emplace(now, std::chrono::seconds(settings.certificate_term_s));
+  } else if (auto loaded = load_certificate(chain_file_, key_file_)) {
+    loaded_ = *std::move(loaded);
+  } else {
+    throw std::runtime_error(loaded.error());
+  }
+}
+
+bool RelayCertificate::refresh(WallTime now, bool reread) {
+  if (rotation_) {
+    return rotation_->advance(now);
+  }
+  if (const Stamps before = std::exchange(read_stamps_, stamps()); before == read_stamps_ && !reread) {
+    return false;
+  }
+  auto loaded = load_certificate(chain_file_, key_file_);
+  if (!loaded) {
+    log_event(LogLevel::kError, "certificate not reloaded", {{"cause", loaded.error()}});
+    return false;
+  }
+  loaded_ = *std::move(loaded);
+  return true;
+}
+
+std::vector<CertificateHash> RelayCertificate::pins() const {
+  return rotation_ ? rotation_->hashes() : std::vector<CertificateHash>();
+}
+
+RelayCertificate::Stamps RelayCertificate::stamps() const {
+  std::error_code missing;  // gives a stamp of its own
+  return {last_write_time(chain_file_, missing), last_write_time(key_file_, missing)};
+}
+
+}  // namespace holdfast

@@ -1,0 +1,211 @@
+#include "server/relay_server.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "config/places.h"
+#include "net/contact.h"
+#include "server/log.h"
+
+namespace holdfast {
+namespace {
+
+// Drawn ids stay clear of those that people choose.
+constexpr std::uint32_t kFirstDrawnId = 100'000'000;
+constexpr std::uint32_t kDrawnIds = 900'000'000;
+
+Address fleet_address(const RelaySettings& settings, const Address& root) {
+  if (!settings.fleet_listen.empty()) {
+    return resolve_setting("fleet-listen", settings.fleet_listen);
+  }
+  if (is_loopback(root)) {
+    return is_ipv4(root) ? loopback_address(0) : Address{.ip = root.ip};
+  }
+  return *parse_address(is_ipv4(root) ? "0.0.0.0:0" : "[::]:0");
+}
+
+HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening_port) {
+  return settings.advertise.empty() ? HostPort{parse_host_port(settings.listen).value().host, listening_port}
+                                    : parse_advertised(settings.advertise, listening_port).value();
+}
+
+}  // namespace
+
+RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
+    : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
+      drain_timeout_(from_seconds(settings.drain_timeout_s)),
+      reread_(std::move(reread)),
+      basics_(settings.server, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
+      certificate_(settings, basics_.clock().wall()),
+      entrance_(settings, basics_.clock()),
+      root_(resolve_setting("encoder", settings.encoder)),
+      fleet_(basics_.loop(), fleet_address(settings, root_), settings.server.fleet_secret,
+             [this](const Address& from, ByteView message) {
+               relay_->on_server_message(basics_.clock().now(), from, message);
+             }),
+      ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), entrance_, relay_),
+      advertised_(advertised_place(settings, viewer_port())),
+      log_(basics_.clock().now(), id_, settings.encoder),
+      gauge_({.at = monotonic_now()}),
+      admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
+  if (contact().size() > kMaxContactBytes) {
+    throw std::runtime_error("advertise: the host name is " +
+                             std::to_string(contact().size() - kMaxContactBytes) + " characters too long");
+  }
+  const Instant now = basics_.clock().now();
+  relay_.emplace(now,
+                 RelayConfig{.seed = draw_seed(),
+                             .id = id_,
+                             .stream = settings.server.stream,
+                             .site = settings.site,
+                             .contact = contact(),
+                             .root = root_,
+                             .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
+                             .egress_mbps = settings.egress_mbps},
+                 static_cast<RelayHost&>(*this), basics_.recorder());
+  publish(relay_->status(now));
+}
+
+std::string RelayServer::contact() const {
+  return format_contact({advertised_, certificate_.pins()});
+}
+
+void RelayServer::run() {
+  log_event(LogLevel::kInfo, "relay started",
+            {{"relay", raw(id_)},
+             {"contact", contact()},
+             {"fleet_port", fleet_port()},
+             {"admin_port", admin_port()}});
+  const DriftingClock& clock = basics_.clock();
+  Instant housekeeping = kLongAgo;
+  basics_.loop().run([&](Instant machine_now) {
+    const Instant now = clock.from_machine(machine_now);
+    if (now >= housekeeping) {
+      housekeeping = now + kHousekeepingPeriod;
+      keep_house(now);
+    }
+    const Instant due = clock.to_machine(std::min(relay_->poll(now), housekeeping));
+    fleet_.flush();
+    return std::min(due, ports_.flush(machine_now));
+  });
+  log_event(LogLevel::kInfo, "relay stopped", {{"relay", raw(id_)}});
+}
+
+void RelayServer::send_to_server(const Address& to, ByteView head, ByteView body) {
+  fleet_.send_to_server(to, head, body);
+}
+
+void RelayServer::send_to_viewer(ConnectionId connection, ByteView head, ByteView body) {
+  ports_.send(connection, head, body);
+}
+
+void RelayServer::close_viewer(ConnectionId connection) {
+  ports_.close(connection);
+}
+
+void RelayServer::visit_ended(const Visit& visit) {
+  log_.visit_ended(visit);
+}
+
+RelayHooks RelayServer::admin_hooks() {
+  return {.id = id_,
+          .status = [this] { return published_.get().status; },
+          .figures = [this] { return published_.get().figures; },
+          .drain = [this] { basics_.loop().post([this] { drain(); }); },
+          .certificate_expiry = [this] { return published_.get().certificate_expiry; },
+          .doorman = &entrance_.doorman()};
+}
+
+void RelayServer::on_signal(int signal) {
+  if (signal == SIGHUP) {
+    reload();
+  } else if (std::exchange(terminated_, true)) {
+    basics_.loop().stop();
+  } else {
+    drain();
+  }
+}
+
+void RelayServer::reload() {
+  refresh_certificate(true);
+  try {
+    if (reread_) {
+      entrance_.doorman().reload(reread_());
+      log_event(LogLevel::kInfo, "ticket keys reloaded");
+    }
+  } catch (const std::exception& error) {
+    log_event(LogLevel::kError, "ticket keys not reloaded", {{"cause", error.what()}});
+  }
+}
+
+void RelayServer::refresh_certificate(bool reread) {
+  try {
+    if (certificate_.refresh(basics_.clock().wall(), reread)) {
+      relay_->set_contact(contact());
+      ports_.set_certificate(certificate_.current());
+      log_event(LogLevel::kInfo, "certificate renewed", {{"relay", raw(id_)}, {"contact", contact()}});
+    }
+  } catch (const std::exception& error) {
+    log_event(LogLevel::kError, "certificate not reloaded", {{"cause", error.what()}});
+  }
+}
+
+void RelayServer::drain() {
+  if (drain_deadline_ == kNever) {
+    const Instant now = basics_.clock().now();
+    drain_deadline_ = now + drain_timeout_;
+    relay_->drain(now);
+    const RelayStatus status = relay_->status(now);
+    log_event(LogLevel::kInfo, "draining",
+              {{"relay", raw(id_)}, {"viewers", status.own.members + status.own.guests}});
+    publish(status);
+  }
+}
+
+void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
+  const std::uint32_t viewers = status.own.members + status.own.guests;
+  if (drain_deadline_ != kNever && viewers + status.children == 0) {
+    log_event(LogLevel::kInfo, "drained",
+              {{"relay", raw(id_)}, {"seconds", to_seconds(now - (drain_deadline_ - drain_timeout_))}});
+    basics_.loop().stop();
+  } else if (now >= drain_deadline_) {
+    log_event(LogLevel::kWarn, "drain timed out",
+              {{"relay", raw(id_)}, {"viewers", viewers}, {"child_relays", status.children}});
+    basics_.loop().stop();
+  }
+}
+
+void RelayServer::keep_house(Instant now) {
+  RelayStatus status = relay_->status(now);
+  gauge_.add({.at = monotonic_now(),
+              .idle = basics_.loop().idle_time(),
+              .sent_bytes = status.sent_bytes,
+              .viewers = status.own.members + status.own.guests});
+  relay_->set_cpu_seats(gauge_.seats());
+  refresh_certificate(false);
+  log_.observe(now, status, gauge_.seats());
+  stop_if_drained(now, status);
+  publish(std::move(status));
+}
+
+void RelayServer::publish(RelayStatus status) {
+  std::vector<std::string> contacts = status.other_relays;
+  contacts.insert(status.draining ? contacts.end() : contacts.begin(), contact());
+  entrance_.set_contacts(std::move(contacts));
+
+  const WebTransportCounters quic = ports_.door().counters();
+  std::vector<Figure> figures = log_.figures();
+  figures.insert(figures.end(),
+                 {refused_datagrams_figure(fleet_.refused_datagrams()),
+                  {"relay_cpu_busy_ratio", "Share of time that the relay's thread is busy", gauge_.busy()},
+                  {"relay_cpu_seats", "Viewers that the CPU can carry, as measured",
+                   static_cast<double>(gauge_.seats())},
+                  {"relay_handshakes_total", "QUIC handshakes", static_cast<double>(quic.handshakes)},
+                  {"relay_shed_handshakes_total", "QUIC handshakes dropped in a storm",
+                   static_cast<double>(quic.shed_handshakes)},
+                  {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
+                   static_cast<double>(ports_.door().udp_counters().unsent_packets)}});
+  published_.publish({std::move(status), std::move(figures), certificate_.current().expires});
+}
+
+}  // namespace holdfast

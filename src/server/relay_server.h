@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "net/addresses.h"
+#include "server/cpu_gauge.h"
+#include "server/fleet_socket.h"
+#include "server/relay_certificate.h"
+#include "server/relay_log.h"
+#include "server/server_basics.h"
+#include "server/viewer_ports.h"
+
+namespace holdfast {
+
+// The relay core on real sockets. It takes over the process's signals.
+class RelayServer final : private RelayHost {
+ public:
+  using Reread = std::function<RelaySettings()>;
+
+  // `settings` have passed require_fit().
+  // Listens at once, or throws with one line that names the cause. On SIGHUP, `reread` gives new ticket keys.
+  explicit RelayServer(const RelaySettings& settings, Reread reread = {});
+
+  [[nodiscard]] RelayId id() const { return id_; }
+  [[nodiscard]] std::uint16_t viewer_port() const { return ports_.door().local_address().port; }
+  [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
+  [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }
+  [[nodiscard]] std::string contact() const;
+
+  // Until it has drained, which SIGTERM starts, or until SIGINT or a second SIGTERM.
+  void run();
+
+ private:
+  struct Published {
+    RelayStatus status;
+    std::vector<Figure> figures;
+    WallTime certificate_expiry;
+  };
+
+  void send_to_server(const Address& to, ByteView head, ByteView body) override;
+  void send_to_viewer(ConnectionId connection, ByteView head, ByteView body) override;
+  void close_viewer(ConnectionId connection) override;
+  void visit_ended(const Visit& visit) override;
+
+  RelayHooks admin_hooks();
+  void on_signal(int signal);
+  void reload();
+  void refresh_certificate(bool reread);
+  void drain();
+  void stop_if_drained(Instant now, const RelayStatus& status);
+  void keep_house(Instant now);
+  void publish(RelayStatus status);
+
+  RelayId id_;
+  Duration drain_timeout_;
+  Reread reread_;
+  ServerBasics basics_;
+  RelayCertificate certificate_;
+  Entrance entrance_;
+  Address root_;
+  FleetSocket fleet_;
+  std::optional<Relay> relay_;  // made last, once the contact is known
+  ViewerPorts ports_;
+  HostPort advertised_;
+  RelayLog log_;
+  CpuGauge gauge_;
+  Instant drain_deadline_ = kNever;
+  bool terminated_ = false;
+  Snapshot<Published> published_;
+  AdminListener admin_;
+};
+
+}  // namespace holdfast

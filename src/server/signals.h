@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "net/descriptor.h"
+#include "net/event_loop.h"
+
+namespace holdfast {
+
+// Turns signals into calls on a loop: SIGINT, SIGTERM, SIGHUP and the two of DriftingClock.
+// Make it before any thread, so that every thread has them blocked.
+class Signals {
+ public:
+  // `value` is what sigqueue() sent.
+  using Handler = std::function<void(int signal, int value)>;
+
+  Signals(EventLoop& loop, Handler handler);
+  ~Signals();
+
+ private:
+  EventLoop& loop_;
+  Descriptor descriptor_;
+};
+
+}  // namespace holdfast

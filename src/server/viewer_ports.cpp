@@ -1,0 +1,142 @@
+#include "server/viewer_ports.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "server/server_basics.h"
+
+namespace holdfast {
+namespace {
+
+constexpr int kFreePortTries = 20;
+constexpr rlim_t kMaxTcpConnections = 8192;
+
+bool is_websocket(ConnectionId connection) {
+  return (raw(connection) & kWebSocketIdBit) != 0;
+}
+
+// Leaves descriptors for the admin listener and for files.
+std::size_t tcp_connection_cap() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  return std::min(kMaxTcpConnections, files.rlim_max / 2);
+}
+
+}  // namespace
+
+ViewerPorts::ViewerPorts(EventLoop& loop, const DriftingClock& clock, const RelaySettings& settings,
+                         const Certificate& certificate, Entrance& entrance, std::optional<Relay>& relay)
+    : loop_(loop), clock_(clock), entrance_(entrance), relay_(relay) {
+  listen(settings, certificate);
+}
+
+void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certificate) {
+  const Address wanted = resolve_setting("listen", settings.listen);
+  for (int tries = 1; !http_; ++tries) {
+    door_ = std::make_unique<Door>(loop_, wanted, certificate, static_cast<SessionListener&>(*this));
+    try {
+      http_ = std::make_unique<HttpServer>(HttpServerConfig{
+          .listen = {wanted.ip, door_->local_address().port},
+          .handler = [this](const HttpRequest& request) { return entrance_.answer(request); },
+          .websockets = this,
+          .certificate = settings.certificate,
+          .private_key = settings.private_key,
+          .max_connections = tcp_connection_cap()});
+    } catch (const std::system_error&) {
+      // A port that is free for UDP may be taken for TCP.
+      if (wanted.port != 0 || tries == kFreePortTries) {
+        throw;
+      }
+    }
+  }
+}
+
+void ViewerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
+  if (is_websocket(connection)) {
+    http_->send(connection, head, body);
+  } else {
+    door_->send(connection, head, body);
+  }
+}
+
+void ViewerPorts::close(ConnectionId connection) {
+  if (is_websocket(connection)) {
+    websockets_.erase(connection);
+    http_->close(connection);
+  } else {
+    sessions_.erase(connection);
+    door_->close(connection);
+  }
+}
+
+Instant ViewerPorts::flush(Instant now) {
+  http_->flush();
+  return door_->flush(now);
+}
+
+void ViewerPorts::set_certificate(const Certificate& certificate) {
+  door_->set_certificate(certificate);
+  http_->reload_certificate();
+}
+
+int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std::string_view path,
+                           std::string_view origin) {
+  WatchDecision decision =
+      entrance_.watch({.target = std::string(path), .headers = {{"origin", std::string(origin)}}});
+  if (decision.response.status == kStatusOk) {
+    sessions_[connection] = std::move(decision.hold);
+  }
+  return decision.response.status;
+}
+
+void ViewerPorts::on_opened(Instant now, ConnectionId connection) {
+  relay_->on_viewer_opened(clock_.from_machine(now), connection, Carrier::kWebTransport);
+}
+
+void ViewerPorts::on_message(Instant now, ConnectionId connection, ByteView message) {
+  relay_->on_viewer_message(clock_.from_machine(now), connection, message);
+}
+
+void ViewerPorts::on_closed(Instant now, ConnectionId connection) {
+  sessions_.erase(connection);
+  relay_->on_viewer_closed(clock_.from_machine(now), connection);
+}
+
+HttpResponse ViewerPorts::on_upgrade(ConnectionId connection, const HttpRequest& request) {
+  WatchDecision decision = entrance_.watch(request);
+  if (decision.response.status == kStatusOk) {
+    websocket_tickets_[connection] = std::move(decision.hold);
+  }
+  return std::move(decision.response);
+}
+
+// If the loop is so far behind that it drops a post, the core or the viewer times the connection out.
+void ViewerPorts::on_opened(ConnectionId connection) {
+  loop_.post([this, connection] {
+    websockets_.insert(connection);
+    relay_->on_viewer_opened(clock_.now(), connection, Carrier::kWebSocket);
+  });
+}
+
+void ViewerPorts::on_message(ConnectionId connection, ByteView message) {
+  loop_.post([this, connection, copy = Bytes(message.begin(), message.end())] {
+    if (websockets_.contains(connection)) {
+      relay_->on_viewer_message(clock_.now(), connection, copy);
+    }
+  });
+}
+
+void ViewerPorts::on_closed(ConnectionId connection) {
+  websocket_tickets_.erase(connection);
+  loop_.post([this, connection] {
+    if (websockets_.erase(connection) > 0) {
+      relay_->on_viewer_closed(clock_.now(), connection);
+    }
+  });
+}
+
+}  // namespace holdfast
