@@ -70,13 +70,15 @@ class BenchViewer final : WebTransportClientHost {
 [[noreturn]] void run_viewers(const Contact& contact, std::size_t count, double loss, Random random) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   EventLoop loop;
+  // On loopback the sender pays for waking the receiver, which a real relay does not.
+  loop.set_round_spacing(2 * kTick);
   std::list<BenchViewer> viewers;
   Instant next_tick = monotonic_now();
   loop.run([&](Instant now) {
     if (now < next_tick) return next_tick;
     if (viewers.size() < count) viewers.emplace_back(loop, contact, loss, random.fork(viewers.size()));
     for (BenchViewer& viewer : viewers) viewer.poll(now);
-    return next_tick = now + 2 * kTick;
+    return next_tick = now + kTick;
   });
   _exit(0);
 }

@@ -3,10 +3,16 @@
 #include "net/clock.h"
 
 namespace holdfast {
+namespace {
+
+constexpr Duration kRoundSpacing = 1ms;
+
+}  // namespace
 
 Door::Door(EventLoop& loop, const Address& local, const Certificate& certificate, SessionListener& listener,
            const WebTransportLimits& limits)
     : loop_(loop), socket_(local), server_(limits, certificate, *this, listener), now_(monotonic_now()) {
+  loop_.set_round_spacing(kRoundSpacing);
   loop_.watch(socket_.descriptor(), [this] {
     now_ = monotonic_now();
     socket_.receive([this](const Address& from, ByteView packet) { server_.on_packet(now_, from, packet); });

@@ -7,7 +7,8 @@
 namespace holdfast {
 
 // A relay's WebTransport listener: a UDP socket and a server on a loop, whose thread it belongs to.
-// The loop's turn must end with flush(), after whatever sends:
+// It spaces the loop's rounds a millisecond apart. The loop's turn must end with flush(), after whatever
+// sends:
 //
 //   loop.run([&](Instant now) {
 //     const Instant due = relay.poll(now);

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <mutex>
 #include <span>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -68,6 +69,8 @@ class EventLoop::State {
     return true;
   }
 
+  void set_round_spacing(Duration spacing) { spacing_ = spacing; }
+
   void wake() const { eventfd_write(bell_.get(), 1); }
 
   void stop() {
@@ -80,11 +83,14 @@ class EventLoop::State {
  private:
   std::span<const epoll_event> wait(Instant due) {
     const Instant start = monotonic_now();
-    const timespec timeout = to_timespec(std::clamp(due, start, start + kLongestWait) - start);
+    const Instant earliest = std::max(start, round_start_ + spacing_);
+    if (earliest > start) std::this_thread::sleep_for(earliest - start);
+    const timespec timeout = to_timespec(std::clamp(due, earliest, earliest + kLongestWait) - earliest);
     const int count = epoll_pwait2(epoll_.get(), events_.data(), kEventsPerRound, &timeout, nullptr);
     if (count < 0 && errno == EINTR) return {};
     if (count < 0) check_system(count, "epoll_pwait2");
-    idle_time_ += monotonic_now() - start;
+    round_start_ = monotonic_now();
+    idle_time_ += round_start_ - start;
     return std::span(events_).first(count);
   }
 
@@ -104,6 +110,8 @@ class EventLoop::State {
   std::vector<std::unique_ptr<Callback>> watchers_;  // by descriptor
   std::vector<std::unique_ptr<Callback>> retired_;   // kept to the end of the round, as one may be running
   std::array<epoll_event, kEventsPerRound> events_{};
+  Duration spacing_{};
+  Instant round_start_ = kLongAgo;
   Duration idle_time_{};
   std::atomic<bool> stopped_ = false;
   std::mutex mutex_;
@@ -127,6 +135,10 @@ void EventLoop::run(const Turn& turn) {
 
 bool EventLoop::post(std::function<void()> work) {
   return state_->post(std::move(work));
+}
+
+void EventLoop::set_round_spacing(Duration spacing) {
+  state_->set_round_spacing(spacing);
 }
 
 void EventLoop::wake() {

@@ -25,6 +25,10 @@ class EventLoop {
   // Calls `turn` at once, and then after each round of callbacks and at its deadline, until stop().
   void run(const Turn& turn);
 
+  // Keeps the starts of rounds this far apart, so that under load each has a batch to work on. Waking for
+  // every packet costs more than the packet does. The first event after a lull is still handled at once.
+  void set_round_spacing(Duration spacing);
+
   // Runs `work` on the loop's thread, in order, before the next turn. Returns false, and drops it, if 65,536
   // are waiting.
   bool post(std::function<void()> work);

@@ -24,7 +24,7 @@ constexpr std::size_t kMaxSegmentBytes = 1232;
 constexpr std::size_t kMaxQueuedRuns = 64;
 constexpr std::size_t kMaxQueuedBytes = 64 << 10;
 constexpr std::size_t kReceiveBatch = 64;
-constexpr std::size_t kReceiveBatchesPerCall = 8;
+constexpr std::size_t kReceiveBatchesPerCall = 32;
 // Holds anything that the kernel coalesces. The odd size keeps the buffers out of each other's cache sets.
 constexpr std::size_t kReceiveBufferBytes = (64 << 10) + 192;
 constexpr std::size_t kMaxRememberedPeers = 65536;

@@ -31,7 +31,7 @@ class UdpSocket {
   UdpSocket& operator=(UdpSocket&& other) noexcept;
   ~UdpSocket();
 
-  // Hands over what is waiting, up to a few hundred packets, and returns how many. `receiver` may send, but
+  // Hands over what is waiting, up to about 2,000 packets, and returns how many. `receiver` may send, but
   // may not call receive() of any socket or destroy this one.
   std::size_t receive(const Receiver& receiver);
 
