@@ -15,6 +15,9 @@ class Doorman::State : public std::enable_shared_from_this<State> {
   void set_keys(const AccessSettings& settings) {
     auto keys = std::make_shared<const Keyring>(settings);
     const std::lock_guard lock(mutex_);
+    if (keys_ && keys_->settings().signing_keys.empty() != settings.signing_keys.empty()) {
+      throw std::runtime_error("access.signing_keys: turning tickets on or off takes a restart");
+    }
     keys_ = std::move(keys);
   }
 

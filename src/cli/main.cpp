@@ -3,6 +3,7 @@
 #include <map>
 
 #include "commands.h"
+#include "console/console.h"
 
 int main(int argc, char** argv) try {
   CLI::App app("Holdfast streams one live desktop to thousands of browsers over lossy links.", "holdfast");
@@ -19,6 +20,9 @@ int main(int argc, char** argv) try {
     return app.exit(request);
   }
   return runners.at(app.get_subcommands().front())();
+} catch (const holdfast::ServerError& error) {
+  std::cerr << "holdfast: " << error.what() << '\n';
+  return holdfast::kExitFailed;
 } catch (const std::exception& error) {
   std::cerr << "holdfast: " << error.what() << '\n';
   return holdfast::kExitBadInput;

@@ -11,7 +11,7 @@ std::function<Sources()> add_flags(CLI::App& app, const std::string& default_fil
                                    const std::function<bool(const Key&)>& is_wanted) {
   const auto file = std::make_shared<std::string>(default_file);
   const auto flags = std::make_shared<std::map<std::string, std::string>>();
-  app.add_option("--config", *file, "The fleet's TOML file")
+  const CLI::Option* config = app.add_option("--config", *file, "The fleet's TOML file")
       ->envname("HOLDFAST_CONFIG")
       ->capture_default_str();
   Settings unused;
@@ -22,7 +22,10 @@ std::function<Sources()> add_flags(CLI::App& app, const std::string& default_fil
            std::string(key.help))
         ->type_name(key.is_number() ? "NUMBER" : "TEXT");
   }
-  return [file, flags] { return Sources{*file, read_environment(), *flags}; };
+  return [file, flags, config] {
+    const bool has_file = config->count() > 0 || std::filesystem::exists(*file);
+    return Sources{has_file ? *file : "", read_environment(), *flags};
+  };
 }
 
 }  // namespace

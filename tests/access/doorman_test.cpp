@@ -189,6 +189,12 @@ TEST_F(DoormanTest, ReadsAKeySet) {
   EXPECT_EQ(judge(platform::KeyPair(false).sign(claims)), kForged);
 }
 
+TEST_F(DoormanTest, AReloadNeverOpensTheDoorToAll) {
+  Doorman doorman(settings);
+  EXPECT_THROW(doorman.reload({}), std::runtime_error);
+  EXPECT_EQ(doorman.join(kNow, "").fault, kMissing);
+}
+
 TEST_F(DoormanTest, ABadKeyFileIsNamedAndLeavesTheOldKeys) {
   Doorman doorman(settings);
   trust("not a key", ".pem");

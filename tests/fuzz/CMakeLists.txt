@@ -12,3 +12,4 @@ function(holdfast_fuzzer name)
 endfunction()
 add_custom_target(fuzzers)
 
+holdfast_fuzzer(ticket holdfast_access)

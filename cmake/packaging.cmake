@@ -1,0 +1,23 @@
+include(GNUInstallDirs)
+
+install(TARGETS holdfast)
+install(FILES packaging/holdfast-encoder.service packaging/holdfast-relay@.service DESTINATION lib/systemd/system)
+install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
+install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
+install(DIRECTORY docs/ TYPE DOC OPTIONAL)
+install(FILES CHANGELOG.md TYPE DOC)
+install(FILES LICENSE TYPE DOC RENAME copyright)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Holdfast project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "relay fleet that streams one live desktop to thousands of browsers")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+  "Holdfast's encoder and relays carry a lecture over lossy links with short freezes.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, ca-certificates, procps")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${PROJECT_SOURCE_DIR}/packaging/)
+include(CPack)

@@ -1,0 +1,51 @@
+groups:
+  - name: holdfast
+    rules:
+      - alert: HoldfastServerDown
+        expr: up{job="holdfast"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: HoldfastSourceLost
+        expr: holdfast_trouble{area="source"} == 2 and on (instance) holdfast_fleet_members + holdfast_fleet_guests > 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: Students are watching, and the source gives no pictures.
+      - alert: HoldfastRelayTrouble
+        expr: holdfast_trouble{area="relays"} == 2
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: A relay or a link between servers is failing. The fleet page says which.
+      - alert: HoldfastRelayCutOff
+        expr: holdfast_relay_attached == 0 and holdfast_relay_draining == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but does not hear the encoder."
+      - alert: HoldfastJoinsRefused
+        expr: increase(holdfast_fleet_refusals_total[2m]) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Students are being turned away. Add a relay.
+      - alert: HoldfastManyFreezes
+        expr: increase(holdfast_fleet_freezes_total[5m]) > holdfast_fleet_members + holdfast_fleet_guests + 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The average student has had a freeze in the last 5 minutes.
+      - alert: HoldfastStrangersAtFleetPort
+        expr: rate(holdfast_refused_datagrams_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps getting datagrams that its fleet secret does not open."
+      # A pinned certificate always has 7 days or more left.
+      - alert: HoldfastCertificateExpiring
+        expr: holdfast_relay_certificate_expiry_timestamp_seconds - time() < 6 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 6 days."

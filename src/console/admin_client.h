@@ -1,0 +1,27 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "console/console.h"
+
+namespace holdfast {
+
+// Talks to one server's admin listener.
+class AdminClient {
+ public:
+  // The relay that `settings` selects by its id, or else the encoder. A non-empty `address` overrides theirs.
+  AdminClient(const Settings& settings, const std::string& address);
+
+  [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] nlohmann::json status() const;
+  void start_drain() const;
+
+ private:
+  [[nodiscard]] std::string call(const std::string& path, const std::string& command) const;
+
+  ServerSettings server_;
+  std::string address_;
+};
+
+}  // namespace holdfast

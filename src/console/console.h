@@ -1,0 +1,28 @@
+#pragma once
+
+#include <ostream>
+#include <stdexcept>
+#include <string>
+
+#include "config/load.h"
+
+// An operator's commands. Each writes to `out`, and returns whether all is well.
+// `admin` is a HOST:PORT that overrides the settings' admin_listen, or empty.
+namespace holdfast {
+
+// A server did not answer, or said no. Bad input is std::invalid_argument instead.
+class ServerError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Of the relay that the settings select, or else of the whole fleet.
+bool show_status(const Settings& settings, const std::string& admin, bool as_json, std::ostream& out);
+
+// Returns once the relay has handed its viewers over and stopped.
+bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out);
+
+// Checks the relay that the settings select, or else every listed one, as a student would reach it.
+bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream& out);
+
+}  // namespace holdfast

@@ -1,0 +1,235 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "access/ticket.h"
+#include "base/terms.h"
+#include "config/fitness.h"
+#include "config/places.h"
+#include "console/admin_client.h"
+#include "console/console.h"
+#include "console/http_client.h"
+#include "console/probes.h"
+#include "net/certificate.h"
+
+namespace holdfast {
+namespace {
+
+using nlohmann::json;
+using std::chrono::days;
+using std::chrono::system_clock;
+
+constexpr days kRenewWithin{14};
+constexpr std::size_t kMaxChecksAtOnce = 64;
+
+// The findings about one subject, such as a relay.
+class Checkup {
+ public:
+  explicit Checkup(std::string subject) : subject_(std::move(subject)) {}
+
+  void ok(std::string_view topic, std::string_view text) { add("ok", topic, text); }
+  void skip(std::string_view topic, std::string_view text) { add("skip", topic, text); }
+  void warn(std::string_view topic, std::string_view text) { add("warn", topic, text); }
+  void fail(std::string_view topic, std::string_view text) {
+    add("FAIL", topic, text);
+    ++failures_;
+  }
+  void judge(bool is_well, std::string_view topic, std::string_view text) { is_well ? ok(topic, text) : fail(topic, text); }
+
+  [[nodiscard]] const std::string& lines() const { return lines_; }
+  [[nodiscard]] int failures() const { return failures_; }
+
+ private:
+  void add(std::string_view verdict, std::string_view topic, std::string_view text) {
+    std::string line = fmt::format("{:<4}  {:<9} {:<12} {:.300}", verdict, subject_, topic, text);
+    std::ranges::replace_if(line, [](unsigned char c) { return c < ' '; }, '?');
+    lines_ += line + '\n';
+  }
+
+  std::string subject_;
+  std::string lines_;
+  int failures_ = 0;
+};
+
+bool check_name(Checkup& checkup, const HostPort& place) {
+  const auto address = resolve_address(place);
+  checkup.judge(address.has_value(), "DNS", address ? place.host + " is " + format_ip(*address) : address.error());
+  return address.has_value();
+}
+
+void check_udp(Checkup& checkup, std::string_view topic, const HostPort& place, const ProbeResult& result) {
+  checkup.judge(result.has_value(), topic,
+                fmt::format("UDP {}: {}", format_host_port(place),
+                            result ? fmt::format("answers in {} ms", *result / 1ms) : result.error()));
+}
+
+template <typename Server>
+bool check_fit(Checkup& checkup, const Server& settings) try {
+  require_fit(settings);
+  return true;
+} catch (const std::invalid_argument& error) {
+  checkup.fail("settings", error.what());
+  return false;
+}
+
+std::string short_ticket(const RelaySettings& relay) {
+  if (relay.access.signing_keys.empty()) return "";
+  const auto expires = std::chrono::floor<std::chrono::seconds>(system_clock::now() + 1min);
+  return sign_ticket({.stream = relay.server.stream, .expires = expires}, relay.access.signing_keys.front());
+}
+
+// Gives the relay's own contact.
+std::optional<Contact> check_join(Checkup& checkup, const std::string& origin, const RelaySettings& relay,
+                                  const std::string& ca_file) {
+  const auto reply = fetch({.url = origin + "/join?ticket=" + short_ticket(relay), .ca_file = ca_file});
+  if (!reply) {
+    checkup.fail("page", origin + ": " + reply.error());
+    return std::nullopt;
+  }
+  const json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
+  if (body.contains("code")) {
+    checkup.fail("tickets", fmt::format("a fresh ticket is refused as {}; compare its config and its clock with this machine's", body["code"].dump()));
+    return std::nullopt;
+  }
+  const bool is_holdfast = body.contains("version") && body.contains("/contacts/0"_json_pointer);
+  checkup.judge(is_holdfast, "page", origin + (is_holdfast ? " answers" : " is not a Holdfast relay"));
+  if (!is_holdfast) return std::nullopt;
+  checkup.judge(body["version"] == kProtocolVersion, "version",
+                fmt::format("protocol {} there, {} here", body["version"].dump(), kProtocolVersion));
+  if (!relay.access.signing_keys.empty()) {
+    const auto bare = fetch({.url = origin + "/join", .ca_file = ca_file});
+    const bool refuses = bare && bare->status == http_status(TicketFault::kMissing);
+    checkup.judge(refuses, "tickets", refuses ? "it takes a fresh ticket, and refuses a join with none" : "it does not refuse a join with no ticket");
+  }
+  const auto contact = parse_contact(body["contacts"][0].get<std::string>());
+  if (!contact) checkup.fail("page", contact.error());
+  return contact ? std::optional(*contact) : std::nullopt;
+}
+
+void check_certificate_file(Checkup& checkup, const RelaySettings& relay) {
+  if (relay.certificate.empty()) return checkup.ok("certificate", "self-signed and pinned; it rotates by itself");
+  if (!relay.id || !std::filesystem::exists(relay.private_key)) {
+    return checkup.skip("certificate", "its files are not on this machine");
+  }
+  const auto certificate = load_certificate(relay.certificate, relay.private_key);
+  if (!certificate) return checkup.fail("certificate", certificate.error());
+  const days left = std::chrono::floor<days>(certificate->expires - system_clock::now());
+  const std::string text = fmt::format("{} has {} days left", relay.certificate, left.count());
+  left < kRenewWithin ? checkup.warn("certificate", text) : checkup.ok("certificate", text);
+}
+
+Checkup check_relay(const RelaySettings& relay, const std::string& ca_file) {
+  Checkup checkup(relay.id ? fmt::format("relay {}", *relay.id) : "relay");
+  if (!check_fit(checkup, relay)) return checkup;
+  check_certificate_file(checkup, relay);
+  const HostPort listen = parse_host_port(relay.listen).value();
+  const HostPort place = relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();
+  if (!check_name(checkup, place)) return checkup;
+  if (relay.certificate.empty() && !is_loopback(place)) {
+    checkup.warn("certificate", "with no certificate file it cannot serve students the page or WebSocket");
+  }
+  const std::string origin = (relay.certificate.empty() ? "http://" : "https://") + format_host_port(place);
+  if (const auto contact = check_join(checkup, origin, relay, ca_file)) {
+    check_udp(checkup, "WebTransport", contact->place,
+              probe_webtransport({*contact, "/watch?ticket=" + short_ticket(relay), ca_file}));
+  }
+  return checkup;
+}
+
+Checkup check_students_address(const Settings& settings, const std::string& ca_file) {
+  Checkup checkup("students");
+  if (settings.url.empty()) {
+    checkup.skip("page", "fleet.url is not set");
+    return checkup;
+  }
+  const HostPort place = parse_page_url(settings.url).value();
+  if (!settings.url.starts_with("https") && !is_loopback(place)) {
+    checkup.fail("page", "fleet.url must be https://, since browsers give other pages no video decoder");
+  }
+  const std::string origin = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
+  if (check_name(checkup, place)) check_join(checkup, origin, settings.relay, ca_file);
+  return checkup;
+}
+
+void check_roster(Checkup& checkup, const Settings& settings, const std::vector<RelaySettings>& relays) {
+  const json status = AdminClient(settings, "").status();
+  checkup.judge(status["protocol"] == kProtocolVersion, "version",
+                fmt::format("{} there, {} here", status.value("version", ""), HOLDFAST_VERSION));
+  const json& attached = status.at("relays");
+  // Relays deeper in a tree are counted, but not named.
+  const bool names_all = std::ranges::none_of(attached, [](const json& relay) { return relay["load"]["relays"] > 1; });
+  for (const RelaySettings& relay : relays) {
+    const auto is_it = [&](const json& seen) { return seen["id"] == *relay.id && seen["present"] == true; };
+    if (names_all && relay.id && std::ranges::none_of(attached, is_it)) {
+      checkup.fail("fleet", fmt::format("relay {0} is not attached; run `holdfast doctor --id {0}` on its host", *relay.id));
+    }
+  }
+  checkup.ok("fleet", fmt::format("{} relays attached; the source is {}", status["fleet"]["relays"].dump(), status.value("source", "")));
+}
+
+Checkup check_encoder(Settings settings, const std::vector<RelaySettings>& relays) {
+  Checkup checkup("encoder");
+  const HostPort place = parse_host_port(settings.relay.encoder).value();
+  if (!check_fit(checkup, settings.encoder) || !check_name(checkup, place)) return checkup;
+  check_udp(checkup, "fleet port", place, probe_fleet_port(place, settings.relay.server.fleet_secret));
+  settings.relay.id.reset();
+  try {
+    check_roster(checkup, settings, relays);
+  } catch (const std::exception& error) {
+    checkup.skip("fleet", fmt::format("needs the encoder's admin listener: {}", error.what()));
+  }
+  return checkup;
+}
+
+Checkup check_file(const Sources& sources, const Settings& settings) {
+  using std::filesystem::perms;
+  Checkup checkup("config");
+  if (sources.file.empty()) {
+    checkup.skip("file", "there is none, so this checks the defaults");
+  } else if (!settings.relay.server.fleet_secret.empty() &&
+             (std::filesystem::status(sources.file).permissions() & perms::others_read) != perms::none) {
+    checkup.warn("file", "every user of this machine can read the secrets in " + sources.file.string());
+  } else {
+    checkup.ok("file", sources.file.string());
+  }
+  try {
+    const Keyring keys(settings.relay.access);
+  } catch (const std::runtime_error& error) {
+    checkup.fail("tickets", error.what());
+  }
+  return checkup;
+}
+
+}  // namespace
+
+bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream& out) {
+  const Settings settings = load_settings(sources);
+  std::vector<RelaySettings> relays = load_listed_relays(sources);
+  if (settings.relay.id || relays.empty()) relays = {settings.relay};
+
+  // A server that does not answer takes seconds, so they are checked side by side.
+  std::deque<std::future<Checkup>> running;
+  int failures = 0;
+  const auto print_down_to = [&](std::size_t count) {
+    for (; running.size() > count; running.pop_front()) {
+      const Checkup checkup = running.front().get();
+      failures += checkup.failures();
+      out << checkup.lines() << std::flush;
+    }
+  };
+  running.push_back(std::async(std::launch::async, check_file, sources, settings));
+  running.push_back(std::async(std::launch::async, check_encoder, settings, relays));
+  running.push_back(std::async(std::launch::async, check_students_address, settings, ca_file));
+  for (const RelaySettings& relay : relays) {
+    running.push_back(std::async(std::launch::async, check_relay, relay, ca_file));
+    print_down_to(kMaxChecksAtOnce);
+  }
+  print_down_to(0);
+  out << (failures == 0 ? "\nNo check failed.\n" : fmt::format("\nChecks that failed: {}.\n", failures));
+  return failures == 0;
+}
+
+}  // namespace holdfast
