@@ -1,5 +1,7 @@
 #include "server/fleet_socket.h"
 
+#include <algorithm>
+
 #include "net/addresses.h"
 #include "net/clock.h"
 #include "server/log.h"
@@ -32,6 +34,8 @@ void FleetSocket::on_packet(const Address& from, ByteView packet) {
   const std::optional<ByteView> message = seal_.open(packet);
   if (!message) {
     refuse(from, packet);
+  } else if (std::ranges::equal(*message, kFleetProbe)) {
+    send_to_server(from, {}, {});
   } else if (!message->empty()) {
     receiver_(from, *message);
   }
