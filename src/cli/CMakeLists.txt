@@ -9,4 +9,5 @@ target_link_libraries(holdfast PRIVATE
   holdfast_config
   holdfast_console
   holdfast_check
+  holdfast_trial
 )

@@ -1,0 +1,118 @@
+#include "swarm/directory.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "net/clock.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kRefreshPeriod = 1s;
+constexpr Duration kAnswerTime = 2s;
+constexpr Duration kPatience = 5s;
+constexpr Duration kStep = 50ms;
+
+template <typename Value>
+Value or_throw(tl::expected<Value, std::string> result, std::string_view subject) {
+  if (!result) throw std::runtime_error(fmt::format("relay {}: {}", subject, result.error()));
+  return *std::move(result);
+}
+
+WebTarget parse_relay(std::string_view text, std::string path) {
+  std::string_view rest = text;
+  const bool tls = rest.starts_with("https://");
+  if (tls || rest.starts_with("http://")) rest.remove_prefix(rest.find('/') + 2);
+  if (rest.ends_with('/')) rest.remove_suffix(1);
+  const HostPort place = or_throw(parse_host_port(rest), text);
+  return {or_throw(resolve_address(place), text), place, tls, std::move(path)};
+}
+
+}  // namespace
+
+Directory::Directory(const World& world, const FleetAccess& access)
+    : world_(world),
+      query_(access.ticket.empty() ? "" : "?ticket=" + access.ticket),
+      ca_file_(access.ca_file),
+      client_(access.ca_file) {
+  if (access.relays.size() != world.relays().size()) {
+    throw std::runtime_error(fmt::format("--relay: the scenario has {} relays, and {} are named",
+                                         world.relays().size(), access.relays.size()));
+  }
+  for (const std::string& relay : access.relays) entries_.push_back({parse_relay(relay, "/join" + query_)});
+  const Instant give_up = monotonic_now() + kPatience;
+  for (Entry& entry : entries_) {
+    while (entry.contact.empty()) {
+      if (monotonic_now() > give_up) {
+        throw std::runtime_error(
+            fmt::format("relay {}: {}", format_host_port(entry.join.place), entry.trouble));
+      }
+      ask_all();
+      client_.run_for(kAnswerTime);
+      if (entry.contact.empty()) std::this_thread::sleep_for(kStep);
+    }
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (Instant next = monotonic_now() + kRefreshPeriod; !stop.stop_requested();) {
+      if (monotonic_now() >= next) {
+        next = monotonic_now() + kRefreshPeriod;
+        ask_all();
+      }
+      client_.run_for(kStep);
+      std::this_thread::sleep_for(kStep);
+    }
+  });
+}
+
+void Directory::ask_all() {
+  for (Entry& entry : entries_) {
+    if (!std::exchange(entry.asking, true)) ask(entry);
+  }
+}
+
+void Directory::ask(Entry& entry) {
+  client_.get(entry.join, kAnswerTime, [this, &entry](int status, const std::string& body) {
+    entry.asking = false;
+    if (status != 200) {
+      const std::string cause = body.substr(0, std::min<std::size_t>(body.find('\n'), 200));
+      entry.trouble = status == 0 ? cause : fmt::format("status {}: {}", status, cause);
+      return;
+    }
+    try {
+      learn(entry, body);
+    } catch (const std::exception& error) {
+      entry.trouble = fmt::format("a bad answer to /join: {}", error.what());
+    }
+  });
+}
+
+void Directory::learn(Entry& entry, const std::string& body) {
+  const std::string text = nlohmann::json::parse(body).at("contacts").at(0);
+  if (text == entry.contact) return;
+  const HostPort place = or_throw(parse_contact(text), text).place;
+  const Address address = or_throw(resolve_address(place), text);
+  const std::scoped_lock lock(mutex_);
+  entry.contact = text;
+  entry.watch = {address, place, entry.join.tls, "/watch" + query_};
+}
+
+std::vector<std::string> Directory::contacts(const std::vector<RelayId>& relays) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> found;
+  found.reserve(relays.size());
+  for (const RelayId relay : relays) found.push_back(entries_[world_.position(relay)].contact);
+  return found;
+}
+
+std::optional<Destination> Directory::find(std::string_view contact) const {
+  const auto parsed = parse_contact(contact);
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t position = 0; parsed && position < entries_.size(); ++position) {
+    const WebTarget& watch = entries_[position].watch;
+    if (watch.place == parsed->place) return Destination{world_.relays()[position].id, *parsed, watch};
+  }
+  return std::nullopt;
+}
+
+}  // namespace holdfast

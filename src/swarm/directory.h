@@ -1,0 +1,61 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "net/contact.h"
+#include "swarm/web_client.h"
+#include "world/world.h"
+
+namespace holdfast {
+
+// How to reach a fleet.
+struct FleetAccess {
+  std::vector<std::string> relays;  // `HOST:PORT` or `https://HOST:PORT`, in the order of World::relays()
+  std::string ticket;
+  std::string ca_file;
+};
+
+// Where a contact leads.
+struct Destination {
+  RelayId relay{};
+  Contact contact;
+  WebTarget watch;
+};
+
+// Each relay's contact, kept fresh from its join endpoint, since a restart changes the certificate.
+// Any thread may call it.
+class Directory {
+ public:
+  // Throws std::runtime_error, naming the relay, unless all of them answer within a few seconds.
+  Directory(const World& world, const FleetAccess& access);
+
+  [[nodiscard]] std::vector<std::string> contacts(const std::vector<RelayId>& relays) const;
+  // Nothing if it names no relay of the world.
+  [[nodiscard]] std::optional<Destination> find(std::string_view contact) const;
+  [[nodiscard]] const std::string& ca_file() const { return ca_file_; }
+
+ private:
+  struct Entry {
+    WebTarget join;
+    std::string contact;
+    WebTarget watch;
+    std::string trouble = "no answer";
+    bool asking = false;
+  };
+
+  void ask(Entry& entry);
+  void learn(Entry& entry, const std::string& body);
+  void ask_all();
+
+  const World& world_;
+  std::string query_;
+  std::string ca_file_;
+  mutable std::mutex mutex_;  // guards each entry's contact and watch
+  std::vector<Entry> entries_;
+  WebClient client_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,23 @@
+#include "swarm/interrupt.h"
+
+#include <atomic>
+#include <csignal>
+
+namespace holdfast {
+namespace {
+
+std::atomic<int> caught = 0;
+
+}  // namespace
+
+void catch_interrupts() {
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    std::signal(signal, [](int number) { caught = number; });
+  }
+}
+
+int interrupt() {
+  return caught;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,42 @@
+#include "swarm/live_schedule.h"
+
+#include "records/record_store.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kKeyPollPeriod = 3ms;
+
+bool names_viewers(const TargetSpec& target) {
+  using Kind = TargetSpec::Kind;
+  return target.kind == Kind::kViewers || target.kind == Kind::kGroups || target.kind == Kind::kItsViewers;
+}
+
+}  // namespace
+
+LiveSchedule::LiveSchedule(const World& world, const RunClock& clock, std::filesystem::path records)
+    : schedule_(world), clock_(clock), records_(std::move(records)) {}
+
+std::vector<Fault> LiveSchedule::wait(TrueTime limit, const Schedule::IsAdmitted& is_admitted) {
+  const TrueTime now = clock_.now();
+  // A key frame is read a little after it is made.
+  const TrueTime if_key = schedule_.earliest_due(now - kKeyPollPeriod);
+  if (!records_.empty() && if_key < schedule_.next_due()) {
+    const std::vector<TrueTime> keys = read_key_frame_times(records_);
+    for (; keys_seen_ < keys.size(); ++keys_seen_) schedule_.on_key_frame(keys[keys_seen_] - clock_.start());
+    limit = std::min(limit, std::max(if_key, now + kKeyPollPeriod));
+  }
+  clock_.sleep_until(std::min(limit, schedule_.next_due()));
+  return schedule_.take_due(clock_.now(), is_admitted);
+}
+
+bool acts_on_viewers(const Fault& fault) {
+  return !fault.target.is_server() || (fault.kind == Disruption::kPartition &&
+                                       std::ranges::none_of(fault.peers.listed, &Party::is_server));
+}
+
+bool acts_on_viewers(const FaultSpec& event) {
+  return names_viewers(event.who) || (event.peer && names_viewers(*event.peer));
+}
+
+}  // namespace holdfast

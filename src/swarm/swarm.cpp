@@ -1,0 +1,149 @@
+#include "swarm/swarm.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+#include <sys/resource.h>
+
+#include "swarm/worker.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kViewersPerThread = 250;
+// Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
+constexpr std::size_t kDescriptorsPerViewer = 3;
+constexpr std::size_t kOtherDescriptors = 256;
+constexpr Duration kUsualJoinTime = 3s;
+
+void reserve_descriptors(std::size_t viewers) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const std::size_t needed = viewers * kDescriptorsPerViewer + kOtherDescriptors;
+  if (limit.rlim_max < needed) {
+    throw std::runtime_error(
+        fmt::format("{} viewers need {} open files, and the limit is {}: raise `ulimit -Hn`, or divide them "
+                    "among several swarms with --share",
+                    viewers, needed, limit.rlim_max));
+  }
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+// A group is never split, so its first viewer stands for all of it.
+std::uint32_t leader(const World& world, std::uint32_t viewer) {
+  const std::optional<std::uint32_t> group = world.viewers()[viewer].group;
+  return group ? world.groups()[*group].first_viewer : viewer;
+}
+
+std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptions& options) {
+  std::vector<std::uint32_t> viewers;
+  std::uint32_t turn = 0;
+  for (const ViewerPlan& plan : world.viewers()) {
+    if (plan.index > 0 && leader(world, plan.index) == plan.index) ++turn;
+    if (turn % options.shares == options.share) viewers.push_back(plan.index);
+  }
+  // One relay's viewers mostly share a thread, and so seldom wait for its gate's lock.
+  std::ranges::stable_sort(viewers, {}, [&](std::uint32_t viewer) {
+    return world.viewers()[leader(world, viewer)].contacts.front();
+  });
+  return viewers;
+}
+
+}  // namespace
+
+struct Swarm::State {
+  State(const World& world, const SwarmOptions& options)
+      : directory(world, options.fleet),
+        commons{world, directory, options.start ? RunClock(*options.start) : RunClock()},
+        standings(world.viewers().size()),
+        worker_of(world.viewers().size()) {}
+
+  [[nodiscard]] Worker* worker_for(Party party) const {
+    if (party.is_server()) return nullptr;
+    return worker_of[party.role == Party::Role::kGroup ? commons.world.groups()[party.index].first_viewer
+                                                       : party.index];
+  }
+
+  Directory directory;
+  SwarmCommons commons;
+  std::vector<std::atomic<Standing>> standings;
+  std::vector<Worker*> worker_of;  // null for a viewer of another share
+  std::deque<Worker> workers;
+};
+
+Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store) {
+  const std::vector<std::uint32_t> viewers = viewers_of_share(world, options);
+  reserve_descriptors(viewers.size());
+  state_ = std::make_unique<State>(world, options);
+  for (const RelayPlan& relay : world.relays())
+    state_->commons.gates.emplace_back(world, Party::relay(relay.id));
+  const std::size_t threads =
+      options.threads > 0
+          ? options.threads
+          : std::min((viewers.size() + kViewersPerThread - 1) / kViewersPerThread, usable_cores());
+  for (std::size_t thread = 1, first = 0; first < viewers.size(); ++thread) {
+    std::size_t last = std::max(first + 1, viewers.size() * thread / threads);
+    while (last < viewers.size() && leader(world, viewers[last]) != viewers[last]) ++last;
+    const std::vector<std::uint32_t> own(viewers.begin() + first, viewers.begin() + last);
+    Worker& worker = state_->workers.emplace_back(state_->commons, own, store, state_->standings);
+    for (const std::uint32_t viewer : own) state_->worker_of[viewer] = &worker;
+    first = last;
+  }
+}
+
+Swarm::~Swarm() = default;
+
+const RunClock& Swarm::clock() const {
+  return state_->commons.clock;
+}
+
+bool Swarm::holds(Party party) const {
+  return state_->worker_for(party) != nullptr;
+}
+
+bool Swarm::is_admitted(std::uint32_t viewer) const {
+  if (holds(Party::viewer(viewer))) return state_->standings[viewer] >= Standing::kSeated;
+  const ViewerPlan& plan = state_->commons.world.viewers()[viewer];
+  const TrueTime now = clock().now();
+  return plan.join_at + kUsualJoinTime <= now && now < plan.leave_at;
+}
+
+void Swarm::apply(const Fault& fault) {
+  if (fault.target.role == Party::Role::kRelay) {
+    state_->commons.gates[state_->commons.world.position(RelayId{fault.target.index})].apply(fault);
+  } else if (Worker* worker = state_->worker_for(fault.target)) {
+    worker->apply(fault);
+  }
+}
+
+SwarmStatus Swarm::status() const {
+  SwarmStatus status{.threads = static_cast<unsigned>(state_->workers.size())};
+  for (std::size_t viewer = 0; viewer < state_->standings.size(); ++viewer) {
+    const Standing standing = state_->standings[viewer];
+    status.planned += state_->worker_of[viewer] != nullptr ? 1 : 0;
+    status.present += standing != Standing::kAbsent ? 1 : 0;
+    status.seated += standing >= Standing::kSeated ? 1 : 0;
+    status.watching += standing == Standing::kWatching ? 1 : 0;
+    status.refused += standing == Standing::kRefused ? 1 : 0;
+  }
+  for (const Worker& worker : state_->workers) {
+    worker.check();
+    const Lateness own = worker.lateness();
+    const Duration noticeable = std::max(status.lateness.noticeable, own.noticeable);
+    if (own.worst > status.lateness.worst) status.lateness = own;
+    status.lateness.noticeable = noticeable;
+  }
+  return status;
+}
+
+void Swarm::finish() {
+  for (Worker& worker : state_->workers) worker.stop();
+  for (const Worker& worker : state_->workers) worker.note_bytes();
+}
+
+}  // namespace holdfast

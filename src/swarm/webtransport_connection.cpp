@@ -1,0 +1,196 @@
+#include "net/udp_socket.h"
+#include "quic/webtransport_client.h"
+#include "swarm/connection.h"
+#include "swarm/local_address.h"
+
+namespace holdfast {
+namespace {
+
+// Half a minute of a held stream.
+constexpr std::size_t kMaxPacketsUnderWay = 16384;
+
+// A UDP socket that the thread's loop reads for as long as it exists.
+class WatchedSocket {
+ public:
+  WatchedSocket(ThreadCommons& thread, const Address& peer, UdpSocket::Receiver receiver)
+      : loop_(thread.loop), socket_(local_address_for(peer)) {
+    loop_.watch(socket_.descriptor(), [this, &thread, receiver = std::move(receiver)] {
+      ++thread.sockets_read;
+      socket_.receive(receiver);
+    });
+  }
+  ~WatchedSocket() { loop_.unwatch(socket_.descriptor()); }
+  WatchedSocket(const WatchedSocket&) = delete;
+  WatchedSocket& operator=(const WatchedSocket&) = delete;
+
+  UdpSocket* operator->() { return &socket_; }
+
+ private:
+  EventLoop& loop_;
+  UdpSocket socket_;
+};
+
+class WebTransportConnection final : public Connection, WebTransportClientHost {
+ public:
+  WebTransportConnection(TrueTime now, ConnectionId id, const Destination& destination, Device& device,
+                         ConnectionListener& listener)
+      : id_(id),
+        relay_(destination.relay),
+        address_(destination.watch.address),
+        device_(device),
+        pool_(device.thread.pool),
+        gate_(swarm().gates[swarm().world.position(relay_)]),
+        propagation_(swarm().world.propagation(device.plan, relay_)),
+        listener_(listener),
+        under_way_(pool_, kMaxPacketsUnderWay),
+        client_(Instant{now}, {destination.contact, destination.watch.path, swarm().directory.ca_file()},
+                *this) {
+    open_socket();
+  }
+
+  void move_network(TrueTime now) override {
+    bool sent = false;
+    while (under_way_.next_due() <= now) {
+      Line::Packet packet = under_way_.take();
+      sent |= packet.label.leg == Leg::kAtRelay;
+      advance(packet);
+      pool_.give_back(std::move(packet.bytes));
+    }
+    if (sent) (*socket_)->flush();
+  }
+
+  [[nodiscard]] TrueTime network_due() const override { return under_way_.next_due(); }
+
+  void deliver(TrueTime now) override {
+    now_ = now;
+    for (Bytes& packet : inbox_) {
+      if (alive_) client_.on_packet(Instant{now}, packet);
+      pool_.give_back(std::move(packet));
+      poll_at_ = now;
+    }
+    inbox_.clear();
+  }
+
+  TrueTime poll(TrueTime now) override {
+    now_ = now;
+    if (alive_ && now >= poll_at_) {
+      poll_at_ = std::min(client_.poll(Instant{now}).time_since_epoch(), kForever);
+    }
+    return alive_ ? poll_at_ : kForever;
+  }
+
+  void send(TrueTime now, ByteView message) override {
+    now_ = poll_at_ = now;
+    if (alive_) client_.send(Instant{now}, message);
+  }
+
+  void close(TrueTime now) override {
+    now_ = now;
+    if (std::exchange(alive_, false)) client_.close(Instant{now});
+  }
+
+  void vanish() override { alive_ = false; }
+
+  void rebind() override {
+    old_socket_ = std::move(socket_);
+    ++binding_;
+    open_socket();
+  }
+
+ private:
+  // Where a packet is when its time comes.
+  enum class Leg : std::uint8_t { kAtSharedLink, kAtLink, kAtViewer, kAtGate, kAtRelay };
+  struct Label {
+    Leg leg{};
+    std::uint8_t binding = 0;  // which of the viewer's addresses it was sent to
+  };
+  using Line = DelayLine<Label>;
+
+  [[nodiscard]] SwarmCommons& swarm() const { return device_.thread.swarm; }
+  [[nodiscard]] Party self() const { return Party::viewer(device_.plan.index); }
+
+  void open_socket() {
+    socket_ = std::make_unique<WatchedSocket>(
+        device_.thread, address_, [this, binding = binding_](const Address& from, ByteView packet) {
+          if (from == address_) on_relay_packet(binding, packet);
+        });
+  }
+
+  void on_relay_packet(std::uint8_t binding, ByteView packet) {
+    device_.down_bytes += packet.size();
+    const Leg leg = device_.shared_link != nullptr ? Leg::kAtSharedLink : Leg::kAtLink;
+    under_way_.add(gate_.send(swarm().clock.now(), PacketShape::udp(packet.size()), self()), propagation_,
+                   {leg, binding}, pool_.copy(packet));
+    device_.wake_at = std::min(device_.wake_at, under_way_.next_due());
+  }
+
+  void advance(Line::Packet& packet) {
+    const PacketShape shape = PacketShape::udp(packet.bytes.size());
+    const auto onward = [&](const Arrivals& arrivals, Leg leg) {
+      under_way_.add(arrivals, {}, {leg, packet.label.binding}, std::move(packet.bytes));
+    };
+    switch (packet.label.leg) {
+      case Leg::kAtSharedLink:
+        if (const auto out = device_.shared_link->pass(packet.at, shape))
+          onward(Arrivals(*out), Leg::kAtLink);
+        break;
+      case Leg::kAtLink:
+        onward(device_.link.down(packet.at, shape, relay_), Leg::kAtViewer);
+        break;
+      case Leg::kAtViewer:
+        if (alive_ && packet.label.binding == binding_ &&
+            device_.stall.takes(packet.at, packet.bytes.size())) {
+          inbox_.push_back(std::move(packet.bytes));
+        }
+        break;
+      case Leg::kAtGate:
+        onward(gate_.receive(packet.at, shape, self()), Leg::kAtRelay);
+        break;
+      case Leg::kAtRelay:
+        (*socket_)->send(address_, packet.bytes);
+        break;
+    }
+  }
+
+  void send_packet(ByteView packet) override {
+    under_way_.add(device_.link.up(now_, PacketShape::udp(packet.size()), relay_), propagation_,
+                   {Leg::kAtGate}, pool_.copy(packet));
+  }
+
+  void on_opened(Instant /*now*/) override { listener_.on_opened(id_); }
+
+  void on_message(Instant /*now*/, ByteView message) override {
+    if (alive_) listener_.on_message(id_, message);
+  }
+
+  void on_closed(Instant /*now*/) override {
+    if (std::exchange(alive_, false)) listener_.on_closed(id_);
+  }
+
+  ConnectionId id_;
+  RelayId relay_;
+  Address address_;
+  Device& device_;
+  PacketPool& pool_;
+  ServerGate& gate_;
+  Duration propagation_;
+  ConnectionListener& listener_;
+  Line under_way_;
+  std::vector<Bytes> inbox_;
+  TrueTime now_{};
+  TrueTime poll_at_{};
+  bool alive_ = true;
+  std::uint8_t binding_ = 0;
+  std::unique_ptr<WatchedSocket> socket_;
+  std::unique_ptr<WatchedSocket> old_socket_;  // what is still sent to it counts
+  WebTransportClient client_;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> open_webtransport(TrueTime now, ConnectionId id, const Destination& destination,
+                                              Device& device, ConnectionListener& listener) {
+  return std::make_unique<WebTransportConnection>(now, id, destination, device, listener);
+}
+
+}  // namespace holdfast

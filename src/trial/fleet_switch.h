@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <thread>
+
+#include "net/event_loop.h"
+#include "net/udp_socket.h"
+#include "swarm/delay_line.h"
+#include "swarm/run_clock.h"
+#include "swarm/server_gate.h"
+
+namespace holdfast {
+
+// The world's network between real servers, on a thread of its own. Each server has a public port here, and
+// its packets are forwarded from that port, as by a NAT. Servers learn one another's addresses only from the
+// packets that they get, so every way between them leads through the switch, and they need no hook for it.
+class FleetSwitch {
+ public:
+  // `servers` gives the address that each one really listens on.
+  FleetSwitch(const World& world, const std::map<Party, Address>& servers);
+  ~FleetSwitch();
+
+  // Any thread may call these.
+  [[nodiscard]] Address public_address(Party server) const { return ports_.at(server).public_address; }
+  // The fault's times are on `clock`.
+  void apply(Fault fault, const RunClock& clock);
+
+ private:
+  struct Port {
+    Port(const World& world, Party owner, const Address& address);
+
+    Party server;
+    Address real_address;
+    UdpSocket socket;
+    Address public_address;
+    ServerGate gate;
+  };
+  struct Label {
+    Port* from = nullptr;
+    Port* to = nullptr;
+    bool through_gate = false;
+  };
+
+  void take(Port& to, const Address& source, ByteView packet);
+  Instant forward();
+
+  const World& world_;
+  RunClock clock_;  // servers talk before the run starts
+  std::map<Party, Port> ports_;
+  std::map<Address, Port*> by_real_address_;
+  PacketPool pool_;
+  DelayLine<Label> under_way_;
+  EventLoop loop_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast

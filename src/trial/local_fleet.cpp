@@ -1,0 +1,201 @@
+#include "trial/local_fleet.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <csignal>
+#include <fstream>
+
+#include "access/secrets.h"
+#include "base/terms.h"
+#include "net/addresses.h"
+#include "swarm/interrupt.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kStartTime = 30s;
+
+std::string loopback(const PortClaim& claim) {
+  return format_address(loopback_address(claim.port()));
+}
+
+void append(std::vector<std::string>& list, const std::vector<std::string>& more) {
+  list.insert(list.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+std::string server_name(Party server) {
+  return server == Party::encoder() ? "encoder" : fmt::format("relay-{}", server.index);
+}
+
+LocalFleet::LocalFleet(const World& world, FleetOptions options)
+    : world_(world), options_(std::move(options)), servers_(plan(world)), switch_(world, fleet_addresses()) {
+  options_.environment.push_back("HOLDFAST_FLEET_SECRET=" + make_secret());
+  for (const auto& [party, server] : servers_) start(party);
+  const Instant deadline = monotonic_now() + kStartTime;
+  for (const auto& [party, server] : servers_) await(party, deadline);
+}
+
+std::map<Party, LocalFleet::Server> LocalFleet::plan(const World& world) {
+  std::map<Party, Server> servers;
+  servers[Party::encoder()];
+  for (const RelayPlan& relay : world.relays()) servers[Party::relay(relay.id)];
+  return servers;
+}
+
+std::map<Party, Address> LocalFleet::fleet_addresses() const {
+  std::map<Party, Address> addresses;
+  for (const auto& [party, server] : servers_) addresses[party] = loopback_address(server.fleet_port.port());
+  return addresses;
+}
+
+std::vector<std::string> LocalFleet::relay_addresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& [party, server] : servers_) {
+    if (party != Party::encoder()) addresses.push_back(loopback(server.viewer_port));
+  }
+  return addresses;
+}
+
+std::string LocalFleet::admin_address(Party server) const {
+  return loopback(servers_.at(server).admin_port);
+}
+
+void LocalFleet::start(Party party) {
+  Server& server = servers_.at(party);
+  Launch launch{.program = options_.program, .environment = options_.environment};
+  if (party == Party::encoder()) {
+    launch.arguments = {"encoder", "--listen", loopback(server.fleet_port)};
+    append(launch.arguments, options_.encoder_arguments);
+  } else {
+    const RelayPlan& relay = world_.relay(RelayId{party.index});
+    launch.arguments = {"relay",
+                        fmt::format("--id={}", party.index),
+                        "--site=" + world_.scenario().sites[relay.site].name.substr(0, kMaxNameBytes),
+                        "--encoder=" + format_address(switch_.public_address(Party::encoder())),
+                        "--listen=" + loopback(server.viewer_port),
+                        "--fleet-listen=" + loopback(server.fleet_port),
+                        fmt::format("--max-viewers={}", relay.max_viewers),
+                        fmt::format("--egress-mbps={}", relay.egress_mbps)};
+    append(launch.arguments, options_.relay_arguments);
+  }
+  append(launch.arguments, {"--admin-listen", loopback(server.admin_port)});
+  if (!options_.records.empty()) append(launch.arguments, {"--records", options_.records});
+  if (!options_.logs.empty()) launch.log = options_.logs / (server_name(party) + ".log");
+  server.process = std::make_unique<Process>(launch);
+  server.dead_until = kForever;
+  server.killed = server.draining = false;
+  if (server.paused_until) server.process->signal(SIGSTOP);
+}
+
+void LocalFleet::await(Party party, Instant deadline) {
+  const Server& server = servers_.at(party);
+  while (!server.up) {
+    read_news(party, 50ms);
+    if (interrupt() != 0) throw std::runtime_error("interrupted");
+    if (const auto ending = server.process->wait({}))
+      throw std::runtime_error(obituary(party, ending->describe()));
+    if (monotonic_now() > deadline) throw std::runtime_error(obituary(party, "did not come up"));
+  }
+}
+
+void LocalFleet::read_news(Party party, Duration timeout) {
+  Server& server = servers_.at(party);
+  const std::optional<std::string> line = server.process->read_line(timeout);
+  if (!line || !line->starts_with(party == Party::encoder() ? R"({"ready")" : R"({"attached")")) return;
+  server.up = true;
+  // Its machine's clocks stay wrong across a restart.
+  if (server.drift_ppm != 0) server.process->signal(SIGRTMIN, server.drift_ppm);
+  if (server.step_ms != 0) server.process->signal(SIGRTMIN + 1, server.step_ms);
+}
+
+void LocalFleet::apply(const Fault& fault, const RunClock& clock) {
+  switch_.apply(fault, clock);
+  Server& server = servers_.at(fault.target);
+  switch (fault.kind) {
+    case Disruption::kKill:  // No server keeps anything on disk, so every `state` is the same.
+      if (server.process) server.process->signal(SIGKILL);
+      server.dead_until = server.killed ? std::max(server.dead_until, fault.until) : fault.until;
+      server.killed = true;
+      server.up = false;
+      break;
+    case Disruption::kPause:
+    case Disruption::kStall:
+      if (server.process) server.process->signal(SIGSTOP);
+      server.paused_until = std::max(server.paused_until.value_or(fault.until), fault.until);
+      break;
+    case Disruption::kClock:
+      server.drift_ppm = static_cast<int>(std::lround(fault.drift_ppm));
+      server.step_ms += static_cast<int>(fault.step / 1ms);
+      if (server.up) {
+        server.process->signal(SIGRTMIN, server.drift_ppm);
+        server.process->signal(SIGRTMIN + 1, static_cast<int>(fault.step / 1ms));
+      }
+      break;
+    default:
+      break;
+  }
+}
+
+void LocalFleet::restart_gently(Party party) {
+  Server& server = servers_.at(party);
+  if (!server.up) return;
+  server.process->signal(SIGTERM);
+  server.draining = true;
+  server.up = false;
+}
+
+TrueTime LocalFleet::tend(TrueTime now) {
+  TrueTime next = kForever;
+  for (auto& [party, server] : servers_) {
+    if (server.paused_until && now >= *server.paused_until) {
+      server.paused_until.reset();
+      if (server.process) server.process->signal(SIGCONT);
+    }
+    if (server.process && now >= server.dead_until) server.process->kill();
+    if (const auto ending = server.process ? server.process->wait({}) : std::nullopt) {
+      const bool asked = server.killed ? ending->signal == SIGKILL || server.draining
+                                       : server.draining && ending->signal == 0 && ending->exit_code == 0;
+      if (!asked)
+        crashes_.push_back(
+            obituary(party, fmt::format("{} at {:.1f} s", ending->describe(), to_seconds(now))));
+      if (server.draining && !server.killed) server.dead_until = now;
+      bury(server, *ending);
+    }
+    if (now >= server.dead_until) start(party);
+    if (server.process && !server.up && !server.killed && !server.draining) read_news(party, {});
+    next = std::min({next, server.dead_until, server.paused_until.value_or(kForever)});
+  }
+  return next;
+}
+
+void LocalFleet::bury(Server& server, const Ending& ending) {
+  server.usage.cpu_s += ending.cpu_s;
+  server.usage.peak_memory_bytes = std::max(server.usage.peak_memory_bytes, ending.peak_memory_bytes);
+  server.process.reset();
+  server.up = false;
+}
+
+std::string LocalFleet::obituary(Party party, const std::string& what) const {
+  std::string last;
+  std::ifstream log(options_.logs.empty() ? "" : options_.logs / (server_name(party) + ".log"));
+  for (std::string line; std::getline(log, line);) last = line;
+  return fmt::format("{} {}{}", server_name(party), what, last.empty() ? "" : ": " + last);
+}
+
+std::map<Party, ServerUsage> LocalFleet::stop() {
+  for (const auto& [party, server] : servers_) {
+    if (server.process) server.process->signal(SIGKILL);
+  }
+  std::map<Party, ServerUsage> usage;
+  for (auto& [party, server] : servers_) {
+    if (server.process) bury(server, server.process->kill());
+    server.dead_until = kForever;
+    usage[party] = server.usage;
+  }
+  return usage;
+}
+
+}  // namespace holdfast

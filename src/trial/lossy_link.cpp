@@ -1,0 +1,119 @@
+#include "trial/lossy_link.h"
+
+#include <sstream>
+
+#include "swarm/local_address.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxPacketsUnderWay = 65536;
+constexpr std::size_t kMaxClients = 256;
+constexpr double kDay = 86400;
+
+Scenario lone_viewer(const LinkSpec& link) {
+  return {.duration_s = kDay,
+          .seeds = {1},
+          .sites = {{.max_viewers = 1, .egress_mbps = 1}},
+          .links = {link},
+          .cohorts = {{.count = 1, .joins = {{.count = 1}}}}};
+}
+
+}  // namespace
+
+LinkSpec plain_link(double rtt_ms, double loss_pct, double mbps, double mtu_bytes) {
+  const DirectionSpec way{.mbps = mbps, .queue_ms = 100, .loss = {.pct = loss_pct}};
+  return {.rtt_ms = rtt_ms, .down = way, .up = way, .mtu_bytes = mtu_bytes};
+}
+
+LossyLink::LossyLink(const Address& listen, const Address& target, const LinkSpec& link, std::uint64_t seed)
+    : world_(lone_viewer(link), seed),
+      link_(std::make_unique<ViewerLink>(world_, 0)),
+      target_(target),
+      front_(listen),
+      address_(front_.local_address()),
+      tcp_(address_, target),
+      under_way_(pool_, kMaxPacketsUnderWay) {
+  loop_.watch(front_.descriptor(), [this] {
+    front_.receive([this](const Address& client, ByteView packet) { take({client, true}, packet); });
+  });
+  thread_ = std::jthread([this] { loop_.run([this](Instant /*now*/) { return forward(); }); });
+}
+
+LossyLink::~LossyLink() {
+  loop_.stop();
+}
+
+void LossyLink::take(const Label& label, ByteView packet) {
+  if (!udp_passes_) return;
+  const PacketShape shape = PacketShape::udp(packet.size());
+  const TrueTime now = clock_.now();
+  under_way_.add(label.upward ? link_->up(now, shape, {}) : link_->down(now, shape, {}),
+                 world_.propagation(world_.viewers().front(), {}), label, pool_.copy(packet));
+}
+
+Instant LossyLink::forward() {
+  while (under_way_.next_due() <= clock_.now()) {
+    auto packet = under_way_.take();
+    UdpSocket& socket = packet.label.upward ? socket_of(packet.label.client) : front_;
+    socket.send(packet.label.upward ? target_ : packet.label.client, packet.bytes);
+    socket.flush();
+    pool_.give_back(std::move(packet.bytes));
+  }
+  return clock_.instant(under_way_.next_due());
+}
+
+UdpSocket& LossyLink::socket_of(const Address& client) {
+  auto found = clients_.find(client);
+  if (found == clients_.end()) {
+    if (clients_.size() == kMaxClients) {
+      forget(std::ranges::min_element(clients_, {}, [](const auto& entry) { return entry.second.heard_at; }));
+    }
+    found = clients_.emplace(client, Client{UdpSocket(local_address_for(target_))}).first;
+    UdpSocket& socket = found->second.socket;
+    loop_.watch(socket.descriptor(), [this, &socket, client] {
+      socket.receive([&](const Address& from, ByteView packet) {
+        if (from == target_) take({client, false}, packet);
+      });
+    });
+  }
+  found->second.heard_at = clock_.now();
+  return found->second.socket;
+}
+
+void LossyLink::forget(std::map<Address, Client>::iterator client) {
+  loop_.unwatch(client->second.socket.descriptor());
+  clients_.erase(client);
+}
+
+void LossyLink::disrupt(Fault fault, Duration length) {
+  fault.target = Party::viewer(0);
+  fault.from = clock_.now();
+  fault.until = std::min(fault.from + length, kForever);
+  loop_.post([this, fault] { link_->apply(fault); });
+}
+
+void LossyLink::command(const std::string& line) {
+  std::istringstream words(line);
+  std::string verb;
+  std::string setting;
+  double number = 0;
+  words >> verb;
+  if (verb == "outage" && words >> number && number > 0 && number < kDay * 1000) {
+    disrupt({.kind = Disruption::kOutage}, from_milliseconds(number));
+  } else if (verb == "rate" && words >> number && number > 0) {
+    // A link takes the lowest of its rates, so the last one has to go.
+    loop_.post([this] { link_ = std::make_unique<ViewerLink>(world_, 0); });
+    disrupt({.kind = Disruption::kRate, .mbps = number}, kForever);
+  } else if (verb == "udp" && words >> setting && (setting == "on" || setting == "off")) {
+    loop_.post([this, on = setting == "on"] { udp_passes_ = on; });
+  } else if (verb == "rebind") {
+    loop_.post([this] {
+      while (!clients_.empty()) forget(clients_.begin());
+    });
+  } else {
+    throw std::runtime_error("`" + line + "` is none of: outage MS, rate MBPS, udp on, udp off, rebind");
+  }
+}
+
+}  // namespace holdfast

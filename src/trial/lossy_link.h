@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <thread>
+
+#include "net/event_loop.h"
+#include "net/udp_socket.h"
+#include "swarm/delay_line.h"
+#include "swarm/run_clock.h"
+#include "trial/tcp_forwarder.h"
+#include "world/viewer_link.h"
+
+namespace holdfast {
+
+// A link class with no jitter, and the same rate and independent loss each way.
+LinkSpec plain_link(double rtt_ms, double loss_pct, double mbps, double mtu_bytes);
+
+// Puts real clients, such as a browser, behind one viewer's link: UDP to `listen` crosses the link model on
+// its way to `target` and back. TCP on the same port number passes untouched. Any thread may call it.
+class LossyLink {
+ public:
+  LossyLink(const Address& listen, const Address& target, const LinkSpec& link, std::uint64_t seed);
+  ~LossyLink();
+
+  [[nodiscard]] Address address() const { return address_; }
+  // `outage MS`, `rate MBPS`, `udp on`, `udp off` or `rebind`. Throws std::runtime_error for anything else.
+  void command(const std::string& line);
+
+ private:
+  struct Label {
+    Address client;
+    bool upward = false;
+  };
+  struct Client {
+    UdpSocket socket;  // toward the target
+    TrueTime heard_at{};
+  };
+
+  void take(const Label& label, ByteView packet);
+  UdpSocket& socket_of(const Address& client);
+  void forget(std::map<Address, Client>::iterator client);
+  void disrupt(Fault fault, Duration length);
+  Instant forward();
+
+  World world_;
+  std::unique_ptr<ViewerLink> link_;
+  Address target_;
+  UdpSocket front_;
+  Address address_;
+  TcpForwarder tcp_;
+  RunClock clock_;
+  bool udp_passes_ = true;
+  std::map<Address, Client> clients_;
+  PacketPool pool_;
+  DelayLine<Label> under_way_;
+  EventLoop loop_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast
