@@ -1,0 +1,242 @@
+#include <algorithm>
+#include <bitset>
+#include <utility>
+
+#include "sim/endpoint.h"
+
+namespace holdfast::sim {
+namespace {
+
+using enum PacketKind;
+
+// UDP payloads.
+constexpr std::size_t kPaddedBytes = 1200;
+constexpr std::size_t kShortHandshakeBytes = 150;
+constexpr std::size_t kEnvelopeBytes = 27;  // flags, connection id, packet number and tag
+constexpr std::size_t kDatagramFrameBytes = 4;
+constexpr std::size_t kAckFrameBytes = 10;
+
+constexpr Duration kHandshakeLimit = 10s;
+constexpr Duration kIdleLimit = 30s;
+constexpr Duration kKeepAlive = 15s;
+constexpr std::uint32_t kAmplificationLimit = 3;
+constexpr std::size_t kRememberedPackets = 1024;
+constexpr std::uint32_t kBothHelloParts = 3;
+
+// The timers and the acknowledgement habits of one side.
+struct Habits {
+  Duration first_timeout;
+  Duration ack_delay;
+  std::uint32_t packets_per_ack;
+};
+constexpr Habits kBrowser{300ms, 25ms, 10};
+constexpr Habits kServer{150ms, 50ms, 1000};
+
+// The handshake is kHello, kServerHello, kConnect and kAccept, each repeated until it is answered. A browser's
+// hello takes two packets, and if the second comes first the server asks for a kRetry.
+class QuicModel final : public Endpoint {
+ public:
+  QuicModel(Side side, TrueTime now, EndpointHost& host)
+      : host_(host), side_(side), habits_(side == Side::kViewer ? kBrowser : kServer), born_(now), heard_at_(now) {
+    if (side == Side::kViewer) flight_ = kHello;
+    repeat_at_ = side == Side::kViewer ? now : kForever;
+    update_due();
+  }
+
+  void on_packet(TrueTime now, const Packet& packet) override {
+    if (!is_new(packet.number)) return;
+    heard_at_ = now;
+    if (packet.number > largest_received_) follow_address(now, packet);
+    const bool in_order = packet.number == largest_received_ + 1;
+    largest_received_ = std::max(largest_received_, packet.number);
+    allowance_ += kAmplificationLimit * packet.wire_bytes;
+    if (packet.kind == kClose) {
+      end();
+      return;
+    }
+    if (flight_ || !open_) advance_handshake(now, packet);
+    if (packet.kind == kDatagram && open_) {
+      acknowledge(now, in_order);
+      PayloadBuffer buffer;
+      host_.on_message(packet.payload(buffer));
+    } else if (packet.kind == kPing || packet.kind == kAccept) {
+      transmit(now, {.kind = kAck}, kEnvelopeBytes + kAckFrameBytes);
+    }
+    if (flight_ || packet.kind != kDatagram) update_due();
+  }
+
+  void on_timer(TrueTime now) override {
+    if (now >= (open_ ? heard_at_ + kIdleLimit : born_ + kHandshakeLimit)) {
+      end();
+      return;
+    }
+    if (now >= repeat_at_) repeat_flight(now);
+    if (now >= keep_alive_at()) transmit(now, {.kind = kPing}, kEnvelopeBytes + 1);
+    update_due();
+  }
+
+  void send(TrueTime now, ByteView head, ByteView body) override {
+    if (!open_ || finished()) return;
+    const std::size_t size = kEnvelopeBytes + kDatagramFrameBytes + head.size() + body.size();
+    if (flight_ == kPing && size > allowance_) return;
+    Packet packet{.kind = kDatagram};
+    packet.set_payload(head, body, host_.bodies());
+    transmit(now, std::move(packet), size + (unacknowledged_ > 0 ? kAckFrameBytes : 0));
+  }
+
+  void close(TrueTime now) override {
+    if (!finished()) transmit(now, {.kind = kClose}, kEnvelopeBytes + 4);
+    finish();
+  }
+
+ private:
+  bool is_new(std::uint32_t number) {
+    if (number + kRememberedPackets <= largest_received_) return false;
+    if (number <= largest_received_ && seen_[number % kRememberedPackets]) return false;
+    const std::uint32_t skipped = number > largest_received_ ? number - largest_received_ : 0;
+    for (std::uint32_t back = 1; back < std::min<std::size_t>(skipped, kRememberedPackets); ++back) {
+      seen_[(number - back) % kRememberedPackets] = false;
+    }
+    seen_[number % kRememberedPackets] = true;
+    return true;
+  }
+
+  // A new address gets little until it has answered a challenge.
+  void follow_address(TrueTime now, const Packet& packet) {
+    if (side_ == Side::kViewer || std::exchange(address_, packet.address) == packet.address || !open_) return;
+    allowance_ = 0;
+    start_flight(now, kPing);
+  }
+
+  void advance_handshake(TrueTime now, const Packet& packet) {
+    if (side_ == Side::kRelay && !open_ && packet.kind == kHello) {
+      on_hello(now, packet);
+    } else if (flight_ == kHello && packet.kind == kRetry && !std::exchange(retried_, true)) {
+      start_flight(now, kHello);
+    } else if (flight_ == kHello && packet.kind == kServerHello) {
+      round_trip_ = now - flight_sent_at_;
+      start_flight(now, kConnect);
+    } else if (flight_ == kServerHello && packet.kind == kConnect) {
+      round_trip_ = now - flight_sent_at_;
+      start_flight(now, kAccept);
+      open();
+    } else if (flight_ == kConnect && packet.kind == kAccept) {
+      stop_flight();
+      open();
+    } else if (open_ && packet.acknowledged >= flight_number_ && (packet.kind == kAck || flight_ == kAccept)) {
+      stop_flight();
+    }
+  }
+
+  void on_hello(TrueTime now, const Packet& packet) {
+    if (flight_) return;
+    const std::uint32_t part = packet.head[0];
+    const bool has_token = packet.head[1] != 0;
+    if (hello_parts_ == 0 && part == 2 && !has_token) {
+      transmit(now, {.kind = kRetry}, kShortHandshakeBytes);
+    } else if ((hello_parts_ |= part) == kBothHelloParts) {
+      start_flight(now, kServerHello);
+    }
+  }
+
+  void open() {
+    open_ = true;
+    host_.on_opened();
+  }
+
+  void start_flight(TrueTime now, PacketKind kind) {
+    flight_ = kind;
+    flight_number_ = next_number_;
+    repeats_ = 0;
+    repeat_flight(now);
+  }
+
+  void stop_flight() {
+    flight_.reset();
+    repeat_at_ = kForever;
+  }
+
+  void repeat_flight(TrueTime now) {
+    const std::uint8_t parts = flight_ == kHello ? 2 : 1;
+    for (std::uint8_t part = 1; part <= parts; ++part) {
+      transmit(now, {.kind = *flight_, .head = {part, static_cast<std::uint8_t>(retried_)}},
+               flight_ == kAccept || flight_ == kPing ? kShortHandshakeBytes : kPaddedBytes);
+    }
+    // After one sample, the probe timeout is three times it.
+    const Duration timeout = round_trip_ ? 3 * *round_trip_ + kBrowser.ack_delay : habits_.first_timeout;
+    flight_sent_at_ = now;
+    repeat_at_ = now + timeout * (1 << std::min(repeats_++, 10));
+  }
+
+  // An acknowledgement that would have gone out by itself before now is charged for here, which spares a timer.
+  void acknowledge(TrueTime now, bool in_order) {
+    if (unacknowledged_ > 0 && now - first_unacknowledged_at_ >= habits_.ack_delay) send_lone_ack(now);
+    if (unacknowledged_++ == 0) first_unacknowledged_at_ = now;
+    if (unacknowledged_ >= habits_.packets_per_ack || (!in_order && side_ == Side::kViewer)) send_lone_ack(now);
+  }
+
+  void send_lone_ack(TrueTime now) {
+    if (now - sent_at_ > kKeepAlive / 2) {
+      transmit(now, {.kind = kAck}, kEnvelopeBytes + kAckFrameBytes);
+    } else {
+      host_.occupy_link(kEnvelopeBytes + kAckFrameBytes);
+      unacknowledged_ = 0;
+    }
+  }
+
+  void transmit(TrueTime now, Packet&& packet, std::size_t payload_bytes) {
+    packet.number = next_number_++;
+    packet.acknowledged = largest_received_;
+    packet.address = address_;
+    packet.wire_bytes = static_cast<std::uint16_t>(payload_bytes + kUdpHeaderBytes);
+    allowance_ -= std::min(allowance_, payload_bytes);
+    unacknowledged_ = 0;
+    sent_at_ = now;
+    host_.transmit(std::move(packet));
+  }
+
+  [[nodiscard]] TrueTime keep_alive_at() const {
+    return side_ == Side::kViewer && open_ ? std::max(heard_at_, sent_at_) + kKeepAlive : kForever;
+  }
+
+  void update_due() {
+    if (finished()) return;
+    set_due(std::min({repeat_at_, keep_alive_at(), open_ ? heard_at_ + kIdleLimit : born_ + kHandshakeLimit}));
+  }
+
+  void end() {
+    finish();
+    host_.on_closed();
+  }
+
+  EndpointHost& host_;
+  Side side_;
+  bool open_ = false;
+  bool retried_ = false;
+  std::optional<PacketKind> flight_;  // what is being repeated
+  std::uint16_t address_ = 0;
+  std::uint32_t next_number_ = 1;
+  std::uint32_t largest_received_ = 0;
+  std::uint32_t unacknowledged_ = 0;
+  std::size_t allowance_ = 0;
+  TrueTime first_unacknowledged_at_{};
+  TrueTime sent_at_{};
+  const Habits& habits_;
+  TrueTime born_;
+  TrueTime heard_at_;
+  std::bitset<kRememberedPackets> seen_;
+  std::uint32_t hello_parts_ = 0;
+  std::uint32_t flight_number_ = 0;
+  int repeats_ = 0;
+  TrueTime flight_sent_at_{};
+  TrueTime repeat_at_{};
+  std::optional<Duration> round_trip_;
+};
+
+}  // namespace
+
+std::unique_ptr<Endpoint> make_quic_model(Side side, TrueTime now, EndpointHost& host) {
+  return std::make_unique<QuicModel>(side, now, host);
+}
+
+}  // namespace holdfast::sim

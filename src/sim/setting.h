@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "base/address.h"
+#include "records/record_store.h"
+#include "sim/endpoint.h"
+
+namespace holdfast::sim {
+
+// What all nodes of one run share.
+struct Setting {
+  const World& world;
+  RecordStore& store;
+  Duration least_delay;
+  bool real_quic = false;
+
+  [[nodiscard]] Duration propagation(std::uint32_t viewer, RelayId relay) const {
+    return std::max(world.propagation(world.viewers()[viewer], relay), least_delay);
+  }
+  [[nodiscard]] std::unique_ptr<Endpoint> make_endpoint(Side side, bool tcp, std::uint32_t viewer, RelayId relay,
+                                                        TrueTime now, EndpointHost& host) const;
+};
+
+Address address_of(Party server);
+Party server_at(const Address& address);
+std::string contact_of(RelayId relay);
+RelayId relay_at(std::string_view contact);
+
+}  // namespace holdfast::sim

@@ -1,0 +1,172 @@
+#include "sim/simulation.h"
+
+#include <sched.h>
+
+#include <stdexcept>
+
+#include "check/check.h"
+#include "sim/encoder_station.h"
+#include "sim/relay_station.h"
+#include "sim/viewer_station.h"
+#include "world/notes.h"
+#include "world/schedule.h"
+
+namespace holdfast {
+namespace sim {
+namespace {
+
+constexpr std::uint32_t kViewersPerShard = 160;
+constexpr std::size_t kViewersPerThread = 250;
+
+class Simulation {
+ public:
+  Simulation(const World& world, RecordStore& store, const SimulationOptions& options)
+      : world_(world),
+        options_(options),
+        schedule_(world),
+        network_(world),
+        setting_{world, store, network_.least_delay(), options.real_quic},
+        viewers_(world.viewers().size()) {
+    encoder_ = place<EncoderStation>(network_.add_shard(), {Party::encoder()}, {});
+    std::vector<std::vector<const ViewerPlan*>> by_home(world.relays().size());
+    for (const ViewerPlan& plan : world.viewers()) {
+      if (plan.group && world.groups()[*plan.group].first_viewer != plan.index) continue;
+      by_home[world.position(plan.contacts.front())].push_back(&plan);
+    }
+    for (const RelayPlan& relay : world.relays()) place_relay(relay.id, by_home[world.position(relay.id)]);
+  }
+
+  SimulationFigures run() {
+    const unsigned threads = choose_threads();
+    network_.start(threads);
+    note_world(world_, {}, setting_.store);
+    for (TrueTime next_progress = 1s; network_.now() < world_.end();) {
+      if (schedule_.next_due() <= network_.now()) start_faults();
+      network_.advance(std::min(schedule_.next_due(), world_.end()),
+                       std::min(schedule_.earliest_due(network_.now()), world_.end()));
+      for (const TrueTime made_at : encoder_->take_key_frames()) schedule_.on_key_frame(made_at);
+      if (options_.progress && network_.now() >= next_progress) {
+        options_.progress(network_.now());
+        next_progress += 1s;
+      }
+    }
+    network_.settle();
+    note_outcome();
+    return {threads, encoder_->traffic().sent_bytes, encoder_->traffic().received_bytes,
+            std::chrono::duration<double>(encoder_->busy()).count()};
+  }
+
+ private:
+  template <typename Kind, typename... Arguments>
+  Kind* place(Shard& shard, const std::vector<Party>& parties, Duration delay, Arguments&&... arguments) {
+    auto station = std::make_unique<Kind>(setting_, std::forward<Arguments>(arguments)...);
+    Kind* placed = station.get();
+    network_.add(shard, std::move(station), parties, delay);
+    return placed;
+  }
+
+  // `at_home` holds viewers, and the first viewer of each group.
+  void place_relay(RelayId id, const std::vector<const ViewerPlan*>& at_home) {
+    Shard* shard = &network_.add_shard();
+    relays_.push_back(place<RelayStation>(*shard, {Party::relay(id)}, {}, id));
+    std::uint32_t in_shard = 0;
+    for (const ViewerPlan* first : at_home) {
+      if (in_shard >= kViewersPerShard) {
+        shard = &network_.add_shard();
+        in_shard = 0;
+      }
+      if (in_shard == 0) {
+        ViewerLog& log = *logs_.emplace_back(std::make_unique<ViewerLog>());
+        log.recorder = setting_.store.open_log({NodeRole::kViewers}, log.stamp);
+      }
+      const std::uint32_t count = first->group ? world_.groups()[*first->group].size : 1;
+      place_viewers(*shard, first->index, count);
+      in_shard += count;
+    }
+  }
+
+  void place_viewers(Shard& shard, std::uint32_t first, std::uint32_t count) {
+    std::vector<Party> parties;
+    Duration delay = kForever;
+    for (std::uint32_t index = first; index < first + count; ++index) {
+      parties.push_back(Party::viewer(index));
+      delay = std::min(delay, setting_.propagation(index, world_.viewers()[index].contacts.front()));
+    }
+    std::fill_n(viewers_.begin() + first, count, place<ViewerStation>(shard, parties, delay, first, count, *logs_.back()));
+  }
+
+  [[nodiscard]] unsigned choose_threads() const {
+    const std::size_t useful = std::min<std::size_t>(world_.viewers().size() / kViewersPerThread, usable_cores());
+    return std::clamp<std::size_t>(options_.threads > 0 ? options_.threads : useful, 1, network_.shard_count());
+  }
+
+  static unsigned usable_cores() {
+    cpu_set_t allowed{};
+    sched_getaffinity(0, sizeof(allowed), &allowed);
+    return CPU_COUNT(&allowed);
+  }
+
+  void start_faults() {
+    network_.settle();
+    const TrueTime now = network_.now();
+    const auto admitted = [&](std::uint32_t viewer) { return viewers_[viewer]->node(viewer).admitted(now); };
+    for (const Fault& fault : schedule_.take_due(now, admitted)) {
+      note_fault(world_, fault, {}, setting_.store);
+      const std::uint32_t index = fault.target.index;
+      switch (fault.target.role) {
+        case Party::Role::kGroup:
+          viewers_[world_.groups()[index].first_viewer]->shared_link().apply(fault);
+          continue;
+        case Party::Role::kEncoder:
+          encoder_->apply(fault);
+          break;
+        case Party::Role::kRelay:
+          relays_[world_.position(RelayId{index})]->apply(fault);
+          break;
+        case Party::Role::kViewer:
+          viewers_[index]->node(index).apply(fault);
+          break;
+      }
+      network_.touch(fault.target);
+    }
+  }
+
+  void note_outcome() {
+    std::vector<std::uint64_t> sent(viewers_.size());
+    for (const RelayStation* relay : relays_) relay->add_sent_bytes(sent);
+    for (std::uint32_t viewer = 0; viewer < viewers_.size(); ++viewer) {
+      for (const LifeNote& life : viewers_[viewer]->node(viewer).lives()) setting_.store.note(life);
+      setting_.store.note(ViewerBytesNote{viewer, sent[viewer]});
+    }
+    setting_.store.note(RunEndNote{world_.end()});
+  }
+
+  const World& world_;
+  const SimulationOptions& options_;
+  Schedule schedule_;
+  std::vector<std::unique_ptr<ViewerLog>> logs_;
+  Network network_;
+  Setting setting_;
+  EncoderStation* encoder_ = nullptr;
+  std::vector<RelayStation*> relays_;
+  std::vector<ViewerStation*> viewers_;
+};
+
+}  // namespace
+}  // namespace sim
+
+SimulationFigures simulate(const World& world, RecordStore& store, const SimulationOptions& options) {
+  if (options.real_quic && world.viewers().size() > kMaxRealQuicViewers) {
+    throw std::runtime_error("--quic: runs at most " + std::to_string(kMaxRealQuicViewers) +
+                             " viewers, and the scenario has " + std::to_string(world.viewers().size()));
+  }
+  return sim::Simulation(world, store, options).run();
+}
+
+Report simulate_and_check(const Scenario& scenario, std::uint64_t seed, const SimulationOptions& options) {
+  const auto store = make_memory_store();
+  const SimulationFigures figures = simulate(World(scenario, seed), *store, options);
+  return check_records(store->read(), {.threads = figures.threads});
+}
+
+}  // namespace holdfast
