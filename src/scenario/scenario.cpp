@@ -20,7 +20,7 @@ ScreenModel read_stream(const Field& field) {
   ScreenModel model;
   model.width = static_cast<int>(field["width"].whole(kSide));
   model.height = static_cast<int>(field["height"].whole(kSide));
-  model.fps = static_cast<int>(field["fps"].whole({1, 240}));
+  model.fps = static_cast<int>(field["fps"].whole({1, 60}));
   model.key_bytes = field["key_bytes"].whole({1, kMaxKeyBytes});
   model.floor_bytes = field["floor_bytes"].whole({0, kMaxKeyBytes});
   model.spread = field["spread"].number({0, 1});

@@ -14,7 +14,8 @@ Crew::Crew(unsigned threads, std::uint32_t jobs, std::function<void(std::uint32_
     shares_[thread].begin = jobs * thread / threads;
     shares_[thread].next = shares_[thread].end = jobs * (thread + 1) / threads;
   }
-  for (unsigned thread = 1; thread < threads; ++thread) threads_.emplace_back([this, thread] { serve(thread); });
+  for (unsigned thread = 1; thread < threads; ++thread)
+    threads_.emplace_back([this, thread] { serve(thread); });
 }
 
 Crew::~Crew() {

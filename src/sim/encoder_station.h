@@ -25,7 +25,9 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
   void stop() override;
   void handle(const Packet& packet) override;
   TrueTime poll() override { return when(core_->poll(own_now())); }
-  void send_to_server(const Address& to, ByteView head, ByteView body) override { send_datagram(to, head, body); }
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    send_datagram(to, head, body);
+  }
   void record(const Event& event) override;
 
   Recorder* log_ = nullptr;

@@ -56,6 +56,7 @@ std::unique_ptr<Endpoint> make_quic_model(Side side, TrueTime now, EndpointHost&
 // The production WebTransport on ngtcp2.
 std::unique_ptr<Endpoint> make_real_quic(Side side, TrueTime now, EndpointHost& host);
 // A WebSocket on TLS on the model of TCP.
-std::unique_ptr<Endpoint> make_websocket(Side side, TrueTime now, EndpointHost& host, std::size_t window_bytes);
+std::unique_ptr<Endpoint> make_websocket(Side side, TrueTime now, EndpointHost& host,
+                                         std::size_t window_bytes);
 
 }  // namespace holdfast::sim

@@ -64,7 +64,8 @@ void Shard::run() {
     for (std::uint32_t index = 0; index < wakes_.size(); ++index) {
       if (wakes_[index] >= end && !settling) continue;
       const Member& member = members_[index];
-      member.station->run(std::max(end, std::min(network_.window_start_ + member.lead, network_.viewer_limit_)));
+      member.station->run(
+          std::max(end, std::min(network_.window_start_ + member.lead, network_.viewer_limit_)));
       wakes_[index] = member.station->next_due() + member.lag;
     }
     first_wake_ = std::ranges::min(wakes_);
@@ -94,7 +95,8 @@ void Network::add(Shard& shard, std::unique_ptr<Station> station, const std::vec
 }
 
 void Network::start(unsigned threads) {
-  crew_ = std::make_unique<Crew>(threads, shards_.size(), [this](std::uint32_t shard) { shards_[shard].run(); });
+  crew_ =
+      std::make_unique<Crew>(threads, shards_.size(), [this](std::uint32_t shard) { shards_[shard].run(); });
 }
 
 void Network::touch(Party party) {

@@ -12,7 +12,9 @@ namespace holdfast::sim {
 class OwnClock {
  public:
   // As after a reboot.
-  void restart(std::uint64_t seed) { origin_ = Instant{Duration{Random(seed).fork(0).below(std::uint64_t{1} << 42)}}; }
+  void restart(std::uint64_t seed) {
+    origin_ = Instant{Duration{Random(seed).fork(0).below(std::uint64_t{1} << 42)}};
+  }
 
   void apply(const Fault& fault) {
     origin_ += gain(fault.from);

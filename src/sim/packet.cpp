@@ -12,8 +12,10 @@ Body::Body(ByteView first, ByteView second) : size(static_cast<std::uint32_t>(fi
 }
 
 const SharedBody& BodyCache::share(ByteView bytes) {
-  SharedBody& entry = recent_[(std::bit_cast<std::uintptr_t>(bytes.data()) * 0x9e3779b97f4a7c15) >> (64 - kIndexBits)];
-  if (!entry || entry->size != bytes.size() || !std::equal(bytes.begin(), bytes.end(), entry->bytes.begin())) {
+  SharedBody& entry =
+      recent_[(std::bit_cast<std::uintptr_t>(bytes.data()) * 0x9e3779b97f4a7c15) >> (64 - kIndexBits)];
+  if (!entry || entry->size != bytes.size() ||
+      !std::equal(bytes.begin(), bytes.end(), entry->bytes.begin())) {
     entry.reset(new Body(bytes, {}));
   }
   return entry;

@@ -32,12 +32,16 @@ struct Habits {
 constexpr Habits kBrowser{300ms, 25ms, 10};
 constexpr Habits kServer{150ms, 50ms, 1000};
 
-// The handshake is kHello, kServerHello, kConnect and kAccept, each repeated until it is answered. A browser's
-// hello takes two packets, and if the second comes first the server asks for a kRetry.
+// The handshake is kHello, kServerHello, kConnect and kAccept, each repeated until it is answered. A
+// browser's hello takes two packets, and if the second comes first the server asks for a kRetry.
 class QuicModel final : public Endpoint {
  public:
   QuicModel(Side side, TrueTime now, EndpointHost& host)
-      : host_(host), side_(side), habits_(side == Side::kViewer ? kBrowser : kServer), born_(now), heard_at_(now) {
+      : host_(host),
+        side_(side),
+        habits_(side == Side::kViewer ? kBrowser : kServer),
+        born_(now),
+        heard_at_(now) {
     if (side == Side::kViewer) flight_ = kHello;
     repeat_at_ = side == Side::kViewer ? now : kForever;
     update_due();
@@ -123,7 +127,8 @@ class QuicModel final : public Endpoint {
     } else if (flight_ == kConnect && packet.kind == kAccept) {
       stop_flight();
       open();
-    } else if (open_ && packet.acknowledged >= flight_number_ && (packet.kind == kAck || flight_ == kAccept)) {
+    } else if (open_ && packet.acknowledged >= flight_number_ &&
+               (packet.kind == kAck || flight_ == kAccept)) {
       stop_flight();
     }
   }
@@ -168,11 +173,13 @@ class QuicModel final : public Endpoint {
     repeat_at_ = now + timeout * (1 << std::min(repeats_++, 10));
   }
 
-  // An acknowledgement that would have gone out by itself before now is charged for here, which spares a timer.
+  // An acknowledgement that would have gone out by itself before now is charged for here, which spares a
+  // timer.
   void acknowledge(TrueTime now, bool in_order) {
     if (unacknowledged_ > 0 && now - first_unacknowledged_at_ >= habits_.ack_delay) send_lone_ack(now);
     if (unacknowledged_++ == 0) first_unacknowledged_at_ = now;
-    if (unacknowledged_ >= habits_.packets_per_ack || (!in_order && side_ == Side::kViewer)) send_lone_ack(now);
+    if (unacknowledged_ >= habits_.packets_per_ack || (!in_order && side_ == Side::kViewer))
+      send_lone_ack(now);
   }
 
   void send_lone_ack(TrueTime now) {
@@ -201,7 +208,8 @@ class QuicModel final : public Endpoint {
 
   void update_due() {
     if (finished()) return;
-    set_due(std::min({repeat_at_, keep_alive_at(), open_ ? heard_at_ + kIdleLimit : born_ + kHandshakeLimit}));
+    set_due(
+        std::min({repeat_at_, keep_alive_at(), open_ ? heard_at_ + kIdleLimit : born_ + kHandshakeLimit}));
   }
 
   void end() {

@@ -16,9 +16,17 @@ const Certificate& certificate() {
   return shared;
 }
 
+WebTransportTarget target() {
+  WebTransportTarget relay;
+  relay.contact.place = {"relay", 443};
+  relay.contact.hashes = {certificate().hash};
+  return relay;
+}
+
 Packet wrap(ByteView bytes, BodyCache& bodies) {
   const bool is_long = (bytes[0] & 0x80) != 0;
-  Packet packet{.wire_bytes = static_cast<std::uint16_t>((is_long ? kLongHeaderPacketBytes : bytes.size()) + kUdpHeaderBytes),
+  Packet packet{.wire_bytes = static_cast<std::uint16_t>((is_long ? kLongHeaderPacketBytes : bytes.size()) +
+                                                         kUdpHeaderBytes),
                 .kind = PacketKind::kRealQuic};
   packet.set_payload(bytes, {}, bodies);
   return packet;
@@ -31,7 +39,7 @@ TrueTime true_time(Instant deadline) {
 class RealClient final : public Endpoint, WebTransportClientHost {
  public:
   RealClient(TrueTime now, EndpointHost& host)
-      : host_(host), client_(Instant{now}, {.contact = {{"relay", 443}, {certificate().hash}}}, *this) {
+      : host_(host), client_(Instant{now}, target(), *this) {
     set_due(now);
   }
 
@@ -118,7 +126,9 @@ class RealServer final : public Endpoint, PacketSink, SessionListener {
     host_.on_opened();
   }
 
-  void on_message(Instant /*now*/, ConnectionId /*connection*/, ByteView message) override { host_.on_message(message); }
+  void on_message(Instant /*now*/, ConnectionId /*connection*/, ByteView message) override {
+    host_.on_message(message);
+  }
 
   void on_closed(Instant /*now*/, ConnectionId /*connection*/) override {
     finish();

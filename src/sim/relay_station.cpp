@@ -20,7 +20,8 @@ class RelayStation::Connection final : public EndpointHost {
         viewer(first.from.index),
         first_address(first.address),
         tcp(first.is_tcp()),
-        endpoint(station.setting().make_endpoint(Side::kRelay, tcp, viewer, station.id_, station.now(), *this)),
+        endpoint(
+            station.setting().make_endpoint(Side::kRelay, tcp, viewer, station.id_, station.now(), *this)),
         station_(station),
         propagation_(station.setting().propagation(viewer, station.id_)) {}
 
@@ -47,7 +48,8 @@ class RelayStation::Connection final : public EndpointHost {
   }
 
   void on_closed() override {
-    if (std::exchange(known_to_core, false)) station_.core_->on_viewer_closed(station_.own_now(), ConnectionId{id});
+    if (std::exchange(known_to_core, false))
+      station_.core_->on_viewer_closed(station_.own_now(), ConnectionId{id});
   }
 
   const std::uint32_t id;
@@ -122,7 +124,8 @@ RelayStation::Connection* RelayStation::find_or_accept(const Packet& packet) {
     connections_.push_back(std::make_unique<Connection>(*this, connections_.size(), packet));
     connection = by_viewer_[key_of(packet)] = connections_.back().get();
   }
-  const bool moved_tcp = connection != nullptr && connection->tcp && connection->first_address != packet.address;
+  const bool moved_tcp =
+      connection != nullptr && connection->tcp && connection->first_address != packet.address;
   return moved_tcp ? nullptr : connection;
 }
 

@@ -25,7 +25,9 @@ class RelayStation final : public ServerStation, RelayHost {
   void stop() override;
   void handle(const Packet& packet) override;
   TrueTime poll() override;
-  void send_to_server(const Address& to, ByteView head, ByteView body) override { send_datagram(to, head, body); }
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    send_datagram(to, head, body);
+  }
   void send_to_viewer(ConnectionId id, ByteView head, ByteView body) override;
   void close_viewer(ConnectionId id) override;
   void visit_ended(const Visit& /*visit*/) override {}

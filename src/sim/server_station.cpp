@@ -1,12 +1,13 @@
 #include "sim/server_station.h"
 
 #include "base/invariant.h"
+#include "base/terms.h"
 
 namespace holdfast::sim {
 namespace {
 
 // What authenticates a datagram between servers.
-constexpr std::size_t kEnvelopeBytes = 40;
+constexpr std::size_t kEnvelopeBytes = 33;
 
 }  // namespace
 
@@ -17,8 +18,8 @@ ServerStation::ServerStation(const Setting& setting, Party self)
 
 // Logs are opened between windows, so that their order does not depend on threads.
 void ServerStation::open_log() {
-  const LogOwner owner =
-      self_ == Party::encoder() ? LogOwner{NodeRole::kEncoder} : LogOwner{NodeRole::kRelay, RelayId{self_.index}};
+  const LogOwner owner = self_ == Party::encoder() ? LogOwner{NodeRole::kEncoder}
+                                                   : LogOwner{NodeRole::kRelay, RelayId{self_.index}};
   log_ = setting_.store.open_log(owner, stamp_);
 }
 
@@ -32,7 +33,8 @@ void ServerStation::apply(const Fault& fault) {
     backlog_.take();
     open_log();
   }
-  if (fault.kind == Disruption::kKill || fault.kind == Disruption::kPause || fault.kind == Disruption::kStall) {
+  if (fault.kind == Disruption::kKill || fault.kind == Disruption::kPause ||
+      fault.kind == Disruption::kStall) {
     halted_until_ = std::max(halted_until_, fault.until);
   }
   due_ = std::max(fault.from, halted_until_);
@@ -81,7 +83,8 @@ void ServerStation::send_datagram(const Address& to, ByteView head, ByteView bod
   const std::size_t size = head.size() + body.size();
   invariant(size <= kMaxMessageBytes, "a message between servers is within the limit");
   const Party server = server_at(to);
-  Packet packet{.to = server, .wire_bytes = static_cast<std::uint16_t>(size + kEnvelopeBytes + kUdpHeaderBytes)};
+  Packet packet{.to = server,
+                .wire_bytes = static_cast<std::uint16_t>(size + kEnvelopeBytes + kUdpHeaderBytes)};
   packet.set_payload(head, body, bodies());
   traffic_.sent_bytes += packet.wire_bytes;
   send(std::move(packet), setting_.world.propagation(self_, server));

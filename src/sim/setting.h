@@ -18,8 +18,9 @@ struct Setting {
   [[nodiscard]] Duration propagation(std::uint32_t viewer, RelayId relay) const {
     return std::max(world.propagation(world.viewers()[viewer], relay), least_delay);
   }
-  [[nodiscard]] std::unique_ptr<Endpoint> make_endpoint(Side side, bool tcp, std::uint32_t viewer, RelayId relay,
-                                                        TrueTime now, EndpointHost& host) const;
+  [[nodiscard]] std::unique_ptr<Endpoint> make_endpoint(Side side, bool tcp, std::uint32_t viewer,
+                                                        RelayId relay, TrueTime now,
+                                                        EndpointHost& host) const;
 };
 
 Address address_of(Party server);

@@ -37,6 +37,7 @@ class Simulation {
   }
 
   SimulationFigures run() {
+    const auto started = std::chrono::steady_clock::now();
     const unsigned threads = choose_threads();
     network_.start(threads);
     note_world(world_, {}, setting_.store);
@@ -52,7 +53,8 @@ class Simulation {
     }
     network_.settle();
     note_outcome();
-    return {threads, encoder_->traffic().sent_bytes, encoder_->traffic().received_bytes,
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - started;
+    return {threads, elapsed.count(), encoder_->traffic().sent_bytes, encoder_->traffic().received_bytes,
             std::chrono::duration<double>(encoder_->busy()).count()};
   }
 
@@ -92,12 +94,15 @@ class Simulation {
       parties.push_back(Party::viewer(index));
       delay = std::min(delay, setting_.propagation(index, world_.viewers()[index].contacts.front()));
     }
-    std::fill_n(viewers_.begin() + first, count, place<ViewerStation>(shard, parties, delay, first, count, *logs_.back()));
+    std::fill_n(viewers_.begin() + first, count,
+                place<ViewerStation>(shard, parties, delay, first, count, *logs_.back()));
   }
 
   [[nodiscard]] unsigned choose_threads() const {
-    const std::size_t useful = std::min<std::size_t>(world_.viewers().size() / kViewersPerThread, usable_cores());
-    return std::clamp<std::size_t>(options_.threads > 0 ? options_.threads : useful, 1, network_.shard_count());
+    const std::size_t useful =
+        std::min<std::size_t>(world_.viewers().size() / kViewersPerThread, usable_cores());
+    return std::clamp<std::size_t>(options_.threads > 0 ? options_.threads : useful, 1,
+                                   network_.shard_count());
   }
 
   static unsigned usable_cores() {

@@ -24,7 +24,8 @@ class ViewerNode::Connection final : public EndpointHost {
     packet.address = node_.address_;
     Arrivals arrivals = node_.link_.up(node_.now_, packet.shape(), relay_);
     arrivals.delay(propagation_);
-    for_each_arrival(std::move(packet), arrivals, [this](Packet&& copy) { node_.station_.post(std::move(copy)); });
+    for_each_arrival(std::move(packet), arrivals,
+                     [this](Packet&& copy) { node_.station_.post(std::move(copy)); });
   }
 
   void occupy_link(std::size_t payload_bytes) override {
@@ -179,7 +180,8 @@ void ViewerNode::vanish() {
 }
 
 void ViewerNode::handle(const Packet& packet) {
-  const auto found = std::ranges::find(connections_, packet.connection, [](const auto& each) { return each->number; });
+  const auto found =
+      std::ranges::find(connections_, packet.connection, [](const auto& each) { return each->number; });
   if (found == connections_.end()) return;
   Connection& connection = **found;
   // A server keeps nothing after a Retry.
@@ -203,16 +205,19 @@ void ViewerNode::poll() {
   }
   std::erase_if(connections_, [](const auto& connection) { return connection->endpoint->finished(); });
   due_ = std::min(core_due_, plan_due_);
-  for (const auto& connection : connections_) due_ = std::min(due_, std::max(connection->endpoint->due(), now_));
+  for (const auto& connection : connections_)
+    due_ = std::min(due_, std::max(connection->endpoint->due(), now_));
 }
 
 ViewerNode::Connection* ViewerNode::find(ConnectionId id) {
-  const auto found = std::ranges::find_if(connections_, [id](const auto& each) { return each->id == id && each->known_to_core; });
+  const auto found = std::ranges::find_if(
+      connections_, [id](const auto& each) { return each->id == id && each->known_to_core; });
   return found == connections_.end() ? nullptr : found->get();
 }
 
 void ViewerNode::connect(ConnectionId id, std::string_view contact, Carrier carrier) {
-  connections_.push_back(std::make_unique<Connection>(*this, id, relay_at(contact), carrier == Carrier::kWebSocket));
+  connections_.push_back(
+      std::make_unique<Connection>(*this, id, relay_at(contact), carrier == Carrier::kWebSocket));
 }
 
 void ViewerNode::send(ConnectionId id, ByteView message) {
@@ -228,7 +233,8 @@ void ViewerNode::close(ConnectionId id) {
 }
 
 void ViewerNode::decode(const DecodeOrder& /*order*/) {
-  if (plan_.decode_fps) decoder_free_at_ = std::max(decoder_free_at_, now_) + from_seconds(1 / *plan_.decode_fps);
+  if (plan_.decode_fps)
+    decoder_free_at_ = std::max(decoder_free_at_, now_) + from_seconds(1 / *plan_.decode_fps);
 }
 
 }  // namespace holdfast::sim

@@ -7,7 +7,8 @@ namespace holdfast::sim {
 // One viewer, or a group whose packets must meet their shared downlink in the order of time.
 class ViewerStation final : public Station {
  public:
-  ViewerStation(const Setting& setting, std::uint32_t first, std::uint32_t count, ViewerLog& log) : first_(first) {
+  ViewerStation(const Setting& setting, std::uint32_t first, std::uint32_t count, ViewerLog& log)
+      : first_(first) {
     for (std::uint32_t index = first; index < first + count; ++index) {
       nodes_.push_back(std::make_unique<ViewerNode>(setting, index, *this, log));
     }

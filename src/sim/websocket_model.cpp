@@ -39,8 +39,8 @@ class WebSocketModel final : public Endpoint {
     const ByteView payload = packet.payload(buffer);
     SegmentHeader header{};
     std::memcpy(&header, payload.data(), sizeof(header));
-    tcp_.on_segment(now, {header.number, header.complete, static_cast<std::uint32_t>(header.newest), header.before,
-                          Bytes(payload.begin() + sizeof(header), payload.end())});
+    tcp_.on_segment(now, {header.number, header.complete, static_cast<std::uint32_t>(header.newest),
+                          header.before, Bytes(payload.begin() + sizeof(header), payload.end())});
     while (const auto message = tcp_.take_message()) {
       if (message->empty()) end();
       if (!closing_) take(*message);
@@ -84,7 +84,8 @@ class WebSocketModel final : public Endpoint {
     while (const auto segment = tcp_.take_segment(now)) {
       const auto header = std::bit_cast<std::array<std::uint8_t, sizeof(SegmentHeader)>>(
           SegmentHeader{segment->before, segment->number, segment->complete, segment->newest});
-      Packet packet{.wire_bytes = static_cast<std::uint16_t>(segment->shape().wire_bytes), .kind = PacketKind::kTcp};
+      Packet packet{.wire_bytes = static_cast<std::uint16_t>(segment->shape().wire_bytes),
+                    .kind = PacketKind::kTcp};
       packet.set_payload(header, segment->message, host_.bodies());
       host_.transmit(std::move(packet));
     }
@@ -106,7 +107,8 @@ class WebSocketModel final : public Endpoint {
 
 }  // namespace
 
-std::unique_ptr<Endpoint> make_websocket(Side side, TrueTime now, EndpointHost& host, std::size_t window_bytes) {
+std::unique_ptr<Endpoint> make_websocket(Side side, TrueTime now, EndpointHost& host,
+                                         std::size_t window_bytes) {
   return std::make_unique<WebSocketModel>(side, now, host, window_bytes);
 }
 
