@@ -38,8 +38,7 @@ TrueTime true_time(Instant deadline) {
 
 class RealClient final : public Endpoint, WebTransportClientHost {
  public:
-  RealClient(TrueTime now, EndpointHost& host)
-      : host_(host), client_(Instant{now}, target(), *this) {
+  RealClient(TrueTime now, EndpointHost& host) : host_(host), client_(Instant{now}, target(), *this) {
     set_due(now);
   }
 
