@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 file(GLOB needed CONFIGURE_DEPENDS ../viewer/viewer.cpp ../relay/relay.cpp ../encoder/encoder.cpp ../check/check.cpp)
 list(LENGTH needed present)
 if(present LESS 4)
-  list(FILTER sources EXCLUDE REGEX "/(sim|search)_command")
+  list(FILTER sources EXCLUDE REGEX "/(demo|encoder|relay|sim|search)_command")
 endif()
 add_executable(holdfast ${sources})
 target_compile_definitions(holdfast PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
@@ -14,6 +14,8 @@ target_link_libraries(holdfast PRIVATE
   holdfast_sim
   holdfast_config
   holdfast_console
+  holdfast_demo
+  holdfast_server
   holdfast_check
   holdfast_trial
 )

@@ -19,10 +19,10 @@ void log_difference(std::string_view event, const EncoderStatus& these, const En
 
 }  // namespace
 
-EncoderServer::EncoderServer(const EncoderSettings& settings, std::vector<DemoControl> controls)
+EncoderServer::EncoderServer(const EncoderSettings& settings, EncoderExtras extras)
     : basics_(settings.server, {.role = NodeRole::kEncoder},
-              [this](int signal) {
-                if (signal == SIGTERM) {
+              [this, stops_on_hangup = extras.stops_on_hangup](int signal) {
+                if (signal == SIGTERM || stops_on_hangup) {
                   stop();
                 }
               }),
@@ -41,7 +41,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, std::vector<DemoCo
                                                    return std::vector{refused_datagrams_figure(
                                                        published_.get().refused_datagrams)};
                                                  },
-                                             .controls = std::move(controls)})) {}
+                                             .controls = std::move(extras.controls)})) {}
 
 void EncoderServer::run() {
   log_event(LogLevel::kInfo, "encoder started", {{"fleet_port", fleet_port()}, {"admin_port", admin_port()}});

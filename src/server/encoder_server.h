@@ -13,11 +13,16 @@
 
 namespace holdfast {
 
+struct EncoderExtras {
+  std::vector<DemoControl> controls;
+  bool stops_on_hangup = false;  // a service has SIGHUP for "reload", and a program in a terminal for "end"
+};
+
 // The encoder core on real sockets. It takes over the process's signals.
 class EncoderServer {
  public:
   // Listens at once, or throws with one line that names the cause.
-  explicit EncoderServer(const EncoderSettings& settings, std::vector<DemoControl> controls = {});
+  explicit EncoderServer(const EncoderSettings& settings, EncoderExtras extras = {});
 
   [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
   [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }

@@ -25,7 +25,7 @@ class Entrance {
   [[nodiscard]] HttpResponse answer(const HttpRequest& request) const;
   [[nodiscard]] WatchDecision watch(const HttpRequest& request);
 
-  // What /join offers, best first.
+  // What /join offers, this relay first.
   void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }
   [[nodiscard]] Doorman& doorman() { return doorman_; }
 

@@ -190,7 +190,7 @@ void RelayServer::keep_house(Instant now) {
 
 void RelayServer::publish(RelayStatus status) {
   std::vector<std::string> contacts = status.other_relays;
-  contacts.insert(status.draining ? contacts.end() : contacts.begin(), contact());
+  contacts.insert(contacts.begin(), contact());
   entrance_.set_contacts(std::move(contacts));
 
   const WebTransportCounters quic = ports_.door().counters();

@@ -1,0 +1,36 @@
+#include "commands.h"
+#include "server/encoder_server.h"
+#include "server/log.h"
+#include "settings_flags.h"
+
+namespace holdfast {
+namespace {
+
+std::function<int()> declare(CLI::App& app) {
+  const auto load = add_encoder_settings(app);
+  const auto lab = std::make_shared<EncoderSettings>();
+  app.add_option("--records", lab->server.records, "A folder of events for `holdfast check`")
+      ->group("Testing");
+  app.add_option("--scenario", lab->scenario, "A scenario file that sizes the synthetic stream")
+      ->group("Testing");
+  app.add_option("--seed", lab->seed, "The synthetic stream's seed")->group("Testing");
+  app.add_option("--save-stream", lab->save_stream, "An IVF file to write the AV1 stream to")
+      ->group("Testing");
+  return [load, lab] {
+    EncoderSettings settings = load();
+    settings.server.records = lab->server.records;
+    settings.scenario = lab->scenario;
+    settings.seed = lab->seed;
+    settings.save_stream = lab->save_stream;
+    EncoderServer server(settings);
+    announce(
+        {{"ready", "encoder"}, {"fleet_port", server.fleet_port()}, {"admin_port", server.admin_port()}});
+    server.run();
+    return 0;
+  };
+}
+
+const RegisterCommand kRegistered({"encoder", "Encode the stream and lead the fleet", declare});
+
+}  // namespace
+}  // namespace holdfast

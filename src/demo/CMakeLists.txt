@@ -1,0 +1,1 @@
+holdfast_library(PRIVATE holdfast_server holdfast_trial)

@@ -1,0 +1,84 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "console/http_client.h"
+#include "rig.h"
+
+namespace holdfast {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Demo : public testing::TestWithParam<int> {
+ protected:
+  std::string next_url() {
+    for (;;) {
+      const std::string line = demo.read_line(kPatience).value();
+      if (const std::size_t start = line.find("http://"); start != std::string::npos) {
+        return line.substr(start, line.find(' ', start) - start);
+      }
+    }
+  }
+
+  [[nodiscard]] json fleet(const std::string& figure) const {
+    return json::parse(get(fleet_page + "status"))["fleet"][figure];
+  }
+
+  [[nodiscard]] std::string press(const std::string& control) const {
+    return fetch(
+               {.url = fleet_page + "control/" + control, .headers = {"X-Holdfast-Command: 1"}, .post = true})
+        .value()
+        .body;
+  }
+
+  Process demo{{HOLDFAST_PROGRAM, {"demo", "--synthetic", "--relays=2", "--viewers=3"}}};
+  std::string page = next_url();
+  std::string fleet_page = next_url();
+};
+
+// Field 3 of a process's stat is its state, and field 4 its parent.
+std::pair<char, pid_t> state_and_parent(const fs::path& process) {
+  const std::string stat = read_text(process / "stat");
+  std::pair<char, pid_t> found{'Z', 0};
+  std::istringstream(stat.substr(stat.rfind(')') + 1)) >> found.first >> found.second;
+  return found;
+}
+
+TEST_P(Demo, ServesThePageAndLeavesNoProcessBehind) {
+  EXPECT_THAT(get(page), testing::HasSubstr("<canvas"));
+  std::vector<fs::path> children;
+  for (const fs::path& process : fs::directory_iterator("/proc")) {
+    if (state_and_parent(process).second == demo.id()) children.push_back(process);
+  }
+  ASSERT_EQ(children.size(), 2);
+  demo.signal(GetParam());
+  const Ending ending = demo.wait(kPatience).value();
+  EXPECT_EQ(ending.describe(), GetParam() == SIGKILL ? "was ended by SIGKILL" : "exited with code 0");
+  for (const fs::path& child : children) {
+    EXPECT_TRUE(eventually([&] { return state_and_parent(child).first == 'Z'; }));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Signals, Demo, testing::Values(SIGINT, SIGTERM, SIGHUP, SIGKILL));
+
+TEST_F(Demo, ItsControlsAct) {
+  ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
+  EXPECT_THAT(press("stall-viewer"), testing::HasSubstr("no code"));
+  EXPECT_TRUE(eventually([&] { return fleet("members") < 3; }));
+
+  EXPECT_THAT(press("kill-relay"), testing::HasSubstr("killed"));
+  EXPECT_TRUE(eventually([&] { return fleet("relays") == 1; }));
+  EXPECT_TRUE(eventually([&] { return fleet("relays") == 2 && fleet("members") == 3; }));
+
+  EXPECT_THAT(press("add-loss"), testing::HasSubstr("10%"));
+  EXPECT_TRUE(eventually([&] { return fleet("lossy") == 3; }));
+
+  EXPECT_THAT(press("join-storm"), testing::HasSubstr("100 viewers"));
+  EXPECT_TRUE(eventually([&] { return fleet("members").get<int>() + fleet("guests").get<int>() > 10; }));
+}
+
+}  // namespace
+}  // namespace holdfast

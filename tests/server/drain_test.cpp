@@ -1,0 +1,87 @@
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "console/console.h"
+#include "rig.h"
+#include "trial/port_claim.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::uint32_t kViewers = 6;
+
+class Drain : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(home.process().read_line(kPatience) && other.process().read_line(kPatience));
+    viewers.emplace(kViewers, FleetAccess{{home.address("viewer_port"), other.address("viewer_port")}});
+    ASSERT_TRUE(eventually([&] { return encoder.status()["fleet"]["members"] == kViewers; }));
+    ASSERT_GT(home.viewers(), 0);
+    keys = encoder.status().at("keys");
+  }
+
+  void expect_handover() {
+    EXPECT_EQ(home.process().wait(kPatience).value().describe(), "exited with code 0");
+    EXPECT_EQ(home.logged("drained").size(), 1) << home.log();
+    EXPECT_TRUE(eventually(
+        [&] { return other.status()["load"]["members"] == kViewers && viewers->watching() == kViewers; }));
+    EXPECT_EQ(encoder.status().at("keys"), keys);
+  }
+
+  Server encoder = start_encoder();
+  Server home = start_relay(encoder, {"--drain-timeout-s=600"});
+  Server other = start_relay(encoder);
+  std::optional<Viewers> viewers;
+  json keys;
+};
+
+TEST_F(Drain, SigtermHandsEveryViewerOverWithNoKeyFrame) {
+  home.process().signal(SIGTERM);
+  expect_handover();
+}
+
+TEST_F(Drain, SoDoesTheDrainCommand) {
+  std::ostringstream out;
+  EXPECT_TRUE(drain_relay({}, home.address("admin_port"), out)) << out.str();
+  expect_handover();
+}
+
+TEST_F(Drain, WithNowhereToGoViewersStayUntilASecondSigterm) {
+  other.process().kill();
+  ASSERT_TRUE(eventually([&] { return home.viewers() == kViewers; }));
+  home.process().signal(SIGTERM);
+  EXPECT_FALSE(home.process().wait(3s));
+  EXPECT_EQ(home.viewers(), kViewers);
+  home.process().signal(SIGTERM);
+  EXPECT_EQ(home.process().wait(kPatience).value().describe(), "exited with code 0");
+}
+
+TEST(DrainAlone, EndsAtItsTimeout) {
+  const Server encoder = start_encoder();
+  Server relay = start_relay(encoder, {"--drain-timeout-s=1"});
+  const Viewers viewers(1, {{relay.address("viewer_port")}});
+  ASSERT_TRUE(eventually([&] { return viewers.watching() == 1; }));
+  relay.process().signal(SIGTERM);
+  EXPECT_EQ(relay.process().wait(kPatience).value().describe(), "exited with code 0");
+  EXPECT_EQ(relay.logged("drain timed out").at(0).at("viewers"), 1);
+}
+
+TEST(AddedRelay, TakesThoseWhoWereRefused) {
+  const Server encoder = start_encoder();
+  const Server full = start_relay(encoder, {"--max-viewers=2"});
+  const PortClaim port;
+  const std::string address = "127.0.0.1:" + std::to_string(port.port());
+  // A swarm must see each relay once, to learn what its address stands for.
+  Server stand_in = start_relay(encoder, {"--listen=" + address, "--max-viewers=0"});
+  const Viewers viewers(kViewers, {{full.address("viewer_port"), address}});
+  stand_in.process().kill();
+  ASSERT_TRUE(eventually([&] { return viewers.watching() == 2 && viewers.refused() == kViewers - 2; }));
+
+  const Server added = start_relay(encoder, {"--listen=" + address});
+  EXPECT_TRUE(eventually([&] { return viewers.watching() == kViewers; }));
+  EXPECT_TRUE(eventually([&] { return added.viewers() == kViewers - 2; }));
+}
+
+}  // namespace
+}  // namespace holdfast

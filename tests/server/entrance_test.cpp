@@ -1,0 +1,72 @@
+#include "server/entrance.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace holdfast {
+namespace {
+
+using nlohmann::json;
+
+const DriftingClock kClock;
+
+HttpRequest get(std::string target) {
+  return {.method = "GET", .target = std::move(target)};
+}
+
+int watch_from(Entrance& entrance, const std::string& origin) {
+  return entrance.watch({.target = "/watch", .headers = {{"origin", origin}}}).response.status;
+}
+
+TEST(Entrance, JoinGivesTheStreamAndTheContacts) {
+  Entrance entrance({.server = {.stream = "a \"b\""}}, kClock);
+  entrance.set_contacts({"home:1", "other:2#hash"});
+  EXPECT_EQ(json::parse(entrance.answer(get("/join")).body),
+            (json{{"version", 1}, {"stream", "a \"b\""}, {"contacts", {"home:1", "other:2#hash"}}}));
+}
+
+TEST(Entrance, ServesThePageOnceAndThenSaysThatItIsUnchanged) {
+  const Entrance entrance({}, kClock);
+  HttpRequest request = get("/?ticket=x");
+  const HttpResponse page = entrance.answer(request);
+  EXPECT_EQ(page.status, 200);
+  EXPECT_TRUE(page.content_type.starts_with("text/html"));
+  request.headers["if-none-match"] = page.headers.at("ETag");
+  EXPECT_EQ(entrance.answer(request).status, 304);
+}
+
+TEST(Entrance, OffersNoAdminPageAndNoFile) {
+  Entrance entrance({}, kClock);
+  for (const char* target : {"/metrics", "/status", "/drain", "/../CMakeLists.txt", "//etc/passwd"}) {
+    EXPECT_EQ(entrance.answer(get(target)).status, 404) << target;
+    EXPECT_EQ(entrance.watch(get(target)).response.status, 404) << target;
+  }
+  EXPECT_EQ(entrance.answer({.method = "POST", .target = "/drain"}).status, 405);
+}
+
+TEST(Entrance, WithoutTicketsOnlyPagesOfThisMachineMayWatch) {
+  Entrance entrance({.advertise = "relay.example"}, kClock);
+  for (const char* origin :
+       {"", "http://localhost:80", "http://127.0.0.1:4433", "http://[::1]:1", "https://relay.example"}) {
+    EXPECT_EQ(watch_from(entrance, origin), 200) << origin;
+  }
+  for (const char* origin :
+       {"null", "https://site.example", "http://localhost.example", "http://127.0.0.1.example:80"}) {
+    EXPECT_EQ(watch_from(entrance, origin), 403) << origin;
+  }
+}
+
+TEST(Entrance, WithKeysJoinAndWatchNeedATicketAndThePageDoesNot) {
+  Entrance entrance({.access = {.signing_keys = {std::string(43, 'k')}}}, kClock);
+  EXPECT_EQ(entrance.answer(get("/")).status, 200);
+  EXPECT_EQ(entrance.answer(get("/join")).status, 401);
+  EXPECT_EQ(watch_from(entrance, "https://site.example"), 401);
+  const HttpResponse forged = entrance.answer(get("/join?ticket=a.b.c"));
+  EXPECT_EQ(forged.status, 403);
+  EXPECT_FALSE(json::parse(forged.body).contains("contacts"));
+  EXPECT_EQ(entrance.watch(get("/watch?ticket=a.b.c")).response.status, 403);
+}
+
+}  // namespace
+}  // namespace holdfast
