@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "net/event_loop.h"
+#include "spectator/spectator.h"
 #include "swarm/delay_line.h"
 #include "swarm/directory.h"
 #include "swarm/run_clock.h"
@@ -42,14 +43,6 @@ struct Device {
   std::uint64_t down_bytes = 0;  // sent toward it, lost or not
 };
 
-class ConnectionListener {
- public:
-  virtual ~ConnectionListener() = default;
-  virtual void on_opened(ConnectionId connection) = 0;
-  virtual void on_message(ConnectionId connection, ByteView message) = 0;
-  virtual void on_closed(ConnectionId connection) = 0;
-};
-
 // A real connection to a relay, whose packets cross the world's links. It has two halves: the network, which
 // always moves, and the browser, which stands still with its viewer. Only the browser calls the listener.
 class Connection {
@@ -68,6 +61,8 @@ class Connection {
   virtual void deliver(TrueTime now) = 0;
   // Runs the browser's timers. Call it after deliver() and send(). Returns when to call it again.
   virtual TrueTime poll(TrueTime now) = 0;
+  // It could not be opened, or the relay ended it. The listener has not been told.
+  [[nodiscard]] virtual bool failed() const = 0;
   virtual void send(TrueTime now, ByteView message) = 0;
   // Tells the relay, and ends the browser's half.
   virtual void close(TrueTime now) = 0;
@@ -78,8 +73,8 @@ class Connection {
 };
 
 std::unique_ptr<Connection> open_webtransport(TrueTime now, ConnectionId id, const Destination& destination,
-                                              Device& device, ConnectionListener& listener);
+                                              Device& device, Spectator& listener);
 std::unique_ptr<Connection> open_websocket(TrueTime now, ConnectionId id, const Destination& destination,
-                                           Device& device, ConnectionListener& listener);
+                                           Device& device, Spectator& listener);
 
 }  // namespace holdfast

@@ -42,8 +42,7 @@ class GateCrossing {
 // viewer's link. In that model an empty message is the end of the stream.
 class WebSocketConnection final : public Connection {
  public:
-  WebSocketConnection(ConnectionId id, const Destination& destination, Device& device,
-                      ConnectionListener& listener)
+  WebSocketConnection(ConnectionId id, const Destination& destination, Device& device, Spectator& listener)
       : id_(id),
         target_(destination.watch),
         device_(device),
@@ -93,10 +92,11 @@ class WebSocketConnection final : public Connection {
       if (alive_) reach_viewer(now, message);
     }
     inbox_bytes_ = 0;
-    if (cut_ && std::exchange(alive_, false)) listener_.on_closed(id_);
   }
 
   TrueTime poll(TrueTime /*now*/) override { return kForever; }
+
+  [[nodiscard]] bool failed() const override { return !alive_ || cut_; }
 
   void send(TrueTime now, ByteView message) override {
     if (!alive_ || rounds_at_viewer_ < kHandshakeRounds) return;
@@ -142,7 +142,6 @@ class WebSocketConnection final : public Connection {
   void reach_viewer(TrueTime now, const Bytes& message) {
     if (message.empty()) {
       alive_ = false;
-      listener_.on_closed(id_);
     } else if (rounds_at_viewer_ == kHandshakeRounds) {
       listener_.on_message(id_, message);
     } else if (++rounds_at_viewer_ < kHandshakeRounds) {
@@ -157,7 +156,7 @@ class WebSocketConnection final : public Connection {
   WebTarget target_;
   Device& device_;
   ServerGate& gate_;
-  ConnectionListener& listener_;
+  Spectator& listener_;
   TcpOverLink tcp_;
   GateCrossing up_;
   GateCrossing down_;
@@ -177,7 +176,7 @@ class WebSocketConnection final : public Connection {
 }  // namespace
 
 std::unique_ptr<Connection> open_websocket(TrueTime /*now*/, ConnectionId id, const Destination& destination,
-                                           Device& device, ConnectionListener& listener) {
+                                           Device& device, Spectator& listener) {
   return std::make_unique<WebSocketConnection>(id, destination, device, listener);
 }
 

@@ -33,7 +33,7 @@ class WatchedSocket {
 class WebTransportConnection final : public Connection, WebTransportClientHost {
  public:
   WebTransportConnection(TrueTime now, ConnectionId id, const Destination& destination, Device& device,
-                         ConnectionListener& listener)
+                         Spectator& listener)
       : id_(id),
         relay_(destination.relay),
         address_(destination.watch.address),
@@ -78,6 +78,8 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     }
     return alive_ ? poll_at_ : kForever;
   }
+
+  [[nodiscard]] bool failed() const override { return !alive_; }
 
   void send(TrueTime now, ByteView message) override {
     now_ = poll_at_ = now;
@@ -163,9 +165,7 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     if (alive_) listener_.on_message(id_, message);
   }
 
-  void on_closed(Instant /*now*/) override {
-    if (std::exchange(alive_, false)) listener_.on_closed(id_);
-  }
+  void on_closed(Instant /*now*/) override { alive_ = false; }
 
   ConnectionId id_;
   RelayId relay_;
@@ -174,7 +174,7 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
   PacketPool& pool_;
   ServerGate& gate_;
   Duration propagation_;
-  ConnectionListener& listener_;
+  Spectator& listener_;
   Line under_way_;
   std::vector<Bytes> inbox_;
   TrueTime now_{};
@@ -189,7 +189,7 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
 }  // namespace
 
 std::unique_ptr<Connection> open_webtransport(TrueTime now, ConnectionId id, const Destination& destination,
-                                              Device& device, ConnectionListener& listener) {
+                                              Device& device, Spectator& listener) {
   return std::make_unique<WebTransportConnection>(now, id, destination, device, listener);
 }
 

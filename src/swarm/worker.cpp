@@ -71,7 +71,7 @@ void Worker::apply(const Fault& fault) {
     if (fault.target.role == Party::Role::kGroup) {
       groups_.at(fault.target.index).apply(fault);
     } else {
-      by_index_.at(fault.target.index)->apply(fault);
+      by_index_.at(fault.target.index)->disrupt(fault);
     }
   });
   if (!posted) throw std::runtime_error("the swarm is too far behind to apply an event");

@@ -128,6 +128,7 @@ void LocalFleet::apply(const Fault& fault, const RunClock& clock) {
       break;
     case Disruption::kClock:
       server.drift_ppm = static_cast<int>(std::lround(fault.drift_ppm));
+      server.drift_until = fault.until;
       server.step_ms += static_cast<int>(fault.step / 1ms);
       if (server.up) {
         server.process->signal(SIGRTMIN, server.drift_ppm);
@@ -153,6 +154,9 @@ TrueTime LocalFleet::tend(TrueTime now) {
     if (server.paused_until && now >= *server.paused_until) {
       server.paused_until.reset();
       if (server.process) server.process->signal(SIGCONT);
+    }
+    if (now >= server.drift_until && std::exchange(server.drift_ppm, 0) != 0 && server.up) {
+      server.process->signal(SIGRTMIN, 0);
     }
     if (server.process && now >= server.dead_until) server.process->kill();
     if (const auto ending = server.process ? server.process->wait({}) : std::nullopt) {

@@ -66,6 +66,7 @@ class LocalFleet {
     TrueTime dead_until = kForever;  // kForever too while it is alive
     std::optional<TrueTime> paused_until;
     int drift_ppm = 0;
+    TrueTime drift_until = kForever;
     int step_ms = 0;
     ServerUsage usage;
   };

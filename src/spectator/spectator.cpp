@@ -1,0 +1,131 @@
+#include "spectator/spectator.h"
+
+#include <utility>
+
+namespace holdfast {
+namespace {
+
+// A page with no seat asks the join endpoint again this often.
+constexpr Duration kRejoinPeriod = 3s;
+
+}  // namespace
+
+Spectator::Spectator(const World& world, const ViewerPlan& plan, Recorder& recorder)
+    : world_(world), plan_(plan), recorder_(recorder), born_at_(plan.join_at), plan_due_(plan.join_at) {}
+
+void Spectator::apply(const Fault& fault) {
+  now_ = std::max(now_, fault.from);
+  plan_due_ = std::min(plan_due_, fault.from);
+  switch (fault.kind) {
+    case Disruption::kSleep:
+      on_new_address();
+      [[fallthrough]];
+    case Disruption::kStall:
+    case Disruption::kPause:
+      halted_until_ = std::max(halted_until_, fault.until);
+      break;
+    case Disruption::kHide:
+      hidden_until_ = std::max(hidden_until_, fault.until);
+      break;
+    case Disruption::kDecoderReset:
+      decoder_lost_ = true;
+      break;
+    case Disruption::kReload:
+      vanish();
+      born_at_ = std::max(fault.until, plan_.join_at);
+      break;
+    case Disruption::kRebind:
+      on_new_address();
+      break;
+    case Disruption::kClock:
+      clock_.apply(fault);
+      break;
+    default:
+      break;
+  }
+}
+
+void Spectator::begin_step(TrueTime now) {
+  now_ = now;
+  if (now >= plan_due_) follow_plan();
+  if (core_ && now >= rejoin_at_) {
+    rejoin_at_ = now + kRejoinPeriod;
+    if (!core_->status(clock_.read(now)).seated) {
+      core_->add_contacts(contacts());
+      had_input_ = true;
+    }
+  }
+}
+
+void Spectator::follow_plan() {
+  had_input_ = true;
+  if (now_ >= plan_.leave_at && core_) {
+    if (!plan_.leaves_silently) core_->leave(clock_.read(now_));
+    vanish();
+  }
+  if (now_ >= born_at_) {
+    born_at_ = kForever;
+    if (now_ < plan_.leave_at) begin_life();
+  }
+  if (core_ && hidden_ != (now_ < hidden_until_)) core_->set_visible(std::exchange(hidden_, !hidden_));
+  if (std::exchange(decoder_lost_, false) && core_) core_->on_decoder_lost(clock_.read(now_));
+  plan_due_ = born_at_;
+  for (const TrueTime at : {plan_.leave_at, hidden_until_}) {
+    if (at > now_) plan_due_ = std::min(plan_due_, at);
+  }
+}
+
+void Spectator::begin_life() {
+  const ViewerConfig config{.id = viewer_id(plan_.index, lives_),
+                            .seed = world_.node_seed(Party::viewer(plan_.index), lives_),
+                            .contacts = contacts(),
+                            .retry_min = plan_.retry_min,
+                            .retry_max = plan_.retry_max};
+  ++lives_;
+  on_born(config.id);
+  clock_.restart(config.seed);
+  hidden_ = false;
+  rejoin_at_ = now_ + kRejoinPeriod;
+  core_.emplace(clock_.read(now_), config, *this, recorder_);
+}
+
+void Spectator::vanish() {
+  core_.reset();
+  on_vanished();
+}
+
+void Spectator::on_opened(ConnectionId connection) {
+  had_input_ = true;
+  if (core_) core_->on_opened(clock_.read(now_), connection);
+}
+
+void Spectator::on_message(ConnectionId connection, ByteView message) {
+  had_input_ = true;
+  if (core_) core_->on_message(clock_.read(now_), connection, message);
+}
+
+void Spectator::on_closed(ConnectionId connection) {
+  had_input_ = true;
+  if (core_) core_->on_closed(clock_.read(now_), connection);
+}
+
+TrueTime Spectator::end_step() {
+  if (!core_) return plan_due_;
+  if (std::exchange(had_input_, false) || now_ >= core_due_) {
+    core_due_ = clock_.when(core_->poll(clock_.read(now_)), now_);
+    if (decoder_free_at_ > now_) core_due_ = std::min(core_due_, decoder_free_at_);
+    if (hidden_) core_due_ = (core_due_ + kHiddenTimerPeriod - 1us) / kHiddenTimerPeriod * kHiddenTimerPeriod;
+  }
+  return std::min(core_due_, plan_due_);
+}
+
+std::optional<ViewerStatus> Spectator::status(TrueTime now) const {
+  return core_ ? std::optional(core_->status(clock_.read(now))) : std::nullopt;
+}
+
+void Spectator::decode(const DecodeOrder& /*order*/) {
+  if (!plan_.decode_fps) return;
+  decoder_free_at_ = std::max(decoder_free_at_, now_) + from_seconds(1 / *plan_.decode_fps);
+}
+
+}  // namespace holdfast

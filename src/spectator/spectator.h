@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+
+#include "viewer/viewer.h"
+#include "world/own_clock.h"
+
+namespace holdfast {
+
+// One viewer of a scenario through all its lives: the production core, and all that befalls it apart from its
+// link. The simulator and the swarm each derive from it, and add connections.
+// Unless it is halted, a step is: begin_step(), any inputs, then end_step().
+class Spectator : public ViewerHost {
+ public:
+  Spectator(const World& world, const ViewerPlan& plan, Recorder& recorder);
+
+  // Takes every fault whose target is this viewer. A step is then due.
+  void apply(const Fault& fault);
+  // Before this time it runs no code.
+  [[nodiscard]] TrueTime halted_until() const { return halted_until_; }
+
+  void begin_step(TrueTime now);
+  void on_opened(ConnectionId connection);
+  void on_message(ConnectionId connection, ByteView message);
+  void on_closed(ConnectionId connection);
+  // Returns when the next step is due, if no input comes first.
+  TrueTime end_step();
+
+  // Nothing before it joins, between its lives and after it leaves.
+  [[nodiscard]] std::optional<ViewerStatus> status(TrueTime now) const;
+
+ protected:
+  // Of the step.
+  [[nodiscard]] TrueTime now() const { return now_; }
+
+  // What the join endpoint would give it now.
+  virtual std::vector<std::string> contacts() = 0;
+  virtual void on_born(ViewerId id) = 0;
+  // Its connections end without a word.
+  virtual void on_vanished() = 0;
+  virtual void on_new_address() = 0;
+
+ private:
+  bool decoder_ready() final { return now_ >= decoder_free_at_; }
+  void decode(const DecodeOrder& order) final;
+  void play(ByteView /*opus*/, Instant /*play_at*/) final {}
+
+  void follow_plan();
+  void begin_life();
+  void vanish();
+
+  const World& world_;
+  const ViewerPlan& plan_;
+  Recorder& recorder_;
+  OwnClock clock_;
+  std::optional<Viewer> core_;
+  std::uint32_t lives_ = 0;
+  TrueTime now_{};
+  TrueTime born_at_;   // of its next life
+  TrueTime plan_due_;  // when follow_plan() next has work
+  TrueTime core_due_ = kForever;
+  TrueTime rejoin_at_ = kForever;
+  TrueTime halted_until_{};
+  TrueTime hidden_until_{};
+  TrueTime decoder_free_at_{};
+  bool had_input_ = false;
+  bool hidden_ = false;
+  bool decoder_lost_ = false;
+};
+
+}  // namespace holdfast
