@@ -71,7 +71,7 @@ Certificate make_self_signed_certificate(WallTime now) {
                                             GNUTLS_CURVE_TO_BITS(GNUTLS_ECC_CURVE_SECP256R1), 0));
 
   std::array<std::uint8_t, 16> serial{};
-  check_gnutls(gnutls_rnd(GNUTLS_RND_NONCE, serial.data(), serial.size()));
+  fill_random(serial);
   serial[0] = 1;  // positive, and of one length
   const WallTime start = now - kBackdating;
   const X509 x509 = make_x509();

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <gnutls/crypto.h>
 #include <gnutls/gnutls.h>
 
+#include <cstdint>
 #include <memory>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <type_traits>
@@ -23,6 +26,10 @@ using TlsCredentials = Owned<gnutls_certificate_credentials_t, gnutls_certificat
 // For calls that no peer can make fail.
 inline void check_gnutls(int result) {
   if (result < 0) throw std::runtime_error(gnutls_strerror(result));
+}
+
+inline void fill_random(std::span<std::uint8_t> bytes) {
+  check_gnutls(gnutls_rnd(GNUTLS_RND_RANDOM, bytes.data(), bytes.size()));
 }
 
 // A view of `bytes`, which GnuTLS only reads.

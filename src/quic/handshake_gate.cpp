@@ -12,7 +12,6 @@ namespace {
 // So many may start at once, which delays the viewers' packets by a millisecond or two.
 constexpr int kBurst = 8;
 constexpr std::size_t kPacketsPerHello = 2;
-constexpr std::size_t kMaxHelloPacketBytes = 1500;
 // By then its client has sent it again, and again.
 constexpr Duration kLongestWait = 2s;
 constexpr ngtcp2_duration kTokenLife = 10 * NGTCP2_SECONDS;
@@ -31,7 +30,7 @@ HandshakeGate::HandshakeGate(const WebTransportLimits& limits, PacketSink& sink,
 }
 
 void HandshakeGate::on_packet(Instant now, const Address& from, ByteView packet) {
-  if (packet.size() < NGTCP2_MAX_UDP_PAYLOAD_SIZE || packet.size() > kMaxHelloPacketBytes) return;
+  if (packet.size() < NGTCP2_MAX_UDP_PAYLOAD_SIZE || packet.size() > kMaxReceivedBytes) return;
   ngtcp2_version_cid ids{};
   const int error = ngtcp2_pkt_decode_version_cid(&ids, packet.data(), packet.size(), kServerIdBytes);
   if ((error != 0 && error != NGTCP2_ERR_VERSION_NEGOTIATION) || ids.version == 0) return;

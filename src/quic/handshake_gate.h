@@ -4,12 +4,10 @@
 #include <functional>
 #include <optional>
 
-#include "quic/connection.h"
+#include "quic/server_handshake.h"
 #include "quic/webtransport_server.h"
 
 namespace holdfast::quic {
-
-inline constexpr std::size_t kServerIdBytes = 8;
 
 // Stands before a server's handshakes, each of which costs as much as hundreds of packets. It lets them start
 // at a set rate. When many are waiting or half open, a client must first show with a Retry that its address

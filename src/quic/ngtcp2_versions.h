@@ -71,8 +71,4 @@ inline void set_original_id(ngtcp2_transport_params& parameters, const ngtcp2_ci
 
 #endif
 
-// The unit in which the window is counted; it never falls below two. Releases after 1.11 may assert that this
-// is a possible UDP payload.
-inline constexpr std::size_t kWindowUnitBytes = NGTCP2_VERSION_NUM < 0x010c00 ? 2 << 20 : 65527;
-
 }  // namespace holdfast::quic

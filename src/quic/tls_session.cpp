@@ -12,8 +12,9 @@
 namespace holdfast::quic {
 namespace {
 
+// AES-128-GCM is the one suite that every TLS 1.3 peer must have.
 constexpr const char* kPriorities =
-    "NORMAL:-VERS-ALL:+VERS-TLS1.3:-CIPHER-ALL:+AES-128-GCM:+AES-256-GCM:+CHACHA20-POLY1305:"
+    "NORMAL:-VERS-ALL:+VERS-TLS1.3:-CIPHER-ALL:+AES-128-GCM:"
     "-GROUP-ALL:+GROUP-X25519:+GROUP-SECP256R1:%DISABLE_TLS13_COMPAT_MODE";
 constexpr std::chrono::seconds kLongestPinnedValidity = std::chrono::days{14};
 // A browser's hello carries a post-quantum key share of this size, and so takes two packets.
@@ -87,6 +88,7 @@ TlsSession::TlsSession(unsigned flags, SharedCredentials credentials) : credenti
 std::unique_ptr<TlsSession> TlsSession::for_server(SharedCredentials credentials) {
   auto tls = std::make_unique<TlsSession>(GNUTLS_SERVER, std::move(credentials));
   check_gnutls(ngtcp2_crypto_gnutls_configure_server_session(tls->session_.get()));
+  gnutls_session_set_keylog_function(tls->session_.get(), keep_secret);
   return tls;
 }
 
@@ -115,9 +117,27 @@ void TlsSession::attach(ngtcp2_conn* connection) {
   ngtcp2_conn_set_tls_native_handle(connection, session_.get());
 }
 
-int TlsSession::verify_pinned(gnutls_session_t session) {
+std::optional<TrafficSecrets> TlsSession::secrets() const {
+  if (!client_secret_ || !server_secret_) return std::nullopt;
+  return TrafficSecrets{.client = *client_secret_, .server = *server_secret_};
+}
+
+TlsSession& TlsSession::of(gnutls_session_t session) {
   const auto* reference = static_cast<ngtcp2_crypto_conn_ref*>(gnutls_session_get_ptr(session));
-  const auto& hashes = static_cast<const TlsSession*>(reference->user_data)->server_.hashes;
+  return *static_cast<TlsSession*>(reference->user_data);
+}
+
+int TlsSession::keep_secret(gnutls_session_t session, const char* label, const gnutls_datum_t* secret) {
+  Secret bytes{};
+  if (secret->size != bytes.size()) return GNUTLS_E_INTERNAL_ERROR;
+  std::copy_n(secret->data, bytes.size(), bytes.begin());
+  if (std::string_view(label) == "CLIENT_TRAFFIC_SECRET_0") of(session).client_secret_ = bytes;
+  if (std::string_view(label) == "SERVER_TRAFFIC_SECRET_0") of(session).server_secret_ = bytes;
+  return 0;
+}
+
+int TlsSession::verify_pinned(gnutls_session_t session) {
+  const auto& hashes = of(session).server_.hashes;
   unsigned count = 0;
   const gnutls_datum_t* leaf = gnutls_certificate_get_peers(session, &count);
   const bool trusted = leaf != nullptr && may_be_pinned(*leaf) &&

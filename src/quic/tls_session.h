@@ -3,10 +3,12 @@
 #include <ngtcp2/ngtcp2_crypto.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "net/contact.h"
 #include "net/gnutls_support.h"
+#include "quic/packet_keys.h"
 
 namespace holdfast::quic {
 
@@ -25,13 +27,19 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
 
   void attach(ngtcp2_conn* connection);
+  // A server's, from when it has written its Finished.
+  [[nodiscard]] std::optional<TrafficSecrets> secrets() const;
 
  private:
+  static TlsSession& of(gnutls_session_t session);
   static int verify_pinned(gnutls_session_t session);
+  static int keep_secret(gnutls_session_t session, const char* label, const gnutls_datum_t* secret);
 
   ngtcp2_crypto_conn_ref reference_{};
   ngtcp2_conn* connection_ = nullptr;
   Contact server_;
+  std::optional<Secret> client_secret_;
+  std::optional<Secret> server_secret_;
   SharedCredentials credentials_;
   Owned<gnutls_session_t, gnutls_deinit> session_;
 };

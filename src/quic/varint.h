@@ -10,6 +10,8 @@
 // QUIC's integers of 1, 2, 4 or 8 bytes (RFC 9000, section 16).
 namespace holdfast::quic {
 
+inline constexpr std::uint64_t kMaxVarint = (std::uint64_t{1} << 62) - 1;
+
 // Takes one off the front of `bytes`, or leaves them alone if they end too soon.
 inline std::optional<std::uint64_t> take_varint(ByteView& bytes) {
   if (bytes.empty()) return std::nullopt;
@@ -21,7 +23,7 @@ inline std::optional<std::uint64_t> take_varint(ByteView& bytes) {
   return value;
 }
 
-// `value` must be below 2^62.
+// `value` must be at most kMaxVarint.
 inline void append_varint(Bytes& bytes, std::uint64_t value) {
   const std::size_t size = std::bit_ceil((static_cast<std::size_t>(std::bit_width(value)) + 2 + 7) / 8);
   value |= static_cast<std::uint64_t>(std::countr_zero(size)) << (size * 8 - 2);

@@ -3,43 +3,23 @@
 #include <algorithm>
 
 #include "base/terms.h"
-#include "quic/connection.h"
+#include "quic/client_connection.h"
 
 namespace holdfast {
-namespace {
 
-// A client's connection ids are one random prefix and a count.
-constexpr std::size_t kIdPrefixBytes = 4;
-constexpr std::size_t kIdBytes = kIdPrefixBytes + 1;
-
-std::array<std::uint8_t, kIdPrefixBytes> random_prefix() {
-  std::array<std::uint8_t, kIdPrefixBytes> prefix{};
-  quic::fill_random(prefix);
-  return prefix;
-}
-
-}  // namespace
-
-class WebTransportClient::State final : quic::Connection::Owner {
+class WebTransportClient::State final : PacketSink {
  public:
   State(Instant now, const WebTransportTarget& target, WebTransportClientHost& host)
-      : host_(host),
-        connection_(now, *this, quic::TlsSession::for_client(target.contact, target.ca_file),
-                    quic::connect_request(format_host_port(target.contact.place), target.path)) {}
+      : host_(host), connection_(now, *this, target) {}
 
-  [[nodiscard]] bool owns(ByteView packet) const {
-    ngtcp2_version_cid ids{};
-    return !packet.empty() &&
-           ngtcp2_pkt_decode_version_cid(&ids, packet.data(), packet.size(), kIdBytes) == 0 &&
-           ids.dcidlen == kIdBytes && std::equal(id_prefix_.begin(), id_prefix_.end(), ids.dcid);
-  }
+  [[nodiscard]] bool owns(ByteView packet) const { return connection_.owns(packet); }
 
   void on_packet(Instant now, ByteView packet) {
     if (stage_ == Stage::kClosed || !owns(packet)) return;
     inbox_.clear();
-    connection_.read(now, {}, packet, inbox_);
+    connection_.read(now, packet, inbox_);
     due_ = kLongAgo;
-    if (const auto response = connection_.take_headers()) {
+    if (const auto response = connection_.take_response()) {
       if (response->status != "200") return end(now, "HTTP status " + response->status);
       stage_ = Stage::kOpen;
       host_.on_opened(now);
@@ -50,7 +30,7 @@ class WebTransportClient::State final : quic::Connection::Owner {
 
   void send(Instant now, ByteView message) {
     if (stage_ != Stage::kOpen || message.size() > kMaxMessageBytes) return;
-    connection_.send_datagram(now, message, {});
+    connection_.send_datagram(now, message);
     due_ = kLongAgo;
   }
 
@@ -78,15 +58,6 @@ class WebTransportClient::State final : quic::Connection::Owner {
 
   void send_packet(const Address& /*to*/, ByteView packet) override { host_.send_packet(packet); }
 
-  ngtcp2_cid issue_id() override {
-    ngtcp2_cid id{.datalen = kIdBytes};
-    std::ranges::copy(id_prefix_, std::begin(id.data));
-    id.data[kIdPrefixBytes] = ids_issued_++;
-    return id;
-  }
-
-  void retire_id(const ngtcp2_cid& /*id*/) override {}
-
   void end(Instant now, std::string failure) {
     failure_ = std::move(failure);
     close(now);
@@ -94,11 +65,9 @@ class WebTransportClient::State final : quic::Connection::Owner {
   }
 
   WebTransportClientHost& host_;
-  std::array<std::uint8_t, kIdPrefixBytes> id_prefix_ = random_prefix();
-  std::uint8_t ids_issued_ = 0;
   Stage stage_ = Stage::kConnecting;
   Instant due_ = kLongAgo;
-  quic::Connection connection_;
+  quic::ClientConnection connection_;
   quic::ByteList inbox_;
   std::string failure_;
 };

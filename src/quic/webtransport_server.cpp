@@ -9,27 +9,20 @@
 #include <utility>
 
 #include "base/terms.h"
-#include "quic/connection.h"
 #include "quic/handshake_gate.h"
+#include "quic/server_connection.h"
 
 namespace holdfast {
 namespace {
 
+using quic::kLongHeaderBit;
 using quic::kServerIdBytes;
 
 constexpr int kStatusNotFound = 404;
 constexpr int kStatusUnavailable = 503;
-constexpr std::uint8_t kLongHeaderBit = 0x80;
 // Firefox opens a second connection that never asks for a session.
 constexpr Duration kTimeToOpen = 10s;
-// An ACK waits this long for a datagram to ride on, and at 30 frames a second one comes.
-constexpr Duration kAckWait = quic::kServerMaxAckDelay - 5ms;
-// A session that carries only datagrams has nothing to send again, so its timers can run late.
-constexpr Duration kSettledServicePeriod = 500ms;
-// Longer than the validation of a new address takes.
-constexpr Duration kTimeToSettle = 3s;
-// Until its address is proved, a peer may be sent this many times what it sent (RFC 9000, section 8).
-constexpr std::uint64_t kAmplification = 3;
+constexpr Duration kLongestTimer = 200ms;
 
 // A connection id of ours, as a number.
 std::uint64_t route_key(const std::uint8_t* id) {
@@ -60,13 +53,12 @@ class WebTransportServer::State {
 
   void send(Instant now, ConnectionId id, ByteView head, ByteView body) {
     Peer* peer = find(id);
-    if (peer == nullptr || !peer->open) return;
-    if (head.size() + body.size() <= kMaxMessageBytes && peer->connection.send_datagram(now, head, body)) {
-      peer->ack_due = kNever;
+    if (peer == nullptr || !peer->open()) return;
+    if (head.size() + body.size() <= kMaxMessageBytes) {
+      peer->connection.session()->send_datagram(now, head, body);
     } else {
       ++counters_.unsent_messages;
     }
-    if (!peer->settled(now)) wake_at(*peer, now);
   }
 
   void close(Instant now, ConnectionId id) {
@@ -95,71 +87,22 @@ class WebTransportServer::State {
   [[nodiscard]] const WebTransportCounters& counters() const { return counters_; }
 
  private:
-  struct Peer final : quic::Connection::Owner {
-    Peer(Instant now, State& owner, const quic::Arrival& arrival)
-        : server(owner),
-          id(ConnectionId{++owner.counters_.handshakes}),
-          address(arrival.from),
+  struct Peer {
+    Peer(Instant now, State& server, const quic::Arrival& arrival, const ngtcp2_cid& own_id)
+        : id(ConnectionId{++server.counters_.handshakes}),
           open_by(now + kTimeToOpen),
-          first_id(arrival.header.dcid.data, arrival.header.dcid.data + arrival.header.dcid.datalen),
-          connection(now, *this, quic::TlsSession::for_server(owner.credentials_), arrival) {}
+          connection(now, server.sink_, server.credentials_, arrival, own_id, server.limits_.packets_per_key),
+          route(route_key(own_id.data)),
+          first_id(arrival.header.dcid.data, arrival.header.dcid.data + arrival.header.dcid.datalen) {}
 
-    // A packet lost now would cost a join a timeout, so each goes twice while that is allowed.
-    void send_packet(const Address& to, ByteView packet) override {
-      if (open) return server.sink_.send_packet(to, packet);
-      const std::uint64_t allowance = kAmplification * received_bytes;
-      const bool proved = connection.established();
-      if (!proved && sent_twice && sent_bytes + packet.size() > allowance) return;
-      sent_bytes += packet.size();
-      server.sink_.send_packet(to, packet);
-      server.flight_.add(packet);
-    }
+    [[nodiscard]] bool open() const { return open_by == kNever; }
 
-    void repeat_flight() {
-      const quic::ByteList& flight = server.flight_;
-      for (std::size_t i = 0; i < flight.size(); ++i) {
-        if (!connection.established() &&
-            sent_bytes + flight[i].size() > (kAmplification - 1) * received_bytes)
-          break;
-        sent_bytes += flight[i].size();
-        sent_twice = true;
-        server.sink_.send_packet(address, flight[i]);
-      }
-    }
-
-    ngtcp2_cid issue_id() override {
-      ngtcp2_cid issued{.datalen = kServerIdBytes};
-      do {
-        quic::fill_random({issued.data, issued.datalen});
-      } while (!server.routes_.emplace(route_key(issued.data), this).second);
-      routes.push_back(route_key(issued.data));
-      return issued;
-    }
-
-    void retire_id(const ngtcp2_cid& retired) override {
-      server.routes_.erase(route_key(retired.data));
-      std::erase(routes, route_key(retired.data));
-    }
-
-    [[nodiscard]] bool settled(Instant now) const {
-      return open && now >= settled_at && !connection.streams_busy() && !connection.failed();
-    }
-
-    State& server;
     ConnectionId id;
-    bool open = false;
-    bool sent_twice = false;
-    Address address;
     Instant timer = kNever;  // its live entry in timers_
-    Instant service_due = kNever;
-    Instant ack_due = kNever;
-    Instant settled_at = kLongAgo;
     Instant open_by;
-    std::uint64_t received_bytes = 0;
-    std::uint64_t sent_bytes = 0;
+    quic::ServerConnection connection;
+    std::uint64_t route;
     std::string first_id;  // of the client's choosing
-    std::vector<std::uint64_t> routes;
-    quic::Connection connection;
   };
 
   using Timer = std::pair<Instant, ConnectionId>;
@@ -193,77 +136,68 @@ class WebTransportServer::State {
       ++counters_.shed_handshakes;
       close(now, *pending_.begin());
     }
-    auto made = std::make_unique<Peer>(now, *this, arrival);
-    Peer& peer = *made;
-    peers_.emplace(peer.id, std::move(made));
-    first_routes_.emplace(peer.first_id, &peer);
-    pending_.insert(peer.id);
-    ++counters_.pending;
-    inbox_.clear();
-    peer.received_bytes += packet.size();
+    Peer& peer = add_peer(now, arrival);
     peer.connection.read(now, arrival.from, packet, inbox_);
     if (peer.connection.needs_retry()) {
       gate_.send_retry(now, arrival);
       remove(now, peer);
     } else {
-      wake_at(peer, now);
+      set_timer(peer, now);
     }
     return true;
+  }
+
+  Peer& add_peer(Instant now, const quic::Arrival& arrival) {
+    ngtcp2_cid own_id{.datalen = kServerIdBytes};
+    do {
+      fill_random({own_id.data, own_id.datalen});
+    } while (find_route(own_id.data) != nullptr);
+    auto made = std::make_unique<Peer>(now, *this, arrival, own_id);
+    Peer& peer = *made;
+    peers_.emplace(peer.id, std::move(made));
+    routes_.emplace(peer.route, &peer);
+    first_routes_.emplace(peer.first_id, &peer);
+    pending_.insert(peer.id);
+    ++counters_.pending;
+    return peer;
   }
 
   void read(Instant now, Peer& peer, const Address& from, ByteView packet) {
     const ConnectionId id = peer.id;
     inbox_.clear();
     peer.connection.read(now, from, packet, inbox_);
-    if (from == peer.address) {
-      peer.received_bytes += packet.size();
-    } else if (peer.open) {
-      peer.address = from;
-      peer.settled_at = now + kTimeToSettle;
+    quic::ServerSession* session = peer.connection.session();
+    if (!peer.open()) {
+      set_timer(peer, now);
+      if (session != nullptr) answer_request(now, peer, *session);
+      return;
     }
-    if (peer.settled(now)) {
-      peer.ack_due = std::min(peer.ack_due, now + kAckWait);
-      set_timer(peer, peer.ack_due);
-    } else {
-      wake_at(peer, now);
-    }
-    if (!peer.open) return answer_request(now, peer);
+    set_timer(peer, std::max(now, session->deadline()));
     // The listener may close the connection at any message.
     for (std::size_t i = 0; i < inbox_.size() && (i == 0 || peers_.contains(id)); ++i) {
       listener_.on_message(now, id, inbox_[i]);
     }
   }
 
-  void answer_request(Instant now, Peer& peer) {
-    const std::optional<quic::Headers> request = peer.connection.take_headers();
-    if (!request || peer.connection.failed()) return;
+  void answer_request(Instant now, Peer& peer, quic::ServerSession& session) {
+    const std::optional<quic::Headers> request = session.take_request();
+    if (!request || session.ended()) return;
     const ConnectionId id = peer.id;
     int status = kStatusUnavailable;
     if (request->method != "CONNECT" || request->protocol != "webtransport") {
       status = kStatusNotFound;
     } else if (counters_.sessions < limits_.max_sessions) {
-      status = listener_.authorise(id, peer.address, request->path, request->origin);
+      status = listener_.authorise(id, session.peer(), request->path, request->origin);
       if (!peers_.contains(id)) return;
     }
-    peer.connection.respond(status, status != kStatusOk);
+    session.respond(now, status);
     if (status != kStatusOk) return;
-    service(now, peer);
-    peer.open = true;
+    session.service(now);
+    peer.open_by = kNever;
     pending_.erase(id);
     --counters_.pending;
     ++counters_.sessions;
     listener_.on_opened(now, id);
-  }
-
-  void service(Instant now, Peer& peer) {
-    flight_.clear();
-    peer.connection.service(now);
-    peer.repeat_flight();
-  }
-
-  void wake_at(Peer& peer, Instant due) {
-    peer.service_due = std::min(peer.service_due, due);
-    set_timer(peer, due);
   }
 
   void set_timer(Peer& peer, Instant due) {
@@ -274,34 +208,25 @@ class WebTransportServer::State {
 
   void on_timer(Instant now, Peer& peer) {
     peer.timer = kNever;
-    if (std::min(peer.service_due, peer.ack_due) <= now) {
-      service(now, peer);
-      if (peer.connection.failed() || (!peer.open && now >= peer.open_by)) return lose(now, peer);
-      peer.ack_due = kNever;
-      peer.service_due =
-          peer.settled(now) ? now + kSettledServicePeriod : std::max(peer.connection.deadline(), now + 1us);
-      if (!peer.open) peer.service_due = std::min(peer.service_due, peer.open_by);
-    }
-    set_timer(peer, std::min(peer.service_due, peer.ack_due));
+    const Instant due = peer.connection.service(now);
+    if (peer.connection.ended() || now >= peer.open_by) return lose(now, peer);
+    // Looking early keeps overtaken timers from piling up for as long as the idle timeout.
+    set_timer(peer, std::clamp(std::min(due, peer.open_by), now + 1us, now + kLongestTimer));
   }
 
   void lose(Instant now, Peer& peer) {
     const ConnectionId id = peer.id;
-    const bool was_open = peer.open;
-    if (peer.connection.failed() && !peer.connection.left()) ++counters_.failed_connections;
+    const bool was_open = peer.open();
+    if (peer.connection.failed()) ++counters_.failed_connections;
     remove(now, peer);
     if (was_open) listener_.on_closed(now, id);
   }
 
   void remove(Instant now, Peer& peer) {
     const ConnectionId id = peer.id;
-    --(peer.open ? counters_.sessions : counters_.pending);
-    // Nothing is kept to answer a peer that missed the close, so that goes twice too.
-    peer.open = false;
-    flight_.clear();
+    --(peer.open() ? counters_.sessions : counters_.pending);
     peer.connection.close(now);
-    peer.repeat_flight();
-    for (const std::uint64_t key : peer.routes) routes_.erase(key);
+    routes_.erase(peer.route);
     first_routes_.erase(peer.first_id);
     pending_.erase(id);
     peers_.erase(id);
@@ -320,7 +245,6 @@ class WebTransportServer::State {
   std::set<ConnectionId> pending_;  // oldest first
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   quic::ByteList inbox_;
-  quic::ByteList flight_;  // what one peer with no session has just been sent
 };
 
 WebTransportServer::WebTransportServer(const WebTransportLimits& limits, const Certificate& certificate,

@@ -43,6 +43,8 @@ struct WebTransportLimits {
   std::uint32_t max_sessions = 20000;
   // Handshakes past this rate wait in a short queue, so that a storm takes a bounded share of the core.
   std::uint32_t handshakes_per_second = 500;
+  // A session's key is replaced after this many, well before AES-GCM's limit.
+  std::uint32_t packets_per_key = 1 << 22;
 };
 
 struct WebTransportCounters {
@@ -52,7 +54,7 @@ struct WebTransportCounters {
   std::uint64_t retries = 0;
   std::uint64_t shed_handshakes = 0;  // past a cap or the rate
   std::uint64_t failed_connections = 0;
-  std::uint64_t unsent_messages = 0;
+  std::uint64_t unsent_messages = 0;  // over the limit
 };
 
 // WebTransport datagram sessions, one a connection, with no I/O. Give it any number of packets and messages,
@@ -65,7 +67,7 @@ class WebTransportServer {
 
   void on_packet(Instant now, const Address& from, ByteView packet);
   // One message of at most kMaxMessageBytes, `head` followed by `body`. It goes to the sink at once and
-  // unpaced, or is dropped. An unknown connection is ignored.
+  // unpaced: the caller controls the rate. An unknown connection is ignored.
   void send(Instant now, ConnectionId connection, ByteView head, ByteView body = {});
   // Messages just sent still go out.
   void close(Instant now, ConnectionId connection);

@@ -1,0 +1,109 @@
+#include "quic/packet_codec.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace holdfast::quic {
+namespace {
+
+constexpr std::uint8_t kFixedBit = 0x40;
+constexpr std::uint8_t kKeyPhaseBit = 0x04;
+constexpr std::uint8_t kNumberSizeBits = 0x03;
+constexpr std::uint8_t kMaskedBits = 0x1f;
+constexpr std::size_t kMaxNumberBytes = 4;
+// AES-GCM's limit (RFC 9001, section 6.6). Its limit on forgeries, 2^52, cannot be reached.
+constexpr std::uint64_t kMostPacketsPerKey = 1 << 23;
+
+}  // namespace
+
+PacketCodec::PacketCodec(const Secret& own, const Secret& peer, ByteView peer_id,
+                         std::uint64_t packets_per_key)
+    : packets_per_key_(packets_per_key),
+      peer_id_size_(peer_id.size()),
+      own_header_key_(own),
+      peer_header_key_(peer),
+      own_key_(own),
+      peer_key_(peer),
+      next_peer_key_(peer_key_.next()) {
+  invariant(peer_id.size() <= peer_id_.size(), "a connection id fits");
+  std::ranges::copy(peer_id, peer_id_.begin());
+}
+
+std::size_t PacketCodec::room() const {
+  return kMaxPacketBytes - 1 - peer_id_size_ - number_bytes() - kTagBytes;
+}
+
+ByteView PacketCodec::seal(ByteView payload, PacketBuffer& buffer) {
+  invariant(payload.size() >= 2 && payload.size() <= room(), "a payload fits its packet");
+  // An update may start once the peer has followed the last one, and has acknowledged a packet under it.
+  if (next_number_ - key_start_ >= packets_per_key_ && own_phase_ == peer_phase_ &&
+      acked_below_ > key_start_) {
+    update_own_key();
+  }
+  const std::size_t size = number_bytes();
+  const std::uint64_t number = next_number_++;
+  buffer[0] = kFixedBit | (own_phase_ ? kKeyPhaseBit : 0) | (size - 1);
+  std::ranges::copy(peer_id_, &buffer[1]);
+  std::uint8_t* digits = &buffer[1 + peer_id_size_];
+  for (std::size_t i = 0; i < size; ++i) digits[i] = number >> (8 * (size - 1 - i));
+  const ByteView header(buffer.data(), digits + size);
+  own_key_.seal(number, header, payload, digits + size);
+
+  const HeaderKey::Mask mask = own_header_key_.mask(digits + kMaxNumberBytes);
+  buffer[0] ^= mask[0] & kMaskedBits;
+  for (std::size_t i = 0; i < size; ++i) digits[i] ^= mask[1 + i];
+  return ByteView(buffer).first(header.size() + payload.size() + kTagBytes);
+}
+
+std::optional<PacketCodec::Opened> PacketCodec::open(ByteView packet, const ReceivedPackets& received,
+                                                     ReceiveBuffer& buffer) {
+  constexpr std::size_t kNumberStart = 1 + kServerIdBytes;
+  std::array<std::uint8_t, kNumberStart + kMaxNumberBytes> header{};
+  if (packet.size() < header.size() + kSampleBytes || packet.size() > buffer.size()) return std::nullopt;
+  std::copy_n(packet.begin(), header.size(), header.begin());
+  const HeaderKey::Mask mask = peer_header_key_.mask(&packet[header.size()]);
+  header[0] ^= mask[0] & kMaskedBits;
+  const std::size_t size = (header[0] & kNumberSizeBits) + 1;
+  std::uint64_t low_bits = 0;
+  for (std::size_t i = 0; i < size; ++i)
+    low_bits = (low_bits << 8) | (header[kNumberStart + i] ^= mask[1 + i]);
+  const std::uint64_t number = received.expand(low_bits, size);
+
+  // A straggler under the last key fails here, and is as good as lost.
+  const bool updated = ((header[0] & kKeyPhaseBit) != 0) != peer_phase_;
+  const ByteView sealed = packet.subspan(kNumberStart + size);
+  PayloadKey& key = updated ? next_peer_key_ : peer_key_;
+  if (!key.open(number, ByteView(header).first(kNumberStart + size), sealed, buffer.data()) ||
+      !received.is_new(number)) {
+    return std::nullopt;
+  }
+  if (updated) {
+    peer_key_ = std::exchange(next_peer_key_, next_peer_key_.next());
+    peer_phase_ = !peer_phase_;
+    if (own_phase_ != peer_phase_) update_own_key();
+  }
+  return Opened{.number = number, .payload = ByteView(buffer).first(sealed.size() - kTagBytes)};
+}
+
+void PacketCodec::on_acked(std::uint64_t number) {
+  acked_below_ = std::max(acked_below_, number + 1);
+}
+
+bool PacketCodec::exhausted() const {
+  return next_number_ - key_start_ >= kMostPacketsPerKey;
+}
+
+// One byte would often do, but a size that changes within a burst splits its batch.
+std::size_t PacketCodec::number_bytes() const {
+  return next_number_ - acked_below_ < (1 << 14) ? 2 : kMaxNumberBytes;
+}
+
+void PacketCodec::update_own_key() {
+  own_key_ = own_key_.next();
+  own_phase_ = !own_phase_;
+  key_start_ = next_number_;
+}
+
+}  // namespace holdfast::quic

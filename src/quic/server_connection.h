@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "quic/server_handshake.h"
+#include "quic/server_session.h"
+
+namespace holdfast::quic {
+
+// One connection of a server: a handshake, then a session, which overlap for a round trip.
+class ServerConnection {
+ public:
+  ServerConnection(Instant now, PacketSink& sink, SharedCredentials credentials, const Arrival& arrival,
+                   const ngtcp2_cid& own_id, std::uint64_t packets_per_key);
+  ~ServerConnection();
+
+  void read(Instant now, const Address& from, ByteView packet, ByteList& inbox);
+  // Returns when to call it again, unless a packet comes first.
+  Instant service(Instant now);
+  void close(Instant now);
+
+  // Null until the handshake is done.
+  ServerSession* session() { return opening_ ? nullptr : &*session_; }
+  [[nodiscard]] bool needs_retry() const;
+  [[nodiscard]] bool ended() const;
+  [[nodiscard]] bool failed() const;
+
+ private:
+  class Opening;
+
+  std::unique_ptr<Opening> opening_;
+  std::optional<ServerSession> session_;
+};
+
+}  // namespace holdfast::quic

@@ -1,0 +1,72 @@
+#include "quic/server_handshake.h"
+
+#include <utility>
+
+#include "quic/ngtcp2_versions.h"
+
+namespace holdfast::quic {
+namespace {
+
+// Keeps the library away from 1-RTT packets, which are ServerSession's. Both have the key, and two packets
+// under one nonce would give it away.
+template <auto kCipher, int kRefusal>
+int only_long_headers(std::uint8_t* out, const ngtcp2_crypto_aead* cipher, const ngtcp2_crypto_aead_ctx* key,
+                      const std::uint8_t* in, std::size_t in_size, const std::uint8_t* nonce,
+                      std::size_t nonce_size, const std::uint8_t* header, std::size_t header_size) {
+  if ((header[0] & kLongHeaderBit) == 0) return kRefusal;
+  return kCipher(out, cipher, key, in, in_size, nonce, nonce_size, header, header_size);
+}
+
+}  // namespace
+
+ServerHandshake::ServerHandshake(Instant now, PacketSink& sink, SharedCredentials credentials,
+                                 const Arrival& arrival, const ngtcp2_cid& own_id)
+    : LibraryConnection(now, sink, arrival.from, TlsSession::for_server(std::move(credentials))) {
+  const ngtcp2_pkt_hd& header = arrival.header;
+  ngtcp2_callbacks callbacks = common_callbacks();
+  callbacks.recv_client_initial = ngtcp2_crypto_recv_client_initial_cb;
+  callbacks.encrypt = only_long_headers<ngtcp2_crypto_encrypt_cb, NGTCP2_ERR_CALLBACK_FAILURE>;
+  callbacks.decrypt = only_long_headers<ngtcp2_crypto_decrypt_cb, NGTCP2_ERR_DECRYPT>;
+  callbacks.get_new_connection_id = [](ngtcp2_conn*, ngtcp2_cid*, std::uint8_t*, std::size_t, void*) {
+    return NGTCP2_ERR_CALLBACK_FAILURE;
+  };
+
+  ngtcp2_settings settings = common_settings();
+  // A lost first flight is sent again after three times this.
+  settings.initial_rtt = nanoseconds(50ms);
+
+  ngtcp2_transport_params parameters = common_parameters();
+  parameters.initial_max_streams_bidi = 4;
+  parameters.max_ack_delay = nanoseconds(kServerMaxAckDelay);
+  // There is one connection id. A NAT's change of port needs no other.
+  parameters.disable_active_migration = 1;
+  set_original_id(parameters, arrival.id_before_retry.value_or(header.dcid));
+  if (arrival.id_before_retry) {
+    set_token(settings, token_of(header));
+    parameters.retry_scid = header.dcid;
+    parameters.retry_scid_present = 1;
+  }
+  ngtcp2_conn* made = nullptr;
+  adopt(ngtcp2_conn_server_new(&made, &header.scid, &own_id, path(), header.version, &callbacks, &settings,
+                               &parameters, nullptr, static_cast<LibraryConnection*>(this)),
+        made);
+}
+
+void ServerHandshake::service(Instant now) {
+  run_timers(now);
+  PacketBuffer buffer;
+  while (write_packet(now, buffer)) {
+  }
+}
+
+ByteView skip_handshake_packets(ByteView packets) {
+  while (!packets.empty() && (packets[0] & kLongHeaderBit) != 0) {
+    ngtcp2_pkt_hd header{};
+    const ngtcp2_ssize size = ngtcp2_pkt_decode_hd_long(&header, packets.data(), packets.size());
+    if (size <= 0 || header.len > packets.size() - size) return {};
+    packets = packets.subspan(size + header.len);
+  }
+  return packets;
+}
+
+}  // namespace holdfast::quic
