@@ -67,6 +67,7 @@ struct Figures {
   Figure bytes_ratio;
   Figure share_over_250ms;
   Spread net_gap_ms;
+  Spread recovery_gap_ms;  // only the net gaps to which check 5 applies
   Spread delay_ms;
   Spread join_ms;
   Spread failover_ms;
@@ -74,29 +75,39 @@ struct Figures {
   std::uint64_t freezes = 0;  // as WebRTC counts them, on net gaps
   double viewer_seconds = 0;
   std::uint64_t sent_bytes = 0;       // UDP or TCP payload
+  std::uint64_t chain_bytes = 0;  // what a loss-free chain of deltas would have cost
   std::uint64_t key_piece_bytes = 0;  // pieces as the relays recorded them, without the transport's overhead
   std::uint64_t other_piece_bytes = 0;
-  std::vector<WorstCase> worst_gaps;
+  std::vector<WorstCase> worst_gaps;  // of recovery_gap_ms
   std::vector<WorstCase> worst_joins;
+  std::vector<WorstCase> worst_failovers;
+};
+
+struct ViewerCounts {
+  std::uint64_t asked = 0;
+  std::uint64_t admitted = 0;    // ever had a seat
+  std::uint64_t refused = 0;     // ever held a refusal
+  std::uint64_t unrecorded = 0;  // known only from the relays' records, and in no other figure
 };
 
 struct Report {
-  std::string scenario;  // empty if no lab described the run: then the timing promises are not judged
+  bool is_described = false;  // by a lab's notes. Without them the timing promises cannot be judged.
+  std::string scenario;
   std::uint64_t seed = 0;
   double duration_s = 0;
   double clock_error_ms = 0;
   std::uint64_t events = 0;
   std::uint32_t relays = 0;
-  std::uint64_t asked = 0;
-  std::uint64_t admitted = 0;
-  std::uint64_t refused = 0;
+  ViewerCounts viewers;
   std::array<Verdict, kCheckCount> verdicts;
   std::uint64_t key_frames = 0;
   std::uint64_t join_keys = 0;
+  std::vector<double> key_frames_at_s;
   std::uint64_t anchors = 0;
   std::uint64_t key_bytes_to_members = 0;
   double encoder_reports_per_s = 0;
-  double confirmations_per_s = 0;  // heard by relays, in the busiest second
+  std::uint64_t encoder_reports_peak = 0;  // in the busiest second
+  std::uint64_t confirmations_peak = 0;  // heard by relays, in the busiest second
   Figure relay_cpu_s;
   Figure made_bytes_ratio;  // the frames made, keys aside, over a plain chain
   Spread anchor_bytes;
@@ -106,6 +117,9 @@ struct Report {
 
   [[nodiscard]] std::uint64_t violations(Check check) const {
     return verdicts.at(static_cast<std::size_t>(check)).violations;
+  }
+  [[nodiscard]] bool is_judged(Check check) const {
+    return is_described || check < Check::kRecovery || check > Check::kNoHiding;
   }
   [[nodiscard]] bool passed() const {
     return std::ranges::all_of(verdicts, [](const Verdict& verdict) { return verdict.violations == 0; });

@@ -1,0 +1,116 @@
+#include "check/audience.h"
+
+#include "check/bounds.h"
+#include "check/member_checks.h"
+#include "check/timing_checks.h"
+
+namespace holdfast::check {
+
+Audience::Audience(const Evidence& evidence)
+    : evidence_(&evidence),
+      findings_(evidence.world.run),
+      key_has_cause_(evidence.stream.keys.size()),
+      served_(evidence.world.is_described() ? evidence.world.start->min_admitted.size() : 0) {}
+
+void Audience::judge(const Subject& subject) {
+  std::vector<bool> counted(evidence_->stream.declarations.size());
+  for (const Life& life : subject.lives) {
+    const Holdings holdings(*evidence_, subject, life, findings_);
+    judge_references(*evidence_, subject, life, holdings, findings_);
+    judge_countings(*evidence_, subject, life, holdings, counted, findings_);
+  }
+  if (!subject.keeps_records()) {
+    ++counts_.unrecorded;
+    key_has_cause_.assign(key_has_cause_.size(), true);
+    return;
+  }
+  const Watch watch(*evidence_, subject);
+  const Pace pace = measure_pace(watch);
+  SpanSet entitled;
+  if (subject.is_covered()) {
+    entitled = key_entitlement(watch);
+    judge_settled_membership(watch, counted, findings_);
+    judge_gaps(watch, entitled, findings_);
+    judge_joins(watch, findings_);
+    judge_pace(watch, pace, findings_);
+  } else if (!subject.lives.empty()) {
+    entitled = SpanSet({{subject.lives.front().born, watch.until}});
+  }
+  count(watch, entitled);
+  links_[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace);
+}
+
+void Audience::count(const Watch& watch, const SpanSet& entitled) {
+  counts_.asked += watch.waits.empty() ? 0 : 1;
+  counts_.admitted += watch.seats.empty() ? 0 : 1;
+  counts_.refused += watch.refusals.empty() ? 0 : 1;
+  if (!evidence_->world.is_described()) {
+    return;
+  }
+  const RunStartNote& start = *evidence_->world.start;
+  if (!start.refusals_required && !watch.refusals.empty()) {
+    findings_.add(Check::kJoin, watch.refusals.front(), "{} was refused, and the scenario allows no refusal",
+                  watch.subject.name);
+  }
+  for (std::size_t index = 0; index < served_.size(); ++index) {
+    served_[index] += is_served(watch, start.min_admitted[index].at) ? 1 : 0;
+  }
+  for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
+    const TrueTime made = evidence_->stream.keys[index].made;
+    if (entitled.inside({made - kKeyCauseLasts, made + evidence_->clock_error}) > Duration{}) {
+      key_has_cause_[index] = true;
+    }
+  }
+}
+
+void Audience::merge(const Audience& other) {
+  findings_.merge(other.findings_);
+  for (const auto& [link, tally] : other.links_) {
+    links_[link].merge(tally);
+  }
+  for (const auto count :
+       {&ViewerCounts::asked, &ViewerCounts::admitted, &ViewerCounts::refused, &ViewerCounts::unrecorded}) {
+    counts_.*count += other.counts_.*count;
+  }
+  for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
+    key_has_cause_[index] = key_has_cause_[index] || other.key_has_cause_[index];
+  }
+  for (std::size_t index = 0; index < served_.size(); ++index) {
+    served_[index] += other.served_[index];
+  }
+}
+
+void Audience::judge_totals(Findings& findings) const {
+  const World& world = evidence_->world;
+  if (world.start->refusals_required && counts_.refused == 0) {
+    findings.add(Check::kJoin, world.run.until, "nobody was refused, and the scenario requires refusals");
+  }
+  for (std::size_t index = 0; index < served_.size(); ++index) {
+    if (const AdmissionFloor& floor = world.start->min_admitted[index]; served_[index] < floor.count) {
+      findings.add(Check::kJoin, std::min(floor.at, world.run.until), "{} viewers were being served, not {}",
+                   served_[index], floor.count);
+    }
+  }
+  for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
+    if (const Key& key = evidence_->stream.keys[index]; !key.starts_run && !key_has_cause_[index]) {
+      findings.add(Check::kRecovery, key.made,
+                   "a key frame was made though nobody was joining or returning from a long block");
+    }
+  }
+}
+
+void Audience::conclude(Findings& findings, Report& report) const {
+  findings.merge(findings_);
+  if (evidence_->world.is_described()) {
+    judge_totals(findings);
+  }
+  report.viewers = counts_;
+  Tally all;
+  for (const auto& [link, tally] : links_) {
+    report.links[link] = tally.figures();
+    all.merge(tally);
+  }
+  report.all = all.figures();
+}
+
+}  // namespace holdfast::check

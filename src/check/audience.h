@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "check/tally.h"
+
+namespace holdfast::check {
+
+// Judges viewers one at a time, and keeps what can only be judged over all of them.
+class Audience {
+ public:
+  explicit Audience(const Evidence& evidence);
+
+  void judge(const Subject& subject);
+  void merge(const Audience& other);
+  // Once all viewers are in.
+  void conclude(Findings& findings, Report& report) const;
+
+ private:
+  void count(const Watch& watch, const SpanSet& entitled);
+  void judge_totals(Findings& findings) const;
+
+  const Evidence* evidence_;
+  Findings findings_;
+  std::map<std::string, Tally> links_;
+  ViewerCounts counts_;
+  std::vector<bool> key_has_cause_;
+  std::vector<std::uint32_t> served_;  // at each time in min_admitted
+};
+
+}  // namespace holdfast::check

@@ -1,0 +1,61 @@
+#include "check/check.h"
+
+#include <span>
+#include <thread>
+#include <utility>
+
+#include "check/audience.h"
+#include "check/parallel.h"
+#include "check/server_checks.h"
+
+namespace holdfast {
+
+Report check_records(const Records& records, const CheckOptions& options) {
+  const unsigned threads = std::max(1U, options.threads != 0 ? options.threads : std::thread::hardware_concurrency());
+  check::World world(records);
+  std::vector<check::Findings> scanners(threads, check::Findings(world.run));
+  check::Findings& findings = scanners.front();
+  const check::Stream stream(records, findings);
+  const check::RelayNumbering numbering(records);
+
+  std::vector<check::ScannedLog> logs(records.logs.size());
+  check::for_each_in_parallel(scanners, logs.size(), [&](check::Findings& found, std::size_t index) {
+    check::scan_log({world, stream, numbering}, records.logs[index], logs[index], found);
+  });
+  for (const check::Findings& found : std::span(scanners).subspan(1)) {
+    findings.merge(found);
+  }
+  Report report{.clock_error_ms = to_seconds(options.clock_error) * 1000, .events = stream.events};
+  TrueTime last_event = stream.last_event;
+  for (const check::ScannedLog& log : logs) {
+    report.events += log.events;
+    last_event = std::max(last_event, log.written.until);
+  }
+  if (world.is_described()) {
+    report.is_described = true;
+    report.scenario = world.start->scenario;
+    report.seed = world.start->seed;
+  } else {
+    world.run.until = std::min(world.run.until, last_event);
+  }
+  report.duration_s = to_seconds(check::length(world.run));
+
+  const check::Fleet fleet(world, stream, logs, options.clock_error, findings);
+  const check::Evidence evidence{world, stream, numbering, fleet, options.clock_error};
+  check::judge_servers(evidence, findings);
+  check::describe_servers(evidence, report);
+
+  std::vector<check::Subject> subjects = check::gather_subjects(world, logs);
+  std::vector<check::Audience> audiences(threads, check::Audience(evidence));
+  check::for_each_in_parallel(audiences, subjects.size(), [&](check::Audience& audience, std::size_t index) {
+    audience.judge(std::exchange(subjects[index], {}));
+  });
+  for (const check::Audience& audience : std::span(audiences).subspan(1)) {
+    audiences.front().merge(audience);
+  }
+  audiences.front().conclude(findings, report);
+  report.verdicts = findings.verdicts();
+  return report;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,59 @@
+#include "check/evidence.h"
+
+#include <stdexcept>
+
+namespace holdfast::check {
+namespace {
+
+void add_own_steps(Life& life, std::vector<Step> steps) {
+  if (life.own.empty()) {
+    life.own = std::move(steps);
+  } else {
+    life.own.insert(life.own.end(), steps.begin(), steps.end());
+    std::ranges::stable_sort(life.own, {}, &Step::at);
+  }
+  if (!life.own.empty()) {
+    life.born = std::min(life.born, life.own.front().at);
+  }
+}
+
+}  // namespace
+
+std::vector<Subject> gather_subjects(const World& world, std::vector<ScannedLog>& logs) {
+  std::map<ViewerId, Life> lives;
+  bool has_viewer_log = false;
+  for (ScannedLog& log : logs) {
+    for (auto& [id, trace] : log.traces) {
+      Life& life = lives.try_emplace(id, Life{.id = id}).first->second;
+      if (log.owner.role == NodeRole::kViewers) {
+        add_own_steps(life, std::move(trace.steps));
+        has_viewer_log = true;
+      } else {
+        life.at_relays.push_back(&trace);
+      }
+    }
+  }
+  if (!world.numbers.empty() && !has_viewer_log) {
+    throw std::runtime_error("the viewers' records are missing or empty");
+  }
+  if (lives.empty() && !world.is_described()) {
+    throw std::runtime_error("the records name no viewer, so there is nothing to judge");
+  }
+  std::vector<Subject> subjects;
+  for (const auto& [number, viewer] : world.viewers) {
+    Subject& subject = subjects.emplace_back(
+        Subject{.name = fmt::format("viewer {} ({})", number, viewer.note->link), .described = &viewer});
+    for (const LifeNote* note : viewer.lives) {
+      auto node = lives.extract(note->viewer);
+      Life& life = subject.lives.emplace_back(node ? std::move(node.mapped()) : Life{.id = note->viewer});
+      life.born = std::min(life.born, note->born);
+    }
+  }
+  for (auto& [id, life] : lives) {
+    subjects.push_back({.name = world.name_of(id)});
+    subjects.back().lives.push_back(std::move(life));
+  }
+  return subjects;
+}
+
+}  // namespace holdfast::check

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "check/fleet.h"
+
+namespace holdfast::check {
+
+// All that is known of the run as a whole.
+struct Evidence {
+  const World& world;
+  const Stream& stream;
+  const RelayNumbering& numbering;
+  const Fleet& fleet;
+  Duration clock_error{};
+};
+
+struct Life {
+  ViewerId id{};
+  TrueTime born = kForever;
+  std::vector<Step> own;
+  std::vector<const Trace*> at_relays;
+};
+
+// One viewer through all its lives.
+struct Subject {
+  std::string name;
+  const DescribedViewer* described = nullptr;
+  std::vector<Life> lives;
+
+  [[nodiscard]] const ViewerNote* note() const { return described == nullptr ? nullptr : described->note; }
+  [[nodiscard]] bool is_covered() const { return described != nullptr && described->note->covered; }
+  // A browser leaves no record, so only what the relays say of it can be judged.
+  [[nodiscard]] bool keeps_records() const { return described != nullptr || !lives.front().own.empty(); }
+};
+
+// Moves the viewers' own steps out of `logs`.
+std::vector<Subject> gather_subjects(const World& world, std::vector<ScannedLog>& logs);
+
+}  // namespace holdfast::check

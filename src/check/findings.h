@@ -1,0 +1,40 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "check/report.h"
+#include "records/lab_notes.h"
+
+namespace holdfast::check {
+
+constexpr std::int64_t whole_ms(Duration span) {
+  return std::chrono::ceil<std::chrono::milliseconds>(span).count();
+}
+
+// Counts violations, and words the earliest few of each check. Any order of adding gives the same result.
+class Findings {
+ public:
+  explicit Findings(TimeSpan run) : run_(run) {}
+
+  template <typename... Args>
+  void add(Check check, TrueTime at, fmt::format_string<Args...> what, Args&&... args) {
+    if (at <= run_.until && count(check, at)) {
+      keep(check, {to_seconds(at - run_.from), fmt::format(what, std::forward<Args>(args)...)});
+    }
+  }
+
+  void merge(const Findings& other);
+  [[nodiscard]] const std::array<Verdict, kCheckCount>& verdicts() const { return verdicts_; }
+
+ private:
+  // Returns whether it is early enough to be worded.
+  bool count(Check check, TrueTime at);
+  void keep(Check check, Violation violation);
+
+  TimeSpan run_;
+  std::array<Verdict, kCheckCount> verdicts_;
+};
+
+}  // namespace holdfast::check

@@ -1,0 +1,142 @@
+#include "check/pace.h"
+
+#include "check/bounds.h"
+
+namespace holdfast::check {
+namespace {
+
+bool is_live(const Watch& watch, const Picture& picture) {
+  return picture.at - picture.captured <= kLive + watch.evidence.clock_error;
+}
+
+// The first picture of each life, and the one that follows each block, as indexes.
+std::vector<std::size_t> fresh_starts(const Watch& watch) {
+  const std::vector<Picture>& pictures = watch.pictures;
+  std::vector<std::size_t> starts;
+  const auto add_first = [&](TrueTime from, TrueTime captured_from) {
+    auto picture = std::ranges::lower_bound(pictures, from, {}, &Picture::at);
+    while (picture != pictures.end() && picture->captured < captured_from && !picture->opens_life) {
+      ++picture;
+    }
+    if (picture != pictures.end()) {
+      starts.push_back(picture - pictures.begin());
+    }
+  };
+  for (const Wait& wait : watch.waits) {
+    if (wait.got_picture) {
+      add_first(wait.span.until, -kForever);
+    }
+  }
+  for (const Block& block : watch.blocks) {
+    if (!pictures.empty() && block.span.until >= pictures.front().at) {
+      add_first(block.span.until, block.span.from);
+    }
+  }
+  std::ranges::sort(starts);
+  starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
+  return starts;
+}
+
+// Catching up lasts until the viewer is live and stays so for the rest of the 4 s. A severe block cuts it short.
+TimeSpan catch_up(const Watch& watch, std::size_t start, Pace& pace) {
+  const TrueTime from = watch.pictures[start].at;
+  TrueTime first_live = kForever;
+  TimeSpan behind{from, from};
+  TrueTime reached = from;
+  for (std::size_t index = start; index < watch.pictures.size(); ++index) {
+    const Picture& picture = watch.pictures[index];
+    const bool in_time = watch.blocked.outside({from, picture.at}) <= kCatchUp;
+    if (is_live(watch, picture)) {
+      first_live = std::min(first_live, picture.at);
+    } else if (in_time) {
+      behind.until = watch.gaps[index].span.until;
+    }
+    if (watch.gaps[index].is_return() || (!in_time && first_live != kForever)) {
+      break;
+    }
+    reached = watch.gaps[index].span.until;
+  }
+  const Duration took = watch.blocked.outside({from, std::min(first_live, reached)});
+  if (first_live != kForever || took > kCatchUp) {
+    pace.catch_ups.push_back({from, took, watch.pictures[start].opens_life});
+  }
+  return behind;
+}
+
+void judge_distance(const Watch& watch, const Trace& trace, Findings& findings) {
+  const std::vector<Frame>& frames = watch.evidence.stream.frames;
+  for (const Step& step : trace.steps) {
+    if (step.kind != EventKind::kSent || is_key(step.frame_kind) || step.at > watch.until) {
+      continue;
+    }
+    const Frame& frame = frames[step.frame];
+    const std::uint64_t distance = raw(frame.id) - raw(frame.reference_id);
+    if (distance < kTooFarBack || frame.reference == kNoFrame ||
+        !watch.touching({step.at - kSettled, step.at + 1us}, kForever).empty()) {
+      continue;
+    }
+    const TimeSpan spanned{frames[frame.reference].captured, frame.made};
+    if (std::ranges::none_of(watch.evidence.world.faults_of(kRoot),
+                             [&](const FaultNote* fault) { return meets(span_of(*fault), spanned); })) {
+      findings.add(Check::kNoHiding, step.at, "relay {} sent {} frame {}, which predicts from {} captures back",
+                   raw(trace.relay), watch.subject.name, raw(frame.id), distance);
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<double> Pace::fps() const {
+  return time < kShortestRatedWatch ? std::nullopt : std::optional(static_cast<double>(frames) / to_seconds(time));
+}
+
+Pace measure_pace(const Watch& watch) {
+  Pace pace;
+  std::vector<TimeSpan> left_out = watch.blocked.spans();
+  for (const std::size_t start : fresh_starts(watch)) {
+    left_out.push_back(catch_up(watch, start, pace));
+  }
+  for (const Gap& gap : watch.gaps) {
+    if (gap.is_return()) {
+      left_out.push_back({gap.span.from + 1us, gap.span.until});
+    }
+  }
+  const SpanSet unjudged(std::move(left_out));
+  for (std::size_t index = 0; index < watch.pictures.size(); ++index) {
+    const Picture& picture = watch.pictures[index];
+    pace.time += unjudged.outside(watch.gaps[index].span);
+    if (!unjudged.contains(picture.at) && !watch.gaps[index].is_return()) {
+      ++pace.frames;
+      if (!is_live(watch, picture) && pace.late_frames++ == 0) {
+        pace.first_late = picture.at;
+      }
+    }
+  }
+  return pace;
+}
+
+void judge_pace(const Watch& watch, const Pace& pace, Findings& findings) {
+  const Subject& subject = watch.subject;
+  for (const Pace::CatchUp& catching : pace.catch_ups) {
+    if (catching.took > kCatchUp) {
+      findings.add(Check::kNoHiding, catching.from, "{} was over 1,000 ms behind for {} ms after {}", subject.name,
+                   whole_ms(catching.took), catching.is_first ? "its first picture" : "a block");
+    }
+  }
+  const double least = subject.note()->witness ? kMinWitnessFps : kMinFps;
+  if (const std::optional<double> fps = pace.fps(); fps && *fps < least) {
+    findings.add(Check::kNoHiding, watch.pictures.front().at, "{} showed {:.2f} frames a second over {:.1f} s, not {}",
+                 subject.name, *fps, to_seconds(pace.time), least);
+  }
+  if (pace.late_frames * 100 > pace.frames) {
+    findings.add(Check::kNoHiding, pace.first_late, "{} showed {} of {} frames over 1,000 ms after their capture",
+                 subject.name, pace.late_frames, pace.frames);
+  }
+  for (const Life& life : subject.lives) {
+    for (const Trace* trace : life.at_relays) {
+      judge_distance(watch, *trace, findings);
+    }
+  }
+}
+
+}  // namespace holdfast::check

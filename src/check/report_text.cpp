@@ -1,0 +1,126 @@
+#include <fmt/ostream.h>
+
+#include <span>
+
+#include "check/check.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kViolationsShown = 4;
+
+std::string show(const Figure& figure, int decimals = 0) {
+  return figure ? fmt::format("{:.{}f}", *figure, decimals) : "-";
+}
+
+Figure share(double part, double whole) {
+  return whole == 0 ? Figure{} : part / whole;
+}
+
+std::string main_row(const Figures& row) {
+  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}", row.viewers,
+                     show(row.net_gap_ms.p999), show(row.net_gap_ms.max),
+                     row.share_over_250ms ? show(*row.share_over_250ms * 100, 2) + "%" : "-", show(row.delay_ms.p50),
+                     show(row.delay_ms.p99), show(row.fps_min, 1), show(row.bytes_ratio, 2), show(row.join_ms.p50),
+                     show(row.join_ms.p99), show(row.join_ms.max), show(row.failover_ms.p99), show(row.failover_ms.max));
+}
+
+std::string tuning_row(const Figures& row) {
+  const auto chain = static_cast<double>(row.chain_bytes);
+  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}",
+                     show(row.recovery_gap_ms.p99), show(row.recovery_gap_ms.p999), show(row.recovery_gap_ms.max),
+                     show(share(static_cast<double>(row.freezes) * 3600, row.viewer_seconds), 1), show(row.fps_mean, 2),
+                     show(share(static_cast<double>(row.key_piece_bytes), chain), 2),
+                     show(share(static_cast<double>(row.other_piece_bytes), chain), 2), show(row.catch_up_ms.p99),
+                     show(row.catch_up_ms.max), show(row.join_ms.p90), show(row.failover_ms.p50));
+}
+
+void print_table(const Report& report, std::ostream& out, std::string_view groups, std::string_view columns,
+                 std::string (*row)(const Figures&)) {
+  std::size_t width = 4;
+  for (const auto& [name, figures] : report.links) {
+    width = std::max(width, name.size());
+  }
+  fmt::print(out, "\n{:{}} {}\n{:{}} {}\n", "", width, groups, "link", width, columns);
+  for (const auto& [name, figures] : report.links) {
+    fmt::print(out, "{:{}} {}\n", name, width, row(figures));
+  }
+  fmt::print(out, "{:{}} {}\n", "all", width, row(report.all));
+}
+
+void print_worst(std::ostream& out, std::string_view title, const std::vector<WorstCase>& cases, std::size_t most) {
+  if (!cases.empty()) {
+    fmt::print(out, "{}\n", title);
+  }
+  for (const WorstCase& worst : std::span(cases).first(std::min(most, cases.size()))) {
+    fmt::print(out, "  {:6.0f} ms at {:7.3f} s  {}\n", worst.ms, worst.at_s, worst.who);
+  }
+}
+
+void print_tuning(const Report& report, std::ostream& out) {
+  print_table(report, out, "  gaps of check 5, ms freezes    fps  pieces/chain   catch-up ms   join  fail.",
+              "    p99  p99.9    max an hour   mean   keys   rest    p99    max    p90    p50", tuning_row);
+  fmt::print(out, "\nFrames made: {} times a plain chain. Anchors: {} bytes at the median, {} at most.\n",
+             show(report.made_bytes_ratio, 2), show(report.anchor_bytes.p50), show(report.anchor_bytes.max));
+  fmt::print(out, "A common frame's age when replaced: {} ms at the median, {} at p99, {} at most.\n",
+             show(report.common_age_ms.p50), show(report.common_age_ms.p99), show(report.common_age_ms.max));
+  fmt::print(out, "Busiest second: {} confirmations at the relays, {} reports at the encoder.\n\n",
+             report.confirmations_peak, report.encoder_reports_peak);
+  for (const auto& [name, figures] : report.links) {
+    print_worst(out, fmt::format("Worst gaps of check 5 on {}:", name), figures.worst_gaps, 4);
+  }
+  print_worst(out, "Slowest joins:", report.all.worst_joins, 4);
+  print_worst(out, "Slowest failovers:", report.all.worst_failovers, 4);
+}
+
+void print_verdicts(const Report& report, std::ostream& out, bool verbose) {
+  std::size_t failed = 0;
+  out << '\n';
+  for (std::size_t index = 0; index < kCheckCount; ++index) {
+    const Verdict& verdict = report.verdicts.at(index);
+    const std::string result = verdict.violations != 0 ? fmt::format("FAILS ({})", verdict.violations)
+                               : report.is_judged(static_cast<Check>(index)) ? "holds"
+                                                                             : "not judged";
+    fmt::print(out, "{:>2} {:<11} {}\n", index + 1, kCheckNames.at(index), result);
+    const std::size_t shown = verbose ? verdict.first.size() : std::min(verdict.first.size(), kViolationsShown);
+    for (const Violation& violation : std::span(verdict.first).first(shown)) {
+      fmt::print(out, "     at {:.3f} s: {}\n", violation.at_s, violation.what);
+    }
+    failed += verdict.violations != 0 ? 1 : 0;
+  }
+  if (failed != 0) {
+    fmt::print(out, "\n{} of the ten checks {}.\n", failed, failed == 1 ? "fails" : "fail");
+  } else {
+    out << (report.is_described ? "\nAll ten checks hold.\n"
+                                : "\nSafety holds. Timing is not judged, because no lab described this run.\n");
+  }
+}
+
+}  // namespace
+
+void print_report(const Report& report, std::ostream& out, bool verbose) {
+  if (report.is_described) {
+    fmt::print(out, "{}, seed {}: ", report.scenario, report.seed);
+  }
+  fmt::print(out, "{:.1f} s, {} relays, {} events. Viewers: {} asked, {} admitted, {} refused.\n", report.duration_s,
+             report.relays, report.events, report.viewers.asked, report.viewers.admitted, report.viewers.refused);
+  if (report.viewers.unrecorded != 0) {
+    fmt::print(out, "{} more left no record of their own, and are judged by the relays' alone.\n",
+               report.viewers.unrecorded);
+  }
+  fmt::print(out, "{} key frames ({} bytes to members), {} anchors, {:.0f} reports a second at the encoder{}.\n",
+             report.key_frames, report.key_bytes_to_members, report.anchors, report.encoder_reports_per_s,
+             report.relay_cpu_s ? fmt::format(", {:.1f} s of relay CPU", *report.relay_cpu_s) : "");
+  if (report.clock_error_ms > 0) {
+    fmt::print(out, "Times from different hosts are given the benefit of {} ms.\n", report.clock_error_ms);
+  }
+  print_table(report, out,
+              "           net gap ms    over      delay ms    fps  bytes              join ms   failover ms",
+              "viewers  p99.9    max  250 ms    p50    p99    min  ratio    p50    p99    max    p99    max", main_row);
+  if (verbose) {
+    print_tuning(report, out);
+  }
+  print_verdicts(report, out, verbose);
+}
+
+}  // namespace holdfast

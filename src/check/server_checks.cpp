@@ -1,0 +1,158 @@
+#include "check/server_checks.h"
+
+#include <tuple>
+
+#include "check/bounds.h"
+#include "check/histogram.h"
+
+namespace holdfast::check {
+namespace {
+
+void judge_key_frames(const Evidence& evidence, Findings& findings) {
+  const Key* previous = nullptr;
+  for (const Key& key : evidence.stream.keys) {
+    if (previous != nullptr &&
+        key.made - previous->made + (key.log == previous->log ? Duration{} : evidence.clock_error) < kKeySpacing) {
+      findings.add(Check::kKeyFrames, key.made, "a key frame was made {} ms after the one before",
+                   (key.made - previous->made) / 1ms);
+    }
+    previous = &key;
+    if (evidence.world.is_described() && std::ranges::any_of(evidence.world.start->key_free, [&](TimeSpan span) {
+          return key.made >= span.from + evidence.clock_error && key.made <= span.until - evidence.clock_error;
+        })) {
+      findings.add(Check::kKeyFrames, key.made, "a key frame was made inside key_free_s");
+    }
+  }
+}
+
+void judge_merging(RelayId id, const RelayHistory& relay, Findings& findings) {
+  std::vector<TrueTime> sent;
+  for (const ScannedLog* log : relay.logs) {
+    sent.insert(sent.end(), log->sent_upward.begin(), log->sent_upward.end());
+  }
+  std::ranges::sort(sent);
+  for (std::size_t index = kMaxReportsPerSecond; index < sent.size(); ++index) {
+    if (const Duration taken = sent[index] - sent[index - kMaxReportsPerSecond]; taken < 1s) {
+      findings.add(Check::kMerging, sent[index], "relay {} sent {} messages upward in {} ms", raw(id),
+                   kMaxReportsPerSecond + 1, taken / 1ms);
+    }
+  }
+}
+
+void judge_seats(const RelayNote& note, const RelayHistory& relay, Findings& findings) {
+  std::vector<SeatChange> changes;
+  for (const ScannedLog* log : relay.logs) {
+    changes.insert(changes.end(), log->seat_changes.begin(), log->seat_changes.end());
+  }
+  std::ranges::stable_sort(changes, {}, &SeatChange::at);
+  std::int64_t taken = 0;
+  for (const SeatChange& seat : changes) {
+    taken += seat.change;
+    if (seat.change > 0 && taken > note.max_viewers) {
+      findings.add(Check::kJoin, seat.at, "relay {} seated {} viewers, over its max_viewers of {}", raw(note.relay),
+                   taken, note.max_viewers);
+    }
+  }
+}
+
+// Until a run's first declaration, its first key stands in for the common frame.
+void judge_common_age(const Evidence& evidence, Findings& findings) {
+  const Stream& stream = evidence.stream;
+  std::vector<std::pair<TrueTime, TrueTime>> renewals{{evidence.world.run.from, evidence.world.run.from},
+                                                      {evidence.world.run.until, kForever}};
+  for (const Declaration& declaration : stream.declarations) {
+    renewals.emplace_back(declaration.at, stream.frames[declaration.frame].captured);
+  }
+  for (const Key& key : stream.keys) {
+    if (key.starts_run) {
+      renewals.emplace_back(key.made, key.made);
+    }
+  }
+  std::ranges::sort(renewals);
+  std::vector<TimeSpan> excused = evidence.fleet.populated().holes({-kForever, kForever});
+  for (const auto& [server, faults] : evidence.world.server_faults) {
+    for (const FaultNote* fault : faults) {
+      excused.push_back({fault->from - evidence.clock_error, fault->until + evidence.clock_error});
+    }
+  }
+  const SpanSet unjudged(std::move(excused));
+  TrueTime newest = -kForever;
+  for (std::size_t index = 0; index + 1 < renewals.size(); ++index) {
+    newest = std::max(newest, renewals[index].second);
+    const TimeSpan stale{std::max(renewals[index].first, newest + kMaxCommonAge), renewals[index + 1].first};
+    for (const TimeSpan& span : unjudged.holes(stale)) {
+      findings.add(Check::kCommon, span.from, "the newest common frame grew {} ms old", whole_ms(span.until - newest));
+    }
+  }
+}
+
+void describe_stream(const Stream& stream, TimeSpan run, Report& report) {
+  Histogram anchor_bytes;
+  std::uint64_t made_bytes = 0;
+  for (const Frame& frame : stream.frames) {
+    if (frame.made <= run.until && !is_key(frame.kind)) {
+      made_bytes += frame.bytes;
+      if (frame.kind == FrameKind::kAnchor) {
+        anchor_bytes.add(frame.bytes);
+      }
+    }
+  }
+  report.anchor_bytes = anchor_bytes.spread(1);
+  report.anchors = report.anchor_bytes.samples;
+  if (const std::uint64_t chain = stream.frames.empty() ? 0 : stream.chain_bytes({stream.frames[0].made, run.until})) {
+    report.made_bytes_ratio = static_cast<double>(made_bytes) / static_cast<double>(chain);
+  }
+  for (const Key& key : stream.keys) {
+    if (key.made <= run.until) {
+      report.key_frames_at_s.push_back(to_seconds(key.made - run.from));
+      report.join_keys += key.is_join_key ? 1 : 0;
+    }
+  }
+  report.key_frames = report.key_frames_at_s.size();
+  Histogram common_age;
+  for (std::size_t index = 1; index < stream.declarations.size(); ++index) {
+    common_age.add(stream.declarations[index].at - stream.frames[stream.declarations[index - 1].frame].captured);
+  }
+  report.common_age_ms = common_age.spread_ms();
+}
+
+}  // namespace
+
+void judge_servers(const Evidence& evidence, Findings& findings) {
+  judge_key_frames(evidence, findings);
+  for (const auto& [id, relay] : evidence.fleet.relays()) {
+    judge_merging(id, relay, findings);
+    if (const auto note = evidence.world.relays.find(id); note != evidence.world.relays.end()) {
+      judge_seats(*note->second, relay, findings);
+    }
+  }
+  if (evidence.world.is_described()) {
+    judge_common_age(evidence, findings);
+  }
+}
+
+void describe_servers(const Evidence& evidence, Report& report) {
+  const TimeSpan run = evidence.world.run;
+  describe_stream(evidence.stream, run, report);
+  const std::vector<TrueTime>& heard = evidence.stream.reports_heard;
+  const auto first = std::ranges::lower_bound(heard, run.from);
+  const auto last = std::ranges::upper_bound(heard, run.until);
+  report.encoder_reports_per_s = static_cast<double>(last - first) / to_seconds(std::max<Duration>(length(run), 1ms));
+  for (auto from = first, until = first; until != last; ++until) {
+    from = std::upper_bound(from, until, *until - 1s);
+    report.encoder_reports_peak = std::max<std::uint64_t>(report.encoder_reports_peak, until - from + 1);
+  }
+  std::map<std::int64_t, std::uint64_t> confirmations;
+  for (const auto& [id, relay] : evidence.fleet.relays()) {
+    for (const ScannedLog* log : relay.logs) {
+      report.key_bytes_to_members += log->key_bytes_to_members;
+      for (const auto& [second, count] : log->confirmations_by_second) {
+        report.confirmations_peak = std::max(report.confirmations_peak, confirmations[second] += count);
+      }
+    }
+  }
+  report.relays = static_cast<std::uint32_t>(evidence.fleet.relays().size());
+  report.relay_cpu_s = evidence.world.relay_cpu_s;
+}
+
+}  // namespace holdfast::check

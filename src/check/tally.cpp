@@ -1,0 +1,171 @@
+#include "check/tally.h"
+
+#include <tuple>
+
+#include "check/bounds.h"
+
+namespace holdfast::check {
+namespace {
+
+constexpr std::size_t kWorstKept = 8;
+// WebRTC's freeze: a gap of 3 times the mean of the last 30, and 150 ms more than it.
+constexpr std::size_t kFreezeWindow = 30;
+constexpr Duration kFreezeExcess = 150ms;
+
+void keep(std::vector<WorstCase>& worst, WorstCase candidate) {
+  const auto place = std::ranges::find_if(worst, [&](const WorstCase& kept) {
+    return std::tie(kept.ms, candidate.at_s, candidate.who) < std::tie(candidate.ms, kept.at_s, kept.who);
+  });
+  worst.insert(place, std::move(candidate));
+  worst.resize(std::min(worst.size(), kWorstKept));
+}
+
+template <typename Describe>
+void offer(std::vector<WorstCase>& worst, const Watch& watch, TrueTime at, Duration took, Describe describe) {
+  const double ms = to_seconds(took) * 1000;
+  if (worst.size() < kWorstKept || ms >= worst.back().ms) {
+    keep(worst, {ms, to_seconds(at - watch.evidence.world.run.from), describe()});
+  }
+}
+
+Figure least(Figure one, Figure other) {
+  return one && other ? std::min(one, other) : std::max(one, other);
+}
+
+Figure ratio(std::uint64_t part, std::uint64_t whole) {
+  return whole == 0 ? Figure{} : static_cast<double>(part) / static_cast<double>(whole);
+}
+
+}  // namespace
+
+void Tally::add(const Watch& watch, const Pace& pace) {
+  ++sums_[kViewers];
+  sums_[kWatchers] += watch.pictures.empty() ? 0 : 1;
+  sums_[kFrames] += watch.pictures.size();
+  sums_[kPacedFrames] += pace.frames;
+  sums_[kPacedUs] += pace.time.count();
+  fps_min_ = least(fps_min_, pace.fps());
+  for (const Picture& picture : watch.pictures) {
+    samples_[kDelay].add(picture.at - picture.captured);
+  }
+  for (const Wait& wait : watch.waits) {
+    if (wait.is_first_picture) {
+      samples_[kJoin].add(length(wait.span));
+      offer(worst_joins_, watch, wait.span.from, length(wait.span), [&] { return watch.subject.name; });
+    }
+  }
+  for (const Pace::CatchUp& catching : pace.catch_ups) {
+    samples_[kCatchUp].add(catching.took);
+  }
+  add_gaps(watch);
+  add_failovers(watch);
+  add_bytes(watch);
+}
+
+void Tally::add_gaps(const Watch& watch) {
+  bool noticed = false;
+  Duration recent{};
+  for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
+    const Gap& gap = watch.gaps[index];
+    samples_[kNetGap].add(gap.net);
+    if (!gap.is_return()) {
+      samples_[kRecoveryGap].add(gap.net);
+      offer(worst_gaps_, watch, gap.span.from, gap.net, [&] { return watch.describe_gap(index); });
+    }
+    noticed = noticed || gap.net > kNoticeableGap;
+    if (index > 0) {
+      const Duration mean = recent / static_cast<int>(std::min(index, kFreezeWindow));
+      sums_[kFreezes] += gap.net >= std::max(3 * mean, mean + kFreezeExcess) ? 1 : 0;
+    }
+    recent += gap.net - (index >= kFreezeWindow ? watch.gaps[index - kFreezeWindow].net : Duration{});
+  }
+  sums_[kNoticed] += noticed ? 1 : 0;
+}
+
+// For each kill of the relay that fed it, the longest gap that the kill touches.
+void Tally::add_failovers(const Watch& watch) {
+  std::map<const FaultNote*, std::size_t> longest;
+  for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
+    const Gap& gap = watch.gaps[index];
+    if (!gap.is_return()) {
+      continue;
+    }
+    const Picture& picture = watch.pictures[index];
+    for (const Block* block : watch.touching(gap.span, picture.captured)) {
+      const FaultNote& fault = *block->fault;
+      if (fault.kind == FaultKind::kKill && fault.target == FaultTarget::kRelay &&
+          RelayId{fault.id} == watch.evidence.numbering.id_of(picture.relay)) {
+        std::size_t& kept = longest.try_emplace(&fault, index).first->second;
+        kept = length(gap.span) > length(watch.gaps[kept].span) ? index : kept;
+      }
+    }
+  }
+  for (const auto& entry : longest) {
+    const TimeSpan span = watch.gaps[entry.second].span;
+    samples_[kFailover].add(length(span));
+    offer(worst_failovers_, watch, span.from, length(span), [&] { return watch.describe_gap(entry.second); });
+  }
+}
+
+// It watches from its first picture until it leaves, except from a refusal to the next picture.
+void Tally::add_bytes(const Watch& watch) {
+  if (!watch.pictures.empty()) {
+    std::vector<TimeSpan> refused;
+    for (const TrueTime at : watch.refusals) {
+      const auto next = std::ranges::lower_bound(watch.pictures, at, {}, &Picture::at);
+      refused.push_back({at, next == watch.pictures.end() ? kForever : next->at});
+    }
+    for (const TimeSpan& span : SpanSet(std::move(refused)).holes({watch.pictures.front().at, watch.until})) {
+      sums_[kWatchedUs] += length(span).count();
+      sums_[kChainBytes] += watch.subject.described == nullptr ? 0 : watch.evidence.stream.chain_bytes(span);
+    }
+  }
+  sums_[kSentBytes] += watch.subject.described == nullptr ? 0 : watch.subject.described->sent_bytes;
+  for (const Life& life : watch.subject.lives) {
+    for (const Trace* trace : life.at_relays) {
+      sums_[kKeyBytes] += trace->key_bytes;
+      sums_[kOtherBytes] += trace->other_bytes;
+    }
+  }
+}
+
+void Tally::merge(const Tally& other) {
+  for (std::size_t index = 0; index < kSumCount; ++index) {
+    sums_.at(index) += other.sums_.at(index);
+  }
+  for (std::size_t index = 0; index < kSampleCount; ++index) {
+    samples_.at(index).merge(other.samples_.at(index));
+  }
+  fps_min_ = least(fps_min_, other.fps_min_);
+  for (const auto list : {&Tally::worst_gaps_, &Tally::worst_joins_, &Tally::worst_failovers_}) {
+    for (const WorstCase& worst : other.*list) {
+      keep(this->*list, worst);
+    }
+  }
+}
+
+Figures Tally::figures() const {
+  return {.viewers = sums_[kViewers],
+          .frames_displayed = sums_[kFrames],
+          .fps_min = fps_min_,
+          .fps_mean = ratio(sums_[kPacedFrames] * 1'000'000, sums_[kPacedUs]),
+          .bytes_ratio = sums_[kSentBytes] == 0 ? Figure{} : ratio(sums_[kSentBytes], sums_[kChainBytes]),
+          .share_over_250ms = ratio(sums_[kNoticed], sums_[kWatchers]),
+          .net_gap_ms = samples_[kNetGap].spread_ms(),
+          .recovery_gap_ms = samples_[kRecoveryGap].spread_ms(),
+          .delay_ms = samples_[kDelay].spread_ms(),
+          .join_ms = samples_[kJoin].spread_ms(),
+          .failover_ms = samples_[kFailover].spread_ms(),
+          .catch_up_ms = samples_[kCatchUp].spread_ms(),
+          .freezes = sums_[kFreezes],
+          .viewer_seconds = static_cast<double>(sums_[kWatchedUs]) / 1e6,
+          .sent_bytes = sums_[kSentBytes],
+          .chain_bytes = sums_[kChainBytes],
+          .key_piece_bytes = sums_[kKeyBytes],
+          .other_piece_bytes = sums_[kOtherBytes],
+          .worst_gaps = worst_gaps_,
+          .worst_joins = worst_joins_,
+          .worst_failovers = worst_failovers_};
+}
+
+}  // namespace holdfast::check

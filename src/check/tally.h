@@ -1,0 +1,45 @@
+#pragma once
+
+#include "check/histogram.h"
+#include "check/pace.h"
+
+namespace holdfast::check {
+
+// Sums viewers up into the figures of a report. Any order of adding and merging gives the same figures.
+class Tally {
+ public:
+  void add(const Watch& watch, const Pace& pace);
+  void merge(const Tally& other);
+  [[nodiscard]] Figures figures() const;
+
+ private:
+  void add_gaps(const Watch& watch);
+  void add_failovers(const Watch& watch);
+  void add_bytes(const Watch& watch);
+
+  enum Sum : std::uint8_t {
+    kViewers,
+    kWatchers,
+    kNoticed,
+    kFrames,
+    kFreezes,
+    kWatchedUs,
+    kPacedFrames,
+    kPacedUs,
+    kSentBytes,
+    kChainBytes,
+    kKeyBytes,
+    kOtherBytes,
+    kSumCount,
+  };
+  enum Sample : std::uint8_t { kNetGap, kRecoveryGap, kDelay, kJoin, kFailover, kCatchUp, kSampleCount };
+
+  std::array<std::uint64_t, kSumCount> sums_{};
+  std::array<Histogram, kSampleCount> samples_;
+  Figure fps_min_;
+  std::vector<WorstCase> worst_gaps_;
+  std::vector<WorstCase> worst_joins_;
+  std::vector<WorstCase> worst_failovers_;
+};
+
+}  // namespace holdfast::check

@@ -1,0 +1,124 @@
+#include "check/timing_checks.h"
+
+#include "check/bounds.h"
+
+namespace holdfast::check {
+namespace {
+
+// How far past check 6's bound the wait `span` ran, if its time starts at `from`.
+Duration overdue_return(const Watch& watch, TimeSpan span, TrueTime from) {
+  return watch.blocked_for_a_while.outside({from, span.until}) -
+         (watch.join_bound(span) + kReturnExtra + watch.evidence.clock_error);
+}
+
+bool was_blocked_lately(const Watch& watch, TrueTime at) {
+  return !watch.touching({at - kSettled, at + 1us}, kForever).empty();
+}
+
+// The relay let go of a seat that a healthy viewer still held, when it had no other to give.
+void judge_releases(const Watch& watch, const Trace& trace, Findings& findings) {
+  const auto relay = watch.evidence.world.relays.find(trace.relay);
+  if (relay == watch.evidence.world.relays.end()) {
+    return;
+  }
+  const Duration error = watch.evidence.clock_error;
+  bool handed_over = false;
+  for (const Step& step : trace.steps) {
+    handed_over = step.kind == EventKind::kHandedOver || (handed_over && step.kind != EventKind::kAdmitted);
+    if (step.kind != EventKind::kReleased || handed_over || step.seats_taken < relay->second->max_viewers) {
+      continue;
+    }
+    const auto is_held = [&](const Seat& seat) {
+      return seat.relay == trace.relay && seat.span.from + error < step.at && step.at + error < seat.span.until;
+    };
+    if (std::ranges::any_of(watch.seats, is_held) && std::ranges::count_if(watch.seats, [&](const Seat& seat) {
+          return meets({step.at, step.at}, seat.span);
+        }) == 1 && !was_blocked_lately(watch, step.at)) {
+      findings.add(Check::kJoin, step.at, "relay {} was full, and took the seat of {}", raw(trace.relay),
+                   watch.subject.name);
+    }
+  }
+}
+
+}  // namespace
+
+SpanSet key_entitlement(const Watch& watch) {
+  const Duration error = watch.evidence.clock_error;
+  std::vector<TimeSpan> spans;
+  for (const Wait& wait : watch.waits) {
+    spans.push_back({wait.span.from - error, wait.span.until + error + 1us});
+  }
+  for (const Gap& gap : watch.gaps) {
+    if (gap.is_return()) {
+      // Further short blocks can put off the key that it needs to be a member again.
+      const TrueTime settled = gap.span.until + kSettled;
+      const TrueTime member_again =
+          watch.member.contains(settled) ? settled : watch.member.holes({settled, kForever}).front().until;
+      spans.push_back({gap.span.from - error, std::min(member_again, watch.until) + error});
+    }
+  }
+  return SpanSet(std::move(spans));
+}
+
+void judge_gaps(const Watch& watch, const SpanSet& entitled, Findings& findings) {
+  for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
+    const Gap& gap = watch.gaps[index];
+    const TrueTime refused = watch.first_refusal(gap.span);
+    if (gap.is_return()) {
+      const TimeSpan wait{gap.span.from, std::min(gap.span.until, refused)};
+      if (const Duration overdue = overdue_return(watch, wait, gap.returns_from); overdue > Duration{}) {
+        findings.add(Check::kReturn, gap.span.from, "no picture or refusal for {} ms, {} ms past the bound: {}",
+                     whole_ms(length(wait)), whole_ms(overdue), watch.describe_gap(index));
+      }
+      continue;
+    }
+    if (gap.net > kMaxNetGap + (gap.is_touched ? watch.evidence.clock_error : Duration{})) {
+      findings.add(Check::kRecovery, gap.span.from, "a net gap of {} ms: {}", whole_ms(gap.net),
+                   watch.describe_gap(index));
+    }
+    if (refused != kForever) {
+      findings.add(Check::kJoin, refused, "a viewer was evicted: {}", watch.describe_gap(index));
+    }
+  }
+  for (const KeySent& key : watch.keys_sent) {
+    if (key.is_join_key && key.at < watch.until && !entitled.contains(key.at)) {
+      findings.add(Check::kRecovery, key.at,
+                   "relay {} sent the join key of frame {} to {}, which had a picture and no long block", raw(key.relay),
+                   raw(watch.evidence.stream.frames[key.frame].id), watch.subject.name);
+    }
+  }
+}
+
+void judge_joins(const Watch& watch, Findings& findings) {
+  for (const Wait& wait : watch.waits) {
+    const Duration net = watch.blocked_for_a_while.outside(wait.span);
+    const Duration bound = watch.join_bound(wait.span);
+    if (net <= bound) {
+      continue;
+    }
+    // A severe block undoes a join under way, so the bound of check 6 applies from its end.
+    const TrueTime returns_from = Watch::return_start(watch.touching(wait.span, kForever), wait.span);
+    if (returns_from == kForever || overdue_return(watch, wait.span, returns_from) > Duration{}) {
+      findings.add(Check::kJoin, wait.span.from, "{} asked, and had no picture or refusal for {} ms; its bound is {} ms",
+                   watch.subject.name, whole_ms(net), bound / 1ms);
+    }
+  }
+  for (const Life& life : watch.subject.lives) {
+    for (const Trace* trace : life.at_relays) {
+      judge_releases(watch, *trace, findings);
+    }
+  }
+}
+
+bool is_served(const Watch& watch, TrueTime at) {
+  const auto next = std::ranges::upper_bound(watch.pictures, at, {}, &Picture::at);
+  if (at > watch.until || next == watch.pictures.begin()) {
+    return false;
+  }
+  const TimeSpan since{std::prev(next)->at, at};
+  const bool seated = std::ranges::any_of(
+      watch.seats, [&](const Seat& seat) { return seat.span.from <= at && at <= seat.span.until; });
+  return seated && watch.blocked.outside(since) <= kServedWithin;
+}
+
+}  // namespace holdfast::check

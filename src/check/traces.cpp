@@ -1,0 +1,231 @@
+#include "check/traces.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "check/bounds.h"
+#include "records/event_codec.h"
+#include "records/event_json.h"
+
+namespace holdfast::check {
+namespace {
+
+class LogScan {
+ public:
+  LogScan(const ScanContext& context, ScannedLog& out, Findings& findings)
+      : context_(context), out_(out), findings_(findings) {}
+
+  void take_from_viewer(TrueTime at, const Event& event) {
+    Step step{.at = at, .kind = event.kind, .frame_kind = event.frame_kind};
+    if (event.kind != EventKind::kConfirmed) {
+      step.relay = context_.relays.index_of(event.relay);
+    }
+    std::vector<Step>& steps = out_.traces[event.viewer].steps;
+    if (event.kind == EventKind::kReceived) {
+      step.frame = frame_as_made(Check::kReferences, at, event);
+    } else if (event.kind == EventKind::kConfirmed || event.kind == EventKind::kDisplayed) {
+      step.frame = frame_as_verified(at, event);
+    } else {
+      steps.push_back(step);
+    }
+    if (step.frame != kNoFrame) {
+      steps.push_back(step);
+    }
+  }
+
+  void take_from_relay(TrueTime at, const Event& event) {
+    switch (event.kind) {
+      case EventKind::kSent:
+        take_sent(at, event);
+        break;
+      case EventKind::kHeard:
+        take_heard(at, event);
+        break;
+      case EventKind::kAdmitted:
+      case EventKind::kReleased:
+        take_seat_change(at, event);
+        break;
+      case EventKind::kHeardWithdrawal:
+      case EventKind::kHandedOver:
+        trace_of(event).steps.push_back({.at = at, .kind = event.kind});
+        break;
+      case EventKind::kPromoted:
+        trace_of(event).memberships.push_back(
+            {.session = &session_of(at, event), .first_view = event.view, .span = {at, kForever}});
+        break;
+      case EventKind::kDemoted:
+        take_demotion(at, event);
+        break;
+      default:
+        take_fleet_event(at, event);
+    }
+  }
+
+ private:
+  void take_fleet_event(TrueTime at, const Event& event) {
+    if (event.kind == EventKind::kAttached) {
+      session_of(at, event).parent = event.relay;
+    } else if (event.kind == EventKind::kDetached) {
+      take_detachment(at, session_of(at, event));
+    } else if (event.kind == EventKind::kSessionEnded) {
+      out_.session_ends.push_back({event.session, at});
+    } else if (event.kind == EventKind::kCited && report_ != nullptr) {
+      report_->cited.push_back({event.session, event.report});
+    } else if (event.kind == EventKind::kReportSent) {
+      report_ = &(session_of(at, event).reports[event.report] = {.at = at, .view = event.view});
+    }
+    if (event.kind == EventKind::kReportSent || event.kind == EventKind::kSentUpward) {
+      out_.sent_upward.push_back(at);
+      if (event.bytes > kMaxReportBytes) {
+        findings_.add(Check::kMerging, at, "relay {} sent {} bytes upward in one message", raw(out_.owner.relay),
+                      event.bytes);
+      }
+    }
+  }
+
+  void take_sent(TrueTime at, const Event& event) {
+    const FrameIndex frame = frame_as_made(Check::kReferences, at, event);
+    if (frame == kNoFrame) {
+      return;
+    }
+    Trace& trace = trace_of(event);
+    trace.steps.push_back({.at = at, .frame = frame, .kind = event.kind, .frame_kind = event.frame_kind});
+    if (at > context_.world.run.until) {
+      return;
+    }
+    (is_key(event.frame_kind) ? trace.key_bytes : trace.other_bytes) += event.bytes;
+    if (is_key(event.frame_kind) && !trace.memberships.empty() && trace.memberships.back().span.until == kForever &&
+        (event.frame_kind == FrameKind::kJoinKey || !context_.stream.frames[frame].starts_run)) {
+      out_.key_bytes_to_members += event.bytes;
+    }
+  }
+
+  void take_heard(TrueTime at, const Event& event) {
+    ++out_.confirmations_by_second[at / 1s];
+    const FrameIndex frame = context_.stream.find(event.epoch, event.frame);
+    if (frame != kNoFrame) {
+      trace_of(event).steps.push_back({.at = at, .frame = frame, .kind = event.kind});
+    }
+  }
+
+  void take_seat_change(TrueTime at, const Event& event) {
+    trace_of(event).steps.push_back({.at = at, .seats_taken = seats_taken_, .kind = event.kind});
+    const int change = event.kind == EventKind::kAdmitted ? 1 : -1;
+    seats_taken_ += change;
+    out_.seat_changes.push_back({at, change});
+  }
+
+  void take_demotion(TrueTime at, const Event& event) {
+    const Session* session = &session_of(at, event);
+    for (Membership& membership : trace_of(event).memberships) {
+      if (membership.session == session && membership.span.until == kForever) {
+        membership.end_view = event.view;
+        membership.span.until = at;
+      }
+    }
+  }
+
+  void take_detachment(TrueTime at, Session& session) {
+    session.ended = std::min(session.ended, at);
+    for (auto& [viewer, trace] : out_.traces) {
+      for (Membership& membership : trace.memberships) {
+        if (membership.session == &session) {
+          membership.span.until = std::min(membership.span.until, at);
+        }
+      }
+    }
+  }
+
+  Trace& trace_of(const Event& event) {
+    Trace& trace = out_.traces[event.viewer];
+    trace.relay = out_.owner.relay;
+    return trace;
+  }
+
+  Session& session_of(TrueTime at, const Event& event) {
+    return out_.sessions.try_emplace(event.session, Session{.relay = out_.owner.relay, .attached = at})
+        .first->second;
+  }
+
+  // Only the encoder's word makes a frame a key.
+  FrameIndex frame_as_made(Check check, TrueTime at, const Event& event) {
+    const FrameIndex index = context_.stream.find(event.epoch, event.frame);
+    if (index != kNoFrame) {
+      const Frame& frame = context_.stream.frames[index];
+      if (event.kind == EventKind::kDisplayed ||
+          (event.frame_kind == FrameKind::kJoinKey ? frame.join_key_bytes != 0
+                                                   : is_key(event.frame_kind) == is_key(frame.kind))) {
+        return index;
+      }
+    }
+    findings_.add(check, at, "{}: {} {} frame {}, which the encoder never made", context_.world.name_of(event.viewer),
+                  event_name(event.kind), frame_kind_name(event.frame_kind), raw(event.frame));
+    return kNoFrame;
+  }
+
+  FrameIndex frame_as_verified(TrueTime at, const Event& event) {
+    const FrameIndex index = frame_as_made(Check::kChecksums, at, event);
+    if (index == kNoFrame) {
+      return kNoFrame;
+    }
+    const Frame& frame = context_.stream.frames[index];
+    const bool names_reference = event.kind == EventKind::kConfirmed && !is_key(event.frame_kind);
+    if (event.checksum == frame.checksum && (!names_reference || event.reference == frame.reference_id)) {
+      return index;
+    }
+    findings_.add(Check::kChecksums, at, "{} {} frame {} with another checksum or reference than the encoder's",
+                  context_.world.name_of(event.viewer), event_name(event.kind), raw(event.frame));
+    return kNoFrame;
+  }
+
+  const ScanContext& context_;
+  ScannedLog& out_;
+  Findings& findings_;
+  SentReport* report_ = nullptr;
+  std::uint32_t seats_taken_ = 0;
+};
+
+}  // namespace
+
+RelayNumbering::RelayNumbering(const Records& records) {
+  for (const StoredLog& log : records.logs) {
+    if (log.owner.role == NodeRole::kRelay) {
+      ids_.push_back(log.owner.relay);
+    }
+  }
+  std::ranges::sort(ids_);
+  ids_.erase(std::unique(ids_.begin(), ids_.end()), ids_.end());
+  if (ids_.size() > std::numeric_limits<RelayIndex>::max()) {
+    throw std::runtime_error("the checker takes at most 65,535 relays");
+  }
+}
+
+RelayIndex RelayNumbering::index_of(RelayId relay) const {
+  if (raw(relay) < ids_.size() && ids_[raw(relay)] == relay) {
+    return static_cast<RelayIndex>(relay);
+  }
+  const auto found = std::ranges::lower_bound(ids_, relay);
+  return static_cast<RelayIndex>(found != ids_.end() && *found == relay ? found - ids_.begin() : std::ssize(ids_));
+}
+
+void scan_log(const ScanContext& context, const StoredLog& log, ScannedLog& out, Findings& findings) {
+  out.owner = log.owner;
+  if (log.owner.role == NodeRole::kEncoder) {
+    return;
+  }
+  LogScan scan(context, out, findings);
+  EventReader reader(log);
+  for (StampedEvent stamped; reader.next(stamped); ++out.events) {
+    out.written = {std::min(out.written.from, stamped.at), stamped.at};
+    if (log.owner.role == NodeRole::kRelay) {
+      scan.take_from_relay(stamped.at, stamped.event);
+    } else {
+      scan.take_from_viewer(stamped.at, stamped.event);
+    }
+  }
+  for (auto& [viewer, trace] : out.traces) {
+    trace.steps.shrink_to_fit();
+  }
+}
+
+}  // namespace holdfast::check

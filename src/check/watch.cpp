@@ -1,0 +1,282 @@
+#include "check/watch.h"
+
+#include <set>
+#include <span>
+#include <utility>
+
+#include "check/bounds.h"
+#include "records/note_json.h"
+
+namespace holdfast::check {
+namespace {
+
+// No system can show anything to such a viewer, so it counts as having left.
+bool ends_watch(const FaultNote& fault) {
+  return fault.until == kForever && (fault.kind == FaultKind::kOutage || fault.kind == FaultKind::kStall ||
+                                     fault.kind == FaultKind::kHide || fault.kind == FaultKind::kSleep);
+}
+
+TrueTime end_of_watch(const World& world, const Subject& subject) {
+  if (subject.described == nullptr) {
+    const std::vector<Step>& own = subject.lives.front().own;
+    return own.empty() ? world.run.until : std::min(world.run.until, own.back().at);
+  }
+  TrueTime until = std::min(world.run.until, subject.note()->leaves);
+  for (const FaultNote* fault : subject.described->faults) {
+    until = ends_watch(*fault) ? std::min(until, fault->from) : until;
+  }
+  return until;
+}
+
+bool parts_from(const FaultNote& fault, const ViewerNote* viewer) {
+  return fault.kind == FaultKind::kPartition &&
+         (fault.peer_all_viewers || (viewer != nullptr && std::ranges::count(fault.peer_viewers, viewer->number) != 0));
+}
+
+}  // namespace
+
+bool is_severe(const FaultNote& fault) {
+  return length(span_of(fault)) > kShortBlock || fault.kind == FaultKind::kKill || fault.kind == FaultKind::kReload ||
+         fault.kind == FaultKind::kRebind || fault.kind == FaultKind::kSleep || fault.kind == FaultKind::kDecoderReset;
+}
+
+Watch::Watch(const Evidence& known, const Subject& viewer)
+    : evidence(known), subject(viewer), until(end_of_watch(known.world, viewer)) {
+  std::vector<TimeSpan> memberships;
+  for (std::size_t index = 0; index < subject.lives.size(); ++index) {
+    const Life& life = subject.lives[index];
+    if (subject.keeps_records()) {
+      read_own_steps(life, index + 1 < subject.lives.size() ? std::min(until, subject.lives[index + 1].born) : until);
+    }
+    read_relay_steps(life, memberships);
+  }
+  if (subject.lives.empty() && subject.note()->joins < until) {
+    waits.push_back({.span = {subject.note()->joins, until}});
+  }
+  std::ranges::stable_sort(keys_sent, {}, &KeySent::at);
+  member = SpanSet(std::move(memberships));
+  find_blocks();
+  find_gaps();
+}
+
+void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
+  if (life.born > life_ends) {
+    return;
+  }
+  const std::size_t first_picture = pictures.size();
+  const std::size_t first_seat = seats.size();
+  TrueTime asked = life.born;
+  for (const Step& step : life.own) {
+    if (step.at > life_ends) {
+      break;
+    }
+    const bool opens_life = pictures.size() == first_picture;
+    if (step.kind == EventKind::kDisplayed && (opens_life || step.frame > pictures.back().frame)) {
+      pictures.push_back({step.at, evidence.stream.frames[step.frame].captured, step.frame, step.relay, opens_life});
+      if (asked != kForever) {
+        waits.push_back({{std::exchange(asked, kForever), step.at}, true, opens_life});
+      }
+    } else if (step.kind == EventKind::kRefused) {
+      refusals.push_back(step.at);
+      if (asked != kForever) {
+        waits.push_back({.span = {std::exchange(asked, kForever), step.at}});
+      }
+    } else if (step.kind == EventKind::kAsked && !refusals.empty() &&
+               (opens_life || refusals.back() >= pictures.back().at)) {
+      asked = std::min(asked, step.at);
+    } else if (step.kind == EventKind::kWelcomed) {
+      seats.push_back({evidence.numbering.id_of(step.relay), {step.at, life_ends}});
+    } else if (step.kind == EventKind::kParted) {
+      for (Seat& seat : std::span(seats).subspan(first_seat)) {
+        if (seat.relay == evidence.numbering.id_of(step.relay)) {
+          seat.span.until = std::min(seat.span.until, step.at);
+        }
+      }
+    }
+  }
+  if (asked != kForever) {
+    waits.push_back({.span = {asked, life_ends}});
+  }
+}
+
+void Watch::read_relay_steps(const Life& life, std::vector<TimeSpan>& memberships) {
+  std::map<std::pair<FrameIndex, bool>, KeySent> first_bursts;
+  for (const Trace* trace : life.at_relays) {
+    for (const Membership& membership : trace->memberships) {
+      memberships.push_back(membership.span);
+    }
+    for (const Step& step : trace->steps) {
+      if (step.kind == EventKind::kSent && is_key(step.frame_kind)) {
+        const KeySent sent{step.at, step.frame, trace->relay, step.frame_kind == FrameKind::kJoinKey};
+        KeySent& first = first_bursts.try_emplace({sent.frame, sent.is_join_key}, sent).first->second;
+        first = sent.at < first.at ? sent : first;
+      }
+    }
+  }
+  for (const auto& [key, sent] : first_bursts) {
+    keys_sent.push_back(sent);
+  }
+}
+
+// A relay carries the stream from a picture that it delivered until the next one. While there is no picture, so does
+// each relay where the viewer has a seat, and its home relay from asking until it has one.
+std::vector<Seat> Watch::carriers() const {
+  std::vector<Seat> found;
+  std::vector<TimeSpan> dark;
+  for (std::size_t index = 0; index < pictures.size(); ++index) {
+    const TimeSpan gap{pictures[index].at, index + 1 < pictures.size() ? pictures[index + 1].at : until};
+    if (index > 0 && pictures[index].relay == pictures[index - 1].relay) {
+      found.back().span.until = gap.until;
+    } else {
+      found.push_back({evidence.numbering.id_of(pictures[index].relay), gap});
+    }
+    if (length(gap) > kNoticeableGap) {
+      dark.push_back(gap);
+    }
+  }
+  for (const Wait& wait : waits) {
+    dark.push_back(wait.span);
+    const auto seat =
+        std::ranges::find_if(seats, [&](const Seat& taken) { return taken.span.from >= wait.span.from; });
+    if (subject.described != nullptr) {
+      found.push_back({subject.note()->home, clip(wait.span, {-kForever, seat == seats.end() ? kForever : seat->span.from})});
+    }
+  }
+  for (const TimeSpan& span : dark) {
+    for (const Seat& seat : seats) {
+      if (meets(seat.span, span)) {
+        found.push_back({seat.relay, clip(seat.span, span)});
+      }
+    }
+  }
+  return found;
+}
+
+void Watch::find_blocks() {
+  const auto add = [&](const Block& block, TimeSpan during) {
+    if (meets(block.span, during)) {
+      blocks.push_back({clip(block.span, during), block.fault});
+    }
+  };
+  const TimeSpan always{-kForever, until};
+  for (const FaultNote* fault : subject.described == nullptr ? Faults{} : subject.described->faults) {
+    if (check::blocks(fault->kind)) {
+      add({span_of(*fault), fault}, always);
+    }
+  }
+  for (const FaultNote* fault : evidence.world.faults_of(kRoot)) {
+    if (fault->kind != FaultKind::kPartition) {
+      add({span_of(*fault), fault}, always);
+    }
+  }
+  for (const Seat& carrier : carriers()) {
+    for (const Block& block : evidence.fleet.blocks_of(carrier.relay)) {
+      add(block, carrier.span);
+    }
+    for (const FaultNote* fault : evidence.world.faults_of(carrier.relay)) {
+      if (parts_from(*fault, subject.note())) {
+        add({span_of(*fault), fault}, carrier.span);
+      }
+    }
+  }
+  std::ranges::stable_sort(blocks, {}, [](const Block& block) { return block.span.from; });
+  std::vector<TimeSpan> all;
+  std::vector<TimeSpan> ending;
+  for (const Block& block : blocks) {
+    all.push_back(block.span);
+    if (block.fault->until != kForever) {
+      ending.push_back(block.span);
+    }
+  }
+  blocked = SpanSet(std::move(all));
+  blocked_for_a_while = SpanSet(std::move(ending));
+}
+
+std::vector<const Block*> Watch::touching(TimeSpan span, TrueTime captured) const {
+  std::vector<const Block*> found;
+  const TimeSpan widened{span.from - evidence.clock_error, span.until + evidence.clock_error};
+  for (const Block& block : blocks) {
+    if (block.span.from >= widened.until) {
+      break;
+    }
+    if (meets(block.span, widened) || (captured < block.span.from + evidence.clock_error && is_severe(*block.fault))) {
+      found.push_back(&block);
+    }
+  }
+  return found;
+}
+
+TrueTime Watch::return_start(const std::vector<const Block*>& touched, TimeSpan span) {
+  TrueTime start = -kForever;
+  for (const Block* block : touched) {
+    if (is_severe(*block->fault)) {
+      start = std::max(start, block->fault->until == kForever ? std::max(block->span.from, span.from)
+                                                             : block->span.until);
+    }
+  }
+  if (start != -kForever) {
+    return start;
+  }
+  std::vector<TimeSpan> whole;
+  for (const Block* block : touched) {
+    whole.push_back(span_of(*block->fault));
+    if (whole.size() > 1 && SpanSet(whole).inside({-kForever, kForever}) > kShortBlock) {
+      return block->span.until;
+    }
+  }
+  return kForever;
+}
+
+void Watch::find_gaps() {
+  gaps.reserve(pictures.size());
+  for (std::size_t index = 0; index < pictures.size(); ++index) {
+    const Picture& picture = pictures[index];
+    const TimeSpan span{picture.at, index + 1 < pictures.size() ? pictures[index + 1].at : until};
+    const std::vector<const Block*> touched = touching(span, picture.opens_life ? kForever : picture.captured);
+    gaps.push_back({span, blocked.outside(span), return_start(touched, span), !touched.empty()});
+  }
+}
+
+Duration Watch::join_bound(TimeSpan span) const {
+  const ViewerNote& note = *subject.note();
+  const auto key = std::ranges::lower_bound(keys_sent, span.from - evidence.clock_error, {}, &KeySent::at);
+  if (key == keys_sent.end() || key->at > span.until + evidence.clock_error) {
+    return kJoinBase + kJoinRoundTrips * note.round_trip;
+  }
+  double mbps = note.downlink_mbps;
+  for (const FaultNote* fault : subject.described->faults) {
+    const bool slows = fault->kind == FaultKind::kGroupRate || (fault->kind == FaultKind::kRate && fault->until == kForever);
+    if (slows && meets(span_of(*fault), {key->at, span.until})) {
+      mbps = std::min(mbps, fault->mbps);
+    }
+  }
+  const Frame& frame = evidence.stream.frames[key->frame];
+  const double bits = 8.0 * (key->is_join_key ? frame.join_key_bytes : frame.bytes);
+  return kJoinBase + kJoinRoundTrips * evidence.world.round_trip(&note, key->relay) +
+         (mbps > 0 ? from_seconds(bits / (mbps * 1e6)) : Duration{});
+}
+
+TrueTime Watch::first_refusal(TimeSpan span) const {
+  const auto refusal = std::ranges::lower_bound(refusals, span.from);
+  return refusal != refusals.end() && *refusal <= span.until ? *refusal : kForever;
+}
+
+std::string Watch::describe_gap(std::size_t index) const {
+  const Picture& picture = pictures[index];
+  const std::vector<Frame>& frames = evidence.stream.frames;
+  std::string text = fmt::format("{} at relay {}, from frame {} to {}", subject.name,
+                                 raw(evidence.numbering.id_of(picture.relay)), raw(frames[picture.frame].id),
+                                 index + 1 < pictures.size() ? std::to_string(raw(frames[pictures[index + 1].frame].id))
+                                                             : "the end");
+  std::set<const FaultNote*> named;
+  for (const Block* block : touching(gaps[index].span, picture.opens_life ? kForever : picture.captured)) {
+    const FaultNote& fault = *block->fault;
+    if (named.size() < 3 && named.insert(&fault).second) {
+      text += fmt::format(", {} {}", fault_name(fault.kind),
+                          fault.until == kForever ? "for good" : fmt::format("of {} ms", whole_ms(length(span_of(fault)))));
+    }
+  }
+  return text;
+}
+
+}  // namespace holdfast::check

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "check/evidence.h"
+
+namespace holdfast::check {
+
+// A displayed frame that was captured later than any before it in that life.
+struct Picture {
+  TrueTime at{};
+  TrueTime captured{};
+  FrameIndex frame = kNoFrame;
+  RelayIndex relay = 0;
+  bool opens_life = false;
+};
+
+// From one picture to the next, or to the end of the watch.
+struct Gap {
+  TimeSpan span;
+  Duration net{};
+  // When check 6's time starts. kForever if check 5 applies.
+  TrueTime returns_from = kForever;
+  bool is_touched = false;
+
+  [[nodiscard]] bool is_return() const { return returns_from != kForever; }
+};
+
+// From asking to a picture, a refusal, or the end of that life.
+struct Wait {
+  TimeSpan span;
+  bool got_picture = false;
+  bool is_first_picture = false;
+};
+
+struct Seat {
+  RelayId relay{};
+  TimeSpan span;
+};
+
+// The first burst of one key frame to one life.
+struct KeySent {
+  TrueTime at{};
+  FrameIndex frame = kNoFrame;
+  RelayId relay{};
+  bool is_join_key = false;
+};
+
+// One viewer's time in the run, in the terms that the timing promises use.
+class Watch {
+ public:
+  Watch(const Evidence& known, const Subject& viewer);
+
+  // The blocks that touch `span`. A severe one also touches the gaps that open with an older picture than itself,
+  // since what was already on its way is still shown.
+  [[nodiscard]] std::vector<const Block*> touching(TimeSpan span, TrueTime captured) const;
+  // When check 6's time starts for a span that these blocks touch, or kForever if they are short and mild.
+  [[nodiscard]] static TrueTime return_start(const std::vector<const Block*>& touched, TimeSpan span);
+  // J, for the wait or the gap `span`.
+  [[nodiscard]] Duration join_bound(TimeSpan span) const;
+  [[nodiscard]] TrueTime first_refusal(TimeSpan span) const;
+  [[nodiscard]] std::string describe_gap(std::size_t index) const;
+
+  const Evidence& evidence;
+  const Subject& subject;
+  TrueTime until{};
+  std::vector<Picture> pictures;
+  std::vector<Gap> gaps;  // gaps[i] follows pictures[i]
+  std::vector<Wait> waits;
+  std::vector<TrueTime> refusals;
+  std::vector<Seat> seats;  // by its own record
+  std::vector<KeySent> keys_sent;
+  std::vector<Block> blocks;  // by their start
+  SpanSet blocked;
+  SpanSet blocked_for_a_while;  // without the blocks that never end
+  SpanSet member;
+
+ private:
+  void read_own_steps(const Life& life, TrueTime life_ends);
+  void read_relay_steps(const Life& life, std::vector<TimeSpan>& memberships);
+  [[nodiscard]] std::vector<Seat> carriers() const;
+  void find_blocks();
+  void find_gaps();
+};
+
+// Too long or too hard for check 5, by itself.
+bool is_severe(const FaultNote& fault);
+
+}  // namespace holdfast::check

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "records/record_store.h"
+
+namespace holdfast::check {
+
+using Faults = std::vector<const FaultNote*>;
+
+struct DescribedViewer {
+  const ViewerNote* note = nullptr;
+  std::vector<const LifeNote*> lives;  // oldest first
+  Faults faults;
+  std::uint64_t sent_bytes = 0;
+};
+
+// The lab's notes, sorted by what they are about. It points into the records.
+struct World {
+  explicit World(const Records& records);
+
+  [[nodiscard]] bool is_described() const { return start != nullptr; }
+  [[nodiscard]] std::string name_of(ViewerId viewer) const;
+  [[nodiscard]] const Faults& faults_of(RelayId server) const;
+  [[nodiscard]] Duration round_trip(RelayId parent, RelayId child) const;
+  [[nodiscard]] Duration round_trip(const ViewerNote* viewer, RelayId relay) const;
+
+  const RunStartNote* start = nullptr;
+  TimeSpan run{TrueTime{}, kForever};
+  std::map<RelayId, const RelayNote*> relays;
+  std::map<ViewerNumber, DescribedViewer> viewers;
+  std::unordered_map<ViewerId, ViewerNumber> numbers;
+  std::map<RelayId, Faults> server_faults;  // those that block; kRoot is the encoder
+  std::optional<double> relay_cpu_s;
+};
+
+bool blocks(FaultKind kind);
+
+constexpr TimeSpan span_of(const FaultNote& fault) {
+  return {fault.from, fault.until};
+}
+
+}  // namespace holdfast::check
