@@ -11,7 +11,8 @@
 namespace holdfast {
 
 Report check_records(const Records& records, const CheckOptions& options) {
-  const unsigned threads = std::max(1U, options.threads != 0 ? options.threads : std::thread::hardware_concurrency());
+  const unsigned threads =
+      std::max(1U, options.threads != 0 ? options.threads : std::thread::hardware_concurrency());
   check::World world(records);
   std::vector<check::Findings> scanners(threads, check::Findings(world.run));
   check::Findings& findings = scanners.front();

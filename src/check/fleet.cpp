@@ -74,7 +74,8 @@ Fleet::Fleet(const World& world, const Stream& stream, std::vector<ScannedLog>& 
     collect_blocks(id, {-kForever, kForever}, 0, relay.blocks);
   }
   for (std::uint32_t index = 0; index < stream.declarations.size(); ++index) {
-    follow(stream.declarations[index].cited, {.declaration = index, .at = stream.declarations[index].at}, findings);
+    follow(stream.declarations[index].cited, {.declaration = index, .at = stream.declarations[index].at},
+           findings);
   }
 }
 
@@ -89,7 +90,8 @@ void Fleet::close_dead_logs(RelayHistory& relay) {
     const bool replaced = std::ranges::any_of(relay.logs, [&](const ScannedLog* other) {
       return other != log && other->events != 0 && other->written.from >= log->written.until;
     });
-    if (log->events != 0 && (replaced || log->written.until + kSilenceOfDeath + clock_error_ < world_.run.until)) {
+    if (log->events != 0 &&
+        (replaced || log->written.until + kSilenceOfDeath + clock_error_ < world_.run.until)) {
       close_log(*log);
     }
   }
@@ -137,8 +139,8 @@ void Fleet::follow(const std::vector<Citation>& cited, const Descent& descent, F
     if (session == nullptr || !session->reports.contains(citation.report) ||
         session->reports[citation.report].at > descent.at + clock_error_ || descent.depth == kMaxDepth) {
       findings.add(Check::kCommon, descent.at,
-                   "a declaration cites report {} of session {:016x}, which no relay had sent", citation.report,
-                   raw(citation.session));
+                   "a declaration cites report {} of session {:016x}, which no relay had sent",
+                   citation.report, raw(citation.session));
       continue;
     }
     const SentReport& report = session->reports[citation.report];

@@ -20,7 +20,8 @@ struct RelayHistory {
   std::vector<Block> blocks;             // on it, on the relays above it, and on the links between them
 };
 
-// The relays' logs joined up: who fed whom, which faults reached whom, and which views each declaration counts.
+// The relays' logs joined up: who fed whom, which faults reached whom, and which views each declaration
+// counts.
 class Fleet {
  public:
   Fleet(const World& world, const Stream& stream, std::vector<ScannedLog>& logs, Duration clock_error,

@@ -4,8 +4,8 @@ namespace holdfast::check {
 namespace {
 
 // One relay process's view of one viewer.
-void judge_sends(const Evidence& evidence, const Subject& subject, const Trace& trace, const Holdings& holdings,
-                 Findings& findings) {
+void judge_sends(const Evidence& evidence, const Subject& subject, const Trace& trace,
+                 const Holdings& holdings, Findings& findings) {
   const std::vector<Frame>& frames = evidence.stream.frames;
   std::vector<bool> heard(frames.size());
   // Each withdrawal that the relay hears is a later one than the last, and voids all confirmations before it.
@@ -40,8 +40,8 @@ void judge_sends(const Evidence& evidence, const Subject& subject, const Trace& 
   }
 }
 
-void judge_receipts(const Evidence& evidence, const Subject& subject, const Life& life, const Holdings& holdings,
-                    Findings& findings) {
+void judge_receipts(const Evidence& evidence, const Subject& subject, const Life& life,
+                    const Holdings& holdings, Findings& findings) {
   const std::vector<Frame>& frames = evidence.stream.frames;
   std::map<RelayIndex, std::vector<bool>> sent;
   for (const Trace* trace : life.at_relays) {
@@ -60,11 +60,13 @@ void judge_receipts(const Evidence& evidence, const Subject& subject, const Life
     const Frame& frame = frames[step.frame];
     const auto by_relay = sent.find(step.relay);
     if (by_relay == sent.end() || !by_relay->second[step.frame]) {
-      findings.add(Check::kReferences, step.at, "{} received frame {}, which its relay has no record of sending",
-                   subject.name, raw(frame.id));
+      findings.add(Check::kReferences, step.at,
+                   "{} received frame {}, which its relay has no record of sending", subject.name,
+                   raw(frame.id));
     } else if (!is_key(step.frame_kind) && !holdings.confirmed(frame.reference, {-kForever, step.at})) {
-      findings.add(Check::kReferences, step.at, "{} received frame {} from relay {} before it had confirmed {}",
-                   subject.name, raw(frame.id), raw(evidence.numbering.id_of(step.relay)), raw(frame.reference_id));
+      findings.add(Check::kReferences, step.at,
+                   "{} received frame {} from relay {} before it had confirmed {}", subject.name,
+                   raw(frame.id), raw(evidence.numbering.id_of(step.relay)), raw(frame.reference_id));
     }
   }
 }
@@ -115,8 +117,8 @@ FrameIndex Holdings::newest_by(TrueTime at) const {
   return next == newest_.begin() ? kNoFrame : std::prev(next)->second;
 }
 
-void judge_references(const Evidence& evidence, const Subject& subject, const Life& life, const Holdings& holdings,
-                      Findings& findings) {
+void judge_references(const Evidence& evidence, const Subject& subject, const Life& life,
+                      const Holdings& holdings, Findings& findings) {
   for (const Trace* trace : life.at_relays) {
     judge_sends(evidence, subject, *trace, holdings, findings);
   }

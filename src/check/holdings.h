@@ -25,7 +25,7 @@ class Holdings {
 };
 
 // Check 1.
-void judge_references(const Evidence& evidence, const Subject& subject, const Life& life, const Holdings& holdings,
-                      Findings& findings);
+void judge_references(const Evidence& evidence, const Subject& subject, const Life& life,
+                      const Holdings& holdings, Findings& findings);
 
 }  // namespace holdfast::check

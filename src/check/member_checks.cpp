@@ -28,8 +28,10 @@ class CountingJudge {
       : evidence_(evidence), subject_(subject), holdings_(holdings), findings_(findings) {
     for (const Trace* trace : life.at_relays) {
       for (const Membership& membership : trace->memberships) {
-        const TrueTime lost = std::min(membership.session->ended, cut_off_since(membership, limit(membership)));
-        if (lost != kForever && lost <= membership.span.until + kSameMoment && !was_handed_over(membership, *trace)) {
+        const TrueTime lost =
+            std::min(membership.session->ended, cut_off_since(membership, limit(membership)));
+        if (lost != kForever && lost <= membership.span.until + kSameMoment &&
+            !was_handed_over(membership, *trace)) {
           drops_.push_back({&membership, lost});
         }
       }
@@ -62,14 +64,16 @@ class CountingJudge {
 
  private:
   [[nodiscard]] Duration limit(const Membership& membership) const {
-    return kMaxTrail + evidence_.world.round_trip(subject_.note(), membership.session->relay) + evidence_.clock_error;
+    return kMaxTrail + evidence_.world.round_trip(subject_.note(), membership.session->relay) +
+           evidence_.clock_error;
   }
 
   // The start of the first fault since its promotion that kept its relay from the encoder for over `allowed`.
   [[nodiscard]] TrueTime cut_off_since(const Membership& membership, Duration allowed) const {
     TrueTime since = kForever;
     for (const Block& block : evidence_.fleet.blocks_of(membership.session->relay)) {
-      if (cuts_off(block) && length(block.span) > allowed && block.span.until - allowed > membership.span.from) {
+      if (cuts_off(block) && length(block.span) > allowed &&
+          block.span.until - allowed > membership.span.from) {
         since = std::min(since, std::max(block.span.from, membership.span.from));
       }
     }
@@ -95,8 +99,9 @@ class CountingJudge {
     const FrameIndex next = newest == kNoFrame ? 0 : newest + 1;
     if (next < frames.size() && frames[next].made <= declaration.at &&
         declaration.at - frames[next].captured > allowed) {
-      findings_.add(Check::kMembership, declaration.at, "a declaration counts {} at relay {}, which trails by {} ms",
-                    subject_.name, raw(membership.session->relay), whole_ms(declaration.at - frames[next].captured));
+      findings_.add(Check::kMembership, declaration.at,
+                    "a declaration counts {} at relay {}, which trails by {} ms", subject_.name,
+                    raw(membership.session->relay), whole_ms(declaration.at - frames[next].captured));
     }
   }
 
@@ -107,8 +112,8 @@ class CountingJudge {
       if (drop.membership != &membership && membership.span.from > since &&
           !holdings_.confirmed_key({since + 1us, first_counted + evidence_.clock_error})) {
         findings_.add(Check::kMembership, first_counted,
-                      "{} was dropped with relay {}, and counts again at relay {} without a key frame", subject_.name,
-                      raw(drop.membership->session->relay), raw(membership.session->relay));
+                      "{} was dropped with relay {}, and counts again at relay {} without a key frame",
+                      subject_.name, raw(drop.membership->session->relay), raw(membership.session->relay));
         return;
       }
     }
@@ -121,7 +126,8 @@ class CountingJudge {
   std::vector<Drop> drops_;
 };
 
-void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<bool>& counted, Findings& findings) {
+void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<bool>& counted,
+                        Findings& findings) {
   const Duration error = watch.evidence.clock_error;
   settled = {settled.from + error, settled.until - error};
   if (settled.from >= settled.until) {
@@ -129,8 +135,8 @@ void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<
   }
   if (const std::vector<TimeSpan> holes = watch.member.holes(settled); !holes.empty()) {
     findings.add(Check::kMembership, holes.front().from,
-                 "{} had been displaying and unblocked for 5 s, but was no member for {} ms", watch.subject.name,
-                 whole_ms(length(holes.front())));
+                 "{} had been displaying and unblocked for 5 s, but was no member for {} ms",
+                 watch.subject.name, whole_ms(length(holes.front())));
     return;
   }
   const std::vector<Declaration>& declarations = watch.evidence.stream.declarations;
@@ -140,8 +146,8 @@ void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<
     left_out = counted[declaration - declarations.begin()] ? kForever : std::min(left_out, declaration->at);
     if (declaration->at - left_out > kMaxLeftOut) {
       findings.add(Check::kMembership, left_out,
-                   "{} is a member at its relay, but no declaration counted it for over {} ms", watch.subject.name,
-                   whole_ms(kMaxLeftOut));
+                   "{} is a member at its relay, but no declaration counted it for over {} ms",
+                   watch.subject.name, whole_ms(kMaxLeftOut));
       return;
     }
   }
@@ -149,8 +155,8 @@ void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<
 
 }  // namespace
 
-void judge_countings(const Evidence& evidence, const Subject& subject, const Life& life, const Holdings& holdings,
-                     std::vector<bool>& counted, Findings& findings) {
+void judge_countings(const Evidence& evidence, const Subject& subject, const Life& life,
+                     const Holdings& holdings, std::vector<bool>& counted, Findings& findings) {
   CountingJudge judge(evidence, subject, life, holdings, findings);
   for (const Trace* trace : life.at_relays) {
     for (const Membership& membership : trace->memberships) {

@@ -37,7 +37,8 @@ std::vector<std::size_t> fresh_starts(const Watch& watch) {
   return starts;
 }
 
-// Catching up lasts until the viewer is live and stays so for the rest of the 4 s. A severe block cuts it short.
+// Catching up lasts until the viewer is live and stays so for the rest of the 4 s. A severe block cuts it
+// short.
 TimeSpan catch_up(const Watch& watch, std::size_t start, Pace& pace) {
   const TrueTime from = watch.pictures[start].at;
   TrueTime first_live = kForever;
@@ -78,8 +79,9 @@ void judge_distance(const Watch& watch, const Trace& trace, Findings& findings) 
     const TimeSpan spanned{frames[frame.reference].captured, frame.made};
     if (std::ranges::none_of(watch.evidence.world.faults_of(kRoot),
                              [&](const FaultNote* fault) { return meets(span_of(*fault), spanned); })) {
-      findings.add(Check::kNoHiding, step.at, "relay {} sent {} frame {}, which predicts from {} captures back",
-                   raw(trace.relay), watch.subject.name, raw(frame.id), distance);
+      findings.add(Check::kNoHiding, step.at,
+                   "relay {} sent {} frame {}, which predicts from {} captures back", raw(trace.relay),
+                   watch.subject.name, raw(frame.id), distance);
     }
   }
 }
@@ -87,7 +89,8 @@ void judge_distance(const Watch& watch, const Trace& trace, Findings& findings) 
 }  // namespace
 
 std::optional<double> Pace::fps() const {
-  return time < kShortestRatedWatch ? std::nullopt : std::optional(static_cast<double>(frames) / to_seconds(time));
+  return time < kShortestRatedWatch ? std::nullopt
+                                    : std::optional(static_cast<double>(frames) / to_seconds(time));
 }
 
 Pace measure_pace(const Watch& watch) {
@@ -119,18 +122,21 @@ void judge_pace(const Watch& watch, const Pace& pace, Findings& findings) {
   const Subject& subject = watch.subject;
   for (const Pace::CatchUp& catching : pace.catch_ups) {
     if (catching.took > kCatchUp) {
-      findings.add(Check::kNoHiding, catching.from, "{} was over 1,000 ms behind for {} ms after {}", subject.name,
-                   whole_ms(catching.took), catching.is_first ? "its first picture" : "a block");
+      findings.add(Check::kNoHiding, catching.from, "{} was over 1,000 ms behind for {} ms after {}",
+                   subject.name, whole_ms(catching.took),
+                   catching.is_first ? "its first picture" : "a block");
     }
   }
   const double least = subject.note()->witness ? kMinWitnessFps : kMinFps;
   if (const std::optional<double> fps = pace.fps(); fps && *fps < least) {
-    findings.add(Check::kNoHiding, watch.pictures.front().at, "{} showed {:.2f} frames a second over {:.1f} s, not {}",
-                 subject.name, *fps, to_seconds(pace.time), least);
+    findings.add(Check::kNoHiding, watch.pictures.front().at,
+                 "{} showed {:.2f} frames a second over {:.1f} s, not {}", subject.name, *fps,
+                 to_seconds(pace.time), least);
   }
   if (pace.late_frames * 100 > pace.frames) {
-    findings.add(Check::kNoHiding, pace.first_late, "{} showed {} of {} frames over 1,000 ms after their capture",
-                 subject.name, pace.late_frames, pace.frames);
+    findings.add(Check::kNoHiding, pace.first_late,
+                 "{} showed {} of {} frames over 1,000 ms after their capture", subject.name,
+                 pace.late_frames, pace.frames);
   }
   for (const Life& life : subject.lives) {
     for (const Trace* trace : life.at_relays) {

@@ -75,7 +75,7 @@ struct Figures {
   std::uint64_t freezes = 0;  // as WebRTC counts them, on net gaps
   double viewer_seconds = 0;
   std::uint64_t sent_bytes = 0;       // UDP or TCP payload
-  std::uint64_t chain_bytes = 0;  // what a loss-free chain of deltas would have cost
+  std::uint64_t chain_bytes = 0;      // what a loss-free chain of deltas would have cost
   std::uint64_t key_piece_bytes = 0;  // pieces as the relays recorded them, without the transport's overhead
   std::uint64_t other_piece_bytes = 0;
   std::vector<WorstCase> worst_gaps;  // of recovery_gap_ms
@@ -107,7 +107,7 @@ struct Report {
   std::uint64_t key_bytes_to_members = 0;
   double encoder_reports_per_s = 0;
   std::uint64_t encoder_reports_peak = 0;  // in the busiest second
-  std::uint64_t confirmations_peak = 0;  // heard by relays, in the busiest second
+  std::uint64_t confirmations_peak = 0;    // heard by relays, in the busiest second
   Figure relay_cpu_s;
   Figure made_bytes_ratio;  // the frames made, keys aside, over a plain chain
   Spread anchor_bytes;

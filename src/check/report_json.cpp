@@ -15,8 +15,8 @@ Json to_json(const Figure& figure) {
 }
 
 Json to_json(const Spread& spread) {
-  return {{"samples", spread.samples},   {"mean", to_json(spread.mean)}, {"p50", to_json(spread.p50)},
-          {"p90", to_json(spread.p90)},  {"p99", to_json(spread.p99)},   {"p999", to_json(spread.p999)},
+  return {{"samples", spread.samples},  {"mean", to_json(spread.mean)}, {"p50", to_json(spread.p50)},
+          {"p90", to_json(spread.p90)}, {"p99", to_json(spread.p99)},   {"p999", to_json(spread.p999)},
           {"max", to_json(spread.max)}};
 }
 

@@ -18,21 +18,23 @@ Figure share(double part, double whole) {
 }
 
 std::string main_row(const Figures& row) {
-  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}", row.viewers,
-                     show(row.net_gap_ms.p999), show(row.net_gap_ms.max),
-                     row.share_over_250ms ? show(*row.share_over_250ms * 100, 2) + "%" : "-", show(row.delay_ms.p50),
-                     show(row.delay_ms.p99), show(row.fps_min, 1), show(row.bytes_ratio, 2), show(row.join_ms.p50),
-                     show(row.join_ms.p99), show(row.join_ms.max), show(row.failover_ms.p99), show(row.failover_ms.max));
+  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}",
+                     row.viewers, show(row.net_gap_ms.p999), show(row.net_gap_ms.max),
+                     row.share_over_250ms ? show(*row.share_over_250ms * 100, 2) + "%" : "-",
+                     show(row.delay_ms.p50), show(row.delay_ms.p99), show(row.fps_min, 1),
+                     show(row.bytes_ratio, 2), show(row.join_ms.p50), show(row.join_ms.p99),
+                     show(row.join_ms.max), show(row.failover_ms.p99), show(row.failover_ms.max));
 }
 
 std::string tuning_row(const Figures& row) {
   const auto chain = static_cast<double>(row.chain_bytes);
-  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}",
-                     show(row.recovery_gap_ms.p99), show(row.recovery_gap_ms.p999), show(row.recovery_gap_ms.max),
-                     show(share(static_cast<double>(row.freezes) * 3600, row.viewer_seconds), 1), show(row.fps_mean, 2),
-                     show(share(static_cast<double>(row.key_piece_bytes), chain), 2),
-                     show(share(static_cast<double>(row.other_piece_bytes), chain), 2), show(row.catch_up_ms.p99),
-                     show(row.catch_up_ms.max), show(row.join_ms.p90), show(row.failover_ms.p50));
+  return fmt::format(
+      "{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}", show(row.recovery_gap_ms.p99),
+      show(row.recovery_gap_ms.p999), show(row.recovery_gap_ms.max),
+      show(share(static_cast<double>(row.freezes) * 3600, row.viewer_seconds), 1), show(row.fps_mean, 2),
+      show(share(static_cast<double>(row.key_piece_bytes), chain), 2),
+      show(share(static_cast<double>(row.other_piece_bytes), chain), 2), show(row.catch_up_ms.p99),
+      show(row.catch_up_ms.max), show(row.join_ms.p90), show(row.failover_ms.p50));
 }
 
 void print_table(const Report& report, std::ostream& out, std::string_view groups, std::string_view columns,
@@ -48,7 +50,8 @@ void print_table(const Report& report, std::ostream& out, std::string_view group
   fmt::print(out, "{:{}} {}\n", "all", width, row(report.all));
 }
 
-void print_worst(std::ostream& out, std::string_view title, const std::vector<WorstCase>& cases, std::size_t most) {
+void print_worst(std::ostream& out, std::string_view title, const std::vector<WorstCase>& cases,
+                 std::size_t most) {
   if (!cases.empty()) {
     fmt::print(out, "{}\n", title);
   }
@@ -82,7 +85,8 @@ void print_verdicts(const Report& report, std::ostream& out, bool verbose) {
                                : report.is_judged(static_cast<Check>(index)) ? "holds"
                                                                              : "not judged";
     fmt::print(out, "{:>2} {:<11} {}\n", index + 1, kCheckNames.at(index), result);
-    const std::size_t shown = verbose ? verdict.first.size() : std::min(verdict.first.size(), kViolationsShown);
+    const std::size_t shown =
+        verbose ? verdict.first.size() : std::min(verdict.first.size(), kViolationsShown);
     for (const Violation& violation : std::span(verdict.first).first(shown)) {
       fmt::print(out, "     at {:.3f} s: {}\n", violation.at_s, violation.what);
     }
@@ -91,8 +95,9 @@ void print_verdicts(const Report& report, std::ostream& out, bool verbose) {
   if (failed != 0) {
     fmt::print(out, "\n{} of the ten checks {}.\n", failed, failed == 1 ? "fails" : "fail");
   } else {
-    out << (report.is_described ? "\nAll ten checks hold.\n"
-                                : "\nSafety holds. Timing is not judged, because no lab described this run.\n");
+    out << (report.is_described
+                ? "\nAll ten checks hold.\n"
+                : "\nSafety holds. Timing is not judged, because no lab described this run.\n");
   }
 }
 
@@ -102,13 +107,15 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
   if (report.is_described) {
     fmt::print(out, "{}, seed {}: ", report.scenario, report.seed);
   }
-  fmt::print(out, "{:.1f} s, {} relays, {} events. Viewers: {} asked, {} admitted, {} refused.\n", report.duration_s,
-             report.relays, report.events, report.viewers.asked, report.viewers.admitted, report.viewers.refused);
+  fmt::print(out, "{:.1f} s, {} relays, {} events. Viewers: {} asked, {} admitted, {} refused.\n",
+             report.duration_s, report.relays, report.events, report.viewers.asked, report.viewers.admitted,
+             report.viewers.refused);
   if (report.viewers.unrecorded != 0) {
     fmt::print(out, "{} more left no record of their own, and are judged by the relays' alone.\n",
                report.viewers.unrecorded);
   }
-  fmt::print(out, "{} key frames ({} bytes to members), {} anchors, {:.0f} reports a second at the encoder{}.\n",
+  fmt::print(out,
+             "{} key frames ({} bytes to members), {} anchors, {:.0f} reports a second at the encoder{}.\n",
              report.key_frames, report.key_bytes_to_members, report.anchors, report.encoder_reports_per_s,
              report.relay_cpu_s ? fmt::format(", {:.1f} s of relay CPU", *report.relay_cpu_s) : "");
   if (report.clock_error_ms > 0) {
@@ -116,7 +123,8 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
   }
   print_table(report, out,
               "           net gap ms    over      delay ms    fps  bytes              join ms   failover ms",
-              "viewers  p99.9    max  250 ms    p50    p99    min  ratio    p50    p99    max    p99    max", main_row);
+              "viewers  p99.9    max  250 ms    p50    p99    min  ratio    p50    p99    max    p99    max",
+              main_row);
   if (verbose) {
     print_tuning(report, out);
   }

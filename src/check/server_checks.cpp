@@ -12,13 +12,16 @@ void judge_key_frames(const Evidence& evidence, Findings& findings) {
   const Key* previous = nullptr;
   for (const Key& key : evidence.stream.keys) {
     if (previous != nullptr &&
-        key.made - previous->made + (key.log == previous->log ? Duration{} : evidence.clock_error) < kKeySpacing) {
+        key.made - previous->made + (key.log == previous->log ? Duration{} : evidence.clock_error) <
+            kKeySpacing) {
       findings.add(Check::kKeyFrames, key.made, "a key frame was made {} ms after the one before",
                    (key.made - previous->made) / 1ms);
     }
     previous = &key;
-    if (evidence.world.is_described() && std::ranges::any_of(evidence.world.start->key_free, [&](TimeSpan span) {
-          return key.made >= span.from + evidence.clock_error && key.made <= span.until - evidence.clock_error;
+    if (evidence.world.is_described() &&
+        std::ranges::any_of(evidence.world.start->key_free, [&](TimeSpan span) {
+          return key.made >= span.from + evidence.clock_error &&
+                 key.made <= span.until - evidence.clock_error;
         })) {
       findings.add(Check::kKeyFrames, key.made, "a key frame was made inside key_free_s");
     }
@@ -49,8 +52,8 @@ void judge_seats(const RelayNote& note, const RelayHistory& relay, Findings& fin
   for (const SeatChange& seat : changes) {
     taken += seat.change;
     if (seat.change > 0 && taken > note.max_viewers) {
-      findings.add(Check::kJoin, seat.at, "relay {} seated {} viewers, over its max_viewers of {}", raw(note.relay),
-                   taken, note.max_viewers);
+      findings.add(Check::kJoin, seat.at, "relay {} seated {} viewers, over its max_viewers of {}",
+                   raw(note.relay), taken, note.max_viewers);
     }
   }
 }
@@ -81,7 +84,8 @@ void judge_common_age(const Evidence& evidence, Findings& findings) {
     newest = std::max(newest, renewals[index].second);
     const TimeSpan stale{std::max(renewals[index].first, newest + kMaxCommonAge), renewals[index + 1].first};
     for (const TimeSpan& span : unjudged.holes(stale)) {
-      findings.add(Check::kCommon, span.from, "the newest common frame grew {} ms old", whole_ms(span.until - newest));
+      findings.add(Check::kCommon, span.from, "the newest common frame grew {} ms old",
+                   whole_ms(span.until - newest));
     }
   }
 }
@@ -99,7 +103,8 @@ void describe_stream(const Stream& stream, TimeSpan run, Report& report) {
   }
   report.anchor_bytes = anchor_bytes.spread(1);
   report.anchors = report.anchor_bytes.samples;
-  if (const std::uint64_t chain = stream.frames.empty() ? 0 : stream.chain_bytes({stream.frames[0].made, run.until})) {
+  if (const std::uint64_t chain =
+          stream.frames.empty() ? 0 : stream.chain_bytes({stream.frames[0].made, run.until})) {
     report.made_bytes_ratio = static_cast<double>(made_bytes) / static_cast<double>(chain);
   }
   for (const Key& key : stream.keys) {
@@ -111,7 +116,8 @@ void describe_stream(const Stream& stream, TimeSpan run, Report& report) {
   report.key_frames = report.key_frames_at_s.size();
   Histogram common_age;
   for (std::size_t index = 1; index < stream.declarations.size(); ++index) {
-    common_age.add(stream.declarations[index].at - stream.frames[stream.declarations[index - 1].frame].captured);
+    common_age.add(stream.declarations[index].at -
+                   stream.frames[stream.declarations[index - 1].frame].captured);
   }
   report.common_age_ms = common_age.spread_ms();
 }
@@ -137,7 +143,8 @@ void describe_servers(const Evidence& evidence, Report& report) {
   const std::vector<TrueTime>& heard = evidence.stream.reports_heard;
   const auto first = std::ranges::lower_bound(heard, run.from);
   const auto last = std::ranges::upper_bound(heard, run.until);
-  report.encoder_reports_per_s = static_cast<double>(last - first) / to_seconds(std::max<Duration>(length(run), 1ms));
+  report.encoder_reports_per_s =
+      static_cast<double>(last - first) / to_seconds(std::max<Duration>(length(run), 1ms));
   for (auto from = first, until = first; until != last; ++until) {
     from = std::upper_bound(from, until, *until - 1s);
     report.encoder_reports_peak = std::max<std::uint64_t>(report.encoder_reports_peak, until - from + 1);

@@ -54,7 +54,8 @@ class Stream::LogScan {
       stream_.runs_.push_back({event.epoch, index, index});
       slots_.fill(FrameId{});
     } else if (event.frame <= stream_.frames.back().id) {
-      findings_.add(Check::kChecksums, at, "the encoder made frame {} twice, or out of order", raw(event.frame));
+      findings_.add(Check::kChecksums, at, "the encoder made frame {} twice, or out of order",
+                    raw(event.frame));
       return;
     }
     const auto captured = captured_.find(event.frame);
@@ -95,13 +96,15 @@ class Stream::LogScan {
   }
 
   void judge_prediction(TrueTime at, const Event& event, FrameIndex reference) {
-    if (event.read_slot >= slots_.size() || slots_.at(event.read_slot) != event.reference || reference == kNoFrame) {
+    if (event.read_slot >= slots_.size() || slots_.at(event.read_slot) != event.reference ||
+        reference == kNoFrame) {
       findings_.add(Check::kChecksums, at, "frame {} reads slot {}, which does not hold its reference {}",
                     raw(event.frame), event.read_slot, raw(event.reference));
     }
-    if (event.count > kMaxReferences || (event.refresh_slot != kNoSlot && event.refresh_slot >= slots_.size())) {
-      findings_.add(Check::kCommon, at, "at frame {} the encoder kept more than {} references", raw(event.frame),
-                    kMaxReferences);
+    if (event.count > kMaxReferences ||
+        (event.refresh_slot != kNoSlot && event.refresh_slot >= slots_.size())) {
+      findings_.add(Check::kCommon, at, "at frame {} the encoder kept more than {} references",
+                    raw(event.frame), kMaxReferences);
     } else if (event.refresh_slot != kNoSlot) {
       slots_.at(event.refresh_slot) = event.frame;
     }
@@ -168,7 +171,8 @@ FrameIndex Stream::find(Epoch epoch, FrameId id) const {
     return kNoFrame;
   }
   // Only skipped captures put a frame before the place that its id gives, so the search starts there.
-  const std::uint64_t place = std::min<std::uint64_t>(raw(id) - raw(frames[run->first].id), run->end - run->first - 1);
+  const std::uint64_t place =
+      std::min<std::uint64_t>(raw(id) - raw(frames[run->first].id), run->end - run->first - 1);
   auto found = frames.begin() + run->first + static_cast<std::ptrdiff_t>(place);
   if (found->id > id) {
     found = std::ranges::lower_bound(frames.begin() + run->first, found, id, {}, &Frame::id);

@@ -29,11 +29,13 @@ void judge_releases(const Watch& watch, const Trace& trace, Findings& findings) 
       continue;
     }
     const auto is_held = [&](const Seat& seat) {
-      return seat.relay == trace.relay && seat.span.from + error < step.at && step.at + error < seat.span.until;
+      return seat.relay == trace.relay && seat.span.from + error < step.at &&
+             step.at + error < seat.span.until;
     };
-    if (std::ranges::any_of(watch.seats, is_held) && std::ranges::count_if(watch.seats, [&](const Seat& seat) {
-          return meets({step.at, step.at}, seat.span);
-        }) == 1 && !was_blocked_lately(watch, step.at)) {
+    if (std::ranges::any_of(watch.seats, is_held) &&
+        std::ranges::count_if(watch.seats,
+                              [&](const Seat& seat) { return meets({step.at, step.at}, seat.span); }) == 1 &&
+        !was_blocked_lately(watch, step.at)) {
       findings.add(Check::kJoin, step.at, "relay {} was full, and took the seat of {}", raw(trace.relay),
                    watch.subject.name);
     }
@@ -67,8 +69,9 @@ void judge_gaps(const Watch& watch, const SpanSet& entitled, Findings& findings)
     if (gap.is_return()) {
       const TimeSpan wait{gap.span.from, std::min(gap.span.until, refused)};
       if (const Duration overdue = overdue_return(watch, wait, gap.returns_from); overdue > Duration{}) {
-        findings.add(Check::kReturn, gap.span.from, "no picture or refusal for {} ms, {} ms past the bound: {}",
-                     whole_ms(length(wait)), whole_ms(overdue), watch.describe_gap(index));
+        findings.add(Check::kReturn, gap.span.from,
+                     "no picture or refusal for {} ms, {} ms past the bound: {}", whole_ms(length(wait)),
+                     whole_ms(overdue), watch.describe_gap(index));
       }
       continue;
     }
@@ -83,8 +86,8 @@ void judge_gaps(const Watch& watch, const SpanSet& entitled, Findings& findings)
   for (const KeySent& key : watch.keys_sent) {
     if (key.is_join_key && key.at < watch.until && !entitled.contains(key.at)) {
       findings.add(Check::kRecovery, key.at,
-                   "relay {} sent the join key of frame {} to {}, which had a picture and no long block", raw(key.relay),
-                   raw(watch.evidence.stream.frames[key.frame].id), watch.subject.name);
+                   "relay {} sent the join key of frame {} to {}, which had a picture and no long block",
+                   raw(key.relay), raw(watch.evidence.stream.frames[key.frame].id), watch.subject.name);
     }
   }
 }
@@ -99,7 +102,8 @@ void judge_joins(const Watch& watch, Findings& findings) {
     // A severe block undoes a join under way, so the bound of check 6 applies from its end.
     const TrueTime returns_from = Watch::return_start(watch.touching(wait.span, kForever), wait.span);
     if (returns_from == kForever || overdue_return(watch, wait.span, returns_from) > Duration{}) {
-      findings.add(Check::kJoin, wait.span.from, "{} asked, and had no picture or refusal for {} ms; its bound is {} ms",
+      findings.add(Check::kJoin, wait.span.from,
+                   "{} asked, and had no picture or refusal for {} ms; its bound is {} ms",
                    watch.subject.name, whole_ms(net), bound / 1ms);
     }
   }

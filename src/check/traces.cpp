@@ -77,8 +77,8 @@ class LogScan {
     if (event.kind == EventKind::kReportSent || event.kind == EventKind::kSentUpward) {
       out_.sent_upward.push_back(at);
       if (event.bytes > kMaxReportBytes) {
-        findings_.add(Check::kMerging, at, "relay {} sent {} bytes upward in one message", raw(out_.owner.relay),
-                      event.bytes);
+        findings_.add(Check::kMerging, at, "relay {} sent {} bytes upward in one message",
+                      raw(out_.owner.relay), event.bytes);
       }
     }
   }
@@ -94,7 +94,8 @@ class LogScan {
       return;
     }
     (is_key(event.frame_kind) ? trace.key_bytes : trace.other_bytes) += event.bytes;
-    if (is_key(event.frame_kind) && !trace.memberships.empty() && trace.memberships.back().span.until == kForever &&
+    if (is_key(event.frame_kind) && !trace.memberships.empty() &&
+        trace.memberships.back().span.until == kForever &&
         (event.frame_kind == FrameKind::kJoinKey || !context_.stream.frames[frame].starts_run)) {
       out_.key_bytes_to_members += event.bytes;
     }
@@ -158,8 +159,9 @@ class LogScan {
         return index;
       }
     }
-    findings_.add(check, at, "{}: {} {} frame {}, which the encoder never made", context_.world.name_of(event.viewer),
-                  event_name(event.kind), frame_kind_name(event.frame_kind), raw(event.frame));
+    findings_.add(check, at, "{}: {} {} frame {}, which the encoder never made",
+                  context_.world.name_of(event.viewer), event_name(event.kind),
+                  frame_kind_name(event.frame_kind), raw(event.frame));
     return kNoFrame;
   }
 
@@ -173,7 +175,8 @@ class LogScan {
     if (event.checksum == frame.checksum && (!names_reference || event.reference == frame.reference_id)) {
       return index;
     }
-    findings_.add(Check::kChecksums, at, "{} {} frame {} with another checksum or reference than the encoder's",
+    findings_.add(Check::kChecksums, at,
+                  "{} {} frame {} with another checksum or reference than the encoder's",
                   context_.world.name_of(event.viewer), event_name(event.kind), raw(event.frame));
     return kNoFrame;
   }
@@ -205,7 +208,8 @@ RelayIndex RelayNumbering::index_of(RelayId relay) const {
     return static_cast<RelayIndex>(relay);
   }
   const auto found = std::ranges::lower_bound(ids_, relay);
-  return static_cast<RelayIndex>(found != ids_.end() && *found == relay ? found - ids_.begin() : std::ssize(ids_));
+  return static_cast<RelayIndex>(found != ids_.end() && *found == relay ? found - ids_.begin()
+                                                                        : std::ssize(ids_));
 }
 
 void scan_log(const ScanContext& context, const StoredLog& log, ScannedLog& out, Findings& findings) {

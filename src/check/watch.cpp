@@ -30,14 +30,16 @@ TrueTime end_of_watch(const World& world, const Subject& subject) {
 
 bool parts_from(const FaultNote& fault, const ViewerNote* viewer) {
   return fault.kind == FaultKind::kPartition &&
-         (fault.peer_all_viewers || (viewer != nullptr && std::ranges::count(fault.peer_viewers, viewer->number) != 0));
+         (fault.peer_all_viewers ||
+          (viewer != nullptr && std::ranges::count(fault.peer_viewers, viewer->number) != 0));
 }
 
 }  // namespace
 
 bool is_severe(const FaultNote& fault) {
-  return length(span_of(fault)) > kShortBlock || fault.kind == FaultKind::kKill || fault.kind == FaultKind::kReload ||
-         fault.kind == FaultKind::kRebind || fault.kind == FaultKind::kSleep || fault.kind == FaultKind::kDecoderReset;
+  return length(span_of(fault)) > kShortBlock || fault.kind == FaultKind::kKill ||
+         fault.kind == FaultKind::kReload || fault.kind == FaultKind::kRebind ||
+         fault.kind == FaultKind::kSleep || fault.kind == FaultKind::kDecoderReset;
 }
 
 Watch::Watch(const Evidence& known, const Subject& viewer)
@@ -46,7 +48,8 @@ Watch::Watch(const Evidence& known, const Subject& viewer)
   for (std::size_t index = 0; index < subject.lives.size(); ++index) {
     const Life& life = subject.lives[index];
     if (subject.keeps_records()) {
-      read_own_steps(life, index + 1 < subject.lives.size() ? std::min(until, subject.lives[index + 1].born) : until);
+      read_own_steps(
+          life, index + 1 < subject.lives.size() ? std::min(until, subject.lives[index + 1].born) : until);
     }
     read_relay_steps(life, memberships);
   }
@@ -72,7 +75,8 @@ void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
     }
     const bool opens_life = pictures.size() == first_picture;
     if (step.kind == EventKind::kDisplayed && (opens_life || step.frame > pictures.back().frame)) {
-      pictures.push_back({step.at, evidence.stream.frames[step.frame].captured, step.frame, step.relay, opens_life});
+      pictures.push_back(
+          {step.at, evidence.stream.frames[step.frame].captured, step.frame, step.relay, opens_life});
       if (asked != kForever) {
         waits.push_back({{std::exchange(asked, kForever), step.at}, true, opens_life});
       }
@@ -118,8 +122,8 @@ void Watch::read_relay_steps(const Life& life, std::vector<TimeSpan>& membership
   }
 }
 
-// A relay carries the stream from a picture that it delivered until the next one. While there is no picture, so does
-// each relay where the viewer has a seat, and its home relay from asking until it has one.
+// A relay carries the stream from a picture that it delivered until the next one. While there is no picture,
+// so does each relay where the viewer has a seat, and its home relay from asking until it has one.
 std::vector<Seat> Watch::carriers() const {
   std::vector<Seat> found;
   std::vector<TimeSpan> dark;
@@ -139,7 +143,8 @@ std::vector<Seat> Watch::carriers() const {
     const auto seat =
         std::ranges::find_if(seats, [&](const Seat& taken) { return taken.span.from >= wait.span.from; });
     if (subject.described != nullptr) {
-      found.push_back({subject.note()->home, clip(wait.span, {-kForever, seat == seats.end() ? kForever : seat->span.from})});
+      found.push_back({subject.note()->home,
+                       clip(wait.span, {-kForever, seat == seats.end() ? kForever : seat->span.from})});
     }
   }
   for (const TimeSpan& span : dark) {
@@ -199,7 +204,8 @@ std::vector<const Block*> Watch::touching(TimeSpan span, TrueTime captured) cons
     if (block.span.from >= widened.until) {
       break;
     }
-    if (meets(block.span, widened) || (captured < block.span.from + evidence.clock_error && is_severe(*block.fault))) {
+    if (meets(block.span, widened) ||
+        (captured < block.span.from + evidence.clock_error && is_severe(*block.fault))) {
       found.push_back(&block);
     }
   }
@@ -210,8 +216,8 @@ TrueTime Watch::return_start(const std::vector<const Block*>& touched, TimeSpan 
   TrueTime start = -kForever;
   for (const Block* block : touched) {
     if (is_severe(*block->fault)) {
-      start = std::max(start, block->fault->until == kForever ? std::max(block->span.from, span.from)
-                                                             : block->span.until);
+      start = std::max(
+          start, block->fault->until == kForever ? std::max(block->span.from, span.from) : block->span.until);
     }
   }
   if (start != -kForever) {
@@ -232,7 +238,8 @@ void Watch::find_gaps() {
   for (std::size_t index = 0; index < pictures.size(); ++index) {
     const Picture& picture = pictures[index];
     const TimeSpan span{picture.at, index + 1 < pictures.size() ? pictures[index + 1].at : until};
-    const std::vector<const Block*> touched = touching(span, picture.opens_life ? kForever : picture.captured);
+    const std::vector<const Block*> touched =
+        touching(span, picture.opens_life ? kForever : picture.captured);
     gaps.push_back({span, blocked.outside(span), return_start(touched, span), !touched.empty()});
   }
 }
@@ -245,7 +252,8 @@ Duration Watch::join_bound(TimeSpan span) const {
   }
   double mbps = note.downlink_mbps;
   for (const FaultNote* fault : subject.described->faults) {
-    const bool slows = fault->kind == FaultKind::kGroupRate || (fault->kind == FaultKind::kRate && fault->until == kForever);
+    const bool slows =
+        fault->kind == FaultKind::kGroupRate || (fault->kind == FaultKind::kRate && fault->until == kForever);
     if (slows && meets(span_of(*fault), {key->at, span.until})) {
       mbps = std::min(mbps, fault->mbps);
     }
@@ -264,16 +272,17 @@ TrueTime Watch::first_refusal(TimeSpan span) const {
 std::string Watch::describe_gap(std::size_t index) const {
   const Picture& picture = pictures[index];
   const std::vector<Frame>& frames = evidence.stream.frames;
-  std::string text = fmt::format("{} at relay {}, from frame {} to {}", subject.name,
-                                 raw(evidence.numbering.id_of(picture.relay)), raw(frames[picture.frame].id),
-                                 index + 1 < pictures.size() ? std::to_string(raw(frames[pictures[index + 1].frame].id))
-                                                             : "the end");
+  std::string text = fmt::format(
+      "{} at relay {}, from frame {} to {}", subject.name, raw(evidence.numbering.id_of(picture.relay)),
+      raw(frames[picture.frame].id),
+      index + 1 < pictures.size() ? std::to_string(raw(frames[pictures[index + 1].frame].id)) : "the end");
   std::set<const FaultNote*> named;
   for (const Block* block : touching(gaps[index].span, picture.opens_life ? kForever : picture.captured)) {
     const FaultNote& fault = *block->fault;
     if (named.size() < 3 && named.insert(&fault).second) {
-      text += fmt::format(", {} {}", fault_name(fault.kind),
-                          fault.until == kForever ? "for good" : fmt::format("of {} ms", whole_ms(length(span_of(fault)))));
+      text += fmt::format(
+          ", {} {}", fault_name(fault.kind),
+          fault.until == kForever ? "for good" : fmt::format("of {} ms", whole_ms(length(span_of(fault)))));
     }
   }
   return text;

@@ -52,8 +52,8 @@ class Watch {
  public:
   Watch(const Evidence& known, const Subject& viewer);
 
-  // The blocks that touch `span`. A severe one also touches the gaps that open with an older picture than itself,
-  // since what was already on its way is still shown.
+  // The blocks that touch `span`. A severe one also touches the gaps that open with an older picture than
+  // itself, since what was already on its way is still shown.
   [[nodiscard]] std::vector<const Block*> touching(TimeSpan span, TrueTime captured) const;
   // When check 6's time starts for a span that these blocks touch, or kForever if they are short and mild.
   [[nodiscard]] static TrueTime return_start(const std::vector<const Block*>& touched, TimeSpan span);

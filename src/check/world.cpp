@@ -60,7 +60,8 @@ void file(World& world, const RelayCpuNote& note) {
 Duration between_sites(const World& world, RelayId one, RelayId other) {
   const auto first = world.relays.find(one);
   const auto second = world.relays.find(other);
-  if (first == world.relays.end() || second == world.relays.end() || first->second->site == second->second->site) {
+  if (first == world.relays.end() || second == world.relays.end() ||
+      first->second->site == second->second->site) {
     return {};
   }
   return first->second->core_round_trip + second->second->core_round_trip;
@@ -112,7 +113,8 @@ Duration World::round_trip(RelayId parent, RelayId child) const {
 }
 
 Duration World::round_trip(const ViewerNote* viewer, RelayId relay) const {
-  return viewer == nullptr ? kUnknownRoundTrip : viewer->round_trip + between_sites(*this, viewer->home, relay);
+  return viewer == nullptr ? kUnknownRoundTrip
+                           : viewer->round_trip + between_sites(*this, viewer->home, relay);
 }
 
 }  // namespace holdfast::check
