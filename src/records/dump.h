@@ -21,7 +21,7 @@ struct DumpFilter {
 // The run's start by the lab's note, or else its first event.
 TrueTime start_of(const Records& records);
 
-// JSON Lines: the notes, then the events of all logs in the order of time.
+// JSON Lines: the notes, then the logs merged by time. Each log keeps its own order.
 void dump_records(const Records& records, const DumpFilter& filter, std::ostream& out);
 
 }  // namespace holdfast

@@ -1,0 +1,295 @@
+#include "script.h"
+
+namespace holdfast {
+namespace {
+
+using enum EventKind;
+using testing::Contains;
+using testing::Not;
+
+class Safety : public testing::Test, public Script {
+ protected:
+  // Ann withdraws just after frame 96, and starts again from the join key of frame 97.
+  void reset_decoder() {
+    fault(FaultKind::kDecoderReset, FaultTarget::kViewer, 0, captured(96) + 31ms, captured(96) + 31ms);
+    add(kViewers, captured(96) + 31ms, {.kind = kWithdrew, .viewer = kAnn});
+    for (const EventKind kind : {kSent, kReceived, kConfirmed}) {
+      erase(is(kind, kAnn, 97));
+    }
+    make_join_key(97);
+    send_join_key(kRelay0, 97);
+  }
+
+  void make_anchor(std::uint64_t frame, std::uint64_t reference, FrameKind label) {
+    edit(is(kMade, {}, reference), [](Line& line) { line.event.refresh_slot = 7; });
+    edit([&](const Line& line) { return raw(line.event.reference) == reference; },
+         [](Line& line) { line.event.read_slot = 7; });
+    edit([&](const Line& line) { return raw(line.event.frame) == frame; },
+         [&](Line& line) {
+           line.event.frame_kind = label;
+           line.event.reference = FrameId{reference};
+           line.event.read_slot = 7;
+         });
+  }
+
+  void erase_declarations(std::uint64_t first, std::uint64_t last) {
+    erase([&](const Line& line) {
+      return (line.event.kind == kCommonDeclared || line.event.kind == kCited) && line.at > captured(first) &&
+             line.at < captured(last + 1);
+    });
+  }
+
+  void stop_citing(SessionId session, TrueTime from, TrueTime until = kForever) {
+    erase([&](const Line& line) {
+      return line.event.kind == kCited && line.event.session == session && line.at >= from && line.at < until;
+    });
+  }
+
+  // Relay 0 dies for good at 5 s with only Ann, who moves to relay 1 at once and is a member there from 8 s.
+  void fail_over() {
+    erase([](const Line& line) { return line.event.viewer == kBob; });
+    viewers.pop_back();
+    lives.pop_back();
+    move(150, 8s);
+    erase(during(kRelay0, 5s, kForever));
+    fault(FaultKind::kKill, FaultTarget::kRelay, 0, 5s, kForever);
+    stop_citing(kSession0, 5s);
+  }
+
+  // The encoder's next declaration after `at` is of frame 137 again, and cites the reports of that frame.
+  void declare_again(TrueTime at) {
+    add(kEncoder, at, about(kCommonDeclared, {}, 137));
+    add(kEncoder, at, {.kind = kCited, .session = kSession0, .report = 137});
+  }
+};
+
+TEST_F(Safety, AFlawlessRunPasses) {
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Safety, ASendBeforeTheRelayHeardFails) {
+  edit(is(kHeard, kAnn, 97), [](Line& line) { line.at = captured(98) + 11ms; });
+  const Report report = judge();
+  EXPECT_EQ(report.violations(Check::kReferences), 1U);
+  EXPECT_EQ(
+      report.verdicts[0].first.at(0).what,
+      "relay 0 sent frame 98 to viewer 0 (far), but the relay had not heard it confirm the reference 97");
+}
+
+TEST_F(Safety, ASendBeforeTheViewerConfirmedFailsUnlessClocksExplainIt) {
+  edit(is(kConfirmed, kAnn, 97), [](Line& line) { line.at = captured(98) + 12ms; });
+  erase(is(kDisplayed, kAnn, 97));
+  erase_declarations(97, 97);
+  EXPECT_THAT(failing(), fails("references"));
+  EXPECT_THAT(failing(2ms), fails());
+}
+
+TEST_F(Safety, AReceiptBeforeConfirmingFailsWhateverTheClocks) {
+  edit(is(kReceived, kAnn, 98), [](Line& line) { line.at = captured(97) + 14ms; });
+  EXPECT_THAT(failing(100ms), fails("references"));
+}
+
+TEST_F(Safety, AReceiptThatNoRelaySentFails) {
+  erase(is(kSent, kAnn, 98));
+  EXPECT_THAT(failing(), fails("references"));
+}
+
+TEST_F(Safety, CallingAFrameAKeyDoesNotMakeItOne) {
+  edit(is(kSent, kAnn, 98), [](Line& line) { line.event.frame_kind = FrameKind::kJoinKey; });
+  EXPECT_THAT(failing(), fails("references"));
+}
+
+TEST_F(Safety, ASendIsAllowedUntilTheRelayHearsTheWithdrawal) {
+  reset_decoder();
+  add(kRelay0, captured(97) + 1ms, about(kSent, kAnn, 96));
+  add(kRelay0, captured(97) + 2ms, {.kind = kHeardWithdrawal, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails());
+  add(kRelay0, captured(97) + 3ms, about(kSent, kAnn, 96));
+  EXPECT_THAT(failing(), fails("references"));
+}
+
+TEST_F(Safety, LateFeedbackDoesNotUndoAWithdrawal) {
+  reset_decoder();
+  add(kRelay0, captured(97) + 2ms, {.kind = kHeardWithdrawal, .viewer = kAnn});
+  add(kRelay0, captured(97) + 3ms, about(kHeard, kAnn, 89));
+  add(kRelay0, captured(97) + 4ms, about(kSent, kAnn, 96));
+  EXPECT_THAT(failing(), fails("references"));
+}
+
+TEST_F(Safety, WhatARelayHeardDiesWithIt) {
+  edit(during(kRelay0, captured(599), kForever), [](Line& line) { line.log = kNextRelay0; });
+  EXPECT_THAT(failing(), Contains("references"));
+}
+
+TEST_F(Safety, AWrongPictureFails) {
+  edit(is(kDisplayed, kAnn, 98), [](Line& line) { ++line.event.checksum; });
+  EXPECT_THAT(failing(), fails("checksums"));
+}
+
+TEST_F(Safety, APictureOfAnotherEncoderRunFails) {
+  edit(is(kDisplayed, kAnn, 98), [](Line& line) { line.event.epoch = Epoch{2}; });
+  EXPECT_THAT(failing(), fails("checksums"));
+}
+
+TEST_F(Safety, APictureWithNoChainFails) {
+  erase(is(kConfirmed, kAnn, 98));
+  EXPECT_THAT(failing(), fails("checksums"));
+}
+
+TEST_F(Safety, AWithdrawalBreaksTheChain) {
+  add(kViewers, captured(599), {.kind = kWithdrew, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails("checksums"));
+}
+
+TEST_F(Safety, AFrameThatReadsTheWrongSlotFails) {
+  edit(is(kMade, {}, 98), [](Line& line) { line.event.read_slot = 3; });
+  EXPECT_THAT(failing(), fails("checksums"));
+}
+
+TEST_F(Safety, ADeclarationBeforeAMemberConfirmedFails) {
+  edit(is(kConfirmed, kAnn, 97), [](Line& line) { line.at = captured(97) + 29ms; });
+  EXPECT_THAT(failing(), fails("common"));
+}
+
+TEST_F(Safety, OnlyTheCitedViewCounts) {
+  edit(is(kConfirmed, kAnn, 97), [](Line& line) { line.at = captured(97) + 29ms; });
+  add(kRelay0, captured(97), {.kind = kDemoted, .viewer = kAnn, .session = kSession0, .view = 97});
+  add(kRelay0, captured(97) + 26ms, {.kind = kPromoted, .viewer = kAnn, .session = kSession0, .view = 98});
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Safety, CitationsAreFollowedDownTheTree) {
+  erase([](const Line& line) { return line.event.kind == kCited && line.event.session == kSession0; });
+  for (std::uint32_t frame = 1; frame <= kFrames; frame += 8) {
+    add(kRelay1, captured(frame) + 25ms, {.kind = kCited, .session = kSession0, .report = frame});
+  }
+  EXPECT_THAT(failing(), fails());
+  edit(is(kConfirmed, kAnn, 97), [](Line& line) { line.at = captured(97) + 29ms; });
+  EXPECT_THAT(failing(), fails("common"));
+}
+
+TEST_F(Safety, CitingAReportThatWasNeverSentFails) {
+  add(kEncoder, captured(97) + 28ms, {.kind = kCited, .session = kSession1, .report = 105});
+  EXPECT_THAT(failing(), fails("common"));
+}
+
+TEST_F(Safety, AnAnchorNeedsACommonReference) {
+  make_anchor(105, 89, FrameKind::kAnchor);
+  EXPECT_THAT(failing(), fails());
+  EXPECT_EQ(judge().anchors, 1U);
+  erase_declarations(89, 89);
+  EXPECT_THAT(failing(), fails("common"));
+}
+
+TEST_F(Safety, AnAnchorCannotPassAsASpineFrame) {
+  make_anchor(105, 89, FrameKind::kSpine);
+  erase_declarations(89, 89);
+  EXPECT_THAT(failing(), fails("common"));
+}
+
+TEST_F(Safety, EightReferencesAreTheMost) {
+  edit(is(kMade, {}, 98), [](Line& line) { line.event.count = 8; });
+  EXPECT_THAT(failing(), fails());
+  edit(is(kMade, {}, 98), [](Line& line) { line.event.count = 9; });
+  EXPECT_THAT(failing(), fails("common"));
+}
+
+TEST_F(Safety, TheCommonFrameStaysUnderFourSecondsOldUnlessAServerIsBlocked) {
+  erase_declarations(105, 201);
+  EXPECT_THAT(failing(), fails());
+  erase_declarations(209, 209);
+  EXPECT_THAT(failing(), fails("common"));
+  fault(FaultKind::kPause, FaultTarget::kRelay, 1, 7s, 8s);
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Safety, AMemberMayTrailByTheLimitAndNoMore) {
+  erase([](const Line& line) { return line.event.viewer == kAnn && raw(line.event.frame) > 140; });
+  viewers[0].leaves = captured(141);
+  add(kRelay0, captured(141), {.kind = kDemoted, .viewer = kAnn, .session = kSession0, .view = 141});
+  declare_again(captured(141) + 1760ms);
+  EXPECT_THAT(failing(), fails());
+  declare_again(captured(141) + 1761ms);
+  EXPECT_THAT(failing(), fails("membership"));
+}
+
+TEST_F(Safety, ADeadRelaysViewersCountForTheLimitAndNoMore) {
+  fail_over();
+  make_join_key(225);
+  send_join_key(kRelay1, 225);
+  declare_again(6700ms);
+  EXPECT_THAT(failing(), fails());
+  declare_again(6770ms);
+  EXPECT_THAT(failing(), fails("membership"));
+}
+
+TEST_F(Safety, AViewerDroppedWithItsRelayNeedsAKeyOrAHandover) {
+  fail_over();
+  EXPECT_THAT(failing(), fails("membership"));
+  add(kRelay0, 4990ms, {.kind = kHandedOver, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Safety, ASessionMayOutliveAShortPartitionButNotALongOne) {
+  fault(FaultKind::kPartition, FaultTarget::kRelay, 0, 5s, 6700ms).peer_servers = {kRoot};
+  EXPECT_THAT(failing(), fails());
+  faults[0].until = 7s;
+  EXPECT_THAT(failing(), fails("membership"));
+  faults[0].peer_servers = {RelayId{1}};
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Safety, ACoveredViewerIsAMemberAfterFiveSeconds) {
+  edit(is(kPromoted, kAnn), [](Line& line) { line.at = captured(1) + 5030ms; });
+  EXPECT_THAT(failing(), fails());
+  edit(is(kPromoted, kAnn), [](Line& line) { line.at += 1ms; });
+  EXPECT_THAT(failing(), fails("membership"));
+  viewers[0].covered = false;
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Safety, MembersThatNoDeclarationCountsAreNoMembers) {
+  stop_citing(kSession0, 10s, 11500ms);
+  EXPECT_THAT(failing(), fails());
+  stop_citing(kSession0, 10s, 12s);
+  EXPECT_THAT(failing(), fails("membership"));
+}
+
+TEST_F(Safety, KeysStayTwoSecondsApartAcrossARestart) {
+  end.at = 30s;
+  const auto restart = [&](Duration after) {
+    Script copy = *this;
+    copy.make_join_key(593);
+    copy.add(kNextEncoder, 21s, {.kind = kCaptured, .epoch = Epoch{2}, .frame = FrameId{1}});
+    copy.add(kNextEncoder, captured(593) + 3ms + after,
+             {.kind = kMade, .epoch = Epoch{2}, .frame = FrameId{1}, .frame_kind = FrameKind::kSharedKey});
+    return copy.failing();
+  };
+  EXPECT_THAT(restart(2000ms), Not(Contains("key_frames")));
+  EXPECT_THAT(restart(2000ms - 1us), Contains("key_frames"));
+}
+
+TEST_F(Safety, NoKeyIsMadeInAKeyFreeSpan) {
+  join_late(3s, 97);
+  start.key_free = {{1s, captured(97)}};
+  EXPECT_THAT(failing(), fails());
+  start.key_free = {{1s, captured(97) + 3ms}};
+  EXPECT_THAT(failing(), fails("key_frames"));
+}
+
+TEST_F(Safety, SixtyMessagesUpwardInAnySecondAreTheMost) {
+  for (int index = 0; index < 56; ++index) {
+    add(kRelay1, 4900ms + index * 4ms, {.kind = kSentUpward, .bytes = 20});
+  }
+  EXPECT_THAT(failing(), fails());
+  add(kRelay1, 5s, {.kind = kSentUpward, .bytes = 20});
+  EXPECT_THAT(failing(), fails("merging"));
+}
+
+TEST_F(Safety, AReportOver256BytesFails) {
+  edit(during(kRelay1, 5s, 5300ms), [](Line& line) { line.event.bytes = 257; });
+  EXPECT_THAT(failing(), fails("merging"));
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,262 @@
+#include "script.h"
+
+namespace holdfast {
+namespace {
+
+using enum EventKind;
+using enum FaultKind;
+
+// Frame 150 is displayed at 5,030 ms.
+class Timing : public testing::Test, public Script {
+ protected:
+  void block_ann(FaultKind kind, TrueTime from, TrueTime until) {
+    fault(kind, FaultTarget::kViewer, 0, from, until);
+  }
+
+  // Ann shows frames `first` to `last` late by `delay`, and none of those that the wait overtakes.
+  void lag(std::uint64_t first, std::uint64_t last, Duration delay) {
+    const TrueTime ends = captured(last) + delay;
+    std::erase_if(lines, [&](const Line& line) {
+      return is(kDisplayed, kAnn, last + 1, kFrames)(line) && line.at <= ends;
+    });
+    edit(is(kDisplayed, kAnn, first, last),
+         [&](Line& line) { line.at = captured(raw(line.event.frame)) + delay; });
+  }
+
+  void refuse(TrueTime at) {
+    start.refusals_required = true;
+    add(kViewers, at, {.kind = kRefused, .viewer = kAnn});
+  }
+};
+
+TEST_F(Timing, AGapOf500msPasses) {
+  freeze(150, 500ms);
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, ALongerGapFailsOnlyForACoveredViewer) {
+  freeze(150, 500ms + 1us);
+  EXPECT_THAT(failing(), fails("recovery"));
+  viewers[0].covered = false;
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, AGapStillOpenAtTheEndCounts) {
+  freeze(570, 5s);
+  EXPECT_THAT(failing(), fails("recovery"));
+  viewers[0].leaves = captured(570) + 530ms;
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, AnOldPictureDoesNotCloseAGap) {
+  freeze(150, 600ms);
+  add(kViewers, 5300ms, about(kDisplayed, kAnn, 150));
+  EXPECT_THAT(failing(), fails("recovery"));
+}
+
+TEST_F(Timing, BlockedTimeIsLeftOut) {
+  freeze(150, 1800ms);
+  block_ann(kOutage, 5100ms, 6400ms);
+  EXPECT_THAT(failing(), fails());
+  faults[0].until -= 1ms;
+  EXPECT_THAT(failing(), fails("recovery"));
+}
+
+TEST_F(Timing, SomeEventsNeverBlock) {
+  freeze(150, 600ms);
+  for (const FaultKind kind : {kClock, kReplay, kGroupRate}) {
+    block_ann(kind, 5s, 6s);
+  }
+  fault(kClock, FaultTarget::kEncoder, 0, 5s, 6s);
+  fault(kPause, FaultTarget::kRelay, 1, 5s, 6s);
+  fault(kPartition, FaultTarget::kRelay, 0, 5s, 6s).peer_viewers = {1};
+  EXPECT_THAT(failing(), fails("recovery"));
+}
+
+TEST_F(Timing, AFaultAnywhereOnThePathBlocks) {
+  freeze(150, 600ms);
+  edit(during(kRelay0, 0s, 1us), [](Line& line) { line.event.relay = RelayId{1}; });
+  const std::vector<FaultNote> each{
+      {.kind = kPause, .target = FaultTarget::kEncoder},
+      {.kind = kDegrade, .target = FaultTarget::kRelay, .id = 0},
+      {.kind = kPause, .target = FaultTarget::kRelay, .id = 1},
+      {.kind = kPartition, .target = FaultTarget::kRelay, .id = 1, .peer_servers = {RelayId{0}}},
+      {.kind = kPartition, .target = FaultTarget::kEncoder, .peer_servers = {RelayId{1}}},
+      {.kind = kPartition, .target = FaultTarget::kRelay, .id = 0, .peer_all_viewers = true}};
+  for (const FaultNote& one : each) {
+    faults = {one};
+    faults[0].from = 5100ms;
+    faults[0].until = 5200ms;
+    EXPECT_THAT(failing(), fails());
+  }
+}
+
+TEST_F(Timing, BlocksOver1300msInAllMoveAGapToCheck6) {
+  freeze(150, 3s);
+  block_ann(kOutage, 5100ms, 5800ms);
+  block_ann(kBreak, 6s, 6600ms);
+  EXPECT_THAT(failing(), fails("recovery"));
+  faults[1].until += 1ms;
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, TheReturnBoundRunsFromTheEndOfTheBlock) {
+  freeze(150, 6s);
+  block_ann(kStall, 5100ms, 7000ms);  // J is 2,530 ms with no key
+  EXPECT_THAT(failing(), fails());
+  faults[0].until -= 1ms;
+  EXPECT_THAT(failing(), fails("return"));
+  refuse(11s);
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, TheReturnBoundRunsFromTheStartOfAnEndlessBlock) {
+  freeze(150, 4100ms);
+  fault(kDegrade, FaultTarget::kRelay, 0, 5100ms, kForever);
+  EXPECT_THAT(failing(), fails());
+  faults[0].from -= 1ms;
+  EXPECT_THAT(failing(), fails("return"));
+}
+
+TEST_F(Timing, PicturesAlreadyOnTheirWayDoNotEndAHardBlock) {
+  freeze(150, 2s);
+  block_ann(kRebind, 5010ms, 5010ms);
+  EXPECT_THAT(failing(), fails());
+  faults[0].from = faults[0].until = 4990ms;
+  EXPECT_THAT(failing(), fails("recovery"));
+}
+
+TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
+  make_join_key(193);
+  send_join_key(kRelay0, 193);
+  block_ann(kOutage, 5s, 6s);
+  const Report report = judge();
+  EXPECT_EQ(report.violations(Check::kRecovery), 2U) << "it is sent one, and causes one";
+  EXPECT_EQ(report.key_bytes_to_members, 1000U);
+  faults[0].kind = kSleep;
+  EXPECT_THAT(failing(), fails());
+  faults[0].from = faults[0].until = 1s;
+  EXPECT_THAT(failing(), fails("recovery"));
+}
+
+TEST_F(Timing, AJoinMayTakeJ) {
+  const Duration bound = 2500ms + 30ms + 300ms;
+  join_late(captured(97) + 30ms - bound, 97);
+  EXPECT_THAT(failing(), fails());
+  EXPECT_EQ(judge().links.at("far").join_ms.max, 2830);
+  lives[0].born -= 1ms;
+  EXPECT_THAT(failing(), fails("join"));
+  block_ann(kOutage, 1s, 1001ms);
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, ASharedLinkLengthensJ) {
+  join_late(200ms, 97);
+  EXPECT_THAT(failing(), fails("join"));
+  fault(kGroupRate, FaultTarget::kViewer, 0, 0s, 10s).mbps = 5;
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, ARefusalEndsAWaitAndAskingAgainStartsOne) {
+  join_late(0s, 193);
+  refuse(1s);
+  add(kViewers, 4s, {.kind = kAsked, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails());
+  add(kViewers, 2s, {.kind = kAsked, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails("join"));
+}
+
+TEST_F(Timing, RefusalsFollowTheScenario) {
+  start.refusals_required = true;
+  EXPECT_THAT(failing(), fails("join"));
+  join_late(2s, 97);
+  refuse(2100ms);
+  add(kViewers, 3s, {.kind = kAsked, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails());
+  start.refusals_required = false;
+  EXPECT_THAT(failing(), fails("join"));
+}
+
+TEST_F(Timing, AViewerThatNeverStartedFails) {
+  viewers.push_back({.number = 2, .link = "far", .covered = true, .joins = 1s});
+  EXPECT_THAT(failing(), fails("join"));
+}
+
+TEST_F(Timing, OnlyViewersWithAPictureAreBeingServed) {
+  join_late(2s, 97);
+  start.min_admitted = {{3s, 1}, {4s, 2}};
+  EXPECT_THAT(failing(), fails());
+  start.min_admitted = {{3s, 2}};
+  EXPECT_THAT(failing(), fails("join"));
+}
+
+TEST_F(Timing, NoRelaySeatsMoreThanItsLimit) {
+  relays[0].max_viewers = 1;
+  EXPECT_THAT(failing(), fails("join"));
+}
+
+TEST_F(Timing, AFullRelayMayNotTakeASeatBack) {
+  add(kRelay0, captured(599) + 31ms, {.kind = kReleased, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails("join"));
+  add(kViewers, captured(599) + 30ms, {.kind = kParted, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, RefusingAnUnblockedWatcherIsAnEviction) {
+  refuse(10s);
+  EXPECT_THAT(failing(), fails("join"));
+}
+
+TEST_F(Timing, CatchingUpMayTakeFourSeconds) {
+  lag(1, 120, 1100ms);
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, CatchingUpForLongerFails) {
+  lag(1, 121, 1100ms);
+  EXPECT_THAT(failing(), fails("no_hiding"));
+}
+
+TEST_F(Timing, ADelayOfOneSecondPasses) {
+  lag(1, kFrames, 1000ms);
+  EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, OverOneFrameInAHundredLateFails) {
+  lag(1, kFrames, 1000ms);
+  edit(is(kDisplayed, kAnn, 301, 305), [](Line& line) { line.at += 1ms; });
+  EXPECT_THAT(failing(), fails());
+  edit(is(kDisplayed, kAnn, 306), [](Line& line) { line.at += 1ms; });
+  EXPECT_THAT(failing(), fails("no_hiding"));
+}
+
+TEST_F(Timing, TwentyFramesASecondAreEnoughExceptForAWitness) {
+  erase([](const Line& line) { return is(kDisplayed, kAnn)(line) && raw(line.event.frame) % 4 == 0; });
+  EXPECT_THAT(failing(), fails());
+  viewers[0].witness = true;
+  EXPECT_THAT(failing(), fails("no_hiding"));
+  viewers[0].witness = false;
+  erase([](const Line& line) { return is(kDisplayed, kAnn)(line) && raw(line.event.frame) % 8 == 2; });
+  EXPECT_THAT(failing(), fails("no_hiding"));
+}
+
+TEST_F(Timing, SixtyCapturesBackIsTooFarUnlessSomeoneWasBlocked) {
+  const auto predict_from_1 = [&](std::uint64_t frame) {
+    edit([&](const Line& line) { return raw(line.event.frame) == frame; },
+         [](Line& line) {
+           line.event.reference = FrameId{1};
+           line.event.read_slot = 7;
+         });
+  };
+  predict_from_1(60);
+  EXPECT_THAT(failing(), fails());
+  predict_from_1(61);
+  EXPECT_EQ(judge().violations(Check::kNoHiding), 2U);
+  block_ann(kBreak, 1s, 1010ms);
+  EXPECT_EQ(judge().violations(Check::kNoHiding), 1U);
+  fault(kPause, FaultTarget::kEncoder, 0, 1s, 1010ms);
+  EXPECT_THAT(failing(), fails());
+}
+
+}  // namespace
+}  // namespace holdfast
