@@ -1,0 +1,43 @@
+#pragma once
+
+#include <aom/aom_encoder.h>
+
+#include <cstdint>
+
+#include "av1/picture.h"
+#include "base/bytes.h"
+#include "codec/source.h"
+
+namespace holdfast {
+
+// libaom's scale: 0 loses nothing, and 63 is the coarsest.
+inline constexpr int kLosslessQuantizer = 0;
+inline constexpr int kCoarsestQuantizer = 63;
+
+// libaom in real-time screen mode, for one picture size. It decides nothing: the caller names each frame's
+// slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
+class AomEncoder {
+ public:
+  explicit AomEncoder(PictureSize size);
+  ~AomEncoder();
+  AomEncoder(const AomEncoder&) = delete;
+  AomEncoder& operator=(const AomEncoder&) = delete;
+
+  [[nodiscard]] PictureSize size() const;
+
+  Bytes encode(const Picture& picture, const EncodeRequest& request, int quantizer, int speed);
+  // The picture that a decoder has in that slot.
+  [[nodiscard]] Picture decoded(std::uint8_t slot);
+
+ private:
+  void choose_tools();
+  void declare_layers(int quantizer);
+  void choose_slots(const EncodeRequest& request);
+  void check(aom_codec_err_t result) const;
+
+  aom_codec_enc_cfg_t config_{};
+  aom_codec_ctx_t codec_{};
+  aom_codec_pts_t frames_ = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "av1/capturer.h"
+#include "av1/frame_coder.h"
+#include "codec/source.h"
+
+namespace holdfast {
+
+// A real screen as AV1, encoded on threads of its own. Its instants are those of monotonic_now().
+class Av1Source : public Source {
+ public:
+  // `wake` is called on any thread, whenever a take_ call or state() has something new.
+  Av1Source(double max_mbps, std::function<void()> wake);
+
+  // For whatever feeds it, on any thread. A picture makes it live.
+  void show(SharedPicture picture, Instant at);
+  void play(AudioPacket packet);
+  // The last picture goes on being captured, so that viewers stay attached until the input is back.
+  void disconnect();
+  void end();
+
+  [[nodiscard]] SourceFormat format() const override { return {CodecId::kAv1, kCapturesPerSecond}; }
+  [[nodiscard]] SourceState state() const override { return state_; }
+
+  std::optional<Capture> take_capture(Instant now) override;
+  void encode(Instant now, const EncodeRequest& request) override;
+  void encode_join_key(Instant now, FrameId spine) override;
+  std::optional<Encoded> take_encoded(Instant now) override;
+  std::optional<AudioPacket> take_audio() override;
+  [[nodiscard]] Instant deadline() const override { return kNever; }
+
+ private:
+  struct Finished {
+    Encoded encoded;
+    SharedPicture spine;
+  };
+
+  void finish(Finished finished);
+
+  std::function<void()> wake_;
+  std::atomic<SourceState> state_ = SourceState::kNotStarted;
+
+  std::mutex mutex_;
+  std::deque<Finished> finished_;  // a frame and a join key at most
+  std::deque<AudioPacket> audio_;
+
+  // The core's thread alone uses these.
+  Capturer::Taken taken_;
+  PictureSize keyed_size_;
+  FrameId spine_id_{};
+  SharedPicture spine_;
+
+  FrameCoder frames_;
+  JoinKeyCoder join_keys_;
+  Capturer capturer_;
+  std::jthread frame_job_;
+  std::jthread join_key_job_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "av1/picture.h"
+#include "codec/source.h"
+
+namespace holdfast {
+
+inline constexpr int kCapturesPerSecond = 30;
+
+// Turns pictures that come at any rate into one capture for each period. A new picture is captured as soon
+// as it comes, and a period that brings none repeats the last. Any thread may call.
+class Capturer {
+ public:
+  struct Taken {
+    Capture capture;
+    SharedPicture picture;  // the newest captured: older ones are never queued
+  };
+
+  explicit Capturer(std::function<void()> wake);
+
+  void show(SharedPicture picture, Instant at);
+  void stop();
+  std::optional<Taken> take();
+
+ private:
+  void run(const std::stop_token& stop);
+  void offer(Capture capture, SharedPicture picture);
+
+  std::function<void()> wake_;
+  std::mutex mutex_;
+  std::condition_variable_any shown_;
+  SharedPicture fresh_;  // shown, and not yet captured
+  Instant fresh_at_;
+  SharedPicture captured_;
+  std::deque<Capture> untaken_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,47 @@
+#include "av1/frame_coder.h"
+
+#include "av1/change_guess.h"
+
+namespace holdfast {
+namespace {
+
+// Higher speeds leave blocks stale when the reference is not the frame before.
+constexpr int kFrameSpeed = 7;
+constexpr int kJoinKeySpeed = 10;
+
+void fit(std::optional<AomEncoder>& encoder, PictureSize size) {
+  if (!encoder || encoder->size() != size) encoder.emplace(size);
+}
+
+}  // namespace
+
+CodedFrame FrameCoder::encode(Instant now, const SharedPicture& picture, const EncodeRequest& request) {
+  slots_.apply(request);
+  const bool key = is_key(request.kind);
+  if (key) fit(encoder_, picture->size());
+  invariant(picture->size() == encoder_->size(), "a picture of a new size gets a key");
+
+  const Reference read = key ? Reference{picture} : references_[request.read_slot];
+  const std::uint32_t guess = guess_change_bytes(*read.original, *picture);
+  const int quantizer = quantizer_.choose(now, request.kind, guess, read.quantizer);
+  CodedFrame frame{.payload = encoder_->encode(*picture, request, quantizer, kFrameSpeed)};
+  quantizer_.spend(frame.payload.size());
+
+  if (key) {
+    references_.fill({picture, quantizer});
+  } else if (request.refresh_slot != kNoSlot) {
+    references_[request.refresh_slot] = {picture, quantizer};
+  }
+  if (request.kind != FrameKind::kInner) {
+    invariant(key || request.refresh_slot != kNoSlot, "a spine frame is kept in a slot");
+    frame.decoded = std::make_shared<Picture>(encoder_->decoded(key ? 0 : request.refresh_slot));
+  }
+  return frame;
+}
+
+Bytes JoinKeyCoder::encode(const Picture& decoded) {
+  fit(encoder_, decoded.size());
+  return encoder_->encode(decoded, {.kind = FrameKind::kJoinKey}, kLosslessQuantizer, kJoinKeySpeed);
+}
+
+}  // namespace holdfast

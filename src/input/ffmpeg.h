@@ -1,0 +1,42 @@
+#pragma once
+
+extern "C" {
+#include <libavcodec/avcodec.h>
+#include <libavdevice/avdevice.h>
+#include <libavformat/avformat.h>
+#include <libavutil/imgutils.h>
+#include <libavutil/opt.h>
+#include <libavutil/parseutils.h>
+#include <libavutil/pixdesc.h>
+#include <libswresample/swresample.h>
+#include <libswscale/swscale.h>
+}
+
+#include <memory>
+
+#include "base/invariant.h"
+
+namespace holdfast {
+
+struct FfmpegFree {
+  void operator()(AVFormatContext* demuxer) const { avformat_close_input(&demuxer); }
+  void operator()(AVCodecContext* decoder) const { avcodec_free_context(&decoder); }
+  void operator()(AVPacket* packet) const { av_packet_free(&packet); }
+  void operator()(AVFrame* frame) const { av_frame_free(&frame); }
+  void operator()(SwrContext* resampler) const { swr_free(&resampler); }
+  void operator()(SwsContext* scaler) const { sws_freeContext(scaler); }
+};
+
+template <typename Object>
+using Owned = std::unique_ptr<Object, FfmpegFree>;
+
+inline Owned<AVFrame> allocate_frame(AVPixelFormat format, int width, int height) {
+  Owned<AVFrame> frame(av_frame_alloc());
+  frame->format = format;
+  frame->width = width;
+  frame->height = height;
+  invariant(av_frame_get_buffer(frame.get(), 0) == 0, "there is memory for a picture");
+  return frame;
+}
+
+}  // namespace holdfast

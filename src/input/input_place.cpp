@@ -1,0 +1,115 @@
+#include "input/input_place.h"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <sstream>
+#include <string_view>
+
+#include "input/ffmpeg.h"
+#include "net/addresses.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMinPassphrase = 10;
+constexpr std::size_t kMaxPassphrase = 79;
+constexpr std::array<std::string_view, 10> kLiveSchemes = {"srt",   "udp",  "rtp",   "rist", "rtmp",
+                                                           "rtmps", "rtsp", "rtsps", "tcp",  "unix"};
+
+// Secrets follow these characters, even in a mistyped URL.
+std::string without_options(const std::string& text) {
+  return text.substr(0, text.find_first_of("?&\r\n"));
+}
+
+std::optional<std::string> option_of(const std::string& url, const char* name) {
+  const std::size_t query = url.find('?');
+  std::array<char, 1024> value{};
+  if (query == std::string::npos || av_find_info_tag(value.data(), value.size(), name, &url[query]) == 0) {
+    return std::nullopt;
+  }
+  return value.data();
+}
+
+bool is_device(const std::string& name) {
+  avdevice_register_all();
+  const AVInputFormat* format = av_find_input_format(name.c_str());
+  return format != nullptr && format->priv_class != nullptr && AV_IS_INPUT_DEVICE(format->priv_class->category);
+}
+
+InputPlace device_place(const std::string& device, const std::string& rest) {
+  // A filter graph is a device to FFmpeg, but nothing paces it, and a question mark may be part of it.
+  if (device == "lavfi") return {.kind = InputKind::kRecording, .url = rest, .device = device, .label = device};
+
+  InputPlace place{.kind = InputKind::kDevice, .url = without_options(rest), .device = device};
+  place.label = device + ":" + place.url;
+  if (device == "x11grab") place.options.emplace_back("framerate", "30");
+  if (device == "pulse") place.options.emplace_back("fragment_size", "3840");  // 20 ms, not up to 2 s
+  std::istringstream query(rest.substr(std::min(rest.size(), place.url.size() + 1)));
+  for (std::string option; std::getline(query, option, '&');) {
+    const std::size_t equals = option.find('=');
+    place.options.emplace_back(option.substr(0, equals), option.substr(equals + 1));
+  }
+  return place;
+}
+
+// `host` is empty, a name or an IP address.
+tl::expected<InputPlace, std::string> secure_srt(InputPlace place, const std::string& host,
+                                                 const std::string& passphrase) {
+  const auto address = resolve_address(HostPort{host, 1});
+  const auto mode = option_of(place.url, "mode");
+  place.listens = mode ? *mode == "listener" : host.empty() || (address && is_wildcard(*address));
+  if (place.listens) place.options.emplace_back("mode", "listener");
+  if (!passphrase.empty()) place.options.emplace_back("passphrase", passphrase);
+
+  const std::size_t length = option_of(place.url, "passphrase").value_or(passphrase).size();
+  if (length == 0 && place.listens && !(address && is_loopback(*address))) {
+    return tl::unexpected(place.label + ": anyone could present here; set a passphrase");
+  }
+  if (length != 0 && (length < kMinPassphrase || length > kMaxPassphrase)) {
+    return tl::unexpected(place.label + ": an SRT passphrase has 10 to 79 characters");
+  }
+  return place;
+}
+
+tl::expected<InputPlace, std::string> url_place(const std::string& scheme, const std::string& url,
+                                                const std::string& passphrase) {
+  std::array<char, 256> host{};
+  int port = -1;
+  av_url_split(nullptr, 0, nullptr, 0, host.data(), host.size(), &port, nullptr, 0, url.c_str());
+  const bool live = std::ranges::find(kLiveSchemes, scheme) != kLiveSchemes.end();
+  InputPlace place{
+      .kind = live ? InputKind::kNetwork : InputKind::kRecording,
+      .url = url,
+      .listens = scheme == "udp" || scheme == "rtp" || option_of(url, "listen").value_or("0") != "0",
+      .label = scheme + "://" + without_options(host.data()) + (port < 0 ? "" : ":" + std::to_string(port))};
+  if (scheme != "srt") return place;
+  if (port < 1 || port > UINT16_MAX) return tl::unexpected(place.label + ": the port must be 1 to 65535");
+  return secure_srt(std::move(place), host.data(), passphrase);
+}
+
+}  // namespace
+
+tl::expected<InputPlace, std::string> parse_input(const std::string& text, const std::string& passphrase) {
+  if (text.empty()) return tl::unexpected<std::string>("the input is empty");
+  if (!passphrase.empty() && !text.starts_with("srt://")) {
+    return tl::unexpected<std::string>("a passphrase is for srt:// inputs only");
+  }
+  if (text.starts_with("/dev/video")) return device_place("v4l2", text);
+  if (text.starts_with(':')) return device_place("x11grab", text);
+
+  std::error_code ignored;
+  const bool exists = std::filesystem::exists(text, ignored);
+  const std::size_t colon = text.find(':');
+  if (!exists && colon != std::string::npos) {
+    const std::string prefix = text.substr(0, colon);
+    if (is_device(prefix)) return device_place(prefix, text.substr(colon + 1));
+    if (text.compare(colon, 3, "://") == 0 && prefix != "file") return url_place(prefix, text, passphrase);
+  }
+  // The prefix keeps a colon in a file's name from being read as a protocol.
+  return InputPlace{
+      .kind = InputKind::kRecording, .url = exists ? "file:" + text : text, .label = without_options(text)};
+}
+
+}  // namespace holdfast

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tl/expected.hpp>
+#include <utility>
+#include <vector>
+
+namespace holdfast {
+
+enum class InputKind : std::uint8_t {
+  kRecording,  // can be read faster than real time, and ends
+  kNetwork,    // comes in real time but unevenly, and may come back after it drops
+  kDevice,     // comes as it is captured
+};
+
+// What to ask FFmpeg for.
+struct InputPlace {
+  InputKind kind{};
+  std::string url;
+  std::string device;  // FFmpeg's name for it, or empty
+  std::vector<std::pair<std::string, std::string>> options;
+  bool listens = false;  // it waits for a sender
+  std::string label;     // names it with no password, passphrase or stream key
+};
+
+// `text` is a path, a URL, or DEVICE:NAME[?OPTION=VALUE&...]. `passphrase` may be empty.
+tl::expected<InputPlace, std::string> parse_input(const std::string& text, const std::string& passphrase);
+
+}  // namespace holdfast

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace holdfast {
+
+// Saves AV1 frames as an IVF file, with ids for timestamps. The file is whole after each call.
+class IvfWriter {
+ public:
+  explicit IvfWriter(const std::filesystem::path& path);
+
+  [[nodiscard]] bool good() const { return file_.good(); }
+  void write(FrameId id, ByteView frame);
+
+ private:
+  void put(std::uint64_t number, int bytes);
+
+  std::ofstream file_;
+};
+
+}  // namespace holdfast

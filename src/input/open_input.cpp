@@ -1,0 +1,83 @@
+#include "input/open_input.h"
+
+#include <cerrno>
+#include <list>
+#include <optional>
+#include <system_error>
+#include <thread>
+#include <vector>
+
+#include "av1/av1_source.h"
+#include "input/demo_feed.h"
+#include "input/input_place.h"
+#include "input/ivf_writer.h"
+#include "input/reader.h"
+#include "net/clock.h"
+
+namespace holdfast {
+namespace {
+
+using Outcome = tl::expected<void, std::string>;
+
+// An AV1 source that owns what feeds it.
+class InputSource final : public Av1Source {
+ public:
+  explicit InputSource(const InputOptions& options)
+      : Av1Source(options.max_mbps, options.wake), notice_(options.notice) {}
+
+  Outcome feed(const std::string& url, const std::string& passphrase, Reader::Wanted wanted) {
+    if (url == kDemoInput) {
+      const Instant start = monotonic_now();
+      if (wanted.pictures) demo_.emplace_back(feed_demo_pictures, start, std::ref(*this));
+      if (wanted.sound) demo_.emplace_back(feed_demo_sound, start, std::ref(*this));
+      return {};
+    }
+    return parse_input(url, passphrase)
+        .and_then([&](const InputPlace& place) {
+          return readers_.emplace_back(place, wanted, *this, notice_).wait_until_open();
+        })
+        .map_error([](const std::string& cause) { return "cannot open the input: " + cause; });
+  }
+
+  Outcome save_to(const std::filesystem::path& path) {
+    if (saved_.emplace(path).good()) return {};
+    return tl::unexpected("cannot save the stream to " + path.string() + ": " +
+                          std::generic_category().message(errno));
+  }
+
+  std::optional<Encoded> take_encoded(Instant now) override {
+    std::optional<Encoded> encoded = Av1Source::take_encoded(now);
+    if (saved_ && encoded && !encoded->is_join_key) {
+      saved_->write(encoded->id, encoded->payload);
+      if (!saved_->good()) {
+        notice_("the stream is no longer being saved: " + std::generic_category().message(errno));
+        saved_.reset();
+      }
+    }
+    return encoded;
+  }
+
+ private:
+  std::function<void(const std::string&)> notice_;
+  std::optional<IvfWriter> saved_;
+  std::list<Reader> readers_;
+  std::vector<std::jthread> demo_;
+};
+
+}  // namespace
+
+tl::expected<std::unique_ptr<Source>, std::string> open_input(const InputOptions& options) {
+  std::error_code ignored;
+  if (std::filesystem::equivalent(options.url, options.save_stream, ignored)) {
+    return tl::unexpected<std::string>("cannot save the stream over its own input");
+  }
+  auto source = std::make_unique<InputSource>(options);
+  const bool has_own_sound = options.audio_url.empty();
+  Outcome ready = source->feed(options.url, options.passphrase, {.sound = has_own_sound});
+  if (ready && !has_own_sound) ready = source->feed(options.audio_url, "", {.pictures = false});
+  if (ready && !options.save_stream.empty()) ready = source->save_to(options.save_stream);
+  if (!ready) return tl::unexpected(ready.error());
+  return source;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,72 @@
+#include "input/opus_packer.h"
+
+#include <opus.h>
+
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace holdfast {
+namespace {
+
+// Every viewer is sent each packet several times, so this is lean: clear for speech, fair for music.
+constexpr int kBitsPerSecond = 32000;
+constexpr Duration kMaxDrift = 30ms;
+
+}  // namespace
+
+OpusPacker::OpusPacker()
+    : encoder_(opus_encoder_create(kSampleRate, 1, OPUS_APPLICATION_AUDIO, nullptr), opus_encoder_destroy) {
+  invariant(encoder_ != nullptr, "Opus starts");
+  opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(kBitsPerSecond));
+}
+
+std::vector<AudioPacket> OpusPacker::pack(const AVFrame& frame, Instant at) {
+  const auto layout = std::tuple{frame.sample_rate, frame.format, frame.ch_layout.nb_channels};
+  if (std::exchange(layout_, layout) != layout) {
+    resampler_.reset(swr_alloc());
+    av_opt_set_chlayout(resampler_.get(), "in_chlayout", &frame.ch_layout, 0);
+    av_opt_set_int(resampler_.get(), "in_sample_fmt", frame.format, 0);
+    av_opt_set_int(resampler_.get(), "in_sample_rate", frame.sample_rate, 0);
+    av_opt_set(resampler_.get(), "out_chlayout", "mono", 0);
+    av_opt_set_int(resampler_.get(), "out_sample_fmt", AV_SAMPLE_FMT_FLT, 0);
+    av_opt_set_int(resampler_.get(), "out_sample_rate", kSampleRate, 0);
+    av_opt_set_double(resampler_.get(), "rematrix_maxval", 1, 0);  // or loud stereo would clip
+    if (swr_init(resampler_.get()) < 0) resampler_.reset();
+  }
+  if (!resampler_) return {};
+
+  const int room = swr_get_out_samples(resampler_.get(), frame.nb_samples);
+  std::vector<float> samples(static_cast<std::size_t>(std::max(room, 0)));
+  auto* output = reinterpret_cast<std::uint8_t*>(samples.data());
+  const int count = swr_convert(resampler_.get(), &output, room,
+                                const_cast<const std::uint8_t**>(frame.extended_data), frame.nb_samples);
+  samples.resize(static_cast<std::size_t>(std::max(count, 0)));
+  return pack(samples, at);
+}
+
+std::vector<AudioPacket> OpusPacker::pack(std::span<const float> samples, Instant at) {
+  const Instant start = at - from_seconds(static_cast<double>(waiting_.size()) / kSampleRate);
+  if (std::chrono::abs(start - waiting_at_) > kMaxDrift) waiting_at_ = start;
+
+  std::vector<AudioPacket> packets;
+  for (const float sample : samples) {
+    waiting_.push_back(sample);
+    if (waiting_.size() < kPacketSamples) continue;
+    // After a step back, sound is dropped until its times are new again.
+    if (waiting_at_ >= packed_until_) {
+      Bytes opus(kMaxOpusBytes);
+      const int bytes =
+          opus_encode_float(encoder_.get(), waiting_.data(), kPacketSamples, opus.data(), kMaxOpusBytes);
+      invariant(bytes > 0, "Opus encodes any samples");
+      opus.resize(static_cast<std::size_t>(bytes));
+      packets.push_back({waiting_at_, std::move(opus)});
+      packed_until_ = waiting_at_ + kAudioPacketTime;
+    }
+    waiting_.clear();
+    waiting_at_ += kAudioPacketTime;
+  }
+  return packets;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "codec/source.h"
+#include "input/ffmpeg.h"
+
+struct OpusEncoder;
+
+namespace holdfast {
+
+inline constexpr int kSampleRate = 48000;
+inline constexpr Duration kAudioPacketTime = 20ms;
+inline constexpr int kPacketSamples = kSampleRate * kAudioPacketTime / 1s;
+
+// Cuts sound into mono Opus packets whose times rise by exactly kAudioPacketTime, until the input's own
+// times have moved away from them.
+class OpusPacker {
+ public:
+  OpusPacker();
+
+  // `at` is the time of the first sample. The frame may have any rate, format and channels.
+  std::vector<AudioPacket> pack(const AVFrame& frame, Instant at);
+  std::vector<AudioPacket> pack(std::span<const float> samples, Instant at);
+
+ private:
+  std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;
+  std::tuple<int, int, int> layout_{};
+  Owned<SwrContext> resampler_;
+  std::vector<float> waiting_;  // less than a packet
+  Instant waiting_at_ = kLongAgo;
+  Instant packed_until_ = kLongAgo;
+};
+
+}  // namespace holdfast
