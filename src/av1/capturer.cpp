@@ -51,7 +51,8 @@ void Capturer::run(const std::stop_token& stop) {
   for (std::int64_t period = 0; sleep_until(stop, origin + (period * kPeriod)); ++period) {
     period = std::max(period, ((monotonic_now() - origin) / kPeriod) - 1);  // the process was paused
     lock.lock();
-    const bool is_fresh = shown_.wait_until(lock, stop, to_steady(origin + ((period + 1) * kPeriod)), has_fresh);
+    const bool is_fresh =
+        shown_.wait_until(lock, stop, to_steady(origin + ((period + 1) * kPeriod)), has_fresh);
     SharedPicture picture = is_fresh ? std::exchange(fresh_, nullptr) : last;
     last_at = std::max(is_fresh ? fresh_at_ : monotonic_now(), last_at + Duration{1});
     lock.unlock();

@@ -74,7 +74,8 @@ std::uint32_t guess_change_bytes(const Picture& before, const Picture& after) {
     const int left = residue(before, after, changed[sample * changed.size() / samples]);
     bytes += kBytesPerMovedBlock + (kBytesPerDifference * std::max(0, left - kNoise));
   }
-  return static_cast<std::uint32_t>(bytes * static_cast<double>(changed.size()) / static_cast<double>(samples));
+  return static_cast<std::uint32_t>(bytes * static_cast<double>(changed.size()) /
+                                    static_cast<double>(samples));
 }
 
 }  // namespace holdfast

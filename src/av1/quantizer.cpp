@@ -9,7 +9,7 @@ namespace holdfast {
 namespace {
 
 // The rest of the cap is room for bursts, so that the core seldom has to skip a capture.
-constexpr double kSustainedShare = 0.8;
+constexpr double kSustainedShare = 0.7;
 // Backlogs: up to the first the quantizer is the usual one, and at the second it is the coarsest.
 constexpr double kEasyBacklog = 0.15;
 constexpr double kFullBacklog = 0.55;

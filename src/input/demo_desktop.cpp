@@ -41,7 +41,8 @@ constexpr std::array<std::array<const char*, 4>, 4> kSlides = {{
     {"One desktop, three thousand screens", "The encoder sends each frame to a fleet of relays.",
      "Each relay serves its own viewers, and repairs their losses.", "A viewer needs nothing but a browser."},
     {"The gate", "A frame is a change to an earlier picture, its reference.",
-     "A relay sends it only to those who have confirmed that picture.", "So no viewer ever decodes a wrong one."},
+     "A relay sends it only to those who have confirmed that picture.",
+     "So no viewer ever decodes a wrong one."},
     {"When packets are lost", "Parity rebuilds most of them, with no round trip.",
      "Frames that nothing depends on are simply skipped.", "One viewer's bad link costs the others nothing."},
     {"Joining late", "A newcomer is sent an exact copy of a recent picture.",
@@ -62,8 +63,12 @@ constexpr std::array kProgram = {
 };
 
 constexpr std::array kNotes = {
-    "This desktop is drawn by the encoder,", "compressed as AV1, and sent through", "a relay to this page.", "",
-    "The clock is the encoder's: compare", "it with yours to see the delay.",
+    "This desktop is drawn by the encoder,",
+    "compressed as AV1, and sent through",
+    "a relay to this page.",
+    "",
+    "The clock is the encoder's: compare",
+    "it with yours to see the delay.",
     "A note sounds as the ball lands.",
 };
 
@@ -159,7 +164,8 @@ void draw_handout(Painter& paint, double seconds) {
   constexpr int kLineHeight = 56;
   paint.window(kMainWindow, "Handout", 0xfdfbf5);
   // It scrolls for two seconds out of three.
-  const double scrolled = std::round(330 * ((2 * std::floor(seconds / 3)) + std::min(2.0, std::fmod(seconds, 3))));
+  const double scrolled =
+      std::round(330 * ((2 * std::floor(seconds / 3)) + std::min(2.0, std::fmod(seconds, 3))));
   const auto first = static_cast<std::size_t>(scrolled / kLineHeight);
   for (std::size_t line = first; line <= first + 24; ++line) {
     const double y = static_cast<double>(line * kLineHeight) - scrolled + 40;
@@ -204,7 +210,8 @@ Owned<AVFrame> draw_demo_desktop(Duration elapsed, std::chrono::system_clock::ti
   paint.window(kBallWindow, "Motion", 0xf1f5f9);
   const double flight = std::fmod(seconds, 1);
   paint.fill({0, 352, kBallWindow.width, 32}, 0x2f9e8f);
-  paint.disc(72 + (120 * std::abs(std::fmod(seconds, 8) - 4)), 322 - (1080 * flight * (1 - flight)), 30, 0xe8590c);
+  paint.disc(72 + (120 * std::abs(std::fmod(seconds, 8) - 4)), 322 - (1080 * flight * (1 - flight)), 30,
+             0xe8590c);
 
   paint.window(kNotesWindow, "Notes", 0xfff8d6);
   for (int line = 0; line < std::ssize(kNotes); ++line) paint.text(32, 64 + (48 * line), {}, kNotes[line]);

@@ -29,7 +29,8 @@ void keep_complaint(void* /*source*/, int level, const char* format, va_list arg
 
 }  // namespace
 
-tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPlace& place, std::stop_token stop,
+tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPlace& place,
+                                                                  std::stop_token stop,
                                                                   std::function<void()> on_listening) {
   static std::once_flag once;
   std::call_once(once, av_log_set_callback, keep_complaint);

@@ -18,7 +18,8 @@ namespace holdfast {
 class Demuxer {
  public:
   // If the place listens, `on_listening` is called while it waits for a sender, perhaps many times.
-  static tl::expected<std::unique_ptr<Demuxer>, std::string> open(const InputPlace& place, std::stop_token stop,
+  static tl::expected<std::unique_ptr<Demuxer>, std::string> open(const InputPlace& place,
+                                                                  std::stop_token stop,
                                                                   std::function<void()> on_listening = {});
 
   [[nodiscard]] AVFormatContext& context() const { return *context_; }

@@ -33,14 +33,15 @@ std::optional<std::string> option_of(const std::string& url, const char* name) {
 }
 
 bool is_device(const std::string& name) {
-  avdevice_register_all();
   const AVInputFormat* format = av_find_input_format(name.c_str());
-  return format != nullptr && format->priv_class != nullptr && AV_IS_INPUT_DEVICE(format->priv_class->category);
+  return format != nullptr && format->priv_class != nullptr &&
+         AV_IS_INPUT_DEVICE(format->priv_class->category);
 }
 
 InputPlace device_place(const std::string& device, const std::string& rest) {
   // A filter graph is a device to FFmpeg, but nothing paces it, and a question mark may be part of it.
-  if (device == "lavfi") return {.kind = InputKind::kRecording, .url = rest, .device = device, .label = device};
+  if (device == "lavfi")
+    return {.kind = InputKind::kRecording, .url = rest, .device = device, .label = device};
 
   InputPlace place{.kind = InputKind::kDevice, .url = without_options(rest), .device = device};
   place.label = device + ":" + place.url;
@@ -83,7 +84,8 @@ tl::expected<InputPlace, std::string> url_place(const std::string& scheme, const
       .kind = live ? InputKind::kNetwork : InputKind::kRecording,
       .url = url,
       .listens = scheme == "udp" || scheme == "rtp" || option_of(url, "listen").value_or("0") != "0",
-      .label = scheme + "://" + without_options(host.data()) + (port < 0 ? "" : ":" + std::to_string(port))};
+      .label = scheme + "://" + without_options(host.data()) };
+  if (port >= 0) place.label.append(":").append(std::to_string(port));
   if (scheme != "srt") return place;
   if (port < 1 || port > UINT16_MAX) return tl::unexpected(place.label + ": the port must be 1 to 65535");
   return secure_srt(std::move(place), host.data(), passphrase);
@@ -96,6 +98,7 @@ tl::expected<InputPlace, std::string> parse_input(const std::string& text, const
   if (!passphrase.empty() && !text.starts_with("srt://")) {
     return tl::unexpected<std::string>("a passphrase is for srt:// inputs only");
   }
+  avdevice_register_all();
   if (text.starts_with("/dev/video")) return device_place("v4l2", text);
   if (text.starts_with(':')) return device_place("x11grab", text);
 

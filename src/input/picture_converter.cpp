@@ -18,7 +18,8 @@ constexpr int kTallestStandardDefinition = 576;
 
 bool is_packed_rgb(AVPixelFormat format) {
   const std::uint64_t flags = av_pix_fmt_desc_get(format)->flags;
-  return (flags & AV_PIX_FMT_FLAG_RGB) != 0 && (flags & (AV_PIX_FMT_FLAG_PLANAR | AV_PIX_FMT_FLAG_BAYER)) == 0;
+  return (flags & AV_PIX_FMT_FLAG_RGB) != 0 &&
+         (flags & (AV_PIX_FMT_FLAG_PLANAR | AV_PIX_FMT_FLAG_BAYER)) == 0;
 }
 
 int matrix_of(const AVFrame& frame) {
@@ -31,13 +32,16 @@ int matrix_of(const AVFrame& frame) {
 PictureSize streamed_size(PictureSize shown) {
   const double shrink = std::min({1.0, std::sqrt(kMaxPixels / shown.width / shown.height),
                                   kMaxSide / std::max(shown.width, shown.height)});
-  const auto side = [shrink](int pixels) { return std::max(kMinSide, static_cast<int>(pixels * shrink) & ~1); };
+  const auto side = [shrink](int pixels) {
+    return std::max(kMinSide, static_cast<int>(pixels * shrink) & ~1);
+  };
   return {side(shown.width), side(shown.height)};
 }
 
 void PictureConverter::configure(const AVFrame& frame) {
   const double aspect = frame.sample_aspect_ratio.num > 0 ? av_q2d(frame.sample_aspect_ratio) : 1;
-  to_ = streamed_size({static_cast<int>(std::lround(frame.width * std::clamp(aspect, 0.25, 4.0))), frame.height});
+  to_ = streamed_size(
+      {static_cast<int>(std::lround(frame.width * std::clamp(aspect, 0.25, 4.0))), frame.height});
   // An odd row or column is cropped, since scaling it away would blur all the text.
   from_ = {std::max(1, frame.width & ~1), std::max(1, frame.height & ~1)};
   in_bands_ = from_ == to_ && is_packed_rgb(static_cast<AVPixelFormat>(frame.format));
@@ -87,7 +91,8 @@ void PictureConverter::scale(const AVFrame& frame, int top, int rows, Picture& i
 }
 
 SharedPicture PictureConverter::convert(const AVFrame& frame) {
-  const auto layout = std::tuple{frame.width, frame.height, frame.format, frame.colorspace, frame.color_range};
+  const auto layout =
+      std::tuple{frame.width, frame.height, frame.format, frame.colorspace, frame.color_range};
   if (std::exchange(layout_, layout) != layout) configure(frame);
   if (!scaler_) return nullptr;
   if (!in_bands_) {
@@ -100,7 +105,8 @@ SharedPicture PictureConverter::convert(const AVFrame& frame) {
   for (int band = 0; band < to_.height; band += kBandRows) {
     const int top = std::min(band, to_.height - kBandRows);
     if (!band_changed(frame, top)) continue;
-    if (!changed) changed = last_frame_ ? std::make_shared<Picture>(*last_picture_) : std::make_shared<Picture>(to_);
+    if (!changed)
+      changed = last_frame_ ? std::make_shared<Picture>(*last_picture_) : std::make_shared<Picture>(to_);
     scale(frame, top, kBandRows, *changed);
   }
   last_frame_.reset(av_frame_clone(&frame));

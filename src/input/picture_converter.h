@@ -7,7 +7,8 @@
 
 namespace holdfast {
 
-// The size at which a picture is streamed: its own, but even, and shrunk if it has more pixels than 2560x1600.
+// The size at which a picture is streamed: its own, but even, and shrunk if it has more pixels than
+// 2560x1600.
 PictureSize streamed_size(PictureSize shown);
 
 // Converts frames of any size and pixel format, which may change from one to the next.

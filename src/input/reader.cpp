@@ -108,8 +108,9 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::open(const std::stop
   auto demuxer = Demuxer::open(place_, stop, [this] { report_opened({}); });
   if (!demuxer || place_.kind == InputKind::kNetwork) return demuxer;
   const AVCodec* decoder = nullptr;
-  const int found = av_find_best_stream(
-      &(*demuxer)->context(), wanted_.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO, -1, -1, &decoder, 0);
+  const int found =
+      av_find_best_stream(&(*demuxer)->context(), wanted_.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO,
+                          -1, -1, &decoder, 0);
   if (found == AVERROR_DECODER_NOT_FOUND) return tl::unexpected<std::string>("FFmpeg has no decoder for it");
   if (found < 0) return tl::unexpected<std::string>(wanted_.pictures ? "it has no video" : "it has no sound");
   return demuxer;

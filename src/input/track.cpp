@@ -36,6 +36,7 @@ Owned<AVCodecContext> Track::open_decoder(const AVStream& stream, InputKind kind
 Track::Track(const AVStream& stream, Owned<AVCodecContext> decoder, InputKind kind, Timeline& timeline,
              Av1Source& output)
     : stream_index_(stream.index),
+      is_video_(stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO),
       time_base_(stream.time_base),
       kind_(kind),
       timeline_(timeline),
@@ -61,9 +62,13 @@ void Track::restamp(AVPacket& packet) {
 
 void Track::push(const std::stop_token& stop, Owned<AVPacket> packet) {
   const Instant now = monotonic_now();
-  restamp(*packet);
+  // MPEG-TS stamps only the first frame of each bunch of sound. The decoder finds how long the others are.
+  const bool follows_on = !is_video_ && packets_ > 0 && packet->pts == AV_NOPTS_VALUE;
+  if (!follows_on) {
+    restamp(*packet);
+    timeline_.on_read(Duration{packet->dts}, now);
+  }
   ++packets_;
-  timeline_.on_read(Duration{packet->dts}, now);
   enqueue(stop, {std::move(packet), now});
 }
 
@@ -82,7 +87,8 @@ void Track::enqueue(const std::stop_token& stop, Queued queued) {
 
 void Track::finish(const std::stop_token& stop) {
   enqueue(stop, {nullptr, monotonic_now()});
-  const std::stop_callback pass_stop(stop, [source = thread_.get_stop_source()]() mutable { source.request_stop(); });
+  const std::stop_callback pass_stop(
+      stop, [source = thread_.get_stop_source()]() mutable { source.request_stop(); });
   thread_.join();
 }
 
@@ -111,7 +117,7 @@ void Track::run(const std::stop_token& stop) {
 void Track::pass_on(const std::stop_token& stop, const AVFrame& frame, Instant read) {
   if (frame.best_effort_timestamp != AV_NOPTS_VALUE) frame_stamp_ = Duration{frame.best_effort_timestamp};
   Instant at = timeline_.due(frame_stamp_, read, monotonic_now());
-  if (decoder_->codec_type == AVMEDIA_TYPE_VIDEO) {
+  if (is_video_) {
     frame_stamp_ += kUnknownDuration;
     SharedPicture picture = converter_.convert(frame);
     if (picture && sleep_until(stop, at)) output_.show(std::move(picture), at);

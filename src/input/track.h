@@ -44,6 +44,7 @@ class Track {
   void pass_on(const std::stop_token& stop, const AVFrame& frame, Instant read);
 
   const int stream_index_;
+  const bool is_video_;
   const AVRational time_base_;
   const InputKind kind_;
   Timeline& timeline_;

@@ -13,6 +13,8 @@ namespace holdfast {
 class ReferenceTree {
  public:
   static constexpr std::uint8_t kSpineSlots = 5;
+  // It starts a new spine step, so that it is paid for once.
+  static constexpr std::uint32_t kLargeChange = 30000;
 
   explicit ReferenceTree(unsigned period = 8) : period_(period) {}
 
@@ -22,10 +24,10 @@ class ReferenceTree {
     return {.id = id, .kind = FrameKind::kSharedKey};
   }
 
-  // With `new_step` the frame is on the spine, as the core does for a large change.
-  EncodeRequest next(FrameId id, bool new_step = false) {
+  EncodeRequest next(FrameId id, std::uint32_t change_bytes = 0) {
     if (held_[0] == FrameId{}) return key(id);
-    if (++place_ == period_ || new_step) return on_spine(id, FrameKind::kSpine, spine_slot_);
+    if (++place_ == period_ || change_bytes >= kLargeChange)
+      return on_spine(id, FrameKind::kSpine, spine_slot_);
     const unsigned parent = place_ & (place_ - 1);
     return request(id, FrameKind::kInner, slot_of(parent), place_ % 2 == 0 ? slot_of(place_) : kNoSlot);
   }

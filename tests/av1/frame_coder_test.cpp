@@ -1,0 +1,243 @@
+#include "av1/frame_coder.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <vector>
+
+#include "av1/change_guess.h"
+#include "av1_kit/dav1d_decoder.h"
+#include "av1_kit/reference_tree.h"
+#include "base/random.h"
+#include "input/demo_desktop.h"
+#include "input/picture_converter.h"
+
+namespace holdfast {
+
+void PrintTo(PictureSize size, std::ostream* out) {
+  *out << size.width << "x" << size.height;
+}
+
+namespace {
+
+constexpr Duration kPeriod = 33333us;
+
+SharedPicture desktop_at(Duration elapsed) {
+  return PictureConverter().convert(*draw_demo_desktop(elapsed, {}));
+}
+
+SharedPicture part_of(const Picture& whole, int left, int top, PictureSize size) {
+  auto part = std::make_shared<Picture>(size);
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    const int halve = plane == 0 ? 0 : 1;
+    part->fill_plane(plane, whole.row(plane, top >> halve) + (left >> halve), whole.width(plane));
+  }
+  return part;
+}
+
+SharedPicture noise(PictureSize size, std::uint64_t seed, unsigned strength) {
+  auto picture = std::make_shared<Picture>(size);
+  Random random(seed);
+  std::generate_n(picture->row(0, 0), picture->bytes().size(),
+                  [&] { return 128 - (strength / 2) + random.below(strength); });
+  return picture;
+}
+
+// Every frame that a coder made, with the picture that a viewer who lost nothing sees.
+struct Stream {
+  struct Frame {
+    EncodeRequest request;
+    CodedFrame coded;
+    Picture shown;
+  };
+
+  explicit Stream(double max_mbps = 8) : coder(max_mbps) {}
+
+  [[nodiscard]] FrameId next_id() const { return FrameId{frames.size() + 1}; }
+
+  const Frame& add(const SharedPicture& picture, const EncodeRequest& request) {
+    CodedFrame coded = coder.encode(Instant{kPeriod * std::ssize(frames)}, picture, request);
+    Picture shown = decoder.decode(coded.payload).value();
+    return frames.emplace_back(request, std::move(coded), std::move(shown));
+  }
+  const Frame& add(const SharedPicture& picture) { return add(picture, tree.next(next_id())); }
+
+  [[nodiscard]] std::size_t bytes(std::size_t from, std::size_t count) const {
+    return std::accumulate(
+        &frames[from], &frames[from] + count, std::size_t{0},
+        [](std::size_t sum, const Frame& frame) { return sum + frame.coded.payload.size(); });
+  }
+
+  FrameCoder coder;
+  ReferenceTree tree;
+  Dav1dDecoder decoder;
+  std::vector<Frame> frames;
+};
+
+// Decodes a frame only if its reference is in its slot, as the viewer core does.
+struct Watcher {
+  bool see(const Stream::Frame& frame) {
+    const EncodeRequest& request = frame.request;
+    if (is_key(request.kind)) {
+      held.fill(request.id);
+    } else if (held[request.read_slot] != request.reference) {
+      return false;
+    } else if (request.refresh_slot != kNoSlot) {
+      held[request.refresh_slot] = request.id;
+    }
+    EXPECT_TRUE(decoder.decode(frame.coded.payload) == frame.shown) << "frame " << raw(request.id);
+    return true;
+  }
+
+  Dav1dDecoder decoder;
+  std::array<FrameId, kSlotCount> held{};
+};
+
+// A window that scrolls over a desktop, stops, jumps, and turns to noise that passes the cap.
+std::vector<SharedPicture> varied_pictures(PictureSize size) {
+  const SharedPicture slide = desktop_at(0s);
+  const SharedPicture handout = desktop_at(20s);
+  std::vector<SharedPicture> pictures;
+  for (int step = 0; step < 30; ++step) pictures.push_back(part_of(*handout, 100, 100 + (step * 14), size));
+  pictures.insert(pictures.end(), 40, part_of(*slide, 100, 200, size));
+  for (unsigned step = 0; step < 6; ++step) pictures.push_back(noise(size, step, 80));
+  for (int step = 0; step < 30; ++step) pictures.push_back(part_of(*slide, 1200 + (step * 6), 60, size));
+  return pictures;
+}
+
+class OfSize : public testing::TestWithParam<PictureSize> {};
+INSTANTIATE_TEST_SUITE_P(Av1, OfSize,
+                         testing::Values(PictureSize{640, 360}, PictureSize{1030, 194}, PictureSize{16, 16}),
+                         [](const auto& each) { return std::to_string(each.param.width); });
+
+TEST_P(OfSize, AnySlotsDecodeExactlyThroughRandomLoss) {
+  Stream stream;
+  Random random(1);
+  std::array<FrameId, kSlotCount> held{};
+  for (const SharedPicture& picture : varied_pictures(GetParam())) {
+    const FrameId id = stream.next_id();
+    if (raw(id) % 50 == 1) {
+      held.fill(id);
+      stream.add(picture, {.id = id, .kind = FrameKind::kSharedKey});
+      continue;
+    }
+    const auto read = static_cast<std::uint8_t>(random.below(kSlotCount));
+    const auto refresh = random.below(4) == 0 ? read : static_cast<std::uint8_t>(random.below(kSlotCount));
+    const auto kind = static_cast<FrameKind>(random.below(3));
+    const bool kept = kind != FrameKind::kInner || random.below(2) == 0;
+    const auto& frame = stream.add(picture, {id, kind, held[read], read, kept ? refresh : kNoSlot});
+    if (kept) held[refresh] = id;
+    EXPECT_TRUE(kind == FrameKind::kInner || *frame.coded.decoded == frame.shown) << "the encoder drifted";
+  }
+
+  std::size_t decoded = 0;
+  for (int viewer = 0; viewer < 8; ++viewer) {
+    Watcher watcher;
+    for (const auto& frame : stream.frames) {
+      if (is_key(frame.request.kind) || random.unit() > 0.15) decoded += watcher.see(frame) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(decoded, 2 * stream.frames.size());
+}
+
+TEST_P(OfSize, AJoinKeyOfAnySpineFrameLeadsOnExactly) {
+  Stream stream(1);
+  for (const SharedPicture& picture : varied_pictures(GetParam())) stream.add(picture);
+  JoinKeyCoder join_keys;
+  for (std::size_t spine = 0; spine < stream.frames.size(); spine += 8) {
+    const auto& keyed = stream.frames[spine];
+    const Bytes key = join_keys.encode(*keyed.coded.decoded);
+    // A temporal delimiter, then the sequence header and its length. A browser restarts if it differs.
+    EXPECT_TRUE(std::equal(key.begin(), key.begin() + 4 + key[3], stream.frames[0].coded.payload.begin()));
+    Watcher joiner;
+    joiner.see({{.id = keyed.request.id, .kind = FrameKind::kJoinKey}, {key}, keyed.shown});
+    for (std::size_t later = spine + 1; later < stream.frames.size(); ++later) {
+      EXPECT_TRUE(joiner.see(stream.frames[later]));
+    }
+  }
+}
+
+TEST(Av1, AnAnchorRescuesAViewerThatMissedAllSinceItsReference) {
+  Stream stream;
+  const auto pictures = varied_pictures({640, 360});
+  Watcher watcher;
+  for (std::size_t index = 0; index < 70; ++index) {
+    const auto& frame = index == 48 ? stream.add(pictures[index], stream.tree.anchor(stream.next_id()))
+                                    : stream.add(pictures[index]);
+    if (index > 8 && index < 48) continue;
+    EXPECT_TRUE(watcher.see(frame)) << index;
+  }
+  EXPECT_GT(compare(*pictures[48], stream.frames[48].shown).worst_block, 28) << "it left a block stale";
+}
+
+TEST(Av1, AFullSizeDesktopStaysLegibleAndCanBeJoined) {
+  Stream stream;
+  for (const Duration start : {9700ms, 19700ms}) {
+    for (int step = 0; step < 17; ++step) {
+      const SharedPicture picture = desktop_at(start + (step * kPeriod));
+      const Fidelity fidelity = compare(*picture, stream.add(picture).shown);
+      EXPECT_GT(fidelity.whole, 42);
+      EXPECT_GT(fidelity.worst_block, 26);
+    }
+  }
+  const auto& keyed = stream.frames[24];
+  Watcher joiner;
+  joiner.see(
+      {{keyed.request.id, FrameKind::kJoinKey}, {JoinKeyCoder().encode(*keyed.coded.decoded)}, keyed.shown});
+  for (std::size_t later = 25; later < stream.frames.size(); ++later)
+    EXPECT_TRUE(joiner.see(stream.frames[later]));
+}
+
+TEST(Av1, TheJoinKeyOfTheLargestNoisiestPictureFitsAFrame) {
+  EXPECT_LT(JoinKeyCoder().encode(*noise(streamed_size({5120, 3200}), 1, 256)).size(), kMaxFrameBytes);
+}
+
+TEST(Av1, ABusyPictureIsHeldUnderTheCap) {
+  const SharedPicture grain = noise({1280, 720}, 1, 40);
+  Random random(2);
+  Stream capped(2);
+  Stream lavish(1000);
+  for (int step = 0; step < 90; ++step) {
+    const auto jump = [&] { return static_cast<int>(random.below(180)) * 2; };
+    const SharedPicture picture = part_of(*grain, jump(), jump(), {640, 360});
+    capped.add(picture);
+    if (step < 30) lavish.add(picture);
+  }
+  constexpr std::size_t kCap = 2'000'000 / 8;
+  ASSERT_GT(lavish.bytes(0, 30), 2 * kCap);
+  for (std::size_t from = 15; from <= 60; ++from) EXPECT_LT(capped.bytes(from, 30), kCap) << from;
+}
+
+TEST(Av1, AStillPictureSharpensAndThenCostsNextToNothing) {
+  const SharedPicture handout = desktop_at(20s);
+  Stream stream;
+  stream.add(noise({640, 360}, 1, 1));
+  const SharedPicture page = part_of(*handout, 100, 200, {640, 360});
+  const double at_first =
+      compare(*page, stream.add(page, stream.tree.next(stream.next_id(), ReferenceTree::kLargeChange)).shown)
+          .whole;
+  for (int step = 0; step < 90; ++step) stream.add(page);
+  EXPECT_GT(compare(*page, stream.frames.back().shown).whole, at_first + 3);
+  EXPECT_LT(stream.bytes(62, 30), 30 * 100);
+}
+
+TEST(Av1, AKeyMayChangeTheSize) {
+  Stream stream;
+  Watcher watcher;
+  for (const PictureSize size : {PictureSize{320, 180}, PictureSize{642, 482}, PictureSize{64, 64}}) {
+    watcher.see(stream.add(noise(size, 1, 20), stream.tree.key(stream.next_id())));
+    EXPECT_EQ(stream.add(noise(size, 2, 20)).shown.size(), size);
+    EXPECT_TRUE(watcher.see(stream.frames.back()));
+  }
+}
+
+TEST(ChangeGuess, TellsANewPageFromAScroll) {
+  const SharedPicture page = desktop_at(20s);
+  EXPECT_EQ(guess_change_bytes(*page, Picture(*page)), 0);
+  const std::uint32_t scroll = guess_change_bytes(*page, *desktop_at(20100ms));
+  EXPECT_GT(scroll, 0);
+  EXPECT_GT(guess_change_bytes(*desktop_at(0s), *page), 8 * scroll);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,138 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "input/opus_packer.h"
+#include "net/clock.h"
+#include "tools.h"
+
+namespace holdfast {
+namespace {
+
+using testing::HasSubstr;
+
+class File : public InputTest {};
+
+TEST_F(File, PlaysInRealTimeWithItsSoundInStepAndThenEnds) {
+  const std::string file = make("talk: week 1?.mp4", flashes_and_beeps("320x180", 6) + "-pix_fmt yuv420p");
+  const Instant start = monotonic_now();
+  ASSERT_EQ(driver_.open({.url = file}), "");
+  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
+  EXPECT_GE(monotonic_now() - start, 5900ms);
+  EXPECT_GE(driver_.audio.size(), 280);
+  for (std::size_t index = 1; index < driver_.audio.size(); ++index) {
+    EXPECT_GE(driver_.audio[index].at - driver_.audio[index - 1].at, kAudioPacketTime);
+  }
+  EXPECT_THAT(beep_delays(), testing::Contains(testing::AllOf(testing::Gt(-40ms), testing::Lt(40ms))));
+
+  const std::size_t captures = driver_.captures.size();
+  EXPECT_FALSE(driver_.run_until([&] { return driver_.captures.size() > captures; }, 300ms));
+}
+
+TEST_F(File, ASlowOneIsStillCapturedAtTheFrameRate) {
+  ASSERT_EQ(driver_.open({.url = make("slow.mkv", "-f lavfi -i testsrc=s=320x180:r=0.5 -t 6")}), "");
+  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
+  const auto& captures = driver_.captures;
+  EXPECT_GE(captures.size(), 60);
+  for (std::size_t index = 1; index < captures.size(); ++index) {
+    EXPECT_GT(captures[index].id, captures[index - 1].id);
+    EXPECT_GT(captures[index].at, captures[index - 1].at);
+  }
+  EXPECT_GE(raw(captures.back().id), 110);
+}
+
+TEST_F(File, AnImageStaysUpInItsOwnColoursAtAnEvenSize) {
+  ASSERT_EQ(
+      driver_.open({.url = make("red.png", "-f lavfi -i color=red:s=321x181,format=rgb24 -frames:v 1")}), "");
+  ASSERT_TRUE(run_for_frames(40));
+  EXPECT_EQ(driver_.state(), SourceState::kLive);
+  ASSERT_EQ(shown().size(), (PictureSize{320, 180}));
+  EXPECT_NEAR(*shown().row(0, 179), 63, 2) << "pure red in BT.709";
+  EXPECT_NEAR(*shown().row(1, 0), 102, 2);
+  EXPECT_NEAR(*shown().row(2, 0), 240, 2);
+}
+
+TEST_F(File, AChangeOfSizeAsksForOneKeyAndTimestampsMayStartAgain) {
+  std::ofstream(path("joined.ts"))
+      << std::ifstream(make("a.ts", "-f lavfi -i testsrc=s=320x180 -t 2 -c:v libx264")).rdbuf()
+      << std::ifstream(make("b.ts", "-f lavfi -i testsrc=s=480x360 -t 2 -c:v libx264")).rdbuf();
+  const Instant start = monotonic_now();
+  ASSERT_EQ(driver_.open({.url = path("joined.ts")}), "");
+  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
+  EXPECT_GE(monotonic_now() - start, 3900ms);
+  EXPECT_EQ(shown().size(), (PictureSize{480, 360}));
+  EXPECT_EQ(std::ranges::count_if(driver_.frames, [](const auto& frame) { return frame.capture.needs_key; }),
+            2);
+}
+
+TEST_F(File, OneWithNoTimestampsOrCutShortPlaysWhatItHas) {
+  const std::string file = make("bare.h264", "-f lavfi -i testsrc2=s=320x180:r=25 -t 4");
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) * 3 / 4);
+  const Instant start = monotonic_now();
+  ASSERT_EQ(driver_.open({.url = file}), "");
+  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
+  EXPECT_GE(monotonic_now() - start, 2s);
+  EXPECT_EQ(shown().size(), (PictureSize{320, 180}));
+}
+
+TEST_F(File, SoundMayComeFromAnotherInputWhoseEndIsNotTheLectures) {
+  ASSERT_EQ(
+      driver_.open({.url = "lavfi:color=s=64x64", .audio_url = make("voice.wav", "-f lavfi -i sine -t 1")}),
+      "");
+  ASSERT_TRUE(driver_.run_until([&] { return driver_.notices().find("has ended") != std::string::npos; }));
+  ASSERT_TRUE(run_for_frames(20));
+  EXPECT_GE(driver_.audio.size(), 45);
+  EXPECT_EQ(driver_.state(), SourceState::kLive);
+}
+
+TEST_F(File, TheSavedStreamHasEveryFrameUnderItsId) {
+  ASSERT_EQ(driver_.open({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}), "");
+  ASSERT_TRUE(run_for_frames(20));
+  const std::string options = "-c:v libdav1d -copyts -i " + path("saved.ivf") + " -fps_mode passthrough ";
+  std::ifstream last(make("last.yuv", options + "-vf 'select=eq(pts\\," +
+                                          std::to_string(raw(driver_.frames.back().request.id)) + ")'"));
+  EXPECT_TRUE(std::ranges::equal(Bytes(std::istreambuf_iterator<char>(last), {}), shown().bytes()));
+}
+
+TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {
+  std::ofstream(path("notes.mp4")) << "not a film";
+  const std::string voice = make("voice.wav", "-f lavfi -i sine -t 1");
+  const std::vector<std::pair<InputOptions, std::string>> cases = {
+      {{.url = path("absent.mp4")}, "absent.mp4: No such file"},
+      {{.url = path("")}, "Is a directory"},
+      {{.url = path("notes.mp4")}, "notes.mp4: "},
+      {{.url = voice}, "it has no video"},
+      {{.url = voice, .save_stream = voice}, "over its own input"},
+      {{.url = "lavfi:color", .audio_url = "lavfi:color"}, "it has no sound"},
+      {{.url = "lavfi:nonesuch"}, "No such filter"},
+      {{.url = "v4l2:" + path("camera")}, "No such file"},
+      {{.url = "nonesuch://127.0.0.1:1"}, "Protocol not found"},
+      {{.url = ""}, "empty"},
+      {{.url = "lavfi:color", .save_stream = path("absent/saved.ivf")}, "saved.ivf: No such file"},
+  };
+  for (const auto& [options, cause] : cases) {
+    EXPECT_THAT(driver_.open(options), testing::AllOf(HasSubstr(cause), testing::Not(HasSubstr("\n"))));
+  }
+}
+
+class Demo : public InputTest {};
+
+TEST_F(Demo, HasPicturesAndSoundAndCanBeJoinedWhileItRuns) {
+  ASSERT_EQ(driver_.open({.url = std::string(kDemoInput)}), "");
+  ASSERT_TRUE(run_for_frames(10));
+  driver_.ask_for_join_key();
+  ASSERT_TRUE(driver_.run_until([&] { return !driver_.join_keys.empty(); }));
+  ASSERT_TRUE(run_for_frames(10));
+  EXPECT_EQ(shown().size(), (PictureSize{2560, 1440}));
+  EXPECT_FALSE(driver_.audio.empty());
+
+  Dav1dDecoder joiner;
+  std::optional<Picture> joined = joiner.decode(driver_.join_keys[0].payload);
+  for (const auto& frame : driver_.frames) {
+    if (frame.request.id > driver_.join_keys[0].request.id) joined = joiner.decode(frame.payload);
+  }
+  EXPECT_TRUE(joined == shown());
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "input/input_place.h"
+#include "tools.h"
+
+namespace holdfast {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string kPassphrase = "correct-horse-battery";
+
+// Holds a UDP port of loopback.
+struct HeldPort {
+  HeldPort() {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    EXPECT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&address), size), 0);
+    getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+    url = "srt://127.0.0.1:" + std::to_string(ntohs(address.sin_port));
+  }
+  ~HeldPort() { close(descriptor); }
+
+  int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  std::string url;
+};
+
+class Srt : public InputTest {
+ protected:
+  // H.264 with B-frames and AAC in MPEG-TS, as OBS sends them.
+  [[nodiscard]] std::string presenter(const std::string& size,
+                                      const std::string& passphrase = kPassphrase) const {
+    return kFfmpeg + "-re " + flashes_and_beeps(size, 300) +
+           "-c:v libx264 -preset superfast -threads 1 -g 30 -pix_fmt yuv420p -c:a aac -f mpegts '" + url_ +
+           "?passphrase=" + passphrase + "'";
+  }
+
+  const std::string url_ = HeldPort().url;
+};
+
+TEST_F(Srt, StaysUpWhileThePresenterComesLeavesHangsAndReturnsAtAnotherSize) {
+  testing::internal::CaptureStderr();
+  ASSERT_EQ(driver_.open({.url = url_ + "?mode=listener&passphrase=" + kPassphrase}), "");
+  EXPECT_EQ(driver_.state(), SourceState::kNotStarted);
+  {
+    Command first(presenter("320x180"));
+    ASSERT_TRUE(run_until_size({320, 180}));
+    EXPECT_EQ(driver_.state(), SourceState::kLive);
+    first.signal(SIGTERM);
+    first.wait(60s);
+  }
+  ASSERT_TRUE(driver_.run_until(SourceState::kDisconnected));
+  ASSERT_TRUE(run_for_frames(10));
+
+  Command second(presenter("640x360"));
+  ASSERT_TRUE(run_until_size({640, 360}));
+  EXPECT_EQ(driver_.state(), SourceState::kLive);
+  second.signal(SIGSTOP);
+  ASSERT_TRUE(driver_.run_until(SourceState::kDisconnected));
+
+  const Command third(presenter("640x360"));
+  ASSERT_TRUE(driver_.run_until(SourceState::kLive));
+  EXPECT_EQ(std::ranges::count_if(driver_.frames, [](const auto& frame) { return frame.capture.needs_key; }),
+            2);
+  EXPECT_THAT(driver_.notices(), HasSubstr("has dropped"));
+  EXPECT_THAT(driver_.notices() + testing::internal::GetCapturedStderr(), Not(HasSubstr(kPassphrase)));
+}
+
+TEST_F(Srt, TurnsAwayAWrongPassphraseAndKeepsSoundInStepForTheRightOne) {
+  ASSERT_EQ(driver_.open({.url = url_ + "?mode=listener", .passphrase = kPassphrase}), "");
+  EXPECT_FALSE(Command(presenter("320x180", "some-other-words")).succeeds());
+  EXPECT_EQ(driver_.state(), SourceState::kNotStarted);
+
+  const Command right(presenter("320x180"));
+  ASSERT_TRUE(driver_.run_until([&] { return driver_.audio.size() >= 400; }));
+  EXPECT_THAT(beep_delays(), testing::Contains(testing::AllOf(testing::Gt(-40ms), testing::Lt(40ms))));
+}
+
+TEST_F(Srt, NamesABusyPortButNotThePassphrase) {
+  const HeldPort held;
+  const std::string error = driver_.open({.url = held.url + "?mode=listener&passphrase=" + kPassphrase});
+  EXPECT_THAT(error, HasSubstr(held.url + ": Address already in use"));
+  EXPECT_THAT(error, Not(HasSubstr(kPassphrase)));
+}
+
+TEST(InputPlace, AListenerBeyondLoopbackNeedsAPassphraseOfTheRightLength) {
+  EXPECT_THAT(parse_input("srt://0.0.0.0:9000", "").error(), HasSubstr("set a passphrase"));
+  EXPECT_THAT(parse_input("srt://:9000?passphrase=", kPassphrase).error(), HasSubstr("set a passphrase"));
+  EXPECT_THAT(parse_input("srt://[::]:9000?passphrase=short", "").error(), HasSubstr("10 to 79"));
+  EXPECT_THAT(parse_input("srt://0.0.0.0", kPassphrase).error(), HasSubstr("port"));
+  EXPECT_THAT(parse_input("talk.mp4", kPassphrase).error(), HasSubstr("srt:// inputs only"));
+  EXPECT_TRUE(parse_input("srt://0.0.0.0:9000", kPassphrase).value().listens);
+  EXPECT_FALSE(parse_input("srt://127.0.0.1:9000", "").value().listens);
+}
+
+TEST(InputPlace, ALabelHoldsNoSecretEvenIfTheUrlIsMistyped) {
+  for (const char* text : {"srt://127.0.0.1:9000?passphrase=secret-words",
+                           "srt:/127.0.0.1:9000?passphrase=secret", "127.0.0.1:9000&passphrase=secret",
+                           "rtsp://user:secret@127.0.0.1/feed", "rtmp://127.0.0.1/live/secret"}) {
+    EXPECT_THAT(parse_input(text, "").value().label, Not(HasSubstr("secret")));
+  }
+}
+
+class X11 : public InputTest {};
+
+TEST_F(X11, FollowsADisplayThatChangesColourShrinksAndGrows) {
+  Command server("Xvfb -displayfd 1 -noreset -nolisten tcp -wr -screen 0 640x480x24");
+  const std::string display = server.read_line(60s).value().insert(0, 1, ':');
+  EXPECT_THAT(driver_.open({.url = display + "?colour=1"}), HasSubstr("no option colour"));
+  ASSERT_EQ(driver_.open({.url = "x11grab:" + display}), "");
+  ASSERT_TRUE(run_until_size({640, 480}));
+  EXPECT_NEAR(*shown().row(0, 0), 235, 2);
+
+  ASSERT_TRUE(Command("xsetroot -display " + display + " -solid black").succeeds());
+  ASSERT_TRUE(driver_.run_until([&] { return *shown().row(0, 479) < 20; }));
+
+  const std::string xrandr = "xrandr -display " + display;
+  ASSERT_TRUE(Command(xrandr + " --output screen --off --fb 320x240").succeeds());
+  ASSERT_TRUE(run_until_size({320, 240}));
+  ASSERT_TRUE(Command(xrandr + " --fb 600x400").succeeds());
+  ASSERT_TRUE(run_until_size({600, 400}));
+  EXPECT_EQ(driver_.state(), SourceState::kLive);
+
+  server.signal(SIGTERM);
+  EXPECT_TRUE(driver_.run_until(SourceState::kDisconnected));
+  EXPECT_TRUE(run_for_frames(5));
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "av1_kit/dav1d_decoder.h"
+#include "av1_kit/source_driver.h"
+#include "trial/process.h"
+
+namespace holdfast {
+
+// A shell command that is ended with the object.
+class Command : public Process {
+ public:
+  explicit Command(const std::string& line) : Process({.program = "/bin/sh", .arguments = {"-c", "exec " + line}}) {}
+
+  bool succeeds() {
+    const std::optional<Ending> ending = wait(60s);
+    return ending && ending->signal == 0 && ending->exit_code == 0;
+  }
+};
+
+inline const std::string kFfmpeg = "ffmpeg -nostdin -v fatal -y ";
+
+// Black and silent, but for a white flash and a beep that start together at each whole second.
+std::string flashes_and_beeps(const std::string& size, int seconds);
+
+class InputTest : public testing::Test {
+ protected:
+  InputTest();
+  ~InputTest() override;
+
+  [[nodiscard]] std::string path(const std::string& name) const { return folder_ / name; }
+  // Runs ffmpeg, and returns the file's path.
+  std::string make(const std::string& name, const std::string& arguments);
+
+  // Decodes the frames that have come since the last call, and returns the newest picture.
+  const Picture& shown();
+  bool run_until_size(PictureSize size);
+  bool run_for_frames(std::size_t count);
+  // How much later than each flash its beep is, by the times that the source gave them.
+  std::vector<Duration> beep_delays();
+
+  SourceDriver driver_;
+  std::vector<std::uint8_t> brightness_;  // of each frame that shown() has decoded
+
+ private:
+  std::filesystem::path folder_;
+  Dav1dDecoder decoder_;
+  Picture shown_{{2, 2}};
+};
+
+}  // namespace holdfast
