@@ -29,7 +29,8 @@ std::vector<SharedPicture> read_clip(const std::string& path) {
     more = packet != nullptr;
     if (more && packet->stream_index != 0) continue;
     avcodec_send_packet(decoder.get(), packet.get());
-    while (avcodec_receive_frame(decoder.get(), frame.get()) == 0) pictures.push_back(converter.convert(*frame));
+    while (avcodec_receive_frame(decoder.get(), frame.get()) == 0)
+      pictures.push_back(converter.convert(*frame));
   }
   return pictures;
 }
@@ -56,8 +57,8 @@ Run encode(const std::vector<SharedPicture>& pictures, unsigned period) {
     const Fidelity fidelity = compare(*pictures[index], decoder.decode(payload).value());
     overall = {overall.whole + (fidelity.whole / count), std::min(overall.worst_block, fidelity.worst_block)};
   }
-  std::printf("AV1, period %u: key %.0f B, then mean %.0f B, max %.0f B; %.1f dB, worst block %.1f dB\n", period,
-              run.sizes[0], run.mean_bytes, *std::max_element(run.sizes.begin() + 1, run.sizes.end()),
+  std::printf("AV1, period %u: key %.0f B, then mean %.0f B, max %.0f B; %.1f dB, worst block %.1f dB\n",
+              period, run.sizes[0], run.mean_bytes, *std::max_element(run.sizes.begin() + 1, run.sizes.end()),
               overall.whole, overall.worst_block);
   return run;
 }

@@ -33,7 +33,8 @@ double milliseconds(Duration span) {
 }
 
 void report(std::span<const Frame> frames) {
-  print_spread("encode, ms", frames, [](const Frame& frame) { return milliseconds(frame.finished - frame.begun); });
+  print_spread("encode, ms", frames,
+               [](const Frame& frame) { return milliseconds(frame.finished - frame.begun); });
   print_spread("modelled for its size, ms", frames,
                [](const Frame& frame) { return milliseconds(modelled_encode_time(frame.payload.size())); });
   print_spread("capture to encoded, ms", frames,
@@ -60,7 +61,8 @@ void measure(SourceDriver& driver, bool with_join_keys) {
               static_cast<double>(std::clock() - cpu) / CLOCKS_PER_SEC / kSeconds);
   if (!frames.empty()) report(frames);
   if (driver.join_keys.empty()) return;
-  print_spread("join key, ms", driver.join_keys, [](const Frame& key) { return milliseconds(key.finished - key.begun); });
+  print_spread("join key, ms", driver.join_keys,
+               [](const Frame& key) { return milliseconds(key.finished - key.begun); });
   print_spread("join key, kB", driver.join_keys, [](const Frame& key) { return key.payload.size() / 1e3; });
 }
 

@@ -23,6 +23,7 @@ void Capturer::show(SharedPicture picture, Instant at) {
   const std::scoped_lock lock(mutex_);
   fresh_ = std::move(picture);
   fresh_at_ = at;
+  fresh_shown_ = monotonic_now();
   shown_.notify_one();
 }
 
@@ -39,22 +40,23 @@ std::optional<Capturer::Taken> Capturer::take() {
 }
 
 void Capturer::run(const std::stop_token& stop) {
-  const auto has_fresh = [this] { return fresh_ != nullptr; };
   std::unique_lock lock(mutex_);
-  if (!shown_.wait(lock, stop, has_fresh)) return;
+  if (!shown_.wait(lock, stop, [this] { return fresh_ != nullptr; })) return;
+  const Instant origin = fresh_shown_;
   lock.unlock();
 
-  // Pictures at the frame rate fall in the middle of their periods, where jitter costs nothing.
-  const Instant origin = monotonic_now() - (kPeriod / 2);
   SharedPicture last;
   Instant last_at = kLongAgo;
-  for (std::int64_t period = 0; sleep_until(stop, origin + (period * kPeriod)); ++period) {
-    period = std::max(period, ((monotonic_now() - origin) / kPeriod) - 1);  // the process was paused
+  for (std::int64_t period = 0;; ++period) {
+    period = std::max(period, ((monotonic_now() - origin) / kPeriod) - 2);  // the process was paused
+    // Each capture takes the first picture to come within a period of its time. One that came earlier gives
+    // way to the next, so that an input that runs ahead loses one picture instead of delaying them all.
+    const Instant nominal = origin + (period * kPeriod);
     lock.lock();
-    const bool is_fresh =
-        shown_.wait_until(lock, stop, to_steady(origin + ((period + 1) * kPeriod)), has_fresh);
-    SharedPicture picture = is_fresh ? std::exchange(fresh_, nullptr) : last;
-    last_at = std::max(is_fresh ? fresh_at_ : monotonic_now(), last_at + Duration{1});
+    shown_.wait_until(lock, stop, to_steady(nominal + kPeriod),
+                      [&] { return fresh_ != nullptr && fresh_shown_ >= nominal - kPeriod; });
+    last_at = std::max(fresh_ ? fresh_at_ : monotonic_now(), last_at + Duration{1});
+    SharedPicture picture = fresh_ ? std::exchange(fresh_, nullptr) : last;
     lock.unlock();
     if (stop.stop_requested()) return;
 

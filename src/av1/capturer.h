@@ -38,6 +38,7 @@ class Capturer {
   std::condition_variable_any shown_;
   SharedPicture fresh_;  // shown, and not yet captured
   Instant fresh_at_;
+  Instant fresh_shown_;
   SharedPicture captured_;
   std::deque<Capture> untaken_;
   std::jthread thread_;

@@ -84,7 +84,7 @@ tl::expected<InputPlace, std::string> url_place(const std::string& scheme, const
       .kind = live ? InputKind::kNetwork : InputKind::kRecording,
       .url = url,
       .listens = scheme == "udp" || scheme == "rtp" || option_of(url, "listen").value_or("0") != "0",
-      .label = scheme + "://" + without_options(host.data()) };
+      .label = scheme + "://" + without_options(host.data())};
   if (port >= 0) place.label.append(":").append(std::to_string(port));
   if (scheme != "srt") return place;
   if (port < 1 || port > UINT16_MAX) return tl::unexpected(place.label + ": the port must be 1 to 65535");

@@ -15,7 +15,8 @@ namespace holdfast {
 // A shell command that is ended with the object.
 class Command : public Process {
  public:
-  explicit Command(const std::string& line) : Process({.program = "/bin/sh", .arguments = {"-c", "exec " + line}}) {}
+  explicit Command(const std::string& line)
+      : Process({.program = "/bin/sh", .arguments = {"-c", "exec " + line}}) {}
 
   bool succeeds() {
     const std::optional<Ending> ending = wait(60s);
