@@ -8,7 +8,7 @@ namespace {
 
 std::function<int()> declare(CLI::App& app) {
   const auto options = std::make_shared<DemoOptions>();
-  app.add_option("--input", options->input, "A file, screen or URL to show");
+  app.add_option("--input", options->input, "A file, screen or URL to show in place of the built-in desktop");
   app.add_flag_callback(
          "--synthetic", [options] { options->input.clear(); },
          "Show the synthetic stream, which needs no AV1 encoding")

@@ -1,1 +1,1 @@
-holdfast_library(PRIVATE holdfast_server holdfast_trial)
+holdfast_library(holdfast_input PRIVATE holdfast_server holdfast_trial)

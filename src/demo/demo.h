@@ -4,13 +4,15 @@
 #include <iosfwd>
 #include <string>
 
+#include "input/open_input.h"
+
 namespace holdfast {
 
 inline constexpr std::uint32_t kMaxDemoRelays = 16;
 inline constexpr std::uint32_t kMaxDemoViewers = 100;
 
 struct DemoOptions {
-  std::string input;  // empty for the synthetic stream
+  std::string input{kDemoInput};  // empty for the synthetic stream
   std::uint32_t relays = 3;
   std::uint32_t viewers = 24;
   std::uint16_t port = 0;  // of the page; zero picks a free one
