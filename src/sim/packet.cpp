@@ -2,13 +2,15 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
+#include <memory>
 
 #include "base/invariant.h"
 
 namespace holdfast::sim {
 
 Body::Body(ByteView first, ByteView second) : size(static_cast<std::uint32_t>(first.size() + second.size())) {
-  std::ranges::copy(second, std::ranges::copy(first, bytes.begin()).out);
+  std::copy(second.begin(), second.end(), std::copy(first.begin(), first.end(), bytes.begin()));
 }
 
 const SharedBody& BodyCache::share(ByteView bytes) {
@@ -28,9 +30,9 @@ void Packet::set_payload(ByteView first, ByteView second, BodyCache& cache) {
     body.reset(new Body(first, second));
     return;
   }
-  const auto rest = std::ranges::copy(first, head.begin()).out;
+  const auto rest = std::copy(first.begin(), first.end(), head.begin());
   if (size <= head.size()) {
-    std::ranges::copy(second, rest);
+    std::copy(second.begin(), second.end(), rest);
   } else {
     body = cache.share(second);
   }
@@ -40,30 +42,76 @@ void Packet::set_payload(ByteView first, ByteView second, BodyCache& cache) {
 ByteView Packet::payload(PayloadBuffer& buffer) const {
   if (!body) return {head.data(), head_bytes};
   if (head_bytes == 0) return body->view();
-  std::ranges::copy(head, buffer.begin());
-  std::ranges::copy(body->view(), buffer.begin() + head_bytes);
+  std::memcpy(buffer.data(), head.data(), head.size());
+  std::memcpy(&buffer[head_bytes], body->bytes.data(), body->size);
   return {buffer.data(), head_bytes + body->size};
 }
 
-void PacketQueue::push(Packet&& packet) {
-  Entry entry{packet.at, packet.order, static_cast<std::uint32_t>(slots_.size())};
-  if (free_slots_.empty()) {
-    slots_.push_back(std::move(packet));
-  } else {
-    entry.slot = free_slots_.back();
-    free_slots_.pop_back();
-    slots_[entry.slot] = std::move(packet);
+struct alignas(64) PacketQueue::Cell {
+  [[nodiscard]] Key key() const { return {packet.at, packet.order}; }
+
+  Cell* next = nullptr;
+  Packet packet;
+};
+
+// The cell that a thread freed last is still in its cache, whichever queue it came from.
+class PacketQueue::SpareCells {
+ public:
+  Cell* take() {
+    if (cells_.empty()) return new Cell;
+    Cell* cell = cells_.back().release();
+    cells_.pop_back();
+    return cell;
   }
-  heap_.push_back(entry);
-  std::push_heap(heap_.begin(), heap_.end());
+
+  void give(Cell* cell) {
+    cells_.emplace_back(cell);
+    if (cells_.size() > kMaxCells) cells_.pop_back();
+  }
+
+ private:
+  static constexpr std::size_t kMaxCells = 1 << 18;
+  std::vector<std::unique_ptr<Cell>> cells_;
+};
+
+PacketQueue::SpareCells& PacketQueue::spare_cells() {
+  thread_local SpareCells spare;
+  return spare;
+}
+
+PacketQueue::~PacketQueue() {
+  while (next_ != kForever) pop();
+}
+
+void PacketQueue::push(Packet&& packet) {
+  const Key key{packet.at, packet.order};
+  Cell* cell = spare_cells().take();
+  cell->next = nullptr;
+  cell->packet = std::move(packet);
+  next_ = std::min(next_, key.first);
+  if (first_ != nullptr && key < last_key_) {
+    out_of_order_.emplace(key, cell);
+    return;
+  }
+  (first_ == nullptr ? first_ : last_->next) = cell;
+  last_ = cell;
+  last_key_ = key;
 }
 
 Packet PacketQueue::pop() {
-  const std::uint32_t slot = heap_.front().slot;
-  std::pop_heap(heap_.begin(), heap_.end());
-  heap_.pop_back();
-  free_slots_.push_back(slot);
-  return std::move(slots_[slot]);
+  Cell* cell = first_;
+  if (!out_of_order_.empty() && out_of_order_.top().first < first_->key()) {
+    cell = out_of_order_.top().second;
+    out_of_order_.pop();
+  } else {
+    first_ = first_->next;
+  }
+  // The list's last packet is the latest of all, so the heap empties first.
+  next_ = first_ == nullptr ? kForever : first_->packet.at;
+  if (!out_of_order_.empty()) next_ = std::min(next_, out_of_order_.top().first.first);
+  Packet packet = std::move(cell->packet);
+  spare_cells().give(cell);
+  return packet;
 }
 
 }  // namespace holdfast::sim

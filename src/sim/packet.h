@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <queue>
 #include <vector>
 
 #include "base/bytes.h"
@@ -72,28 +73,34 @@ struct Packet {
   bool past_link = false;  // it has met the receiver's link
   SharedBody body;
   std::uint8_t head_bytes = 0;
-  std::array<std::uint8_t, 63> head{};
+  std::array<std::uint8_t, 55> head{};
 };
 
-// Packets by time of arrival.
+// Packets by time of arrival. Most come in order and wait in a list; the others wait in a heap.
 class PacketQueue {
  public:
-  [[nodiscard]] TrueTime next() const { return heap_.empty() ? kForever : heap_.front().at; }
+  PacketQueue() = default;
+  PacketQueue(const PacketQueue&) = delete;
+  PacketQueue& operator=(const PacketQueue&) = delete;
+  ~PacketQueue();
+
+  [[nodiscard]] TrueTime next() const { return next_; }
   void push(Packet&& packet);
   Packet pop();
 
  private:
-  struct Entry {
-    TrueTime at;
-    std::uint64_t order;
-    std::uint32_t slot;
+  struct Cell;
+  class SpareCells;
+  using Key = std::pair<TrueTime, std::uint64_t>;
+  using Entry = std::pair<Key, Cell*>;
 
-    bool operator<(const Entry& other) const { return at != other.at ? at > other.at : order > other.order; }
-  };
+  static SpareCells& spare_cells();
 
-  std::vector<Entry> heap_;
-  std::vector<Packet> slots_;
-  std::vector<std::uint32_t> free_slots_;
+  TrueTime next_ = kForever;
+  Cell* first_ = nullptr;
+  Cell* last_ = nullptr;
+  Key last_key_;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> out_of_order_;
 };
 
 // The input of a node that runs no code. What does not fit is lost.
