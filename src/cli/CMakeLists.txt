@@ -11,6 +11,7 @@ target_link_libraries(holdfast PRIVATE
   CLI11::CLI11
   holdfast_access
   holdfast_base
+  holdfast_search
   holdfast_sim
   holdfast_config
   holdfast_console

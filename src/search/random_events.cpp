@@ -39,14 +39,16 @@ Json random_servers(Dice& dice, const Json& scenario) {
 }
 
 Json viewer_event(Dice& dice, Json who) {
-  const std::string kind = dice.one_of(
-      {"outage", "outage", "rate", "bloat", "stall", "stall", "hide", "decoder_reset", "reload", "rebind", "sleep", "replay", "clock"});
+  const std::string kind = dice.one_of({"outage", "outage", "rate", "bloat", "stall", "stall", "hide",
+                                        "decoder_reset", "reload", "rebind", "sleep", "replay", "clock"});
   Json event{{"kind", kind}, {"who", who}};
   if (kind != "decoder_reset" && kind != "reload" && kind != "rebind") event["for_s"] = random_length(dice);
-  if (kind == "outage" || kind == "bloat" || kind == "replay") event["direction"] = dice.one_of({"up", "down", "both"});
+  if (kind == "outage" || kind == "bloat" || kind == "replay")
+    event["direction"] = dice.one_of({"up", "down", "both"});
   if (kind == "bloat" || kind == "replay") event["delay_ms"] = dice.between(20, 3000);
   // A group's rate blocks nobody, so each of its viewers keeps what a covered link has.
-  if (kind == "rate") event["mbps"] = who.contains("pick_groups") ? dice.between(60, 80) : dice.between(0.1, 5);
+  if (kind == "rate")
+    event["mbps"] = who.contains("pick_groups") ? dice.between(60, 80) : dice.between(0.1, 5);
   return event;
 }
 
@@ -57,8 +59,8 @@ Json random_peer(Dice& dice, const Json& scenario) {
 }
 
 Json server_event(Dice& dice, const Json& scenario, Json who) {
-  const std::string kind =
-      dice.one_of({"kill", "kill", "pause", "pause", "partition", "partition", "partition", "degrade", "replay", "clock"});
+  const std::string kind = dice.one_of({"kill", "kill", "pause", "pause", "partition", "partition",
+                                        "partition", "degrade", "replay", "clock"});
   Json event{{"kind", kind}, {"who", who}, {"for_s", random_length(dice)}};
   if (who == one_relay(0) && relay_count(scenario) > 2 && dice.chance(0.25)) event["for_s"] = nullptr;
   if (kind == "kill") {
@@ -71,7 +73,8 @@ Json server_event(Dice& dice, const Json& scenario, Json who) {
   }
   if (kind == "partition" || kind == "replay") event["direction"] = dice.one_of({"out", "in", "both"});
   if (kind == "degrade") event["loss_pct"] = dice.between(0, 40);
-  if (kind == "degrade" || kind == "replay") event["delay_ms"] = dice.between(0, kind == "replay" ? 6000 : 800);
+  if (kind == "degrade" || kind == "replay")
+    event["delay_ms"] = dice.between(0, kind == "replay" ? 6000 : 800);
   return event;
 }
 
@@ -97,7 +100,9 @@ struct Moment {
 bool is_worth_aiming_at(const Event& event) {
   using enum EventKind;
   if (event.kind == kMade) return event.frame_kind == FrameKind::kAnchor;
-  return std::ranges::count(std::array{kCommonDeclared, kSessionGranted, kSessionEnded, kDetached, kPromoted, kDemoted}, event.kind) > 0;
+  return std::ranges::count(
+             std::array{kCommonDeclared, kSessionGranted, kSessionEnded, kDetached, kPromoted, kDemoted},
+             event.kind) > 0;
 }
 
 std::map<EventKind, std::vector<Moment>> find_moments(const Records& records, TrueTime last) {
@@ -110,7 +115,8 @@ std::map<EventKind, std::vector<Moment>> find_moments(const Records& records, Tr
       if (stamped.at < 3s || stamped.at > last || !is_worth_aiming_at(event)) continue;
       Moment moment{stamped.at};
       if (log.owner.role == NodeRole::kRelay) moment.relay = log.owner.relay;
-      if (event.kind == EventKind::kSessionGranted || event.kind == EventKind::kSessionEnded) moment.relay = event.relay;
+      if (event.kind == EventKind::kSessionGranted || event.kind == EventKind::kSessionEnded)
+        moment.relay = event.relay;
       moments[event.kind].push_back(moment);
     }
   }
@@ -138,11 +144,13 @@ void add_random_events(Dice& dice, Json& scenario) {
 void add_aimed_event(Dice& dice, Json& scenario, const Records& records) {
   const auto moments = find_moments(records, from_seconds(last_event_s(scenario) + 3));
   if (moments.empty()) return;
-  const auto& of_kind = std::next(moments.begin(), dice.whole(0, static_cast<int>(moments.size()) - 1))->second;
+  const auto& of_kind =
+      std::next(moments.begin(), dice.whole(0, static_cast<int>(moments.size()) - 1))->second;
   const Moment& moment = of_kind[dice.whole(0, static_cast<int>(of_kind.size()) - 1)];
-  const Json servers =
-      moment.relay && dice.chance(0.7) ? one_relay(static_cast<int>(raw(*moment.relay))) : random_servers(dice, scenario);
-  Json event = dice.chance(0.3) ? viewer_event(dice, random_viewers(dice, scenario)) : server_event(dice, scenario, servers);
+  const Json servers = moment.relay && dice.chance(0.7) ? one_relay(static_cast<int>(raw(*moment.relay)))
+                                                        : random_servers(dice, scenario);
+  Json event = dice.chance(0.3) ? viewer_event(dice, random_viewers(dice, scenario))
+                                : server_event(dice, scenario, servers);
   const Duration after{dice.whole(2, dice.one_of({500, 5000, 100'000}))};
   add_event(dice, scenario, to_seconds(moment.at + after), std::move(event));
 }

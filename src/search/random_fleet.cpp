@@ -30,14 +30,26 @@ constexpr std::size_t kCoveredClasses = 6;
 constexpr std::array<LinkClass, 10> kLinkClasses{{
     {"wired", true, {2, 5}, {0.2, 1, 2}, 100, 100, R"({"model": "bernoulli", "pct": 0.1})", "{}"},
     {"campus", true, {5, 20}, {2, 25, 50}, {30, 100}, {10, 50}, kLightBursts, R"({"duplicate_pct": 0.1})"},
-    {"campus_weak", true, {10, 30}, {4, 35, 70}, {15, 30}, {4, 10}, kHeavyBursts,
+    {"campus_weak",
+     true,
+     {10, 30},
+     {4, 35, 70},
+     {15, 30},
+     {4, 10},
+     kHeavyBursts,
      R"({"reorder": {"pct": 1, "ms": 10}})"},
     {"home", true, {20, 60}, {2, 15, 30}, {25, 150}, {5, 20}, kLightLoss, "{}"},
     {"home_weak", true, {40, 80}, {3, 20, 40}, {15, 30}, {2, 6}, kHeavyLoss, "{}"},
     {"far", true, {100, 140}, {3, 15, 30}, {16, 40}, {3, 10}, kHeavyLoss, R"({"mtu_bytes": 1280})"},
     {"thin", false, {20, 100}, {3, 20, 40}, {0.5, 4}, {0.1, 1}, kLightLoss, "{}"},
     {"satellite", false, {300, 900}, {10, 80, 200}, {5, 30}, {1, 5}, kLightLoss, "{}"},
-    {"wrecked", false, {10, 200}, {10, 200, 600}, {5, 30}, {1, 5}, kSevereLoss,
+    {"wrecked",
+     false,
+     {10, 200},
+     {10, 200, 600},
+     {5, 30},
+     {1, 5},
+     kSevereLoss,
      R"({"reorder": {"pct": 20, "ms": [10, 400]}, "duplicate_pct": 10})"},
     {"tcp_only", false, {10, 80}, {2, 15, 30}, {15, 100}, {5, 20}, kLightLoss, R"({"udp_blocked": true})"},
 }};
@@ -55,8 +67,9 @@ Json span(Range range) {
 Json random_stream(Dice& dice) {
   Json stream = Json::parse(kStream);
   for (int phase = dice.whole(1, 6); phase > 0; --phase) {
-    stream["phases"].push_back({{"kind", dice.one_of({"steady", "steady", "still", "typing", "scroll", "video"})},
-                                {"frames", dice.whole(20, 300)}});
+    stream["phases"].push_back(
+        {{"kind", dice.one_of({"steady", "steady", "still", "typing", "scroll", "video"})},
+         {"frames", dice.whole(20, 300)}});
     if (dice.chance(0.5)) stream["phases"].push_back({{"kind", "flip"}, {"frames", 1}});
   }
   return stream;
@@ -64,14 +77,16 @@ Json random_stream(Dice& dice) {
 
 Json random_link(Dice& dice, const LinkClass& kind) {
   const auto direction = [&](Range mbps) {
-    return Json{{"mbps", span(mbps)}, {"queue_ms", kind.covered ? 100 : dice.one_of({30, 100, 2000})},
+    return Json{{"mbps", span(mbps)},
+                {"queue_ms", kind.covered ? 100 : dice.one_of({30, 100, 2000})},
                 {"loss", Json::parse(kind.loss)}};
   };
-  Json link{{"covered", kind.covered},
-            {"rtt_ms", span(kind.rtt_ms)},
-            {"jitter_ms", {{"median", kind.jitter_ms[0]}, {"p99", kind.jitter_ms[1]}, {"max", kind.jitter_ms[2]}}},
-            {"down", direction(kind.down_mbps)},
-            {"up", direction(kind.up_mbps)}};
+  Json link{
+      {"covered", kind.covered},
+      {"rtt_ms", span(kind.rtt_ms)},
+      {"jitter_ms", {{"median", kind.jitter_ms[0]}, {"p99", kind.jitter_ms[1]}, {"max", kind.jitter_ms[2]}}},
+      {"down", direction(kind.down_mbps)},
+      {"up", direction(kind.up_mbps)}};
   link.update(Json::parse(kind.extras));
   if (dice.chance(0.12)) {
     link["breaks"].push_back({{"every_s", dice.between(6, 15)},

@@ -41,9 +41,11 @@ std::filesystem::path scenario_file(const SearchOptions& options, std::uint64_t 
   const auto keep = [&](const std::string& text) {
     if (options.folder.empty()) return;
     std::ofstream file(scenario_file(options, seed));
-    if (!(file << text << std::flush)) throw std::runtime_error("cannot write " + scenario_file(options, seed).string());
+    if (!(file << text << std::flush))
+      throw std::runtime_error("cannot write " + scenario_file(options, seed).string());
   };
-  const std::string failures = describe_failures(run_search_seed(seed, options.real_quic, keep), options.safety_only);
+  const std::string failures =
+      describe_failures(run_search_seed(seed, options.real_quic, keep), options.safety_only);
   std::fputs(failures.c_str(), stderr);
   _exit(failures.empty() ? 0 : 1);
 } catch (const std::exception& error) {
@@ -70,9 +72,11 @@ bool report_child(const SearchOptions& options, const Child& child, int status, 
     if (!options.folder.empty()) std::filesystem::remove(scenario_file(options, child.seed));
     return false;
   }
-  const std::string replay = options.folder.empty() ? fmt::format("search --first {} --seeds 1 --write .", child.seed)
-                                                    : "sim " + scenario_file(options, child.seed).string();
-  out << fmt::format("seed {} fails; replay: holdfast {}{}\n{}", child.seed, replay, options.real_quic ? " --quic" : "", output);
+  const std::string replay = options.folder.empty()
+                                 ? fmt::format("search --first {} --seeds 1 --write .", child.seed)
+                                 : "sim " + scenario_file(options, child.seed).string();
+  out << fmt::format("seed {} fails; replay: holdfast {}{}\n{}", child.seed, replay,
+                     options.real_quic ? " --quic" : "", output);
   if (WIFSIGNALED(status)) out << "  crash: " << sigdescr_np(WTERMSIG(status)) << '\n';
   out.flush();
   return true;
@@ -80,7 +84,8 @@ bool report_child(const SearchOptions& options, const Child& child, int status, 
 
 }  // namespace
 
-Report run_search_seed(std::uint64_t seed, bool real_quic, const std::function<void(const std::string&)>& before_run) {
+Report run_search_seed(std::uint64_t seed, bool real_quic,
+                       const std::function<void(const std::string&)>& before_run) {
   search::Dice dice{Random(seed).fork(0)};
   search::Json json = search::random_fleet(dice, seed);
   search::add_random_events(dice, json);

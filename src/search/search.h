@@ -21,13 +21,15 @@ struct SearchOptions {
 
 // Runs one seed. `before_run` is handed the text of each scenario before it runs: a seed that aims an event
 // runs twice.
-Report run_search_seed(std::uint64_t seed, bool real_quic, const std::function<void(const std::string&)>& before_run);
+Report run_search_seed(std::uint64_t seed, bool real_quic,
+                       const std::function<void(const std::string&)>& before_run);
 
 // One line for each check that fails; empty if none does.
 std::string describe_failures(const Report& report, bool safety_only);
 
 // Runs each seed in a process of its own, so that a crash or a hang is a finding like any other. Prints each
-// failure with the command that replays it, and returns how many seeds failed. Call it with no other thread running.
+// failure with the command that replays it, and returns how many seeds failed. Call it with no other thread
+// running.
 std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out);
 
 }  // namespace holdfast
