@@ -22,8 +22,8 @@ PacketCodec::PacketCodec(const Secret& own, const Secret& peer, ByteView peer_id
                          std::uint64_t packets_per_key)
     : packets_per_key_(packets_per_key),
       peer_id_size_(peer_id.size()),
-      own_header_key_(own),
-      peer_header_key_(peer),
+      own_header_key_(make_header_key(own)),
+      peer_header_key_(make_header_key(peer)),
       own_key_(own),
       peer_key_(peer),
       next_peer_key_(peer_key_.next()) {
@@ -51,7 +51,7 @@ ByteView PacketCodec::seal(ByteView payload, PacketBuffer& buffer) {
   const ByteView header(buffer.data(), digits + size);
   own_key_.seal(number, header, payload, digits + size);
 
-  const HeaderKey::Mask mask = own_header_key_.mask(digits + kMaxNumberBytes);
+  const AesBlock mask = own_header_key_.encrypt(digits + kMaxNumberBytes);
   buffer[0] ^= mask[0] & kMaskedBits;
   for (std::size_t i = 0; i < size; ++i) digits[i] ^= mask[1 + i];
   return ByteView(buffer).first(header.size() + payload.size() + kTagBytes);
@@ -61,9 +61,9 @@ std::optional<PacketCodec::Opened> PacketCodec::open(ByteView packet, const Rece
                                                      ReceiveBuffer& buffer) {
   constexpr std::size_t kNumberStart = 1 + kServerIdBytes;
   std::array<std::uint8_t, kNumberStart + kMaxNumberBytes> header{};
-  if (packet.size() < header.size() + kSampleBytes || packet.size() > buffer.size()) return std::nullopt;
+  if (packet.size() < header.size() + sizeof(AesBlock) || packet.size() > buffer.size()) return std::nullopt;
   std::copy_n(packet.begin(), header.size(), header.begin());
-  const HeaderKey::Mask mask = peer_header_key_.mask(&packet[header.size()]);
+  const AesBlock mask = peer_header_key_.encrypt(&packet[header.size()]);
   header[0] ^= mask[0] & kMaskedBits;
   const std::size_t size = (header[0] & kNumberSizeBits) + 1;
   std::uint64_t low_bits = 0;

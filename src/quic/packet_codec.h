@@ -44,8 +44,8 @@ class PacketCodec {
   bool peer_phase_ = false;
   std::uint8_t peer_id_size_;
   std::array<std::uint8_t, 20> peer_id_{};
-  HeaderKey own_header_key_;
-  HeaderKey peer_header_key_;
+  AesBlockCipher own_header_key_;
+  AesBlockCipher peer_header_key_;
   PayloadKey own_key_;
   PayloadKey peer_key_;
   PayloadKey next_peer_key_;  // made beforehand, so that the time to reject a forgery tells nothing
