@@ -47,6 +47,7 @@ void judge_releases(const Watch& watch, const Trace& trace, Findings& findings) 
 SpanSet key_entitlement(const Watch& watch) {
   const Duration error = watch.evidence.clock_error;
   std::vector<TimeSpan> spans;
+  spans.reserve(watch.waits.size());
   for (const Wait& wait : watch.waits) {
     spans.push_back({wait.span.from - error, wait.span.until + error + 1us});
   }

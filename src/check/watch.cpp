@@ -261,7 +261,7 @@ Duration Watch::join_bound(TimeSpan span) const {
   const Frame& frame = evidence.stream.frames[key->frame];
   const double bits = 8.0 * (key->is_join_key ? frame.join_key_bytes : frame.bytes);
   return kJoinBase + kJoinRoundTrips * evidence.world.round_trip(&note, key->relay) +
-         (mbps > 0 ? from_seconds(bits / (mbps * 1e6)) : Duration{});
+         from_seconds(bits / std::max(mbps * 1e6, 1.0));
 }
 
 TrueTime Watch::first_refusal(TimeSpan span) const {

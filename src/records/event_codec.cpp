@@ -141,7 +141,7 @@ bool EventReader::next(StampedEvent& out) {
     fail("an unknown kind or field");
   }
   const std::uint64_t time = static_cast<std::uint64_t>(context_.time.count()) + unzigzag(take_varint());
-  if (time >= static_cast<std::uint64_t>(kForever.count())) {
+  if (time >= static_cast<std::uint64_t>(kLatestTime.count())) {
     fail("a time out of range");
   }
   context_.time = TrueTime{time};

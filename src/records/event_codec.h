@@ -14,6 +14,8 @@ inline constexpr std::uint32_t kRecordVersion = 1;
 inline constexpr std::size_t kLogBlockBytes = std::size_t{256} << 10;
 inline constexpr std::size_t kLogHeaderBytes = 20;
 inline constexpr std::size_t kMaxEncodedEventBytes = 160;
+// Over 2,000 years, and small enough that sums of times cannot overflow.
+inline constexpr TrueTime kLatestTime{std::int64_t{1} << 56};
 
 struct StampedEvent {
   TrueTime at{};

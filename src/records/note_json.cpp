@@ -108,7 +108,7 @@ std::size_t index_of(const auto& known, const Json& name) {
 }
 
 template <typename Value>
-Json encode(Value value) {
+Json encode(const Value& value) {
   if constexpr (std::is_same_v<Value, Duration>) {
     return value >= kForever ? Json(nullptr) : Json(value.count());
   } else if constexpr (std::is_same_v<Value, ViewerId>) {
@@ -125,7 +125,8 @@ Json encode(Value value) {
     return list;
   } else {
     Json object;
-    fields(value, [&](const char* name, const auto& member) { object[name] = encode(member); });
+    Value copy = value;  // fields() serves reading too, so it takes no const
+    fields(copy, [&](const char* name, const auto& member) { object[name] = encode(member); });
     return object;
   }
 }
@@ -133,7 +134,10 @@ Json encode(Value value) {
 template <typename Value>
 void decode(const Json& json, Value& value) {
   if constexpr (std::is_same_v<Value, Duration>) {
-    value = json.is_null() ? kForever : std::clamp(Duration{json.get<std::int64_t>()}, -kForever, kForever);
+    value = json.is_null() ? kForever : Duration{json.get<std::int64_t>()};
+    if (!json.is_null() && (value < -kLatestTime || value > kLatestTime)) {
+      throw std::runtime_error(fmt::format("the time {} is out of range", json.dump()));
+    }
   } else if constexpr (std::is_same_v<Value, ViewerId>) {
     value = ViewerId{std::stoull(json.get<std::string>(), nullptr, 16)};
   } else if constexpr (requires { names(value); }) {

@@ -13,3 +13,4 @@ endfunction()
 add_custom_target(fuzzers)
 
 holdfast_fuzzer(ticket holdfast_access)
+holdfast_fuzzer(records holdfast_check)
