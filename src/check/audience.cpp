@@ -48,7 +48,7 @@ void Audience::count(const Watch& watch, const SpanSet& entitled) {
     return;
   }
   const RunStartNote& start = *evidence_->world.start;
-  if (!start.refusals_required && !watch.refusals.empty()) {
+  if (!start.refusals_required && !start.refusals_optional && !watch.refusals.empty()) {
     findings_.add(Check::kJoin, watch.refusals.front(), "{} was refused, and the scenario allows no refusal",
                   watch.subject.name);
   }

@@ -34,6 +34,7 @@ struct RunStartNote {
   std::vector<TimeSpan> key_free;
   bool refusals_required = false;
   std::vector<AdmissionFloor> min_admitted;
+  bool refusals_optional = false;  // the scenario says nothing of them
 };
 
 // Later events are left out of the checks and the figures.

@@ -175,6 +175,8 @@ TEST_F(Timing, RefusalsFollowTheScenario) {
   EXPECT_THAT(failing(), fails());
   start.refusals_required = false;
   EXPECT_THAT(failing(), fails("join"));
+  start.refusals_optional = true;
+  EXPECT_THAT(failing(), fails());
 }
 
 TEST_F(Timing, AViewerThatNeverStartedFails) {
