@@ -14,3 +14,6 @@ add_custom_target(fuzzers)
 
 holdfast_fuzzer(ticket holdfast_access)
 holdfast_fuzzer(records holdfast_check)
+holdfast_fuzzer(contact holdfast_net)
+holdfast_fuzzer(quic_server holdfast_quic)
+holdfast_fuzzer(quic_session holdfast_quic)

@@ -1,0 +1,215 @@
+#include "quic/server_session.h"
+
+#include <gmock/gmock.h>
+
+#include "net/addresses.h"
+#include "quic/varint.h"
+
+namespace holdfast::quic {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Secret kClientSecret = {1};
+constexpr Secret kServerSecret = {2};
+constexpr std::array<std::uint8_t, kServerIdBytes> kId{};
+constexpr Address kHome = loopback_address(1);
+constexpr Address kElsewhere = loopback_address(2);
+
+Bytes from_hex(std::string_view text) {
+  Bytes bytes;
+  for (; !text.empty(); text.remove_prefix(2))
+    bytes.push_back(std::stoi(std::string(text.substr(0, 2)), {}, 16));
+  return bytes;
+}
+
+Bytes stream_frame(std::uint64_t offset, ByteView data, std::uint8_t flags = 0) {
+  Bytes frame = {static_cast<std::uint8_t>(kStreamFrame | kStreamOffsetBit | flags), kRequestStream};
+  append_varint(frame, offset);
+  frame.insert(frame.end(), data.begin(), data.end());
+  return frame;
+}
+
+// Plays a client that holds the keys, and so can say anything.
+class ServerSessionTest : public testing::Test, PacketSink {
+ protected:
+  struct Sent {
+    Address to;
+    Bytes frames;
+  };
+
+  ServerSessionTest() { restart(); }
+
+  void restart(std::uint64_t packets_per_client_key = 1000) {
+    client.emplace(kClientSecret, kServerSecret, kId, packets_per_client_key);
+    session.emplace(now, static_cast<PacketSink&>(*this), kHome,
+                    PacketCodec(kServerSecret, kClientSecret, kId, 1000));
+    heard = {};
+    sent.clear();
+  }
+
+  Bytes seal(const Bytes& frames) {
+    PacketBuffer buffer;
+    const ByteView packet = client->seal(frames, buffer);
+    return {packet.begin(), packet.end()};
+  }
+
+  void say(const Bytes& frames, const Address& from = kHome) {
+    session->read(now, from, seal(frames), inbox);
+  }
+
+  void open() {
+    say(stream_frame(0, connect_request("a", "/watch")));
+    ASSERT_TRUE(session->take_request());
+    session->respond(now, kStatusOk);
+  }
+
+  Instant now;
+  std::optional<PacketCodec> client;
+  std::optional<ServerSession> session;
+  ReceivedPackets heard;
+  ByteList inbox;
+  std::vector<Sent> sent;
+
+ private:
+  void send_packet(const Address& to, ByteView packet) override {
+    ReceiveBuffer buffer;
+    const auto opened = client->open(packet, heard, buffer);
+    ASSERT_TRUE(opened);
+    heard.add(now, opened->number);
+    sent.push_back({to, Bytes(opened->payload.begin(), opened->payload.end())});
+  }
+};
+
+TEST_F(ServerSessionTest, MalformedFramesEndIt) {
+  for (const char* frames : {"3105000000", "1e00", "070100", "2000", "0205000006", "0200003f00", "1a0102",
+                             "180000140000", "0a003f00", "0209000000", "08000000", "080001020100"}) {
+    restart();
+    say(from_hex(frames));
+    EXPECT_TRUE(session->failed()) << frames;
+    session->close();
+    EXPECT_THAT(sent.back().frames, ElementsAre(kApplicationCloseFrame, 0x41, 0x01, 0));
+  }
+}
+
+TEST_F(ServerSessionTest, FramesThatDoNotMatterAreSkipped) {
+  say(
+      from_hex("000000"
+               "01"
+               "100511030512051305140515030516051705"
+               "18010001aa00112233445566778899aabbccddeeff"
+               "1900"
+               "060001aa"
+               "0a0201aa"
+               "0402000005060031020107"
+               "300042"));
+  EXPECT_FALSE(session->ended());
+  ASSERT_EQ(inbox.size(), 1U);
+  EXPECT_THAT(inbox[0], ElementsAre(0x42));
+}
+
+TEST_F(ServerSessionTest, EndsWithItsStream) {
+  for (const Bytes& ending :
+       {stream_frame(500, {}, kStreamFinBit), from_hex("04000000"), from_hex("050000")}) {
+    restart();
+    open();
+    say(ending);
+    EXPECT_TRUE(session->ended());
+    EXPECT_FALSE(session->failed());
+  }
+}
+
+TEST_F(ServerSessionTest, ARequestOutOfOrderIsNotAcknowledgedUntilItFits) {
+  const Bytes request = connect_request("a", "/watch?ticket=b");
+  const Bytes tail = stream_frame(10, ByteView(request).subspan(10));
+  say(tail);
+  session->service(now + 1s);
+  EXPECT_THAT(sent, IsEmpty());
+  say(stream_frame(0, ByteView(request).first(15)));
+  say(tail);
+  EXPECT_EQ(session->take_request().value().path, "/watch?ticket=b");
+}
+
+TEST_F(ServerSessionTest, AReplayedPacketIsReadOnce) {
+  const Bytes packet = seal(from_hex("300042"));
+  for (int i = 0; i < 200; ++i) {
+    session->read(now, kElsewhere, packet, inbox);
+    say(from_hex("0100"));
+  }
+  EXPECT_EQ(inbox.size(), 1U);
+}
+
+TEST_F(ServerSessionTest, TheStreamMovesOnlyToAnAddressThatAnswers) {
+  say(from_hex("0100"), kElsewhere);
+  ASSERT_EQ(sent.size(), 1U);
+  Sent challenge = sent[0];
+  EXPECT_EQ(challenge.to, kElsewhere);
+  ASSERT_EQ(challenge.frames.size(), 1 + kPathTokenBytes);
+  say(from_hex("1b0000000000000000"), kElsewhere);
+  session->send_datagram(now, Bytes{1}, {});
+  EXPECT_EQ(sent.back().to, kHome);
+
+  challenge.frames[0] = kPathResponseFrame;
+  say(challenge.frames, kElsewhere);
+  session->send_datagram(now, Bytes{1}, {});
+  EXPECT_EQ(sent.back().to, kElsewhere);
+}
+
+TEST_F(ServerSessionTest, AnswersOneChallengeAPacket) {
+  say(from_hex("1a01020304050607081a0102030405060709"), kElsewhere);
+  ASSERT_EQ(sent.size(), 1U);
+  EXPECT_EQ(sent[0].frames, from_hex("1b0102030405060708000000000000000000"));
+}
+
+TEST_F(ServerSessionTest, AcknowledgesABareAckWithTheNextDatagram) {
+  session->send_datagram(now, Bytes{1}, {});
+  say(from_hex("0200000000"));
+  EXPECT_GT(session->deadline(), now + 1s);
+  session->send_datagram(now + 80us, Bytes{2}, {});
+  EXPECT_EQ(sent.back().frames, from_hex("02000a0000300002"));
+}
+
+TEST_F(ServerSessionTest, RepeatsItsGreetingUntilItIsAcknowledged) {
+  session->confirm_handshake(now);
+  for (int i = 0; i < 4; ++i) session->service(now = session->deadline());
+  EXPECT_EQ(sent.size(), 5U);
+  say(from_hex("0203000000"));
+  EXPECT_EQ(session->deadline(), now + kIdleTimeout);
+}
+
+TEST_F(ServerSessionTest, FollowsTheClientsKeyUpdates) {
+  restart(10);
+  for (std::uint64_t i = 0; i < 100; ++i) {
+    say(from_hex("300042"));
+    session->send_datagram(now, Bytes{1}, {});
+    client->on_acked(i);
+  }
+  EXPECT_EQ(inbox.size(), 100U);
+  EXPECT_EQ(sent.size(), 100U);
+}
+
+TEST(ReceivedPackets, AcksNameTheNewestRunsThatFit) {
+  ReceivedPackets received;
+  for (const std::uint64_t number : {1, 3, 4, 9, 7, 10, 11}) received.add({}, number);
+  const auto ack = [&](std::size_t room) {
+    Bytes frames;
+    received.append_ack({}, room, frames);
+    return frames;
+  };
+  EXPECT_EQ(ack(30), from_hex("020b00020200000101"));
+  EXPECT_EQ(ack(8), from_hex("020b0001020000"));
+  EXPECT_THAT(ack(4), IsEmpty());
+}
+
+TEST(ReceivedPackets, ExpandsNumbersAcrossAWrap) {
+  ReceivedPackets received;
+  received.add({}, 0x1fffe);
+  EXPECT_EQ(received.expand(0x01, 1), 0x20001U);
+  EXPECT_EQ(received.expand(0xfff0, 2), 0x1fff0U);
+  received.add({}, 0x20001);
+  EXPECT_EQ(received.expand(0xff, 1), 0x1ffffU);
+}
+
+}  // namespace
+}  // namespace holdfast::quic
