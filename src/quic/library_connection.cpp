@@ -103,11 +103,11 @@ void LibraryConnection::close(Instant now) {
   if (std::ranges::count(kSilentEnds, error_) > 0) return;
   CloseError error{};
   if (error_ == NGTCP2_ERR_CRYPTO) {
-    set_tls_error(&error, ngtcp2_conn_get_tls_alert(handle()), nullptr, 0);
+    kSetTlsError(&error, ngtcp2_conn_get_tls_alert(handle()), nullptr, 0);
   } else if (error_ < 0) {
-    set_library_error(&error, error_, nullptr, 0);
+    kSetLibraryError(&error, error_, nullptr, 0);
   } else {
-    set_application_error(&error, kHttpNoError, nullptr, 0);
+    kSetApplicationError(&error, kHttpNoError, nullptr, 0);
   }
   PacketBuffer buffer;
   emit(buffer, ngtcp2_conn_write_connection_close(handle(), nullptr, nullptr, buffer.data(), buffer.size(),

@@ -14,9 +14,9 @@ namespace holdfast::quic {
 
 using EncryptionLevel = ngtcp2_crypto_level;
 using CloseError = ngtcp2_connection_close_error;
-inline constexpr auto set_library_error = ngtcp2_connection_close_error_set_transport_error_liberr;
-inline constexpr auto set_tls_error = ngtcp2_connection_close_error_set_transport_error_tls_alert;
-inline constexpr auto set_application_error = ngtcp2_connection_close_error_set_application_error;
+inline constexpr auto kSetLibraryError = ngtcp2_connection_close_error_set_transport_error_liberr;
+inline constexpr auto kSetTlsError = ngtcp2_connection_close_error_set_transport_error_tls_alert;
+inline constexpr auto kSetApplicationError = ngtcp2_connection_close_error_set_application_error;
 
 // A packet of datagrams alone sets no probe timer, so a window that is lost whole stays full for ever.
 inline constexpr bool kDatagramsArmProbeTimer = false;
@@ -43,9 +43,9 @@ inline void set_original_id(ngtcp2_transport_params& parameters, const ngtcp2_ci
 
 using EncryptionLevel = ngtcp2_encryption_level;
 using CloseError = ngtcp2_ccerr;
-inline constexpr auto set_library_error = ngtcp2_ccerr_set_liberr;
-inline constexpr auto set_tls_error = ngtcp2_ccerr_set_tls_alert;
-inline constexpr auto set_application_error = ngtcp2_ccerr_set_application_error;
+inline constexpr auto kSetLibraryError = ngtcp2_ccerr_set_liberr;
+inline constexpr auto kSetTlsError = ngtcp2_ccerr_set_tls_alert;
+inline constexpr auto kSetApplicationError = ngtcp2_ccerr_set_application_error;
 
 inline constexpr bool kDatagramsArmProbeTimer = true;
 

@@ -90,8 +90,7 @@ void ServerConnection::read(Instant now, const Address& from, ByteView packet, B
   opening_->read(now, packet);
   if (const auto secrets = opening_->handshake.secrets(); secrets && !session_) {
     const ByteView peer_id(opening_->peer_id.data, opening_->peer_id.datalen);
-    session_.emplace(now, opening_->sink, from,
-                     PacketCodec(secrets->server, secrets->client, peer_id, opening_->packets_per_key));
+    session_.emplace(now, opening_->sink, from, peer_id, *secrets, opening_->packets_per_key);
   }
   if (!session_ || !opening_->handshake.established() || opening_->handshake.failed()) return;
   const ByteList early = std::move(opening_->early_packets);

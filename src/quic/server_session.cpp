@@ -36,8 +36,12 @@ void append_stream(Bytes& frames, std::uint64_t stream, ByteView bytes, bool end
 
 }  // namespace
 
-ServerSession::ServerSession(Instant now, PacketSink& sink, const Address& peer, PacketCodec codec)
-    : sink_(sink), peer_(peer), heard_at_(now), codec_(std::move(codec)) {}
+ServerSession::ServerSession(Instant now, PacketSink& sink, const Address& peer, ByteView peer_id,
+                             const TrafficSecrets& secrets, std::uint64_t packets_per_key)
+    : sink_(sink),
+      peer_(peer),
+      heard_at_(now),
+      codec_(secrets.server, secrets.client, peer_id, packets_per_key) {}
 
 void ServerSession::confirm_handshake(Instant now) {
   confirmed_ = true;

@@ -17,7 +17,8 @@ namespace holdfast::quic {
 // greeting (SETTINGS, HANDSHAKE_DONE and the response), which fits one packet and is repeated whole.
 class ServerSession {
  public:
-  ServerSession(Instant now, PacketSink& sink, const Address& peer, PacketCodec codec);
+  ServerSession(Instant now, PacketSink& sink, const Address& peer, ByteView peer_id,
+                const TrafficSecrets& secrets, std::uint64_t packets_per_key);
 
   // The client's Finished has come. Packets may be read only after this.
   void confirm_handshake(Instant now);

@@ -20,7 +20,7 @@ void converse(ByteView input) {
   Sink sink;
   Instant now;
   PacketCodec client({1}, {2}, ByteView(kLongestId).first(kServerIdBytes), 3);
-  ServerSession session(now, sink, {}, PacketCodec({2}, {1}, kLongestId, 3));
+  ServerSession session(now, sink, {}, kLongestId, {.client = {1}, .server = {2}}, 3);
   session.confirm_handshake(now);
   // Each packet is a byte of choices, a byte of length, and its frames.
   while (input.size() >= 4) {

@@ -43,8 +43,8 @@ class ServerSessionTest : public testing::Test, PacketSink {
 
   void restart(std::uint64_t packets_per_client_key = 1000) {
     client.emplace(kClientSecret, kServerSecret, kId, packets_per_client_key);
-    session.emplace(now, static_cast<PacketSink&>(*this), kHome,
-                    PacketCodec(kServerSecret, kClientSecret, kId, 1000));
+    session.emplace(now, static_cast<PacketSink&>(*this), kHome, kId,
+                    TrafficSecrets{kClientSecret, kServerSecret}, 1000);
     heard = {};
     sent.clear();
   }
