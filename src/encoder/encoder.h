@@ -14,7 +14,7 @@ namespace holdfast {
 struct EncoderConfig {
   std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
   std::string stream = "lecture";
-  double max_mbps = 6;  // captures are skipped to stay under it
+  double max_mbps = 8;  // captures are skipped to stay under it
 };
 
 struct ChildStatus {

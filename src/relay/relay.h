@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct RelayConfig {
 struct RelayStatus {
   bool attached = false;  // has a session, and has heard its parent lately
   bool draining = false;
+  std::optional<RefusalReason> rejection;  // why the root will not have it
   RelayId parent = kRoot;
   SourceState source{};
   Duration common_age{};
@@ -31,6 +33,8 @@ struct RelayStatus {
   Load fleet;
   std::uint32_t children = 0;
   std::uint32_t connections = 0;
+  double stream_cap_mbps = 0;      // zero until the root has told it
+  std::uint64_t stream_bytes = 0;  // of all frames received
   std::uint64_t redirects = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t repair_bytes = 0;

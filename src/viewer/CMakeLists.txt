@@ -1,1 +1,1 @@
-holdfast_library(holdfast_base)
+holdfast_library(holdfast_repair)

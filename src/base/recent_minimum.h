@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace holdfast {
+
+// The least sample of the last 5 to 10 seconds of samples, so that it follows clock drift and route changes.
+class RecentMinimum {
+ public:
+  void add(Instant now, Duration sample) {
+    if (now - half_began_ > 5s) {
+      previous_ = current_;
+      current_ = sample;
+      half_began_ = now;
+    }
+    current_ = std::min(current_, sample);
+  }
+
+  [[nodiscard]] bool empty() const { return current_ == Duration::max(); }
+  [[nodiscard]] Duration value() const { return std::min(previous_, current_); }
+
+ private:
+  Duration previous_ = Duration::max();
+  Duration current_ = Duration::max();
+  Instant half_began_ = kLongAgo;
+};
+
+}  // namespace holdfast

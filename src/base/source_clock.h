@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/recent_minimum.h"
+
+namespace holdfast {
+
+// Time since the encoder's epoch began, on the encoder's clock.
+using SourceTime = Duration;
+
+// Follows the encoder's clock from the readings that arrive, so it runs behind by the quickest path's delay.
+class SourceClock {
+ public:
+  void observe(Instant now, SourceTime reading) { offset_.add(now, now.time_since_epoch() - reading); }
+
+  [[nodiscard]] SourceTime at(Instant now) const {
+    return offset_.empty() ? SourceTime{} : now.time_since_epoch() - offset_.value();
+  }
+
+ private:
+  RecentMinimum offset_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "codec/source.h"
+#include "encoder/tree_shape.h"
+#include "wire/frame.h"
+
+namespace holdfast {
+
+struct Plan {
+  EncodeRequest request;
+  std::uint8_t level = 0;
+};
+
+// Chooses each frame's reference and slot. Its choices bear on cost and smoothness; safety is the gate's.
+class ReferencePlanner {
+ public:
+  explicit ReferencePlanner(Strides strides);
+
+  void set_shape(Strides strides);
+  // Every capture, encoded or not.
+  void on_capture(const Capture& capture);
+  Plan plan_shared_key(const Capture& capture);
+  Plan plan(const Capture& capture, bool anchor_wanted);
+
+  // Joiners hold nothing older than this, so no anchor may reach behind it.
+  void on_join_key(FrameId spine) { newest_join_key_ = spine; }
+  // The spine frames in the slots that could become the common frame, oldest first.
+  [[nodiscard]] std::vector<FrameId> candidates() const;
+  void pin(FrameId common);
+
+  [[nodiscard]] FrameId pinned() const { return pinned_; }
+  [[nodiscard]] std::uint64_t period() const { return strides_.front(); }
+  [[nodiscard]] std::uint32_t references_kept() const;
+
+ private:
+  static constexpr std::uint8_t kSpineSlots = kSlotCount - (kDeepestLevel - 1);
+
+  struct Reference {
+    FrameId id{};
+    std::uint8_t slot = 0;
+    std::uint64_t change_before =
+        0;  // the running total, so that a difference bounds the cost of reaching back
+  };
+
+  std::size_t level_for(const Capture& capture);
+  Plan plan_spine(const Capture& capture, bool anchor_wanted);
+  Plan plan_inner(const Capture& capture, std::size_t level);
+  [[nodiscard]] bool can_anchor(FrameId id) const;
+  [[nodiscard]] std::uint8_t free_spine_slot() const;
+
+  Strides strides_;
+  std::vector<Reference> spine_;  // the pinned frame, if any, then the candidates
+  std::array<Reference, kDeepestLevel>
+      newest_{};  // for each level, the newest frame at it or nearer the spine
+  FrameId pinned_{};
+  FrameId newest_anchor_{};
+  FrameId newest_join_key_{};
+  std::uint64_t total_change_ = 0;
+  double usual_change_ = 0;
+  bool large_change_ = false;
+  double spare_steps_ = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+
+#include "fleet/directory.h"
+#include "fleet/envelope.h"
+#include "fleet/frame_cache.h"
+#include "repair/sender.h"
+
+namespace holdfast {
+
+// A parent's side of one session: feeds the child every frame, and keeps its newest report.
+class Child final : private PieceSink {
+ public:
+  Child(Instant now, SessionId session, const Address& address, wire::Attach attach, ServerPort& port);
+
+  [[nodiscard]] wire::Grant grant(Instant now, RelayId parent, Epoch epoch) const;
+  // False if the report is not the newest.
+  bool on_report(Instant now, const wire::Report& report, const FrameCache& cache);
+  void on_receipt(Instant now, const wire::Receipt& receipt);
+  void on_vacancy(const wire::Vacancy& vacancy) { offer_ = vacancy.offer; }
+  void on_frame(const SharedFrame& frame, const FrameCache& cache);
+
+  void poll(Instant now, const wire::Bulletin& bulletin, Directory& directory);
+  [[nodiscard]] Instant deadline() const;
+  void send(ByteView head, ByteView body) override;
+
+  [[nodiscard]] SessionId session() const { return session_; }
+  [[nodiscard]] const Address& address() const { return address_; }
+  [[nodiscard]] const wire::Attach& attach() const { return attach_; }
+  [[nodiscard]] const std::optional<wire::Report>& report() const { return report_; }
+  // An upper bound on the time since the newest report was sent.
+  [[nodiscard]] Duration report_age(Instant now) const;
+  [[nodiscard]] Instant lease_end() const;
+  [[nodiscard]] bool is_responsive(Instant now) const;
+  [[nodiscard]] wire::Requests requests(Instant now) const;
+  [[nodiscard]] const wire::Offer& offer() const { return offer_; }
+  [[nodiscard]] const Path& path() const { return sender_.path(); }
+  [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
+
+  // The relays in its subtree, with those sent to it that no report shows yet.
+  [[nodiscard]] std::uint32_t subtree_size() const;
+  void note_referral(Instant now);
+
+ private:
+  void on_burst(const CutFrame& /*frame*/, std::size_t /*bytes*/, bool /*is_repair*/) override {}
+  // False if a later message has been heard.
+  bool on_stamps(Instant now, Duration stamp, Duration echo);
+  [[nodiscard]] Duration stamp(Instant now) const { return now - granted_at_; }
+
+  SessionId session_;
+  Address address_;
+  wire::Attach attach_;
+  ServerPort& port_;
+  Sender sender_;
+  Instant granted_at_;
+  Duration its_stamp_{};
+  Instant echoed_at_;  // when the newest of our stamps that it has returned was sent
+  std::optional<wire::Report> report_;
+  wire::Requests requests_;
+  Instant requests_at_ = kLongAgo;
+  wire::Offer offer_;
+  Instant next_beacon_at_ = kNever;
+  std::uint32_t beacons_ = 0;
+  std::uint32_t expected_size_ = 1;
+  Instant referred_at_ = kLongAgo;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace holdfast

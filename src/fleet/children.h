@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+
+#include "base/event.h"
+#include "fleet/placement.h"
+
+namespace holdfast {
+
+// What the children's reports add up to.
+struct Tally {
+  wire::Holdings holdings;
+  std::vector<const Child*> cited;
+  bool skipped_some = false;
+};
+
+// The parent's part, for the root and for any relay: grants sessions, feeds them and merges their reports.
+class Children {
+ public:
+  Children(RelayId self, std::string stream, Random random, const FrameCache& cache, Directory& directory,
+           ServerPort& port, Recorder& recorder);
+
+  // Returns true if it was a new report.
+  bool on_message(Instant now, const Address& from, const Envelope& envelope);
+  void on_frame(const SharedFrame& frame);
+  void broadcast(ByteView message);
+  void poll(Instant now, const wire::Bulletin& bulletin);
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+
+  void set_accepting(bool accepting) { accepting_ = accepting; }
+  void dismiss_all(bool handover);
+
+  // Merges `own` with every report that, like its slowest member, is no more than `lag_limit` behind.
+  [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const;
+  void record_citations(const Tally& tally) const;
+
+  [[nodiscard]] Load load(Instant now) const;
+  [[nodiscard]] Duration longest_round_trip() const;
+  // Adds the children's requests to `own`, except those for a key that is already on its way to them.
+  [[nodiscard]] wire::Requests requests(Instant now, wire::Requests own) const;
+  // `own` or a child's offer, drawn in proportion to the free seats.
+  wire::Offer pick_vacancy(Instant now, wire::Offer own);
+  [[nodiscard]] const ChildList& list() const { return children_; }
+  // Bytes sent since the last call.
+  std::uint64_t take_sent_bytes();
+
+ private:
+  void on_attach(Instant now, const Address& from, const wire::Attach& attach);
+  void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
+  void dismiss(const Child& child, bool handover);
+
+  RelayId self_;
+  std::string stream_;
+  Random random_;
+  const FrameCache& cache_;
+  Directory& directory_;
+  ServerPort& port_;
+  Recorder& recorder_;
+  ChildList children_;
+  bool accepting_ = true;
+  Instant deadline_ = kNever;
+  Instant next_tidy_at_ = kLongAgo;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "repair/cut_frame.h"
+
+namespace holdfast {
+
+// The recent frames of one epoch, in the order of their ids, and its newest key.
+class FrameCache {
+ public:
+  static constexpr Duration kSpineKept = 30s;
+  static constexpr Duration kInnerKept = 2500ms;
+  static constexpr std::size_t kMaxSpineBytes = std::size_t{64} << 20;
+
+  explicit FrameCache(Epoch epoch = {}) : epoch_(epoch) {}
+
+  void add(const SharedFrame& frame);
+  [[nodiscard]] bool has(const wire::FrameTag& tag) const;
+
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] const std::deque<SharedFrame>& spine() const { return spine_; }
+  [[nodiscard]] const std::deque<SharedFrame>& inner() const { return inner_; }
+  [[nodiscard]] const SharedFrame& newest_key() const { return newest_key_; }
+  [[nodiscard]] FrameId newest_key_id() const { return newest_key_ ? newest_key_->header().id : FrameId{}; }
+  [[nodiscard]] FrameId newest() const { return newest_; }
+  [[nodiscard]] SourceTime newest_captured() const { return newest_captured_; }
+  [[nodiscard]] std::size_t mean_spine_bytes() const {
+    return spine_.empty() ? 0 : spine_bytes_ / spine_.size();
+  }
+
+  // The age of the first frame, or spine frame, after `id`. Zero if there is none.
+  [[nodiscard]] Duration trail(FrameId id, SourceTime now) const;
+  [[nodiscard]] Duration spine_trail(FrameId id, SourceTime now) const;
+  // The age of the first spine frame from `id` on.
+  [[nodiscard]] Duration spine_age(FrameId id, SourceTime now) const;
+
+  // The spine from `common` on, without the frames that an anchor or a shared key has bypassed.
+  [[nodiscard]] std::vector<const FrameHeader*> live_spine(FrameId common) const;
+
+ private:
+  Epoch epoch_;
+  std::deque<SharedFrame> spine_;
+  std::deque<SharedFrame> inner_;
+  SharedFrame newest_key_;
+  std::size_t spine_bytes_ = 0;
+  FrameId newest_{};
+  SourceTime newest_captured_{};
+};
+
+}  // namespace holdfast

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/time.h"
+
+// The fleet's time limits, together because each leaves room for the next.
+namespace holdfast {
+
+inline constexpr Duration kBeaconInterval = 50ms;
+inline constexpr Duration kReportInterval = 105ms;
+// A relay whose parent has confirmed nothing newer than this tells its viewers that it is cut off.
+inline constexpr Duration kCutOffAfter = 500ms;
+// A relay stops counting a member, or a child's report, this far behind: early enough that its own report is
+// still under the root's limit when the next one replaces it.
+inline constexpr Duration kRelayLagLimit = 1350ms;
+inline constexpr Duration kRootLagLimit = 1500ms;
+// A break of 1,300 ms, with a beacon's and a report's wait on each side of it, must not end a session.
+inline constexpr Duration kParentLease = 1700ms;
+inline constexpr Duration kChildLease = 1800ms;
+
+}  // namespace holdfast

@@ -1,0 +1,70 @@
+#include "relay/admission.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kRetryAfter = 3s;
+// A displaced viewer's claim on a seat lasts until it has had time to ask again.
+constexpr Duration kClaimLife = 4500ms;
+constexpr std::size_t kMaxClaims = 1024;
+// Parity, resends and packet headers.
+constexpr double kEgressPerStreamByte = 1.15;
+// What is assumed before the root has told the stream's cap.
+constexpr std::uint32_t kAssumedKbps = 8000;
+
+}  // namespace
+
+Admission::Admission(const RelayConfig& config, const Stream& stream, Directory& directory)
+    : config_(config), stream_(stream), directory_(directory) {}
+
+std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, std::size_t seated) {
+  if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
+  if (hello.has_seat && stream_.is_cut_off(now))
+    return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
+
+  const Load& fleet = stream_.bulletin.fleet;
+  const std::uint32_t reserved = hello.watching ? 0 : fleet.displaced;
+  const bool fleet_has_room = fleet.free_seats > reserved;
+  if (free_seats(seated) > 0 && (reserved == 0 || fleet_has_room)) return std::nullopt;
+
+  wire::Refusal refusal{free_seats(seated) > 0 ? RefusalReason::kSeats : limit().reason, kRetryAfter};
+  // The last few seats are gone before a viewer gets there, and it must not be sent after them for long.
+  const bool chase_is_futile = hello.redirects >= 2 && fleet.free_seats < (fleet.members + fleet.guests) / 50;
+  if (fleet_has_room && !chase_is_futile) refusal.offers = directory_.pick(3, config_.id);
+  return refusal;
+}
+
+void Admission::on_turned_away(Instant now, const wire::Hello& hello) {
+  ++refusals_;
+  std::erase_if(displaced_, [&](const auto& claim) {
+    return claim.first == hello.viewer || now - claim.second > kClaimLife;
+  });
+  if (hello.watching && displaced_.size() < kMaxClaims) displaced_.emplace_back(hello.viewer, now);
+}
+
+std::uint32_t Admission::free_seats(std::size_t seated) const {
+  const std::uint32_t seats = limit().seats;
+  return seated < seats ? seats - static_cast<std::uint32_t>(seated) : 0;
+}
+
+std::uint32_t Admission::displaced(Instant now) const {
+  return static_cast<std::uint32_t>(
+      std::count_if(displaced_.begin(), displaced_.end(),
+                    [&](const auto& claim) { return now - claim.second <= kClaimLife; }));
+}
+
+Admission::Limit Admission::limit() const {
+  if (closed_) return {0, RefusalReason::kSeats};
+  const std::uint32_t kbps = stream_.bulletin.max_kbps == 0 ? kAssumedKbps : stream_.bulletin.max_kbps;
+  const double streams =
+      config_.egress_mbps * 1000 / (kbps * kEgressPerStreamByte) - static_cast<double>(children_);
+  Limit lowest{config_.max_viewers, RefusalReason::kSeats};
+  if (streams < lowest.seats)
+    lowest = {static_cast<std::uint32_t>(std::max(0.0, streams)), RefusalReason::kEgress};
+  if (cpu_seats_ < lowest.seats) lowest = {cpu_seats_, RefusalReason::kCpu};
+  // Sums over the fleet must not overflow.
+  lowest.seats = std::min(lowest.seats, 100'000U);
+  return lowest;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <queue>
+#include <unordered_map>
+
+#include "relay/admission.h"
+#include "relay/membership.h"
+
+namespace holdfast {
+
+// A relay's viewer connections: seats them, hears them, and serves each when it is due.
+class Audience {
+ public:
+  Audience(const RelayConfig& config, Hall& hall, Admission& admission, Membership& membership);
+
+  void on_opened(Instant now, ConnectionId id, Carrier carrier);
+  void on_message(Instant now, ConnectionId id, ByteView message);
+  void on_closed(Instant now, ConnectionId id);
+  // After a new frame, or a change in the Stream.
+  void replan(Instant now);
+  void poll(Instant now);
+  [[nodiscard]] Instant deadline() const;
+
+  // Child relays are served first, and viewers share the rest of the link.
+  void charge_egress(Instant now, std::uint64_t bytes) { egress_.spend(now, static_cast<double>(bytes)); }
+
+  [[nodiscard]] std::span<Seat* const> seats() const { return seats_; }
+  [[nodiscard]] const wire::Requests& requests() const { return requests_; }
+  [[nodiscard]] std::size_t connections() const { return connections_.size(); }
+  [[nodiscard]] std::uint64_t redirects() const { return redirects_; }
+  [[nodiscard]] std::uint64_t dropped_connections() const { return dropped_; }
+
+ private:
+  struct Connection {
+    ConnectionId id;
+    Carrier carrier;
+    Instant heard_at;
+    TokenBucket allowance;
+    bool was_refused = false;
+    std::unique_ptr<Seat> seat;
+    Instant queued_for = kNever;
+  };
+  using Turn = std::pair<Instant, ConnectionId>;
+
+  void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
+  void on_feedback(Instant now, Connection& connection, const wire::Feedback& feedback);
+  void refuse(Instant now, Connection& connection, const wire::Hello& hello, const wire::Refusal& refusal);
+  void after_plan(Instant now, Connection& connection);
+  void queue(Instant now, Connection& connection);
+  void drop(Instant now, Connection& connection, VisitEnd end);
+  void drop_silent(Instant now);
+
+  Hall& hall_;
+  Admission& admission_;
+  Membership& membership_;
+  std::size_t max_unseated_;
+  TokenBucket egress_;
+  std::unordered_map<ConnectionId, Connection> connections_;
+  std::vector<Connection*> seated_;
+  std::vector<Seat*> seats_;                                            // in the same order
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date
+  wire::Requests requests_;
+  Instant next_sweep_at_ = kLongAgo;
+  std::uint64_t redirects_ = 0;
+  std::uint64_t dropped_ = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,149 @@
+#include "relay/feed.h"
+
+#include "base/knob.h"
+
+namespace holdfast {
+namespace {
+
+// Longer than any break after which a viewer is promised no key.
+constexpr Duration kAlwaysReplayed = 3s;
+constexpr Duration kLongestReplay = 2s;
+// A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
+constexpr Duration kSpineRetry = 250ms;
+constexpr Duration kKeyRetry = 2s;
+constexpr Duration kKeyCatchUp = 5s;
+constexpr Duration kSlowKeyRetry = 30s;
+
+// By level: on a link that is falling behind, the frames that fewest others need are left out first.
+constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
+
+}  // namespace
+
+void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender) {
+  const FrameId position = gate.position(stream.cache.epoch());
+  const View view{.now = now,
+                  .source_now = stream.clock.at(now),
+                  .stream = stream,
+                  .gate = gate,
+                  .sender = sender,
+                  .position = position,
+                  .decoded = position == FrameId{} ? FrameId{} : gate.report().decoded};
+  if (key_) finish_key(view);
+  cancel_useless(view);
+  const bool spine_continues = position != FrameId{} && continue_spine(view);
+  add_inner_frames(view);
+  consider_key(view, spine_continues);
+}
+
+void Feed::set_keyed(bool keyed) {
+  keyed_ = keyed;
+  // A key that was begun in an earlier session earns nothing in this one.
+  if (key_) key_started_at_ = kLongAgo;
+  key_ = nullptr;
+}
+
+void Feed::finish_key(const View& view) {
+  const Transfer* transfer = view.sender.find(key_->tag());
+  const bool is_current = key_->header().epoch == view.stream.cache.epoch();
+  if (transfer != nullptr && transfer->is_delivered()) {
+    keyed_ = keyed_ || (is_current && view.gate.report().keys_verified != keys_verified_before_);
+    key_ = nullptr;
+  } else if (transfer == nullptr || !is_current || (keyed_ && view.position >= key_->header().id)) {
+    key_ = nullptr;
+  }
+}
+
+void Feed::cancel_useless(const View& view) {
+  const Duration life = inner_life(view);
+  view.sender.cancel_if([&](const Transfer& transfer) {
+    const FrameHeader& frame = transfer.frame().header();
+    if (&transfer.frame() == key_.get()) return false;
+    if (frame.kind == FrameKind::kJoinKey || frame.epoch != view.stream.cache.epoch()) return true;
+    if (view.position == FrameId{} || !view.gate.is_open_to(frame) ||
+        view.gate.holds(frame.epoch, frame.id)) {
+      return true;
+    }
+    if (!frame.on_spine()) return frame.id <= view.decoded || view.source_now - frame.captured > life;
+    if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
+    return frame.id <= view.position || transfer.is_delivered();
+  });
+}
+
+// The newest spine frame that the gate admits is the next step of a replay, or an anchor that cuts it short.
+bool Feed::continue_spine(const View& view) const {
+  const auto& spine = view.stream.cache.spine();
+  for (auto frame = spine.rbegin(); frame != spine.rend() && (*frame)->header().id > view.position; ++frame) {
+    const std::optional<Clearance> clearance = view.gate.clear(*frame);
+    if (!clearance) continue;
+    if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr)
+      view.sender.start(*clearance);
+    return true;
+  }
+  return false;
+}
+
+void Feed::add_inner_frames(const View& view) {
+  const auto& inner = view.stream.cache.inner();
+  const SourceTime oldest = view.source_now - inner_life(view);
+  for (auto frame = inner.rbegin(); frame != inner.rend(); ++frame) {
+    const FrameHeader& header = (*frame)->header();
+    if (header.id <= view.decoded || header.captured < oldest) break;
+    if (view.gate.holds(header.epoch, header.id) || view.sender.find((*frame)->tag()) != nullptr) continue;
+    const std::optional<Clearance> clearance = view.gate.clear(*frame);
+    if (clearance && view.sender.backlog() <= kBacklogLimit[header.level]) view.sender.start(*clearance);
+  }
+}
+
+void Feed::consider_key(const View& view, bool spine_continues) {
+  const FrameCache& cache = view.stream.cache;
+  const Path& path = view.sender.path();
+  const bool has_picture = view.position != FrameId{};
+  const Duration behind =
+      has_picture ? cache.spine_trail(view.position, cache.newest_captured()) : Duration{};
+  const double cost = behind > 300ms ? replay_cost(view) : 0;
+  // A viewer that does not answer may be gone, and must cause nothing.
+  const bool answers = view.now - view.sender.last_progress_at() < 300ms + path.round_trip();
+  too_slow_ = cost >= 1 && behind > 1500ms;
+  wants_anchor_ = answers && cost > KNOB(ANCHORCOST, 0.6) && behind < 1500ms;
+  wants_new_key_ = false;
+  if (key_ || !answers || !view.gate.report().settled || view.stream.is_cut_off(view.now) ||
+      view.stream.bulletin.source != SourceState::kLive) {
+    return;
+  }
+
+  const Duration since_last = view.now - key_started_at_;
+  const bool replay_is_slow =
+      !too_slow_ && to_seconds(behind) * cost > to_seconds(kLongestReplay) * (1 - cost);
+  const bool is_lost = behind > kAlwaysReplayed && (replay_is_slow || !spine_continues) &&
+                       since_last > (too_slow_ ? kSlowKeyRetry : kKeyCatchUp);
+  if (!is_lost && ((has_picture && keyed_) || since_last < kKeyRetry)) return;
+
+  // Near viewers lose least by waiting for a new key, so they are the first to ask for one.
+  const SharedFrame& key = cache.newest_key();
+  const Duration oldest_usable =
+      from_seconds(KNOB(KEYAGE, 2.6)) + std::min<Duration>(4 * path.round_trip(), 500ms);
+  if (!key || cache.newest_captured() - key->header().captured > oldest_usable ||
+      (is_lost && key->header().id <= view.position)) {
+    wants_new_key_ = true;
+    return;
+  }
+  view.sender.cancel_if([&](const Transfer& transfer) { return &transfer.frame() == key.get(); });
+  if (const std::optional<Clearance> clearance = view.gate.clear(key)) view.sender.start(*clearance);
+  key_ = key;
+  key_started_at_ = view.now;
+  keys_verified_before_ = view.gate.report().keys_verified;
+}
+
+Duration Feed::inner_life(const View& view) {
+  return from_seconds(KNOB(INNERLIFE, 0.3)) + 2 * view.sender.path().least_round_trip();
+}
+
+// The time that replay takes for each second of the stream. At 1 or more it never catches up.
+double Feed::replay_cost(const View& view) {
+  const double step =
+      1.1 * to_seconds(view.sender.path().round_trip()) +
+      static_cast<double>(view.stream.cache.mean_spine_bytes()) / view.sender.bytes_per_second();
+  return step / to_seconds(std::max<Duration>(view.stream.bulletin.spine_period, 1ms));
+}
+
+}  // namespace holdfast

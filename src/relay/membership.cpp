@@ -1,0 +1,95 @@
+#include "relay/membership.h"
+
+#include "fleet/timing.h"
+
+namespace holdfast {
+
+wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
+  const Epoch epoch = stream_.cache.epoch();
+  const SourceTime source_now = stream_.clock.at(now);
+  const Spine live = stream_.cache.live_spine(stream_.bulletin.common);
+  std::erase_if(reported_, [&](FrameId id) {
+    return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) { return frame->id == id; });
+  });
+
+  wire::Holdings holdings;
+  std::vector<FrameId> unreported;
+  for (const FrameHeader* frame : live) {
+    if (!is_reported(frame->id)) unreported.push_back(frame->id);
+  }
+  for (Seat* seat : seats) {
+    if (!keeps_up(*seat, live, source_now)) {
+      demote(*seat);
+      continue;
+    }
+    if (!seat->is_member() && seat->feed().is_keyed() && holds_all_in_use(*seat, live)) change(*seat, true);
+    holdings.abstains = false;
+    // A guest near the live edge holds back new frames too, or a far one could never hold all that are
+    // reported.
+    const Gate& gate = seat->gate();
+    std::erase_if(unreported, [&](FrameId id) {
+      return seat->is_member() ? !gate.holds(epoch, id) : gate.position(epoch) < id;
+    });
+    const FrameId newest = std::min(gate.report().confirmed.newest, stream_.cache.newest());
+    if (seat->is_member() && (holdings.slowest == FrameId{} || newest < holdings.slowest))
+      holdings.slowest = newest;
+  }
+
+  if (holdings.abstains) {
+    reported_.clear();
+    return holdings;
+  }
+  for (const FrameId id : unreported) {
+    if (reported_.size() < wire::Holdings::kMaxFrames) reported_.push_back(id);
+  }
+  std::sort(reported_.begin(), reported_.end());
+  holdings.frames = reported_;
+  return holdings;
+}
+
+// A member is judged on each spine frame that it lacks, so that skipping one cannot hold up the common frame.
+bool Membership::keeps_up(const Seat& seat, const Spine& live, SourceTime now) const {
+  const Epoch epoch = stream_.cache.epoch();
+  const Gate& gate = seat.gate();
+  if (gate.position(epoch) == FrameId{} ||
+      stream_.cache.trail(gate.report().confirmed.newest, now) > kRelayLagLimit) {
+    return false;
+  }
+  if (!seat.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= kRelayLagLimit;
+  return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) {
+    return now - frame->captured > kRelayLagLimit && !is_reported(frame->id) && !gate.holds(epoch, frame->id);
+  });
+}
+
+bool Membership::holds_all_in_use(const Seat& seat, const Spine& live) const {
+  const auto holds = [&](FrameId id) { return seat.gate().holds(stream_.cache.epoch(), id); };
+  const FrameId common = stream_.bulletin.common;
+  if (live.empty() || !holds(live.front()->id)) return false;
+  // Only a shared key takes the common frame off the live spine; otherwise it has not reached this relay yet.
+  const bool holds_common = common == FrameId{} || is_key(live.front()->kind) || holds(common);
+  return holds_common && std::all_of(reported_.begin(), reported_.end(), holds);
+}
+
+bool Membership::is_reported(FrameId id) const {
+  return std::find(reported_.begin(), reported_.end(), id) != reported_.end();
+}
+
+void Membership::demote(Seat& seat) {
+  if (seat.is_member()) change(seat, false);
+}
+
+void Membership::change(Seat& seat, bool member) {
+  seat.set_member(member);
+  recorder_.record({.kind = member ? EventKind::kPromoted : EventKind::kDemoted,
+                    .viewer = seat.viewer(),
+                    .session = stream_.session,
+                    .view = ++view_});
+}
+
+void Membership::end_session(std::span<Seat* const> seats) {
+  for (Seat* seat : seats) seat->set_member(false);
+  reported_.clear();
+  view_ = 0;
+}
+
+}  // namespace holdfast

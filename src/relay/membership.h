@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "relay/seat.h"
+
+namespace holdfast {
+
+// Who counts in a relay's session, and which spine frames they all hold.
+// Within a session it never takes back a frame that it has reported while that frame may still be used.
+class Membership {
+ public:
+  Membership(const Stream& stream, Recorder& recorder) : stream_(stream), recorder_(recorder) {}
+
+  // Demotes, promotes, and returns what the new view holds.
+  wire::Holdings review(Instant now, std::span<Seat* const> seats);
+  // For a viewer that leaves, or no longer holds what it confirmed.
+  void demote(Seat& seat);
+  void end_session(std::span<Seat* const> seats);
+
+  [[nodiscard]] std::uint32_t view() const { return view_; }
+
+ private:
+  using Spine = std::vector<const FrameHeader*>;
+
+  [[nodiscard]] bool is_reported(FrameId id) const;
+  [[nodiscard]] bool keeps_up(const Seat& seat, const Spine& live, SourceTime now) const;
+  [[nodiscard]] bool holds_all_in_use(const Seat& seat, const Spine& live) const;
+  void change(Seat& seat, bool member);
+
+  const Stream& stream_;
+  Recorder& recorder_;
+  std::uint32_t view_ = 0;
+  std::vector<FrameId> reported_;
+};
+
+}  // namespace holdfast

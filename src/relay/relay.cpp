@@ -1,0 +1,245 @@
+#include "relay/relay.h"
+
+#include <utility>
+
+#include "fleet/children.h"
+#include "fleet/holdings.h"
+#include "fleet/timing.h"
+#include "relay/audience.h"
+#include "relay/uplink.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kVacancyInterval = 520ms;
+// No spine period could serve a viewer farther than this, so it has no say in the period.
+constexpr Duration kFarthestServed = 700ms;
+
+}  // namespace
+
+class Relay::Core final : private Uplink::Listener {
+ public:
+  Core(Instant now, RelayConfig config, RelayHost& host, Recorder& recorder)
+      : config_(std::move(config)),
+        directory_(Random(config_.seed).fork(1)),
+        hall_{config_.id, stream_, directory_, host, recorder},
+        admission_(config_, stream_, directory_),
+        membership_(stream_, recorder),
+        audience_(config_, hall_, admission_, membership_),
+        children_(config_.id, config_.stream, Random(config_.seed).fork(2), stream_.cache, directory_, host,
+                  recorder),
+        uplink_(now, config_, stream_, directory_, *this, host, recorder) {
+    children_.set_accepting(false);
+  }
+
+  // Every input comes through here, so that a relay that stood still past its lease acts on nothing old.
+  Audience& audience(Instant now) {
+    uplink_.check_lease(now);
+    return audience_;
+  }
+
+  void on_server_message(Instant now, const Address& from, ByteView message) {
+    uplink_.check_lease(now);
+    const std::optional<Envelope> envelope = Envelope::open(message);
+    if (!envelope || uplink_.on_message(now, from, *envelope)) return;
+    children_.on_message(now, from, *envelope);
+    requests_changed_ = true;
+  }
+
+  Instant poll(Instant now) {
+    uplink_.check_lease(now);
+    if (now >= children_.deadline()) {
+      wire::Bulletin bulletin = stream_.bulletin;
+      bulletin.source_now = stream_.clock.at(now);
+      bulletin.cut_off = stream_.is_cut_off(now);
+      children_.poll(now, bulletin);
+      audience_.charge_egress(now, children_.take_sent_bytes());
+    }
+    const bool is_review_due = now >= next_review_at_;
+    if (std::exchange(has_new_frame_, false) || is_review_due) {
+      audience_.replan(now);
+      requests_changed_ = true;
+    }
+    audience_.poll(now);
+    if (is_review_due) review(now);
+    if (std::exchange(requests_changed_, false) || audience_.requests().key) {
+      uplink_.set_requests(now, children_.requests(now, audience_.requests()));
+    }
+    uplink_.poll(now);
+    return std::min({next_review_at_, children_.deadline(), audience_.deadline(), uplink_.deadline()});
+  }
+
+  void set_cpu_seats(std::uint32_t seats) { admission_.set_cpu_seats(seats); }
+  void set_contact(std::string contact) { config_.contact = std::move(contact); }
+
+  void drain(Instant now) {
+    uplink_.check_lease(now);
+    hall_.draining = true;
+    admission_.close();
+    children_.set_accepting(false);
+    children_.dismiss_all(true);
+    vouch_for_viewers();
+  }
+
+  [[nodiscard]] RelayStatus status(Instant now) const {
+    RelayStatus status{.attached = uplink_.is_attached() && !stream_.is_cut_off(now),
+                       .draining = hall_.draining,
+                       .rejection = uplink_.rejection(),
+                       .parent = uplink_.parent(),
+                       .source = stream_.bulletin.source,
+                       .common_age = stream_.cache.spine_age(stream_.bulletin.common, stream_.clock.at(now)),
+                       .own = own_load(now),
+                       .fleet = stream_.bulletin.fleet,
+                       .children = static_cast<std::uint32_t>(children_.list().size()),
+                       .connections = static_cast<std::uint32_t>(audience_.connections()),
+                       .stream_cap_mbps = stream_.bulletin.max_kbps / 1000.0,
+                       .stream_bytes = stream_.received_bytes,
+                       .redirects = audience_.redirects(),
+                       .sent_bytes = hall_.sent_bytes,
+                       .repair_bytes = hall_.repair_bytes,
+                       .dropped_connections = audience_.dropped_connections()};
+    // A copy, so that looking does not change the relay's own draws.
+    for (wire::Offer& offer : Directory(directory_).pick(3, config_.id)) {
+      status.other_relays.push_back(std::move(offer.contact));
+    }
+    return status;
+  }
+
+ private:
+  void on_attached(Instant now) override {
+    children_.set_accepting(!hall_.draining);
+    next_review_at_ = std::max(now, last_report_at_ + kReportInterval);
+  }
+
+  // A dead parent ends its descendants' sessions too.
+  void on_detached(Instant /*now*/, bool handover) override {
+    children_.set_accepting(false);
+    children_.dismiss_all(handover);
+    membership_.end_session(audience_.seats());
+    if (handover) {
+      vouch_for_viewers();
+    } else {
+      for (Seat* seat : audience_.seats()) seat->set_keyed(false);
+    }
+  }
+
+  void on_frame(Instant /*now*/, const SharedFrame& frame) override {
+    children_.on_frame(frame);
+    has_new_frame_ = true;
+  }
+
+  void on_sound(Instant now, ByteView message) override {
+    if (stream_.is_cut_off(now)) return;
+    children_.broadcast(message);
+    for (Seat* seat : audience_.seats()) seat->send_sound(now, message);
+  }
+
+  void vouch_for_viewers() {
+    for (const Seat* seat : audience_.seats()) {
+      if (seat->feed().is_keyed())
+        hall_.recorder.record({.kind = EventKind::kHandedOver, .viewer = seat->viewer()});
+    }
+  }
+
+  void review(Instant now) {
+    next_review_at_ = now + kReportInterval;
+    admission_.set_children(children_.list().size());
+    if (!uplink_.is_attached()) return;
+    if (now >= next_vacancy_at_) {
+      next_vacancy_at_ = now + kVacancyInterval;
+      const wire::Offer own{config_.id, admission_.free_seats(audience_.seats().size()), config_.contact};
+      uplink_.send_vacancy(children_.pick_vacancy(now, own));
+    }
+    const Tally tally = children_.tally(now, stream_.clock.at(now),
+                                        membership_.review(now, audience_.seats()), kRelayLagLimit);
+    wire::Report report{.holdings = tally.holdings,
+                        .load = children_.load(now),
+                        .longest_round_trip = longest_round_trip(),
+                        .takes_children = !hall_.draining};
+    report.load += own_load(now);
+    last_report_at_ = now;
+    uplink_.send_report(now, std::move(report), membership_.view(), tally.cited.size(),
+                        [&] { children_.record_citations(tally); });
+  }
+
+  [[nodiscard]] Load own_load(Instant now) const {
+    Load load{.relays = 1,
+              .free_seats = admission_.free_seats(audience_.seats().size()),
+              .displaced = admission_.displaced(now),
+              .refusals = admission_.refusals(),
+              .freezes = hall_.freezes};
+    for (const Seat* seat : audience_.seats()) {
+      ++(seat->is_member() ? load.members : load.guests);
+      if (seat->path().loss() > 0.05) ++load.lossy;
+    }
+    return load;
+  }
+
+  [[nodiscard]] Duration longest_round_trip() const {
+    Duration longest = children_.longest_round_trip();
+    for (const Seat* seat : audience_.seats()) {
+      const Duration round_trip = seat->path().least_round_trip();
+      if (seat->path().is_measured() && round_trip <= kFarthestServed)
+        longest = std::max(longest, round_trip);
+    }
+    return longest;
+  }
+
+  RelayConfig config_;
+  Stream stream_;
+  Directory directory_;
+  Hall hall_;
+  Admission admission_;
+  Membership membership_;
+  Audience audience_;
+  Children children_;
+  Uplink uplink_;
+  Instant next_review_at_ = kLongAgo;
+  Instant last_report_at_ = kLongAgo;
+  Instant next_vacancy_at_ = kLongAgo;
+  bool has_new_frame_ = false;
+  bool requests_changed_ = false;
+};
+
+Relay::Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder)
+    : core_(std::make_unique<Core>(now, config, host, recorder)) {}
+
+Relay::~Relay() = default;
+
+void Relay::on_server_message(Instant now, const Address& from, ByteView message) {
+  core_->on_server_message(now, from, message);
+}
+
+void Relay::on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier) {
+  core_->audience(now).on_opened(now, connection, carrier);
+}
+
+void Relay::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
+  core_->audience(now).on_message(now, connection, message);
+}
+
+void Relay::on_viewer_closed(Instant now, ConnectionId connection) {
+  core_->audience(now).on_closed(now, connection);
+}
+
+Instant Relay::poll(Instant now) {
+  return core_->poll(now);
+}
+
+void Relay::set_cpu_seats(std::uint32_t seats) {
+  core_->set_cpu_seats(seats);
+}
+
+void Relay::set_contact(std::string contact) {
+  core_->set_contact(std::move(contact));
+}
+
+void Relay::drain(Instant now) {
+  core_->drain(now);
+}
+
+RelayStatus Relay::status(Instant now) const {
+  return core_->status(now);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "fleet/directory.h"
+#include "relay/feed.h"
+#include "relay/relay_host.h"
+
+namespace holdfast {
+
+// What all of a relay's seats share.
+struct Hall {
+  RelayId relay;
+  const Stream& stream;
+  Directory& directory;
+  RelayHost& host;
+  Recorder& recorder;
+  bool draining = false;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t sent_messages = 0;
+  std::uint64_t repair_bytes = 0;
+  std::uint32_t freezes = 0;
+};
+
+// One admitted viewer.
+class Seat final : private PieceSink {
+ public:
+  Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello, Hall& hall);
+
+  // Its welcome was lost.
+  void on_hello_again() { next_notice_at_ = kLongAgo; }
+  void on_feedback(Instant now, const wire::Feedback& feedback);
+  // After anything that may change what it is sent.
+  void replan(Instant now) { feed_.plan(now, hall_.stream, gate_, sender_); }
+  void send_sound(Instant now, ByteView message);
+
+  // Sends a notice and a burst, if they are due.
+  void serve(Instant now);
+  [[nodiscard]] Instant deadline() const;
+
+  [[nodiscard]] ViewerId viewer() const { return viewer_; }
+  [[nodiscard]] const Gate& gate() const { return gate_; }
+  [[nodiscard]] const Feed& feed() const { return feed_; }
+  [[nodiscard]] const Path& path() const { return sender_.path(); }
+  [[nodiscard]] bool is_member() const { return member_; }
+  void set_member(bool member) { member_ = member; }
+  void set_keyed(bool keyed) { feed_.set_keyed(keyed); }
+  [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;
+
+ private:
+  void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
+  void send(ByteView head, ByteView body) override;
+  void notify(Instant now);
+
+  Hall& hall_;
+  ViewerId viewer_;
+  ConnectionId connection_;
+  Carrier carrier_;
+  Instant admitted_at_;
+  std::uint32_t freezes_before_;
+  Gate gate_;
+  Sender sender_;
+  Feed feed_;
+  bool member_ = false;
+  wire::Notice told_;
+  Instant next_notice_at_ = kLongAgo;
+  Instant next_offers_at_ = kLongAgo;
+};
+
+}  // namespace holdfast

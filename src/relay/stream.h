@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/source_clock.h"
+#include "fleet/frame_cache.h"
+#include "wire/server_messages.h"
+
+namespace holdfast {
+
+// What a relay knows of the stream.
+struct Stream {
+  FrameCache cache;
+  SourceClock clock;
+  wire::Bulletin bulletin;  // the newest
+  SessionId session{};
+  Instant fresh_until = kLongAgo;
+  std::uint64_t received_bytes = 0;
+
+  [[nodiscard]] bool is_cut_off(Instant now) const { return now >= fresh_until || bulletin.cut_off; }
+};
+
+}  // namespace holdfast

@@ -1,0 +1,184 @@
+#include "relay/uplink.h"
+
+#include "fleet/timing.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kAttachInterval = 100ms;
+constexpr int kAttachesPerReferral = 3;
+// With 10 reports and 2 vacancies, and one more of each when a session starts, this stays under 60.
+constexpr double kOtherMessagesPerSecond = 40;
+constexpr double kOtherMessagesBurst = 3;
+// A root that has just started does not know the whole fleet yet.
+constexpr Duration kFleetSettles = 500ms;
+
+}  // namespace
+
+Uplink::Uplink(Instant now, const RelayConfig& config, Stream& stream, Directory& directory,
+               Listener& listener, ServerPort& port, Recorder& recorder)
+    : stream_(stream),
+      directory_(directory),
+      listener_(listener),
+      port_(port),
+      recorder_(recorder),
+      random_(Random(config.seed).fork(3)),
+      began_at_(now),
+      root_(config.root),
+      attach_{.nonce = random_.next(), .stream = config.stream, .relay = config.id, .site = config.site},
+      parent_address_(config.root),
+      attach_due_(now),
+      arrivals_(now),
+      allowance_(kOtherMessagesPerSecond, kOtherMessagesBurst) {}
+
+bool Uplink::on_message(Instant now, const Address& from, const Envelope& envelope) {
+  const ByteView message = envelope.message;
+  if (!is_attached()) {
+    return wire::dispatch<wire::Grant>(
+               message, [&](const wire::Grant& grant) { on_grant(now, from, envelope.session, grant); }) ||
+           wire::dispatch<wire::Referral>(message,
+                                          [&](const wire::Referral& referral) {
+                                            if (referral.nonce != attach_.nonce) return;
+                                            parent_address_ = referral.to;
+                                            unanswered_attaches_ = 0;
+                                            attach_due_ = now;
+                                          }) ||
+           wire::dispatch<wire::Rejection>(message, [&](const wire::Rejection& rejection) {
+             if (rejection.nonce == attach_.nonce) rejection_ = rejection.reason;
+           });
+  }
+  if (envelope.session != stream_.session) return false;
+  wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, piece); });
+  wire::dispatch<wire::Beacon>(message, [&](const wire::Beacon& beacon) { on_beacon(now, beacon); });
+  wire::dispatch<wire::Sound>(message,
+                              [&](const wire::Sound& /*sound*/) { listener_.on_sound(now, message); });
+  wire::dispatch<wire::Dismissal>(message,
+                                  [&](wire::Dismissal dismissal) { detach(now, dismissal.handover); });
+  return true;
+}
+
+void Uplink::on_grant(Instant now, const Address& from, SessionId session, const wire::Grant& grant) {
+  if (grant.nonce != attach_.nonce || session == SessionId{}) return;
+  if (grant.epoch != stream_.cache.epoch()) {
+    stream_.cache = FrameCache(grant.epoch);
+    stream_.clock = {};
+    stream_.bulletin.common = {};
+    stream_.bulletin.source = SourceState::kNotStarted;
+    assembler_ = {};
+  }
+  stream_.session = session;
+  parent_address_ = from;
+  parent_ = grant.parent;
+  parent_stamp_ = grant.stamp;
+  attached_at_ = echoed_at_ = now;
+  reports_ = 0;
+  rejection_.reset();
+  arrivals_ = ArrivalLog(now);
+  recorder_.record({.kind = EventKind::kAttached, .relay = parent_, .session = session});
+  listener_.on_attached(now);
+}
+
+void Uplink::on_beacon(Instant now, const wire::Beacon& beacon) {
+  arrivals_.add(now, beacon.sequence);
+  receipt_timer_.request(now + kBeaconInterval);
+  if (beacon.stamp < parent_stamp_ || beacon.echo > stamp(now)) return;
+  parent_stamp_ = beacon.stamp;
+  echoed_at_ = std::max(echoed_at_, began_at_ + beacon.echo);
+  stream_.fresh_until = began_at_ + beacon.echo + kCutOffAfter;
+
+  const Load known = stream_.bulletin.fleet;
+  stream_.bulletin = beacon.bulletin;
+  if (now - attached_at_ < kFleetSettles && beacon.bulletin.fleet.relays < known.relays) {
+    stream_.bulletin.fleet = known;
+  }
+  if (stream_.is_cut_off(now)) return;
+  stream_.clock.observe(now, beacon.bulletin.source_now);
+  for (const wire::Offer& offer : beacon.offers) directory_.add(now, offer);
+}
+
+void Uplink::on_piece(Instant now, const wire::Piece& piece) {
+  arrivals_.add(now, piece.sequence);
+  if (stream_.cache.has(piece.frame)) {
+    receipt_timer_.request(now + FeedbackTimer::kLongestWait);
+    return;
+  }
+  receipt_timer_.on_piece(now);
+  const std::optional<Frame> frame = assembler_.add(piece);
+  if (!frame || frame->header().epoch != stream_.cache.epoch()) return;
+  receipt_timer_.request(now);
+  const SharedFrame cut = std::make_shared<CutFrame>(*frame);
+  stream_.cache.add(cut);
+  if (!is_key(piece.frame.kind)) stream_.received_bytes += cut->bytes();
+  listener_.on_frame(now, cut);
+}
+
+void Uplink::check_lease(Instant now) {
+  if (is_attached() && now >= echoed_at_ + kChildLease) detach(now, false);
+}
+
+void Uplink::detach(Instant now, bool handover) {
+  recorder_.record({.kind = EventKind::kDetached, .session = stream_.session});
+  stream_.session = {};
+  // A handover takes a moment, and viewers need not hear of it.
+  if (!handover) stream_.fresh_until = kLongAgo;
+  attach_.nonce = random_.next();
+  parent_address_ = root_;
+  attach_due_ = now;
+  listener_.on_detached(now, handover);
+}
+
+void Uplink::poll(Instant now) {
+  if (now < deadline()) return;
+  check_lease(now);
+  if (!allowance_.try_spend(now, 1)) return;
+  if (is_attached()) {
+    receipt_timer_.on_sent();
+    const wire::Receipt receipt{.stamp = stamp(now),
+                                .echo = parent_stamp_,
+                                .requests = requests_,
+                                .arrivals = arrivals_.describe(now)};
+    send_up(wire::write(receipt).view());
+  } else {
+    if (unanswered_attaches_++ >= kAttachesPerReferral) parent_address_ = root_;
+    attach_due_ = now + kAttachInterval;
+    send_up(wire::write(attach_).view());
+  }
+}
+
+Instant Uplink::deadline() const {
+  const Instant allowed_at = allowance_.ready_at(1);
+  if (!is_attached()) return std::max(attach_due_, allowed_at);
+  return std::min(std::max(receipt_timer_.due(), allowed_at), echoed_at_ + kChildLease);
+}
+
+void Uplink::set_requests(Instant now, const wire::Requests& requests) {
+  if (requests.key && !requests_.key) receipt_timer_.request(now);
+  requests_ = requests;
+}
+
+wire::Writer Uplink::seal_report(Instant now, wire::Report& report, std::uint32_t view,
+                                 std::size_t citations) {
+  report.number = ++reports_;
+  report.stamp = stamp(now);
+  report.echo = parent_stamp_;
+  const wire::Writer message = wire::write(report);
+  recorder_.record({.kind = EventKind::kReportSent,
+                    .session = stream_.session,
+                    .report = report.number,
+                    .view = view,
+                    .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size()),
+                    .count = static_cast<std::uint32_t>(citations)});
+  return message;
+}
+
+void Uplink::send_vacancy(wire::Offer offer) {
+  send_up(wire::write(wire::Vacancy{std::move(offer)}).view());
+}
+
+void Uplink::send_up(ByteView message) {
+  recorder_.record({.kind = EventKind::kSentUpward,
+                    .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.size())});
+  send_in_session(port_, parent_address_, stream_.session, message);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,61 @@
+#include "repair/arrival_log.h"
+
+namespace holdfast {
+namespace {
+
+constexpr double kLossWeight = 1.0 / 256;
+// A longer hole is an outage, which says nothing about the link's usual loss.
+constexpr std::uint64_t kLongestCountedHole = 8;
+// No sender waits to hear about older packets.
+constexpr std::uint64_t kRemembered = 512;
+
+}  // namespace
+
+void ArrivalLog::add(Instant now, std::uint64_t sequence) {
+  if (sequence <= newest()) {
+    add_late(sequence);
+  } else {
+    const std::uint64_t hole = sequence - newest() - 1;
+    loss_ += kLossWeight * (static_cast<double>(std::min(hole, kLongestCountedHole)) * (1 - loss_) - loss_);
+    if (hole == 0 && !spans_.empty()) {
+      spans_.back().last = sequence;
+    } else {
+      spans_.push_back({sequence, sequence});
+    }
+    newest_at_ = now;
+  }
+  while (spans_.size() > wire::Arrivals::kMaxRuns ||
+         (!spans_.empty() && spans_.front().last + kRemembered < newest())) {
+    spans_.erase(spans_.begin());
+  }
+}
+
+void ArrivalLog::add_late(std::uint64_t sequence) {
+  auto above =
+      std::find_if(spans_.begin(), spans_.end(), [&](const Span& span) { return span.last >= sequence; });
+  if (above == spans_.end() || above->first <= sequence) return;
+  if (above->first == sequence + 1) {
+    above->first = sequence;
+  } else {
+    above = spans_.insert(above, {sequence, sequence});
+  }
+  if (above != spans_.begin() && std::prev(above)->last + 1 == sequence) {
+    above->first = std::prev(above)->first;
+    spans_.erase(std::prev(above));
+  }
+}
+
+wire::Arrivals ArrivalLog::describe(Instant now) const {
+  const auto length = [](std::uint64_t count) {
+    return static_cast<std::uint32_t>(std::min<std::uint64_t>(count, 1U << 20));
+  };
+  wire::Arrivals arrivals{.newest = newest(), .newest_at = newest_at_ - origin_, .waited = now - newest_at_};
+  arrivals.runs.reserve(spans_.size());
+  for (std::size_t at = spans_.size(); at-- > 0;) {
+    arrivals.runs.push_back({length(spans_[at].last - spans_[at].first + 1),
+                             at == 0 ? 0 : length(spans_[at].first - spans_[at - 1].last - 1)});
+  }
+  return arrivals;
+}
+
+}  // namespace holdfast

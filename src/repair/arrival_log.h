@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/link_messages.h"
+
+namespace holdfast {
+
+// The receiving end of a link: which sequence numbers came, and when the newest did.
+class ArrivalLog {
+ public:
+  explicit ArrivalLog(Instant origin) : origin_(origin), newest_at_(origin) {}
+
+  void add(Instant now, std::uint64_t sequence);
+  [[nodiscard]] wire::Arrivals describe(Instant now) const;
+
+  [[nodiscard]] std::uint64_t newest() const { return spans_.empty() ? 0 : spans_.back().last; }
+  [[nodiscard]] double loss() const { return loss_; }
+
+ private:
+  struct Span {
+    std::uint64_t first;
+    std::uint64_t last;
+  };
+
+  void add_late(std::uint64_t sequence);
+
+  Instant origin_;
+  Instant newest_at_;
+  std::vector<Span> spans_;  // rising, with a gap between each two; only the newest are kept
+  double loss_ = 0;
+};
+
+}  // namespace holdfast

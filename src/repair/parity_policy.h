@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+#include "repair/path.h"
+#include "wire/frame.h"
+
+namespace holdfast {
+
+// The chance of needing another round trip that is worth its saving in parity, for this frame on this link.
+double tolerable_failure(const FrameHeader& frame, const Path& path, bool is_top_up);
+
+// The fewest pieces to send so that `needed` of them arrive, except with the chance `failure`.
+std::size_t pieces_to_send(std::size_t needed, double loss, double failure);
+
+}  // namespace holdfast

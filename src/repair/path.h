@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/recent_minimum.h"
+
+namespace holdfast {
+
+// A sender's estimate of one link's round trip and random loss.
+class Path {
+ public:
+  // Until it is measured, a long link is taken to be lossy, since a wrong guess costs it most.
+  explicit Path(Duration guess)
+      : smoothed_(guess), variation_(guess / 4), lost_(guess > 50ms ? kPriorPackets * 0.06 : 0) {}
+
+  void add_round_trip(Instant now, Duration sample) {
+    if (least_.empty()) {
+      smoothed_ = sample;
+      variation_ = sample / 8 + 2ms;
+    }
+    least_.add(now, sample);
+    variation_ += (std::chrono::abs(sample - smoothed_) - variation_) / 8;
+    smoothed_ += (sample - smoothed_) / 8;
+  }
+
+  void add_outcomes(std::size_t arrived, std::size_t lost) {
+    // Many lost with few arriving is an outage, which parity cannot mend.
+    const auto counted = static_cast<double>(std::min(lost, 2 + arrived / 4));
+    lost_ += counted;
+    packets_ += static_cast<double>(arrived) + counted;
+    if (packets_ > kMemoryPackets) {
+      lost_ *= kMemoryPackets / packets_;
+      packets_ = kMemoryPackets;
+    }
+  }
+
+  [[nodiscard]] Duration round_trip() const { return smoothed_; }
+  [[nodiscard]] Duration least_round_trip() const { return least_.empty() ? smoothed_ : least_.value(); }
+  [[nodiscard]] Duration variation() const { return variation_; }
+  [[nodiscard]] bool is_measured() const { return !least_.empty(); }
+  // Capped, because more than this is congestion, which parity would feed.
+  [[nodiscard]] double loss() const { return std::min(lost_ / packets_, 0.15); }
+
+ private:
+  static constexpr double kPriorPackets = 40;
+  static constexpr double kMemoryPackets = 800;
+
+  RecentMinimum least_;
+  Duration smoothed_;
+  Duration variation_;
+  double lost_;
+  double packets_ = kPriorPackets;
+};
+
+}  // namespace holdfast

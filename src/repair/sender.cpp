@@ -1,0 +1,233 @@
+#include "repair/sender.h"
+
+#include "base/knob.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxBurstPieces = 8;  // Firefox drops datagrams that come in larger batches
+constexpr std::size_t kMaxLogged = 8192;    // older packets count as lost
+constexpr std::uint64_t kReorderPackets = 32;
+constexpr std::size_t kEnvelopeBytes = 76;  // a piece's header, QUIC, UDP and IP
+constexpr double kPacketBytes = wire::kMaxPieceBytes + kEnvelopeBytes;
+constexpr Duration kQueueAllowance = 120ms;
+constexpr Duration kProbingLimit = 2s;
+
+double burst_bytes(double rate) {
+  return std::clamp(rate * 5e-3, 2 * kPacketBytes, kMaxBurstPieces * kPacketBytes);
+}
+
+std::size_t packet_bytes(const Transfer& transfer) {
+  return transfer.frame().layout().piece_bytes() + kEnvelopeBytes;
+}
+
+// Frames go in the order of their display, and a join key uses what they leave.
+auto urgency(const FrameHeader& frame) {
+  return std::pair(frame.kind == FrameKind::kJoinKey, frame.id);
+}
+
+bool is_owed(const Transfer& transfer) {
+  return transfer.owed() > 0;
+}
+
+}  // namespace
+
+Sender::Sender(const LinkProfile& profile)
+    : profile_(profile),
+      path_(profile.round_trip),
+      rate_(profile.rate),
+      pacer_(profile.rate.initial, burst_bytes(profile.rate.initial)) {}
+
+void Sender::start(const Clearance& clearance) {
+  const auto later = std::find_if(transfers_.begin(), transfers_.end(), [&](const Transfer& each) {
+    return urgency(each.frame().header()) > urgency(clearance.frame()->header());
+  });
+  transfers_.emplace(later, ++transfers_started_, clearance.frame(), profile_.reliable ? Path({}) : path_);
+}
+
+const Transfer* Sender::find(const wire::FrameTag& tag) const {
+  for (const Transfer& transfer : transfers_) {
+    if (transfer.frame().tag() == tag) return &transfer;
+  }
+  return nullptr;
+}
+
+void Sender::on_arrivals(Instant now, const wire::Arrivals& arrivals) {
+  if (arrivals.newest < newest_arrived_ || arrivals.newest >= next_sequence()) return;
+  mark_arrived(arrivals);
+  if (arrivals.newest > newest_arrived_ && arrivals.newest >= first_logged_) learn(now, arrivals);
+  if (!profile_.reliable) mark_lost_tail(arrivals);
+  while (!log_.empty() && first_logged_ <= newest_arrived_ &&
+         (log_.front().fate == Fate::kArrived || first_logged_ + kReorderPackets < newest_arrived_)) {
+    log_.pop_front();
+    ++first_logged_;
+  }
+  for (Transfer& transfer : transfers_) transfer.top_up(path_);
+}
+
+void Sender::mark_arrived(const wire::Arrivals& arrivals) {
+  std::uint64_t end = arrivals.newest + 1;
+  for (const wire::Arrivals::Run& run : arrivals.runs) {
+    if (end <= first_logged_) break;
+    const std::uint64_t first = end - std::min<std::uint64_t>(run.arrived, end - first_logged_);
+    for (std::uint64_t at = first; at < end; ++at) settle(log_[at - first_logged_], Fate::kArrived);
+    end = first - std::min<std::uint64_t>(run.missing, first);
+  }
+}
+
+// Accounts for every packet up to the newest that arrived: those not marked by now are lost.
+void Sender::learn(Instant now, const wire::Arrivals& arrivals) {
+  newest_arrived_sent_at_ = log_[arrivals.newest - first_logged_].at;
+  Delivery delivery{.newest_sent_at = newest_arrived_sent_at_, .newest_arrived_at = arrivals.newest_at};
+  std::size_t arrived = 0;
+  std::size_t lost = 0;
+  for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at <= arrivals.newest; ++at) {
+    Sent& sent = log_[at - first_logged_];
+    settle(sent, Fate::kLost);
+    ++(sent.fate == Fate::kArrived ? arrived : lost);
+    (sent.fate == Fate::kArrived ? delivery.arrived_bytes : delivery.lost_bytes) += sent.bytes;
+  }
+  newest_arrived_ = arrivals.newest;
+  last_progress_at_ = now;
+
+  // An answer that was held up by a stall or a break is no measure of the path.
+  const Duration sample = std::max<Duration>(now - newest_arrived_sent_at_ - arrivals.waited, 100us);
+  path_.add_round_trip(now, path_.is_measured() ? std::min(sample, 2 * path_.round_trip() + 50ms) : sample);
+  path_.add_outcomes(arrived, lost);
+  rate_.add(now, delivery, path_.loss());
+  pacer_.reshape(now, bytes_per_second(), burst_bytes(bytes_per_second()));
+
+  unanswered_since_ = kNever;
+  for (std::uint64_t at = newest_arrived_ + 1; at < next_sequence() && unanswered_since_ == kNever; ++at) {
+    const Sent& sent = log_[at - first_logged_];
+    const auto is_its = [&](const Transfer& each) {
+      return each.number() == sent.transfer && !each.is_delivered();
+    };
+    if (std::any_of(transfers_.begin(), transfers_.end(), is_its)) unanswered_since_ = sent.at;
+  }
+}
+
+// The receiver says how long it has heard nothing. What left that soon after the newest arrival is lost,
+// which shows a lost tail without waiting for a timeout.
+void Sender::mark_lost_tail(const wire::Arrivals& arrivals) {
+  const Duration spacing = from_seconds(KNOB(TAILMS, 2) * 1e-3 + 2 * kPacketBytes / bytes_per_second());
+  for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at < next_sequence(); ++at) {
+    Sent& sent = log_[at - first_logged_];
+    const Duration behind = sent.at - newest_arrived_sent_at_;
+    const Duration jitter = std::min(behind, 3 * path_.variation() + 5ms);
+    if (behind + jitter + spacing >= arrivals.waited) break;
+    settle(sent, Fate::kLost);
+  }
+}
+
+void Sender::settle(Sent& sent, Fate fate) {
+  if (sent.fate == fate || sent.fate == Fate::kArrived) return;
+  const bool was_in_flight = sent.fate == Fate::kInFlight;
+  sent.fate = fate;
+  if (was_in_flight) bytes_in_flight_ -= sent.bytes;
+  for (Transfer& transfer : transfers_) {
+    if (transfer.number() != sent.transfer) continue;
+    if (fate == Fate::kArrived) {
+      transfer.on_arrived(sent.place, was_in_flight);
+    } else {
+      transfer.on_lost(sent.place);
+    }
+  }
+}
+
+std::uint64_t Sender::number_message(Instant now) {
+  return log(now, 0, kEnvelopeBytes, {});
+}
+
+std::uint64_t Sender::log(Instant now, std::uint32_t transfer, std::size_t bytes, PiecePlace place) {
+  if (log_.size() == kMaxLogged) {
+    settle(log_.front(), Fate::kLost);
+    log_.pop_front();
+    ++first_logged_;
+  }
+  if (last_progress_at_ == kLongAgo) last_progress_at_ = now;
+  log_.push_back({now, transfer, static_cast<std::uint16_t>(bytes), place, Fate::kInFlight});
+  bytes_in_flight_ += bytes;
+  last_sent_at_ = now;
+  return next_sequence() - 1;
+}
+
+void Sender::send(Instant now, PieceSink& sink) {
+  if (burst_due() <= now) {
+    Transfer& transfer = *std::find_if(transfers_.begin(), transfers_.end(), is_owed);
+    emit(now, transfer, burst_pieces(transfer), sink);
+  } else if (probe_due() <= now) {
+    // The newest spine frame is what the receiver needs most if the link has been down.
+    Transfer* chosen = nullptr;
+    for (Transfer& transfer : transfers_) {
+      const FrameKind kind = transfer.frame().header().kind;
+      const bool is_better = chosen == nullptr || kind == FrameKind::kSpine || kind == FrameKind::kAnchor;
+      if (!transfer.is_delivered() && is_better) chosen = &transfer;
+    }
+    last_probe_at_ = now;
+    if (chosen != nullptr) emit(now, *chosen, 1, sink);
+  }
+}
+
+void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink) {
+  const CutFrame& frame = transfer.frame();
+  sink.on_burst(frame, pieces * frame.layout().piece_bytes(), transfer.is_repairing());
+  pacer_.spend(now, static_cast<double>(pieces * packet_bytes(transfer)));
+  unanswered_since_ = std::min(unanswered_since_, now);
+  for (std::size_t count = 0; count < pieces; ++count) {
+    const PiecePlace place = is_owed(transfer) ? transfer.take_piece() : transfer.take_probe();
+    const wire::Piece head{.sequence = log(now, transfer.number(), packet_bytes(transfer), place),
+                           .frame = frame.tag(),
+                           .frame_bytes = frame.bytes(),
+                           .block = place.block,
+                           .index = place.index};
+    sink.send(wire::write(head).view(), frame.piece(place.block, place.index));
+  }
+}
+
+std::size_t Sender::burst_pieces(const Transfer& transfer) const {
+  const auto fitting = static_cast<std::size_t>(burst_bytes(bytes_per_second())) / packet_bytes(transfer);
+  return std::min({transfer.owed(), fitting, kMaxBurstPieces});
+}
+
+Instant Sender::burst_due() const {
+  const auto next = std::find_if(transfers_.begin(), transfers_.end(), is_owed);
+  const double window = bytes_per_second() * to_seconds(path_.least_round_trip() + kQueueAllowance);
+  if (next == transfers_.end() || static_cast<double>(bytes_in_flight_) > window + 2 * kPacketBytes)
+    return kNever;
+  // Without an answer for this long, only probes go out.
+  if (last_sent_at_ > last_progress_at_ + kProbingLimit + path_.round_trip()) return kNever;
+  return pacer_.ready_at(static_cast<double>(burst_pieces(*next) * packet_bytes(*next)));
+}
+
+// When answers are overdue, useful pieces keep flowing. A long link gets more, so that a frame is whole soon
+// after an outage ends, without the round trip that it would take to learn of the end.
+Instant Sender::probe_due() const {
+  const auto is_open = [](const Transfer& transfer) { return !transfer.is_delivered(); };
+  if (profile_.reliable || unanswered_since_ == kNever ||
+      std::none_of(transfers_.begin(), transfers_.end(), is_open)) {
+    return kNever;
+  }
+  const Duration patience = profile_.feedback_delay + 3 * path_.variation();
+  const Duration spacing =
+      std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 12ms);
+  const Instant due =
+      std::max({unanswered_since_ + path_.round_trip() + patience, last_progress_at_ + patience,
+                last_probe_at_ + spacing, pacer_.ready_at(kPacketBytes)});
+  return due > last_progress_at_ + kProbingLimit ? kNever : due;
+}
+
+Instant Sender::deadline() const {
+  return std::min(burst_due(), probe_due());
+}
+
+Duration Sender::backlog() const {
+  std::size_t bytes = 0;
+  for (const Transfer& transfer : transfers_) {
+    if (transfer.frame().header().kind != FrameKind::kJoinKey)
+      bytes += transfer.owed() * packet_bytes(transfer);
+  }
+  return from_seconds(static_cast<double>(bytes) / bytes_per_second());
+}
+
+}  // namespace holdfast

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "repair/clearance.h"
+#include "repair/rate_controller.h"
+#include "repair/transfer.h"
+
+namespace holdfast {
+
+// Where a Sender's pieces go.
+class PieceSink {
+ public:
+  virtual ~PieceSink() = default;
+  // Comes before the pieces that it counts.
+  virtual void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) = 0;
+  virtual void send(ByteView head, ByteView body) = 0;
+};
+
+struct LinkProfile {
+  RateLimits rate;
+  Duration round_trip;      // a guess
+  Duration feedback_delay;  // the longest that the receiver sits on news
+  bool reliable = false;    // the carrier resends by itself
+};
+
+// The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
+class Sender {
+ public:
+  explicit Sender(const LinkProfile& profile);
+
+  void start(const Clearance& clearance);
+  [[nodiscard]] const Transfer* find(const wire::FrameTag& tag) const;
+
+  template <typename Predicate>
+  void cancel_if(Predicate is_unwanted) {
+    std::erase_if(transfers_, is_unwanted);
+  }
+
+  void on_arrivals(Instant now, const wire::Arrivals& arrivals);
+  // Numbers a message that is not a piece, so that it too shows whether the link works.
+  std::uint64_t number_message(Instant now);
+  // Sends one burst, if one is due.
+  void send(Instant now, PieceSink& sink);
+  [[nodiscard]] Instant deadline() const;
+
+  [[nodiscard]] const Path& path() const { return path_; }
+  [[nodiscard]] double bytes_per_second() const { return rate_.bytes_per_second(); }
+  // How long the pieces still owed will take to leave, join keys aside.
+  [[nodiscard]] Duration backlog() const;
+  [[nodiscard]] Instant last_sent_at() const { return last_sent_at_; }
+  [[nodiscard]] Instant last_progress_at() const { return last_progress_at_; }
+
+ private:
+  enum class Fate : std::uint8_t { kInFlight, kArrived, kLost };
+  struct Sent {
+    Instant at;
+    std::uint32_t transfer;  // zero if it is not a piece
+    std::uint16_t bytes;
+    PiecePlace place;
+    Fate fate;
+  };
+
+  std::uint64_t log(Instant now, std::uint32_t transfer, std::size_t bytes, PiecePlace place);
+  void settle(Sent& sent, Fate fate);
+  void mark_arrived(const wire::Arrivals& arrivals);
+  void learn(Instant now, const wire::Arrivals& arrivals);
+  void mark_lost_tail(const wire::Arrivals& arrivals);
+  void emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink);
+  [[nodiscard]] std::size_t burst_pieces(const Transfer& transfer) const;
+  [[nodiscard]] Instant burst_due() const;
+  [[nodiscard]] Instant probe_due() const;
+  [[nodiscard]] std::uint64_t next_sequence() const { return first_logged_ + log_.size(); }
+
+  LinkProfile profile_;
+  Path path_;
+  RateController rate_;
+  TokenBucket pacer_;
+  std::vector<Transfer> transfers_;  // the most urgent first
+  std::uint32_t transfers_started_ = 0;
+  std::deque<Sent> log_;
+  std::uint64_t first_logged_ = 1;
+  std::uint64_t newest_arrived_ = 0;
+  Instant newest_arrived_sent_at_ = kLongAgo;
+  std::size_t bytes_in_flight_ = 0;
+  Instant last_sent_at_ = kLongAgo;
+  Instant last_progress_at_ = kLongAgo;
+  Instant unanswered_since_ = kNever;  // when the oldest piece that may still matter left
+  Instant last_probe_at_ = kLongAgo;
+};
+
+}  // namespace holdfast

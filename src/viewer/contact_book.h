@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace holdfast {
+
+// The relays that a viewer knows of, in the order in which it will try them.
+class ContactBook {
+ public:
+  // The first is its home, which is never forgotten.
+  explicit ContactBook(const std::vector<std::string>& contacts);
+
+  // Puts it next in line.
+  void add(const std::string& contact);
+  void start_from_home();
+  void note_refusal(Instant now, const std::string& contact);
+  // The next in line other than `avoided`, which then goes to the back. Empty if there is none.
+  std::string take(Instant now, const std::string& avoided);
+
+ private:
+  struct Entry {
+    std::string contact;
+    Instant refused_at = kLongAgo;
+  };
+
+  std::string home_;
+  std::vector<Entry> entries_;
+};
+
+// Whether two contacts name one relay; the part after '#' changes as certificates rotate.
+bool is_same_relay(const std::string& left, const std::string& right);
+
+}  // namespace holdfast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "repair/arrival_log.h"
+#include "repair/feedback_timer.h"
+#include "wire/viewer_messages.h"
+
+namespace holdfast {
+
+// One of a viewer's connections.
+struct Link {
+  enum class Phase : std::uint8_t { kDialing, kOpen, kAsking, kSeated };
+
+  Link(Instant now, ConnectionId connection, std::string to, Carrier by)
+      : id(connection), contact(std::move(to)), carrier(by), phase_began_at(now), arrivals(now) {}
+
+  ConnectionId id;
+  std::string contact;
+  Carrier carrier;
+  Phase phase = Phase::kDialing;
+  Instant phase_began_at;
+  Duration handshake{};
+  Instant next_hello_at = kLongAgo;
+
+  // Once it is seated.
+  wire::Notice notice;
+  Instant heard_at = kLongAgo;
+  Instant useful_at = kLongAgo;  // when it last brought a piece that was needed
+  Instant cut_off_since = kNever;
+  ArrivalLog arrivals;
+  FeedbackTimer feedback;
+  int repeats = 0;  // of the newest confirmation, still to send
+  Duration repeat_wait{};
+  std::array<wire::FrameTag, 8> begun{};  // the frames of which it last brought a first piece
+  std::size_t begun_count = 0;
+  wire::FrameTag finished_key;
+  Instant finished_key_at = kLongAgo;
+};
+
+}  // namespace holdfast

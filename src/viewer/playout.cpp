@@ -1,0 +1,238 @@
+#include "viewer/playout.h"
+
+#include "base/knob.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
+constexpr std::size_t kMaxOverdue = 3;       // frames shown in quick succession; earlier ones are passed over
+constexpr Duration kReplayInterval = 100ms;  // a replay is not shown as a fast-forward
+constexpr Duration kFreeze = 250ms;
+constexpr Duration kSoundMargin = 40ms;  // for the two repeats of a lost packet
+constexpr std::size_t kMaxQueued = 160;
+constexpr std::size_t kMaxRetired = 16;
+
+}  // namespace
+
+Playout::Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder)
+    : viewer_(viewer), host_(host), recorder_(recorder) {}
+
+void Playout::on_source_clock(Instant now, Epoch epoch, SourceTime reading, Duration round_trip) {
+  if (is_retired(epoch)) return;
+  if (epoch != clock_epoch_) {
+    clock_epoch_ = epoch;
+    clock_ = {};
+    played_sound_ = {};
+  }
+  clock_.observe(now, reading);
+  round_trip_ = round_trip;
+  delay_.set_round_trip(round_trip);
+}
+
+bool Playout::wants(const wire::FrameTag& tag) const {
+  return is_key(tag.kind) || (tag.epoch == wire::epoch_tag(confirmed_.epoch) && newest_spine_ != FrameId{} &&
+                              tag.id > decoded_ && !confirmed_.has(tag.id));
+}
+
+bool Playout::accept(Instant now, Frame frame, RelayId from) {
+  const FrameHeader& header = frame.header();
+  if (is_key(header.kind)) return accept_key(now, std::move(frame), from);
+  if (header.epoch != confirmed_.epoch || header.id <= decoded_ || confirmed_.has(header.id) ||
+      (header.on_spine() && header.id < newest_spine_) || !holds_reference_of(header)) {
+    return false;
+  }
+  delay_.on_arrival(now, lateness(now, header));
+  enqueue(std::move(frame), from);
+  return true;
+}
+
+// A key that is no newer than the spine is only for earning membership: decoding it would go back in time.
+bool Playout::accept_key(Instant now, Frame frame, RelayId from) {
+  const FrameHeader& header = frame.header();
+  if (is_retired(header.epoch)) return false;
+  ++counts_.keys;
+  if (header.epoch != confirmed_.epoch) {
+    if (retired_.size() == kMaxRetired) retired_.erase(retired_.begin());
+    retired_.push_back(confirmed_.epoch);
+    forget_pictures();
+    confirmed_.epoch = header.epoch;
+    displayed_ = {};
+    on_source_clock(now, header.epoch, header.captured, round_trip_);
+  }
+  if (header.id <= newest_spine_) {
+    record_confirmation(frame);
+    return true;
+  }
+  if (header.kind == FrameKind::kJoinKey) forget_pictures();
+  delay_.on_arrival(now, newest_spine_ == FrameId{} ? Duration::max() : lateness(now, header));
+  enqueue(std::move(frame), from);
+  return true;
+}
+
+bool Playout::holds_reference_of(const FrameHeader& header) const {
+  Slot slot = slots_[header.read_slot];
+  for (const Queued& queued : queue_) {
+    const FrameHeader& earlier = queued.frame.header();
+    if (earlier.id > header.id) break;
+    if (is_key(earlier.kind) || earlier.refresh_slot == header.read_slot) {
+      slot = {earlier.id, queued.frame.picture_checksum()};
+    }
+  }
+  return slot.id == header.reference && slot.checksum == header.reference_checksum;
+}
+
+bool Playout::is_retired(Epoch epoch) const {
+  return epoch == Epoch{} || std::find(retired_.begin(), retired_.end(), epoch) != retired_.end();
+}
+
+void Playout::record_confirmation(const Frame& frame) {
+  const FrameHeader& header = frame.header();
+  ++counts_.verified;
+  recorder_.record({.kind = EventKind::kConfirmed,
+                    .viewer = viewer_,
+                    .epoch = header.epoch,
+                    .frame = header.id,
+                    .frame_kind = header.kind,
+                    .reference = header.reference,
+                    .checksum = frame.picture_checksum()});
+}
+
+void Playout::enqueue(Frame frame, RelayId from) {
+  const FrameId id = frame.header().id;
+  record_confirmation(frame);
+  confirmed_.add(id);
+  if (frame.header().on_spine()) newest_spine_ = id;
+  const auto later = std::find_if(queue_.begin(), queue_.end(),
+                                  [&](const Queued& each) { return each.frame.header().id > id; });
+  queue_.insert(later, {std::move(frame), from});
+}
+
+void Playout::on_sound(Instant now, const wire::Sound& sound) {
+  if (sound.epoch != wire::epoch_tag(clock_epoch_)) return;
+  for (const wire::Sound::Packet& packet : sound.packets) {
+    const Instant play_at = now + (packet.captured - clock_.at(now)) + delay_.value() + kSoundMargin;
+    if (packet.captured <= played_sound_ || now - play_at > delay_.limit()) continue;
+    played_sound_ = packet.captured;
+    host_.play(packet.opus, play_at);
+  }
+}
+
+void Playout::withdraw() {
+  recorder_.record({.kind = EventKind::kWithdrew, .viewer = viewer_});
+  ++confirmed_.withdrawals;
+  forget_pictures();
+}
+
+void Playout::forget_pictures() {
+  confirmed_ = {.withdrawals = confirmed_.withdrawals, .epoch = confirmed_.epoch};
+  queue_.clear();
+  slots_ = {};
+  newest_spine_ = decoded_ = {};
+}
+
+void Playout::set_visible(bool visible) {
+  visible_ = visible;
+  gap_counts_ = gap_counts_ && visible;
+}
+
+Duration Playout::lateness(Instant now, const FrameHeader& header) const {
+  return header.epoch == clock_epoch_ ? clock_.at(now) - header.captured : delay_.limit();
+}
+
+void Playout::poll(Instant now) {
+  // Past the cap, the decoder has stopped for good.
+  if (queue_.size() > kMaxQueued) withdraw();
+  waits_for_decoder_ = false;
+  while (!queue_.empty() && next_display_at(now) <= now) {
+    std::size_t due = 0;
+    bool spine_is_due = false;
+    for (; due < queue_.size() && lateness(now, queue_[due].frame.header()) >= delay_.value(); ++due) {
+      spine_is_due = spine_is_due || (due > 0 && queue_[due].frame.header().on_spine());
+    }
+    const FrameHeader& front = queue_.front().frame.header();
+    const bool is_replay = lateness(now, front) > delay_.limit() + delay_.value();
+    const bool display = visible_ && front.id > displayed_ && due <= (is_replay ? 1 : kMaxOverdue);
+    if (!display && (front.is_leaf() || (!front.on_spine() && spine_is_due))) {
+      decoded_ = front.id;
+      decoded_serial_ = front.serial;
+      queue_.pop_front();
+    } else if (host_.decoder_ready()) {
+      decode_front(now, display);
+    } else {
+      waits_for_decoder_ = true;
+      return;
+    }
+  }
+}
+
+Instant Playout::next_display_at(Instant now) const {
+  const FrameHeader& front = queue_.front().frame.header();
+  const Duration late = lateness(now, front);
+  const bool is_replay = lateness(now, queue_.back().frame.header()) > delay_.limit() + delay_.value();
+  // Missing frames just before this one get a last moment.
+  const Duration grace = front.serial > decoded_serial_ + 1 ? from_seconds(KNOB(GRACE, 0)) : Duration{};
+  return std::max(now + (delay_.value() + grace - late),
+                  displayed_at_ + (is_replay ? kReplayInterval : kRefreshInterval));
+}
+
+Instant Playout::deadline(Instant now) const {
+  return queue_.empty() || waits_for_decoder_ ? kNever : next_display_at(now);
+}
+
+void Playout::decode_front(Instant now, bool display) {
+  const Queued next = std::move(queue_.front());
+  queue_.pop_front();
+  const FrameHeader& header = next.frame.header();
+  const Slot read = is_key(header.kind) ? Slot{} : slots_[header.read_slot];
+  const Slot picture{header.id, next.frame.decoded_over(read.checksum)};
+  if (read.id != header.reference || picture.checksum != next.frame.picture_checksum()) {
+    ++counts_.broken_chains;
+    withdraw();
+    return;
+  }
+  if (is_key(header.kind)) slots_.fill(picture);
+  if (header.refresh_slot < kSlotCount) slots_[header.refresh_slot] = picture;
+  if (decoded_ != FrameId{}) delay_.on_missed(now, header.serial - decoded_serial_ - 1);
+  decoded_ = header.id;
+  decoded_serial_ = header.serial;
+  if (display) note_display(now, next, picture.checksum);
+  host_.decode({.codec = header.codec,
+                .epoch = header.epoch,
+                .frame = header.id,
+                .reference = header.reference,
+                .kind = header.kind,
+                .checksum = picture.checksum,
+                .payload = next.frame.payload(),
+                .display = display,
+                .delay = lateness(now, header) + round_trip_ / 2});
+}
+
+void Playout::note_display(Instant now, const Queued& shown, std::uint64_t checksum) {
+  const FrameHeader& header = shown.frame.header();
+  recorder_.record({.kind = EventKind::kDisplayed,
+                    .viewer = viewer_,
+                    .relay = shown.from,
+                    .epoch = header.epoch,
+                    .frame = header.id,
+                    .checksum = checksum});
+  if (gap_counts_) {
+    counts_.longest_gap = std::max(counts_.longest_gap, now - displayed_at_);
+    if (now - displayed_at_ > kFreeze) ++counts_.freezes;
+  }
+  ++counts_.displayed;
+  counts_.delay = lateness(now, header) + round_trip_ / 2;
+  displayed_ = header.id;
+  displayed_at_ = now;
+  gap_counts_ = true;
+}
+
+void Playout::describe(wire::ViewerReport& report) const {
+  report.confirmed = confirmed_;
+  report.newest_spine = newest_spine_;
+  report.decoded = decoded_;
+  report.keys_verified = counts_.keys;
+  report.freezes = counts_.freezes;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,43 @@
+#include "viewer/playout_delay.h"
+
+#include <algorithm>
+
+#include "base/knob.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kCatchUpTail = 600ms;
+// The point moves in small steps, so that no step is a freeze.
+constexpr Duration kRisePerFrame = 15ms;
+constexpr Duration kFallPerFrame = 3ms;
+
+}  // namespace
+
+Duration PlayoutDelay::limit() const {
+  return std::min<Duration>(250ms + 2 * round_trip_, 700ms);
+}
+
+void PlayoutDelay::on_arrival(Instant now, Duration lateness) {
+  if (lateness > limit()) catching_up_until_ = now + kCatchUpTail;
+  if (now >= catching_up_until_) add(lateness);
+}
+
+void PlayoutDelay::on_missed(Instant now, std::uint64_t frames) {
+  if (now < catching_up_until_) return;
+  for (std::uint64_t count = 0; count < std::min<std::uint64_t>(frames, 2); ++count) add(delay_ + 25ms);
+}
+
+void PlayoutDelay::add(Duration sample) {
+  samples_us_[count_++ % samples_us_.size()] = static_cast<std::int32_t>(std::min(sample, limit()).count());
+  if (count_ < 32 || count_ % 8 == 0) {
+    auto sorted = samples_us_;
+    const auto size = static_cast<std::ptrdiff_t>(std::min(count_, sorted.size()));
+    const auto rank = static_cast<std::ptrdiff_t>(KNOB(PCT, 0.95) * static_cast<double>(size));
+    std::nth_element(sorted.begin(), sorted.begin() + rank, sorted.begin() + size);
+    target_ = Duration{*(sorted.begin() + rank)};
+  }
+  delay_ = std::clamp<Duration>(target_, delay_ - kFallPerFrame, delay_ + kRisePerFrame);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+
+#include "base/time.h"
+
+namespace holdfast {
+
+// How long after the quickest possible arrival a frame is shown: long enough for nearly all of them on this
+// link.
+class PlayoutDelay {
+ public:
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+  void on_arrival(Instant now, Duration lateness);
+  // A frame that came too late was never sent, or never finished, so its lateness is unknown.
+  void on_missed(Instant now, std::uint64_t frames);
+
+  [[nodiscard]] Duration value() const { return delay_; }
+  // Any later, and it is catching up rather than watching.
+  [[nodiscard]] Duration limit() const;
+
+ private:
+  void add(Duration sample);
+
+  std::array<std::int32_t, 256> samples_us_{};
+  std::size_t count_ = 0;
+  Duration round_trip_{};
+  Duration target_{};
+  Duration delay_{};
+  Instant catching_up_until_ = kLongAgo;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,247 @@
+#include "viewer/viewer.h"
+
+#include "base/knob.h"
+#include "repair/assembler.h"
+#include "viewer/links.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kLongPause = 120ms;
+constexpr Duration kOverslept = 200ms;
+constexpr Duration kStalePicture = 1s;
+
+}  // namespace
+
+class Viewer::Core {
+ public:
+  Core(Instant now, ViewerConfig config, ViewerHost& host, Recorder& recorder)
+      : config_(std::move(config)),
+        host_(host),
+        recorder_(recorder),
+        playout_(config_.id, host, recorder),
+        links_(config_, playout_, host, recorder),
+        expected_at_(now) {}
+
+  void on_opened(Instant now, ConnectionId connection) {
+    if (Link* link = links_.find(connection)) links_.on_opened(now, *link);
+  }
+
+  void on_closed(Instant now, ConnectionId connection) {
+    if (Link* link = links_.find(connection)) links_.on_closed(now, *link);
+  }
+
+  void on_message(Instant now, ConnectionId connection, ByteView message) {
+    Link* link = links_.find(connection);
+    if (link == nullptr) return;
+    received_bytes_ += message.size();
+    wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, *link, piece); });
+    wire::dispatch<wire::Notice>(message, [&](const wire::Notice& notice) { on_notice(now, *link, notice); });
+    wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) { playout_.on_sound(now, sound); });
+    wire::dispatch<wire::Refusal>(message,
+                                  [&](const auto& refusal) { links_.on_refusal(now, *link, refusal); });
+  }
+
+  Instant poll(Instant now) {
+    if (expected_at_ != kNever && now - expected_at_ > kOverslept) links_.on_woken(now);
+    playout_.poll(now);
+    if (playout_.withdrawals() != told_withdrawals_) {
+      told_withdrawals_ = playout_.withdrawals();
+      announce(now, true);
+    }
+    links_.poll(now);
+    expected_at_ = std::min(playout_.deadline(now), links_.deadline());
+    for (Link& link : links_.all()) {
+      if (link.phase != Link::Phase::kSeated) continue;
+      if (link.feedback.due() <= now) send_feedback(now, link);
+      expected_at_ = std::min(expected_at_, link.feedback.due());
+    }
+    return expected_at_;
+  }
+
+  Playout& playout() { return playout_; }
+  Links& links() { return links_; }
+
+  [[nodiscard]] ViewerStatus status(Instant now) const {
+    const Playout::Counts& counts = playout_.counts();
+    ViewerStatus status{.state = state(now),
+                        .refusal = links_.refusal().value_or(RefusalReason{}),
+                        .retry_in = std::max(links_.retry_at() - now, Duration{}),
+                        .delay = counts.delay,
+                        .frames_verified = counts.verified,
+                        .frames_displayed = counts.displayed,
+                        .checksum_failures = assembler_.checksum_failures() + counts.broken_chains,
+                        .received_bytes = received_bytes_,
+                        .keys = counts.keys,
+                        .freezes = counts.freezes,
+                        .longest_gap = counts.longest_gap};
+    if (const Link* link = links_.serving()) {
+      status.seated = true;
+      status.member = link->notice.member;
+      status.relay = link->notice.relay;
+      status.carrier = link->carrier;
+      status.round_trip = link->notice.round_trip;
+      status.loss = link->arrivals.loss();
+    }
+    return status;
+  }
+
+ private:
+  void on_notice(Instant now, Link& link, const wire::Notice& notice) {
+    const bool is_first_in_a_while = now - link.heard_at > kLongPause;
+    links_.on_notice(now, link, notice);
+    if (link.phase != Link::Phase::kSeated) return;
+    link.arrivals.add(now, notice.sequence);
+    if (is_first_in_a_while) link.feedback.request(now);
+    if (!notice.cut_off) playout_.on_source_clock(now, notice.epoch, notice.source_now, notice.round_trip);
+  }
+
+  void on_piece(Instant now, Link& link, const wire::Piece& piece) {
+    if (link.phase != Link::Phase::kSeated) return;
+    const bool is_first_in_a_while = now - link.heard_at > kLongPause;
+    link.heard_at = now;
+    link.arrivals.add(now, piece.sequence);
+    record_first_piece(link, piece.frame);
+    if (is_first_in_a_while) link.feedback.request(now);
+    const bool is_spare_key_piece = piece.frame == link.finished_key && now - link.finished_key_at < 1s;
+    if (is_spare_key_piece || !playout_.wants(piece.frame)) {
+      if (now - link.useful_at < kLongPause) link.feedback.request(now + 25ms);
+      return;
+    }
+    if (now - link.useful_at > kLongPause) link.feedback.request(now);
+    link.useful_at = now;
+    link.feedback.on_piece(now);
+    std::optional<Frame> frame = assembler_.add(piece);
+    if (!frame) return;
+    if (is_key(piece.frame.kind)) {
+      link.finished_key = piece.frame;
+      link.finished_key_at = now;
+    }
+    const bool is_leaf = frame->header().is_leaf();
+    playout_.accept(now, std::move(*frame), link.notice.relay);
+    assembler_.drop_if([&](const wire::FrameTag& tag) {
+      return is_key(tag.kind) ? is_key(piece.frame.kind) : !playout_.wants(tag);
+    });
+    announce(now, !is_leaf);
+  }
+
+  void record_first_piece(Link& link, const wire::FrameTag& tag) {
+    if (std::find(link.begun.begin(), link.begun.end(), tag) != link.begun.end()) return;
+    link.begun[link.begun_count++ % link.begun.size()] = tag;
+    // A piece names only half of its epoch. The rest is known, unless the notice of a new one was lost.
+    wire::ViewerReport held;
+    playout_.describe(held);
+    for (const Epoch epoch : {link.notice.epoch, held.confirmed.epoch}) {
+      if (wire::epoch_tag(epoch) != tag.epoch) continue;
+      recorder_.record({.kind = EventKind::kReceived,
+                        .viewer = config_.id,
+                        .relay = link.notice.relay,
+                        .epoch = epoch,
+                        .frame = tag.id,
+                        .frame_kind = tag.kind});
+      return;
+    }
+  }
+
+  // Frames wait at the gate for a confirmation, so on a lossy link one that others depend on is repeated.
+  void announce(Instant now, bool others_wait) {
+    for (Link& link : links_.all()) {
+      link.feedback.request(now);
+      if (others_wait && link.carrier == Carrier::kWebTransport) {
+        const bool is_new = link.arrivals.newest() < 1000;
+        link.repeats =
+            is_new || link.arrivals.loss() > KNOB(REPLOSS, 0.015) ? static_cast<int>(KNOB(REPEATS, 2)) : 0;
+        link.repeat_wait = 4ms;
+      }
+    }
+  }
+
+  void send_feedback(Instant now, Link& link) {
+    host_.send(link.id,
+               wire::write(wire::Feedback{links_.next_report(link), link.arrivals.describe(now)}).view());
+    link.feedback.on_sent();
+    if (link.repeats > 0) {
+      --link.repeats;
+      link.feedback.request(now + link.repeat_wait);
+      link.repeat_wait *= 3;
+    } else {
+      // Some 25 unanswered messages shut a browser's congestion window until long after an outage ends.
+      const Duration idle = now - link.useful_at;
+      link.feedback.request(now + (idle < 50ms ? 50ms : idle < 1400ms ? 100ms : 250ms));
+    }
+  }
+
+  [[nodiscard]] ViewerState state(Instant now) const {
+    const Link* link = links_.serving();
+    const bool has_watched = playout_.counts().displayed > 0;
+    if (link == nullptr && links_.refusal()) {
+      return links_.refusal() == RefusalReason::kVersion ? ViewerState::kOutdated : ViewerState::kRefused;
+    }
+    const bool is_fresh = now - playout_.last_displayed_at() < kStalePicture;
+    if (link != nullptr) {
+      const SourceState source = link->notice.source;
+      if (source == SourceState::kEnded) return ViewerState::kEnded;
+      if (source == SourceState::kDisconnected) return ViewerState::kSourceDisconnected;
+      if (source == SourceState::kNotStarted) {
+        return has_watched ? ViewerState::kSourceDisconnected : ViewerState::kNotStarted;
+      }
+      if (link->notice.too_slow && now - link->heard_at < kStalePicture) return ViewerState::kTooSlow;
+    }
+    if (is_fresh && playout_.counts().delay < 2 * kStalePicture) return ViewerState::kLive;
+    return has_watched && !is_fresh ? ViewerState::kReconnecting : ViewerState::kJoining;
+  }
+
+  ViewerConfig config_;
+  ViewerHost& host_;
+  Recorder& recorder_;
+  Assembler assembler_;
+  Playout playout_;
+  Links links_;
+  Instant expected_at_;
+  std::uint32_t told_withdrawals_ = 0;
+  std::uint64_t received_bytes_ = 0;
+};
+
+Viewer::Viewer(Instant now, const ViewerConfig& config, ViewerHost& host, Recorder& recorder)
+    : core_(std::make_unique<Core>(now, config, host, recorder)) {}
+
+Viewer::~Viewer() = default;
+
+void Viewer::on_opened(Instant now, ConnectionId connection) {
+  core_->on_opened(now, connection);
+}
+
+void Viewer::on_message(Instant now, ConnectionId connection, ByteView message) {
+  core_->on_message(now, connection, message);
+}
+
+void Viewer::on_closed(Instant now, ConnectionId connection) {
+  core_->on_closed(now, connection);
+}
+
+void Viewer::on_decoder_lost(Instant /*now*/) {
+  core_->playout().withdraw();
+}
+
+Instant Viewer::poll(Instant now) {
+  return core_->poll(now);
+}
+
+void Viewer::set_visible(bool visible) {
+  core_->playout().set_visible(visible);
+}
+
+void Viewer::add_contacts(const std::vector<std::string>& contacts) {
+  std::for_each(contacts.rbegin(), contacts.rend(),
+                [&](const auto& contact) { core_->links().add_contact(contact); });
+}
+
+void Viewer::leave(Instant /*now*/) {
+  core_->links().leave();
+}
+
+ViewerStatus Viewer::status(Instant now) const {
+  return core_->status(now);
+}
+
+}  // namespace holdfast
