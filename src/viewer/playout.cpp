@@ -153,10 +153,10 @@ void Playout::poll(Instant now) {
     const FrameHeader& front = queue_.front().frame.header();
     const bool is_replay = lateness(now, front) > delay_.limit() + delay_.value();
     const bool display = visible_ && front.id > displayed_ && due <= (is_replay ? 1 : kMaxOverdue);
-    if (!display && (front.is_leaf() || (!front.on_spine() && spine_is_due))) {
-      decoded_ = front.id;
-      decoded_serial_ = front.serial;
-      queue_.pop_front();
+    if (!display && front.is_leaf()) {
+      pass_over_front();
+    } else if (!display && !front.on_spine() && spine_is_due) {
+      while (!queue_.front().frame.header().on_spine()) pass_over_front();
     } else if (host_.decoder_ready()) {
       decode_front(now, display);
     } else {
@@ -178,6 +178,12 @@ Instant Playout::next_display_at(Instant now) const {
 
 Instant Playout::deadline(Instant now) const {
   return queue_.empty() || waits_for_decoder_ ? kNever : next_display_at(now);
+}
+
+void Playout::pass_over_front() {
+  decoded_ = queue_.front().frame.header().id;
+  decoded_serial_ = queue_.front().frame.header().serial;
+  queue_.pop_front();
 }
 
 void Playout::decode_front(Instant now, bool display) {

@@ -60,6 +60,7 @@ class Playout {
   void forget_pictures();
   [[nodiscard]] Duration lateness(Instant now, const FrameHeader& header) const;
   [[nodiscard]] Instant next_display_at(Instant now) const;
+  void pass_over_front();
   void decode_front(Instant now, bool display);
   void note_display(Instant now, const Queued& shown, std::uint64_t checksum);
 
