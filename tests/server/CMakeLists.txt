@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/relay/relay.cpp OR NOT EXISTS ${PROJECT_SOURCE_DIR}/src/viewer/viewer.cpp)
-  return()
-endif()
 find_package(nlohmann_json REQUIRED)
 find_program(OPENSSL_PROGRAM openssl REQUIRED)
 holdfast_test(holdfast_console holdfast_server holdfast_trial nlohmann_json::nlohmann_json)
