@@ -51,7 +51,7 @@ listen = {encoder_listen}
 admin_listen = "127.0.0.1:7401"
 # What FFmpeg opens. Without it the stream is a synthetic test picture.
 # input = "srt://127.0.0.1:9000?mode=listener"
-max_mbps = 6
+max_mbps = 8
 
 # What all relays have in common. Each key may be set again under [relays.ID].
 [relay]

@@ -30,6 +30,13 @@ const char* name_of(VisitEnd end) {
   return "unknown";
 }
 
+const char* explain_cut_off(std::optional<RefusalReason> rejection) {
+  if (rejection == RefusalReason::kVersion) return "it speaks another protocol version";
+  if (rejection == RefusalReason::kUnknownStream) return "its stream has another name";
+  if (rejection) return "it has no room for this relay";
+  return "no answer: check that it runs, that UDP reaches it, and the fleet secret";
+}
+
 }  // namespace
 
 RelayLog::RelayLog(Instant now, RelayId relay, std::string encoder)
@@ -63,11 +70,8 @@ void RelayLog::observe(Instant now, const RelayStatus& status, std::uint32_t cpu
   if (!status.attached && now >= next_warning_) {
     parent_.reset();
     next_warning_ = now + kWarningPeriod;
-    log_event(
-        LogLevel::kWarn, "cut off from the encoder",
-        {{"relay", raw(relay_)},
-         {"encoder", encoder_},
-         {"check", "that it runs, that UDP reaches it, and that stream, fleet secret and version match"}});
+    log_event(LogLevel::kWarn, "cut off from the encoder",
+              {{"relay", raw(relay_)}, {"encoder", encoder_}, {"cause", explain_cut_off(status.rejection)}});
   }
   if (status.own.refusals != logged_refusals_ && now >= next_refusal_line_) {
     next_refusal_line_ = now + kRefusalLinePeriod;

@@ -37,7 +37,7 @@ struct EncoderSettings {
   std::string save_stream;                // an IVF file to write the AV1 stream to
   std::string scenario;                   // a file whose `stream` section sizes the synthetic stream
   std::optional<std::uint64_t> seed;      // of the synthetic stream
-  double max_mbps = 6;
+  double max_mbps = 8;
 };
 
 struct RelaySettings {
