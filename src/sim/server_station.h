@@ -2,8 +2,8 @@
 
 #include "fleet/server_port.h"
 #include "sim/network.h"
-#include "sim/own_clock.h"
 #include "sim/setting.h"
+#include "world/own_clock.h"
 #include "world/server_link.h"
 
 namespace holdfast::sim {

@@ -8,6 +8,16 @@
 
 namespace holdfast::sim {
 
+// Stamps records with the time of whichever node is running.
+class StampClock final : public TrueClock {
+ public:
+  [[nodiscard]] TrueTime now() const override { return now_; }
+  void set(TrueTime now) { now_ = now; }
+
+ private:
+  TrueTime now_{};
+};
+
 // What all nodes of one run share.
 struct Setting {
   const World& world;

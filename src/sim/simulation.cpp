@@ -129,7 +129,7 @@ class Simulation {
           relays_[world_.position(RelayId{index})]->apply(fault);
           break;
         case Party::Role::kViewer:
-          viewers_[index]->node(index).apply(fault);
+          viewers_[index]->node(index).suffer(fault);
           break;
       }
       network_.touch(fault.target);

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <optional>
-
 #include "sim/network.h"
-#include "sim/own_clock.h"
 #include "sim/setting.h"
-#include "viewer/viewer.h"
+#include "spectator/spectator.h"
 
 namespace holdfast::sim {
 
@@ -15,8 +12,8 @@ struct ViewerLog {
   std::unique_ptr<Recorder> recorder;
 };
 
-// One viewer of the scenario, through all its lives: its link, its connections and its core.
-class ViewerNode final : ViewerHost {
+// A viewer with its link and its connections.
+class ViewerNode final : Spectator {
  public:
   ViewerNode(const Setting& setting, std::uint32_t index, Station& station, ViewerLog& log);
   ~ViewerNode() override;
@@ -25,8 +22,8 @@ class ViewerNode final : ViewerHost {
   void receive(Packet&& packet);
   void run(TrueTime horizon);
   [[nodiscard]] TrueTime next_due() const { return std::min(arrived_.next(), due_); }
-  void apply(const Fault& fault);
-  [[nodiscard]] bool admitted(TrueTime now) const { return core_ && core_->status(clock_.read(now)).seated; }
+  void suffer(const Fault& fault);
+  [[nodiscard]] bool admitted(TrueTime at) const { return status(at).value_or(ViewerStatus{}).seated; }
   [[nodiscard]] const std::vector<LifeNote>& lives() const { return lives_; }
 
  private:
@@ -35,43 +32,27 @@ class ViewerNode final : ViewerHost {
   void connect(ConnectionId id, std::string_view contact, Carrier carrier) override;
   void send(ConnectionId id, ByteView message) override;
   void close(ConnectionId id) override;
-  bool decoder_ready() override { return now_ >= decoder_free_at_; }
-  void decode(const DecodeOrder& order) override;
-  void play(ByteView /*opus*/, Instant /*play_at*/) override {}
+  std::vector<std::string> contacts() override;
+  void on_born(ViewerId id) override { lives_.push_back({plan_.index, id, now()}); }
+  void on_vanished() override;
+  void on_new_address() override { ++address_; }
 
-  void step();
-  void follow_plan();
-  void begin_life();
-  void vanish();
+  void step(TrueTime at);
   void handle(const Packet& packet);
-  void poll();
   Connection* find(ConnectionId id);
-  [[nodiscard]] Instant own_now() const { return clock_.read(now_); }
 
   const Setting& setting_;
   const ViewerPlan& plan_;
   Station& station_;
   ViewerLog& log_;
-  TrueTime now_{};
   TrueTime due_;
-  TrueTime plan_due_;  // when follow_plan() next has work
-  TrueTime halted_until_{};
-  TrueTime hidden_until_{};
-  TrueTime decoder_free_at_{};
-  TrueTime core_due_ = kForever;
-  bool had_input_ = false;
-  bool hidden_ = false;
-  bool decoder_lost_ = false;
   std::uint16_t address_ = 0;
+  std::uint32_t connections_made_ = 0;
   std::uint64_t arrivals_ = 0;
-  OwnClock clock_;
   PacketQueue arrived_;
   std::vector<std::unique_ptr<Connection>> connections_;
-  std::optional<Viewer> core_;
-  ViewerLink link_;
   Backlog backlog_;
-  TrueTime born_at_;
-  std::uint32_t connections_made_ = 0;
+  ViewerLink link_;
   std::vector<LifeNote> lives_;
 };
 
