@@ -106,7 +106,8 @@ void ViewerNode::step(TrueTime at) {
   }
   due_ = end_step();
   std::erase_if(connections_, [](const auto& connection) { return connection->endpoint->finished(); });
-  for (const auto& connection : connections_) due_ = std::min(due_, std::max(connection->endpoint->due(), at));
+  for (const auto& connection : connections_)
+    due_ = std::min(due_, std::max(connection->endpoint->due(), at));
 }
 
 std::vector<std::string> ViewerNode::contacts() {

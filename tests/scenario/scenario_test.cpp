@@ -61,7 +61,8 @@ TEST(Scenario, ValuesLandInTheirFields) {
 }
 
 TEST(Scenario, BomAndCrlfChangeNothing) {
-  const std::string saved = "\xef\xbb\xbf" + std::regex_replace(small_scenario_text(), std::regex("\n"), "\r\n");
+  const std::string saved =
+      "\xef\xbb\xbf" + std::regex_replace(small_scenario_text(), std::regex("\n"), "\r\n");
   EXPECT_EQ(parse_scenario(saved).cohorts.at(0).name, "class");
 }
 
@@ -83,10 +84,12 @@ TEST(Scenario, BadValuesAreRefusedWithTheirCause) {
   EXPECT_THAT(refusal(R"({"seeds": [-1]})"), StartsWith("seeds[0]: must be a whole number"));
   EXPECT_THAT(refusal(R"({"stream": {"phases": [{"kind": "opera", "frames": 1}]}})"),
               StartsWith("stream.phases[0].kind: must be one of steady, still, flip"));
-  EXPECT_EQ(refusal(R"({"cohorts": [{"name": "a", "link": "plain", "count": 2, "relays": [0, 4], "joins": []}]})"),
-            "cohorts[0].relays: no site has relay 4");
-  EXPECT_EQ(refusal(R"({"cohorts": [{"name": "a", "link": "plain", "count": 2, "relays": [0, 3], "joins": []}]})"),
-            "cohorts[0].joins: add up to 0 viewers, but count is 2");
+  EXPECT_EQ(
+      refusal(R"({"cohorts": [{"name": "a", "link": "plain", "count": 2, "relays": [0, 4], "joins": []}]})"),
+      "cohorts[0].relays: no site has relay 4");
+  EXPECT_EQ(
+      refusal(R"({"cohorts": [{"name": "a", "link": "plain", "count": 2, "relays": [0, 3], "joins": []}]})"),
+      "cohorts[0].joins: add up to 0 viewers, but count is 2");
 }
 
 TEST(Scenario, EventsThatMeanNothingAreRefused) {
@@ -97,12 +100,15 @@ TEST(Scenario, EventsThatMeanNothingAreRefused) {
   EXPECT_EQ(event_refusal(R"("kind": "pause", "who": {"site": "near"})"), "events[0].for_s: missing");
   EXPECT_EQ(event_refusal(R"("kind": "reload", "who": {"cohort": "class", "pick_groups": 1})"),
             "events[0].who.pick_groups: the cohort has no shared groups");
-  EXPECT_THAT(event_refusal(R"("kind": "flood", "who": {})"), StartsWith("events[0].kind: must be one of outage"));
+  EXPECT_THAT(event_refusal(R"("kind": "flood", "who": {})"),
+              StartsWith("events[0].kind: must be one of outage"));
 }
 
 TEST(Scenario, APartitionMayNameItsSidesInEitherOrder) {
-  const FaultSpec cut = small_scenario(R"({"events": [{"at_s": 1, "kind": "partition", "for_s": 1, "effect": "drop",
-      "who": {"role": "its_viewers"}, "peer": {"relay_ids": [2]}, "direction": "out"}]})").events.at(0);
+  const FaultSpec cut =
+      small_scenario(R"({"events": [{"at_s": 1, "kind": "partition", "for_s": 1, "effect": "drop",
+      "who": {"role": "its_viewers"}, "peer": {"relay_ids": [2]}, "direction": "out"}]})")
+          .events.at(0);
   EXPECT_EQ(cut.who.kind, TargetSpec::Kind::kRelayIds);
   EXPECT_EQ(cut.direction, Direction::kIn);
 }
@@ -114,7 +120,8 @@ TEST(Scenario, FilesThatAreNoScenarioAreRefused) {
   EXPECT_THAT(text_refusal("\xff\xfe{"), HasSubstr("UTF-16"));
   EXPECT_THAT(text_refusal(std::string(100'000, '[')), HasSubstr("nested"));
   EXPECT_EQ(text_refusal(std::string(5 << 20, ' ')), "larger than 4 MiB");
-  EXPECT_THAT(refusal_of([] { load_scenario("absent.json"); }), HasSubstr("absent.json: cannot read it: No such file"));
+  EXPECT_THAT(refusal_of([] { load_scenario("absent.json"); }),
+              HasSubstr("absent.json: cannot read it: No such file"));
   EXPECT_THAT(refusal_of([] { load_scenario(HOLDFAST_SOURCE_DIR); }), HasSubstr("Is a directory"));
 }
 

@@ -81,7 +81,8 @@ TEST(ViewerLink, JitterHasItsMedianTailAndCutAndKeepsOrder) {
   const std::string jitter = R"("jitter_ms": {"median": 4, "p99": 35, "max": 70})";
   OneLink sparse(jitter);
   std::vector<double> extra_ms;
-  for (TrueTime now{}; now < 5000s; now += 100ms) extra_ms.push_back(to_seconds(*sparse.up(now).begin() - now) * 1000 - 1);
+  for (TrueTime now{}; now < 5000s; now += 100ms)
+    extra_ms.push_back(to_seconds(*sparse.up(now).begin() - now) * 1000 - 1);
   std::ranges::sort(extra_ms);
   EXPECT_NEAR(extra_ms[25'000], 4, 0.1);
   EXPECT_NEAR(extra_ms[49'500], 35, 2);
@@ -124,14 +125,18 @@ TEST(ServerLink, TheEgressCapHasAQueueOf50Ms) {
   const World world(small_scenario(), 1);
   ServerLink link(world, Party::relay(RelayId{0}));
   int passed = 0;
-  for (int sent = 0; sent < 20'000; ++sent) passed += link.send(0s, kPacket, Party::viewer(0)).empty() ? 0 : 1;
+  for (int sent = 0; sent < 20'000; ++sent)
+    passed += link.send(0s, kPacket, Party::viewer(0)).empty() ? 0 : 1;
   EXPECT_EQ(passed, 10'000);
 }
 
 TEST(ServerLink, PartitionsAndDegradationTouchOnlyTheirPeers) {
   const World world(small_scenario(), 1);
   ServerLink link(world, Party::relay(RelayId{0}));
-  link.apply({.kind = Disruption::kPartition, .until = 5s, .direction = Direction::kOut, .effect = Effect::kHold,
+  link.apply({.kind = Disruption::kPartition,
+              .until = 5s,
+              .direction = Direction::kOut,
+              .effect = Effect::kHold,
               .peers = {.listed = {Party::encoder()}}});
   EXPECT_THAT(times(link.send(1s, kPacket, Party::encoder())), ElementsAre(5s));
   EXPECT_THAT(times(link.send(1s, kPacket, Party::viewer(0))), ElementsAre(1s));
@@ -139,7 +144,8 @@ TEST(ServerLink, PartitionsAndDegradationTouchOnlyTheirPeers) {
   link.apply({.kind = Disruption::kDegrade, .from = 6s, .until = 7s, .delay = 80ms, .loss = 0.25});
   EXPECT_THAT(times(link.receive(6s, kPacket, Party::viewer(0))), ElementsAre(6s));
   std::vector<TrueTime> arrivals;
-  for (int sent = 0; sent < 4000; ++sent) std::ranges::copy(link.receive(6s, kPacket, Party::encoder()), std::back_inserter(arrivals));
+  for (int sent = 0; sent < 4000; ++sent)
+    std::ranges::copy(link.receive(6s, kPacket, Party::encoder()), std::back_inserter(arrivals));
   EXPECT_NEAR(arrivals.size(), 3000, 100);
   EXPECT_THAT(arrivals, testing::Each(6080ms));
 }

@@ -10,7 +10,9 @@ namespace {
 // How late each of 4,000 messages is, sent 3 ms apart from the second second on, over a link of 40 ms.
 std::vector<Duration> lateness(double loss_pct, const Fault& fault = {}) {
   const std::string loss = R"({"loss": {"pct": )" + std::to_string(loss_pct) + "}}";
-  const World world(small_scenario(R"({"links": {"plain": {"rtt_ms": 40, "down": )" + loss + R"(, "up": )" + loss + "}}}"), 1);
+  const World world(
+      small_scenario(R"({"links": {"plain": {"rtt_ms": 40, "down": )" + loss + R"(, "up": )" + loss + "}}}"),
+      1);
   ViewerLink link(world, 0);
   link.apply(fault);
   TcpOverLink tcp(world, 0, world.viewers()[0].contacts[0], link, nullptr);

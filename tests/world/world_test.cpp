@@ -20,9 +20,11 @@ bool everyone(std::uint32_t /*viewer*/) {
 }
 
 TEST(World, HomesFollowZipfAndLeaversHaveJoined) {
-  const World world(small_scenario(R"({"cohorts": [{"name": "a", "link": "plain", "count": 11000, "relays": [1, 3],
+  const World world(
+      small_scenario(R"({"cohorts": [{"name": "a", "link": "plain", "count": 11000, "relays": [1, 3],
       "zipf": 1, "joins": [{"from_s": 0, "to_s": 10, "count": 11000}], "shared": {"size": 3000, "mbps": 9, "queue_ms": 9},
-      "leaves": [{"from_s": 5, "to_s": 15, "count": 4000, "silent_pct": 25}]}]})"), 1);
+      "leaves": [{"from_s": 5, "to_s": 15, "count": 4000, "silent_pct": 25}]}]})"),
+      1);
   const auto count = [&](auto holds) { return std::ranges::count_if(world.viewers(), holds); };
   EXPECT_NEAR(count([](const ViewerPlan& plan) { return plan.contacts[0] == RelayId{1}; }), 6000, 200);
   EXPECT_NEAR(count([](const ViewerPlan& plan) { return plan.contacts[0] == RelayId{3}; }), 2000, 200);
@@ -45,7 +47,8 @@ TEST(World, DelaysAddUpAcrossSites) {
 
 TEST(World, OnlySyncedBreaksComeTogether) {
   const World world(small_scenario(R"({"links": {"plain": {"breaks": [
-      {"every_s": [4, 9], "ms": 100, "effect": "drop", "sync": true}, {"every_s": 5, "ms": 100, "effect": "drop"}]}}})"), 1);
+      {"every_s": [4, 9], "ms": 100, "effect": "drop", "sync": true}, {"every_s": 5, "ms": 100, "effect": "drop"}]}}})"),
+                    1);
   EXPECT_EQ(world.viewers()[0].breaks[0].first, world.viewers()[1].breaks[0].first);
   EXPECT_EQ(world.viewers()[0].breaks[0].every, world.viewers()[1].breaks[0].every);
   EXPECT_NE(world.viewers()[0].breaks[1].first, world.viewers()[1].breaks[1].first);
@@ -58,7 +61,8 @@ TEST(Schedule, PicksOnlyTheAdmittedWhoHaveRested) {
   std::vector<std::size_t> counts;
   std::set<TrueTime> ends;
   while (schedule.next_due() != kForever) {
-    const auto faults = schedule.take_due(schedule.next_due(), [](std::uint32_t viewer) { return viewer < 7; });
+    const auto faults =
+        schedule.take_due(schedule.next_due(), [](std::uint32_t viewer) { return viewer < 7; });
     counts.push_back(faults.size());
     for (const Fault& fault : faults) {
       EXPECT_LT(fault.target.index, 7);
@@ -70,7 +74,8 @@ TEST(Schedule, PicksOnlyTheAdmittedWhoHaveRested) {
 }
 
 TEST(Schedule, WaitsForTheNextKeyFrameFourSecondsAtMost) {
-  const World world = with_event(R"("at_s": 5, "kind": "kill", "who": {"role": "encoder"}, "for_s": null, "after_key_ms": 30)");
+  const World world = with_event(
+      R"("at_s": 5, "kind": "kill", "who": {"role": "encoder"}, "for_s": null, "after_key_ms": 30)");
   Schedule schedule(world);
   schedule.on_key_frame(4s);
   EXPECT_EQ(schedule.next_due(), 9030ms);
@@ -86,7 +91,8 @@ TEST(Schedule, OtherServersAreThoseOutsideTheWholeTarget) {
       "peer": {"role": "other_servers"}, "direction": "both", "effect": "drop")");
   const auto faults = Schedule(world).take_due(1s, everyone);
   ASSERT_EQ(faults.size(), 2);
-  EXPECT_THAT(faults[1].peers.listed, ElementsAre(Party::encoder(), Party::relay(RelayId{0}), Party::relay(RelayId{1})));
+  EXPECT_THAT(faults[1].peers.listed,
+              ElementsAre(Party::encoder(), Party::relay(RelayId{0}), Party::relay(RelayId{1})));
 }
 
 TEST(Schedule, ThereAreNoControlServers) {
