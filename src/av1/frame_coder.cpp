@@ -5,8 +5,10 @@
 namespace holdfast {
 namespace {
 
-// Higher speeds leave blocks stale when the reference is not the frame before.
-constexpr int kFrameSpeed = 7;
+constexpr int kUsualSpeed = 7;
+// At the usual speed a large frame outlasts its period, and the next one then has further to predict.
+constexpr int kHurriedSpeed = 9;
+constexpr std::uint32_t kHurryBytes = 4000;
 constexpr int kJoinKeySpeed = 10;
 
 void fit(std::optional<AomEncoder>& encoder, PictureSize size) {
@@ -24,7 +26,12 @@ CodedFrame FrameCoder::encode(Instant now, const SharedPicture& picture, const E
   const Reference read = key ? Reference{picture} : references_[request.read_slot];
   const std::uint32_t guess = guess_change_bytes(*read.original, *picture);
   const int quantizer = quantizer_.choose(now, request.kind, guess, read.quantizer);
-  CodedFrame frame{.payload = encoder_->encode(*picture, request, quantizer, kFrameSpeed)};
+  // In a hurry libaom skips blocks that match one of these two frames, which leaves them stale unless that
+  // frame is the reference.
+  const bool may_hurry = request.reference == newest_ || request.reference == newest_spine_;
+  const int speed = may_hurry && guess >= kHurryBytes ? kHurriedSpeed : kUsualSpeed;
+  CodedFrame frame{.payload = encoder_->encode(*picture, request, quantizer, speed)};
+  newest_ = request.id;
   quantizer_.spend(frame.payload.size());
 
   if (key) {
@@ -33,6 +40,7 @@ CodedFrame FrameCoder::encode(Instant now, const SharedPicture& picture, const E
     references_[request.refresh_slot] = {picture, quantizer};
   }
   if (request.kind != FrameKind::kInner) {
+    newest_spine_ = request.id;
     invariant(key || request.refresh_slot != kNoSlot, "a spine frame is kept in a slot");
     frame.decoded = std::make_shared<Picture>(encoder_->decoded(key ? 0 : request.refresh_slot));
   }

@@ -33,6 +33,8 @@ class FrameCoder {
   Quantizer quantizer_;
   SlotTable slots_;
   std::array<Reference, kSlotCount> references_;
+  FrameId newest_{};
+  FrameId newest_spine_{};
 };
 
 // Makes lossless keys with the stream's own sequence header, so that the stream decodes on from them.
