@@ -23,9 +23,8 @@ CodedFrame FrameCoder::encode(Instant now, const SharedPicture& picture, const E
   if (key) fit(encoder_, picture->size());
   invariant(picture->size() == encoder_->size(), "a picture of a new size gets a key");
 
-  const Reference read = key ? Reference{picture} : references_[request.read_slot];
-  const std::uint32_t guess = guess_change_bytes(*read.original, *picture);
-  const int quantizer = quantizer_.choose(now, request.kind, guess, read.quantizer);
+  const std::uint32_t guess = key ? 0 : guess_change_bytes(*originals_[request.read_slot], *picture);
+  const int quantizer = quantizer_.choose(now, request.kind, guess);
   // In a hurry libaom skips blocks that match one of these two frames, which leaves them stale unless that
   // frame is the reference.
   const bool may_hurry = request.reference == newest_ || request.reference == newest_spine_;
@@ -35,9 +34,9 @@ CodedFrame FrameCoder::encode(Instant now, const SharedPicture& picture, const E
   quantizer_.spend(frame.payload.size());
 
   if (key) {
-    references_.fill({picture, quantizer});
+    originals_.fill(picture);
   } else if (request.refresh_slot != kNoSlot) {
-    references_[request.refresh_slot] = {picture, quantizer};
+    originals_[request.refresh_slot] = picture;
   }
   if (request.kind != FrameKind::kInner) {
     newest_spine_ = request.id;

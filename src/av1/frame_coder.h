@@ -24,15 +24,10 @@ class FrameCoder {
   CodedFrame encode(Instant now, const SharedPicture& picture, const EncodeRequest& request);
 
  private:
-  struct Reference {
-    SharedPicture original;
-    int quantizer = 0;
-  };
-
   std::optional<AomEncoder> encoder_;
   Quantizer quantizer_;
   SlotTable slots_;
-  std::array<Reference, kSlotCount> references_;
+  std::array<SharedPicture, kSlotCount> originals_;  // what each slot's frame was made from
   FrameId newest_{};
   FrameId newest_spine_{};
 };

@@ -20,7 +20,7 @@ constexpr int kSharpeningStep = 6;
 
 }  // namespace
 
-int Quantizer::choose(Instant now, FrameKind kind, std::uint32_t guessed_bytes, int of_reference) {
+int Quantizer::choose(Instant now, FrameKind kind, std::uint32_t guessed_bytes) {
   backlog_ = std::max(0.0, backlog_ - (kSustainedShare * to_seconds(now - drained_)));
   drained_ = now;
   if (guessed_bytes > kStillBytes || is_key(kind)) moved_ = now;
@@ -29,11 +29,13 @@ int Quantizer::choose(Instant now, FrameKind kind, std::uint32_t guessed_bytes, 
   const double expected = backlog_ + (guessed_bytes / bytes_per_second_ / 2);
   const double pressure = std::clamp((expected - kEasyBacklog) / (kFullBacklog - kEasyBacklog), 0.0, 1.0);
   const int affordable = kUsual + static_cast<int>(std::lround(pressure * (kCoarsestQuantizer - kUsual)));
-  if (is_key(kind)) return affordable;
   // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
-  if (kind == FrameKind::kInner) return std::max(affordable, of_reference);
+  if (kind == FrameKind::kInner) return std::max(affordable, of_spine_);
+  // An anchor too goes on from the last spine frame's sharpness, or a still picture would flicker.
   const bool sharpen = now - moved_ >= kStillTime && backlog_ < kEasyBacklog / 2;
-  return std::max(sharpen ? kSharpest : affordable, of_reference - kSharpeningStep);
+  of_spine_ =
+      is_key(kind) ? affordable : std::max(sharpen ? kSharpest : affordable, of_spine_ - kSharpeningStep);
+  return of_spine_;
 }
 
 void Quantizer::spend(std::size_t bytes) {

@@ -17,13 +17,13 @@ class Quantizer {
 
   explicit Quantizer(double max_mbps) : bytes_per_second_(max_mbps * 1e6 / 8) {}
 
-  // `of_reference` is the quantizer that the frame's reference had.
-  int choose(Instant now, FrameKind kind, std::uint32_t guessed_bytes, int of_reference);
+  int choose(Instant now, FrameKind kind, std::uint32_t guessed_bytes);
   void spend(std::size_t bytes);
 
  private:
   double bytes_per_second_;
   double backlog_ = 0;  // in seconds at the cap
+  int of_spine_ = kUsual;
   Instant drained_ = kLongAgo;
   Instant moved_ = kLongAgo;
 };
