@@ -7,14 +7,26 @@
 namespace holdfast::quic {
 namespace {
 
-// Keeps the library away from 1-RTT packets, which are ServerSession's. Both have the key, and two packets
-// under one nonce would give it away.
-template <auto kCipher, int kRefusal>
-int only_long_headers(std::uint8_t* out, const ngtcp2_crypto_aead* cipher, const ngtcp2_crypto_aead_ctx* key,
-                      const std::uint8_t* in, std::size_t in_size, const std::uint8_t* nonce,
-                      std::size_t nonce_size, const std::uint8_t* header, std::size_t header_size) {
-  if ((header[0] & kLongHeaderBit) == 0) return kRefusal;
-  return kCipher(out, cipher, key, in, in_size, nonce, nonce_size, header, header_size);
+// 1-RTT packets are ServerSession's. The library has their key too, and two packets under one nonce would
+// give it away, so any that it writes (1.x offers connection ids early) go out as noise, which the client
+// drops.
+int seal_handshake_packet(std::uint8_t* out, const ngtcp2_crypto_aead* cipher,
+                          const ngtcp2_crypto_aead_ctx* key, const std::uint8_t* in, std::size_t in_size,
+                          const std::uint8_t* nonce, std::size_t nonce_size, const std::uint8_t* header,
+                          std::size_t header_size) {
+  if ((header[0] & kLongHeaderBit) == 0) {
+    fill_random({out, in_size + kTagBytes});
+    return 0;
+  }
+  return ngtcp2_crypto_encrypt_cb(out, cipher, key, in, in_size, nonce, nonce_size, header, header_size);
+}
+
+int open_handshake_packet(std::uint8_t* out, const ngtcp2_crypto_aead* cipher,
+                          const ngtcp2_crypto_aead_ctx* key, const std::uint8_t* in, std::size_t in_size,
+                          const std::uint8_t* nonce, std::size_t nonce_size, const std::uint8_t* header,
+                          std::size_t header_size) {
+  if ((header[0] & kLongHeaderBit) == 0) return NGTCP2_ERR_DECRYPT;
+  return ngtcp2_crypto_decrypt_cb(out, cipher, key, in, in_size, nonce, nonce_size, header, header_size);
 }
 
 }  // namespace
@@ -25,10 +37,14 @@ ServerHandshake::ServerHandshake(Instant now, PacketSink& sink, SharedCredential
   const ngtcp2_pkt_hd& header = arrival.header;
   ngtcp2_callbacks callbacks = common_callbacks();
   callbacks.recv_client_initial = ngtcp2_crypto_recv_client_initial_cb;
-  callbacks.encrypt = only_long_headers<ngtcp2_crypto_encrypt_cb, NGTCP2_ERR_CALLBACK_FAILURE>;
-  callbacks.decrypt = only_long_headers<ngtcp2_crypto_decrypt_cb, NGTCP2_ERR_DECRYPT>;
-  callbacks.get_new_connection_id = [](ngtcp2_conn*, ngtcp2_cid*, std::uint8_t*, std::size_t, void*) {
-    return NGTCP2_ERR_CALLBACK_FAILURE;
+  callbacks.encrypt = seal_handshake_packet;
+  callbacks.decrypt = open_handshake_packet;
+  callbacks.get_new_connection_id = [](ngtcp2_conn*, ngtcp2_cid* id, std::uint8_t* token, std::size_t size,
+                                       void*) {
+    id->datalen = size;
+    fill_random({id->data, size});
+    fill_random({token, NGTCP2_STATELESS_RESET_TOKENLEN});
+    return 0;
   };
 
   ngtcp2_settings settings = common_settings();
