@@ -1,27 +1,31 @@
 #pragma once
 
-#include "net/event_loop.h"
-#include "net/udp_socket.h"
-#include "quic/webtransport_server.h"
+#include <memory>
+#include <vector>
+
+#include "door/lane.h"
 
 namespace holdfast {
 
-// A relay's WebTransport listener: a UDP socket and a server on a loop, whose thread it belongs to.
-// It spaces the loop's rounds a millisecond apart. The loop's turn must end with flush(), after whatever
-// sends:
+class LaneThread;
+
+// A relay's WebTransport listener on one UDP port. It and its listener belong to the loop's thread, whose
+// rounds it spaces a millisecond apart. The loop's turn must end with flush(), after whatever sends:
 //
 //   loop.run([&](Instant now) {
 //     const Instant due = relay.poll(now);
 //     return std::min(due, door.flush(now));
 //   });
-class Door : private PacketSink {
+class Door {
  public:
-  // Throws std::system_error if it cannot listen there.
+  static constexpr std::uint32_t kMaxThreads = 64;
+
+  // Handshakes, encryption and system calls are spread over `threads`, of which the loop's is one. Each has
+  // `limits` to itself. Throws std::system_error if it cannot listen there.
   Door(EventLoop& loop, const Address& local, const Certificate& certificate, SessionListener& listener,
-       const WebTransportLimits& limits = {});
-  ~Door() override;
-  Door(const Door&) = delete;
-  Door& operator=(const Door&) = delete;
+       const WebTransportLimits& limits = {}, std::uint32_t threads = 1);
+  // Closes every connection.
+  ~Door();
 
   // Neither calls the listener. An unknown connection is ignored.
   void send(ConnectionId connection, ByteView head, ByteView body = {});
@@ -31,21 +35,26 @@ class Door : private PacketSink {
   Instant flush(Instant now);
 
   // For later handshakes. Nobody is dropped.
-  void set_certificate(const Certificate& certificate) { server_.set_certificate(certificate); }
+  void set_certificate(const Certificate& certificate);
 
-  [[nodiscard]] Address local_address() const { return socket_.local_address(); }
+  [[nodiscard]] Address local_address() const { return local_; }
   // All UDP payload, QUIC's own included.
-  [[nodiscard]] std::uint64_t sent_bytes() const { return socket_.counters().sent_bytes; }
-  [[nodiscard]] const UdpCounters& udp_counters() const { return socket_.counters(); }
-  [[nodiscard]] WebTransportCounters counters() const { return server_.counters(); }
+  [[nodiscard]] std::uint64_t sent_bytes() const { return udp_counters().sent_bytes; }
+  [[nodiscard]] UdpCounters udp_counters() const;
+  [[nodiscard]] WebTransportCounters counters() const;
+  // As EventLoop::idle_time(), of whichever thread was the busiest between each two calls.
+  Duration idle_time();
 
  private:
-  void send_packet(const Address& to, ByteView packet) override;
+  // Null for the loop's own lane, and for an id that is not the door's.
+  [[nodiscard]] LaneThread* thread_of(ConnectionId connection) const;
+  [[nodiscard]] std::vector<LaneCounters> lane_counters() const;
 
-  EventLoop& loop_;
-  UdpSocket socket_;
-  WebTransportServer server_;
-  Instant now_;  // read once a turn; kLongAgo between turns
+  Address local_;
+  std::unique_ptr<Lane> lane_;
+  std::vector<std::unique_ptr<LaneThread>> threads_;
+  std::vector<LaneCounters> last_counters_;  // at the last idle_time()
+  Duration idle_time_{};
 };
 
 }  // namespace holdfast

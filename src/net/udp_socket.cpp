@@ -83,13 +83,14 @@ Value control_value(const cmsghdr* control) {
 
 class UdpSocket::State {
  public:
-  explicit State(const Address& local)
+  State(const Address& local, bool shared)
       : family_(is_ipv4(local) ? AF_INET : AF_INET6),
         socket_(check_system(socket(family_, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                              "cannot open a UDP socket for " + format_address(local))) {
     set_option(SOL_SOCKET, SO_RCVBUF, kKernelBufferBytes);
     set_option(SOL_SOCKET, SO_SNDBUF, kKernelBufferBytes);
     set_option(SOL_UDP, UDP_GRO, 1);
+    if (shared) share_port();
     if (family_ == AF_INET6) set_option(SOL_IPV6, IPV6_V6ONLY, 0);
     if (is_wildcard(local) && family_ == AF_INET6) set_option(SOL_IPV6, IPV6_RECVPKTINFO, 1);
     if (is_wildcard(local) && family_ == AF_INET) set_option(SOL_IP, IP_PKTINFO, 1);
@@ -100,6 +101,8 @@ class UdpSocket::State {
     check_system(getsockname(socket_.get(), &name.any, &size), failure);
     local_ = from_socket_address(name.any);
   }
+
+  void share_port() { set_option(SOL_SOCKET, SO_REUSEPORT, 1); }
 
   std::size_t receive(const Receiver& receiver) {
     thread_local const auto space = std::make_unique<ReceiveSpace>();
@@ -243,10 +246,17 @@ class UdpSocket::State {
   UdpCounters counters_;
 };
 
-UdpSocket::UdpSocket(const Address& local) : state_(std::make_unique<State>(local)) {}
+UdpSocket::UdpSocket(const Address& local) : state_(std::make_unique<State>(local, false)) {}
+UdpSocket::UdpSocket(std::unique_ptr<State> state) : state_(std::move(state)) {}
 UdpSocket::UdpSocket(UdpSocket&& other) noexcept = default;
 UdpSocket& UdpSocket::operator=(UdpSocket&& other) noexcept = default;
 UdpSocket::~UdpSocket() = default;
+
+// The first socket is bound alone, so that a port that another process holds is still refused.
+UdpSocket UdpSocket::open_sibling() {
+  state_->share_port();
+  return UdpSocket(std::make_unique<State>(local_address(), true));
+}
 
 std::size_t UdpSocket::receive(const Receiver& receiver) {
   return state_->receive(receiver);

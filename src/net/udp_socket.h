@@ -31,6 +31,9 @@ class UdpSocket {
   UdpSocket& operator=(UdpSocket&& other) noexcept;
   ~UdpSocket();
 
+  // Another socket on the same port, with which this one shares what comes.
+  [[nodiscard]] UdpSocket open_sibling();
+
   // Hands over what is waiting, up to about 2,000 packets, and returns how many. `receiver` may send, but
   // may not call receive() of any socket or destroy this one.
   std::size_t receive(const Receiver& receiver);
@@ -47,6 +50,8 @@ class UdpSocket {
 
  private:
   class State;
+  explicit UdpSocket(std::unique_ptr<State> state);
+
   std::unique_ptr<State> state_;
 };
 

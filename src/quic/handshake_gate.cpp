@@ -51,8 +51,7 @@ void HandshakeGate::on_packet(Instant now, const Address& from, ByteView packet)
 void HandshakeGate::send_retry(Instant now, const Arrival& arrival) {
   const ngtcp2_pkt_hd& header = arrival.header;
   const SocketAddress peer = to_socket_address(arrival.from, AF_INET6);
-  ngtcp2_cid new_id{.datalen = kServerIdBytes};
-  fill_random({new_id.data, new_id.datalen});
+  const ngtcp2_cid new_id = draw_server_id(arrival);
   std::array<std::uint8_t, NGTCP2_CRYPTO_MAX_RETRY_TOKENLEN> token{};
   const ngtcp2_ssize token_size =
       ngtcp2_crypto_generate_retry_token(token.data(), secret_.data(), secret_.size(), header.version,

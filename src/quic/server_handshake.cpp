@@ -31,6 +31,13 @@ int open_handshake_packet(std::uint8_t* out, const ngtcp2_crypto_aead* cipher,
 
 }  // namespace
 
+ngtcp2_cid draw_server_id(const Arrival& arrival) {
+  ngtcp2_cid id{.datalen = kServerIdBytes};
+  fill_random({id.data, id.datalen});
+  id.data[0] = arrival.header.dcid.data[0];
+  return id;
+}
+
 ServerHandshake::ServerHandshake(Instant now, PacketSink& sink, SharedCredentials credentials,
                                  const Arrival& arrival, const ngtcp2_cid& own_id)
     : LibraryConnection(now, sink, arrival.from, TlsSession::for_server(std::move(credentials))) {

@@ -14,6 +14,9 @@ struct Arrival {
   std::optional<ngtcp2_cid> id_before_retry;
 };
 
+// Random, but for the first byte, which stays as the client chose it.
+ngtcp2_cid draw_server_id(const Arrival& arrival);
+
 // The Initial and Handshake packets of a server's connection. It is dropped once established.
 class ServerHandshake : public LibraryConnection {
  public:

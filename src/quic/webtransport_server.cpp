@@ -61,6 +61,23 @@ class WebTransportServer::State {
     }
   }
 
+  bool answer(Instant now, ConnectionId id, int status) {
+    Peer* peer = find(id);
+    if (peer == nullptr) return false;
+    quic::ServerSession& session = *peer->connection.session();
+    session.respond(now, status);
+    session.service(now);
+    set_timer(*peer, now);
+    if (status == kStatusOk) {
+      peer->open_by = kNever;
+      pending_.erase(id);
+      --counters_.pending;
+      ++counters_.sessions;
+      listener_.on_opened(now, id);
+    }
+    return true;
+  }
+
   void close(Instant now, ConnectionId id) {
     if (Peer* peer = find(id)) remove(now, *peer);
   }
@@ -148,10 +165,8 @@ class WebTransportServer::State {
   }
 
   Peer& add_peer(Instant now, const quic::Arrival& arrival) {
-    ngtcp2_cid own_id{.datalen = kServerIdBytes};
-    do {
-      fill_random({own_id.data, own_id.datalen});
-    } while (find_route(own_id.data) != nullptr);
+    ngtcp2_cid own_id = quic::draw_server_id(arrival);
+    while (find_route(own_id.data) != nullptr) own_id = quic::draw_server_id(arrival);
     auto made = std::make_unique<Peer>(now, *this, arrival, own_id);
     Peer& peer = *made;
     peers_.emplace(peer.id, std::move(made));
@@ -169,7 +184,7 @@ class WebTransportServer::State {
     quic::ServerSession* session = peer.connection.session();
     if (!peer.open()) {
       set_timer(peer, now);
-      if (session != nullptr) answer_request(now, peer, *session);
+      if (session != nullptr) read_request(now, peer, *session);
       return;
     }
     set_timer(peer, std::max(now, session->deadline()));
@@ -179,7 +194,7 @@ class WebTransportServer::State {
     }
   }
 
-  void answer_request(Instant now, Peer& peer, quic::ServerSession& session) {
+  void read_request(Instant now, Peer& peer, quic::ServerSession& session) {
     const std::optional<quic::Headers> request = session.take_request();
     if (!request || session.ended()) return;
     const ConnectionId id = peer.id;
@@ -188,16 +203,8 @@ class WebTransportServer::State {
       status = kStatusNotFound;
     } else if (counters_.sessions < limits_.max_sessions) {
       status = listener_.authorise(id, session.peer(), request->path, request->origin);
-      if (!peers_.contains(id)) return;
     }
-    session.respond(now, status);
-    if (status != kStatusOk) return;
-    session.service(now);
-    peer.open_by = kNever;
-    pending_.erase(id);
-    --counters_.pending;
-    ++counters_.sessions;
-    listener_.on_opened(now, id);
+    if (status != kStatusLater) answer(now, id, status);
   }
 
   void set_timer(Peer& peer, Instant due) {
@@ -261,6 +268,10 @@ void WebTransportServer::on_packet(Instant now, const Address& from, ByteView pa
 
 void WebTransportServer::send(Instant now, ConnectionId connection, ByteView head, ByteView body) {
   state_->send(now, connection, head, body);
+}
+
+bool WebTransportServer::answer(Instant now, ConnectionId connection, int status) {
+  return state_->answer(now, connection, status);
 }
 
 void WebTransportServer::close(Instant now, ConnectionId connection) {

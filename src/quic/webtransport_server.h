@@ -13,6 +13,8 @@
 namespace holdfast {
 
 inline constexpr int kStatusOk = 200;
+// From authorise(): the status will be given to answer().
+inline constexpr int kStatusLater = 0;
 
 // Hears of a server's sessions. Each method may call send() and close(), for any connection.
 class SessionListener {
@@ -58,7 +60,8 @@ struct WebTransportCounters {
 };
 
 // WebTransport datagram sessions, one a connection, with no I/O. Give it any number of packets and messages,
-// then call poll(). It belongs to one thread. Connection ids count up from 1 and stay below 2^62.
+// then call poll(). It belongs to one thread. Connection ids count up from 1. A QUIC connection id keeps the
+// first byte that its client chose, so packets can be steered by that.
 class WebTransportServer {
  public:
   WebTransportServer(const WebTransportLimits& limits, const Certificate& certificate, PacketSink& sink,
@@ -69,6 +72,8 @@ class WebTransportServer {
   // One message of at most kMaxMessageBytes, `head` followed by `body`. It goes to the sink at once and
   // unpaced: the caller controls the rate. An unknown connection is ignored.
   void send(Instant now, ConnectionId connection, ByteView head, ByteView body = {});
+  // Follows kStatusLater. False if the connection has ended meanwhile.
+  bool answer(Instant now, ConnectionId connection, int status);
   // Messages just sent still go out.
   void close(Instant now, ConnectionId connection);
   // As close(), for every connection.

@@ -1,8 +1,11 @@
 #include "door/door.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include <list>
 #include <optional>
+#include <set>
+#include <system_error>
 
 #include "base/terms.h"
 #include "net/clock.h"
@@ -11,80 +14,179 @@
 namespace holdfast {
 namespace {
 
-constexpr int kBurst = 20;
+constexpr std::size_t kBurst = 20;
+constexpr std::size_t kClients = 60;
+constexpr std::uint8_t kGoodbye = 0xff;
 
-WebTransportTarget pinned(const Certificate& certificate) {
-  WebTransportTarget target;
-  target.contact.place.host = "localhost";
-  target.contact.hashes = {certificate.hash};
-  return target;
+// What the door sends as the n-th answer to a message.
+Bytes piece(std::uint8_t asked, std::size_t n) {
+  Bytes bytes(kMaxMessageBytes, n);
+  bytes[0] = asked;
+  return bytes;
 }
 
-// A door that answers each message with a burst, and one client, on real sockets.
-class DoorTest : public testing::Test, SessionListener, WebTransportClientHost {
- protected:
-  DoorTest() {
-    door.emplace(loop, loopback_address(0), certificate, static_cast<SessionListener&>(*this));
-    server = door->local_address();
+struct Client final : WebTransportClientHost {
+  Client(EventLoop& event_loop, const WebTransportTarget& target)
+      : loop(event_loop),
+        server(loopback_address(target.contact.place.port)),
+        session(monotonic_now(), target, *this) {
+    rebind();
+  }
+
+  void rebind() {
+    loop.unwatch(socket.descriptor());
+    socket = UdpSocket(loopback_address(0));
     loop.watch(socket.descriptor(), [this] {
-      socket.receive([this](const Address&, ByteView packet) { client.on_packet(monotonic_now(), packet); });
+      socket.receive([this](const Address&, ByteView packet) { session.on_packet(monotonic_now(), packet); });
     });
   }
 
-  void run_until(const std::function<bool()>& done) {
-    const Instant limit = monotonic_now() + 20s;
+  void send_packet(ByteView packet) override { socket.send(server, packet); }
+  void on_opened(Instant) override { opened = true; }
+  void on_message(Instant, ByteView message) override {
+    messages.emplace_back(message.begin(), message.end());
+  }
+  void on_closed(Instant) override { closed = true; }
+
+  EventLoop& loop;
+  Address server;
+  UdpSocket socket{loopback_address(0)};
+  WebTransportClient session;
+  std::vector<Bytes> messages;
+  bool opened = false;
+  bool closed = false;
+};
+
+// A door with some number of threads, which answers each message with a burst, on real sockets.
+class DoorTest : public testing::TestWithParam<std::uint32_t>, protected SessionListener {
+ protected:
+  DoorTest() {
+    door.emplace(loop, loopback_address(0), certificate, listener(), WebTransportLimits(), GetParam());
+  }
+
+  SessionListener& listener() { return *this; }
+
+  void connect(const std::string& path = "/watch") {
+    WebTransportTarget target;
+    target.contact.place = parse_host_port(format_address(door->local_address())).value();
+    target.contact.hashes = {certificate.hash};
+    target.path = path;
+    for (std::size_t i = 0; i < kClients; ++i) clients.emplace_back(loop, target);
+    run_until_all([](const Client& client) { return client.opened || client.closed; });
+  }
+
+  void ask(std::uint8_t question) {
+    for (Client& client : clients) client.session.send(monotonic_now(), Bytes{question});
+  }
+
+  void run_until_all(const std::function<bool(Client&)>& done) {
+    const Instant limit = monotonic_now() + 30s;
     loop.run([&](Instant now) {
-      const Instant due = std::min({client.poll(now), door ? door->flush(now) : kNever, limit});
-      socket.flush();
-      if (done() || now >= limit) loop.stop();
-      return due;
+      bool all = true;
+      for (Client& client : clients) {
+        all = done(client) && all;
+        client.session.poll(now);
+        client.socket.flush();
+      }
+      if (door) door->flush(now);
+      if (all || now >= limit) loop.stop();
+      return now + 5ms;
     });
-    EXPECT_TRUE(done());
+    EXPECT_LT(monotonic_now(), limit);
   }
 
   EventLoop loop;
   Certificate certificate = make_self_signed_certificate();
   std::optional<Door> door;
-  Address server;
-  UdpSocket socket{loopback_address(0)};
-  WebTransportClient client{monotonic_now(), pinned(certificate), *this};
-  int pieces = 0;
-  bool client_closed = false;
-  bool session_closed = false;
+  std::list<Client> clients;
+  std::set<ConnectionId> sessions;
 
  private:
-  int authorise(ConnectionId, const Address&, std::string_view, std::string_view) override {
-    return kStatusOk;
+  int authorise(ConnectionId, const Address& from, std::string_view path, std::string_view origin) override {
+    return path == "/watch" && origin.empty() && is_loopback(from) ? kStatusOk : 403;
   }
-  void on_opened(Instant, ConnectionId) override {}
-  void on_message(Instant, ConnectionId connection, ByteView message) override {
-    for (int i = 0; i < kBurst; ++i)
-      door->send(connection, message, Bytes(kMaxMessageBytes - message.size()));
-  }
-  void on_closed(Instant, ConnectionId) override { session_closed = true; }
 
-  void send_packet(ByteView packet) override { socket.send(server, packet); }
-  void on_opened(Instant now) override { client.send(now, Bytes{1, 2, 3}); }
-  void on_message(Instant, ByteView message) override {
-    pieces += message.size() == kMaxMessageBytes ? 1 : 0;
+  void on_opened(Instant, ConnectionId connection) override {
+    EXPECT_TRUE(sessions.insert(connection).second);
   }
-  void on_closed(Instant) override { client_closed = true; }
+
+  void on_message(Instant, ConnectionId connection, ByteView message) override {
+    EXPECT_TRUE(sessions.contains(connection));
+    // Every body comes from one place, with other bytes each time.
+    Bytes body(kMaxMessageBytes - 1);
+    for (std::size_t n = 0; n < kBurst; ++n) {
+      std::ranges::fill(body, n);
+      door->send(connection, message, body);
+    }
+    if (message[0] == kGoodbye) {
+      door->close(connection);
+      sessions.erase(connection);
+    }
+  }
+
+  void on_closed(Instant, ConnectionId connection) override { EXPECT_EQ(sessions.erase(connection), 1U); }
 };
 
-TEST_F(DoorTest, CarriesASessionFromOpenToClose) {
-  run_until([&] { return pieces == kBurst; });
-  EXPECT_GT(door->sent_bytes(), kBurst * kMaxMessageBytes);
-  EXPECT_LE(door->udp_counters().sent_batches + kBurst - 3, door->udp_counters().sent_packets);
-  client.close(monotonic_now());
-  run_until([&] { return session_closed; });
+TEST_P(DoorTest, CarriesSessionsFromOpenToClose) {
+  connect();
+  std::uint8_t question = 0;
+  for (Client& client : clients) client.session.send(monotonic_now(), Bytes{question++});
+  run_until_all([](const Client& client) { return client.messages.size() == kBurst; });
+  question = 0;
+  for (Client& client : clients) {
+    for (std::size_t n = 0; n < client.messages.size(); ++n)
+      EXPECT_EQ(client.messages[n], piece(question, n));
+    ++question;
+    client.session.close(monotonic_now());
+  }
+  run_until_all([&](const Client&) { return sessions.empty() && door->counters().sessions == 0; });
+  EXPECT_GT(door->sent_bytes(), kClients * kBurst * kMaxMessageBytes);
+  EXPECT_LE(door->udp_counters().sent_batches + kClients * (kBurst - 3), door->udp_counters().sent_packets);
 }
 
-TEST_F(DoorTest, TellsItsViewersWhenItGoes) {
-  run_until([&] { return pieces == kBurst; });
-  door.reset();
-  run_until([&] { return client_closed; });
-  EXPECT_EQ(client.failure(), "closed by the server");
+TEST_P(DoorTest, RefusesWhatItsListenerDoes) {
+  connect("/other");
+  for (const Client& client : clients) EXPECT_EQ(client.session.failure(), "HTTP status 403");
+  EXPECT_TRUE(sessions.empty());
 }
+
+TEST_P(DoorTest, SaysNoMoreOfAConnectionThatItWasToldToClose) {
+  connect();
+  ask(kGoodbye);
+  ask(1);
+  run_until_all([](const Client& client) { return client.closed; });
+  for (const Client& client : clients) EXPECT_EQ(client.messages.size(), kBurst);
+}
+
+TEST_P(DoorTest, FollowsViewersToNewPorts) {
+  connect();
+  for (Client& client : clients) client.rebind();
+  run_until_all([](Client& client) {
+    if (client.messages.empty()) client.session.send(monotonic_now(), Bytes{1});
+    return !client.messages.empty();
+  });
+  EXPECT_EQ(sessions.size(), kClients);
+}
+
+TEST_P(DoorTest, TakesANewCertificate) {
+  connect();
+  certificate = make_self_signed_certificate();
+  door->set_certificate(certificate);
+  connect();
+  EXPECT_EQ(sessions.size(), 2 * kClients);
+}
+
+TEST_P(DoorTest, TellsItsViewersWhenItGoes) {
+  connect();
+  door.reset();
+  run_until_all([](const Client& client) { return client.session.failure() == "closed by the server"; });
+}
+
+TEST_P(DoorTest, SharesItsPortWithNoOtherDoor) {
+  EXPECT_THROW(Door(loop, door->local_address(), certificate, listener(), {}, GetParam()), std::system_error);
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, DoorTest, testing::Values(1, 2, 7));
 
 }  // namespace
 }  // namespace holdfast

@@ -1,0 +1,53 @@
+#include "door/lane.h"
+
+#include <utility>
+
+#include "net/clock.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kRoundSpacing = 1ms;
+
+}  // namespace
+
+Lane::Lane(EventLoop& loop, UdpSocket socket, const Certificate& certificate, SessionListener& listener,
+           const WebTransportLimits& limits)
+    : loop_(loop), socket_(std::move(socket)), server_(limits, certificate, *this, listener) {
+  loop_.set_round_spacing(kRoundSpacing);
+  loop_.watch(socket_.descriptor(), [this] {
+    now_ = monotonic_now();
+    socket_.receive([this](const Address& from, ByteView packet) { server_.on_packet(now_, from, packet); });
+  });
+}
+
+Lane::~Lane() {
+  loop_.unwatch(socket_.descriptor());
+  server_.close_all(monotonic_now());
+  socket_.flush();
+}
+
+void Lane::send(ConnectionId connection, ByteView head, ByteView body) {
+  if (now_ == kLongAgo) now_ = monotonic_now();
+  server_.send(now_, connection, head, body);
+}
+
+Instant Lane::flush(Instant now) {
+  // The viewers' packets do not wait for handshakes.
+  socket_.flush();
+  const std::uint32_t sessions = server_.counters().sessions;
+  const Instant due = server_.poll(now);
+  socket_.flush();
+  now_ = kLongAgo;
+  return server_.counters().sessions == sessions ? due : now;
+}
+
+LaneCounters Lane::counters() const {
+  return {.udp = socket_.counters(), .sessions = server_.counters(), .idle_time = loop_.idle_time()};
+}
+
+void Lane::send_packet(const Address& to, ByteView packet) {
+  socket_.send(to, packet);
+}
+
+}  // namespace holdfast
