@@ -10,6 +10,9 @@ constexpr Duration kAlwaysReplayed = 3s;
 constexpr Duration kLongestReplay = 2s;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
+// A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
+constexpr Duration kOldestKey = 3200ms;
+constexpr Duration kAgingKey = 2200ms;
 constexpr Duration kKeyRetry = 2s;
 constexpr Duration kKeyCatchUp = 5s;
 constexpr Duration kSlowKeyRetry = 30s;
@@ -102,31 +105,28 @@ void Feed::consider_key(const View& view, bool spine_continues) {
       has_picture ? cache.spine_trail(view.position, cache.newest_captured()) : Duration{};
   const double cost = behind > 300ms ? replay_cost(view) : 0;
   // A viewer that does not answer may be gone, and must cause nothing.
-  const bool answers = view.now - view.sender.last_progress_at() < 300ms + path.round_trip();
+  const bool answers = view.now - view.sender.reached_at() < 400ms + 2 * path.round_trip();
   too_slow_ = cost >= 1 && behind > 1500ms;
   wants_anchor_ = answers && cost > KNOB(ANCHORCOST, 0.6) && behind < 1500ms;
-  wants_new_key_ = false;
+  const Duration since_last = view.now - key_started_at_;
+  const Duration key_age =
+      cache.newest_key() ? cache.newest_captured() - cache.newest_key()->header().captured : Duration::max();
+  // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
+  wants_new_key_ = since_last < 300ms && key_age > kAgingKey;
   if (key_ || !answers || !view.gate.report().settled || view.stream.is_cut_off(view.now) ||
       view.stream.bulletin.source != SourceState::kLive) {
     return;
   }
 
-  const Duration since_last = view.now - key_started_at_;
   const bool replay_is_slow =
       !too_slow_ && to_seconds(behind) * cost > to_seconds(kLongestReplay) * (1 - cost);
   const bool is_lost = behind > kAlwaysReplayed && (replay_is_slow || !spine_continues) &&
                        since_last > (too_slow_ ? kSlowKeyRetry : kKeyCatchUp);
   if (!is_lost && ((has_picture && keyed_) || since_last < kKeyRetry)) return;
 
-  // Near viewers lose least by waiting for a new key, so they are the first to ask for one.
   const SharedFrame& key = cache.newest_key();
-  const Duration oldest_usable =
-      from_seconds(KNOB(KEYAGE, 2.6)) + std::min<Duration>(4 * path.round_trip(), 500ms);
-  if (!key || cache.newest_captured() - key->header().captured > oldest_usable ||
-      (is_lost && key->header().id <= view.position)) {
-    wants_new_key_ = true;
-    return;
-  }
+  wants_new_key_ = key_age > kOldestKey || (is_lost && key->header().id <= view.position);
+  if (wants_new_key_) return;
   view.sender.cancel_if([&](const Transfer& transfer) { return &transfer.frame() == key.get(); });
   if (const std::optional<Clearance> clearance = view.gate.clear(key)) view.sender.start(*clearance);
   key_ = key;

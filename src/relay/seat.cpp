@@ -54,7 +54,7 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
 }
 
 void Seat::send_sound(Instant now, ByteView message) {
-  if (now - sender_.last_progress_at() < 2s) send(message, {});
+  if (now - sender_.reached_at() < 2s) send(message, {});
 }
 
 void Seat::serve(Instant now) {

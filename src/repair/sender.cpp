@@ -77,8 +77,8 @@ void Sender::mark_arrived(const wire::Arrivals& arrivals) {
 
 // Accounts for every packet up to the newest that arrived: those not marked by now are lost.
 void Sender::learn(Instant now, const wire::Arrivals& arrivals) {
-  newest_arrived_sent_at_ = log_[arrivals.newest - first_logged_].at;
-  Delivery delivery{.newest_sent_at = newest_arrived_sent_at_, .newest_arrived_at = arrivals.newest_at};
+  reached_at_ = log_[arrivals.newest - first_logged_].at;
+  Delivery delivery{.newest_sent_at = reached_at_, .newest_arrived_at = arrivals.newest_at};
   std::size_t arrived = 0;
   std::size_t lost = 0;
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at <= arrivals.newest; ++at) {
@@ -91,7 +91,7 @@ void Sender::learn(Instant now, const wire::Arrivals& arrivals) {
   last_progress_at_ = now;
 
   // An answer that was held up by a stall or a break is no measure of the path.
-  const Duration sample = std::max<Duration>(now - newest_arrived_sent_at_ - arrivals.waited, 100us);
+  const Duration sample = std::max<Duration>(now - reached_at_ - arrivals.waited, 100us);
   path_.add_round_trip(now, path_.is_measured() ? std::min(sample, 2 * path_.round_trip() + 50ms) : sample);
   path_.add_outcomes(arrived, lost);
   rate_.add(now, delivery, path_.loss());
@@ -113,7 +113,7 @@ void Sender::mark_lost_tail(const wire::Arrivals& arrivals) {
   const Duration spacing = from_seconds(KNOB(TAILMS, 2) * 1e-3 + 2 * kPacketBytes / bytes_per_second());
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at < next_sequence(); ++at) {
     Sent& sent = log_[at - first_logged_];
-    const Duration behind = sent.at - newest_arrived_sent_at_;
+    const Duration behind = sent.at - reached_at_;
     const Duration jitter = std::min(behind, 3 * path_.variation() + 5ms);
     if (behind + jitter + spacing >= arrivals.waited) break;
     settle(sent, Fate::kLost);
@@ -145,7 +145,7 @@ std::uint64_t Sender::log(Instant now, std::uint32_t transfer, std::size_t bytes
     log_.pop_front();
     ++first_logged_;
   }
-  if (last_progress_at_ == kLongAgo) last_progress_at_ = now;
+  if (reached_at_ == kLongAgo) reached_at_ = last_progress_at_ = now;
   log_.push_back({now, transfer, static_cast<std::uint16_t>(bytes), place, Fate::kInFlight});
   bytes_in_flight_ += bytes;
   last_sent_at_ = now;
@@ -196,7 +196,7 @@ Instant Sender::burst_due() const {
   if (next == transfers_.end() || static_cast<double>(bytes_in_flight_) > window + 2 * kPacketBytes)
     return kNever;
   // Without an answer for this long, only probes go out.
-  if (last_sent_at_ > last_progress_at_ + kProbingLimit + path_.round_trip()) return kNever;
+  if (last_sent_at_ > reached_at_ + kProbingLimit + 2 * path_.round_trip()) return kNever;
   return pacer_.ready_at(static_cast<double>(burst_pieces(*next) * packet_bytes(*next)));
 }
 
@@ -214,7 +214,7 @@ Instant Sender::probe_due() const {
   const Instant due =
       std::max({unanswered_since_ + path_.round_trip() + patience, last_progress_at_ + patience,
                 last_probe_at_ + spacing, pacer_.ready_at(kPacketBytes)});
-  return due > last_progress_at_ + kProbingLimit ? kNever : due;
+  return due > reached_at_ + kProbingLimit + path_.round_trip() ? kNever : due;
 }
 
 Instant Sender::deadline() const {

@@ -51,7 +51,9 @@ class Sender {
   // How long the pieces still owed will take to leave, join keys aside.
   [[nodiscard]] Duration backlog() const;
   [[nodiscard]] Instant last_sent_at() const { return last_sent_at_; }
-  [[nodiscard]] Instant last_progress_at() const { return last_progress_at_; }
+  // When the newest packet known to have arrived was sent. An answer that waited in a queue does not renew
+  // it.
+  [[nodiscard]] Instant reached_at() const { return reached_at_; }
 
  private:
   enum class Fate : std::uint8_t { kInFlight, kArrived, kLost };
@@ -83,7 +85,7 @@ class Sender {
   std::deque<Sent> log_;
   std::uint64_t first_logged_ = 1;
   std::uint64_t newest_arrived_ = 0;
-  Instant newest_arrived_sent_at_ = kLongAgo;
+  Instant reached_at_ = kLongAgo;
   std::size_t bytes_in_flight_ = 0;
   Instant last_sent_at_ = kLongAgo;
   Instant last_progress_at_ = kLongAgo;

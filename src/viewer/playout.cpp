@@ -170,10 +170,15 @@ Instant Playout::next_display_at(Instant now) const {
   const FrameHeader& front = queue_.front().frame.header();
   const Duration late = lateness(now, front);
   const bool is_replay = lateness(now, queue_.back().frame.header()) > delay_.limit() + delay_.value();
-  // Missing frames just before this one get a last moment.
-  const Duration grace = front.serial > decoded_serial_ + 1 ? from_seconds(KNOB(GRACE, 0)) : Duration{};
-  return std::max(now + (delay_.value() + grace - late),
-                  displayed_at_ + (is_replay ? kReplayInterval : kRefreshInterval));
+  // When the next frames are overdue, the last ones in hand are spread over the gap that is coming.
+  const bool runs_dry =
+      queue_.size() <= KNOB(DRY, 1) &&
+      lateness(now, queue_.back().frame.header()) + std::max(delay_.value() - late, Duration{}) >
+          delay_.usual_limit() + from_seconds(KNOB(DRYMS, 50) / 1000);
+  const Duration spacing = is_replay  ? kReplayInterval
+                           : runs_dry ? from_seconds(KNOB(STRETCH, 130) / 1000)
+                                      : kRefreshInterval;
+  return std::max(now + (delay_.value() - late), displayed_at_ + spacing);
 }
 
 Instant Playout::deadline(Instant now) const {

@@ -36,6 +36,8 @@ void PlayoutDelay::add(Duration sample) {
     const auto rank = static_cast<std::ptrdiff_t>(KNOB(PCT, 0.95) * static_cast<double>(size));
     std::nth_element(sorted.begin(), sorted.begin() + rank, sorted.begin() + size);
     target_ = Duration{*(sorted.begin() + rank)};
+    std::nth_element(sorted.begin(), sorted.begin() + rank / 2, sorted.begin() + rank);
+    usual_ = Duration{*(sorted.begin() + rank / 2)};
   }
   delay_ = std::clamp<Duration>(target_, delay_ - kFallPerFrame, delay_ + kRisePerFrame);
 }

@@ -16,6 +16,8 @@ class PlayoutDelay {
   void on_missed(Instant now, std::uint64_t frames);
 
   [[nodiscard]] Duration value() const { return delay_; }
+  // Most frames arrive sooner than this.
+  [[nodiscard]] Duration usual_limit() const { return usual_; }
   // Any later, and it is catching up rather than watching.
   [[nodiscard]] Duration limit() const;
 
@@ -25,6 +27,7 @@ class PlayoutDelay {
   std::array<std::int32_t, 256> samples_us_{};
   std::size_t count_ = 0;
   Duration round_trip_{};
+  Duration usual_{};
   Duration target_{};
   Duration delay_{};
   Instant catching_up_until_ = kLongAgo;

@@ -167,7 +167,7 @@ class Viewer::Core {
     } else {
       // Some 25 unanswered messages shut a browser's congestion window until long after an outage ends.
       const Duration idle = now - link.useful_at;
-      link.feedback.request(now + (idle < 50ms ? 50ms : idle < 1400ms ? 100ms : 250ms));
+      link.feedback.request(now + (idle < 40ms ? 45ms : idle < 300ms ? 25ms : idle < 1400ms ? 110ms : 250ms));
     }
   }
 
