@@ -28,7 +28,7 @@ void connect(Plain& stream, const WebTarget& target, Next next) {
   const asio::ip::tcp::endpoint server(asio::ip::make_address(format_ip(target.address)),
                                        target.address.port);
   stream.async_connect(server, [&stream, next = std::move(next)](Error error) {
-    if (!error) stream.socket().set_option(asio::ip::tcp::no_delay(true), error);
+    if (!error) error = stream.socket().set_option(asio::ip::tcp::no_delay(true), error);
     next(error);
   });
 }
@@ -185,9 +185,9 @@ struct WebClient::State {
 WebClient::WebClient(const std::string& ca_file) : state_(std::make_unique<State>()) {
   Error error;
   if (ca_file.empty()) {
-    state_->tls.set_default_verify_paths(error);
+    error = state_->tls.set_default_verify_paths(error);
   } else {
-    state_->tls.load_verify_file(ca_file, error);
+    error = state_->tls.load_verify_file(ca_file, error);
   }
   if (error) throw std::runtime_error("cannot read the CA file " + ca_file + ": " + error.message());
 }

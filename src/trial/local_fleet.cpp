@@ -162,9 +162,10 @@ TrueTime LocalFleet::tend(TrueTime now) {
     if (const auto ending = server.process ? server.process->wait({}) : std::nullopt) {
       const bool asked = server.killed ? ending->signal == SIGKILL || server.draining
                                        : server.draining && ending->signal == 0 && ending->exit_code == 0;
-      if (!asked)
+      if (!asked) {
         crashes_.push_back(
             obituary(party, fmt::format("{} at {:.1f} s", ending->describe(), to_seconds(now))));
+      }
       if (server.draining && !server.killed) server.dead_until = now;
       bury(server, *ending);
     }

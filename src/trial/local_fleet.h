@@ -42,7 +42,7 @@ class LocalFleet {
   // Starts any fault on a server, except its part toward viewers, which is Swarm::apply()'s.
   void apply(const Fault& fault, const RunClock& clock);
   // SIGTERM: the server hands over its work and exits, and tend() starts it again.
-  void restart_gently(Party server);
+  void restart_gently(Party party);
   // Ends the kills and pauses whose time is up, and notices servers that have ended. Call it often, and at
   // the time that it returns.
   TrueTime tend(TrueTime now);

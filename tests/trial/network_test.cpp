@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include "net/addresses.h"
+#include "small_world.h"
+#include "trial/fleet_switch.h"
+#include "trial/lossy_link.h"
+#include "trial/port_claim.h"
+
+namespace holdfast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Duration kPatience = 10s;
+
+struct Host {
+  void send(const Address& to, std::uint8_t mark, std::size_t size = 100) {
+    socket.send(to, Bytes(size, mark));
+    socket.flush();
+  }
+
+  // The marks of what comes, until `last` does or the time runs out.
+  std::vector<int> take_until(int last, Duration patience = kPatience) {
+    std::vector<int> marks;
+    for (const RunClock clock; clock.now() < patience && std::ranges::count(marks, last) == 0;) {
+      pollfd readable{.fd = socket.descriptor(), .events = POLLIN};
+      poll(&readable, 1, 5);
+      socket.receive([&](const Address& from, ByteView packet) {
+        sender = from;
+        marks.push_back(packet.front());
+      });
+    }
+    return marks;
+  }
+
+  UdpSocket socket{loopback_address(0)};
+  Address sender;
+};
+
+TEST(DelayLine, KeepsTheOrderOfPacketsOfOneTimeAndItsCap) {
+  PacketPool pool;
+  DelayLine<int> line(pool, 40);
+  for (int label = 0; label < 50; ++label) line.add(Arrivals(label == 39 ? 1ms : 2ms), {}, label, Bytes(1));
+  EXPECT_EQ(line.take().label, 39);
+  for (int label = 0; label < 39; ++label) EXPECT_EQ(line.take().label, label);
+  EXPECT_EQ(line.next_due(), kForever);
+}
+
+TEST(Standstill, LosesInputPastItsLimitUntilItEnds) {
+  Standstill stall;
+  stall.extend({.from = 1s, .until = 2s});
+  EXPECT_TRUE(stall.takes(1s, kStalledInputBytes));
+  EXPECT_FALSE(stall.takes(1500ms, 1));
+  EXPECT_TRUE(stall.takes(2s, 1));
+  stall.extend({.from = 3s, .until = 4s});
+  EXPECT_TRUE(stall.takes(3s, 1));
+}
+
+class Switch : public testing::Test {
+ protected:
+  static constexpr Party kRelay = Party::relay(RelayId{2});
+
+  static nlohmann::json lossless() {
+    nlohmann::json scenario = small_scenario(60);
+    scenario["sites"][1]["core_loss_pct"] = 0;
+    scenario["sites"][1]["core_rtt_ms"] = 80;
+    return scenario;
+  }
+
+  void send_up(std::uint8_t mark) { relay.send(network.public_address(Party::encoder()), mark); }
+
+  World world = world_of(lossless());
+  Host encoder;
+  Host relay;
+  FleetSwitch network{
+      world, {{Party::encoder(), encoder.socket.local_address()}, {kRelay, relay.socket.local_address()}}};
+  RunClock clock;
+};
+
+TEST_F(Switch, DelaysAndShowsOnlyPublicAddresses) {
+  send_up(1);
+  ASSERT_THAT(encoder.take_until(1), ElementsAre(1));
+  EXPECT_EQ(encoder.sender, network.public_address(kRelay));
+  encoder.send(encoder.sender, 2);
+  ASSERT_THAT(relay.take_until(2), ElementsAre(2));
+  EXPECT_EQ(relay.sender, network.public_address(Party::encoder()));
+  EXPECT_GE(clock.now(), 80ms);
+}
+
+TEST_F(Switch, IgnoresStrangers) {
+  Host().send(network.public_address(Party::encoder()), 1);
+  send_up(2);
+  EXPECT_THAT(encoder.take_until(2), ElementsAre(2));
+}
+
+TEST_F(Switch, CutsOneWayOnly) {
+  network.apply({.kind = Disruption::kPartition,
+                 .target = kRelay,
+                 .until = kForever,
+                 .direction = Direction::kOut,
+                 .peers = {.listed = {Party::encoder()}}},
+                clock);
+  send_up(1);
+  encoder.send(network.public_address(kRelay), 2);
+  EXPECT_THAT(relay.take_until(2), ElementsAre(2));
+  EXPECT_THAT(encoder.take_until(1, 300ms), IsEmpty());
+}
+
+TEST_F(Switch, HoldsUntilThePartitionEnds) {
+  network.apply({.kind = Disruption::kPartition,
+                 .target = kRelay,
+                 .until = 1s,
+                 .effect = Effect::kHold,
+                 .peers = {.listed = {Party::encoder()}}},
+                clock);
+  send_up(1);
+  send_up(2);
+  EXPECT_THAT(encoder.take_until(2), ElementsAre(1, 2));
+  EXPECT_GE(clock.now(), 1s);
+}
+
+TEST(LossyLink, DelaysDropsLargePacketsAndRebinds) {
+  Host browser;
+  Host relay;
+  const PortClaim port;
+  LossyLink link(loopback_address(port.port()), relay.socket.local_address(), plain_link(100, 0, 100, 1280),
+                 1);
+  const RunClock clock;
+  browser.send(link.address(), 1, 1300);
+  browser.send(link.address(), 2);
+  ASSERT_THAT(relay.take_until(2), ElementsAre(2));
+  const Address first = relay.sender;
+  relay.send(first, 3);
+  EXPECT_THAT(browser.take_until(3), ElementsAre(3));
+  EXPECT_GE(clock.now(), 100ms);
+  link.command("rebind");
+  browser.send(link.address(), 4);
+  ASSERT_THAT(relay.take_until(4), ElementsAre(4));
+  EXPECT_NE(relay.sender, first);
+  EXPECT_THROW(link.command("outage soon"), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace holdfast

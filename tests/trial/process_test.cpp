@@ -1,0 +1,64 @@
+#include "trial/process.h"
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <set>
+
+#include "net/addresses.h"
+#include "net/udp_socket.h"
+#include "trial/port_claim.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kPatience = 30s;
+
+Launch shell(const char* script) {
+  return {.program = "/bin/sh", .arguments = {"-c", script}};
+}
+
+TEST(Process, GivesItsLinesAndItsExitCode) {
+  Process child(shell("echo one; echo two; exit 3"));
+  EXPECT_EQ(child.read_line(kPatience), "one");
+  EXPECT_EQ(child.read_line(kPatience), "two");
+  EXPECT_EQ(child.read_line(kPatience), std::nullopt);
+  EXPECT_EQ(child.wait(kPatience).value().exit_code, 3);
+}
+
+TEST(Process, DoesNotInheritHoldfastSettings) {
+  setenv("HOLDFAST_CONFIG", "an operator's file", 1);
+  Launch launch = shell("echo ${HOLDFAST_CONFIG:-none} $HOLDFAST_TICKET");
+  launch.environment = {"HOLDFAST_TICKET=given"};
+  EXPECT_EQ(Process(launch).read_line(kPatience), "none given");
+  unsetenv("HOLDFAST_CONFIG");
+}
+
+TEST(Process, OutlivesTheThreadThatStartedIt) {
+  std::optional<Process> child;
+  std::jthread([&] { child.emplace(shell("sleep 0.3; echo alive")); }).join();
+  EXPECT_EQ(child->read_line(kPatience), "alive");
+}
+
+TEST(Process, IsKilledEvenWhileStopped) {
+  Process child(shell("exec sleep 600"));
+  child.signal(SIGSTOP);
+  EXPECT_EQ(child.kill().describe(), "was ended by SIGKILL");
+}
+
+TEST(Process, RefusesAProgramThatIsNotThere) {
+  EXPECT_THROW(Process({.program = "/no/such/program"}), std::system_error);
+}
+
+TEST(PortClaim, IsFreeAndUnique) {
+  const std::array<PortClaim, 400> claims;
+  std::set<std::uint16_t> ports;
+  for (const PortClaim& claim : claims) {
+    EXPECT_NO_THROW(UdpSocket(loopback_address(claim.port())));
+    ports.insert(claim.port());
+  }
+  EXPECT_EQ(ports.size(), claims.size());
+}
+
+}  // namespace
+}  // namespace holdfast
