@@ -6,7 +6,7 @@
 
 namespace holdfast {
 
-// Running totals of a relay's thread, and who it serves now.
+// Running totals of a relay's busiest thread, and who it serves now.
 struct CpuSample {
   Instant at;
   Duration idle{};
@@ -17,7 +17,8 @@ struct CpuSample {
 // Works out how many viewers a relay's thread can carry, from what it has cost so far.
 class CpuGauge {
  public:
-  explicit CpuGauge(const CpuSample& first) : last_(first) {}
+  explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1)
+      : last_(first), slowness_(1.0 / threads) {}
 
   void add(const CpuSample& sample);
 
@@ -28,7 +29,7 @@ class CpuGauge {
  private:
   CpuSample last_;
   double busy_ = 0;
-  double slowness_ = 1;  // measured cost over modelled cost
+  double slowness_;  // measured cost over modelled cost
 };
 
 }  // namespace holdfast

@@ -46,7 +46,7 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
       ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), entrance_, relay_),
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, settings.encoder),
-      gauge_({.at = monotonic_now()}),
+      gauge_({.at = monotonic_now()}, settings.threads),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
     throw std::runtime_error("advertise: the host name is " +
@@ -178,7 +178,7 @@ void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
 void RelayServer::keep_house(Instant now) {
   RelayStatus status = relay_->status(now);
   gauge_.add({.at = monotonic_now(),
-              .idle = basics_.loop().idle_time(),
+              .idle = ports_.idle_time(),
               .sent_bytes = status.sent_bytes,
               .viewers = status.own.members + status.own.guests});
   relay_->set_cpu_seats(gauge_.seats());

@@ -37,7 +37,8 @@ ViewerPorts::ViewerPorts(EventLoop& loop, const DriftingClock& clock, const Rela
 void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certificate) {
   const Address wanted = resolve_setting("listen", settings.listen);
   for (int tries = 1; !http_; ++tries) {
-    door_ = std::make_unique<Door>(loop_, wanted, certificate, static_cast<SessionListener&>(*this));
+    door_ = std::make_unique<Door>(loop_, wanted, certificate, static_cast<SessionListener&>(*this),
+                                   WebTransportLimits(), settings.threads);
     try {
       http_ = std::make_unique<HttpServer>(HttpServerConfig{
           .listen = {wanted.ip, door_->local_address().port},

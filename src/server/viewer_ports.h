@@ -26,6 +26,8 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   // Throws if the files have changed again and are bad.
   void set_certificate(const Certificate& certificate);
 
+  // Of the busiest thread.
+  Duration idle_time() { return door_->idle_time(); }
   [[nodiscard]] const Door& door() const { return *door_; }
 
  private:
