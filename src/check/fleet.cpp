@@ -14,8 +14,18 @@ bool has_peer(const FaultNote& fault, RelayId server) {
   return fault.kind == FaultKind::kPartition && std::ranges::count(fault.peer_servers, server) != 0;
 }
 
-void close_log(ScannedLog& log) {
-  const TrueTime died = log.written.until;
+// A relay lives from its last event until the kill that the lab noted, if there is one soon after.
+TrueTime time_of_death(const ScannedLog& log, const Faults& faults) {
+  TrueTime killed = kForever;
+  for (const FaultNote* fault : faults) {
+    if (fault->kind == FaultKind::kKill && fault->until > log.written.until) {
+      killed = std::min(killed, std::max(fault->from, log.written.until));
+    }
+  }
+  return killed - log.written.until < kSilenceOfDeath ? killed : log.written.until;
+}
+
+void close_log(ScannedLog& log, TrueTime died) {
   int seats = 0;
   for (const SeatChange& seat : log.seat_changes) {
     seats += seat.change;
@@ -92,7 +102,7 @@ void Fleet::close_dead_logs(RelayHistory& relay) {
     });
     if (log->events != 0 &&
         (replaced || log->written.until + kSilenceOfDeath + clock_error_ < world_.run.until)) {
-      close_log(*log);
+      close_log(*log, time_of_death(*log, world_.faults_of(log->owner.relay)));
     }
   }
 }

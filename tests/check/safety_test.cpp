@@ -230,6 +230,14 @@ TEST_F(Safety, AViewerDroppedWithItsRelayNeedsAKeyOrAHandover) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Safety, AViewerIsAMemberUntilItsRelayIsKilled) {
+  end.at = 12s;
+  erase([](const Line& line) { return line.log != kEncoder && line.at > captured(300) + 30ms; });
+  erase(during(kEncoder, captured(301), kForever));
+  fault(FaultKind::kKill, FaultTarget::kRelay, 0, captured(300) + 31ms, kForever);
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(Safety, ASessionMayOutliveAShortPartitionButNotALongOne) {
   fault(FaultKind::kPartition, FaultTarget::kRelay, 0, 5s, 6700ms).peer_servers = {kRoot};
   EXPECT_THAT(failing(), fails());
