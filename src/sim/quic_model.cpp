@@ -2,6 +2,7 @@
 #include <bitset>
 #include <utility>
 
+#include "sim/browser_window.h"
 #include "sim/endpoint.h"
 
 namespace holdfast::sim {
@@ -32,6 +33,10 @@ struct Habits {
 constexpr Habits kBrowser{300ms, 25ms, 10};
 constexpr Habits kServer{150ms, 50ms, 1000};
 
+bool asks_for_ack(const Packet& packet) {
+  return packet.kind == kDatagram || packet.kind == kPing;
+}
+
 // The handshake is kHello, kServerHello, kConnect and kAccept, each repeated until it is answered. A
 // browser's hello takes two packets, and if the second comes first the server asks for a kRetry.
 class QuicModel final : public Endpoint {
@@ -58,6 +63,8 @@ class QuicModel final : public Endpoint {
       end();
       return;
     }
+    if (asks_for_ack(packet)) ++received_;
+    if (side_ == Side::kViewer) window_.on_acknowledged(packet.acknowledged, packet.received);
     if (flight_ || !open_) advance_handshake(now, packet);
     if (packet.kind == kDatagram && open_) {
       acknowledge(now, in_order);
@@ -66,7 +73,7 @@ class QuicModel final : public Endpoint {
     } else if (packet.kind == kPing || packet.kind == kAccept) {
       transmit(now, {.kind = kAck}, kEnvelopeBytes + kAckFrameBytes);
     }
-    if (flight_ || packet.kind != kDatagram) update_due();
+    if (flight_ || packet.kind != kDatagram || window_.shut()) update_due();
   }
 
   void on_timer(TrueTime now) override {
@@ -75,17 +82,21 @@ class QuicModel final : public Endpoint {
       return;
     }
     if (now >= repeat_at_) repeat_flight(now);
-    if (now >= keep_alive_at()) transmit(now, {.kind = kPing}, kEnvelopeBytes + 1);
+    if (now >= ping_at()) {
+      window_.on_probe();
+      for (int probe = 0; probe < 2; ++probe) transmit(now, {.kind = kPing}, kEnvelopeBytes + 1);
+    }
     update_due();
   }
 
   void send(TrueTime now, ByteView head, ByteView body) override {
     if (!open_ || finished()) return;
     const std::size_t size = kEnvelopeBytes + kDatagramFrameBytes + head.size() + body.size();
-    if (flight_ == kPing && size > allowance_) return;
+    if ((flight_ == kPing && size > allowance_) || (side_ == Side::kViewer && window_.shut())) return;
     Packet packet{.kind = kDatagram};
     packet.set_payload(head, body, host_.bodies());
     transmit(now, std::move(packet), size + (unacknowledged_ > 0 ? kAckFrameBytes : 0));
+    if (side_ == Side::kViewer && window_.shut()) update_due();
   }
 
   void close(TrueTime now) override {
@@ -183,7 +194,7 @@ class QuicModel final : public Endpoint {
   }
 
   void send_lone_ack(TrueTime now) {
-    if (now - sent_at_ > kKeepAlive / 2) {
+    if (side_ == Side::kRelay || now - sent_at_ > kKeepAlive / 2) {
       transmit(now, {.kind = kAck}, kEnvelopeBytes + kAckFrameBytes);
     } else {
       host_.occupy_link(kEnvelopeBytes + kAckFrameBytes);
@@ -194,7 +205,9 @@ class QuicModel final : public Endpoint {
   void transmit(TrueTime now, Packet&& packet, std::size_t payload_bytes) {
     packet.number = next_number_++;
     packet.acknowledged = largest_received_;
+    packet.received = received_;
     packet.address = address_;
+    if (side_ == Side::kViewer && asks_for_ack(packet)) window_.on_sent(now, packet.number, payload_bytes);
     packet.wire_bytes = static_cast<std::uint16_t>(payload_bytes + kUdpHeaderBytes);
     allowance_ -= std::min(allowance_, payload_bytes);
     unacknowledged_ = 0;
@@ -202,14 +215,15 @@ class QuicModel final : public Endpoint {
     host_.transmit(std::move(packet));
   }
 
-  [[nodiscard]] TrueTime keep_alive_at() const {
-    return side_ == Side::kViewer && open_ ? std::max(heard_at_, sent_at_) + kKeepAlive : kForever;
+  [[nodiscard]] TrueTime ping_at() const {
+    if (side_ == Side::kRelay || !open_) return kForever;
+    return std::min(std::max(heard_at_, sent_at_) + kKeepAlive,
+                    window_.probe_at(*round_trip_ * 3 / 2 + kServer.ack_delay));
   }
 
   void update_due() {
     if (finished()) return;
-    set_due(
-        std::min({repeat_at_, keep_alive_at(), open_ ? heard_at_ + kIdleLimit : born_ + kHandshakeLimit}));
+    set_due(std::min({repeat_at_, ping_at(), open_ ? heard_at_ + kIdleLimit : born_ + kHandshakeLimit}));
   }
 
   void end() {
@@ -223,6 +237,7 @@ class QuicModel final : public Endpoint {
   bool retried_ = false;
   std::optional<PacketKind> flight_;  // what is being repeated
   std::uint16_t address_ = 0;
+  std::uint16_t received_ = 0;
   std::uint32_t next_number_ = 1;
   std::uint32_t largest_received_ = 0;
   std::uint32_t unacknowledged_ = 0;
@@ -232,6 +247,7 @@ class QuicModel final : public Endpoint {
   const Habits& habits_;
   TrueTime born_;
   TrueTime heard_at_;
+  BrowserWindow window_;
   std::bitset<kRememberedPackets> seen_;
   std::uint32_t hello_parts_ = 0;
   std::uint32_t flight_number_ = 0;

@@ -19,7 +19,8 @@ void note_run(const World& world, TrueTime start, RecordStore& store) {
                    .seed = world.seed(),
                    .at = start,
                    .encoder_round_trip = world.encoder_rtt(),
-                   .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired};
+                   .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired,
+                   .refusals_optional = checks.refusals == ChecksSpec::Refusals::kUnstated};
   for (const auto& span : checks.key_free) {
     run.key_free.push_back({start + from_seconds(span.from_s), start + from_seconds(span.to_s)});
   }
