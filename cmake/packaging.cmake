@@ -2,6 +2,7 @@ include(GNUInstallDirs)
 
 install(TARGETS holdfast)
 install(FILES packaging/holdfast-encoder.service packaging/holdfast-relay@.service DESTINATION lib/systemd/system)
+install(FILES packaging/30-holdfast.conf DESTINATION lib/sysctl.d)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 install(DIRECTORY docs/ TYPE DOC OPTIONAL)

@@ -1,0 +1,11 @@
+# These use the built program as an operator would. Exit code 77 says that a test needs root.
+file(GLOB files CONFIGURE_DEPENDS *_test.py)
+foreach(file ${files})
+  cmake_path(GET file STEM name)
+  string(REGEX REPLACE "_test$" "" name ${name})
+  add_test(NAME operations.${name} COMMAND python3 -B ${file})
+  set_tests_properties(operations.${name} PROPERTIES
+    LABELS operations PROCESSORS 2 SKIP_RETURN_CODE 77 ENVIRONMENT HOLDFAST=$<TARGET_FILE:holdfast>)
+endforeach()
+add_test(NAME operations.alert_rules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
+set_tests_properties(operations.alert_rules PROPERTIES LABELS operations)

@@ -1,0 +1,94 @@
+# Each rule fires for the instance `a`, and not for its neighbour.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="holdfast",instance="a"}', values: 0x40 }
+      - { series: 'up{job="holdfast",instance="b"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: HoldfastServerDown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { job: holdfast, instance: a, severity: page }
+            exp_annotations: { summary: "a does not answer." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_trouble{area="source",instance="a"}', values: 2x40 }
+      - { series: 'holdfast_fleet_members{instance="a"}', values: 9x40 }
+      - { series: 'holdfast_fleet_guests{instance="a"}', values: 0x40 }
+      - { series: 'holdfast_trouble{area="source",instance="empty"}', values: 2x40 }
+      - { series: 'holdfast_fleet_members{instance="empty"}', values: 0x40 }
+      - { series: 'holdfast_fleet_guests{instance="empty"}', values: 0x40 }
+    alert_rule_test:
+      - alertname: HoldfastSourceLost
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { area: source, instance: a, severity: page }
+            exp_annotations: { summary: "Students are watching, and the source gives no pictures." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_trouble{area="relays",instance="a"}', values: 2x40 }
+      - { series: 'holdfast_trouble{area="relays",instance="b"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: HoldfastRelayTrouble
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { area: relays, instance: a, severity: page }
+            exp_annotations: { summary: "A relay or a link between servers is failing. The fleet page says which." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_relay_attached{instance="a"}', values: 0x40 }
+      - { series: 'holdfast_relay_draining{instance="a"}', values: 0x40 }
+      - { series: 'holdfast_relay_attached{instance="b"}', values: 0x40 }
+      - { series: 'holdfast_relay_draining{instance="b"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: HoldfastRelayCutOff
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations: { summary: "a runs, but does not hear the encoder." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_fleet_refusals_total{instance="a"}', values: 0+1x40 }
+      - { series: 'holdfast_fleet_refusals_total{instance="b"}', values: 5x40 }
+    alert_rule_test:
+      - alertname: HoldfastJoinsRefused
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations: { summary: "Students are being turned away. Add a relay." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_fleet_freezes_total{instance="a"}', values: 0+9x40 }
+      - { series: 'holdfast_fleet_members{instance="a"}', values: 100x40 }
+      - { series: 'holdfast_fleet_guests{instance="a"}', values: 0x40 }
+      - { series: 'holdfast_fleet_freezes_total{instance="b"}', values: 0+1x40 }
+      - { series: 'holdfast_fleet_members{instance="b"}', values: 100x40 }
+      - { series: 'holdfast_fleet_guests{instance="b"}', values: 0x40 }
+    alert_rule_test:
+      - alertname: HoldfastManyFreezes
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "The average student has had a freeze in the last 5 minutes." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_refused_datagrams_total{instance="a"}', values: 0+1x40 }
+      - { series: 'holdfast_refused_datagrams_total{instance="b"}', values: 3x40 }
+    alert_rule_test:
+      - alertname: HoldfastStrangersAtFleetPort
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a keeps getting datagrams that its fleet secret does not open." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="a"}', values: 400000x40 }
+      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="b"}', values: 604800x40 }
+    alert_rule_test:
+      - alertname: HoldfastCertificateExpiring
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "The certificate of a ends within 6 days." }

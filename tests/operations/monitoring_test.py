@@ -1,0 +1,67 @@
+"""Prometheus, status, doctor and drain, against a running fleet."""
+
+import json
+import re
+import signal
+import subprocess
+import unittest
+import urllib.parse
+
+from rig import SOURCE, SWARM_SIZE, SecuredFleetTest, free_port, get, until
+
+
+class MonitoringTest(SecuredFleetTest):
+    def start_prometheus(self):
+        """With the manual's own configuration, pointed at this fleet."""
+        text = re.search(r"```yaml\n(.*?)```", (SOURCE / "docs/monitoring.md").read_text(), re.S)[1]
+        targets = [f"127.0.0.1:{server.ports['admin_port']}" for server in (self.encoder, *self.relays)]
+        text = re.sub(r"targets: .*", f"targets: {targets}", text)
+        text = text.replace("/usr/share/holdfast", str(SOURCE / "packaging"))
+        (self.folder / "prometheus.yml").write_text(text.replace("/etc/prometheus", str(self.folder)))
+        (self.folder / "holdfast-token").write_text(self.setting("fleet", "admin_token"))
+        port = free_port()
+        self.start("prometheus", f"--config.file={self.folder}/prometheus.yml",
+                   f"--storage.tsdb.path={self.folder}/data", f"--web.listen-address=127.0.0.1:{port}")
+        until("Prometheus", lambda: get(port, "/-/ready")[0] == 200)
+        return port
+
+    def test_prometheus_scrapes_the_metrics_and_loads_the_rules(self):
+        self.watch()
+        port = self.start_prometheus()
+
+        def query(text):
+            return json.loads(get(port, "/api/v1/query?query=" + urllib.parse.quote(text))[1])["data"]["result"]
+
+        until("three targets", lambda: query("sum(up) == 3"))
+        until("members", lambda: query("holdfast_fleet_members > 0") and query("holdfast_relay_members > 0"))
+        rules_text = (SOURCE / "packaging/alerts.yml").read_text()
+        rules = json.loads(get(port, "/api/v1/rules")[1])["data"]["groups"][0]["rules"]
+        self.assertEqual([rule["name"] for rule in rules], re.findall(r"alert: (\w+)", rules_text))
+        for metric in set(re.findall(r"holdfast_\w+", rules_text)):
+            self.assertTrue(query(metric), f"a rule reads {metric}, which no server exports")
+        for server in (self.encoder, self.relays[0]):
+            subprocess.run(["promtool", "check", "metrics"], input=self.admin(server, "/metrics"), text=True,
+                           check=True)
+
+    def test_status_and_doctor_follow_the_fleet(self):
+        self.assertRegex(self.doctor(), r"ok +relay 11 +WebTransport")
+        self.assertRegex(self.holdfast("status"), r"2 relays attached")
+        self.relays[0].send_signal(signal.SIGSTOP)
+        until("the relay to be dropped", lambda: self.status()["fleet"]["relays"] == 1)
+        self.assertRegex(self.doctor(code=1), r"(?s)relay 11 is not attached.*FAIL +relay 11 +page")
+        self.encoder.send_signal(signal.SIGSTOP)
+        self.assertIn("does not answer", self.holdfast("status", code=1))
+        until("the other relay to notice", lambda: get(self.relays[1].ports["admin_port"], "/readyz")[0] == 503)
+
+    def test_drain_moves_the_viewers_and_never_hits_another_relay(self):
+        self.watch()
+        admin = f"127.0.0.1:{self.relays[0].ports['admin_port']}"
+        self.assertIn("is relay 11", self.holdfast("drain", "--id", 12, "--admin", admin, code=1))
+        self.assertIn("has stopped", self.holdfast("drain", "--id", 11, "--admin", admin))
+        self.assertEqual(self.relays[0].wait(), 0)
+        until("all on the other relay",
+              lambda: json.loads(self.admin(self.relays[1], "/status"))["load"]["members"] == SWARM_SIZE)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,95 @@
+// The fleet page over real faults, and the ticket check of WebTransport.
+import assert from "node:assert/strict";
+import { launch, Tab } from "./rig/browser.js";
+import { scopedTest } from "./rig/checks.js";
+import { lossyLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
+import { makeClapper } from "./rig/media.js";
+import { freePort, holdfast, start, until } from "./rig/processes.js";
+
+function expectFinding(tab, area, level, words) {
+  const read = () =>
+    tab.page.evaluate((id) => {
+      const card = document.getElementById(id);
+      return `${card?.className} ${card?.textContent}`;
+    }, `${area}-finding`);
+  const matches = async () => new RegExp(`finding ${level} .*${words}`).test(await read());
+  return until(`${area} to be ${level}: ${words}`, matches, read);
+}
+
+scopedTest("it tells bad Wi-Fi from a bad relay from a bad source", async (scope) => {
+  const input = `srt://127.0.0.1:${await freePort()}`;
+  const encoder = await startEncoder(scope, ["--input", `${input}?mode=listener`]);
+  const browser = await launch(scope);
+  const tab = await Tab.open(browser, `http://127.0.0.1:${encoder.admin_port}/`);
+  await expectFinding(tab, "source", "warning", "Waiting");
+  await expectFinding(tab, "relays", "bad", "No relay");
+
+  const clip = ["-re", "-stream_loop", -1, "-i", await makeClapper(scope, 12)];
+  const presenter = start(scope, "ffmpeg", [...clip, "-c:v", "copy", "-f", "mpegts", input]);
+  const site = "<img src=x><b>north</b>";
+  const link = ["--loss-pct", 12, ...lossyLink.slice(2)];
+  const relay = await startRelay(scope, encoder.fleet_port, 7, { link, relayArgs: ["--site", site] });
+  await expectFinding(tab, "source", "(good|warning)", "(Live|skips)");
+  await Tab.open(await launch(scope), relay.url);
+  await expectFinding(tab, "links", "(warning|bad)", "1 of 1 viewer lose");
+  await expectFinding(tab, "relays", "good", "1 relay attached");
+  assert.ok((await tab.text("relays")).includes(site));
+  assert.equal(await tab.page.$("#relays img, #relays b"), null);
+
+  await startRelay(scope, encoder.fleet_port, 8);
+  await expectFinding(tab, "relays", "good", "2 relays attached");
+  await relay.stop("SIGKILL");
+  await expectFinding(tab, "relays", "warning", "Relay 7: Gone");
+  await presenter.stop();
+  await expectFinding(tab, "source", "bad", "disconnected");
+  await tab.screenshot("fleet-faults");
+
+  await encoder.stop();
+  await until("old figures to be marked", async () => /does not answer/.test(await tab.text("freshness")));
+  assert.deepEqual(await tab.seen("errors"), []);
+});
+
+scopedTest("it opens with the admin token as the password, and not without", async (scope) => {
+  const token = await start(scope, holdfast, ["secret"]).firstLine;
+  const args = ["encoder", "--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0"];
+  const encoder = start(scope, holdfast, args, { env: { HOLDFAST_FLEET_ADMIN_TOKEN: token } });
+  const place = `127.0.0.1:${JSON.parse(await encoder.firstLine).admin_port}`;
+  assert.equal((await fetch(`http://${place}/`)).status, 401);
+  const tab = await Tab.open(await launch(scope), `http://admin:${token}@${place}/`);
+  await expectFinding(tab, "source", "good", "Live");
+  assert.ok(await tab.page.$("#demo[hidden]"));
+});
+
+/** Runs in the page. */
+async function opens(contact, ticket) {
+  const [place, pins] = contact.split("#");
+  const decode = (pin) => Uint8Array.from(atob(pin.replace(/-/g, "+").replace(/_/g, "/")), (c) => c.charCodeAt(0));
+  const serverCertificateHashes = pins.split(",").map((pin) => ({ algorithm: "sha-256", value: decode(pin) }));
+  const session = new WebTransport(`https://${place}/watch?ticket=${ticket}`, { serverCertificateHashes });
+  session.closed.catch(() => {});
+  return session.ready.then(() => true, () => false);
+}
+
+scopedTest("WebTransport refuses each bad ticket", async (scope) => {
+  const makeKey = async () => ({ HOLDFAST_ACCESS_SIGNING_KEYS: await start(scope, holdfast, ["secret"]).firstLine });
+  const own = await makeKey();
+  const ticket = (env, ...args) => start(scope, holdfast, ["ticket", "--bare", ...args], { env }).firstLine;
+  const { url, relays } = await startFleet(scope, { relayEnv: own, relayArgs: ["--admin-listen", "127.0.0.1:0"] });
+  const { page } = await Tab.open(await launch(scope), url);
+  assert.equal(await page.evaluate(opens, relays[0].contact, await ticket(own)), true);
+  const refusals = async (reason) => {
+    const metrics = await (await fetch(`http://127.0.0.1:${relays[0].admin_port}/metrics`)).text();
+    return Number(new RegExp(`reason="${reason}"} (\\d+)`).exec(metrics)[1]);
+  };
+  const bad = {
+    expired: await ticket(own, "--from", "2020-01-01T09:00Z"),
+    forged: await ticket(await makeKey()),
+    wrong_stream: await ticket(own, "--stream", "seminar"),
+    missing: "",
+  };
+  for (const [reason, text] of Object.entries(bad)) {
+    const before = await refusals(reason);
+    assert.equal(await page.evaluate(opens, relays[0].contact, text), false, reason);
+    assert.ok((await refusals(reason)) > before, reason);
+  }
+});
