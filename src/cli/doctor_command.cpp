@@ -15,7 +15,8 @@ std::function<int()> declare(CLI::App& app) {
   return [=] { return run_doctor(sources(), *ca_file, std::cout) ? 0 : kExitFailed; };
 }
 
-const RegisterCommand kRegistered({"doctor", "Check a fleet's DNS, UDP, certificates, tickets and versions", declare});
+const RegisterCommand kRegistered({"doctor", "Check a fleet's DNS, UDP, certificates, tickets and versions",
+                                   declare});
 
 }  // namespace
 }  // namespace holdfast

@@ -15,7 +15,8 @@ std::function<int()> declare(CLI::App& app) {
   return [=] { return drain_relay(load_settings(sources()), *admin, std::cout) ? 0 : kExitFailed; };
 }
 
-const RegisterCommand kRegistered({"drain", "Hand a relay's viewers over to the others, and stop it", declare});
+const RegisterCommand kRegistered({"drain", "Hand a relay's viewers over to the others, and stop it",
+                                   declare});
 
 }  // namespace
 }  // namespace holdfast

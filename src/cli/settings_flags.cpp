@@ -12,8 +12,8 @@ std::function<Sources()> add_flags(CLI::App& app, const std::string& default_fil
   const auto file = std::make_shared<std::string>(default_file);
   const auto flags = std::make_shared<std::map<std::string, std::string>>();
   const CLI::Option* config = app.add_option("--config", *file, "The fleet's TOML file")
-      ->envname("HOLDFAST_CONFIG")
-      ->capture_default_str();
+                                  ->envname("HOLDFAST_CONFIG")
+                                  ->capture_default_str();
   Settings unused;
   for (const Key& key : bind_keys(unused)) {
     if (key.help.empty() || !is_wanted(key)) continue;

@@ -14,7 +14,8 @@ namespace holdfast {
 std::function<EncoderSettings()> add_encoder_settings(CLI::App& app);
 std::function<RelaySettings()> add_relay_settings(CLI::App& app);
 
-// For an operator's command: --config, which defaults to the installed file if there is one, and the flags of `keys`.
+// For an operator's command: --config, which defaults to the installed file if there is one, and the flags of
+// `keys`.
 std::function<Sources()> add_operator_settings(CLI::App& app, std::initializer_list<std::string_view> keys);
 
 }  // namespace holdfast

@@ -37,7 +37,9 @@ class Checkup {
     add("FAIL", topic, text);
     ++failures_;
   }
-  void judge(bool is_well, std::string_view topic, std::string_view text) { is_well ? ok(topic, text) : fail(topic, text); }
+  void judge(bool is_well, std::string_view topic, std::string_view text) {
+    is_well ? ok(topic, text) : fail(topic, text);
+  }
 
   [[nodiscard]] const std::string& lines() const { return lines_; }
   [[nodiscard]] int failures() const { return failures_; }
@@ -56,7 +58,8 @@ class Checkup {
 
 bool check_name(Checkup& checkup, const HostPort& place) {
   const auto address = resolve_address(place);
-  checkup.judge(address.has_value(), "DNS", address ? place.host + " is " + format_ip(*address) : address.error());
+  checkup.judge(address.has_value(), "DNS",
+                address ? place.host + " is " + format_ip(*address) : address.error());
   return address.has_value();
 }
 
@@ -91,7 +94,10 @@ std::optional<Contact> check_join(Checkup& checkup, const std::string& origin, c
   }
   const json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
   if (body.contains("code")) {
-    checkup.fail("tickets", fmt::format("a fresh ticket is refused as {}; compare its config and its clock with this machine's", body["code"].dump()));
+    checkup.fail(
+        "tickets",
+        fmt::format("a fresh ticket is refused as {}; compare its config and its clock with this machine's",
+                    body["code"].dump()));
     return std::nullopt;
   }
   const bool is_holdfast = body.contains("version") && body.contains("/contacts/0"_json_pointer);
@@ -102,7 +108,9 @@ std::optional<Contact> check_join(Checkup& checkup, const std::string& origin, c
   if (!relay.access.signing_keys.empty()) {
     const auto bare = fetch({.url = origin + "/join", .ca_file = ca_file});
     const bool refuses = bare && bare->status == http_status(TicketFault::kMissing);
-    checkup.judge(refuses, "tickets", refuses ? "it takes a fresh ticket, and refuses a join with none" : "it does not refuse a join with no ticket");
+    checkup.judge(refuses, "tickets",
+                  refuses ? "it takes a fresh ticket, and refuses a join with none"
+                          : "it does not refuse a join with no ticket");
   }
   const auto contact = parse_contact(body["contacts"][0].get<std::string>());
   if (!contact) checkup.fail("page", contact.error());
@@ -110,7 +118,8 @@ std::optional<Contact> check_join(Checkup& checkup, const std::string& origin, c
 }
 
 void check_certificate_file(Checkup& checkup, const RelaySettings& relay) {
-  if (relay.certificate.empty()) return checkup.ok("certificate", "self-signed and pinned; it rotates by itself");
+  if (relay.certificate.empty())
+    return checkup.ok("certificate", "self-signed and pinned; it rotates by itself");
   if (!relay.id || !std::filesystem::exists(relay.private_key)) {
     return checkup.skip("certificate", "its files are not on this machine");
   }
@@ -126,7 +135,8 @@ Checkup check_relay(const RelaySettings& relay, const std::string& ca_file) {
   if (!check_fit(checkup, relay)) return checkup;
   check_certificate_file(checkup, relay);
   const HostPort listen = parse_host_port(relay.listen).value();
-  const HostPort place = relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();
+  const HostPort place =
+      relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();
   if (!check_name(checkup, place)) return checkup;
   if (relay.certificate.empty() && !is_loopback(place)) {
     checkup.warn("certificate", "with no certificate file it cannot serve students the page or WebSocket");
@@ -160,14 +170,18 @@ void check_roster(Checkup& checkup, const Settings& settings, const std::vector<
                 fmt::format("{} there, {} here", status.value("version", ""), HOLDFAST_VERSION));
   const json& attached = status.at("relays");
   // Relays deeper in a tree are counted, but not named.
-  const bool names_all = std::ranges::none_of(attached, [](const json& relay) { return relay["load"]["relays"] > 1; });
+  const bool names_all =
+      std::ranges::none_of(attached, [](const json& relay) { return relay["load"]["relays"] > 1; });
   for (const RelaySettings& relay : relays) {
     const auto is_it = [&](const json& seen) { return seen["id"] == *relay.id && seen["present"] == true; };
     if (names_all && relay.id && std::ranges::none_of(attached, is_it)) {
-      checkup.fail("fleet", fmt::format("relay {0} is not attached; run `holdfast doctor --id {0}` on its host", *relay.id));
+      checkup.fail(
+          "fleet",
+          fmt::format("relay {0} is not attached; run `holdfast doctor --id {0}` on its host", *relay.id));
     }
   }
-  checkup.ok("fleet", fmt::format("{} relays attached; the source is {}", status["fleet"]["relays"].dump(), status.value("source", "")));
+  checkup.ok("fleet", fmt::format("{} relays attached; the source is {}", status["fleet"]["relays"].dump(),
+                                  status.value("source", "")));
 }
 
 Checkup check_encoder(Settings settings, const std::vector<RelaySettings>& relays) {

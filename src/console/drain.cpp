@@ -24,20 +24,23 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
     return status.at("load").value("members", 0) + status.at("load").value("guests", 0);
   };
   relay.start_drain();
-  out << fmt::format("Relay {} is handing over {} viewers.\n", before.at("id").dump(), viewers(before)) << std::flush;
+  out << fmt::format("Relay {} is handing over {} viewers.\n", before.at("id").dump(), viewers(before))
+      << std::flush;
 
   // A relay exits once it is empty or its time is up, so its last answer comes a moment before either.
   const Instant deadline = monotonic_now() + from_seconds(settings.relay.drain_timeout_s) - kPollPeriod;
   int left = viewers(before);
   try {
-    for (; monotonic_now() < deadline; std::this_thread::sleep_for(kPollPeriod)) left = viewers(relay.status());
+    for (; monotonic_now() < deadline; std::this_thread::sleep_for(kPollPeriod))
+      left = viewers(relay.status());
   } catch (const ServerError&) {
     if (monotonic_now() < deadline) {
       out << "It has stopped.\n";
       return true;
     }
   }
-  out << fmt::format("Time ran out with {} viewers left, who must fail over. Do other relays have room?\n", left);
+  out << fmt::format("Time ran out with {} viewers left, who must fail over. Do other relays have room?\n",
+                     left);
   return false;
 }
 

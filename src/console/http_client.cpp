@@ -22,7 +22,8 @@ std::size_t append(const char* data, std::size_t /*one*/, std::size_t size, std:
 tl::expected<Reply, std::string> fetch(const Call& call) {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(), &curl_easy_cleanup);
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, &curl_slist_free_all);
-  for (const std::string& line : call.headers) headers.reset(curl_slist_append(headers.release(), line.c_str()));
+  for (const std::string& line : call.headers)
+    headers.reset(curl_slist_append(headers.release(), line.c_str()));
   Reply reply;
   std::array<char, CURL_ERROR_SIZE> cause{};
   CURL* curl = owner.get();

@@ -17,7 +17,9 @@ constexpr Duration kRetryPeriod = 500ms;
 class Exchange {
  public:
   explicit Exchange(const Address& peer)
-      : peer_(peer), socket_(is_loopback(peer) ? Address{.ip = peer.ip} : parse_address(is_ipv4(peer) ? "0.0.0.0:0" : "[::]:0").value()) {}
+      : peer_(peer),
+        socket_(is_loopback(peer) ? Address{.ip = peer.ip}
+                                  : parse_address(is_ipv4(peer) ? "0.0.0.0:0" : "[::]:0").value()) {}
 
   void send(ByteView packet) { socket_.send(peer_, packet); }
 
@@ -32,7 +34,8 @@ class Exchange {
       socket_.flush();
     });
     loop_.run([&](Instant now) {
-      if (now >= start_ + kPatience) finish("no answer in 4 s; is the server running, and UDP let through both ways?");
+      if (now >= start_ + kPatience)
+        finish("no answer in 4 s; is the server running, and UDP let through both ways?");
       const Instant due = turn(now);
       socket_.flush();
       return std::min(due, start_ + kPatience);
@@ -74,7 +77,9 @@ class SessionProbe final : public WebTransportClientHost {
 }  // namespace
 
 ProbeResult probe_webtransport(const WebTransportTarget& target) {
-  return resolve_address(target.contact.place).and_then([&](const Address& peer) { return SessionProbe(peer, target).run(); });
+  return resolve_address(target.contact.place).and_then([&](const Address& peer) {
+    return SessionProbe(peer, target).run();
+  });
 }
 
 ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_secret) {
@@ -82,7 +87,9 @@ ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_sec
     Exchange exchange(peer);
     Seal seal(fleet_secret);
     return exchange.run(
-        [&](ByteView packet) { exchange.finish(seal.open(packet) ? "" : "it answers, but has another fleet.secret"); },
+        [&](ByteView packet) {
+          exchange.finish(seal.open(packet) ? "" : "it answers, but has another fleet.secret");
+        },
         [&](Instant now) {
           exchange.send(seal.seal(kFleetProbe, {}));
           return now + kRetryPeriod;

@@ -26,7 +26,8 @@ std::string fill(std::string_view pattern, const json& object) {
   for (const auto& [pointer, value] : flat.items()) {
     std::string name = pointer.substr(1);
     std::ranges::replace(name, '/', '_');
-    if (!name.starts_with("history") && !name.starts_with("relays")) fields.push_back(fmt::arg(name.c_str(), text(value)));
+    if (!name.starts_with("history") && !name.starts_with("relays"))
+      fields.push_back(fmt::arg(name.c_str(), text(value)));
   }
   return fmt::vformat(pattern, fields);
 }
@@ -35,7 +36,8 @@ void print_fleet(const json& status, std::ostream& out) {
   out << fill(
       "Stream {stream}, version {version}\n"
       "{fleet_members} members and {fleet_guests} guests. The common frame is {common_age_ms} ms old.\n"
-      "Since the encoder started: {anchors} anchors, {keys} keys, {freezes} freezes, {refusals} refusals.\n\n",
+      "Since the encoder started: {anchors} anchors, {keys} keys, {freezes} freezes, {refusals} "
+      "refusals.\n\n",
       status);
   for (const json& finding : status.at("findings")) out << fill("{area:<9} {level:<8} {text}\n", finding);
   if (status.at("relays").empty()) return;
@@ -53,7 +55,8 @@ void print_relay(json status, std::ostream& out) {
   if (status.at("draining")) status["state"] = "draining";
   out << fill(
       "Relay {id} of stream {stream}, version {version}: {state}\n"
-      "{load_members} members, {load_guests} guests, {load_lossy} on lossy links, {load_free_seats} free seats.\n"
+      "{load_members} members, {load_guests} guests, {load_lossy} on lossy links, {load_free_seats} free "
+      "seats.\n"
       "Since it started: {freezes} freezes, {refusals} refusals. It feeds {children} relays.\n",
       status);
 }
@@ -71,7 +74,8 @@ bool show_status(const Settings& settings, const std::string& admin, bool as_jso
     print_fleet(status, out);
   }
   if (is_relay) return status.at("attached") && !status.at("draining");
-  return std::ranges::none_of(status.at("findings"), [](const json& finding) { return finding.at("level") == "bad"; });
+  return std::ranges::none_of(status.at("findings"),
+                              [](const json& finding) { return finding.at("level") == "bad"; });
 }
 
 }  // namespace holdfast

@@ -17,7 +17,8 @@ using testing::HasSubstr;
 class AdminTest : public testing::Test {
  protected:
   HttpHandler relay() {
-    return relay_admin(settings, {.status = [this] { return status; }, .drain = [this] { status.draining = true; }});
+    return relay_admin(settings,
+                       {.status = [this] { return status; }, .drain = [this] { status.draining = true; }});
   }
 
   HttpResponse ask(const HttpHandler& handler, const std::string& method, const std::string& target) const {
@@ -31,7 +32,8 @@ class AdminTest : public testing::Test {
 
 TEST_F(AdminTest, OnlyHealthIsOpenWithoutTheToken) {
   const HttpHandler encoder = encoder_admin(settings, {.status = [] { return EncoderStatus(); }});
-  for (const char* shown : {"", "Bearer ", "Bearer tokem", "Bearer token2", "token", "Basic !", "Basic dG9rZW46"}) {
+  for (const char* shown :
+       {"", "Bearer ", "Bearer tokem", "Bearer token2", "token", "Basic !", "Basic dG9rZW46"}) {
     headers["authorization"] = shown;
     for (const char* path : {"/", "/fleet.js", "/status", "/metrics", "/healthz/../status"}) {
       EXPECT_EQ(ask(encoder, "GET", path).status, 401) << shown << path;
@@ -46,8 +48,9 @@ TEST_F(AdminTest, OnlyHealthIsOpenWithoutTheToken) {
 TEST_F(AdminTest, WithoutATokenOtherSitesStillCannotReadOrAct) {
   settings.admin_token = "";
   int presses = 0;
-  const HttpHandler encoder = encoder_admin(
-      settings, {.status = [] { return EncoderStatus(); }, .controls = {{"x", "X", [&] { return std::to_string(++presses); }}}});
+  const HttpHandler encoder =
+      encoder_admin(settings, {.status = [] { return EncoderStatus(); },
+                               .controls = {{"x", "X", [&] { return std::to_string(++presses); }}}});
   EXPECT_EQ(ask(encoder, "GET", "/control/x").status, 404);
   EXPECT_EQ(ask(encoder, "POST", "/control/x").status, 403);
   headers["x-holdfast-command"] = "page";
@@ -80,7 +83,8 @@ TEST_F(AdminTest, ASitesNameStaysText) {
   FleetWatch watch;
   watch.observe({}, {.children = {{.site = "a\"} 1\n\\\xff"}}});
   EXPECT_THAT(encoder_metrics("lecture", watch, {}), HasSubstr("site=\"a\\\"} 1\\n\\\\\uFFFD\"} 0\n"));
-  EXPECT_EQ(nlohmann::json::parse(encoder_status_json("lecture", watch, {}))["relays"][0]["site"], "a\"} 1\n\\\uFFFD");
+  EXPECT_EQ(nlohmann::json::parse(encoder_status_json("lecture", watch, {}))["relays"][0]["site"],
+            "a\"} 1\n\\\uFFFD");
 }
 
 }  // namespace

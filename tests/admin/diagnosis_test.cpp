@@ -44,7 +44,8 @@ class DiagnosisTest : public testing::Test {
     std::vector<std::string> lines;
     for (const Finding& finding : diagnose(watch)) {
       if (finding.level == Level::kGood) continue;
-      lines.push_back(finding.area + std::string(finding.level == Level::kBad ? " bad: " : " warning: ") + finding.text);
+      lines.push_back(finding.area + std::string(finding.level == Level::kBad ? " bad: " : " warning: ") +
+                      finding.text);
     }
     return lines;
   }

@@ -63,18 +63,29 @@ scopedTest("it opens with the admin token as the password, and not without", asy
 /** Runs in the page. */
 async function opens(contact, ticket) {
   const [place, pins] = contact.split("#");
-  const decode = (pin) => Uint8Array.from(atob(pin.replace(/-/g, "+").replace(/_/g, "/")), (c) => c.charCodeAt(0));
-  const serverCertificateHashes = pins.split(",").map((pin) => ({ algorithm: "sha-256", value: decode(pin) }));
+  const decode = (pin) =>
+    Uint8Array.from(atob(pin.replace(/-/g, "+").replace(/_/g, "/")), (c) => c.charCodeAt(0));
+  const serverCertificateHashes = pins
+    .split(",")
+    .map((pin) => ({ algorithm: "sha-256", value: decode(pin) }));
   const session = new WebTransport(`https://${place}/watch?ticket=${ticket}`, { serverCertificateHashes });
   session.closed.catch(() => {});
-  return session.ready.then(() => true, () => false);
+  return session.ready.then(
+    () => true,
+    () => false,
+  );
 }
 
 scopedTest("WebTransport refuses each bad ticket", async (scope) => {
-  const makeKey = async () => ({ HOLDFAST_ACCESS_SIGNING_KEYS: await start(scope, holdfast, ["secret"]).firstLine });
+  const makeKey = async () => ({
+    HOLDFAST_ACCESS_SIGNING_KEYS: await start(scope, holdfast, ["secret"]).firstLine,
+  });
   const own = await makeKey();
   const ticket = (env, ...args) => start(scope, holdfast, ["ticket", "--bare", ...args], { env }).firstLine;
-  const { url, relays } = await startFleet(scope, { relayEnv: own, relayArgs: ["--admin-listen", "127.0.0.1:0"] });
+  const { url, relays } = await startFleet(scope, {
+    relayEnv: own,
+    relayArgs: ["--admin-listen", "127.0.0.1:0"],
+  });
   const { page } = await Tab.open(await launch(scope), url);
   assert.equal(await page.evaluate(opens, relays[0].contact, await ticket(own)), true);
   const refusals = async (reason) => {
