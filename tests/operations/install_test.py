@@ -33,8 +33,8 @@ class InstallTest(ProcessTest):
 
     def test_it_runs_a_trial(self):
         report_file = self.folder / "report.json"
-        trial = self.start(self.program, "trial", write_small_scenario(self.folder, 12), "--report", report_file,
-                           cwd=self.folder)
+        scenario = write_small_scenario(self.folder, 12)
+        trial = self.start(self.program, "trial", scenario, "--report", report_file, cwd=self.folder)
         trial.communicate()
         # A busy machine may miss the checks of timing.
         self.assertIn(trial.returncode, (0, 1), trial.log.read_text())

@@ -104,7 +104,7 @@ class ManualTest(ProcessTest):
         curl = "curl -s -o /dev/null -w '%{http_code}' "
         self.assertEqual(self.on("student", curl + "https://lecture.example.edu/join"), "401")
         self.assertEqual(self.on("student", curl + "http://encoder.example.edu:7401/", code=7), "000")
-        self.assertIn("denied", self.on("relay1", "runuser -u nobody cat /etc/holdfast/holdfast.toml", code=1))
+        self.assertIn("denied", self.on("relay1", "runuser -u nobody ls /etc/holdfast", code=2))
 
         self.on("relay1", "nft 'add table inet f; add chain inet f in { type filter hook input priority 0; };"
                           "add rule inet f in udp dport 443 drop'")

@@ -30,7 +30,8 @@ class MonitoringTest(SecuredFleetTest):
         port = self.start_prometheus()
 
         def query(text):
-            return json.loads(get(port, "/api/v1/query?query=" + urllib.parse.quote(text))[1])["data"]["result"]
+            body = get(port, "/api/v1/query?query=" + urllib.parse.quote(text))[1]
+            return json.loads(body)["data"]["result"]
 
         until("three targets", lambda: query("sum(up) == 3"))
         until("members", lambda: query("holdfast_fleet_members > 0") and query("holdfast_relay_members > 0"))
@@ -51,7 +52,7 @@ class MonitoringTest(SecuredFleetTest):
         self.assertRegex(self.doctor(code=1), r"(?s)relay 11 is not attached.*FAIL +relay 11 +page")
         self.encoder.send_signal(signal.SIGSTOP)
         self.assertIn("does not answer", self.holdfast("status", code=1))
-        until("the other relay to notice", lambda: get(self.relays[1].ports["admin_port"], "/readyz")[0] == 503)
+        until("the other to notice", lambda: get(self.relays[1].ports["admin_port"], "/readyz")[0] == 503)
 
     def test_drain_moves_the_viewers_and_never_hits_another_relay(self):
         self.watch()

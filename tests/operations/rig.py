@@ -133,6 +133,7 @@ class SecuredFleetTest(ProcessTest):
         """With the ports that the relays were given written into the file."""
         ports = [relay.ports["viewer_port"] for relay in self.relays]
         text = self.config.read_text().partition("[relays.1]")[0].replace(":4433", f":{ports[1]}")
-        text += f'[relays.11]\nlisten = "127.0.0.1:{ports[0]}"\n[relays.12]\nlisten = "127.0.0.1:{ports[1]}"\n'
+        for number, port in zip((11, 12), ports):
+            text += f'[relays.{number}]\nlisten = "127.0.0.1:{port}"\n'
         self.config.write_text(text)
         return self.holdfast("doctor", **options)
