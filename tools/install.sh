@@ -2,9 +2,9 @@
 # Installs the missing Debian packages of the named groups in packages.txt. Usage: install.sh GROUP...
 set -euo pipefail
 
-mapfile -t wanted < <(awk -v groups=" $* " '
+mapfile -t wanted < <(awk -v groups=" $* " -v machine="$(dpkg --print-architecture)" '
   /^# [a-z]+$/ { chosen = index(groups, " " $2 " ") }
-  chosen && /^[a-z]/ { print $1 }' "$(dirname "$0")/packages.txt")
+  chosen && /^[a-z]/ && (NF == 1 || $2 == machine) { print $1 }' "$(dirname "$0")/packages.txt")
 
 # A package also counts when another provides it, as some builds of nodejs do npm.
 mapfile -t missing < <(comm -23 <(printf '%s\n' "${wanted[@]}" | sort -u) \

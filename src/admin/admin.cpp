@@ -74,8 +74,8 @@ class EncoderAdmin {
 };
 
 HttpResponse readiness(const RelayStatus& status) {
-  if (status.draining) return plain(503, "draining");
-  return status.attached ? plain(200, "ready") : plain(503, "not attached to the encoder");
+  const std::string cause(why_unready(status));
+  return cause.empty() ? plain(200, "ready") : plain(503, cause);
 }
 
 }  // namespace

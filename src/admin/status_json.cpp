@@ -90,11 +90,22 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
   return finish(std::move(all), stream, status.source, status.common_age);
 }
 
+std::string_view why_unready(const RelayStatus& status) {
+  if (status.draining) return "draining";
+  if (status.attached) return "";
+  if (status.rejection == RefusalReason::kVersion)
+    return "refused by the encoder, which speaks another protocol version";
+  if (status.rejection == RefusalReason::kUnknownStream)
+    return "refused by the encoder, which has another fleet.stream";
+  return "not attached to the encoder";
+}
+
 std::string relay_status_json(const std::string& stream, RelayId id, const RelayStatus& status,
                               const std::string& life) {
   return finish({{"role", "relay"},
                  {"id", raw(id)},
                  {"life", life},
+                 {"why_unready", why_unready(status)},
                  {"attached", status.attached},
                  {"draining", status.draining},
                  {"children", status.children},

@@ -8,7 +8,7 @@
 int main(int argc, char** argv) try {
   CLI::App app("Holdfast streams one live desktop to thousands of browsers over lossy links.", "holdfast");
   app.set_version_flag("--version", "holdfast " HOLDFAST_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
   std::map<const CLI::App*, std::function<int()>> runners;
   for (const holdfast::Command& command : holdfast::commands()) {
     CLI::App* subcommand = app.add_subcommand(command.name, command.summary);
@@ -18,6 +18,10 @@ int main(int argc, char** argv) try {
     app.parse(argc, argv);
   } catch (const CLI::Success& request) {
     return app.exit(request);
+  }
+  if (app.get_subcommands().empty()) {
+    std::cerr << app.help();
+    return holdfast::kExitBadInput;
   }
   return runners.at(app.get_subcommands().front())();
 } catch (const holdfast::ServerError& error) {

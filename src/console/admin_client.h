@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "base/time.h"
 #include "console/console.h"
 
 namespace holdfast {
@@ -10,6 +11,8 @@ namespace holdfast {
 // Talks to one server's admin listener.
 class AdminClient {
  public:
+  static constexpr Duration kPollPeriod = 200ms;
+
   // The relay that `settings` selects by its id, or else the encoder. A non-empty `address` overrides theirs.
   AdminClient(const Settings& settings, const std::string& address);
 

@@ -16,8 +16,14 @@ class ServerError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct StatusOptions {
+  std::string admin;
+  bool as_json = false;
+  double wait_s = 0;  // for the server to answer and be well
+};
+
 // Of the relay that the settings select, or else of the whole fleet.
-bool show_status(const Settings& settings, const std::string& admin, bool as_json, std::ostream& out);
+bool show_status(const Settings& settings, const StatusOptions& options, std::ostream& out);
 
 // Returns once the relay has handed its viewers over and stopped.
 bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out);

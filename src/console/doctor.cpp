@@ -120,7 +120,7 @@ std::optional<Contact> check_join(Checkup& checkup, const std::string& origin, c
 void check_certificate_file(Checkup& checkup, const RelaySettings& relay) {
   if (relay.certificate.empty())
     return checkup.ok("certificate", "self-signed and pinned; it rotates by itself");
-  if (!relay.id || !std::filesystem::exists(relay.private_key)) {
+  if (!std::filesystem::exists(relay.private_key)) {
     return checkup.skip("certificate", "its files are not on this machine");
   }
   const auto certificate = load_certificate(relay.certificate, relay.private_key);
@@ -130,10 +130,22 @@ void check_certificate_file(Checkup& checkup, const RelaySettings& relay) {
   left < kRenewWithin ? checkup.warn("certificate", text) : checkup.ok("certificate", text);
 }
 
-Checkup check_relay(const RelaySettings& relay, const std::string& ca_file) {
+// Every host has the same loopback address, so another relay may answer there.
+void check_attachment(Checkup& checkup, const RelaySettings& relay) try {
+  const json status = AdminClient({.relay = relay}, "").status();
+  if (status.at("id") != *relay.id) return checkup.skip("fleet", "this is another relay's host");
+  const std::string cause = status.at("why_unready");
+  checkup.judge(cause.empty(), "fleet",
+                cause.empty() ? "attached, on version " + status.value("version", "") : cause);
+} catch (const std::exception&) {
+  checkup.skip("fleet", "its admin listener is out of reach from here");
+}
+
+Checkup check_relay(const RelaySettings& relay, bool is_selected, const std::string& ca_file) {
   Checkup checkup(relay.id ? fmt::format("relay {}", *relay.id) : "relay");
   if (!check_fit(checkup, relay)) return checkup;
   check_certificate_file(checkup, relay);
+  if (is_selected) check_attachment(checkup, relay);
   const HostPort listen = parse_host_port(relay.listen).value();
   const HostPort place =
       relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();
@@ -238,7 +250,8 @@ bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream
   running.push_back(std::async(std::launch::async, check_encoder, settings, relays));
   running.push_back(std::async(std::launch::async, check_students_address, settings, ca_file));
   for (const RelaySettings& relay : relays) {
-    running.push_back(std::async(std::launch::async, check_relay, relay, ca_file));
+    running.push_back(
+        std::async(std::launch::async, check_relay, relay, settings.relay.id.has_value(), ca_file));
     print_down_to(kMaxChecksAtOnce);
   }
   print_down_to(0);

@@ -9,8 +9,6 @@
 
 namespace holdfast {
 
-constexpr Duration kPollPeriod = 200ms;
-
 bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out) {
   if (!settings.relay.id && admin.empty()) throw std::invalid_argument("name the relay with --id or --admin");
   const AdminClient relay(settings, admin);
@@ -28,10 +26,10 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
       << std::flush;
 
   // A relay exits once it is empty or its time is up, so its last answer comes a moment before either.
-  const Instant deadline = monotonic_now() + from_seconds(settings.relay.drain_timeout_s) - kPollPeriod;
+  const Instant deadline = monotonic_now() + from_seconds(settings.relay.drain_timeout_s) - AdminClient::kPollPeriod;
   int left = viewers(before);
   try {
-    for (; monotonic_now() < deadline; std::this_thread::sleep_for(kPollPeriod))
+    for (; monotonic_now() < deadline; std::this_thread::sleep_for(AdminClient::kPollPeriod))
       left = viewers(relay.status());
   } catch (const ServerError&) {
     if (monotonic_now() < deadline) {

@@ -3,9 +3,11 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "console/admin_client.h"
 #include "console/console.h"
+#include "net/clock.h"
 
 namespace holdfast {
 namespace {
@@ -51,8 +53,7 @@ void print_fleet(const json& status, std::ostream& out) {
 }
 
 void print_relay(json status, std::ostream& out) {
-  status["state"] = status.at("attached") ? "attached" : "NOT attached to the encoder";
-  if (status.at("draining")) status["state"] = "draining";
+  status["state"] = status.at("why_unready") == "" ? json("ready") : status.at("why_unready");
   out << fill(
       "Relay {id} of stream {stream}, version {version}: {state}\n"
       "{load_members} members, {load_guests} guests, {load_lossy} on lossy links, {load_free_seats} free "
@@ -61,21 +62,34 @@ void print_relay(json status, std::ostream& out) {
       status);
 }
 
+bool is_well(const json& status) {
+  if (status.at("role") == "relay") return status.at("why_unready") == "";
+  return std::ranges::none_of(status.at("findings"), [](const json& finding) { return finding.at("level") == "bad"; });
+}
+
+json await_status(const AdminClient& server, Instant deadline) {
+  for (; monotonic_now() < deadline; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
+    try {
+      if (json status = server.status(); is_well(status)) return status;
+    } catch (const ServerError&) {
+      continue;
+    }
+  }
+  return server.status();
+}
+
 }  // namespace
 
-bool show_status(const Settings& settings, const std::string& admin, bool as_json, std::ostream& out) {
-  const json status = AdminClient(settings, admin).status();
-  const bool is_relay = status.at("role") == "relay";
-  if (as_json) {
+bool show_status(const Settings& settings, const StatusOptions& options, std::ostream& out) {
+  const json status = await_status(AdminClient(settings, options.admin), monotonic_now() + from_seconds(options.wait_s));
+  if (options.as_json) {
     out << status << '\n';
-  } else if (is_relay) {
+  } else if (status.at("role") == "relay") {
     print_relay(status, out);
   } else {
     print_fleet(status, out);
   }
-  if (is_relay) return status.at("attached") && !status.at("draining");
-  return std::ranges::none_of(status.at("findings"),
-                              [](const json& finding) { return finding.at("level") == "bad"; });
+  return is_well(status);
 }
 
 }  // namespace holdfast

@@ -55,7 +55,8 @@ class ManualTest(ProcessTest):
                           self.folder / name)
         self.assertEqual(host.stdout.readline(), "booted\n", host.log.read_text())
         self.hosts[name] = host.pid
-        (self.folder / f"{name}.example.edu").write_text(shlex.join(self.enter(name)))
+        from_a_sibling = [word for word in self.enter(name) if not word.startswith("--pid")]
+        (self.folder / f"{name}.example.edu").write_text(shlex.join(from_a_sibling))
         self.run_to_end("sh", "-ec", f"ip link add {name} type veth peer eth0 netns {host.pid};"
                                      f"ip link set {name} master campus up")
         self.on(name, f"ip address add {address}/24 dev eth0; ip link set eth0 up; ip link set lo up;"
@@ -93,7 +94,7 @@ class ManualTest(ProcessTest):
                 self.open_in_browser(link[0])
                 is_watching = True
             # A person takes a moment between steps.
-            if "relay@2" in script or is_watching:
+            if "relay@2" in script or (is_watching and "drain" not in script):
                 until("both relays", lambda: self.fleet()["fleet"]["relays"] == 2)
             if is_watching:
                 until("the student to be a member", lambda: self.fleet()["fleet"]["members"] == 1)

@@ -58,6 +58,10 @@ class RefusalsTest(SecuredFleetTest):
         self.assertEqual([relay["id"] for relay in self.status()["relays"]], [11, 12])
         self.assertIn("another fleet.secret", self.doctor(env=wrong, code=1))
 
+    def test_a_relay_of_another_stream_is_refused_by_name(self):
+        relay = self.serve("relay", "--stream", "seminar")
+        until("the cause", lambda: "another fleet.stream" in get(relay.ports["admin_port"], "/readyz")[1])
+
     def test_students_reach_no_admin_page(self):
         student = {"Authorization": f"Bearer {self.ticket()}"}
         for path in ("/status", "/metrics", "/drain", "/fleet.js"):

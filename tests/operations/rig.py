@@ -132,8 +132,8 @@ class SecuredFleetTest(ProcessTest):
     def doctor(self, **options):
         """With the ports that the relays were given written into the file."""
         ports = [relay.ports["viewer_port"] for relay in self.relays]
-        text = self.config.read_text().partition("[relays.1]")[0].replace(":4433", f":{ports[1]}")
+        text = self.config.read_text().partition("\n[relays.1")[0].replace(":4433", f":{ports[1]}")
         for number, port in zip((11, 12), ports):
-            text += f'[relays.{number}]\nlisten = "127.0.0.1:{port}"\n'
+            text += f'\n[relays.{number}]\nlisten = "127.0.0.1:{port}"\n'
         self.config.write_text(text)
         return self.holdfast("doctor", **options)
