@@ -26,7 +26,8 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
       << std::flush;
 
   // A relay exits once it is empty or its time is up, so its last answer comes a moment before either.
-  const Instant deadline = monotonic_now() + from_seconds(settings.relay.drain_timeout_s) - AdminClient::kPollPeriod;
+  const Instant deadline =
+      monotonic_now() + from_seconds(settings.relay.drain_timeout_s) - AdminClient::kPollPeriod;
   int left = viewers(before);
   try {
     for (; monotonic_now() < deadline; std::this_thread::sleep_for(AdminClient::kPollPeriod))

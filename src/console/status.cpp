@@ -64,7 +64,8 @@ void print_relay(json status, std::ostream& out) {
 
 bool is_well(const json& status) {
   if (status.at("role") == "relay") return status.at("why_unready") == "";
-  return std::ranges::none_of(status.at("findings"), [](const json& finding) { return finding.at("level") == "bad"; });
+  return std::ranges::none_of(status.at("findings"),
+                              [](const json& finding) { return finding.at("level") == "bad"; });
 }
 
 json await_status(const AdminClient& server, Instant deadline) {
@@ -81,7 +82,8 @@ json await_status(const AdminClient& server, Instant deadline) {
 }  // namespace
 
 bool show_status(const Settings& settings, const StatusOptions& options, std::ostream& out) {
-  const json status = await_status(AdminClient(settings, options.admin), monotonic_now() + from_seconds(options.wait_s));
+  const json status =
+      await_status(AdminClient(settings, options.admin), monotonic_now() + from_seconds(options.wait_s));
   if (options.as_json) {
     out << status << '\n';
   } else if (status.at("role") == "relay") {

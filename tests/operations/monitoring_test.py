@@ -48,7 +48,7 @@ class MonitoringTest(SecuredFleetTest):
         self.assertRegex(self.doctor(), r"ok +relay 11 +WebTransport")
         self.assertRegex(self.holdfast("status"), r"2 relays attached")
         self.relays[0].send_signal(signal.SIGSTOP)
-        until("the relay to be dropped", lambda: self.status()["fleet"]["relays"] == 1)
+        until("the relay to be dropped", lambda: not self.status()["relays"][0]["present"])
         self.assertRegex(self.doctor(code=1), r"(?s)relay 11 is not attached.*FAIL +relay 11 +page")
         self.encoder.send_signal(signal.SIGSTOP)
         self.assertIn("does not answer", self.holdfast("status", code=1))
