@@ -181,7 +181,10 @@ class Encoder::Core {
     const FrameHeader& header = frame.header();
     if (header.kind == FrameKind::kSharedKey) slot_checksums_.fill(frame.picture_checksum());
     if (header.refresh_slot != kNoSlot) slot_checksums_[header.refresh_slot] = frame.picture_checksum();
-    holdings_changed_ = holdings_changed_ || header.on_spine();
+    if (header.on_spine()) {
+      planner_.on_spine_made(frame.payload().size());
+      holdings_changed_ = true;
+    }
 
     const auto bytes = static_cast<double>(frame.payload().size());
     ++counts_.frames;

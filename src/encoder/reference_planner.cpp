@@ -11,7 +11,9 @@ namespace {
 constexpr std::uint64_t kOldestAnchorReference = 56;  // captures; the promise is under 60
 constexpr double kLargeChangeBytes = 20'000;
 constexpr std::uint64_t kFreeInnerBytes = 200;
-constexpr std::uint64_t kFreeAnchorBytes = 1000;
+constexpr std::size_t kFreeAnchorBytes = 1000;
+// Everyone fetches an anchor, and a larger one would be a freeze on a slow link.
+constexpr std::size_t kLargestAnchorBytes = 80'000;
 
 }  // namespace
 
@@ -56,16 +58,22 @@ std::size_t ReferencePlanner::level_for(const Capture& capture) {
 
 Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
   spare_steps_ = std::max(0.0, spare_steps_ - 1);
-  const bool is_free =
-      spine_.back().change_before - spine_.front().change_before <= KNOB(FREEANCHOR, kFreeAnchorBytes);
-  const bool is_anchor = can_anchor(capture.id) && (is_free || anchor_wanted);
+  // An anchor costs at most what the spine frames that it bypasses did, on top of its own step.
+  std::size_t bypassed = 0;
+  for (std::size_t at = 1; at < spine_.size(); ++at) bypassed += spine_[at].bytes;
+  const bool is_anchor =
+      can_anchor(capture.id) &&
+      bypassed <= (anchor_wanted ? KNOB(ANCHORMAX, kLargestAnchorBytes) : KNOB(FREEANCHOR, kFreeAnchorBytes));
   if (is_anchor) {
     spine_.resize(1);  // the candidates that it bypasses must never become common
     newest_anchor_ = capture.id;
   }
   const Reference reference = spine_.back();
   // With no slot free the newest candidate makes way. The oldest stays, so that something can become common.
-  if (spine_.size() == kSpineSlots) spine_.pop_back();
+  if (spine_.size() == kSpineSlots) {
+    spine_.pop_back();
+    spine_.back().bytes += reference.bytes;
+  }
   spine_.push_back({.id = capture.id, .slot = free_spine_slot(), .change_before = total_change_});
   newest_.fill(spine_.back());
   return {.request = {.id = capture.id,

@@ -25,6 +25,7 @@ class ReferencePlanner {
   Plan plan_shared_key(const Capture& capture);
   Plan plan(const Capture& capture, bool anchor_wanted);
 
+  void on_spine_made(std::size_t bytes) { spine_.back().bytes = bytes; }
   // Joiners hold nothing older than this, so no anchor may reach behind it.
   void on_join_key(FrameId spine) { newest_join_key_ = spine; }
   // The spine frames in the slots that could become the common frame, oldest first.
@@ -41,6 +42,7 @@ class ReferencePlanner {
   struct Reference {
     FrameId id{};
     std::uint8_t slot = 0;
+    std::size_t bytes = 0;  // of a spine frame, once it is made
     std::uint64_t change_before =
         0;  // the running total, so that a difference bounds the cost of reaching back
   };

@@ -11,7 +11,9 @@ Strides tree_shape(int fps, Duration round_trip) {
   const auto captures = [&](double seconds) {
     return static_cast<std::uint64_t>(std::max(1.0, std::round(seconds * fps)));
   };
-  const std::uint64_t group = captures(KNOB(GROUP, 4) / 30);
+  // The heads of a step's groups form a chain, which falls behind unless each is confirmed before the next.
+  const std::uint64_t group =
+      captures(KNOB(GROUP, 4) / 30) * (round_trip > 165ms && KNOB(WIDEN, 1) > 0 ? 2 : 1);
   // Replay advances one spine step a round trip, and must gain on the live edge.
   double period = std::clamp(KNOB(PERIODRTTS, 3) * to_seconds(round_trip), 8.0 / 30, 24.0 / 30);
   if (KNOB(PERIOD, 0) > 0) period = KNOB(PERIOD, 0) / 30;

@@ -11,7 +11,7 @@ constexpr Duration kLongestReplay = 2s;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
 // A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
-constexpr Duration kOldestKey = 3200ms;
+constexpr Duration kOldestKey = 2800ms;
 constexpr Duration kAgingKey = 2200ms;
 constexpr Duration kKeyRetry = 2s;
 constexpr Duration kKeyCatchUp = 5s;
@@ -78,8 +78,10 @@ bool Feed::continue_spine(const View& view) const {
   for (auto frame = spine.rbegin(); frame != spine.rend() && (*frame)->header().id > view.position; ++frame) {
     const std::optional<Clearance> clearance = view.gate.clear(*frame);
     if (!clearance) continue;
-    if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr)
-      view.sender.start(*clearance);
+    const bool is_late = view.source_now - (*frame)->header().captured > 150ms;
+    if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
+      view.sender.start(*clearance, is_late ? Stakes::kReplay : Stakes::kUsual);
+    }
     return true;
   }
   return false;
@@ -107,7 +109,10 @@ void Feed::consider_key(const View& view, bool spine_continues) {
   // A viewer that does not answer may be gone, and must cause nothing.
   const bool answers = view.now - view.sender.reached_at() < 400ms + 2 * path.round_trip();
   too_slow_ = cost >= 1 && behind > 1500ms;
-  wants_anchor_ = answers && cost > KNOB(ANCHORCOST, 0.6) && behind < 1500ms;
+  // An anchor saves round trips, not bytes.
+  wants_anchor_ = answers && behind > 2 * view.stream.bulletin.spine_period &&
+                  path.round_trip() > KNOB(ANCHORCOST, 0.3) * view.stream.bulletin.spine_period &&
+                  path.round_trip() < 2 * path.least_round_trip();
   const Duration since_last = view.now - key_started_at_;
   const Duration key_age =
       cache.newest_key() ? cache.newest_captured() - cache.newest_key()->header().captured : Duration::max();
@@ -118,14 +123,18 @@ void Feed::consider_key(const View& view, bool spine_continues) {
     return;
   }
 
+  // On a thin link a key takes longer than the replay that it would save, and it starts a little behind too.
+  const double key_seconds =
+      cache.newest_key() ? cache.newest_key()->bytes() / view.sender.bytes_per_second() : 0;
   const bool replay_is_slow =
-      !too_slow_ && to_seconds(behind) * cost > to_seconds(kLongestReplay) * (1 - cost);
+      !too_slow_ && to_seconds(behind) * cost > (to_seconds(kLongestReplay) + 2 * key_seconds) * (1 - cost);
   const bool is_lost = behind > kAlwaysReplayed && (replay_is_slow || !spine_continues) &&
                        since_last > (too_slow_ ? kSlowKeyRetry : kKeyCatchUp);
   if (!is_lost && ((has_picture && keyed_) || since_last < kKeyRetry)) return;
 
   const SharedFrame& key = cache.newest_key();
-  wants_new_key_ = key_age > kOldestKey || (is_lost && key->header().id <= view.position);
+  wants_new_key_ = key_age > kOldestKey + view.stream.bulletin.spine_period ||
+                   (is_lost && key->header().id <= view.position);
   if (wants_new_key_) return;
   view.sender.cancel_if([&](const Transfer& transfer) { return &transfer.frame() == key.get(); });
   if (const std::optional<Clearance> clearance = view.gate.clear(key)) view.sender.start(*clearance);

@@ -6,9 +6,9 @@
 
 namespace holdfast {
 
-double tolerable_failure(const FrameHeader& frame, const Path& path, bool is_top_up) {
+double tolerable_failure(const FrameHeader& frame, const Path& path, Stakes stakes) {
   // A resend costs one round trip, and a short one hides in the playout delay.
-  const double shortness = 120e-3 / std::clamp(to_seconds(path.round_trip()), 1e-3, 120e-3);
+  const double shortness = 120e-3 / std::clamp(to_seconds(path.round_trip()), 1e-3, 250e-3);
   double failure = KNOB(FAIL, 0.002) * std::pow(shortness, KNOB(FAILPOW, 3));
   if (is_key(frame.kind)) {
     failure *= KNOB(FAILKEY, 5);
@@ -17,7 +17,8 @@ double tolerable_failure(const FrameHeader& frame, const Path& path, bool is_top
   } else if (!frame.on_spine()) {
     failure *= KNOB(FAILINNER, 5);
   }
-  return is_top_up ? std::min(failure, KNOB(FAILTOP, 0.05)) : failure;
+  if (stakes == Stakes::kReplay) return failure * KNOB(FAILREPLAY, 0.05);
+  return stakes == Stakes::kTopUp ? std::min(failure * KNOB(FAILTOPK, 0.25), KNOB(FAILTOP, 0.05)) : failure;
 }
 
 std::size_t pieces_to_send(std::size_t needed, double loss, double failure) {

@@ -7,8 +7,14 @@
 
 namespace holdfast {
 
+enum class Stakes : std::uint8_t {
+  kUsual,
+  kReplay,  // the viewer has no frames in hand, so a resend is a freeze
+  kTopUp,
+};
+
 // The chance of needing another round trip that is worth its saving in parity, for this frame on this link.
-double tolerable_failure(const FrameHeader& frame, const Path& path, bool is_top_up);
+double tolerable_failure(const FrameHeader& frame, const Path& path, Stakes stakes);
 
 // The fewest pieces to send so that `needed` of them arrive, except with the chance `failure`.
 std::size_t pieces_to_send(std::size_t needed, double loss, double failure);

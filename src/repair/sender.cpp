@@ -38,11 +38,12 @@ Sender::Sender(const LinkProfile& profile)
       rate_(profile.rate),
       pacer_(profile.rate.initial, burst_bytes(profile.rate.initial)) {}
 
-void Sender::start(const Clearance& clearance) {
+void Sender::start(const Clearance& clearance, Stakes stakes) {
   const auto later = std::find_if(transfers_.begin(), transfers_.end(), [&](const Transfer& each) {
     return urgency(each.frame().header()) > urgency(clearance.frame()->header());
   });
-  transfers_.emplace(later, ++transfers_started_, clearance.frame(), profile_.reliable ? Path({}) : path_);
+  transfers_.emplace(later, ++transfers_started_, clearance.frame(), profile_.reliable ? Path({}) : path_,
+                     stakes);
 }
 
 const Transfer* Sender::find(const wire::FrameTag& tag) const {

@@ -31,7 +31,7 @@ class Sender {
  public:
   explicit Sender(const LinkProfile& profile);
 
-  void start(const Clearance& clearance);
+  void start(const Clearance& clearance, Stakes stakes = Stakes::kUsual);
   [[nodiscard]] const Transfer* find(const wire::FrameTag& tag) const;
 
   template <typename Predicate>

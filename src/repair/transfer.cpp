@@ -1,15 +1,15 @@
 #include "repair/transfer.h"
 
-#include "repair/parity_policy.h"
+#include "base/knob.h"
 
 namespace holdfast {
 
-Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path)
+Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes)
     : number_(number),
       frame_(std::move(frame)),
       blocks_(frame_->layout().blocks()),
       missing_(frame_->layout().pieces()) {
-  const double failure = tolerable_failure(frame_->header(), path, false);
+  const double failure = tolerable_failure(frame_->header(), path, stakes);
   for (std::size_t at = 0; at < blocks_.size(); ++at) {
     blocks_[at].missing = frame_->layout().data_pieces(at);
     owe(blocks_[at], pieces_to_send(blocks_[at].missing, path.loss(), failure));
@@ -51,13 +51,19 @@ void Transfer::on_arrived(PiecePlace place, bool was_in_flight) {
 
 void Transfer::on_lost(PiecePlace place) {
   --blocks_[place.block].in_flight;
+  ++lost_;
 }
 
 void Transfer::top_up(const Path& path) {
   for (Block& block : blocks_) {
     if (block.in_flight + block.owed >= block.missing) continue;
-    const double failure = tolerable_failure(frame_->header(), path, true);
-    owe(block, pieces_to_send(block.missing, path.loss(), failure) - block.in_flight);
+    const double failure = tolerable_failure(frame_->header(), path, Stakes::kTopUp);
+    // A spine frame that has met a burst of loss twice is probably still in it.
+    const bool is_in_burst = KNOB(BURST, 1) > 0 && frame_->header().on_spine() &&
+                             !is_key(frame_->header().kind) && (is_repairing() || KNOB(BURST, 1) > 1);
+    const double seen = static_cast<double>(lost_) / static_cast<double>(sent_);
+    const double loss = is_in_burst ? std::clamp(seen, path.loss(), 0.4) : path.loss();
+    owe(block, pieces_to_send(block.missing, loss, failure) - block.in_flight);
   }
 }
 

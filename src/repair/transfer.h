@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "repair/cut_frame.h"
-#include "repair/path.h"
+#include "repair/parity_policy.h"
 
 namespace holdfast {
 
@@ -16,7 +16,7 @@ struct PiecePlace {
 // One frame on its way over one link. It counts pieces, since any will do in place of a lost one.
 class Transfer {
  public:
-  Transfer(std::uint32_t number, SharedFrame frame, const Path& path);
+  Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes);
 
   // The next piece that is owed.
   PiecePlace take_piece();
@@ -52,6 +52,7 @@ class Transfer {
   std::size_t missing_;
   std::size_t owed_ = 0;
   std::size_t sent_ = 0;
+  std::size_t lost_ = 0;
 };
 
 }  // namespace holdfast

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
 constexpr std::size_t kMaxOverdue = 3;       // frames shown in quick succession; earlier ones are passed over
-constexpr Duration kReplayInterval = 100ms;  // a replay is not shown as a fast-forward
+constexpr Duration kReplayInterval = 165ms;  // not a fast-forward, and slow enough to keep a frame in hand
 constexpr Duration kFreeze = 250ms;
 constexpr Duration kSoundMargin = 40ms;  // for the two repeats of a lost packet
 constexpr std::size_t kMaxQueued = 160;
@@ -152,7 +152,11 @@ void Playout::poll(Instant now) {
     }
     const FrameHeader& front = queue_.front().frame.header();
     const bool is_replay = lateness(now, front) > delay_.limit() + delay_.value();
-    const bool display = visible_ && front.id > displayed_ && due <= (is_replay ? 1 : kMaxOverdue);
+    const bool display =
+        visible_ && front.id > displayed_ &&
+        due <= (is_replay && lateness(now, queue_.back().frame.header()) <= delay_.limit() ? 1
+                : is_replay                                                                ? 2
+                                                                                           : kMaxOverdue);
     if (!display && front.is_leaf()) {
       pass_over_front();
     } else if (!display && !front.on_spine() && spine_is_due) {

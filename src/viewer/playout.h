@@ -30,6 +30,7 @@ class Playout {
   // Returns true if the frame was confirmed.
   bool accept(Instant now, Frame frame, RelayId from);
   void on_sound(Instant now, const wire::Sound& sound);
+  void expect_loss(double loss) { delay_.expect_loss(loss); }
   void withdraw();
   void set_visible(bool visible);
 

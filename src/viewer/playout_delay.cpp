@@ -18,6 +18,12 @@ Duration PlayoutDelay::limit() const {
   return std::min<Duration>(250ms + 2 * round_trip_, 700ms);
 }
 
+void PlayoutDelay::expect_loss(double loss) {
+  if (count_ > 0) return;
+  delay_ = std::min(limit(), round_trip_ + from_seconds(KNOB(PRIOR, 1.5) * std::min(loss, 0.06)));
+  for (int copies = 0; copies < 6; ++copies) add(delay_);
+}
+
 void PlayoutDelay::on_arrival(Instant now, Duration lateness) {
   if (lateness > limit()) catching_up_until_ = now + kCatchUpTail;
   if (now >= catching_up_until_) add(lateness);

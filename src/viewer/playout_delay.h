@@ -11,6 +11,8 @@ namespace holdfast {
 class PlayoutDelay {
  public:
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+  // Before there are samples, a lossy link is given room for a few resends.
+  void expect_loss(double loss);
   void on_arrival(Instant now, Duration lateness);
   // A frame that came too late was never sent, or never finished, so its lateness is unknown.
   void on_missed(Instant now, std::uint64_t frames);

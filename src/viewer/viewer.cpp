@@ -114,6 +114,7 @@ class Viewer::Core {
     std::optional<Frame> frame = assembler_.add(piece);
     if (!frame) return;
     if (is_key(piece.frame.kind)) {
+      playout_.expect_loss(link.arrivals.loss());
       link.finished_key = piece.frame;
       link.finished_key_at = now;
     }
