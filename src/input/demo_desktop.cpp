@@ -219,3 +219,9 @@ Owned<AVFrame> draw_demo_desktop(Duration elapsed, std::chrono::system_clock::ti
 }
 
 }  // namespace holdfast
+
+// Fontconfig, which cairo loads once, links its settings by offsets that LeakSanitizer cannot follow.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" const char* __lsan_default_suppressions() {
+  return "leak:libfontconfig.so\n";
+}

@@ -98,6 +98,7 @@ std::vector<SharedPicture> varied_pictures(PictureSize size) {
   const SharedPicture slide = desktop_at(0s);
   const SharedPicture handout = desktop_at(20s);
   std::vector<SharedPicture> pictures;
+  pictures.reserve(106);
   for (int step = 0; step < 30; ++step) pictures.push_back(part_of(*handout, 100, 100 + (step * 14), size));
   pictures.insert(pictures.end(), 40, part_of(*slide, 100, 200, size));
   for (unsigned step = 0; step < 6; ++step) pictures.push_back(noise(size, step, 80));

@@ -26,22 +26,22 @@ EncodeRequest spine(std::uint64_t id, std::uint64_t reference, std::uint8_t read
 class Synthetic : public testing::Test {
  protected:
   void start(const EncodeRequest& request) {
-    while (taken_ < request.id) {
-      now_ = std::max(now_, source_.deadline());
-      taken_ = source_.take_capture(now_).value().id;
+    while (taken < request.id) {
+      now = std::max(now, source.deadline());
+      taken = source.take_capture(now).value().id;
     }
-    source_.encode(now_, request);
+    source.encode(now, request);
   }
 
   Bytes make(const EncodeRequest& request) {
     start(request);
-    now_ = source_.deadline();
-    return source_.take_encoded(now_).value().payload;
+    now = source.deadline();
+    return source.take_encoded(now).value().payload;
   }
 
-  SyntheticSource source_{plain_model(), 1, kStart};
-  Instant now_ = kStart;
-  FrameId taken_{};
+  SyntheticSource source{plain_model(), 1, kStart};
+  Instant now = kStart;
+  FrameId taken{};
 };
 
 TEST_F(Synthetic, FramesCostWhatTheFormulaSays) {
@@ -60,19 +60,19 @@ TEST_F(Synthetic, PayloadsLookRandomAndDiffer) {
 
 TEST_F(Synthetic, EncodingTakesTimeBySize) {
   start(key(1));
-  EXPECT_EQ(source_.deadline(), kStart + 8ms + 20ms);
-  EXPECT_FALSE(source_.take_encoded(kStart + 27ms));
-  EXPECT_TRUE(source_.take_encoded(kStart + 28ms));
-  EXPECT_FALSE(source_.take_encoded(kStart + 1s));
+  EXPECT_EQ(source.deadline(), kStart + 8ms + 20ms);
+  EXPECT_FALSE(source.take_encoded(kStart + 27ms));
+  EXPECT_TRUE(source.take_encoded(kStart + 28ms));
+  EXPECT_FALSE(source.take_encoded(kStart + 1s));
 }
 
 TEST_F(Synthetic, AJoinKeyIsLargeAndSlowButDelaysNoFrame) {
   make(key(1));
-  const Instant asked = now_;
-  source_.encode_join_key(asked, FrameId{1});
+  const Instant asked = now;
+  source.encode_join_key(asked, FrameId{1});
   EXPECT_EQ(make(spine(2, 1, 0, 0)).size(), 1100);
-  EXPECT_FALSE(source_.take_encoded(asked + 99ms));
-  const Encoded join_key = source_.take_encoded(asked + 100ms).value();
+  EXPECT_FALSE(source.take_encoded(asked + 99ms));
+  const Encoded join_key = source.take_encoded(asked + 100ms).value();
   EXPECT_TRUE(join_key.is_join_key);
   EXPECT_EQ(join_key.id, FrameId{1});
   EXPECT_EQ(join_key.payload.size(), 240000);
@@ -80,11 +80,11 @@ TEST_F(Synthetic, AJoinKeyIsLargeAndSlowButDelaysNoFrame) {
 
 TEST_F(Synthetic, EveryCaptureOfAPauseIsOfferedWithItsOwnTime) {
   for (std::uint64_t id = 1; id <= 301; ++id) {
-    const Capture capture = source_.take_capture(kStart + 10s).value();
+    const Capture capture = source.take_capture(kStart + 10s).value();
     EXPECT_EQ(capture.id, FrameId{id});
     EXPECT_NEAR(to_seconds(capture.at - kStart), static_cast<double>(id - 1) / 30, 2e-6);
   }
-  EXPECT_FALSE(source_.take_capture(kStart + 10s));
+  EXPECT_FALSE(source.take_capture(kStart + 10s));
 }
 
 TEST_F(Synthetic, StopsOnARequestThatBreaksTheSlotRules) {
@@ -94,7 +94,7 @@ TEST_F(Synthetic, StopsOnARequestThatBreaksTheSlotRules) {
   EXPECT_DEATH(start(spine(3, 1, 0, 1)), "holds the reference");
   EXPECT_DEATH(start(spine(3, 1, 8, 1)), "holds the reference");
   EXPECT_DEATH(start(spine(3, 2, 0, 8)), "slot refreshed exists");
-  EXPECT_DEATH(source_.encode_join_key(now_, FrameId{1}), "newest finished spine");
+  EXPECT_DEATH(source.encode_join_key(now, FrameId{1}), "newest finished spine");
 }
 
 TEST(SyntheticGuess, IsWithinAQuarterOfTheChangeAndRarelyRight) {

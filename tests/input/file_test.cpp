@@ -16,23 +16,23 @@ class File : public InputTest {};
 TEST_F(File, PlaysInRealTimeWithItsSoundInStepAndThenEnds) {
   const std::string file = make("talk: week 1?.mp4", flashes_and_beeps("320x180", 6) + "-pix_fmt yuv420p");
   const Instant start = monotonic_now();
-  ASSERT_EQ(driver_.open({.url = file}), "");
-  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
+  ASSERT_EQ(driver.open({.url = file}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   EXPECT_GE(monotonic_now() - start, 5900ms);
-  EXPECT_GE(driver_.audio.size(), 280);
-  for (std::size_t index = 1; index < driver_.audio.size(); ++index) {
-    EXPECT_GE(driver_.audio[index].at - driver_.audio[index - 1].at, kAudioPacketTime);
+  EXPECT_GE(driver.audio.size(), 280);
+  for (std::size_t index = 1; index < driver.audio.size(); ++index) {
+    EXPECT_GE(driver.audio[index].at - driver.audio[index - 1].at, kAudioPacketTime);
   }
   EXPECT_THAT(beep_delays(), testing::Contains(testing::AllOf(testing::Gt(-40ms), testing::Lt(40ms))));
 
-  const std::size_t captures = driver_.captures.size();
-  EXPECT_FALSE(driver_.run_until([&] { return driver_.captures.size() > captures; }, 300ms));
+  const std::size_t captures = driver.captures.size();
+  EXPECT_FALSE(driver.run_until([&] { return driver.captures.size() > captures; }, 300ms));
 }
 
 TEST_F(File, ASlowOneIsStillCapturedAtTheFrameRate) {
-  ASSERT_EQ(driver_.open({.url = make("slow.mkv", "-f lavfi -i testsrc=s=320x180:r=0.5 -t 6")}), "");
-  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
-  const auto& captures = driver_.captures;
+  ASSERT_EQ(driver.open({.url = make("slow.mkv", "-f lavfi -i testsrc=s=320x180:r=0.5 -t 6")}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+  const auto& captures = driver.captures;
   EXPECT_GE(captures.size(), 60);
   for (std::size_t index = 1; index < captures.size(); ++index) {
     EXPECT_GT(captures[index].id, captures[index - 1].id);
@@ -42,10 +42,10 @@ TEST_F(File, ASlowOneIsStillCapturedAtTheFrameRate) {
 }
 
 TEST_F(File, AnImageStaysUpInItsOwnColoursAtAnEvenSize) {
-  ASSERT_EQ(
-      driver_.open({.url = make("red.png", "-f lavfi -i color=red:s=321x181,format=rgb24 -frames:v 1")}), "");
+  ASSERT_EQ(driver.open({.url = make("red.png", "-f lavfi -i color=red:s=321x181,format=rgb24 -frames:v 1")}),
+            "");
   ASSERT_TRUE(run_for_frames(40));
-  EXPECT_EQ(driver_.state(), SourceState::kLive);
+  EXPECT_EQ(driver.state(), SourceState::kLive);
   ASSERT_EQ(shown().size(), (PictureSize{320, 180}));
   EXPECT_NEAR(*shown().row(0, 179), 63, 2) << "pure red in BT.709";
   EXPECT_NEAR(*shown().row(1, 0), 102, 2);
@@ -57,11 +57,11 @@ TEST_F(File, AChangeOfSizeAsksForOneKeyAndTimestampsMayStartAgain) {
       << std::ifstream(make("a.ts", "-f lavfi -i testsrc=s=320x180 -t 2 -c:v libx264")).rdbuf()
       << std::ifstream(make("b.ts", "-f lavfi -i testsrc=s=480x360 -t 2 -c:v libx264")).rdbuf();
   const Instant start = monotonic_now();
-  ASSERT_EQ(driver_.open({.url = path("joined.ts")}), "");
-  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
+  ASSERT_EQ(driver.open({.url = path("joined.ts")}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   EXPECT_GE(monotonic_now() - start, 3900ms);
   EXPECT_EQ(shown().size(), (PictureSize{480, 360}));
-  EXPECT_EQ(std::ranges::count_if(driver_.frames, [](const auto& frame) { return frame.capture.needs_key; }),
+  EXPECT_EQ(std::ranges::count_if(driver.frames, [](const auto& frame) { return frame.capture.needs_key; }),
             2);
 }
 
@@ -69,28 +69,28 @@ TEST_F(File, OneWithNoTimestampsOrCutShortPlaysWhatItHas) {
   const std::string file = make("bare.h264", "-f lavfi -i testsrc2=s=320x180:r=25 -t 4");
   std::filesystem::resize_file(file, std::filesystem::file_size(file) * 3 / 4);
   const Instant start = monotonic_now();
-  ASSERT_EQ(driver_.open({.url = file}), "");
-  ASSERT_TRUE(driver_.run_until(SourceState::kEnded));
+  ASSERT_EQ(driver.open({.url = file}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   EXPECT_GE(monotonic_now() - start, 2s);
   EXPECT_EQ(shown().size(), (PictureSize{320, 180}));
 }
 
 TEST_F(File, SoundMayComeFromAnotherInputWhoseEndIsNotTheLectures) {
   ASSERT_EQ(
-      driver_.open({.url = "lavfi:color=s=64x64", .audio_url = make("voice.wav", "-f lavfi -i sine -t 1")}),
+      driver.open({.url = "lavfi:color=s=64x64", .audio_url = make("voice.wav", "-f lavfi -i sine -t 1")}),
       "");
-  ASSERT_TRUE(driver_.run_until([&] { return driver_.notices().find("has ended") != std::string::npos; }));
+  ASSERT_TRUE(driver.run_until([&] { return driver.notices().find("has ended") != std::string::npos; }));
   ASSERT_TRUE(run_for_frames(20));
-  EXPECT_GE(driver_.audio.size(), 45);
-  EXPECT_EQ(driver_.state(), SourceState::kLive);
+  EXPECT_GE(driver.audio.size(), 45);
+  EXPECT_EQ(driver.state(), SourceState::kLive);
 }
 
 TEST_F(File, TheSavedStreamHasEveryFrameUnderItsId) {
-  ASSERT_EQ(driver_.open({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}), "");
+  ASSERT_EQ(driver.open({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}), "");
   ASSERT_TRUE(run_for_frames(20));
   const std::string options = "-c:v libdav1d -copyts -i " + path("saved.ivf") + " -fps_mode passthrough ";
   std::ifstream last(make("last.yuv", options + "-vf 'select=eq(pts\\," +
-                                          std::to_string(raw(driver_.frames.back().request.id)) + ")'"));
+                                          std::to_string(raw(driver.frames.back().request.id)) + ")'"));
   EXPECT_TRUE(std::ranges::equal(Bytes(std::istreambuf_iterator<char>(last), {}), shown().bytes()));
 }
 
@@ -111,25 +111,25 @@ TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {
       {{.url = "lavfi:color", .save_stream = path("absent/saved.ivf")}, "saved.ivf: No such file"},
   };
   for (const auto& [options, cause] : cases) {
-    EXPECT_THAT(driver_.open(options), testing::AllOf(HasSubstr(cause), testing::Not(HasSubstr("\n"))));
+    EXPECT_THAT(driver.open(options), testing::AllOf(HasSubstr(cause), testing::Not(HasSubstr("\n"))));
   }
 }
 
 class Demo : public InputTest {};
 
 TEST_F(Demo, HasPicturesAndSoundAndCanBeJoinedWhileItRuns) {
-  ASSERT_EQ(driver_.open({.url = std::string(kDemoInput)}), "");
+  ASSERT_EQ(driver.open({.url = std::string(kDemoInput)}), "");
   ASSERT_TRUE(run_for_frames(10));
-  driver_.ask_for_join_key();
-  ASSERT_TRUE(driver_.run_until([&] { return !driver_.join_keys.empty(); }));
+  driver.ask_for_join_key();
+  ASSERT_TRUE(driver.run_until([&] { return !driver.join_keys.empty(); }));
   ASSERT_TRUE(run_for_frames(10));
   EXPECT_EQ(shown().size(), (PictureSize{2560, 1440}));
-  EXPECT_FALSE(driver_.audio.empty());
+  EXPECT_FALSE(driver.audio.empty());
 
   Dav1dDecoder joiner;
-  std::optional<Picture> joined = joiner.decode(driver_.join_keys[0].payload);
-  for (const auto& frame : driver_.frames) {
-    if (frame.request.id > driver_.join_keys[0].request.id) joined = joiner.decode(frame.payload);
+  std::optional<Picture> joined = joiner.decode(driver.join_keys[0].payload);
+  for (const auto& frame : driver.frames) {
+    if (frame.request.id > driver.join_keys[0].request.id) joined = joiner.decode(frame.payload);
   }
   EXPECT_TRUE(joined == shown());
 }

@@ -37,54 +37,54 @@ class Srt : public InputTest {
   [[nodiscard]] std::string presenter(const std::string& size,
                                       const std::string& passphrase = kPassphrase) const {
     return kFfmpeg + "-re " + flashes_and_beeps(size, 300) +
-           "-c:v libx264 -preset superfast -threads 1 -g 30 -pix_fmt yuv420p -c:a aac -f mpegts '" + url_ +
+           "-c:v libx264 -preset superfast -threads 1 -g 30 -pix_fmt yuv420p -c:a aac -f mpegts '" + url +
            "?passphrase=" + passphrase + "'";
   }
 
-  const std::string url_ = HeldPort().url;
+  const std::string url = HeldPort().url;
 };
 
 TEST_F(Srt, StaysUpWhileThePresenterComesLeavesHangsAndReturnsAtAnotherSize) {
   testing::internal::CaptureStderr();
-  ASSERT_EQ(driver_.open({.url = url_ + "?mode=listener&passphrase=" + kPassphrase}), "");
-  EXPECT_EQ(driver_.state(), SourceState::kNotStarted);
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener&passphrase=" + kPassphrase}), "");
+  EXPECT_EQ(driver.state(), SourceState::kNotStarted);
   {
     Command first(presenter("320x180"));
     ASSERT_TRUE(run_until_size({320, 180}));
-    EXPECT_EQ(driver_.state(), SourceState::kLive);
+    EXPECT_EQ(driver.state(), SourceState::kLive);
     first.signal(SIGTERM);
     first.wait(60s);
   }
-  ASSERT_TRUE(driver_.run_until(SourceState::kDisconnected));
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
   ASSERT_TRUE(run_for_frames(10));
 
   Command second(presenter("640x360"));
   ASSERT_TRUE(run_until_size({640, 360}));
-  EXPECT_EQ(driver_.state(), SourceState::kLive);
+  EXPECT_EQ(driver.state(), SourceState::kLive);
   second.signal(SIGSTOP);
-  ASSERT_TRUE(driver_.run_until(SourceState::kDisconnected));
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
 
   const Command third(presenter("640x360"));
-  ASSERT_TRUE(driver_.run_until(SourceState::kLive));
-  EXPECT_EQ(std::ranges::count_if(driver_.frames, [](const auto& frame) { return frame.capture.needs_key; }),
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_EQ(std::ranges::count_if(driver.frames, [](const auto& frame) { return frame.capture.needs_key; }),
             2);
-  EXPECT_THAT(driver_.notices(), HasSubstr("has dropped"));
-  EXPECT_THAT(driver_.notices() + testing::internal::GetCapturedStderr(), Not(HasSubstr(kPassphrase)));
+  EXPECT_THAT(driver.notices(), HasSubstr("has dropped"));
+  EXPECT_THAT(driver.notices() + testing::internal::GetCapturedStderr(), Not(HasSubstr(kPassphrase)));
 }
 
 TEST_F(Srt, TurnsAwayAWrongPassphraseAndKeepsSoundInStepForTheRightOne) {
-  ASSERT_EQ(driver_.open({.url = url_ + "?mode=listener", .passphrase = kPassphrase}), "");
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
   EXPECT_FALSE(Command(presenter("320x180", "some-other-words")).succeeds());
-  EXPECT_EQ(driver_.state(), SourceState::kNotStarted);
+  EXPECT_EQ(driver.state(), SourceState::kNotStarted);
 
   const Command right(presenter("320x180"));
-  ASSERT_TRUE(driver_.run_until([&] { return driver_.audio.size() >= 400; }));
+  ASSERT_TRUE(driver.run_until([&] { return driver.audio.size() >= 400; }));
   EXPECT_THAT(beep_delays(), testing::Contains(testing::AllOf(testing::Gt(-40ms), testing::Lt(40ms))));
 }
 
 TEST_F(Srt, NamesABusyPortButNotThePassphrase) {
   const HeldPort held;
-  const std::string error = driver_.open({.url = held.url + "?mode=listener&passphrase=" + kPassphrase});
+  const std::string error = driver.open({.url = held.url + "?mode=listener&passphrase=" + kPassphrase});
   EXPECT_THAT(error, HasSubstr(held.url + ": Address already in use"));
   EXPECT_THAT(error, Not(HasSubstr(kPassphrase)));
 }
@@ -112,23 +112,23 @@ class X11 : public InputTest {};
 TEST_F(X11, FollowsADisplayThatChangesColourShrinksAndGrows) {
   Command server("Xvfb -displayfd 1 -noreset -nolisten tcp -wr -screen 0 640x480x24");
   const std::string display = server.read_line(60s).value().insert(0, 1, ':');
-  EXPECT_THAT(driver_.open({.url = display + "?colour=1"}), HasSubstr("no option colour"));
-  ASSERT_EQ(driver_.open({.url = "x11grab:" + display}), "");
+  EXPECT_THAT(driver.open({.url = display + "?colour=1"}), HasSubstr("no option colour"));
+  ASSERT_EQ(driver.open({.url = "x11grab:" + display}), "");
   ASSERT_TRUE(run_until_size({640, 480}));
   EXPECT_NEAR(*shown().row(0, 0), 235, 2);
 
   ASSERT_TRUE(Command("xsetroot -display " + display + " -solid black").succeeds());
-  ASSERT_TRUE(driver_.run_until([&] { return *shown().row(0, 479) < 20; }));
+  ASSERT_TRUE(driver.run_until([&] { return *shown().row(0, 479) < 20; }));
 
   const std::string xrandr = "xrandr -display " + display;
   ASSERT_TRUE(Command(xrandr + " --output screen --off --fb 320x240").succeeds());
   ASSERT_TRUE(run_until_size({320, 240}));
   ASSERT_TRUE(Command(xrandr + " --fb 600x400").succeeds());
   ASSERT_TRUE(run_until_size({600, 400}));
-  EXPECT_EQ(driver_.state(), SourceState::kLive);
+  EXPECT_EQ(driver.state(), SourceState::kLive);
 
   server.signal(SIGTERM);
-  EXPECT_TRUE(driver_.run_until(SourceState::kDisconnected));
+  EXPECT_TRUE(driver.run_until(SourceState::kDisconnected));
   EXPECT_TRUE(run_for_frames(5));
 }
 

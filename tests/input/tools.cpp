@@ -43,7 +43,7 @@ InputTest::InputTest() {
 }
 
 InputTest::~InputTest() {
-  driver_.close();
+  driver.close();
   std::filesystem::remove_all(folder_);
 }
 
@@ -53,32 +53,31 @@ std::string InputTest::make(const std::string& name, const std::string& argument
 }
 
 const Picture& InputTest::shown() {
-  while (brightness_.size() < driver_.frames.size()) {
-    shown_ = decoder_.decode(driver_.frames[brightness_.size()].payload).value();
-    brightness_.push_back(*shown_.row(0, 0));
+  while (brightness.size() < driver.frames.size()) {
+    shown_ = decoder_.decode(driver.frames[brightness.size()].payload).value();
+    brightness.push_back(*shown_.row(0, 0));
   }
   return shown_;
 }
 
 bool InputTest::run_until_size(PictureSize size) {
-  return driver_.run_until([&] { return shown().size() == size; });
+  return driver.run_until([&] { return shown().size() == size; });
 }
 
 bool InputTest::run_for_frames(std::size_t count) {
-  const std::size_t wanted = driver_.frames.size() + count;
-  return driver_.run_until([&] { return driver_.frames.size() >= wanted; });
+  const std::size_t wanted = driver.frames.size() + count;
+  return driver.run_until([&] { return driver.frames.size() >= wanted; });
 }
 
 std::vector<Duration> InputTest::beep_delays() {
   shown();
   std::vector<Duration> delays;
-  for (const Instant beep : beep_starts(driver_.audio)) {
+  for (const Instant beep : beep_starts(driver.audio)) {
     // The last dark frame and the first bright one bound the flash, however many captures were skipped.
-    for (std::size_t frame = 1; frame < brightness_.size(); ++frame) {
-      const Instant bright = driver_.frames[frame].capture.at;
-      if (brightness_[frame - 1] < 128 && brightness_[frame] > 128 &&
-          std::chrono::abs(beep - bright) < 500ms) {
-        delays.push_back(beep - std::clamp(beep, driver_.frames[frame - 1].capture.at, bright));
+    for (std::size_t frame = 1; frame < brightness.size(); ++frame) {
+      const Instant bright = driver.frames[frame].capture.at;
+      if (brightness[frame - 1] < 128 && brightness[frame] > 128 && std::chrono::abs(beep - bright) < 500ms) {
+        delays.push_back(beep - std::clamp(beep, driver.frames[frame - 1].capture.at, bright));
       }
     }
   }

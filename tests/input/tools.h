@@ -45,8 +45,8 @@ class InputTest : public testing::Test {
   // How much later than each flash its beep is, by the times that the source gave them.
   std::vector<Duration> beep_delays();
 
-  SourceDriver driver_;
-  std::vector<std::uint8_t> brightness_;  // of each frame that shown() has decoded
+  SourceDriver driver;
+  std::vector<std::uint8_t> brightness;  // of each frame that shown() has decoded
 
  private:
   std::filesystem::path folder_;
