@@ -63,7 +63,7 @@ void SyntheticSource::encode(Instant now, const EncodeRequest& request) {
   const std::uint32_t bytes = request.kind == FrameKind::kSharedKey
                                   ? costs_.model().key_bytes
                                   : costs_.predicted_bytes(request.id, request.reference);
-  frame_ = {.done = now + modelled_encode_time(bytes),
+  frame_ = {.done = now + (is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes)),
             .id = request.id,
             .bytes = bytes,
             .is_spine = request.kind != FrameKind::kInner};
@@ -73,7 +73,7 @@ void SyntheticSource::encode_join_key(Instant now, FrameId spine) {
   invariant(!join_key_.running(), "one join key is encoded at a time");
   invariant(spine != FrameId{} && spine == newest_spine_, "a join key is of the newest finished spine frame");
   join_key_ = {
-      .done = now + kModelledJoinKeyTime, .id = spine, .bytes = kJoinKeyFactor * costs_.model().key_bytes};
+      .done = now + kModelledKeyTime, .id = spine, .bytes = kJoinKeyFactor * costs_.model().key_bytes};
 }
 
 std::optional<Encoded> SyntheticSource::take_encoded(Instant now) {

@@ -11,11 +11,11 @@
 
 namespace holdfast {
 
-// How long a synthetic frame of that size takes to encode.
+// How long a predicted frame of that size takes to encode, and a key of either kind, as measured for AV1.
 constexpr Duration modelled_encode_time(std::size_t bytes) {
-  return 8ms + Duration{static_cast<std::int64_t>(bytes / 4)};
+  return 8ms + Duration{static_cast<std::int64_t>(bytes / 2)};
 }
-inline constexpr Duration kModelledJoinKeyTime = 100ms;
+inline constexpr Duration kModelledKeyTime = 300ms;
 
 // A screen whose frames are random bytes, as many as a ScreenModel says, and which take time to make.
 class SyntheticSource final : public Source {

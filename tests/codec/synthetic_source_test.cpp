@@ -60,10 +60,12 @@ TEST_F(Synthetic, PayloadsLookRandomAndDiffer) {
 
 TEST_F(Synthetic, EncodingTakesTimeBySize) {
   start(key(1));
-  EXPECT_EQ(source.deadline(), kStart + 8ms + 20ms);
-  EXPECT_FALSE(source.take_encoded(kStart + 27ms));
-  EXPECT_TRUE(source.take_encoded(kStart + 28ms));
-  EXPECT_FALSE(source.take_encoded(kStart + 1s));
+  EXPECT_FALSE(source.take_encoded(kStart + 299ms));
+  now = kStart + 300ms;
+  EXPECT_TRUE(source.take_encoded(now));
+  EXPECT_FALSE(source.take_encoded(now));
+  start(spine(4, 1, 0, 0));
+  EXPECT_EQ(source.deadline(), now + 8ms + (51100 * 500us / 1000));
 }
 
 TEST_F(Synthetic, AJoinKeyIsLargeAndSlowButDelaysNoFrame) {
@@ -71,8 +73,8 @@ TEST_F(Synthetic, AJoinKeyIsLargeAndSlowButDelaysNoFrame) {
   const Instant asked = now;
   source.encode_join_key(asked, FrameId{1});
   EXPECT_EQ(make(spine(2, 1, 0, 0)).size(), 1100);
-  EXPECT_FALSE(source.take_encoded(asked + 99ms));
-  const Encoded join_key = source.take_encoded(asked + 100ms).value();
+  EXPECT_FALSE(source.take_encoded(asked + 299ms));
+  const Encoded join_key = source.take_encoded(asked + 300ms).value();
   EXPECT_TRUE(join_key.is_join_key);
   EXPECT_EQ(join_key.id, FrameId{1});
   EXPECT_EQ(join_key.payload.size(), 240000);
