@@ -29,7 +29,6 @@ endforeach()
 add_custom_command(OUTPUT ${CMAKE_BINARY_DIR}/web/viewer.wasm
   COMMAND ${CMAKE_COMMAND} -E make_directory ${CMAKE_BINARY_DIR}/web
   COMMAND ${WASM_CXX} ${flags} -mexec-model=reactor -Wl,--strip-all,--stack-first,-z,stack-size=1048576
-    -Wl,--import-undefined
     ${objects} -o ${CMAKE_BINARY_DIR}/web/viewer.wasm
   DEPENDS ${objects}
   COMMENT "Linking viewer.wasm"

@@ -60,7 +60,7 @@ export class TestCard {
     canvas.fillRect(0, 0, TestCard.width, TestCard.height);
     canvas.lineWidth = 2;
     write(canvas, `Frame ${frame.id}`, margin, 84, 44, ink.text);
-    write(canvas, `Synthetic stream · verified checksum ${frame.checksum}`, 440, 80, 22, ink.quiet);
+    write(canvas, `Synthetic stream · verified checksum ${frame.checksum}`, 884, 80, 21, ink.quiet);
     this.drawPendulums(canvas, frame);
     this.drawFigures(canvas, frame, status);
     this.drawGaps(canvas);

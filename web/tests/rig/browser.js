@@ -1,0 +1,141 @@
+// The system's Chromium and Firefox, and a tab that watches as a student would.
+import { execFileSync } from "node:child_process";
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
+import puppeteer from "puppeteer-core";
+import { until } from "./processes.js";
+
+function locate(program) {
+  return execFileSync("sh", ["-c", 'command -v "$0"', program], { encoding: "utf8" }).trim();
+}
+
+/** With `display` it has a real window there. Nothing is relaxed for it: no flag touches QUIC or certificates. */
+export async function launch(scope, name = "chromium", { display, args = [], env = {}, sound = false } = {}) {
+  const common = {
+    headless: !display,
+    defaultViewport: display ? null : { width: 1280, height: 720 },
+    env: { ...process.env, ...(display && { DISPLAY: display }), ...env },
+    protocolTimeout: 600_000,
+    timeout: 120_000,
+  };
+  const chromium = () => ({
+    executablePath: locate("chromium"),
+    args: [
+      "--disable-gpu",
+      "--disable-component-update",
+      ...(process.getuid() === 0 ? ["--no-sandbox"] : []),
+      ...args,
+    ],
+    // A background tab must be throttled here as it is for a student.
+    ignoreDefaultArgs: [
+      "--enable-automation",
+      "--disable-background-timer-throttling",
+      "--disable-backgrounding-occluded-windows",
+      "--disable-renderer-backgrounding",
+      ...(sound ? ["--mute-audio"] : []),
+    ],
+  });
+  const firefox = () => ({ browser: "firefox", executablePath: locate("firefox-esr"), args });
+  const browser = await puppeteer.launch({ ...common, ...{ chromium, firefox }[name]() });
+  scope.defer(() => browser.close());
+  return browser;
+}
+
+/** Runs in the page, before the player. */
+function observe() {
+  const seen = (window.seen = { pictures: [], status: undefined, states: [], errors: [] });
+  addEventListener("holdfast:status", ({ detail }) => (seen.status = detail));
+  addEventListener("holdfast:picture", ({ detail }) =>
+    seen.pictures.push({ ...detail.frame, at: Date.now() }),
+  );
+  addEventListener("error", ({ message }) => seen.errors.push(message));
+  addEventListener("unhandledrejection", ({ reason }) => seen.errors.push(String(reason)));
+  addEventListener("securitypolicyviolation", ({ blockedURI }) => seen.errors.push(`blocked ${blockedURI}`));
+  new MutationObserver(() => {
+    const state = document.getElementById("player")?.dataset.state;
+    if (state && state !== seen.states.at(-1)) seen.states.push(state);
+  }).observe(document, { subtree: true, attributeFilter: ["data-state"] });
+}
+
+/** Has Chromium run `prelude` in the player's Worker before its first order, to play a browser that is broken in some way. */
+async function prepareWorker(page, prelude) {
+  await page.evaluateOnNewDocument(() => {
+    const { postMessage } = Worker.prototype;
+    const prepared = new Promise((resolve) => (window.workerIsPrepared = resolve));
+    Worker.prototype.postMessage = function (order) {
+      prepared.then(() => postMessage.call(this, order));
+    };
+  });
+  page.on("workercreated", async (worker) => {
+    await worker.evaluate(prelude);
+    await page.evaluate(() => window.workerIsPrepared());
+  });
+}
+
+export class Tab {
+  static async open(browser, url, { inPage = [], inWorker, viewport } = {}) {
+    const page = await browser.newPage();
+    if (viewport) await page.setViewport(viewport);
+    for (const script of [observe, ...inPage]) await page.evaluateOnNewDocument(script);
+    if (inWorker) await prepareWorker(page, inWorker);
+    await page.goto(url, { timeout: 120_000 });
+    return new Tab(page);
+  }
+
+  constructor(page, frame = page.mainFrame()) {
+    this.page = page;
+    this.frame = frame;
+  }
+
+  seen(field) {
+    return this.frame.evaluate((name) => window.seen[name], field);
+  }
+
+  status() {
+    return this.seen("status");
+  }
+
+  pictures() {
+    return this.seen("pictures");
+  }
+
+  /** `state` and `picture`, as the page shows them. */
+  look() {
+    return this.frame.evaluate(() => ({ ...document.getElementById("player").dataset }));
+  }
+
+  text(id) {
+    return this.frame.evaluate((name) => document.getElementById(name).textContent, id);
+  }
+
+  inWorker(script, ...args) {
+    return this.page.workers()[0].evaluate(script, ...args);
+  }
+
+  until(what, probe) {
+    const describe = async () =>
+      JSON.stringify([await this.seen("states"), await this.status(), await this.seen("errors")]);
+    return until(what, probe, describe);
+  }
+
+  untilState(state) {
+    return this.until(`the state ${state}`, async () => (await this.look()).state === state);
+  }
+
+  /** Waits until it has painted `count` more pictures and says that it is live. Returns its status then. */
+  async watch(count = 30) {
+    const painted = () => this.frame.evaluate(() => window.seen.pictures.length);
+    const goal = (await painted()) + count;
+    await this.until(`${count} more pictures`, async () => (await painted()) >= goal);
+    await this.untilState("live");
+    return this.status();
+  }
+
+  /** Kept only if SCREENSHOTS names a folder. */
+  async screenshot(name) {
+    if (!process.env.SCREENSHOTS) return;
+    mkdirSync(process.env.SCREENSHOTS, { recursive: true });
+    await new Promise((resolve) => setTimeout(resolve, 600));
+    await this.page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+  }
+}

@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { withScope } from "./processes.js";
+
+/** A test whose processes end with it. `note` reports a time without judging it. */
+export function scopedTest(name, body) {
+  test(name, (context) => withScope((scope) => body(scope, (text) => context.diagnostic(text))));
+}
+
+/** Every picture is a frame that the encoder made, by the encoder's own record, and none goes back in time. */
+export async function assertFaithful(fleet, tab) {
+  const pictures = await tab.pictures();
+  const made = new Map((await fleet.events("made")).map((event) => [`${event.epoch}/${event.frame}`, event]));
+  assert.ok(pictures.length > 0);
+  pictures.forEach(({ epoch, id, checksum }, index) => {
+    assert.equal(checksum, made.get(`${epoch}/${id}`)?.checksum, `the checksum of frame ${id}`);
+    const before = pictures[index - 1];
+    if (before?.epoch === epoch) assert.ok(id > before.id, `frame ${id} came after ${before.id}`);
+  });
+  assert.equal((await tab.status()).checksumFailures, 0);
+  assert.deepEqual(await tab.seen("errors"), []);
+}
+
+export function longestGapMs(pictures, since = 0) {
+  const gaps = pictures.slice(1).map(({ at }, index) => (at > since ? at - pictures[index].at : 0));
+  return Math.max(...gaps);
+}

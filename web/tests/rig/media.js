@@ -1,0 +1,48 @@
+import { execFile } from "node:child_process";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { makeFolder } from "./processes.js";
+
+/** A clip that starts each second with a fifth of a second of white and of tone, and is otherwise dark and quiet. */
+export async function makeClapper(scope, seconds, size = "320x180") {
+  const file = join(makeFolder(scope), "clapper.mkv");
+  const picture = `color=black:size=${size}:rate=30,drawbox=thickness=fill:color=white:enable='lt(mod(n,30),6)'`;
+  const sound = "aevalsrc='0.5*sin(2*PI*1000*t)*lt(mod(t,1),0.2)':sample_rate=48000";
+  const inputs = [picture, sound].flatMap((source) => ["-f", "lavfi", "-i", source]);
+  const codecs = ["-c:v", "libx264", "-preset", "ultrafast", "-pix_fmt", "yuv420p", "-c:a", "pcm_s16le"];
+  await promisify(execFile)("ffmpeg", ["-v", "error", ...inputs, "-t", String(seconds), ...codecs, file]);
+  return file;
+}
+
+/** Runs in the page: notes when each clap is painted and when it is due at the loudspeaker. */
+export function watchClaps() {
+  const claps = (window.claps = { seen: [], heard: [], soundMs: 0 });
+  const note = (list, at) => list.push(at);
+  let wasWhite = true;
+  addEventListener("holdfast:picture", () => {
+    const white = document.querySelector("canvas").getContext("2d").getImageData(8, 8, 1, 1).data[0] > 128;
+    if (white && !wasWhite) note(claps.seen, performance.now());
+    wasWhite = white;
+  });
+  let loudAt = -Infinity;
+  const start = AudioBufferSourceNode.prototype.start;
+  AudioBufferSourceNode.prototype.start = function (when) {
+    const { contextTime, performanceTime } = this.context.getOutputTimestamp();
+    const loud = this.buffer.getChannelData(0).findIndex((sample) => Math.abs(sample) > 0.2);
+    const at = performanceTime + 1000 * (when - contextTime + loud / this.buffer.sampleRate);
+    if (loud >= 0 && at - loudAt > 500) note(claps.heard, at);
+    if (loud >= 0) loudAt = at;
+    claps.soundMs += 1000 * this.buffer.duration;
+    start.call(this, when);
+  };
+}
+
+/** For each clap that was seen, how long after it the nearest was heard. */
+export function clapOffsets({ seen, heard }) {
+  const nearest = (at) => heard.map((other) => other - at).sort((a, b) => Math.abs(a) - Math.abs(b))[0];
+  return seen.map(nearest).filter((offset) => Math.abs(offset) < 500);
+}
+
+export function percentile(values, share) {
+  return [...values].sort((a, b) => a - b)[Math.min(values.length - 1, Math.floor(share * values.length))];
+}

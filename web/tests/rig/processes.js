@@ -1,0 +1,80 @@
+// Child processes that never outlive the test that started them.
+import { spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+export { sleep };
+export const holdfast =
+  process.env.HOLDFAST ?? fileURLToPath(new URL("../../../build/holdfast", import.meta.url));
+
+const patienceMs = 45_000;
+const maxLogLength = 1 << 20;
+const children = new Set();
+process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+
+/** Runs `body`, then undoes what it started, newest first. */
+export async function withScope(body) {
+  const cleanups = [];
+  try {
+    return await body({ defer: (cleanup) => cleanups.unshift(cleanup) });
+  } finally {
+    for (const cleanup of cleanups) await cleanup();
+  }
+}
+
+export function makeFolder(scope) {
+  const folder = mkdtempSync(join(tmpdir(), "holdfast-browser-"));
+  scope.defer(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
+  return folder;
+}
+
+/** The result has `log`, `firstLine`, `exited`, `stdin` and `stop(signal)`. */
+export function start(scope, program, args, { env = {}, stopSignal = "SIGKILL" } = {}) {
+  const child = spawn(program, args.map(String), { env: { ...process.env, ...env } });
+  children.add(child);
+  const exited = once(child, "close").finally(() => children.delete(child));
+  const running = { log: "", exited, stdin: child.stdin, pid: child.pid };
+  child.stderr.on("data", (text) => (running.log = (running.log + text).slice(-maxLogLength)));
+  running.lines = createInterface(child.stdout);
+  running.firstLine = new Promise((resolve, reject) => {
+    running.lines.once("line", resolve);
+    exited.then(() => reject(new Error(`${program} ${args.join(" ")} ended: ${running.log}`)), reject);
+  });
+  running.firstLine.catch(() => {});
+  running.stop = (signal = stopSignal) => {
+    child.kill(signal);
+    return exited;
+  };
+  scope.defer(() => running.stop());
+  return running;
+}
+
+/** A port that is free for TCP and for UDP, below the range from which the kernel hands them out. */
+export async function freePort() {
+  for (;;) {
+    const port = 20_000 + Math.floor(Math.random() * 12_000);
+    const sockets = [createServer().listen(port, "127.0.0.1"), createSocket("udp4").bind(port, "127.0.0.1")];
+    const bound = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
+    await Promise.all(sockets.map((socket) => new Promise((resolve) => socket.close(resolve))));
+    if (bound.every(({ status }) => status === "fulfilled")) return port;
+  }
+}
+
+/** Waits for progress, with time enough for a busy machine. Returns what `probe` found. */
+export async function until(what, probe, describe = () => "") {
+  const deadline = Date.now() + patienceMs;
+  while (Date.now() < deadline) {
+    const found = await probe();
+    if (found) return found;
+    await sleep(50);
+  }
+  throw new Error(`gave up waiting for ${what} ${await describe()}`);
+}
