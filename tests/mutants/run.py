@@ -92,7 +92,7 @@ class Builder:
         made = str(folder / name.replace("/", "_"))
         first_flag = next(index for index, word in enumerate(words) if word.startswith("-"))
         flags = words[first_flag:words.index("-MD")]
-        output_of([words[first_flag - 1], f"-I{folder}", *flags, "-O1", "-w", "-o", made, "-c",
+        output_of([words[first_flag - 1], f"-I{folder}", *flags, "-include", "utility", "-O1", "-w", "-o", made, "-c",
                    str(copy if copy.exists() else source)], self.build)
         return made
 
@@ -102,12 +102,13 @@ def write_scenario(name: str, changes: Table, folder: Path) -> None:
     scenario = json.loads((ROOT / "scenarios/lecture-small.json").read_text())
     relays = [0, changes.get("relays", 3) - 1]
     scenario["sites"] = [scenario["sites"][0] | {"relays": relays, "max_viewers": changes.get("max_viewers", 100)}]
+    scenario["stream"]["phases"] = [{"kind": changes.get("screen", "steady"), "frames": 1}]
     for link, fields in changes.get("links", {}).items():
         scenario["links"][link] = scenario["links"][fields["like"]] | {k: v for k, v in fields.items() if k != "like"}
     scenario["cohorts"] = [
-        {"name": link, "link": link, "count": count, "relays": relays, "zipf": 0,
+        {"name": link, "link": link, "count": count, "relays": home * 2 or relays, "zipf": 0,
          "joins": [{"from_s": from_s, "to_s": to_s, "count": count}]}
-        for link, (count, from_s, to_s) in changes["viewers"].items()]
+        for link, (count, from_s, to_s, *home) in changes["viewers"].items()]
     scenario |= {"name": name, "duration_s": changes["duration_s"], "events": changes.get("events", []),
                  "checks": {"refusals": changes.get("refusals", "none")}}
     (folder / f"{name}.json").write_text(json.dumps(scenario))
@@ -134,14 +135,15 @@ class Bench:
             setup = apply(mutant.get("setup", []), {})
             sound = self.builder.make(setup, self.folder / f"{mutant['name']}-sound")
             broken = self.builder.make(apply(mutant["edits"], setup), self.folder / mutant["name"])
+            how = f"it survived {self.seeds} seeds of {mutant['scenario']}"
             for seed in range(1, self.seeds + 1):
                 if found := self.violations(broken, mutant, seed):
-                    if anyway := self.violations(sound, mutant, seed):
-                        return False, f"seed {seed} fails without the mutant too: {anyway[0]['what']}"
-                    return True, f"seed {seed}, {found[0]['at_s']:.2f} s: {found[0]['what']}"
+                    if not (anyway := self.violations(sound, mutant, seed)):
+                        return True, f"seed {seed}, {found[0]['at_s']:.2f} s: {found[0]['what']}"
+                    how = f"seed {seed} fails without the mutant too: {anyway[0]['what']}"
         except (StaleMutant, RuntimeError) as error:
             return False, str(error)
-        return False, f"it survived {self.seeds} seeds of {mutant['scenario']}"
+        return False, how
 
 
 def find_stale(mutants: list[Table]) -> int:
