@@ -48,7 +48,7 @@ std::function<int()> declare(CLI::App& app) {
       ->option_text("K/N");
   app.add_option("--start-at", flags->start_at, "When the run starts, in seconds since 1970; default: now")
       ->check(CLI::Range(0.0, 1e11));
-  app.add_option("--threads", swarm.threads, "Default: one for 250 viewers, up to one a core")
+  app.add_option("--threads", swarm.threads, "Default: one for 125 viewers, up to one a core")
       ->check(CLI::Range(1, 256));
   app.add_flag("--viewer-events-only", flags->options.viewer_events_only,
                "Leave the events on servers to someone else; otherwise they are refused");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 
@@ -18,6 +19,7 @@ struct SwarmCommons {
   const Directory& directory;
   RunClock clock;
   std::deque<ServerGate> gates;  // in the order of World::relays()
+  std::atomic<TrueTime> calm_until{};  // no fault starts before this
 };
 
 // What all the viewers of one thread share.

@@ -15,6 +15,8 @@ class LiveSchedule {
 
   // Sleeps until the next faults start, but not past `limit`, and returns them.
   std::vector<Fault> wait(TrueTime limit, const Schedule::IsAdmitted& is_admitted);
+  // No fault starts before this.
+  [[nodiscard]] TrueTime calm_until() const { return schedule_.earliest_due(clock_.now()); }
 
  private:
   Schedule schedule_;

@@ -9,7 +9,7 @@
 namespace holdfast {
 namespace {
 
-constexpr std::size_t kViewersPerThread = 250;
+constexpr std::size_t kViewersPerThread = 125;
 // Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
 constexpr std::size_t kDescriptorsPerViewer = 3;
 constexpr std::size_t kOtherDescriptors = 256;
@@ -119,6 +119,10 @@ void Swarm::apply(const Fault& fault) {
   } else if (Worker* worker = state_->worker_for(fault.target)) {
     worker->apply(fault);
   }
+}
+
+void Swarm::expect_calm_until(TrueTime until) {
+  state_->commons.calm_until = until;
 }
 
 SwarmStatus Swarm::status() const {

@@ -94,6 +94,7 @@ void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream&
   Progress meter(progress, world.end());
   const auto is_admitted = [&](std::uint32_t viewer) { return swarm.is_admitted(viewer); };
   while (clock.now() < world.end() && interrupt() == 0) {
+    swarm.expect_calm_until(schedule.calm_until());
     const auto faults = schedule.wait(std::min(world.end(), clock.now() + kLongestSleep), is_admitted);
     for (const Fault& fault : faults) swarm.apply(fault);
     for (const Fault& fault : faults) {
