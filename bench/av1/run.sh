@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures the AV1 source on Chromium in a 2560x1440 X display: turning pages, typing, scrolling and playing
-# a film. Build av1_live_bench and av1_bytes_bench first. Needs xvfb, chromium, xdotool and ffmpeg.
+# a film. Build the whole project first. Needs xvfb, chromium, xdotool and ffmpeg.
 # Usage: [CORES=0-3] run.sh LONG_PAGE.html PHOTO.jpg [CONTENT]...
 set -euo pipefail
 
@@ -20,6 +20,16 @@ typing() { xdotool type --delay 300 $'for (const Viewer& viewer : viewers) {\n  
 scroll() { xdotool click --repeat 8 --delay 150 5; sleep 0.7; }
 video() { sleep 1; }
 
+# The program itself, whose core chooses the references, leaving out its first 30 frames.
+whole_encoder() {
+  taskset -c "${CORES:-0-3}" timeout --preserve-status 13.5 "$build/holdfast" encoder --input "$DISPLAY" \
+    --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --log-level error --save-stream "$work/saved.ivf" >/dev/null
+  ffprobe -v error -show_entries packet=pts,size -of csv=p=0 "$work/saved.ivf" | awk -F, '
+    NR == 30 { first = $1 }
+    NR > 30 { bytes += $2; seconds = ($1 - first) / 30 }
+    END { printf "holdfast encoder: %.1f frames/s, %.2f Mbit/s\n", (NR - 30) / seconds, bytes * 8e-6 / seconds }'
+}
+
 # measure CONTENT CARRY PAGE [CHROMIUM FLAG]...
 measure() {
   if [[ -n $contents && $contents != *$1* ]]; then return; fi
@@ -35,6 +45,7 @@ measure() {
   while true; do "$1"; done &
   running+=($!)
   taskset -c "${CORES:-0-3}" "$build/av1_live_bench" "$DISPLAY"
+  whole_encoder
   ffmpeg -nostdin -v error -y -f x11grab -framerate 30 -i "$DISPLAY" -frames:v 300 \
     -c:v libx264rgb -qp 0 -preset ultrafast "$work/clip.mkv"
   kill "${running[@]}"

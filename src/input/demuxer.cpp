@@ -1,5 +1,8 @@
 #include "input/demuxer.h"
 
+#include <fcntl.h>
+#include <poll.h>
+
 #include <array>
 #include <cstdio>
 #include <mutex>
@@ -47,16 +50,21 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPla
 
 tl::expected<void, std::string> Demuxer::connect(const InputPlace& place) {
   first_complaint.clear();
+  const auto url = place.is_pipe ? wait_for_pipe(place.url) : place.url;
+  if (!url) return tl::unexpected(url.error());
   AVFormatContext* context = avformat_alloc_context();
   context->interrupt_callback = {must_give_up, this};
   AVDictionary* options = nullptr;
   for (const auto& [name, value] : place.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
   const AVInputFormat* device = place.device.empty() ? nullptr : av_find_input_format(place.device.c_str());
-  const int opened = avformat_open_input(&context, place.url.c_str(), device, &options);
+  const int opened = avformat_open_input(&context, url->c_str(), device, &options);
   context_.reset(context);
   const AVDictionaryEntry* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX);
   const std::string unknown_option = unused == nullptr ? "" : unused->key;
   av_dict_free(&options);
+  if (opened == AVERROR(EIO) && url->starts_with("srt:") && !place.listens) {
+    return tl::unexpected<std::string>("no answer, or a wrong passphrase (to wait for a sender, add mode=listener)");
+  }
   if (opened < 0) return tl::unexpected(explain(opened));
   if (!unknown_option.empty()) return tl::unexpected("it has no option " + unknown_option);
 
@@ -66,6 +74,18 @@ tl::expected<void, std::string> Demuxer::connect(const InputPlace& place) {
     if (probed < 0) return tl::unexpected(explain(probed));
   }
   return {};
+}
+
+// FFmpeg's own way with a pipe blocks, and then nothing could stop the encoder. Returns the URL to read.
+tl::expected<std::string, std::string> Demuxer::wait_for_pipe(const std::string& path) {
+  pipe_.emplace(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (pipe_->get() < 0) return tl::unexpected(explain(AVERROR(errno)));
+  constexpr int kPollMs = 100;
+  pollfd readable{.fd = pipe_->get(), .events = POLLIN};
+  while (must_give_up(this) == 0) {
+    if (poll(&readable, 1, kPollMs) > 0) return std::to_string(pipe_->get()).insert(0, "pipe:");
+  }
+  return tl::unexpected(explain(AVERROR_EXIT));
 }
 
 // FFmpeg asks whenever it waits, so the first time shows that a listener has its port.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <tl/expected.hpp>
@@ -10,6 +11,7 @@
 #include "base/time.h"
 #include "input/ffmpeg.h"
 #include "input/input_place.h"
+#include "net/descriptor.h"
 
 namespace holdfast {
 
@@ -30,6 +32,7 @@ class Demuxer {
   Demuxer(InputKind kind, std::stop_token stop) : kind_(kind), stop_(std::move(stop)) {}
 
   tl::expected<void, std::string> connect(const InputPlace& place);
+  tl::expected<std::string, std::string> wait_for_pipe(const std::string& path);
   static int must_give_up(void* demuxer);
   [[nodiscard]] std::string explain(int error) const;
 
@@ -38,6 +41,7 @@ class Demuxer {
   bool may_quote_ = false;  // it has no URL, so FFmpeg's messages hold no secret
   std::function<void()> on_listening_;
   std::atomic<Instant> deadline_ = kNever;
+  std::optional<Descriptor> pipe_;
   Owned<AVFormatContext> context_;
 };
 

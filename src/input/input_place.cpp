@@ -103,6 +103,10 @@ tl::expected<InputPlace, std::string> parse_input(const std::string& text, const
   if (text.starts_with(':')) return device_place("x11grab", text);
 
   std::error_code ignored;
+  const std::string path = text == "-" || text == "pipe:" || text == "pipe:0" ? "/dev/stdin" : text;
+  if (std::filesystem::is_fifo(path, ignored)) {
+    return InputPlace{.kind = InputKind::kRecording, .url = path, .is_pipe = true, .listens = true, .label = text};
+  }
   const bool exists = std::filesystem::exists(text, ignored);
   const std::size_t colon = text.find(':');
   if (!exists && colon != std::string::npos) {

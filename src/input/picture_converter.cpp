@@ -11,6 +11,7 @@ namespace {
 
 // A lossless key of a larger picture could pass kMaxFrameBytes.
 constexpr double kMaxPixels = 2560 * 1600;
+constexpr double kShrunkPixels = 2560 * 1440;
 constexpr double kMaxSide = 4096;
 constexpr int kMinSide = 16;
 constexpr int kBandRows = 16;
@@ -30,10 +31,10 @@ int matrix_of(const AVFrame& frame) {
 }  // namespace
 
 PictureSize streamed_size(PictureSize shown) {
-  const double shrink = std::min({1.0, std::sqrt(kMaxPixels / shown.width / shown.height),
-                                  kMaxSide / std::max(shown.width, shown.height)});
+  const double area = static_cast<double>(shown.width) * shown.height;
+  const double shrink = std::min(area > kMaxPixels ? std::sqrt(kShrunkPixels / area) : 1, kMaxSide / std::max(shown.width, shown.height));
   const auto side = [shrink](int pixels) {
-    return std::max(kMinSide, static_cast<int>(pixels * shrink) & ~1);
+    return std::max(kMinSide, static_cast<int>(std::lround(pixels * shrink)) & ~1);
   };
   return {side(shown.width), side(shown.height)};
 }

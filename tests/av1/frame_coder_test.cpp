@@ -190,7 +190,7 @@ TEST(Av1, AFullSizeDesktopStaysLegibleAndCanBeJoined) {
 }
 
 TEST(Av1, TheJoinKeyOfTheLargestNoisiestPictureFitsAFrame) {
-  EXPECT_LT(JoinKeyCoder().encode(*noise(streamed_size({5120, 3200}), 1, 256)).size(), kMaxFrameBytes);
+  EXPECT_LT(JoinKeyCoder().encode(*noise(streamed_size({2560, 1600}), 1, 256)).size(), kMaxFrameBytes);
 }
 
 TEST(Av1, ABusyPictureIsHeldUnderTheCap) {

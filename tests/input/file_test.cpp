@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
 #include "input/opus_packer.h"
+#include "input/picture_converter.h"
 #include "net/clock.h"
 #include "tools.h"
 
@@ -73,6 +75,25 @@ TEST_F(File, OneWithNoTimestampsOrCutShortPlaysWhatItHas) {
   ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   EXPECT_GE(monotonic_now() - start, 2s);
   EXPECT_EQ(shown().size(), (PictureSize{320, 180}));
+}
+
+TEST_F(File, APipeIsWaitedForAndASilentOneDoesNotHoldUpClosing) {
+  ASSERT_EQ(mkfifo(path("pipe").c_str(), S_IRWXU), 0);
+  ASSERT_EQ(driver.open({.url = path("pipe")}), "");
+  driver.close();
+  ASSERT_EQ(driver.open({.url = path("pipe")}), "");
+  EXPECT_EQ(driver.state(), SourceState::kNotStarted);
+  const std::ofstream never_closed(path("pipe"));
+  make("pipe", "-f lavfi -i color=s=64x64 -t 3 -f matroska");
+  EXPECT_TRUE(run_until_size({64, 64}));
+  driver.close();
+}
+
+TEST(StreamedSize, IsTheInputsOwnUnlessThatIsTooLargeOrTooSmall) {
+  EXPECT_EQ(streamed_size({2560, 1600}), (PictureSize{2560, 1600}));
+  EXPECT_EQ(streamed_size({1441, 2561}), (PictureSize{1440, 2560}));
+  EXPECT_EQ(streamed_size({3840, 2160}), (PictureSize{2560, 1440}));
+  EXPECT_EQ(streamed_size({8192, 2}), (PictureSize{4096, 16}));
 }
 
 TEST_F(File, SoundMayComeFromAnotherInputWhoseEndIsNotTheLectures) {

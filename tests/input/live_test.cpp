@@ -89,6 +89,11 @@ TEST_F(Srt, NamesABusyPortButNotThePassphrase) {
   EXPECT_THAT(error, Not(HasSubstr(kPassphrase)));
 }
 
+TEST_F(Srt, SaysWhyACallFailed) {
+  const HeldPort silent;
+  EXPECT_THAT(driver.open({.url = silent.url}), HasSubstr("no answer"));
+}
+
 TEST(InputPlace, AListenerBeyondLoopbackNeedsAPassphraseOfTheRightLength) {
   EXPECT_THAT(parse_input("srt://0.0.0.0:9000", "").error(), HasSubstr("set a passphrase"));
   EXPECT_THAT(parse_input("srt://:9000?passphrase=", kPassphrase).error(), HasSubstr("set a passphrase"));
