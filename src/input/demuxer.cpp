@@ -63,7 +63,8 @@ tl::expected<void, std::string> Demuxer::connect(const InputPlace& place) {
   const std::string unknown_option = unused == nullptr ? "" : unused->key;
   av_dict_free(&options);
   if (opened == AVERROR(EIO) && url->starts_with("srt:") && !place.listens) {
-    return tl::unexpected<std::string>("no answer, or a wrong passphrase (to wait for a sender, add mode=listener)");
+    return tl::unexpected<std::string>(
+        "no answer, or a wrong passphrase (to wait for a sender, add mode=listener)");
   }
   if (opened < 0) return tl::unexpected(explain(opened));
   if (!unknown_option.empty()) return tl::unexpected("it has no option " + unknown_option);

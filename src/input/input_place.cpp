@@ -105,7 +105,8 @@ tl::expected<InputPlace, std::string> parse_input(const std::string& text, const
   std::error_code ignored;
   const std::string path = text == "-" || text == "pipe:" || text == "pipe:0" ? "/dev/stdin" : text;
   if (std::filesystem::is_fifo(path, ignored)) {
-    return InputPlace{.kind = InputKind::kRecording, .url = path, .is_pipe = true, .listens = true, .label = text};
+    return InputPlace{
+        .kind = InputKind::kRecording, .url = path, .is_pipe = true, .listens = true, .label = text};
   }
   const bool exists = std::filesystem::exists(text, ignored);
   const std::size_t colon = text.find(':');

@@ -32,7 +32,8 @@ int matrix_of(const AVFrame& frame) {
 
 PictureSize streamed_size(PictureSize shown) {
   const double area = static_cast<double>(shown.width) * shown.height;
-  const double shrink = std::min(area > kMaxPixels ? std::sqrt(kShrunkPixels / area) : 1, kMaxSide / std::max(shown.width, shown.height));
+  const double shrink = std::min(area > kMaxPixels ? std::sqrt(kShrunkPixels / area) : 1,
+                                 kMaxSide / std::max(shown.width, shown.height));
   const auto side = [shrink](int pixels) {
     return std::max(kMinSide, static_cast<int>(std::lround(pixels * shrink)) & ~1);
   };
