@@ -26,6 +26,14 @@ bool is_mostly_lossy(const Load& load) {
   return load.lossy * 2 > viewers(load);
 }
 
+// Tells a crash from a drain, after which nobody freezes.
+bool dropped_its_viewers(const FleetWatch& watch, const WatchedRelay& relay) {
+  const std::uint64_t freezes_around =
+      watch.recent(&FleetSample::freezes, relay.lost_ago + kLastingSamples) -
+      watch.recent(&FleetSample::freezes, relay.lost_ago - std::min(relay.lost_ago, kLastingSamples));
+  return relay.lost_viewers >= kTellingViewers && freezes_around * 4 >= relay.lost_viewers;
+}
+
 Finding diagnose_source(const FleetWatch& watch) {
   switch (watch.status().source) {
     case SourceState::kNotStarted:
@@ -108,8 +116,7 @@ Finding diagnose_links(const FleetWatch& watch, bool is_upstream_sound) {
     text += fmt::format(" {} in 10 s, with a sound source and relays.", count_of(freezes, "freeze"));
   if (causes_freezes && freezes >= std::max(viewers(fleet) / 4, kTellingViewers))
     return {"links", kBad, text};
-  const bool is_widespread =
-      fleet.lossy * 4 >= viewers(fleet) || (causes_freezes && freezes * 50 >= viewers(fleet));
+  const bool is_widespread = is_mostly_lossy(fleet) || (causes_freezes && freezes * 50 >= viewers(fleet));
   return {"links", is_widespread ? kWarning : kGood, text};
 }
 
@@ -132,6 +139,10 @@ Finding diagnose(const FleetWatch& watch, const WatchedRelay& relay) {
   if (relay.absent_for > 0) {
     return {"relays", watching > 0 ? kWarning : kGood,
             fmt::format("Gone for {} s, last seen with {}.", relay.absent_for, count_of(watching, "viewer"))};
+  }
+  if (dropped_its_viewers(watch, relay)) {
+    return {"relays", kWarning,
+            fmt::format("It dropped {} viewers {} s ago, and is back.", relay.lost_viewers, relay.lost_ago)};
   }
   if (status.loss > kLossyServerLink) {
     return {"relays", status.loss > 3 * kLossyServerLink ? kBad : kWarning,

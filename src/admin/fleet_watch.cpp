@@ -37,7 +37,10 @@ void FleetWatch::observe(Instant now, EncoderStatus status) {
 }
 
 void FleetWatch::observe_relays(const std::vector<ChildStatus>& children, FleetSample& sample) {
-  for (auto& entry : relays_) ++entry.second.absent_for;
+  for (auto& [id, relay] : relays_) {
+    ++relay.absent_for;
+    if (++relay.lost_ago > kForgetAfterSamples) relay.lost_viewers = 0;
+  }
   for (const ChildStatus& child : children) {
     WatchedRelay& relay = relays_.try_emplace(child.relay, WatchedRelay{.status = child}).first->second;
     const std::uint32_t freezes = rise(relay.status.load.freezes, child.load.freezes);
@@ -45,6 +48,10 @@ void FleetWatch::observe_relays(const std::vector<ChildStatus>& children, FleetS
     sample.refusals += rise(relay.status.load.refusals, child.load.refusals);
     relay.recent_freezes.push_back(freezes);
     if (relay.recent_freezes.size() > kRecentSamples) relay.recent_freezes.pop_front();
+    if (viewers(relay.status.load) > 0 && (relay.absent_for > 1 || viewers(child.load) == 0)) {
+      relay.lost_viewers = viewers(relay.status.load);
+      relay.lost_ago = relay.absent_for;
+    }
     relay.absent_for = 0;
     relay.uncounted_for = child.load.members > 0 && !child.counted ? relay.uncounted_for + 1 : 0;
     relay.mostly_guests_for = child.load.guests > child.load.members ? relay.mostly_guests_for + 1 : 0;

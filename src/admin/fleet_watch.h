@@ -34,6 +34,9 @@ struct WatchedRelay {
   std::size_t uncounted_for = 0;      // it has members, yet the root skips its holdings
   std::size_t mostly_guests_for = 0;  // over half of its viewers trail
   std::deque<std::uint32_t> recent_freezes;
+  // The last time that all its viewers went at once. A crashed relay may be back by the next sample.
+  std::uint32_t lost_viewers = 0;
+  std::size_t lost_ago = 0;
 };
 
 // The encoder's status over time: rates, a short history, and the relays that went missing.

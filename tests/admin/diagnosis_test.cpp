@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace holdfast {
 namespace {
 
@@ -111,6 +113,19 @@ TEST_F(DiagnosisTest, RemembersALostRelayForAMinute) {
   EXPECT_THAT(blamed(), only("Relay 3: Gone for 5 s, last seen with 50 viewers"));
   pass(60);
   EXPECT_THAT(blamed(), testing::IsEmpty());
+}
+
+TEST_F(DiagnosisTest, BlamesARelayThatCrashedAndIsBackButNotOneThatDrained) {
+  const auto move_viewers = [&](int from) {
+    status.children[0].load.members += std::exchange(status.children[from].load.members, 0);
+  };
+  pass(1, [&] { move_viewers(1); });
+  pass(8);
+  EXPECT_THAT(blamed(), testing::IsEmpty());
+  pass(1, [&] { move_viewers(2); });
+  pass(1, [&] { status.children[0].load.freezes += 40; });
+  pass(5);
+  EXPECT_THAT(blamed(), only("Relay 2: It dropped 50 viewers 7 s ago"));
 }
 
 TEST_F(DiagnosisTest, BlamesCapacityForRefusals) {

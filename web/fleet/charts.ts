@@ -17,7 +17,7 @@ interface Chart {
 
 const CHARTS: Chart[] = [
   { title: "Frame rate", leastTop: 30, lines: [{ series: "fps", label: "a second" }] },
-  { title: "Age of the common frame", leastTop: 2000, lines: [{ series: "common_age_ms", label: "ms" }] },
+  { title: "Common frame’s age", leastTop: 2000, lines: [{ series: "common_age_ms", label: "ms" }] },
   { title: "On lossy links", leastTop: 5, lines: [{ series: "lossy", label: "viewers" }] },
   {
     title: "Viewers",
@@ -36,15 +36,24 @@ const CHARTS: Chart[] = [
       { series: "keys", label: "keys", total: "keys" },
     ],
   },
-  { title: "Freezes", leastTop: 5, lines: [{ series: "freezes", label: "in all", total: "freezes" }] },
+  {
+    title: "Freezes",
+    leastTop: 5,
+    lines: [{ series: "freezes", label: "since the start", total: "freezes" }],
+  },
   {
     title: "Refused joins",
     leastTop: 5,
-    lines: [{ series: "refusals", label: "in all", total: "refusals" }],
+    lines: [{ series: "refusals", label: "since the start", total: "refusals" }],
   },
 ];
 
 const LEAST_SECONDS = 60;
+
+/** How many seconds the charts cover. */
+export function spanOf(status: Status): number {
+  return Math.max(LEAST_SECONDS, status.history.fps?.length ?? 0);
+}
 
 function plot(values: number[], seconds: number, top: number, colour: string): SVGElement {
   const start = seconds - values.length + 1;
@@ -56,7 +65,7 @@ function plot(values: number[], seconds: number, top: number, colour: string): S
 function drawChart({ title, leastTop, lines }: Chart, status: Status): HTMLElement {
   const columns = lines.map((line) => status.history[line.series] ?? []);
   const peak = Math.max(0, ...columns.flat());
-  const seconds = Math.max(LEAST_SECONDS, ...columns.map((column) => column.length));
+  const seconds = spanOf(status);
   const headline = element("p", "");
   const graph = shape("svg", {
     viewBox: [0, 0, seconds, 1].join(" "),
@@ -70,11 +79,7 @@ function drawChart({ title, leastTop, lines }: Chart, status: Status): HTMLEleme
     headline.append(element("b", colour, figure(value)), " ", element("span", "", line.label));
     graph.append(plot(values, seconds, Math.max(leastTop, peak), colour));
   });
-  const scale = element(
-    "small",
-    "",
-    `peak ${figure(peak)}${lines[0]?.total ? "/s" : ""} in ${figure(seconds)} s`,
-  );
+  const scale = element("small", "", `peak ${figure(peak)}${lines[0]?.total ? "/s" : ""}`);
   return element("article", "chart", element("h2", "", title, scale), headline, graph);
 }
 

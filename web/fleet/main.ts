@@ -1,4 +1,4 @@
-import { drawCharts } from "./charts";
+import { drawCharts, spanOf } from "./charts";
 import { byId, element } from "./elements";
 import { drawRelays } from "./relays";
 import type { Control, Finding, Status } from "./status";
@@ -55,7 +55,12 @@ async function refresh(): Promise<void> {
   try {
     const status = (await (await ask("status")).json()) as Status;
     draw(status);
-    byId("freshness").textContent = `Live at ${new Date().toLocaleTimeString()} · version ${status.version}`;
+    const facts = [
+      `Live at ${new Date().toLocaleTimeString()}`,
+      `charts show ${spanOf(status)} s`,
+      `version ${status.version}`,
+    ];
+    byId("freshness").textContent = facts.join(" · ");
     document.body.classList.remove("stale");
   } catch {
     byId("freshness").textContent = "The encoder does not answer. These figures are old.";

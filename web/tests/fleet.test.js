@@ -60,6 +60,28 @@ scopedTest("it opens with the admin token as the password, and not without", asy
   assert.ok(await tab.page.$("#demo[hidden]"));
 });
 
+scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
+  const demo = start(scope, holdfast, ["demo", "--synthetic", "--viewers", 12], { stopSignal: "SIGINT" });
+  let url;
+  demo.lines.on("line", (line) => (url ??= /Fleet page +(\S+)/.exec(line)?.[1]));
+  await until("the demo", () => url);
+  const tab = await Tab.open(await launch(scope), url, { viewport: { width: 1360, height: 800 } });
+  const press = async (label, outcome) => {
+    await tab.page.click(`button::-p-text(${label})`);
+    const read = () => tab.text("outcome");
+    await until(`the outcome of ${label}`, async () => outcome.test(await read()), read);
+  };
+  await expectFinding(tab, "links", "\\w+", "of 12 viewers");
+  await press("Stall a viewer", /runs no code/);
+  await press("Add loss", /loses/);
+  await expectFinding(tab, "links", "(warning|bad)", "([7-9]|1[0-2]) of 12 viewers lose");
+  await press("join storm", /join/);
+  await expectFinding(tab, "links", "\\w+", "of ([2-9]\\d|1\\d\\d) viewers");
+  await press("Kill a relay", /killed/);
+  await expectFinding(tab, "relays", "(warning|bad)", "Relay \\d: (Gone|It dropped)");
+  assert.deepEqual(await tab.seen("errors"), []);
+});
+
 /** Runs in the page. */
 async function opens(contact, ticket) {
   const [place, pins] = contact.split("#");
