@@ -13,9 +13,9 @@ bool is_live(const Watch& watch, const Picture& picture) {
 std::vector<std::size_t> fresh_starts(const Watch& watch) {
   const std::vector<Picture>& pictures = watch.pictures;
   std::vector<std::size_t> starts;
-  const auto add_first = [&](TrueTime from, TrueTime captured_from) {
+  const auto add_first = [&](TrueTime from, TrueTime as_of) {
     auto picture = std::ranges::lower_bound(pictures, from, {}, &Picture::at);
-    while (picture != pictures.end() && picture->captured < captured_from && !picture->opens_life) {
+    while (picture != pictures.end() && picture->as_of < as_of) {
       ++picture;
     }
     if (picture != pictures.end()) {
@@ -28,9 +28,7 @@ std::vector<std::size_t> fresh_starts(const Watch& watch) {
     }
   }
   for (const Block& block : watch.blocks) {
-    if (!pictures.empty() && block.span.until >= pictures.front().at) {
-      add_first(block.span.until, block.span.from);
-    }
+    add_first(block.span.until, block.span.from);
   }
   std::ranges::sort(starts);
   starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
@@ -73,7 +71,7 @@ void judge_distance(const Watch& watch, const Trace& trace, Findings& findings) 
     const Frame& frame = frames[step.frame];
     const std::uint64_t distance = raw(frame.id) - raw(frame.reference_id);
     if (distance < kTooFarBack || frame.reference == kNoFrame ||
-        !watch.touching({step.at - kSettled, step.at + 1us}, kForever).empty()) {
+        !watch.touching({step.at - kSettled, step.at + 1us}).empty()) {
       continue;
     }
     const TimeSpan spanned{frames[frame.reference].captured, frame.made};

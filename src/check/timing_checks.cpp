@@ -12,7 +12,7 @@ Duration overdue_return(const Watch& watch, TimeSpan span, TrueTime from) {
 }
 
 bool was_blocked_lately(const Watch& watch, TrueTime at) {
-  return !watch.touching({at - kSettled, at + 1us}, kForever).empty();
+  return !watch.touching({at - kSettled, at + 1us}).empty();
 }
 
 // The relay let go of a seat that a healthy viewer still held, when it had no other to give.
@@ -101,7 +101,7 @@ void judge_joins(const Watch& watch, Findings& findings) {
       continue;
     }
     // A severe block undoes a join under way, so the bound of check 6 applies from its end.
-    const TrueTime returns_from = Watch::return_start(watch.touching(wait.span, kForever), wait.span);
+    const TrueTime returns_from = Watch::return_start(watch.touching(wait.span), wait.span);
     if (returns_from == kForever || overdue_return(watch, wait.span, returns_from) > Duration{}) {
       findings.add(Check::kJoin, wait.span.from,
                    "{} asked, and had no picture or refusal for {} ms; its bound is {} ms",

@@ -11,6 +11,7 @@ namespace holdfast::check {
 struct Picture {
   TrueTime at{};
   TrueTime captured{};
+  TrueTime as_of{};  // its capture, or when the viewer joined with a picture if that is later
   FrameIndex frame = kNoFrame;
   RelayIndex relay = 0;
   bool opens_life = false;
@@ -54,7 +55,7 @@ class Watch {
 
   // The blocks that touch `span`. A severe one also touches the gaps that open with an older picture than
   // itself, since what was already on its way is still shown.
-  [[nodiscard]] std::vector<const Block*> touching(TimeSpan span, TrueTime captured) const;
+  [[nodiscard]] std::vector<const Block*> touching(TimeSpan span, TrueTime as_of = kForever) const;
   // When check 6's time starts for a span that these blocks touch, or kForever if they are short and mild.
   [[nodiscard]] static TrueTime return_start(const std::vector<const Block*>& touched, TimeSpan span);
   // J, for the wait or the gap `span`.

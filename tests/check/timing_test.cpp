@@ -214,6 +214,12 @@ TEST_F(Timing, CatchingUpMayTakeFourSeconds) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Timing, ABlockBeforeTheFirstPictureDoesNotShortenCatchingUp) {
+  lag(1, 120, 1100ms);
+  block_ann(kRebind, 500ms, 500ms);
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(Timing, CatchingUpForLongerFails) {
   lag(1, 121, 1100ms);
   EXPECT_THAT(failing(), fails("no_hiding"));
