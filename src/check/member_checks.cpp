@@ -7,8 +7,8 @@
 namespace holdfast::check {
 namespace {
 
-// A relay may list its members as leaving just before it ends their session.
-constexpr Duration kSameMoment = 10ms;
+// A relay demotes or hands over its members, and ends their session, in any order.
+constexpr Duration kSameMoment = 100ms;
 
 // A member lost together with its relay.
 struct Drop {
@@ -83,7 +83,7 @@ class CountingJudge {
   static bool was_handed_over(const Membership& membership, const Trace& trace) {
     return std::ranges::any_of(trace.steps, [&](const Step& step) {
       return step.kind == EventKind::kHandedOver && step.at >= membership.span.from &&
-             step.at <= membership.session->ended;
+             step.at <= membership.span.until + kSameMoment;
     });
   }
 

@@ -16,7 +16,7 @@ bool was_blocked_lately(const Watch& watch, TrueTime at) {
 }
 
 // The relay let go of a seat that a healthy viewer still held, when it had no other to give.
-void judge_releases(const Watch& watch, const Trace& trace, Findings& findings) {
+void judge_releases(const Watch& watch, ViewerId life, const Trace& trace, Findings& findings) {
   const auto relay = watch.evidence.world.relays.find(trace.relay);
   if (relay == watch.evidence.world.relays.end()) {
     return;
@@ -29,7 +29,7 @@ void judge_releases(const Watch& watch, const Trace& trace, Findings& findings) 
       continue;
     }
     const auto is_held = [&](const Seat& seat) {
-      return seat.relay == trace.relay && seat.span.from + error < step.at &&
+      return seat.life == life && seat.relay == trace.relay && seat.span.from + error < step.at &&
              step.at + error < seat.span.until;
     };
     if (std::ranges::any_of(watch.seats, is_held) &&
@@ -110,7 +110,7 @@ void judge_joins(const Watch& watch, Findings& findings) {
   }
   for (const Life& life : watch.subject.lives) {
     for (const Trace* trace : life.at_relays) {
-      judge_releases(watch, *trace, findings);
+      judge_releases(watch, life.id, *trace, findings);
     }
   }
 }

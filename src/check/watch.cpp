@@ -91,7 +91,7 @@ void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
                (opens_life || refusals.back() >= pictures.back().at)) {
       asked = std::min(asked, step.at);
     } else if (step.kind == EventKind::kWelcomed) {
-      seats.push_back({evidence.numbering.id_of(step.relay), {step.at, life_ends}});
+      seats.push_back({evidence.numbering.id_of(step.relay), {step.at, life_ends}, life.id});
     } else if (step.kind == EventKind::kParted) {
       for (Seat& seat : std::span(seats).subspan(first_seat)) {
         if (seat.relay == evidence.numbering.id_of(step.relay)) {

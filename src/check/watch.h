@@ -38,6 +38,7 @@ struct Wait {
 struct Seat {
   RelayId relay{};
   TimeSpan span;
+  ViewerId life{};
 };
 
 // The first burst of one key frame to one life.

@@ -226,6 +226,7 @@ TEST_F(Safety, ADeadRelaysViewersCountForTheLimitAndNoMore) {
 TEST_F(Safety, AViewerDroppedWithItsRelayNeedsAKeyOrAHandover) {
   fail_over();
   EXPECT_THAT(failing(), fails("membership"));
+  add(kEncoder, 4989ms, {.kind = kSessionEnded, .session = kSession0});
   add(kRelay0, 4990ms, {.kind = kHandedOver, .viewer = kAnn});
   EXPECT_THAT(failing(), fails());
 }

@@ -204,6 +204,15 @@ TEST_F(Timing, AFullRelayMayNotTakeASeatBack) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Timing, ReleasingTheSeatOfAnEarlierLifeIsNoEviction) {
+  const ViewerId earlier{0xa1};
+  lives.push_back({.number = 0, .viewer = earlier, .born = -1s});
+  relays[0].max_viewers = 3;
+  add(kRelay0, 1ms, {.kind = kAdmitted, .viewer = earlier});
+  add(kRelay0, 10s, {.kind = kReleased, .viewer = earlier});
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(Timing, RefusingAnUnblockedWatcherIsAnEviction) {
   refuse(10s);
   EXPECT_THAT(failing(), fails("join"));
