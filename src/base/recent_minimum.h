@@ -6,11 +6,13 @@
 
 namespace holdfast {
 
-// The least sample of the last 5 to 10 seconds of samples, so that it follows clock drift and route changes.
+// The least sample of the last one to two `halves`, so that it follows clock drift and route changes.
 class RecentMinimum {
  public:
+  explicit RecentMinimum(Duration half = 5s) : half_(half) {}
+
   void add(Instant now, Duration sample) {
-    if (now - half_began_ > 5s) {
+    if (now - half_began_ > half_) {
       previous_ = current_;
       current_ = sample;
       half_began_ = now;
@@ -22,6 +24,7 @@ class RecentMinimum {
   [[nodiscard]] Duration value() const { return std::min(previous_, current_); }
 
  private:
+  Duration half_;
   Duration previous_ = Duration::max();
   Duration current_ = Duration::max();
   Instant half_began_ = kLongAgo;

@@ -81,6 +81,7 @@ class Encoder::Core {
     return {.source = has_no_picture ? SourceState::kNotStarted : state,
             .source_now = source_time(now),
             .common = planner_.pinned(),
+            .newest_spine = cache_.newest_spine(),
             .spine_period = from_seconds(static_cast<double>(planner_.period()) / source_.format().fps),
             .max_kbps = static_cast<std::uint32_t>(max_bytes_per_second_ * 8 / 1000),
             .fleet = children_.load(now)};

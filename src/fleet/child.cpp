@@ -11,8 +11,10 @@ constexpr Duration kInnerBackfill = 700ms;
 constexpr Duration kRequestLife = 250ms;
 constexpr Duration kReferralLag = 400ms;
 
-constexpr LinkProfile kServerLink{
-    .rate = {.initial = 48e6 / 8, .ceiling = 100e6 / 8}, .round_trip = 10ms, .feedback_delay = 25ms};
+// Between servers the whole stream must pass whatever the loss, so the rate never falls below it.
+constexpr LinkProfile kServerLink{.rate = {.floor = 12e6 / 8, .initial = 48e6 / 8, .ceiling = 100e6 / 8},
+                                  .round_trip = 10ms,
+                                  .feedback_delay = 25ms};
 
 bool is_worth_sending(const CutFrame& frame, const FrameCache& cache) {
   const FrameHeader& header = frame.header();

@@ -25,6 +25,9 @@ class FrameCache {
   [[nodiscard]] const SharedFrame& newest_key() const { return newest_key_; }
   [[nodiscard]] FrameId newest_key_id() const { return newest_key_ ? newest_key_->header().id : FrameId{}; }
   [[nodiscard]] FrameId newest() const { return newest_; }
+  [[nodiscard]] FrameId newest_spine() const {
+    return spine_.empty() ? FrameId{} : spine_.back()->header().id;
+  }
   [[nodiscard]] SourceTime newest_captured() const { return newest_captured_; }
   [[nodiscard]] std::size_t mean_spine_bytes() const {
     return spine_.empty() ? 0 : spine_bytes_ / spine_.size();

@@ -53,11 +53,12 @@ void Feed::finish_key(const View& view) {
     key_ = nullptr;
   } else if (transfer == nullptr || !is_current || (keyed_ && view.position >= key_->header().id)) {
     key_ = nullptr;
+  } else if (view.now - view.sender.reached_at() > kKeyRetry) {
+    key_ = nullptr;  // it will be stale by the time that the viewer is back
   }
 }
 
 void Feed::cancel_useless(const View& view) {
-  const Duration life = inner_life(view);
   view.sender.cancel_if([&](const Transfer& transfer) {
     const FrameHeader& frame = transfer.frame().header();
     if (&transfer.frame() == key_.get()) return false;
@@ -66,7 +67,7 @@ void Feed::cancel_useless(const View& view) {
         view.gate.holds(frame.epoch, frame.id)) {
       return true;
     }
-    if (!frame.on_spine()) return frame.id <= view.decoded || view.source_now - frame.captured > life;
+    if (!frame.on_spine()) return frame.id <= view.decoded || is_expired(view, frame);
     if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
     return frame.id <= view.position || transfer.is_delivered();
   });
@@ -89,11 +90,13 @@ bool Feed::continue_spine(const View& view) const {
 
 void Feed::add_inner_frames(const View& view) {
   const auto& inner = view.stream.cache.inner();
-  const SourceTime oldest = view.source_now - inner_life(view);
+  const SourceTime oldest = view.source_now - inner_life(view) - view.stream.bulletin.spine_period;
   for (auto frame = inner.rbegin(); frame != inner.rend(); ++frame) {
     const FrameHeader& header = (*frame)->header();
     if (header.id <= view.decoded || header.captured < oldest) break;
-    if (view.gate.holds(header.epoch, header.id) || view.sender.find((*frame)->tag()) != nullptr) continue;
+    if (view.gate.holds(header.epoch, header.id) || is_expired(view, header) ||
+        view.sender.find((*frame)->tag()) != nullptr)
+      continue;
     const std::optional<Clearance> clearance = view.gate.clear(*frame);
     if (clearance && view.sender.backlog() <= kBacklogLimit[header.level]) view.sender.start(*clearance);
   }
@@ -114,28 +117,42 @@ void Feed::consider_key(const View& view, bool spine_continues) {
                   path.round_trip() > KNOB(ANCHORCOST, 0.3) * view.stream.bulletin.spine_period &&
                   path.round_trip() < 2 * path.least_round_trip();
   const Duration since_last = view.now - key_started_at_;
-  const Duration key_age =
-      cache.newest_key() ? cache.newest_captured() - cache.newest_key()->header().captured : Duration::max();
   // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
-  wants_new_key_ = since_last < 300ms && key_age > kAgingKey;
+  wants_new_key_ = since_last < 300ms && key_age(view) > kAgingKey;
   if (key_ || !answers || !view.gate.report().settled || view.stream.is_cut_off(view.now) ||
       view.stream.bulletin.source != SourceState::kLive) {
     return;
   }
 
-  // On a thin link a key takes longer than the replay that it would save, and it starts a little behind too.
+  // A key is a little behind to begin with, and on a thin link far more by the time that it has arrived.
   const double key_seconds =
       cache.newest_key() ? cache.newest_key()->bytes() / view.sender.bytes_per_second() : 0;
-  const bool replay_is_slow =
-      !too_slow_ && to_seconds(behind) * cost > (to_seconds(kLongestReplay) + 2 * key_seconds) * (1 - cost);
+  const bool replay_is_slow = !too_slow_ && to_seconds(behind) > 2 + 3 * key_seconds &&
+                              to_seconds(behind) * cost > to_seconds(kLongestReplay) * (1 - cost);
   const bool is_lost = behind > kAlwaysReplayed && (replay_is_slow || !spine_continues) &&
                        since_last > (too_slow_ ? kSlowKeyRetry : kKeyCatchUp);
-  if (!is_lost && ((has_picture && keyed_) || since_last < kKeyRetry)) return;
+  if (is_lost || ((!has_picture || !keyed_) && since_last >= kKeyRetry)) {
+    send_key(view);
+  } else {
+    passed_over_key_.reset();
+  }
+}
 
-  const SharedFrame& key = cache.newest_key();
-  wants_new_key_ = key_age > kOldestKey + view.stream.bulletin.spine_period ||
-                   (is_lost && key->header().id <= view.position);
-  if (wants_new_key_) return;
+// The cached key will do if replay can bring the viewer from it to the live edge in time.
+void Feed::send_key(const View& view) {
+  const SharedFrame& key = view.stream.cache.newest_key();
+  const FrameId id = view.stream.cache.newest_key_id();
+  const double cost = replay_cost(view);
+  const Duration oldest =
+      std::min(kOldestKey + view.stream.bulletin.spine_period, from_seconds(0.3 + 3 * (1 - cost) / cost));
+  const bool is_awaited = passed_over_key_ && id > *passed_over_key_ && key_age(view) < kOldestKey;
+  const bool only_earns_membership = !keyed_ && view.position >= id && key_age(view) < kOldestKey;
+  if (!is_awaited && !only_earns_membership && (key_age(view) > oldest || id <= view.position)) {
+    passed_over_key_ = id;
+    wants_new_key_ = true;
+    return;
+  }
+  passed_over_key_.reset();
   view.sender.cancel_if([&](const Transfer& transfer) { return &transfer.frame() == key.get(); });
   if (const std::optional<Clearance> clearance = view.gate.clear(key)) view.sender.start(*clearance);
   key_ = key;
@@ -143,8 +160,18 @@ void Feed::consider_key(const View& view, bool spine_continues) {
   keys_verified_before_ = view.gate.report().keys_verified;
 }
 
+Duration Feed::key_age(const View& view) {
+  const SharedFrame& key = view.stream.cache.newest_key();
+  return key ? view.source_now - key->header().captured : Duration::max();
+}
+
 Duration Feed::inner_life(const View& view) {
   return from_seconds(KNOB(INNERLIFE, 0.3)) + 2 * view.sender.path().least_round_trip();
+}
+
+// The rest of a step hangs on the heads of its groups, so they are of use until the next step is confirmed.
+bool Feed::is_expired(const View& view, const FrameHeader& inner) {
+  return (inner.level > 1 || inner.id < view.position) && view.source_now - inner.captured > inner_life(view);
 }
 
 // The time that replay takes for each second of the stream. At 1 or more it never catches up.

@@ -37,11 +37,15 @@ class Feed {
   bool continue_spine(const View& view) const;
   static void add_inner_frames(const View& view);
   void consider_key(const View& view, bool spine_continues);
+  void send_key(const View& view);
+  static Duration key_age(const View& view);
   static Duration inner_life(const View& view);
+  static bool is_expired(const View& view, const FrameHeader& inner);
   static double replay_cost(const View& view);
 
   bool keyed_ = false;
-  SharedFrame key_;  // the one being sent
+  SharedFrame key_;                         // the one being sent
+  std::optional<FrameId> passed_over_key_;  // too old, so it waits for the next
   std::uint32_t keys_verified_before_ = 0;
   Instant key_started_at_ = kLongAgo;
   Instant spine_held_until_ = kLongAgo;

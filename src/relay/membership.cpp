@@ -22,7 +22,8 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
       demote(*seat);
       continue;
     }
-    if (!seat->is_member() && seat->feed().is_keyed() && holds_all_in_use(*seat, live)) change(*seat, true);
+    if (!seat->is_member() && seat->feed().is_keyed() && holds_all_in_use(*seat, live, source_now))
+      change(*seat, true);
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
     // reported.
@@ -61,10 +62,12 @@ bool Membership::keeps_up(const Seat& seat, const Spine& live, SourceTime now) c
   });
 }
 
-bool Membership::holds_all_in_use(const Seat& seat, const Spine& live) const {
+bool Membership::holds_all_in_use(const Seat& seat, const Spine& live, SourceTime now) const {
   const auto holds = [&](FrameId id) { return seat.gate().holds(stream_.cache.epoch(), id); };
   const FrameId common = stream_.bulletin.common;
   if (live.empty() || !holds(live.front()->id)) return false;
+  // After a long stop the common frame first catches up, since members are promised a recent one.
+  if (now - live.front()->captured > 3s) return false;
   // Only a shared key takes the common frame off the live spine; otherwise it has not reached this relay yet.
   const bool holds_common = common == FrameId{} || is_key(live.front()->kind) || holds(common);
   return holds_common && std::all_of(reported_.begin(), reported_.end(), holds);

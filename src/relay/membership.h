@@ -26,7 +26,7 @@ class Membership {
 
   [[nodiscard]] bool is_reported(FrameId id) const;
   [[nodiscard]] bool keeps_up(const Seat& seat, const Spine& live, SourceTime now) const;
-  [[nodiscard]] bool holds_all_in_use(const Seat& seat, const Spine& live) const;
+  [[nodiscard]] bool holds_all_in_use(const Seat& seat, const Spine& live, SourceTime now) const;
   void change(Seat& seat, bool member);
 
   const Stream& stream_;

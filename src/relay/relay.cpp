@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kVacancyInterval = 520ms;
 // No spine period could serve a viewer farther than this, so it has no say in the period.
-constexpr Duration kFarthestServed = 700ms;
+constexpr Duration kFarthestServed = 400ms;
 
 }  // namespace
 

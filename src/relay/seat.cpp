@@ -14,7 +14,9 @@ constexpr Duration kOffersInterval = 4s;
 constexpr Duration kKeepAlive = 60ms;
 
 LinkProfile viewer_link(Carrier carrier, Duration round_trip) {
-  return {.rate = {.initial = KNOB(RATE0, 20) * 1e6 / 8, .ceiling = KNOB(RATEMAX, 64) * 1e6 / 8},
+  return {.rate = {.floor = 0.1e6 / 8,
+                   .initial = KNOB(RATE0, 20) * 1e6 / 8,
+                   .ceiling = KNOB(RATEMAX, 64) * 1e6 / 8},
           .round_trip = std::clamp<Duration>(round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
           .reliable = carrier == Carrier::kWebSocket};
@@ -88,6 +90,7 @@ void Seat::notify(Instant now) {
     notice.offers = hall_.directory.pick(3, hall_.relay);
   }
   notice.sequence = sender_.number_message(now);
+  notice.echo = sender_.echo();
   send(wire::write(notice).view(), {});
 }
 

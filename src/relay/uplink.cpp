@@ -72,6 +72,7 @@ void Uplink::on_grant(Instant now, const Address& from, SessionId session, const
   parent_stamp_ = grant.stamp;
   attached_at_ = echoed_at_ = now;
   reports_ = 0;
+  awaited_spine_ = {};
   rejection_.reset();
   arrivals_ = ArrivalLog(now);
   recorder_.record({.kind = EventKind::kAttached, .relay = parent_, .session = session});
@@ -84,7 +85,12 @@ void Uplink::on_beacon(Instant now, const wire::Beacon& beacon) {
   if (beacon.stamp < parent_stamp_ || beacon.echo > stamp(now)) return;
   parent_stamp_ = beacon.stamp;
   echoed_at_ = std::max(echoed_at_, began_at_ + beacon.echo);
-  stream_.fresh_until = began_at_ + beacon.echo + kCutOffAfter;
+  // Beacons may get through a link that frames do not.
+  if (stream_.cache.newest_spine() >= awaited_spine_) {
+    awaited_spine_ = beacon.bulletin.newest_spine;
+    awaited_since_ = now;
+  }
+  if (now - awaited_since_ < kRelayLagLimit) stream_.fresh_until = began_at_ + beacon.echo + kCutOffAfter;
 
   const Load known = stream_.bulletin.fleet;
   stream_.bulletin = beacon.bulletin;

@@ -79,6 +79,8 @@ class Uplink {
   Instant attached_at_ = kLongAgo;
   Instant echoed_at_ = kLongAgo;  // when the newest of our stamps that the parent has returned was sent
   Duration parent_stamp_{};
+  FrameId awaited_spine_{};
+  Instant awaited_since_ = kLongAgo;
   std::uint32_t reports_ = 0;
   wire::Requests requests_;
   ArrivalLog arrivals_;

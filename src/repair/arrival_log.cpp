@@ -1,5 +1,7 @@
 #include "repair/arrival_log.h"
 
+#include <utility>
+
 namespace holdfast {
 namespace {
 
@@ -28,6 +30,12 @@ void ArrivalLog::add(Instant now, std::uint64_t sequence) {
          (!spans_.empty() && spans_.front().last + kRemembered < newest())) {
     spans_.erase(spans_.begin());
   }
+}
+
+void ArrivalLog::on_echo(Instant now, wire::Echo echo) {
+  if (std::exchange(echo_, echo) == echo) return;
+  const auto ticks_ago = static_cast<std::uint8_t>((now - origin_) / wire::kEchoTick - raw(echo));
+  answered_at_ = std::max(answered_at_, now - ticks_ago * wire::kEchoTick);
 }
 
 void ArrivalLog::add_late(std::uint64_t sequence) {

@@ -15,15 +15,17 @@ struct Delivery {
 };
 
 struct RateLimits {
-  double initial;  // bytes a second
+  double floor;  // bytes a second
+  double initial;
   double ceiling;
 };
 
-// Finds a link's rate from its queueing delay and its delivery rate. Loss alone is not taken for congestion
-// unless it is far heavier, for longer, than a radio's.
+// Finds a link's rate. It backs off from a queue that is growing, not from one that merely stands, so that
+// another flow's queue does not starve it. Loss counts only beyond what the link loses when it is not
+// queueing.
 class RateController {
  public:
-  explicit RateController(const RateLimits& limits) : rate_(limits.initial), ceiling_(limits.ceiling) {}
+  explicit RateController(const RateLimits& limits) : limits_(limits), rate_(limits.initial) {}
 
   void add(Instant now, const Delivery& delivery, double random_loss);
 
@@ -37,16 +39,31 @@ class RateController {
     double lost_bytes = 0;
     Duration least_queue = Duration::max();
   };
+  struct Measure {
+    double offered;  // bytes a second
+    double carried;
+    Duration queue;
+    Duration length;
+    bool in_full_use;
+  };
 
-  void judge(Instant now, const Delivery& last, Duration queue, double random_loss);
+  bool queue_grows(const Measure& measure);
+  bool loses_too_much(const Measure& measure);
+  void cut(Instant now, const Measure& measure);
+  void raise(Instant now, const Measure& measure);
 
+  RateLimits limits_;
   double rate_;
-  double ceiling_;
-  RecentMinimum least_delay_;
+  RecentMinimum least_delay_{20s};
   Interval interval_;
   Instant cut_at_ = kLongAgo;
-  int choked_intervals_ = 0;
+  Duration standing_queue_{};  // what has been answered with a cut already
+  double resume_rate_ = 0;
+  int queue_evidence_ = 0;
   int lossy_intervals_ = 0;
+  double calm_loss_ = 0.02;
+  double lasting_loss_ = 0;
+  double excess_lost_bytes_ = 0;
 };
 
 }  // namespace holdfast

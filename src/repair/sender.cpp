@@ -55,6 +55,7 @@ const Transfer* Sender::find(const wire::FrameTag& tag) const {
 
 void Sender::on_arrivals(Instant now, const wire::Arrivals& arrivals) {
   if (arrivals.newest < newest_arrived_ || arrivals.newest >= next_sequence()) return;
+  echo_ = static_cast<wire::Echo>((arrivals.newest_at + arrivals.waited) / wire::kEchoTick % 256);
   mark_arrived(arrivals);
   if (arrivals.newest > newest_arrived_ && arrivals.newest >= first_logged_) learn(now, arrivals);
   if (!profile_.reliable) mark_lost_tail(arrivals);
@@ -178,6 +179,7 @@ void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink
   for (std::size_t count = 0; count < pieces; ++count) {
     const PiecePlace place = is_owed(transfer) ? transfer.take_piece() : transfer.take_probe();
     const wire::Piece head{.sequence = log(now, transfer.number(), packet_bytes(transfer), place),
+                           .echo = echo_,
                            .frame = frame.tag(),
                            .frame_bytes = frame.bytes(),
                            .block = place.block,

@@ -50,6 +50,7 @@ class Sender {
   [[nodiscard]] double bytes_per_second() const { return rate_.bytes_per_second(); }
   // How long the pieces still owed will take to leave, join keys aside.
   [[nodiscard]] Duration backlog() const;
+  [[nodiscard]] wire::Echo echo() const { return echo_; }
   [[nodiscard]] Instant last_sent_at() const { return last_sent_at_; }
   // When the newest packet known to have arrived was sent. An answer that waited in a queue does not renew
   // it.
@@ -87,6 +88,7 @@ class Sender {
   std::uint64_t newest_arrived_ = 0;
   Instant reached_at_ = kLongAgo;
   std::size_t bytes_in_flight_ = 0;
+  wire::Echo echo_{};
   Instant last_sent_at_ = kLongAgo;
   Instant last_progress_at_ = kLongAgo;
   Instant unanswered_since_ = kNever;  // when the oldest piece that may still matter left

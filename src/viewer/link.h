@@ -15,6 +15,11 @@ struct Link {
   Link(Instant now, ConnectionId connection, std::string to, Carrier by)
       : id(connection), contact(std::move(to)), carrier(by), phase_began_at(now), arrivals(now) {}
 
+  // From here on, the relay is late in showing that it hears this viewer.
+  [[nodiscard]] Instant answer_due_at() const {
+    return std::max(arrivals.answered_at(), phase_began_at) + notice.round_trip;
+  }
+
   ConnectionId id;
   std::string contact;
   Carrier carrier;
@@ -26,7 +31,7 @@ struct Link {
   // Once it is seated.
   wire::Notice notice;
   Instant heard_at = kLongAgo;
-  Instant useful_at = kLongAgo;  // when it last brought a piece that was needed
+  Instant told_at = kLongAgo;  // when feedback was last sent
   Instant cut_off_since = kNever;
   ArrivalLog arrivals;
   FeedbackTimer feedback;

@@ -10,6 +10,7 @@ namespace {
 using Phase = Link::Phase;
 
 constexpr Duration kSilence = 300ms;
+constexpr Duration kLateAnswer = 150ms;
 // A relay that is back within this time has kept its session, and a viewer that waited needs no key.
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kGiveUp = 10s;
@@ -63,7 +64,6 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (link.phase < Phase::kAsking || notice.sequence < link.notice.sequence) return;
   link.cut_off_since = notice.cut_off ? std::min(link.cut_off_since, now) : kNever;
   link.notice = notice;
-  link.heard_at = now;
   deadline_ = now;
   std::for_each(notice.offers.rbegin(), notice.offers.rend(),
                 [&](const auto& offer) { contacts_.add(offer.contact); });
@@ -123,7 +123,7 @@ void Links::hold_refusal() {
 }
 
 void Links::on_woken(Instant now) {
-  if (own_ != nullptr && woken_at_ < own_->heard_at) woken_at_ = now;
+  if (own_ != nullptr && woken_at_ < own_->arrivals.answered_at()) woken_at_ = now + own_->notice.round_trip;
   if (search_) search_->dials = 0;
 }
 
@@ -137,8 +137,13 @@ bool Links::reached(Instant now, Instant at) {
   return now >= at;
 }
 
+// A relay that does not hear the viewer is as useless as one that the viewer does not hear.
+Instant Links::working_until(const Link& link) const {
+  return std::max(std::min(link.heard_at, link.answer_due_at() + kLateAnswer), woken_at_);
+}
+
 bool Links::is_silent(Instant now, const Link& link) {
-  return reached(now, std::max(link.heard_at, woken_at_) + kSilence);
+  return reached(now, working_until(link) + kSilence);
 }
 
 bool Links::is_failing(Instant now, const Link& link) {
@@ -187,7 +192,7 @@ void Links::choose_between_seats(Instant now) {
   } else if (refusal_ && !own_->notice.draining && (!silent || reached(now, refused_at_ + kPatience))) {
     close(*own_);
     hold_refusal();
-  } else if (reached(now, std::max(own_->heard_at, woken_at_) + kGiveUp)) {
+  } else if (reached(now, working_until(*own_) + kGiveUp)) {
     close(*own_);
   }
 }
@@ -243,7 +248,7 @@ void Links::ask(Instant now) {
 // A lost handshake packet costs more than a second handshake, so a slow one is raced.
 void Links::dial_next(Instant now) {
   const bool own_answers = own_ != nullptr && !is_silent(now, *own_);
-  const bool keeps_own = own_ != nullptr && (own_answers || now - own_->heard_at < kPatience);
+  const bool keeps_own = own_ != nullptr && (own_answers || now - working_until(*own_) < kPatience);
   const bool races_same = search_->dials == 1 && own_ == nullptr && search_->redirects == 0;
   if (!races_same) search_->last_contact = contacts_.take(now, keeps_own ? own_->contact : "");
   // When a whole fleet is cut off, its viewers must not all keep dialing.

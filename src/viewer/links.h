@@ -49,6 +49,7 @@ class Links {
 
   // True once `at` has come. Until then it makes sure that poll() runs again at that instant.
   bool reached(Instant now, Instant at);
+  [[nodiscard]] Instant working_until(const Link& link) const;
   bool is_silent(Instant now, const Link& link);
   bool is_failing(Instant now, const Link& link);
   void choose_between_seats(Instant now);

@@ -8,8 +8,28 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kLongPause = 120ms;
+constexpr Duration kIdleFeedback = 45ms;
 constexpr Duration kOverslept = 200ms;
 constexpr Duration kStalePicture = 1s;
+
+// Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended. So the
+// longer the relay has not answered, the less often it is told, at a pace that lasts for 1.4 s.
+Instant feedback_due(const Link& link) {
+  const Duration overdue = link.told_at - link.answer_due_at();
+  if (overdue < from_seconds(KNOB(OVERDUE, 0.06))) return link.feedback.due();
+  return link.told_at + (overdue > 1500ms ? 300ms
+                                          : std::min<Duration>((overdue + link.notice.round_trip) / 4,
+                                                               from_seconds(KNOB(SLOWFB, 0.15))));
+}
+
+void note_packet(Instant now, Link& link, wire::Echo echo) {
+  link.arrivals.on_echo(now, echo);
+  if (now - link.heard_at > kLongPause) {
+    link.told_at = kLongAgo;
+    link.feedback.request(now);
+  }
+  link.heard_at = now;
+}
 
 }  // namespace
 
@@ -53,8 +73,8 @@ class Viewer::Core {
     expected_at_ = std::min(playout_.deadline(now), links_.deadline());
     for (Link& link : links_.all()) {
       if (link.phase != Link::Phase::kSeated) continue;
-      if (link.feedback.due() <= now) send_feedback(now, link);
-      expected_at_ = std::min(expected_at_, link.feedback.due());
+      if (feedback_due(link) <= now) send_feedback(now, link);
+      expected_at_ = std::min(expected_at_, feedback_due(link));
     }
     return expected_at_;
   }
@@ -88,28 +108,26 @@ class Viewer::Core {
 
  private:
   void on_notice(Instant now, Link& link, const wire::Notice& notice) {
-    const bool is_first_in_a_while = now - link.heard_at > kLongPause;
+    note_packet(now, link, notice.echo);
     links_.on_notice(now, link, notice);
     if (link.phase != Link::Phase::kSeated) return;
     link.arrivals.add(now, notice.sequence);
-    if (is_first_in_a_while) link.feedback.request(now);
+
     if (!notice.cut_off) playout_.on_source_clock(now, notice.epoch, notice.source_now, notice.round_trip);
   }
 
   void on_piece(Instant now, Link& link, const wire::Piece& piece) {
     if (link.phase != Link::Phase::kSeated) return;
-    const bool is_first_in_a_while = now - link.heard_at > kLongPause;
-    link.heard_at = now;
+    note_packet(now, link, piece.echo);
     link.arrivals.add(now, piece.sequence);
     record_first_piece(link, piece.frame);
-    if (is_first_in_a_while) link.feedback.request(now);
+
     const bool is_spare_key_piece = piece.frame == link.finished_key && now - link.finished_key_at < 1s;
     if (is_spare_key_piece || !playout_.wants(piece.frame)) {
-      if (now - link.useful_at < kLongPause) link.feedback.request(now + 25ms);
+      link.feedback.request(now + 25ms);
       return;
     }
-    if (now - link.useful_at > kLongPause) link.feedback.request(now);
-    link.useful_at = now;
+
     link.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
     if (!frame) return;
@@ -161,14 +179,13 @@ class Viewer::Core {
     host_.send(link.id,
                wire::write(wire::Feedback{links_.next_report(link), link.arrivals.describe(now)}).view());
     link.feedback.on_sent();
+    link.told_at = now;
     if (link.repeats > 0) {
       --link.repeats;
       link.feedback.request(now + link.repeat_wait);
       link.repeat_wait *= 3;
     } else {
-      // Some 25 unanswered messages shut a browser's congestion window until long after an outage ends.
-      const Duration idle = now - link.useful_at;
-      link.feedback.request(now + (idle < 40ms ? 45ms : idle < 300ms ? 25ms : idle < 1400ms ? 110ms : 250ms));
+      link.feedback.request(now + kIdleFeedback);
     }
   }
 

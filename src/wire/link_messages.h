@@ -10,7 +10,7 @@
 // What viewer links and server links have in common. A message's first byte is its kType.
 namespace holdfast::wire {
 
-inline constexpr std::size_t kMaxPieceBytes = 1150;
+inline constexpr std::size_t kMaxPieceBytes = 1148;
 inline constexpr std::size_t kMaxOffers = 4;
 
 // Tells apart the frames that can be under way at one time.
@@ -26,10 +26,16 @@ constexpr std::uint32_t epoch_tag(Epoch epoch) {
   return static_cast<std::uint32_t>(raw(epoch));
 }
 
+// When the newest feedback that the sender has heard was sent, in ticks of the receiver's own clock. It
+// wraps.
+enum class Echo : std::uint8_t {};
+inline constexpr Duration kEchoTick = 16ms;
+
 // The video track: one piece of a sealed frame, or of its parity.
 struct Piece {
   static constexpr std::uint8_t kType = 3;
   std::uint64_t sequence = 0;
+  Echo echo{};
   FrameTag frame;
   std::uint32_t frame_bytes = 0;
   std::uint8_t block = 0;
@@ -38,6 +44,7 @@ struct Piece {
 
   static void fields(auto& io, auto& self) {
     io.number(self.sequence);
+    io.fixed(self.echo);
     io.fixed(self.frame.epoch);
     io.number(self.frame.id);
     io.number(self.frame.kind, FrameKind::kJoinKey);

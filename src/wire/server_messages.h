@@ -89,6 +89,7 @@ struct Bulletin {
   SourceState source{};
   SourceTime source_now{};
   FrameId common{};
+  FrameId newest_spine{};
   Duration spine_period{};
   std::uint32_t max_kbps = 0;
   Load fleet;
@@ -98,6 +99,7 @@ struct Bulletin {
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
     io.number(self.common);
+    io.number(self.newest_spine);
     io.duration(self.spine_period);
     io.number(self.max_kbps);
     load_fields(io, self.fleet);

@@ -75,6 +75,7 @@ struct Refusal {
 struct Notice {
   static constexpr std::uint8_t kType = 5;
   std::uint64_t sequence = 0;
+  Echo echo{};
   RelayId relay{};
   SessionId keyed_in{};  // set once the viewer has earned membership in the relay's session
   Epoch epoch{};
@@ -89,6 +90,7 @@ struct Notice {
 
   static void fields(auto& io, auto& self) {
     io.number(self.sequence);
+    io.fixed(self.echo);
     io.number(self.relay);
     io.fixed(self.keyed_in);
     io.fixed(self.epoch);
