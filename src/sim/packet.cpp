@@ -4,10 +4,38 @@
 #include <bit>
 #include <cstring>
 #include <memory>
+#include <utility>
 
 #include "base/invariant.h"
 
 namespace holdfast::sim {
+namespace {
+
+constexpr std::size_t kPrefetched = 6;
+
+// The packet that a thread freed last is still in its cache, whichever queue it came from.
+class SparePackets {
+ public:
+  Packet* take() {
+    if (packets_.empty()) return new Packet;
+    Packet* packet = packets_.back().release();
+    packets_.pop_back();
+    return packet;
+  }
+
+  void give(Packet* packet) {
+    packets_.emplace_back(packet);
+    if (packets_.size() > kMaxPackets) packets_.pop_back();
+  }
+
+ private:
+  static constexpr std::size_t kMaxPackets = 1 << 18;
+  std::vector<std::unique_ptr<Packet>> packets_;
+};
+
+thread_local SparePackets spare_packets;
+
+}  // namespace
 
 Body::Body(ByteView first, ByteView second) : size(static_cast<std::uint32_t>(first.size() + second.size())) {
   std::copy(second.begin(), second.end(), std::copy(first.begin(), first.end(), bytes.begin()));
@@ -47,71 +75,47 @@ ByteView Packet::payload(PayloadBuffer& buffer) const {
   return {buffer.data(), head_bytes + body->size};
 }
 
-struct alignas(64) PacketQueue::Cell {
-  [[nodiscard]] Key key() const { return {packet.at, packet.order}; }
-
-  Cell* next = nullptr;
-  Packet packet;
-};
-
-// The cell that a thread freed last is still in its cache, whichever queue it came from.
-class PacketQueue::SpareCells {
- public:
-  Cell* take() {
-    if (cells_.empty()) return new Cell;
-    Cell* cell = cells_.back().release();
-    cells_.pop_back();
-    return cell;
-  }
-
-  void give(Cell* cell) {
-    cells_.emplace_back(cell);
-    if (cells_.size() > kMaxCells) cells_.pop_back();
-  }
-
- private:
-  static constexpr std::size_t kMaxCells = 1 << 18;
-  std::vector<std::unique_ptr<Cell>> cells_;
-};
-
-PacketQueue::SpareCells& PacketQueue::spare_cells() {
-  thread_local SpareCells spare;
-  return spare;
-}
-
 PacketQueue::~PacketQueue() {
   while (next_ != kForever) pop();
 }
 
 void PacketQueue::push(Packet&& packet) {
-  const Key key{packet.at, packet.order};
-  Cell* cell = spare_cells().take();
-  cell->next = nullptr;
-  cell->packet = std::move(packet);
-  next_ = std::min(next_, key.first);
-  if (first_ != nullptr && key < last_key_) {
-    out_of_order_.emplace(key, cell);
-    return;
+  const Entry entry{packet.at, packet.order, spare_packets.take()};
+  *entry.packet = std::move(packet);
+  next_ = std::min(next_, entry.at);
+  if (!line_.empty() && last_ > entry) {
+    out_of_order_.push(entry);
+  } else {
+    line_.push_back(last_ = entry);
   }
-  (first_ == nullptr ? first_ : last_->next) = cell;
-  last_ = cell;
-  last_key_ = key;
 }
 
+// The line's last packet is the latest of all, so the heap empties first.
 Packet PacketQueue::pop() {
-  Cell* cell = first_;
-  if (!out_of_order_.empty() && out_of_order_.top().first < first_->key()) {
-    cell = out_of_order_.top().second;
+  Packet* stored = line_[first_].packet;
+  if (!out_of_order_.empty() && line_[first_] > out_of_order_.top()) {
+    stored = out_of_order_.top().packet;
     out_of_order_.pop();
-  } else {
-    first_ = first_->next;
+  } else if (2 * ++first_ >= line_.size()) {
+    line_.erase(line_.begin(), line_.begin() + static_cast<std::ptrdiff_t>(std::exchange(first_, 0)));
   }
-  // The list's last packet is the latest of all, so the heap empties first.
-  next_ = first_ == nullptr ? kForever : first_->packet.at;
-  if (!out_of_order_.empty()) next_ = std::min(next_, out_of_order_.top().first.first);
-  Packet packet = std::move(cell->packet);
-  spare_cells().give(cell);
+  next_ = line_.empty() ? kForever : line_[first_].at;
+  if (!out_of_order_.empty()) {
+    next_ = std::min(next_, out_of_order_.top().at);
+    prefetch_bytes(out_of_order_.top().packet, sizeof(Packet));
+  }
+  prefetch(first_ + kPrefetched - 1);
+  Packet packet = std::move(*stored);
+  spare_packets.give(stored);
   return packet;
+}
+
+void PacketQueue::prefetch() const {
+  for (std::size_t ahead = 0; ahead < kPrefetched; ++ahead) prefetch(first_ + ahead);
+}
+
+void PacketQueue::prefetch(std::size_t position) const {
+  if (position < line_.size()) prefetch_bytes(line_[position].packet, sizeof(Packet));
 }
 
 }  // namespace holdfast::sim

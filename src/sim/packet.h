@@ -14,6 +14,11 @@ namespace holdfast::sim {
 inline constexpr std::size_t kMaxPayloadBytes = 1280;
 using PayloadBuffer = std::array<std::uint8_t, kMaxPayloadBytes>;
 
+inline void prefetch_bytes(const void* start, std::size_t size) {
+  for (std::size_t offset = 0; offset < size; offset += 64)
+    __builtin_prefetch(static_cast<const char*>(start) + offset);
+}
+
 // Bytes that many packets share, and that never change.
 struct Body : boost::intrusive_ref_counter<Body> {
   Body(ByteView first, ByteView second);
@@ -51,7 +56,7 @@ enum class PacketKind : std::uint8_t {
   kClose,
 };
 
-struct Packet {
+struct alignas(64) Packet {
   void set_payload(ByteView first, ByteView second, BodyCache& cache);
   // Valid while the packet and `buffer` are.
   ByteView payload(PayloadBuffer& buffer) const;
@@ -73,10 +78,10 @@ struct Packet {
   bool past_link = false;  // it has met the receiver's link
   SharedBody body;
   std::uint8_t head_bytes = 0;
-  std::array<std::uint8_t, 55> head{};
+  std::array<std::uint8_t, 63> head{};
 };
 
-// Packets by time of arrival. Most come in order and wait in a list; the others wait in a heap.
+// Packets by time of arrival. Most come in order and wait in a line; the others wait in a heap.
 class PacketQueue {
  public:
   PacketQueue() = default;
@@ -87,19 +92,24 @@ class PacketQueue {
   [[nodiscard]] TrueTime next() const { return next_; }
   void push(Packet&& packet);
   Packet pop();
+  // Starts to load the first few from memory, which is what a big run waits for most.
+  void prefetch() const;
 
  private:
-  struct Cell;
-  class SpareCells;
-  using Key = std::pair<TrueTime, std::uint64_t>;
-  using Entry = std::pair<Key, Cell*>;
+  struct Entry {
+    TrueTime at;
+    std::uint64_t order;
+    Packet* packet;
 
-  static SpareCells& spare_cells();
+    bool operator>(const Entry& other) const { return at != other.at ? at > other.at : order > other.order; }
+  };
+
+  void prefetch(std::size_t position) const;
 
   TrueTime next_ = kForever;
-  Cell* first_ = nullptr;
-  Cell* last_ = nullptr;
-  Key last_key_;
+  std::size_t first_ = 0;
+  std::vector<Entry> line_;
+  Entry last_{};
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> out_of_order_;
 };
 

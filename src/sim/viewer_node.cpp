@@ -84,6 +84,12 @@ void ViewerNode::receive(Packet&& packet) {
   });
 }
 
+void ViewerNode::prefetch() const {
+  prefetch_bytes(this, sizeof(*this));
+  arrived_.prefetch();
+  for (const auto& connection : connections_) prefetch_bytes(connection.get(), sizeof(Connection));
+}
+
 void ViewerNode::run(TrueTime horizon) {
   for (TrueTime due = next_due(); due < horizon; due = next_due()) {
     if (due < halted_until()) {

@@ -21,6 +21,7 @@ class ViewerNode final : Spectator {
   // The packet reaches its downlink at `packet.at`.
   void receive(Packet&& packet);
   void run(TrueTime horizon);
+  void prefetch() const;
   [[nodiscard]] TrueTime next_due() const { return std::min(arrived_.next(), due_); }
   void suffer(const Fault& fault);
   [[nodiscard]] bool admitted(TrueTime at) const { return status(at).value_or(ViewerStatus{}).seated; }

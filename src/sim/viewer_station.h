@@ -18,8 +18,11 @@ class ViewerStation final : public Station {
   }
 
   void run(TrueTime horizon) override {
+    inbox().prefetch();
+    nodes_.front()->prefetch();
     while (inbox().next() < horizon) {
       Packet packet = inbox().pop();
+      if (packet.body) prefetch_bytes(packet.body.get(), sizeof(Body));
       if (shared_) {
         const std::optional<TrueTime> passed = shared_->pass(packet.at, packet.shape());
         if (!passed) continue;
