@@ -1,10 +1,5 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-file(GLOB needed CONFIGURE_DEPENDS ../viewer/viewer.cpp ../relay/relay.cpp ../encoder/encoder.cpp ../check/check.cpp)
-list(LENGTH needed present)
-if(present LESS 4)
-  list(FILTER sources EXCLUDE REGEX "/(demo|encoder|relay|sim|search)_command")
-endif()
 add_executable(holdfast ${sources})
 target_compile_definitions(holdfast PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(holdfast PRIVATE
@@ -20,3 +15,8 @@ target_link_libraries(holdfast PRIVATE
   holdfast_check
   holdfast_trial
 )
+# With glibc's allocator a simulation takes half as long again. The sanitizers bring their own.
+if(NOT HOLDFAST_SANITIZE AND NOT HOLDFAST_FUZZ)
+  find_library(MIMALLOC mimalloc REQUIRED)
+  target_link_libraries(holdfast PRIVATE ${MIMALLOC})
+endif()
