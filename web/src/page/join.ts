@@ -1,7 +1,7 @@
 // Asks the join endpoint where to watch, with the student's ticket.
 import type { Invitation } from "../terms";
 
-export type Denial = "ticketMissing" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
+export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
 
 export type JoinAnswer =
   | { outcome: "invited"; invitation: Invitation }
@@ -34,6 +34,7 @@ export function remember(change: Memory): void {
 function denialOf(status: number, code: unknown, ticket: string | null): Denial {
   if (ticket === null) return "ticketMissing";
   if (status === 429) return "ticketBusy";
+  if (code === "not_yet_valid") return "ticketEarly";
   return code === "expired" ? "ticketExpired" : "ticketInvalid";
 }
 

@@ -91,8 +91,9 @@ const wordings: Record<PlayerState, Wording> = {
     "This link has no ticket",
     "Open the lecture from your course page, which gives you a personal link.",
   ],
+  ticketEarly: ["idle", "Too early", "Your link does not work yet", `${keepOpen} it will start by itself.`],
   ticketExpired: ["stop", "Link expired", "Your link has expired", newLink],
-  ticketInvalid: ["stop", "Link not valid", "Your link is not valid", newLink],
+  ticketInvalid: ["stop", "Link not valid", "Your link is not valid", ""],
   ticketBusy: [
     "warn",
     "Link in use",

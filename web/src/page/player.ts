@@ -13,6 +13,7 @@ import { Statistics } from "./statistics";
 const renderMs = 250;
 // While the core finds no seat, its contacts or its ticket may be out of date. Otherwise they age slowly.
 const rejoinSeatlessMs = 3000;
+const rejoinDeniedMs = 15_000;
 const rejoinSeatedMs = 600_000;
 const restartMs = 2000;
 const refusalStates = {
@@ -61,11 +62,12 @@ export class Player {
 
     let joinedAt = -Infinity;
     while (!this.final) {
-      if (this.isLost() || performance.now() - joinedAt > rejoinSeatedMs) {
-        joinedAt = performance.now();
+      const whenLostMs = this.answer?.outcome === "denied" ? rejoinDeniedMs : rejoinSeatlessMs;
+      if (performance.now() - joinedAt > (this.isLost() ? whenLostMs : rejoinSeatedMs)) {
         this.accept(await this.joiner.join());
+        joinedAt = performance.now();
       }
-      await sleep(spread(rejoinSeatlessMs));
+      await sleep(spread(renderMs));
     }
   }
 

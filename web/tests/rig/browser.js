@@ -67,6 +67,7 @@ async function prepareWorker(page, prelude) {
     };
   });
   page.on("workercreated", async (worker) => {
+    await until("the Worker's script", () => worker.evaluate(() => Boolean(self.onmessage)));
     await worker.evaluate(prelude);
     await page.evaluate(() => window.workerIsPrepared());
   });

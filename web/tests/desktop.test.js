@@ -1,0 +1,46 @@
+// PICTURES sets how many pictures are watched between one fault and the next.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { launch, Tab } from "./rig/browser.js";
+import { assertFaithful, scopedTest } from "./rig/checks.js";
+import { startDesktop } from "./rig/desktop.js";
+import { lossyLink, startFleet } from "./rig/fleet.js";
+import { assertExact, hashPictures, takeHashes } from "./rig/pixels.js";
+import { makeFolder, sleep, until } from "./rig/processes.js";
+
+const pictures = Number(process.env.PICTURES ?? 30);
+
+for (const name of ["chromium", "firefox"]) {
+  scopedTest(
+    `${name} shows a real desktop exactly, through loss, a late join, an outage and a relay kill`,
+    async (scope, note) => {
+      const file = join(makeFolder(scope), "stream.ivf");
+      const desktop = await startDesktop(scope);
+      const encoderArgs = [...desktop.encoderArgs, "--save-stream", file];
+      const fleet = await startFleet(scope, { relays: 2, link: lossyLink, encoderArgs });
+      const browser = await launch(scope, name);
+      await until(
+        "the lecture to be under way",
+        async () => (await fleet.events("made")).at(-1)?.frame > 150,
+      );
+
+      const tab = await Tab.open(browser, fleet.url, { inPage: [hashPictures] });
+      await tab.watch(pictures);
+      await tab.screenshot(`desktop-${name}`);
+      assert.deepEqual(await tab.page.$eval("canvas", ({ width, height }) => [width, height]), [2560, 1440]);
+      fleet.links("outage 1000");
+      await sleep(1000);
+      const before = await tab.watch(pictures);
+      await fleet.relays[before.relay].stop("SIGKILL");
+      await tab.until("another relay", async () => (await tab.status()).relay !== before.relay);
+      const after = await tab.watch(pictures);
+      await assertFaithful(fleet, tab);
+
+      const displayed = await takeHashes(tab);
+      await fleet.encoder.stop("SIGINT");
+      assert.ok(new Set(displayed.values()).size > displayed.size / 4, "the desktop moves");
+      assert.equal(await assertExact(tab, displayed, file), name === "chromium");
+      note(`${displayed.size} pictures are exact, after ${after.keys} key frames`);
+    },
+  );
+}

@@ -1,0 +1,114 @@
+// Networks and browsers that break WebTransport.
+import assert from "node:assert/strict";
+import { launch, Tab } from "./rig/browser.js";
+import { assertFaithful, longestGapMs, scopedTest } from "./rig/checks.js";
+import { cleanLink, lossyLink, startFleet } from "./rig/fleet.js";
+import { sleep } from "./rig/processes.js";
+
+function keepSessions() {
+  self.sessions = [];
+  self.WebTransport = class extends WebTransport {
+    constructor(...args) {
+      super(...args);
+      self.sessions.push(this);
+    }
+  };
+}
+
+async function assertStaysOnWebSocket(fleet, tab) {
+  await tab.until("WebSocket", async () => (await tab.status())?.carrier === "WebSocket");
+  for (let second = 0; second < 5; second++) assert.equal((await tab.watch()).carrier, "WebSocket");
+  await assertFaithful(fleet, tab);
+}
+
+for (const name of ["chromium", "firefox"]) {
+  scopedTest(`${name} falls back to WebSocket where UDP is blocked`, async (scope) => {
+    const fleet = await startFleet(scope, { link: [...cleanLink, "--udp-blocked"] });
+    await assertStaysOnWebSocket(fleet, await Tab.open(await launch(scope, name), fleet.url));
+  });
+}
+
+const brokenBrowsers = {
+  "is missing": () => delete self.WebTransport,
+  throws: () => {
+    self.WebTransport = function () {
+      throw new DOMException("blocked by policy", "SecurityError");
+    };
+  },
+  "opens but carries nothing": () => {
+    Object.defineProperty(WebTransportDatagramDuplexStream.prototype, "readable", {
+      get: () => new ReadableStream(),
+    });
+  },
+};
+for (const [fault, inWorker] of Object.entries(brokenBrowsers)) {
+  scopedTest(`it falls back if WebTransport ${fault}`, async (scope) => {
+    const fleet = await startFleet(scope);
+    await assertStaysOnWebSocket(fleet, await Tab.open(await launch(scope), fleet.url, { inWorker }));
+  });
+}
+
+scopedTest("it falls back when UDP goes silent in mid-lecture, and the fallback sticks", async (scope) => {
+  const fleet = await startFleet(scope, { link: cleanLink });
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  assert.equal((await tab.watch()).carrier, "WebTransport");
+  fleet.links("udp off");
+  await tab.until("WebSocket", async () => (await tab.status()).carrier === "WebSocket");
+  await tab.watch();
+  fleet.links("udp on");
+  await assertStaysOnWebSocket(fleet, tab);
+});
+
+scopedTest("it reconnects when its session closes cleanly", async (scope) => {
+  const fleet = await startFleet(scope);
+  const tab = await Tab.open(await launch(scope), fleet.url, { inWorker: keepSessions });
+  const before = await tab.watch();
+  await tab.inWorker(() => self.sessions.forEach((session) => session.close()));
+  assert.equal((await tab.watch(60)).supportCode, before.supportCode);
+  await assertFaithful(fleet, tab);
+});
+
+// The link counts IPv6's header, and these browsers speak IPv4, whose header is 20 bytes shorter.
+const vpnLink = [...lossyLink, "--mtu-bytes", 1280 + 20];
+
+for (const name of ["chromium", "firefox"]) {
+  scopedTest(`${name}'s stream and its repairs fit a VPN's 1,280 bytes`, async (scope) => {
+    const fleet = await startFleet(scope, { link: vpnLink });
+    const tab = await Tab.open(await launch(scope, name), fleet.url);
+    assert.equal((await tab.watch(90)).carrier, "WebTransport");
+    await assertFaithful(fleet, tab);
+  });
+}
+
+scopedTest("it falls back on a path too narrow for the browser's own handshake", async (scope) => {
+  const fleet = await startFleet(scope, { link: [...cleanLink, "--mtu-bytes", 1200] });
+  await assertStaysOnWebSocket(fleet, await Tab.open(await launch(scope), fleet.url));
+});
+
+scopedTest("a NAT that changes the viewer's port costs no key frame", async (scope, note) => {
+  const fleet = await startFleet(scope, { link: cleanLink });
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  const before = await tab.watch(90);
+  const since = Date.now();
+  fleet.links("rebind");
+  const after = await tab.watch(90);
+  assert.deepEqual([after.keys, after.carrier], [before.keys, "WebTransport"]);
+  await assertFaithful(fleet, tab);
+  note(`the longest gap was ${longestGapMs(await tab.pictures(), since)} ms`);
+});
+
+scopedTest("viewers stay, rejoin and join while a pinned certificate rotates", async (scope) => {
+  const fleet = await startFleet(scope, { relayArgs: ["--certificate-term-s", 3] });
+  const pins = async () =>
+    (await (await fetch(`${fleet.url}join`)).json()).contacts[0].split("#")[1].split(",");
+  const browser = await launch(scope);
+  const early = await Tab.open(browser, fleet.url, { inWorker: keepSessions });
+  await early.watch();
+  const first = await pins();
+  await early.until("all pins to change", async () => (await pins()).every((pin) => !first.includes(pin)));
+  await early.watch();
+  await early.inWorker(() => self.sessions.forEach((session) => session.close()));
+  await sleep(500);
+  assert.equal((await early.watch()).carrier, "WebTransport");
+  assert.equal((await (await Tab.open(browser, fleet.url)).watch()).carrier, "WebTransport");
+});

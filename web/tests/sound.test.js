@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { launch, Tab } from "./rig/browser.js";
+import { scopedTest } from "./rig/checks.js";
+import { cleanLink, startFleet } from "./rig/fleet.js";
+import { clapOffsets, makeClapper, percentile, watchClaps } from "./rig/media.js";
+import { sleep } from "./rig/processes.js";
+
+async function listen(scope, inWorker) {
+  const encoderArgs = ["--input", await makeClapper(scope, 120)];
+  const fleet = await startFleet(scope, { link: cleanLink, encoderArgs });
+  const browser = await launch(scope);
+  const tab = await Tab.open(browser, fleet.url, { inPage: [watchClaps], inWorker });
+  await tab.watch();
+  await tab.page.click("#stage");
+  const claps = () => tab.page.evaluate(() => window.claps);
+  async function hear(count) {
+    const goal = (await claps()).heard.length + count;
+    await tab.until(`${count} more claps`, async () => (await claps()).heard.length >= goal);
+  }
+  return { browser, tab, claps, hear };
+}
+
+scopedTest("sound is within 80 ms of the picture, and M mutes it", async (scope, note) => {
+  const { tab, claps, hear } = await listen(scope);
+  await hear(9);
+  const offsetMs = percentile(clapOffsets(await claps()), 0.5);
+  note(`the sound is ${offsetMs.toFixed(0)} ms after the picture`);
+  assert.ok(Math.abs(offsetMs) <= 80, `the median offset is ${offsetMs} ms`);
+
+  await tab.page.keyboard.press("m");
+  assert.equal(await tab.page.$eval("#mute", (button) => button.ariaPressed), "true");
+  const { soundMs } = await claps();
+  await tab.watch();
+  assert.equal((await claps()).soundMs, soundMs);
+  await tab.page.keyboard.press("m");
+  await hear(1);
+});
+
+scopedTest("sound goes on in a background tab, which comes back to the live picture", async (scope) => {
+  const { browser, tab, hear } = await listen(scope);
+  await hear(1);
+  await browser.newPage();
+  await tab.until("the tab to be hidden", () => tab.page.evaluate(() => document.hidden));
+  await sleep(1000);
+  const painted = (await tab.pictures()).length;
+  await hear(5);
+  assert.equal((await tab.pictures()).length, painted, "a hidden tab paints nothing");
+  await tab.page.bringToFront();
+  await tab.watch();
+});
+
+scopedTest("sound goes on while the picture is frozen, and the picture does not look live", async (scope) => {
+  const { tab, claps, hear } = await listen(scope, () => {
+    const { decode } = VideoDecoder.prototype;
+    VideoDecoder.prototype.decode = function (chunk) {
+      if (!self.hung) decode.call(this, chunk);
+    };
+  });
+  await hear(1);
+  await tab.inWorker(() => (self.hung = true));
+  await tab.until("a grey picture", async () => (await tab.look()).picture === "stale");
+  assert.notEqual((await tab.look()).state, "live");
+  const { seen } = await claps();
+  await hear(3);
+  assert.deepEqual((await claps()).seen, seen);
+  await tab.inWorker(() => (self.hung = false));
+  await tab.watch();
+});

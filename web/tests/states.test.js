@@ -1,0 +1,152 @@
+// Every state of the player, brought about for real.
+import assert from "node:assert/strict";
+import { launch, Tab } from "./rig/browser.js";
+import { assertFaithful, scopedTest } from "./rig/checks.js";
+import { cleanLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
+import { makeClapper } from "./rig/media.js";
+import { freePort, holdfast, sleep, start } from "./rig/processes.js";
+
+async function expectState(tab, state, words, picture) {
+  await tab.untilState(state);
+  assert.match(await tab.text("headline"), words);
+  assert.equal((await tab.look()).picture, picture);
+  await tab.screenshot(state);
+}
+
+scopedTest("an early arrival starts by itself, and is told when the instructor drops out", async (scope) => {
+  const clip = await makeClapper(scope, 12);
+  const input = `srt://127.0.0.1:${await freePort()}`;
+  const fleet = await startFleet(scope, { encoderArgs: ["--input", `${input}?mode=listener`] });
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  await expectState(tab, "notStarted", /not started/, "none");
+
+  const present = () =>
+    start(scope, "ffmpeg", ["-re", "-stream_loop", -1, "-i", clip, "-c:v", "copy", "-f", "mpegts", input]);
+  const presenter = present();
+  await tab.watch();
+  await presenter.stop();
+  await expectState(tab, "sourceDisconnected", /instructor/, "stale");
+  present();
+  await tab.watch();
+  await assertFaithful(fleet, tab);
+});
+
+scopedTest("no picture is left once the lecture has ended", async (scope) => {
+  const browser = await launch(scope);
+  const fleet = await startFleet(scope, { encoderArgs: ["--input", await makeClapper(scope, 15)] });
+  const tab = await Tab.open(browser, fleet.url);
+  await tab.watch(1);
+  await expectState(tab, "ended", /ended/, "none");
+  const late = await Tab.open(browser, fleet.url);
+  await late.untilState("ended");
+  assert.deepEqual(await late.pictures(), []);
+});
+
+scopedTest("it outlasts a restart of its encoder, and of its only relay", async (scope) => {
+  const fleet = await startFleet(scope);
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  await tab.watch();
+  await fleet.encoder.stop("SIGKILL");
+  await tab.until("a grey picture", async () => (await tab.look()).picture === "stale");
+  await startEncoder(scope, [], fleet.encoder.fleet_port);
+  await tab.watch();
+  assert.equal(new Set((await tab.pictures()).map(({ epoch }) => epoch)).size, 2);
+
+  await fleet.relays[0].stop("SIGKILL");
+  await expectState(tab, "reconnecting", /Reconnecting/, "stale");
+  // It comes back with a new certificate, which only the join endpoint can tell.
+  await startRelay(scope, fleet.encoder.fleet_port, 0, { port: fleet.relays[0].viewer_port });
+  await tab.watch();
+});
+
+scopedTest("a full lecture says so, and lets the viewer in when a seat is free", async (scope) => {
+  const fleet = await startFleet(scope, { relayArgs: ["--max-viewers", 1] });
+  const browser = await launch(scope);
+  const first = await Tab.open(browser, fleet.url);
+  await first.watch(1);
+  const second = await Tab.open(browser, fleet.url);
+  await expectState(second, "full", /full/, "none");
+  assert.match(await second.text("aside"), /Trying again in \d+ s/);
+  await first.page.close();
+  await second.watch();
+});
+
+scopedTest("a link that cannot carry the lecture is called too slow", async (scope) => {
+  const fleet = await startFleet(scope, { link: cleanLink });
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  await tab.watch();
+  fleet.links("rate 0.15");
+  await tab.untilState("tooSlow");
+  await tab.screenshot("tooSlow");
+  fleet.links("rate 30");
+  await tab.watch();
+});
+
+scopedTest("a browser with no AV1 decoder is told so, and gives up its seat", async (scope) => {
+  const fleet = await startFleet(scope, { encoderArgs: ["--input", await makeClapper(scope, 60)] });
+  const tab = await Tab.open(await launch(scope), fleet.url, { inWorker: () => delete self.VideoDecoder });
+  await expectState(tab, "unsupported", /browser/, "none");
+  await tab.until("its seat to be free", async () => (await fleet.events("released")).length > 0);
+});
+
+/** Runs in the Worker: each message claims another version of the protocol. */
+function speakAnotherVersion() {
+  const { write } = WritableStreamDefaultWriter.prototype;
+  WritableStreamDefaultWriter.prototype.write = function (message) {
+    message[1] += 1;
+    return write.call(this, message);
+  };
+}
+
+scopedTest("a stale page reloads itself once, and does not loop if that is no cure", async (scope) => {
+  const fleet = await startFleet(scope);
+  const tab = await Tab.open(await launch(scope), fleet.url, { inWorker: speakAnotherVersion });
+  let reloads = 0;
+  tab.page.on("load", () => (reloads += 1));
+  await tab.page.waitForSelector("[data-state=outdated]");
+  await expectState(tab, "outdated", /does not match/, "none");
+  await sleep(5000);
+  assert.equal(reloads, 1);
+});
+
+scopedTest(
+  "a missing, forged, early or expired ticket is explained, and a good one outlasts its link",
+  async (scope) => {
+    const env = { HOLDFAST_ACCESS_SIGNING_KEYS: await start(scope, holdfast, ["secret"]).firstLine };
+    const ticket = (...args) => start(scope, holdfast, ["ticket", "--bare", ...args], { env }).firstLine;
+    const fleet = await startFleet(scope, { relayEnv: env });
+    const browser = await launch(scope);
+    const open = (rest) => Tab.open(browser, fleet.url + rest);
+
+    await expectState(await open(""), "ticketMissing", /no ticket/, "none");
+    await expectState(await open("?ticket=%3Cb%3Enonsense"), "ticketInvalid", /not valid/, "none");
+    const early = await ticket("--from", "2099-01-01T09:00+00:00");
+    await expectState(await open(`?ticket=${early}`), "ticketEarly", /not work yet/, "none");
+    const old = await ticket("--from", "2020-01-01T09:00+00:00", "--valid", "1h");
+    await expectState(await open(`?ticket=${old}`), "ticketExpired", /expired/, "none");
+    await (await open(`?ticket=${await ticket()}`)).watch();
+
+    const tab = await open(`#ticket=${await ticket()}`);
+    await tab.watch();
+    await tab.page.evaluate((expired) => history.replaceState(history.state, "", `#ticket=${expired}`), old);
+    await tab.page.reload();
+    await tab.watch();
+  },
+);
+
+scopedTest("words from a server stay text, and a server that does not answer is named", async (scope) => {
+  const fleet = await startFleet(scope);
+  const browser = await launch(scope);
+  const markup = () =>
+    (window.fetch = async () => Response.json({ error: "<img src=x><b>no</b>" }, { status: 403 }));
+  const tab = await Tab.open(browser, `${fleet.url}?ticket=a`, { inPage: [markup] });
+  await tab.untilState("ticketInvalid");
+  assert.equal(await tab.text("aside"), "<img src=x><b>no</b>");
+  assert.equal(await tab.page.$("img, b"), null);
+
+  const slow = () => (window.fetch = () => new Promise((_, fail) => (window.fail = fail)));
+  const waiting = await Tab.open(browser, fleet.url, { inPage: [slow] });
+  await expectState(waiting, "joining", /Joining/, "none");
+  await waiting.page.evaluate(() => window.fail(new TypeError("offline")));
+  await expectState(waiting, "unreachable", /does not answer/, "none");
+});
