@@ -18,7 +18,7 @@ struct SwarmCommons {
   const World& world;
   const Directory& directory;
   RunClock clock;
-  std::deque<ServerGate> gates;  // in the order of World::relays()
+  std::deque<ServerGate> gates;        // in the order of World::relays()
   std::atomic<TrueTime> calm_until{};  // no fault starts before this
 };
 

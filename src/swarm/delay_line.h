@@ -30,7 +30,7 @@ class PacketPool {
 
  private:
   static constexpr std::size_t kUsualBytes = 1280;
-  static constexpr std::size_t kMaxSpare = 16384;
+  static constexpr std::size_t kMaxSpare = 65536;
 
   std::vector<Bytes> spare_;
 };

@@ -1,33 +1,15 @@
 #include "swarm/swarm.h"
 
-#include <fmt/core.h>
 #include <sched.h>
-#include <sys/resource.h>
 
+#include "swarm/warm_up.h"
 #include "swarm/worker.h"
 
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kViewersPerThread = 125;
-// Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
-constexpr std::size_t kDescriptorsPerViewer = 3;
-constexpr std::size_t kOtherDescriptors = 256;
 constexpr Duration kUsualJoinTime = 3s;
-
-void reserve_descriptors(std::size_t viewers) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const std::size_t needed = viewers * kDescriptorsPerViewer + kOtherDescriptors;
-  if (limit.rlim_max < needed) {
-    throw std::runtime_error(
-        fmt::format("{} viewers need {} open files, and the limit is {}: raise `ulimit -Hn`, or divide them "
-                    "among several swarms with --share",
-                    viewers, needed, limit.rlim_max));
-  }
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 std::size_t usable_cores() {
   cpu_set_t cores;
@@ -59,7 +41,7 @@ std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptio
 struct Swarm::State {
   State(const World& world, const SwarmOptions& options)
       : directory(world, options.fleet),
-        commons{world, directory, options.start ? RunClock(*options.start) : RunClock()},
+        commons{world, directory, RunClock()},
         standings(world.viewers().size()),
         worker_of(world.viewers().size()) {}
 
@@ -94,6 +76,9 @@ Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store
     for (const std::uint32_t viewer : own) state_->worker_of[viewer] = &worker;
     first = last;
   }
+  for (Worker& worker : state_->workers) worker.await_ready();
+  state_->commons.clock = options.start ? RunClock(*options.start) : RunClock();
+  for (Worker& worker : state_->workers) worker.start();
 }
 
 Swarm::~Swarm() = default;

@@ -133,7 +133,8 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     for (const TrueTime leaves : gate_.send(now, shape, self())) {
       const TrueTime at_link = leaves + propagation_;
       if (leaves < now + kHeld && fate_is_known(at_link)) {
-        under_way_.add(device_.link.down(at_link, shape, relay_), {}, {Leg::kAtViewer, binding}, pool_.copy(packet));
+        under_way_.add(device_.link.down(at_link, shape, relay_), {}, {Leg::kAtViewer, binding},
+                       pool_.copy(packet));
       } else {
         ++short_of_link_;
         const Leg leg = device_.shared_link != nullptr ? Leg::kAtSharedLink : Leg::kAtLink;
@@ -145,7 +146,8 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
 
   // Whether nothing can change the link, or reach it first. Asking it at once saves waking the viewer then.
   [[nodiscard]] bool fate_is_known(TrueTime at_link) const {
-    return device_.shared_link == nullptr && short_of_link_ == 0 && at_link < swarm().calm_until.load(std::memory_order_relaxed);
+    return device_.shared_link == nullptr && short_of_link_ == 0 &&
+           at_link < swarm().calm_until.load(std::memory_order_relaxed);
   }
 
   void advance(Line::Packet& packet) {

@@ -1,5 +1,7 @@
 #include "swarm/worker.h"
 
+#include "swarm/warm_up.h"
+
 namespace holdfast {
 namespace {
 
@@ -24,6 +26,10 @@ Worker::Worker(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, R
     by_index_[index] = &viewers_.emplace_back(commons_, plan, shared_link, outputs);
   }
   thread_ = std::thread([this] {
+    reserve_memory(viewers_.size());
+    ready_ = true;
+    ready_.notify_one();
+    started_.wait(false);
     try {
       commons_.loop.run([this](Instant /*now*/) { return turn(); });
     } catch (const std::exception&) {
@@ -89,7 +95,9 @@ void Worker::check() const {
 
 void Worker::stop() {
   commons_.loop.stop();
-  if (thread_.joinable()) thread_.join();
+  if (!thread_.joinable()) return;
+  start();
+  thread_.join();
 }
 
 void Worker::note_bytes() const {

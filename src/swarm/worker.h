@@ -15,6 +15,13 @@ class Worker {
          std::span<std::atomic<Standing>> standings);
   ~Worker() { stop(); }
 
+  void await_ready() { ready_.wait(false); }
+  // The swarm's clock may be set until this is called.
+  void start() {
+    started_ = true;
+    started_.notify_one();
+  }
+
   // Any thread may call these.
   void apply(const Fault& fault);
   [[nodiscard]] Lateness lateness() const;
@@ -43,6 +50,8 @@ class Worker {
   mutable std::mutex mutex_;
   Lateness lateness_;
   std::exception_ptr failure_;
+  std::atomic<bool> ready_ = false;
+  std::atomic<bool> started_ = false;
   std::thread thread_;
 };
 

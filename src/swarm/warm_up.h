@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+
+// Growing a process stops all its threads, which thousands of viewers feel as one freeze. So it is done
+// first.
+namespace holdfast {
+
+// Raises the limit on open files, and grows the kernel's table of them. Throws if the limit is too low.
+void reserve_descriptors(std::size_t viewers);
+
+// Grows the calling thread's heap to what its viewers need at a slide flip, and keeps it so.
+void reserve_memory(std::size_t viewers);
+
+}  // namespace holdfast
