@@ -13,9 +13,10 @@ bool is_live(const Watch& watch, const Picture& picture) {
 std::vector<std::size_t> fresh_starts(const Watch& watch) {
   const std::vector<Picture>& pictures = watch.pictures;
   std::vector<std::size_t> starts;
-  const auto add_first = [&](TrueTime from, TrueTime as_of) {
+  const auto add_first = [&](TrueTime from, const Block* block) {
     auto picture = std::ranges::lower_bound(pictures, from, {}, &Picture::at);
-    while (picture != pictures.end() && picture->as_of < as_of) {
+    while (picture != pictures.end() && block != nullptr &&
+           picture->predates(*block, watch.evidence.clock_error)) {
       ++picture;
     }
     if (picture != pictures.end()) {
@@ -24,11 +25,11 @@ std::vector<std::size_t> fresh_starts(const Watch& watch) {
   };
   for (const Wait& wait : watch.waits) {
     if (wait.got_picture) {
-      add_first(wait.span.until, -kForever);
+      add_first(wait.span.until, nullptr);
     }
   }
   for (const Block& block : watch.blocks) {
-    add_first(block.span.until, block.span.from);
+    add_first(block.span.until, &block);
   }
   std::ranges::sort(starts);
   starts.erase(std::unique(starts.begin(), starts.end()), starts.end());

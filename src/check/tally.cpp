@@ -91,7 +91,7 @@ void Tally::add_failovers(const Watch& watch) {
       continue;
     }
     const Picture& picture = watch.pictures[index];
-    for (const Block* block : watch.touching(gap.span, picture.as_of)) {
+    for (const Block* block : watch.touching(gap.span, &picture)) {
       const FaultNote& fault = *block->fault;
       if (fault.kind == FaultKind::kKill && fault.target == FaultTarget::kRelay &&
           RelayId{fault.id} == watch.evidence.numbering.id_of(picture.relay)) {

@@ -77,11 +77,11 @@ void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
     const bool opens_life = pictures.size() == first_picture;
     if (step.kind == EventKind::kDisplayed && (opens_life || step.frame > pictures.back().frame)) {
       if (asked != kForever) {
+        joined = asked;
         waits.push_back({{std::exchange(asked, kForever), step.at}, true, opens_life});
-        joined = step.at;
       }
-      const TrueTime captured = evidence.stream.frames[step.frame].captured;
-      pictures.push_back({step.at, captured, std::max(captured, joined), step.frame, step.relay, opens_life});
+      pictures.push_back(
+          {step.at, evidence.stream.frames[step.frame].captured, joined, step.frame, step.relay, opens_life});
     } else if (step.kind == EventKind::kRefused) {
       refusals.push_back(step.at);
       if (asked != kForever) {
@@ -199,7 +199,7 @@ void Watch::find_blocks() {
   blocked_for_a_while = SpanSet(std::move(ending));
 }
 
-std::vector<const Block*> Watch::touching(TimeSpan span, TrueTime as_of) const {
+std::vector<const Block*> Watch::touching(TimeSpan span, const Picture* opening) const {
   std::vector<const Block*> found;
   const TimeSpan widened{span.from - evidence.clock_error, span.until + evidence.clock_error};
   for (const Block& block : blocks) {
@@ -207,7 +207,7 @@ std::vector<const Block*> Watch::touching(TimeSpan span, TrueTime as_of) const {
       break;
     }
     if (meets(block.span, widened) ||
-        (as_of < block.span.from + evidence.clock_error && is_severe(*block.fault))) {
+        (opening != nullptr && opening->predates(block, evidence.clock_error) && is_severe(*block.fault))) {
       found.push_back(&block);
     }
   }
@@ -240,7 +240,7 @@ void Watch::find_gaps() {
   for (std::size_t index = 0; index < pictures.size(); ++index) {
     const Picture& picture = pictures[index];
     const TimeSpan span{picture.at, index + 1 < pictures.size() ? pictures[index + 1].at : until};
-    const std::vector<const Block*> touched = touching(span, picture.as_of);
+    const std::vector<const Block*> touched = touching(span, &picture);
     gaps.push_back({span, blocked.outside(span), return_start(touched, span), !touched.empty()});
   }
 }
@@ -278,7 +278,7 @@ std::string Watch::describe_gap(std::size_t index) const {
       raw(frames[picture.frame].id),
       index + 1 < pictures.size() ? std::to_string(raw(frames[pictures[index + 1].frame].id)) : "the end");
   std::set<const FaultNote*> named;
-  for (const Block* block : touching(gaps[index].span, picture.as_of)) {
+  for (const Block* block : touching(gaps[index].span, &picture)) {
     const FaultNote& fault = *block->fault;
     if (named.size() < 3 && named.insert(&fault).second) {
       text += fmt::format(

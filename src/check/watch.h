@@ -11,10 +11,17 @@ namespace holdfast::check {
 struct Picture {
   TrueTime at{};
   TrueTime captured{};
-  TrueTime as_of{};  // its capture, or when the viewer joined with a picture if that is later
+  TrueTime asked{};  // for the join that led to it
   FrameIndex frame = kNoFrame;
   RelayIndex relay = 0;
   bool opens_life = false;
+
+  // Whether it can have been on its way when the block began. Of the blocks before a join, only the encoder's
+  // matter.
+  [[nodiscard]] bool predates(const Block& block, Duration clock_error) const {
+    const bool is_on_source = block.fault->target == FaultTarget::kEncoder;
+    return (is_on_source ? captured : std::max(captured, asked)) < block.span.from + clock_error;
+  }
 };
 
 // From one picture to the next, or to the end of the watch.
@@ -56,7 +63,7 @@ class Watch {
 
   // The blocks that touch `span`. A severe one also touches the gaps that open with an older picture than
   // itself, since what was already on its way is still shown.
-  [[nodiscard]] std::vector<const Block*> touching(TimeSpan span, TrueTime as_of = kForever) const;
+  [[nodiscard]] std::vector<const Block*> touching(TimeSpan span, const Picture* opening = nullptr) const;
   // When check 6's time starts for a span that these blocks touch, or kForever if they are short and mild.
   [[nodiscard]] static TrueTime return_start(const std::vector<const Block*>& touched, TimeSpan span);
   // J, for the wait or the gap `span`.

@@ -126,6 +126,16 @@ TEST_F(Timing, PicturesAlreadyOnTheirWayDoNotEndAHardBlock) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
+TEST_F(Timing, AJoinersStalePictureIsExcusedOnlyByTheEncoder) {
+  join_late(captured(97) + 1ms, 97);
+  freeze(97, 2s);
+  block_ann(kRebind, captured(97) + 1us, captured(97) + 2us);
+  EXPECT_THAT(failing(), fails("recovery"));
+  faults[0].kind = kKill;
+  faults[0].target = FaultTarget::kEncoder;
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
   make_join_key(193);
   send_join_key(kRelay0, 193);

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Shows that the checker can fail: breaks the cores on purpose, one way at a time, and expects each to be caught.
+"""Shows that the checker can fail: breaks the cores in one way at a time, and expects each to be caught.
 
-A mutant is a few replacements in a copy of some source files. Only the objects that they reach are compiled again,
-and they are linked ahead of the real libraries into a program in a temporary folder. Build `holdfast` first.
+A mutant is a few replacements in a copy of some source files. Only the objects that they reach are
+compiled again, and linked ahead of the real libraries into a program in a temporary folder.
+Build `holdfast` first.
 """
 
 import argparse
@@ -39,13 +40,14 @@ def apply(edits: list[Table], sources: Sources) -> Sources:
     sources = dict(sources)
     for edit in edits:
         pattern = re.compile(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit["find"]))))
-        files = sorted(path for path in (ROOT / "src" / edit["in"]).iterdir() if path.suffix in (".h", ".cpp"))
+        files = [*(ROOT / "src" / edit["in"]).glob("*.h"), *(ROOT / "src" / edit["in"]).glob("*.cpp")]
         texts = {path: sources.get(path) or path.read_text() for path in files}
         found = [(path, match) for path, text in texts.items() for match in pattern.finditer(text)]
         if len(found) != 1:
             raise StaleMutant(f"`{edit['find']}` occurs {len(found)} times in src/{edit['in']}")
         path, match = found[0]
-        sources[path] = texts[path][:match.start()] + edit["put"].replace("$0", match[0]) + texts[path][match.end():]
+        put = edit["put"].replace("$0", match[0])
+        sources[path] = texts[path][:match.start()] + put + texts[path][match.end():]
     return sources
 
 
@@ -63,12 +65,14 @@ class Builder:
         self.build = build
         commands = output_of(["ninja", "-t", "commands", "holdfast"], build).splitlines()
         self.link = [word for word in shlex.split(commands[-1]) if word not in (":", "&&")]
-        self.compile = {words[words.index("-o") + 1]: words for words in map(shlex.split, commands) if "-MF" in words}
+        self.compile = {words[words.index("-o") + 1]: words
+                        for words in map(shlex.split, commands) if "-MF" in words}
         self.inputs: dict[str, set[Path]] = {}
         for entry in output_of(["ninja", "-t", "deps"], build).split("\n\n"):
             target, *needs = entry.splitlines() or [""]
-            if (name := target.split(":")[0]) in self.compile and name.startswith("src/") and "holdfast_" in name:
-                self.inputs[name] = {(build / need.strip()).resolve() for need in needs if "/usr/" not in need}
+            if (name := target.split(":")[0]) in self.compile and "/holdfast_" in name:
+                own = (need.strip() for need in needs if not need.strip().startswith("/usr/include"))
+                self.inputs[name] = {(build / need).resolve() for need in own}
 
     def make(self, sources: Sources, folder: Path) -> Path:
         if not sources:
@@ -78,7 +82,8 @@ class Builder:
             copy = folder / path.relative_to(ROOT / "src")
             copy.parent.mkdir(exist_ok=True)
             copy.write_text(text)
-        objects = [self.compile_again(name, folder) for name, inputs in self.inputs.items() if inputs & sources.keys()]
+        objects = [self.compile_again(name, folder)
+                   for name, inputs in self.inputs.items() if inputs & sources.keys()]
         link = list(self.link)
         at = link.index("-o")
         link[at:at + 2] = [*objects, "-o", str(folder / "holdfast"), "-s"]
@@ -92,8 +97,8 @@ class Builder:
         made = str(folder / name.replace("/", "_"))
         first_flag = next(index for index, word in enumerate(words) if word.startswith("-"))
         flags = words[first_flag:words.index("-MD")]
-        output_of([words[first_flag - 1], f"-I{folder}", *flags, "-include", "utility", "-O1", "-w", "-o", made, "-c",
-                   str(copy if copy.exists() else source)], self.build)
+        output_of([words[first_flag - 1], f"-I{folder}", *flags, "-include", "utility", "-O1", "-w",
+                   "-o", made, "-c", str(copy if copy.exists() else source)], self.build)
         return made
 
 
@@ -101,10 +106,11 @@ def write_scenario(name: str, changes: Table, folder: Path) -> None:
     """A scenario here is the lecture's stream and links with a small fleet and a small audience."""
     scenario = json.loads((ROOT / "scenarios/lecture-small.json").read_text())
     relays = [0, changes.get("relays", 3) - 1]
-    scenario["sites"] = [scenario["sites"][0] | {"relays": relays, "max_viewers": changes.get("max_viewers", 100)}]
+    seats = changes.get("max_viewers", 100)
+    scenario["sites"] = [scenario["sites"][0] | {"relays": relays, "max_viewers": seats}]
     scenario["stream"]["phases"] = [{"kind": changes.get("screen", "steady"), "frames": 1}]
     for link, fields in changes.get("links", {}).items():
-        scenario["links"][link] = scenario["links"][fields["like"]] | {k: v for k, v in fields.items() if k != "like"}
+        scenario["links"][link] = scenario["links"][fields.pop("like")] | fields
     scenario["cohorts"] = [
         {"name": link, "link": link, "count": count, "relays": home * 2 or relays, "zipf": 0,
          "joins": [{"from_s": from_s, "to_s": to_s, "count": count}]}
@@ -122,8 +128,10 @@ class Bench:
 
     def violations(self, program: Path, mutant: Table, seed: int) -> list[Table]:
         report = self.folder / f"{mutant['name']}.report"
-        done = subprocess.run([program, "sim", self.folder / f"{mutant['scenario']}.json", "--seed", str(seed),
-                               "--threads", "1", "--report", report], capture_output=True, text=True, timeout=600)
+        scenario = self.folder / f"{mutant['scenario']}.json"
+        options = f"--seed {seed} --threads 1 --report".split()
+        done = subprocess.run([program, "sim", scenario, *options, report],
+                              capture_output=True, text=True, timeout=600)
         if done.returncode not in (0, 1):
             raise RuntimeError(f"it stopped before the checker could judge it: {done.stderr[-300:]}")
         found: list[Table] = json.loads(report.read_text())["first_violations"].get(mutant["check"], [])
@@ -162,8 +170,8 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="default: all")
     parser.add_argument("--build", type=Path, default=ROOT / "build")
     parser.add_argument("--seeds", type=int, default=12, help="how many a mutant may survive")
-    parser.add_argument("--keep", type=Path, help="a new folder in which to leave the programs and scenarios")
-    parser.add_argument("--match-only", action="store_true", help="only see that each replacement still applies")
+    parser.add_argument("--keep", type=Path, help="a new folder for the programs and scenarios")
+    parser.add_argument("--match-only", action="store_true", help="only see that each edit still applies")
     flags = parser.parse_args()
     known = {name: mutant | {"name": name} for name, mutant in load("mutants.toml").items()}
     if unknown := set(flags.names) - known.keys():
@@ -180,7 +188,8 @@ def main() -> int:
         bench = Bench(Builder(flags.build.resolve()), folder, flags.seeds)
         with ThreadPoolExecutor(int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))) as pool:
             for mutant, (is_caught, how) in zip(mutants, pool.map(bench.judge, mutants)):
-                print(f"{'caught' if is_caught else 'MISSED'} {mutant['name']}, by {mutant['check']}: {how}", flush=True)
+                verdict = "caught" if is_caught else "MISSED"
+                print(f"{verdict} {mutant['name']}, by {mutant['check']}: {how}", flush=True)
                 caught += is_caught
     print(f"{caught} of {len(mutants)} mutants were caught.")
     return 0 if caught == len(mutants) else 1
