@@ -5,33 +5,56 @@
 namespace holdfast {
 namespace {
 
-constexpr double kSecondsPerViewerSecond = 100e-6;
-constexpr double kSecondsPerByte = 1.2e-9;
-constexpr double kPlannedBytesPerSecond = 500e3;
-constexpr double kTargetBusy = 0.8;
-constexpr double kLeastTellingBusy = 0.3;
+// First guesses, for one thread of a server of today. Learning replaces them within a second or two of load.
+constexpr double kViewerCost = 400e-6;
+constexpr double kByteCost = 1e-9;
+constexpr double kHandshakeCost = 800e-6;
+
+// The rest is for slide flips, key frames and handshakes.
+constexpr double kTargetBusy = 0.9;
+// A loop with time to spare spends up to this share of it on wake-ups, which larger batches save.
+constexpr double kIdleWaste = 0.25;
+// A longer sample spans a pause of the whole process, which says nothing of costs.
+constexpr double kLongestSampleSeconds = 2;
+
+constexpr double kBytesPerMegabit = 125'000;
+// A desktop that shows video. It is planned for even if this lecture has shown only slides so far.
+constexpr double kBusyScreenMbps = 3;
+constexpr double kSentPerStreamByte = 1.15;
+constexpr double kStreamAverageSeconds = 4;
+constexpr double kStreamPeakSeconds = 600;
 
 }  // namespace
 
+CpuGauge::CpuGauge(const CpuSample& first, std::uint32_t threads)
+    : last_(first), costs_({kViewerCost / threads, kByteCost / threads, kHandshakeCost / threads}) {}
+
 void CpuGauge::add(const CpuSample& sample) {
   const double seconds = to_seconds(sample.at - last_.at);
-  if (seconds <= 0) {
-    return;
+  if (seconds > 0 && seconds < kLongestSampleSeconds) {
+    const auto rate = [&](auto total) { return static_cast<double>(sample.*total - last_.*total) / seconds; };
+    const double busy = std::clamp(1 - to_seconds(sample.idle - last_.idle) / seconds, 0.0, 1.0);
+    busy_ += (busy - busy_) / 4;
+    if (sample.viewers > 0) {
+      costs_.learn({(sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
+                    rate(&CpuSample::handshakes)},
+                   busy - kIdleWaste * (1 - busy), busy);
+    }
+    watch_stream(rate(&CpuSample::stream_bytes), seconds);
   }
-  const double busy = std::clamp(1 - to_seconds(sample.idle - last_.idle) / seconds, 0.0, 1.0);
-  const double modelled =
-      kSecondsPerViewerSecond * sample.viewers +
-      kSecondsPerByte * static_cast<double>(sample.sent_bytes - last_.sent_bytes) / seconds;
   last_ = sample;
-  busy_ += (busy - busy_) / 4;
-  if (busy_ > kLeastTellingBusy && sample.viewers > 0) {
-    slowness_ += (busy / modelled - slowness_) / 8;
-  }
+}
+
+void CpuGauge::watch_stream(double bytes_per_s, double seconds) {
+  stream_rate_ += (bytes_per_s - stream_rate_) * seconds / kStreamAverageSeconds;
+  stream_peak_ = std::max(stream_rate_, stream_peak_ * (1 - seconds / kStreamPeakSeconds));
 }
 
 std::uint32_t CpuGauge::seats() const {
-  const double viewer_cost = slowness_ * (kSecondsPerViewerSecond + kSecondsPerByte * kPlannedBytesPerSecond);
-  return static_cast<std::uint32_t>(kTargetBusy / viewer_cost);
+  double planned = std::max(stream_peak_, kBusyScreenMbps * kBytesPerMegabit);
+  if (last_.stream_cap_mbps > 0) planned = std::min(planned, last_.stream_cap_mbps * kBytesPerMegabit);
+  const double cost = costs_.cautious_cost({1, planned * kSentPerStreamByte, 0});
+  return static_cast<std::uint32_t>(std::clamp(kTargetBusy / cost, 1.0, 1e6));
 }
 
 }  // namespace holdfast

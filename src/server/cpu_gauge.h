@@ -3,22 +3,27 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "server/cost_model.h"
 
 namespace holdfast {
 
-// Running totals of a relay's busiest thread, and who it serves now.
+// Running totals of a relay and of its busiest thread, and how things stand now.
 struct CpuSample {
   Instant at;
   Duration idle{};
   std::uint64_t sent_bytes = 0;
+  std::uint64_t stream_bytes = 0;
+  std::uint64_t handshakes = 0;
   std::uint32_t viewers = 0;
+  double stream_cap_mbps = 0;  // zero if unknown
 };
 
-// Works out how many viewers a relay's thread can carry, from what it has cost so far.
+// Learns what a viewer, a byte and a handshake cost on this machine, and from that how many viewers the relay
+// can carry when the screen is busy. How busy the relay is now says little: the screen may be still, and
+// handshakes come and go.
 class CpuGauge {
  public:
-  explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1)
-      : last_(first), slowness_(1.0 / threads) {}
+  explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1);
 
   void add(const CpuSample& sample);
 
@@ -27,9 +32,14 @@ class CpuGauge {
   [[nodiscard]] double busy() const { return busy_; }
 
  private:
+  void watch_stream(double bytes_per_s, double seconds);
+
   CpuSample last_;
   double busy_ = 0;
-  double slowness_;  // measured cost over modelled cost
+  CostModel costs_;  // of a viewer for a second, a byte sent, and a handshake
+  // In bytes a second.
+  double stream_rate_ = 0;
+  double stream_peak_ = 0;
 };
 
 }  // namespace holdfast

@@ -33,7 +33,6 @@ const char* name_of(VisitEnd end) {
 const char* explain_cut_off(std::optional<RefusalReason> rejection) {
   if (rejection == RefusalReason::kVersion) return "it speaks another protocol version";
   if (rejection == RefusalReason::kUnknownStream) return "its stream has another name";
-  if (rejection) return "it has no room for this relay";
   return "no answer: check that it runs, that UDP reaches it, and the fleet secret";
 }
 

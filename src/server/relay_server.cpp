@@ -175,13 +175,28 @@ void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
   }
 }
 
+void RelayServer::measure_cpu(const RelayStatus& status) {
+  const CpuSample sample{.at = monotonic_now(),
+                         .idle = ports_.idle_time(),
+                         .sent_bytes = status.sent_bytes,
+                         .stream_bytes = status.stream_bytes,
+                         .handshakes = ports_.door().counters().handshakes,
+                         .viewers = status.own.members + status.own.guests,
+                         .stream_cap_mbps = status.stream_cap_mbps};
+  gauge_.add(sample);
+  relay_->set_cpu_seats(gauge_.seats());
+  log_event(LogLevel::kDebug, "cpu",
+            {{"seats", gauge_.seats()},
+             {"viewers", sample.viewers},
+             {"idle_s", to_seconds(sample.idle)},
+             {"sent_bytes", sample.sent_bytes},
+             {"stream_bytes", sample.stream_bytes},
+             {"handshakes", sample.handshakes}});
+}
+
 void RelayServer::keep_house(Instant now) {
   RelayStatus status = relay_->status(now);
-  gauge_.add({.at = monotonic_now(),
-              .idle = ports_.idle_time(),
-              .sent_bytes = status.sent_bytes,
-              .viewers = status.own.members + status.own.guests});
-  relay_->set_cpu_seats(gauge_.seats());
+  measure_cpu(status);
   refresh_certificate(false);
   log_.observe(now, status, gauge_.seats());
   stop_if_drained(now, status);

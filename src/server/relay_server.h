@@ -50,6 +50,7 @@ class RelayServer final : private RelayHost {
   void refresh_certificate(bool reread);
   void drain();
   void stop_if_drained(Instant now, const RelayStatus& status);
+  void measure_cpu(const RelayStatus& status);
   void keep_house(Instant now);
   void publish(RelayStatus status);
 

@@ -1,0 +1,113 @@
+#include "server/cpu_gauge.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/random.h"
+
+namespace holdfast {
+namespace {
+
+constexpr double kStill = 5e3;  // bytes a second
+constexpr double kSlides = 250e3;
+constexpr double kVideo = 375e3;
+
+// A relay's thread with known costs, which admits whom its gauge allows.
+struct Machine {
+  double viewer_cost = 500e-6;
+  double byte_cost = 1.2e-9;
+  double handshake_cost = 900e-6;
+  double stream = kSlides;
+  double handshakes_per_s = 0;
+  std::uint32_t waiting = 0;  // 50 of them ask each quarter second
+
+  [[nodiscard]] double demand(double stream_rate) const {
+    return sample.viewers * (viewer_cost + byte_cost * stream_rate * 1.15);
+  }
+
+  void run(Duration span) {
+    for (; span > 0s; span -= 250ms) {
+      const std::uint32_t free_seats = std::max(gauge.seats(), sample.viewers) - sample.viewers;
+      const std::uint32_t admitted = std::min({waiting, 50U, free_seats});
+      waiting -= admitted;
+      sample.viewers += admitted;
+      const double work = (demand(stream) + handshakes_per_s * handshake_cost) * (0.9 + 0.2 * noise.unit());
+      const double busy = std::min(1.0, work + 0.1 * std::max(0.0, 1 - work));
+      sample.at += 250ms;
+      sample.idle += from_seconds((1 - busy) / 4);
+      sample.sent_bytes +=
+          static_cast<std::uint64_t>(sample.viewers * stream * 1.15 / 4 / std::max(1.0, work));
+      sample.stream_bytes += static_cast<std::uint64_t>(stream / 4);
+      sample.handshakes += static_cast<std::uint64_t>(handshakes_per_s / 4);
+      gauge.add(sample);
+    }
+  }
+
+  Random noise{1};
+  CpuSample sample{.stream_cap_mbps = 8};
+  CpuGauge gauge{sample};
+};
+
+class CpuGaugeAtSpeed : public testing::TestWithParam<double> {
+ protected:
+  Machine machine{.viewer_cost = 500e-6 * GetParam(),
+                  .byte_cost = 1.2e-9 * GetParam(),
+                  .handshake_cost = 900e-6 * GetParam(),
+                  .waiting = 100'000};
+};
+
+TEST_P(CpuGaugeAtSpeed, FillsMostOfTheCoreAndNoMore) {
+  machine.run(60s);
+  EXPECT_GT(machine.demand(kVideo), 0.7);
+  EXPECT_LT(machine.demand(kVideo), 1);
+}
+
+TEST_P(CpuGaugeAtSpeed, LeavesRoomForVideoThoughAllJoinWhileTheScreenIsStill) {
+  machine.stream = kStill;
+  machine.run(60s);
+  EXPECT_GT(machine.demand(kVideo), 0.5);
+  EXPECT_LT(machine.demand(kVideo), 1);
+}
+
+TEST_P(CpuGaugeAtSpeed, PlansForTheHighestRateThatItHasSeen) {
+  const std::uint32_t waiting = std::exchange(machine.waiting, 0);
+  machine.stream = 1e6;
+  machine.run(20s);
+  machine.stream = kSlides;
+  machine.waiting = waiting;
+  machine.run(30s);
+  EXPECT_LT(machine.demand(1e6), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Slowness, CpuGaugeAtSpeed, testing::Values(0.3, 1, 3));
+
+TEST(CpuGauge, AStormOfHandshakesTakesFewSeatsAway) {
+  Machine machine{.waiting = 400};
+  machine.run(20s);
+  const std::uint32_t calm = machine.gauge.seats();
+  machine.handshakes_per_s = 500;
+  machine.run(60s);
+  EXPECT_GT(machine.gauge.seats(), calm * 0.8);
+}
+
+TEST(CpuGauge, AFewViewersDoNotMakeTheRelayLookSmall) {
+  Machine machine{.waiting = 2};
+  machine.run(600s);
+  EXPECT_GT(machine.gauge.seats(), 400);
+}
+
+TEST(CpuGauge, GivesSeatsBackOnceAnotherProgramHasLetGoOfTheCore) {
+  Machine machine{.waiting = 50};
+  machine.run(5s);
+  machine.viewer_cost *= 40;
+  machine.run(10s);
+  EXPECT_LE(machine.gauge.seats(), 50);
+  machine.viewer_cost /= 40;
+  machine.run(10s);
+  EXPECT_GT(machine.gauge.seats(), 200);
+}
+
+}  // namespace
+}  // namespace holdfast
