@@ -152,8 +152,7 @@ std::uint32_t Field::whole(Bounds bounds) const {
 }
 
 std::uint64_t Field::seed() const {
-  if (!value_->is_number_unsigned()) expected("a whole number, 0 or more");
-  return value_->get<std::uint64_t>();
+  return value_->is_number_unsigned() ? value_->get<std::uint64_t>() : whole({0, UINT32_MAX});
 }
 
 Range Field::range(Bounds bounds) const {

@@ -81,7 +81,7 @@ TEST(Scenario, BadValuesAreRefusedWithTheirCause) {
   EXPECT_EQ(refusal(R"({"stream": {"fps": null}})"), "stream.fps: missing");
   EXPECT_EQ(refusal(R"({"links": {"plain": {"rtt_ms": [9, 2]}}})"),
             "links.plain.rtt_ms: must be [low, high], not [9,2]");
-  EXPECT_THAT(refusal(R"({"seeds": [-1]})"), StartsWith("seeds[0]: must be a whole number"));
+  EXPECT_THAT(refusal(R"({"seeds": [-1]})"), StartsWith("seeds[0]: must be a number from 0"));
   EXPECT_THAT(refusal(R"({"stream": {"phases": [{"kind": "opera", "frames": 1}]}})"),
               StartsWith("stream.phases[0].kind: must be one of steady, still, flip"));
   EXPECT_EQ(
