@@ -23,4 +23,4 @@ fuzz() {
 }
 export -f fuzz
 export seconds
-printf '%s\n' "${names[@]}" | xargs -r -P "$(nproc)" -I{} bash -c 'fuzz {}'
+printf '%s\n' "${names[@]}" | xargs -r -P "${JOBS:-$(nproc)}" -I{} bash -c 'fuzz {}'
