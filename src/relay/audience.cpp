@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSeatSilence = 10s;
 constexpr Duration kStandbySilence = 15s;
+constexpr std::size_t kMaxUnseated = 8192;
 constexpr double kMessagesPerSecond = 500;
 constexpr double kMessagesBurst = 2000;
 constexpr std::uint64_t kPacketOverheadBytes = 60;
@@ -17,11 +18,11 @@ Audience::Audience(const RelayConfig& config, Hall& hall, Admission& admission, 
     : hall_(hall),
       admission_(admission),
       membership_(membership),
-      max_unseated_(std::min<std::size_t>(1024 + std::size_t{4} * config.max_viewers, 8192)),
+
       egress_(0.97 * config.egress_mbps * 1e6 / 8, 0.02 * config.egress_mbps * 1e6 / 8) {}
 
 void Audience::on_opened(Instant now, ConnectionId id, Carrier carrier) {
-  if (connections_.size() - seats_.size() >= max_unseated_) {
+  if (connections_.size() - seats_.size() >= kMaxUnseated) {
     ++dropped_;
     hall_.host.close_viewer(id);
     return;
@@ -82,7 +83,8 @@ void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& 
 
 void Audience::refuse(Instant now, Connection& connection, const wire::Hello& hello,
                       const wire::Refusal& refusal) {
-  if (!std::exchange(connection.was_refused, true) && refusal.reason != RefusalReason::kUnavailable) {
+  const bool is_repeat = now - std::exchange(connection.refused_at, now) < 700ms;
+  if (!is_repeat && refusal.reason != RefusalReason::kUnavailable) {
     if (refusal.offers.empty()) {
       admission_.on_turned_away(now, hello);
       hall_.recorder.record(

@@ -37,7 +37,7 @@ class Audience {
     Carrier carrier;
     Instant heard_at;
     TokenBucket allowance;
-    bool was_refused = false;
+    Instant refused_at = kLongAgo;
     std::unique_ptr<Seat> seat;
     Instant queued_for = kNever;
   };
@@ -54,7 +54,7 @@ class Audience {
   Hall& hall_;
   Admission& admission_;
   Membership& membership_;
-  std::size_t max_unseated_;
+
   TokenBucket egress_;
   std::unordered_map<ConnectionId, Connection> connections_;
   std::vector<Connection*> seated_;

@@ -8,6 +8,8 @@ namespace {
 // Longer than any break after which a viewer is promised no key.
 constexpr Duration kAlwaysReplayed = 3s;
 constexpr Duration kLongestReplay = 2s;
+// This much of the spine is about as large as a key.
+constexpr Duration kFarthestReplay = 12s;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
 // A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
@@ -127,8 +129,9 @@ void Feed::consider_key(const View& view, bool spine_continues) {
   // A key is a little behind to begin with, and on a thin link far more by the time that it has arrived.
   const double key_seconds =
       cache.newest_key() ? cache.newest_key()->bytes() / view.sender.bytes_per_second() : 0;
-  const bool replay_is_slow = !too_slow_ && to_seconds(behind) > 2 + 3 * key_seconds &&
-                              to_seconds(behind) * cost > to_seconds(kLongestReplay) * (1 - cost);
+  const bool replay_is_slow =
+      !too_slow_ && to_seconds(behind) > 2 + 3 * key_seconds &&
+      (behind > kFarthestReplay || to_seconds(behind) * cost > to_seconds(kLongestReplay) * (1 - cost));
   const bool is_lost = behind > kAlwaysReplayed && (replay_is_slow || !spine_continues) &&
                        since_last > (too_slow_ ? kSlowKeyRetry : kKeyCatchUp);
   if (is_lost || ((!has_picture || !keyed_) && since_last >= kKeyRetry)) {

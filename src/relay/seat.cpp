@@ -9,6 +9,7 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kNoticeInterval = 500ms;
+constexpr Duration kQuietAfter = 110ms;
 constexpr Duration kOffersInterval = 4s;
 // A viewer takes 300 ms of silence for its relay's death.
 constexpr Duration kKeepAlive = 60ms;
@@ -23,8 +24,8 @@ LinkProfile viewer_link(Carrier carrier, Duration round_trip) {
 }
 
 auto standing(const wire::Notice& notice) {
-  return std::tuple(notice.keyed_in, notice.epoch, notice.source, notice.cut_off, notice.draining,
-                    notice.too_slow);
+  return std::tuple(notice.keyed_in, notice.epoch, notice.source, notice.quiet, notice.cut_off,
+                    notice.draining, notice.too_slow);
 }
 
 }  // namespace
@@ -76,6 +77,7 @@ void Seat::notify(Instant now) {
                       .source = stream.bulletin.source,
                       .source_now = stream.clock.at(now),
                       .round_trip = path().round_trip(),
+                      .quiet = now - stream.heard_at > kQuietAfter || stream.session == SessionId{},
                       .cut_off = stream.is_cut_off(now),
                       .draining = hall_.draining,
                       .too_slow = feed_.is_too_slow(),

@@ -12,6 +12,7 @@ struct Stream {
   SourceClock clock;
   wire::Bulletin bulletin;  // the newest
   SessionId session{};
+  Instant heard_at = kLongAgo;
   Instant fresh_until = kLongAgo;
   std::uint64_t received_bytes = 0;
 

@@ -48,6 +48,7 @@ bool Uplink::on_message(Instant now, const Address& from, const Envelope& envelo
            });
   }
   if (envelope.session != stream_.session) return false;
+  stream_.heard_at = now;
   wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, piece); });
   wire::dispatch<wire::Beacon>(message, [&](const wire::Beacon& beacon) { on_beacon(now, beacon); });
   wire::dispatch<wire::Sound>(message,

@@ -36,6 +36,7 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
         .length = std::min(arriving, 8 * kInterval),
         .in_full_use = offered > 0.7 * rate_};
     const bool is_lossy = loses_too_much(measure);
+
     if (queue_grows(measure) || is_lossy) {
       cut(now, measure);
     } else if (queue_evidence_ == 0 && lossy_intervals_ == 0) {
@@ -70,9 +71,11 @@ bool RateController::loses_too_much(const Measure& measure) {
     excess_lost_bytes_ =
         std::max(0.0, excess_lost_bytes_ + interval_.lost_bytes - KNOB(CALM, 2) * calm_loss_ * total);
   }
-  lasting_loss_ += (std::min(interval_.lost_bytes / total, 0.3) - lasting_loss_) / 16;
-  return lossy_intervals_ >= 5 || (measure.in_full_use && lasting_loss_ > KNOB(LASTING, 0.13)) ||
-         excess_lost_bytes_ > KNOB(EXCESS, 1.5) * kPacketBytes;
+  lasting_loss_ += (std::min(interval_.lost_bytes / total, 0.4) - lasting_loss_) *
+                   std::min(0.04, total / (KNOB(LASTPK, 200) * kPacketBytes));
+  return lossy_intervals_ >= 5 ||
+         lasting_loss_ > (measure.in_full_use ? KNOB(LASTING, 0.125) : KNOB(LASTING2, 0.15)) ||
+         excess_lost_bytes_ > 1.5 * kPacketBytes;
 }
 
 // It first goes lower still, for long enough to empty the queue if the queue is its own.
@@ -92,7 +95,7 @@ void RateController::cut(Instant now, const Measure& measure) {
   queue_evidence_ = std::min(queue_evidence_, 3);
   lossy_intervals_ = std::min(lossy_intervals_, 3);
   excess_lost_bytes_ = 0;
-  lasting_loss_ = std::min(lasting_loss_, 0.1);
+  lasting_loss_ = std::min(lasting_loss_, KNOB(RESET, 0.09));
 }
 
 // Near a known limit the steps are equal for all, which is what makes shares converge.
@@ -100,16 +103,17 @@ void RateController::raise(Instant now, const Measure& measure) {
   const bool is_calm = measure.queue < from_seconds(KNOB(CALMQ, 0.015));
   if (!is_calm && now - cut_at_ < kDrainTime + 2 * measure.queue) return;
   rate_ = std::max(rate_, std::exchange(resume_rate_, 0));
-  if (is_calm && now - cut_at_ > from_seconds(KNOB(HOLD, 1))) {
+
+  if (is_calm && now - cut_at_ > 1s) {
     if (measure.in_full_use) {
       rate_ = std::min(limits_.ceiling, rate_ * 1.25);
     } else if (rate_ < limits_.initial) {
-      rate_ *= 1 + KNOB(IDLEUP, 1.2) * to_seconds(measure.length);
+      rate_ *= 1 + KNOB(IDLEUP, 1) * to_seconds(measure.length);
     }
   } else if (measure.in_full_use) {
     rate_ = std::min(limits_.ceiling,
                      rate_ + to_seconds(measure.length) *
-                                 std::min(KNOB(AIMAX, 0.8) * rate_, KNOB(AI, 75000) + 0.12 * rate_));
+                                 std::min(KNOB(AIMAX, 1.2) * rate_, KNOB(AI, 75000) + 0.12 * rate_));
   }
 }
 

@@ -57,6 +57,7 @@ class RateController {
   RecentMinimum least_delay_{20s};
   Interval interval_;
   Instant cut_at_ = kLongAgo;
+
   Duration standing_queue_{};  // what has been answered with a cut already
   double resume_rate_ = 0;
   int queue_evidence_ = 0;

@@ -20,7 +20,7 @@ constexpr Duration kStandbyKeepAlive = 4s;
 // From here on a new handshake takes too much of the second that a failover may last.
 constexpr Duration kStandbyRoundTrip = 55ms;
 constexpr Duration kDisplacedClaim = 60s;
-constexpr std::size_t kMaxLinks = 5;
+constexpr std::size_t kMaxLinks = 6;
 
 Carrier other_than(Carrier carrier) {
   return carrier == Carrier::kWebTransport ? Carrier::kWebSocket : Carrier::kWebTransport;
@@ -91,8 +91,13 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
 void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   if (link.phase != Phase::kAsking || !search_) return;
   const std::string contact = link.contact;
-  close_if(
-      [&](const Link& each) { return each.phase != Phase::kSeated && is_same_relay(each.contact, contact); });
+  const bool is_final = refusal.offers.empty() && refusal.reason != RefusalReason::kUnavailable;
+  // It will ask again on the same connection, since handshakes cost a full relay more than anything else
+  // does.
+  if (is_final) link.phase = Phase::kOpen;
+  close_if([&](const Link& each) {
+    return each.phase != Phase::kSeated && (is_final ? &each != &link : is_same_relay(each.contact, contact));
+  });
   contacts_.note_refusal(now, contact);
   deadline_ = now;
   if (!refusal.offers.empty()) {
@@ -102,7 +107,7 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
     search_->dials = 0;
     search_->next_dial_at = now;
     search_->next_fallback_at = now + kPatience;
-  } else if (refusal.reason != RefusalReason::kUnavailable) {
+  } else if (is_final) {
     const bool is_told = config_.retry_max == Duration{};
     const Duration least =
         is_told ? std::clamp<Duration>(refusal.retry_after * 2 / 3, 1s, 60s) : config_.retry_min;
@@ -111,7 +116,7 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
     refusal_ = refusal.reason;
     refused_at_ = now;
     search_.reset();
-    close_if([](const Link& each) { return each.phase != Phase::kSeated; });
+
     if (own_ == nullptr) hold_refusal();
   }
 }
@@ -211,8 +216,10 @@ void Links::search(Instant now) {
     }
     search_ = {
         .began_at = now, .next_dial_at = now, .next_fallback_at = now + (carrier_proven_ ? 2s : 700ms)};
-    const auto is_standby = [](const Link& link) { return link.phase == Phase::kOpen; };
-    if (std::any_of(links_.begin(), links_.end(), is_standby)) search_->next_dial_at += kFirstRace;
+    for (const Link& link : links_) {
+      if (link.phase == Phase::kOpen)
+        search_->next_dial_at = now + kFirstRace + std::min<Duration>(link.handshake / 2, 200ms);
+    }
   }
   ask(now);
   if (reached(now, search_->next_dial_at)) dial_next(now);
@@ -249,10 +256,13 @@ void Links::ask(Instant now) {
 void Links::dial_next(Instant now) {
   const bool own_answers = own_ != nullptr && !is_silent(now, *own_);
   const bool keeps_own = own_ != nullptr && (own_answers || now - working_until(*own_) < kPatience);
-  const bool races_same = search_->dials == 1 && own_ == nullptr && search_->redirects == 0;
+  const bool races_same =
+      search_->dials == 1 && own_ == nullptr && search_->redirects == 0 && !search_->last_contact.empty();
   if (!races_same) search_->last_contact = contacts_.take(now, keeps_own ? own_->contact : "");
   // When a whole fleet is cut off, its viewers must not all keep dialing.
-  const Duration longest = own_answers && !own_->notice.draining ? 4s : 1s;
+  const Duration longest = own_answers && !own_->notice.draining ? 4000ms
+                           : now - search_->began_at < kGiveUp   ? 450ms
+                                                                 : 1000ms;
   const Duration wait = from_seconds(KNOB(RACE, 0.15)) * (1 << std::min(search_->dials++ / 2, 5U));
   search_->next_dial_at = now + std::min(wait, longest);
   reached(now, search_->next_dial_at);
@@ -285,7 +295,7 @@ void Links::dial(Instant now, const std::string& contact, Carrier carrier) {
                                    [](const Link& link) { return link.phase == Phase::kDialing; });
   if (links_.size() >= kMaxLinks) {
     // On a very long link the oldest handshake is about to finish, and must not be cut short.
-    if (oldest == links_.end() || now - oldest->phase_began_at < 2s) return;
+    if (oldest == links_.end() || now - oldest->phase_began_at < 1500ms) return;
     close(*oldest);
   }
   const Link& link = links_.emplace_back(now, ConnectionId{++connections_}, contact, carrier);

@@ -152,8 +152,9 @@ void Playout::poll(Instant now) {
     }
     const FrameHeader& front = queue_.front().frame.header();
     const bool is_replay = lateness(now, front) > delay_.limit() + delay_.value();
+    const bool is_hidden = !visible_ || (now < hides_replay_until_ && lateness(now, front) > 900ms);
     const bool display =
-        visible_ && front.id > displayed_ &&
+        !is_hidden && front.id > displayed_ &&
         due <= (is_replay && lateness(now, queue_.back().frame.header()) <= delay_.limit() ? 1
                 : is_replay                                                                ? 2
                                                                                            : kMaxOverdue);
@@ -173,6 +174,8 @@ void Playout::poll(Instant now) {
 Instant Playout::next_display_at(Instant now) const {
   const FrameHeader& front = queue_.front().frame.header();
   const Duration late = lateness(now, front);
+  // An old picture is worth showing only on the way to a live one.
+  if (front.epoch != clock_epoch_ || (source_lost_ && late > delay_.limit())) return kNever;
   const bool is_replay = lateness(now, queue_.back().frame.header()) > delay_.limit() + delay_.value();
   // When the next frames are overdue, the last ones in hand are spread over the gap that is coming.
   const bool runs_dry =

@@ -33,6 +33,9 @@ class Playout {
   void expect_loss(double loss) { delay_.expect_loss(loss); }
   void withdraw();
   void set_visible(bool visible);
+  // After a long sleep it resumes at the live edge, and not with the pictures on the way there.
+  void on_woken(Instant now) { hides_replay_until_ = now + 2500ms; }
+  void set_source_lost(bool lost) { source_lost_ = lost; }
 
   void poll(Instant now);
   [[nodiscard]] Instant deadline(Instant now) const;
@@ -83,6 +86,8 @@ class Playout {
   Instant displayed_at_ = kLongAgo;
   bool gap_counts_ = false;  // it has been visible since the last picture
   bool visible_ = true;
+  bool source_lost_ = false;
+  Instant hides_replay_until_ = kLongAgo;
   bool waits_for_decoder_ = false;
   SourceTime played_sound_{};
   Counts counts_;

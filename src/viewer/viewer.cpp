@@ -8,8 +8,10 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kLongPause = 120ms;
+constexpr std::uint64_t kAbandonedKey = 900;  // captures
 constexpr Duration kIdleFeedback = 45ms;
 constexpr Duration kOverslept = 200ms;
+constexpr Duration kLongSleep = 3s;
 constexpr Duration kStalePicture = 1s;
 
 // Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended. So the
@@ -63,7 +65,11 @@ class Viewer::Core {
   }
 
   Instant poll(Instant now) {
-    if (expected_at_ != kNever && now - expected_at_ > kOverslept) links_.on_woken(now);
+    const Duration overslept = now - std::min(now, expected_at_);
+    if (overslept > kOverslept) links_.on_woken(now);
+    if (overslept > kLongSleep) playout_.on_woken(now);
+    const Link* serving = links_.serving();
+    playout_.set_source_lost(serving != nullptr && serving->notice.quiet);
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
       told_withdrawals_ = playout_.withdrawals();
@@ -122,7 +128,8 @@ class Viewer::Core {
     link.arrivals.add(now, piece.sequence);
     record_first_piece(link, piece.frame);
 
-    const bool is_spare_key_piece = piece.frame == link.finished_key && now - link.finished_key_at < 1s;
+    const bool is_spare_key_piece = piece.frame == link.finished_key &&
+                                    link.arrivals.answered_at() < link.finished_key_at + 2 * wire::kEchoTick;
     if (is_spare_key_piece || !playout_.wants(piece.frame)) {
       link.feedback.request(now + 25ms);
       return;
@@ -139,7 +146,8 @@ class Viewer::Core {
     const bool is_leaf = frame->header().is_leaf();
     playout_.accept(now, std::move(*frame), link.notice.relay);
     assembler_.drop_if([&](const wire::FrameTag& tag) {
-      return is_key(tag.kind) ? is_key(piece.frame.kind) : !playout_.wants(tag);
+      return is_key(tag.kind) ? is_key(piece.frame.kind) || raw(tag.id) + kAbandonedKey < raw(piece.frame.id)
+                              : !playout_.wants(tag);
     });
     announce(now, !is_leaf);
   }

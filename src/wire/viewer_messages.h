@@ -82,6 +82,7 @@ struct Notice {
   SourceState source{};
   SourceTime source_now{};
   Duration round_trip{};
+  bool quiet = false;  // nothing is coming from the encoder just now
   bool cut_off = false;
   bool draining = false;
   bool too_slow = false;
@@ -97,7 +98,7 @@ struct Notice {
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
     io.duration(self.round_trip);
-    io.flags(self.cut_off, self.draining, self.too_slow, self.member);
+    io.flags(self.quiet, self.cut_off, self.draining, self.too_slow, self.member);
     offer_list(io, self.offers);
   }
 };
