@@ -12,6 +12,8 @@ constexpr double kHandshakeCost = 800e-6;
 
 // The rest is for slide flips, key frames and handshakes.
 constexpr double kTargetBusy = 0.9;
+// Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
+constexpr double kFewestSeats = 16;
 // A loop with time to spare spends up to this share of it on wake-ups, which larger batches save.
 constexpr double kIdleWaste = 0.25;
 // A longer sample spans a pause of the whole process, which says nothing of costs.
@@ -54,7 +56,7 @@ std::uint32_t CpuGauge::seats() const {
   double planned = std::max(stream_peak_, kBusyScreenMbps * kBytesPerMegabit);
   if (last_.stream_cap_mbps > 0) planned = std::min(planned, last_.stream_cap_mbps * kBytesPerMegabit);
   const double cost = costs_.cautious_cost({1, planned * kSentPerStreamByte, 0});
-  return static_cast<std::uint32_t>(std::clamp(kTargetBusy / cost, 1.0, 1e6));
+  return static_cast<std::uint32_t>(std::clamp(kTargetBusy / cost, kFewestSeats, 1e6));
 }
 
 }  // namespace holdfast
