@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <iostream>
+
+#include "bottleneck.h"
+
+namespace holdfast {
+namespace {
+
+Shares share(const Bottleneck& setup) {
+  Shares shares = BottleneckRun(setup).run();
+  std::sort(shares.viewer_mbps.begin(), shares.viewer_mbps.end());
+  std::cout << "viewers " << shares.viewer_mbps.front() << " to " << shares.viewer_mbps.back()
+            << " Mbit/s, TCP " << shares.tcp_mbps << ", queue " << shares.mean_queue_ms << " ms, overflow "
+            << shares.overflow << '\n';
+  return shares;
+}
+
+TEST(RateController, TakesNoRandomLossForCongestion) {
+  const Shares shares = share({.mbps = 20, .round_trip = 120ms, .loss = 0.08, .demand_mbps = 12});
+  EXPECT_GT(shares.viewer_mbps.front(), 12 * 0.92 * 0.97);
+}
+
+TEST(RateController, UsesAThinLinkWithoutFillingItsQueue) {
+  for (const Duration queue : {100ms, 2000ms}) {
+    for (const double mbps : {0.5, 1.5}) {
+      const Shares shares = share({.mbps = mbps, .queue = queue, .loss = 0.01});
+      EXPECT_GT(shares.viewer_mbps.front(), 0.8 * mbps);
+      EXPECT_LT(shares.mean_queue_ms, 60);
+      EXPECT_LT(shares.overflow, 0.05);
+    }
+  }
+}
+
+TEST(RateController, BacksOffFromAPolicer) {
+  const Shares shares = share({.mbps = 1.5, .queue = 10ms});
+  EXPECT_GT(shares.viewer_mbps.front(), 1.1);
+  EXPECT_LT(shares.overflow, 0.2);
+}
+
+TEST(RateController, SharesOneRadioFairlyAmong32) {
+  for (const double mbps : {50.0, 60.0}) {
+    const Shares shares = share({.mbps = mbps, .round_trip = 15ms, .loss = 0.01, .viewers = 32});
+    EXPECT_GT(shares.viewer_mbps.front(), 0.5 * mbps / 32);
+    EXPECT_LT(shares.viewer_mbps.back(), 1.5 * mbps / 32);
+    EXPECT_LT(shares.overflow, 0.02);
+  }
+}
+
+TEST(RateController, KeepsItsStreamBesideATcpDownloadWhenThereIsRoom) {
+  for (const Duration queue : {100ms, 500ms}) {
+    const Shares shares = share({.mbps = 10, .queue = queue, .has_tcp = true});
+    EXPECT_GT(shares.viewer_mbps.front(), 1.8);
+  }
+}
+
+TEST(RateController, NeitherStarvesNorIsStarvedByTcpOnAThinLink) {
+  const Shares shares = share({.mbps = 3, .has_tcp = true});
+  EXPECT_GT(shares.viewer_mbps.front(), 0.9);
+  EXPECT_GT(shares.tcp_mbps, 0.9);
+}
+
+}  // namespace
+}  // namespace holdfast
