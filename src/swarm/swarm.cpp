@@ -61,6 +61,7 @@ struct Swarm::State {
 Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store) {
   const std::vector<std::uint32_t> viewers = viewers_of_share(world, options);
   reserve_descriptors(viewers.size());
+  keep_memory();
   state_ = std::make_unique<State>(world, options);
   for (const RelayPlan& relay : world.relays())
     state_->commons.gates.emplace_back(world, Party::relay(relay.id));

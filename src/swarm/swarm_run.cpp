@@ -45,7 +45,7 @@ class Progress {
                         now / 1s, end_ / 1s, status.present, status.planned, status.watching, status.refused,
                         cores);
     const Duration late = status.lateness.noticeable - std::exchange(late_, status.lateness.noticeable);
-    if (late > 0s) out_ << fmt::format(", RUNNING LATE for {} ms", late / 1ms);
+    if (late > Lateness::kNoticeable) out_ << fmt::format(", RUNNING LATE for {} ms", late / 1ms);
     out_ << std::endl;  // NOLINT(performance-avoid-endl)
   }
 

@@ -2,15 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <malloc.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 
-#include <cstdlib>
-#include <memory>
 #include <vector>
 
+#include "base/bytes.h"
 #include "net/descriptor.h"
+
+#ifdef HOLDFAST_MIMALLOC
+#include <mimalloc.h>
+#endif
 
 namespace holdfast {
 namespace {
@@ -18,9 +19,8 @@ namespace {
 // Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
 constexpr std::size_t kDescriptorsPerViewer = 3;
 constexpr std::size_t kOtherDescriptors = 256;
-constexpr std::size_t kBytesPerViewer = 480 << 10;
-constexpr std::size_t kHugePageBytes = 2 << 20;
-constexpr int kChunkBytes = 16 << 20;
+constexpr std::size_t kChunkBytes = 8 << 10;
+constexpr std::size_t kChunksPerViewer = 60;
 
 }  // namespace
 
@@ -39,18 +39,15 @@ void reserve_descriptors(std::size_t viewers) {
   const Descriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(needed - 1)));
 }
 
+void keep_memory() {
+#ifdef HOLDFAST_MIMALLOC
+  mi_option_disable(mi_option_allow_decommit);
+  mi_option_enable(mi_option_large_os_pages);
+#endif
+}
+
 void reserve_memory(std::size_t viewers) {
-  mallopt(M_MMAP_THRESHOLD, 2 * kChunkBytes);
-  mallopt(M_TRIM_THRESHOLD, -1);
-  // Huge pages, since the swarm's cost is mostly that of reaching each viewer's memory.
-  std::vector<std::unique_ptr<void, decltype(&std::free)>> chunks;
-  for (std::size_t left = viewers * kBytesPerViewer; left >= kHugePageBytes;) {
-    const std::size_t bytes = std::min<std::size_t>(left / kHugePageBytes * kHugePageBytes, kChunkBytes);
-    void* chunk = chunks.emplace_back(std::aligned_alloc(kHugePageBytes, bytes), &std::free).get();
-    madvise(chunk, bytes, MADV_HUGEPAGE);
-    madvise(chunk, bytes, MADV_POPULATE_WRITE);
-    left -= bytes;
-  }
+  const std::vector<Bytes> touched(viewers * kChunksPerViewer, Bytes(kChunkBytes, 1));
 }
 
 }  // namespace holdfast

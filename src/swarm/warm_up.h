@@ -9,7 +9,9 @@ namespace holdfast {
 // Raises the limit on open files, and grows the kernel's table of them. Throws if the limit is too low.
 void reserve_descriptors(std::size_t viewers);
 
-// Grows the calling thread's heap to what its viewers need at a slide flip, and keeps it so.
+// From now on memory comes in huge pages, and is never given back.
+void keep_memory();
+// Grows the calling thread's heap to what its viewers need at a slide flip.
 void reserve_memory(std::size_t viewers);
 
 }  // namespace holdfast
