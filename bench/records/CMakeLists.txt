@@ -1,0 +1,2 @@
+add_executable(records_bench records_bench.cpp)
+target_link_libraries(records_bench PRIVATE holdfast_records)

@@ -1,0 +1,44 @@
+# Reading the promises strictly, without false alarms
+
+The ten checks are a page of prose. Turning them into code met a dozen places where the words allow two readings. The rule was to take the one that
+a sceptic would, unless no system could pass it. `docs/promises.md` states the result. This is why.
+
+## Where the stricter reading won
+
+| question | lenient | chosen | what the lenient reading would hide |
+|---|---|---|---|
+| Is a viewer blocked for as long as its old relay is dead? | yes | only until another relay gives it a picture | 8 s of anything, after each kill |
+| Does a relay's partition block all its viewers? | yes | only if it cuts a link of their path | any freeze during an unrelated partition |
+| Is a viewer that its relay calls a member a member? | yes | only if declarations also count it | a root that cites nobody, so that check 3 is empty |
+| What is an anchor? | what the encoder labels so | any spine frame that skips its forerunner | a relabelled anchor |
+| What is a key, at the gate? | what the relay labels so | what the encoder made as one | a relabelled delta |
+| What is a report, in check 10? | reports of holdings | every message upward | feedback that grows with the audience |
+| Who "causes" a key? | cannot be told | every key needs someone who was owed one | keys on a timer |
+| Is the p99 delay over all viewers? | yes | for each viewer | one viewer in a hundred always late |
+| Is a folder with no lab notes a pass? | yes, on safety | an error, unless `--safety-only` | deleting one file to pass checks 5 to 8 |
+
+## Where the letter could not stand
+
+- **Pictures in flight.** A `rebind` takes no time, and the playout buffer goes on for 100 ms or more after it. By the letter, the gap that follows is
+  touched by no block and owes 500 ms, while check 6 is met by a stale picture. Both halves are wrong. A severe block now touches each gap that opens with
+  a picture captured before it, and check 6 wants a fresh one.
+- **A join that a severe block interrupts** has the bound of check 6. A joiner that has waited 2 s when the encoder is killed must wait 2 s more for the
+  first key of the next run, whatever the system does.
+- **A viewer that is stalled or offline for good** can be shown nothing, and counts as having left.
+
+## False alarms, and what they taught
+
+The hand-built records passed almost at once. Every real bug in the checker was found by simulated runs and the random fault search.
+
+| false alarm | cause |
+|---|---|
+| "no member for 1 ms" at each kill | A relay was taken to die at its last event, a moment before the kill. |
+| "counts again without a key" after a clean handover | The parent ends the session a millisecond before the child records the handover. |
+| "took the seat of viewer 3" | The seat was that of its life before a reload. |
+| "3 of 77 frames late", for a joiner whose home relay was dead | The rule on pictures in flight cut its catching up short, and no new window was opened. |
+| a gap of 2.4 s "with no block", for joiners | The first cure for that went too far: a joiner can be given a picture from an encoder that has just been killed. |
+
+Three of the five are two nodes' views of one moment. The wrong guess was that exact simulated time would make such boundaries exact.
+
+Reading the timelines of what was left, in 400 searched seeds, showed real faults in the cores: a viewer that left a working relay for an old one that
+had just woken, viewers that never left a relay which could speak but not hear, and promotions while the common frame was over 4 s old.

@@ -1,0 +1,53 @@
+# Showing that the checker can fail
+
+A checker that has only ever passed proves little. Hand-built records test its clauses, but not that a real bug leaves the trace that a clause looks for.
+
+## Options
+
+| option | against it |
+|---|---|
+| switches in the cores, compiled out of releases | dead branches all through the code that most needs to be read, and one build flag from shipping |
+| patch files | they break whenever a nearby line moves |
+| a full build for each variant | minutes each |
+| **a short replacement, and only the objects that it reaches** | it must be updated when its own line changes |
+
+`tests/mutants/run.py` takes the compiler's commands and dependencies from the finished build, compiles the changed files from a copy, and links them ahead
+of the real libraries. All 33 mutants take about 220 CPU seconds, simulations included. A mutant is caught only if the *named* check fails, in the
+expected words, on a seed where the sound program passes it. A crash does not count.
+
+## What catches what
+
+| check | mutants |
+|---|---|
+| 1 `references` | gate left open; gate trusts transport ACKs; feedback is not numbered |
+| 2 `checksums` | viewer keeps lost pictures; encoder overwrites a reference; shared key keeps the pin |
+| 3 `common` | root takes any relay's word; anchor from an uncommon frame; guest promoted without the reported frames; report names an old view; oldest candidate evicted |
+| 4 `membership` | relay restarts with stale holdings; stalled viewer stays a member; moved viewer needs no key; nobody is promoted; guests hold nothing back; declaration cites nothing; root skips no session; empty relay does not abstain; nothing pinned when all abstain |
+| 5 `recovery` | key in place of replay; slow replay; anchor keeps bypassed candidates; key resets a live decoder; new relay fetches no spine |
+| 6 `return` | no key for a lost decoder |
+| 7 `join` | relay ignores its seat limit; silent refusal |
+| 8 `no_hiding` | spine only; long playout buffer; anchor of any age |
+| 9 `key_frames` | limiter forgets across a restart |
+| 10 `merging` | relay reports too often |
+
+Two mutants have to invent what the cores lack. A core never sees a transport ACK, so that mutant takes each frame as acknowledged one round trip after
+sending, on a link with no loss, and writes it down as a confirmation. Only the viewer's own record exposes it. A relay has no disk, so a static table
+stands in for one.
+
+## What the survivors showed
+
+On the first try 9 mutants survived scenarios of ordinary stalls and kills. None was the checker's fault. Each showed how narrow the case is that its
+rule guards.
+
+| rule | what it takes to need it |
+|---|---|
+| The root skips a session that trails | Relays demote first, at 1,350 ms. Two relays must each be cut off just before demoting, 600 ms apart; then a viewer is counted while it trails by 2.4 s. |
+| The oldest candidate is never evicted | A new stall every 100 ms. Then nothing is common for 10 s. |
+| An empty relay abstains; if all do, the newest frame is pinned | The first viewer must come late. |
+| An anchor retires what it bypasses | It is enforced three times: in the encoder's candidates, in the relays' reports, and by allowing no second anchor before the first is common. The mutant removes all three, on a still screen, where anchors are frequent. |
+| A key does not reset a live decoder; a new relay fetches the spine | Far viewers, and a restart while others are joining, so that the cached key is old. |
+| No anchor from 60 captures back | It survived 12 seeds at the usual periods: on a still screen with a period of 24, anchors reached back 48 captures. It is caught with the period fixed at 20. So the rule is a guard for some periods, not a daily need. |
+| A guest near the live edge holds back new reports | **The design has made this nearly unnecessary.** The period now follows the longest round trip, so a guest at the live edge is under one step behind and soon holds all that is reported. With round trips from 200 to 740 ms the mutant failed nothing that the sound program passed. With the period fixed at 8 and round trips of 200 ms, far guests miss the 5 s limit by up to 1 s without it. It stays, as it costs one line. |
+
+The synthetic codec stops the program when a frame reads the wrong slot, before the checker can see it. Those two mutants switch that off, since a real
+codec would give a wrong picture and no error.
