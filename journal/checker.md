@@ -38,7 +38,7 @@ The hand-built records passed almost at once. Every real bug in the checker was 
 | "3 of 77 frames late", for a joiner whose home relay was dead | The rule on pictures in flight cut its catching up short, and no new window was opened. |
 | a gap of 2.4 s "with no block", for joiners | The first cure for that went too far: a joiner can be given a picture from an encoder that has just been killed. |
 
-Three of the five are two nodes' views of one moment. The wrong guess was that exact simulated time would make such boundaries exact.
+The first two are two nodes' views of one moment. The wrong guess was that exact simulated time would make such boundaries exact.
 
 Reading the timelines of what was left, in 400 searched seeds, showed real faults in the cores: a viewer that left a working relay for an old one that
 had just woken, viewers that never left a relay which could speak but not hear, and promotions while the common frame was over 4 s old.

@@ -12,8 +12,8 @@ Only the last row was built. The others were ruled out by arithmetic on those co
 
 | option | bytes an event | 900 million | survives SIGKILL |
 |---|---|---|---|
-| JSON Lines, buffered | about 150, as `holdfast dump` prints them | 135 GB | no: the buffer is lost |
-| the `Event` struct and its time, in a mapped file | 88 | 79 GB | yes |
+| JSON Lines, buffered | 178, as `holdfast dump` prints them | 160 GB | no: the buffer is lost |
+| the `Event` struct and its time, in a mapped file | 104 | 94 GB | yes |
 | the same, through zstd | small | fits | no: the open frame is lost |
 | **only the fields that changed, in a mapped file** | **6.8, measured** | **6 GB** | **yes** |
 

@@ -39,7 +39,8 @@ def apply(edits: list[Table], sources: Sources) -> Sources:
     """Each edit's `find` must occur once in its folder. Differences in white space are ignored."""
     sources = dict(sources)
     for edit in edits:
-        pattern = re.compile(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit["find"]))))
+        words = re.findall(r"\w+|\.\.\.|\S", edit["find"])
+        pattern = re.compile(r"\s*".join("[^{};]*?" if word == "..." else re.escape(word) for word in words))
         files = [*(ROOT / "src" / edit["in"]).glob("*.h"), *(ROOT / "src" / edit["in"]).glob("*.cpp")]
         texts = {path: sources.get(path) or path.read_text() for path in files}
         found = [(path, match) for path, text in texts.items() for match in pattern.finditer(text)]
