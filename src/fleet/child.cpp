@@ -59,7 +59,7 @@ void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
   if (receipt.echo > stamp(now) || !on_stamps(now, receipt.stamp, receipt.echo)) return;
   requests_ = receipt.requests;
   requests_at_ = granted_at_ + receipt.echo + path().round_trip();
-  sender_.on_arrivals(now, receipt.arrivals);
+  sender_.on_arrivals(now, stamp(now), receipt.arrivals);
   sender_.cancel_if([](const Transfer& transfer) { return transfer.is_delivered(); });
 }
 

@@ -52,7 +52,7 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   const std::uint32_t freezes = gate_.report().freezes;
   if (!gate_.hear(feedback.report)) return;
   if (feedback.report.freezes > freezes) ++hall_.freezes;
-  sender_.on_arrivals(now, feedback.arrivals);
+  sender_.on_arrivals(now, hall_.stream.clock.at(now), feedback.arrivals);
   replan(now);
 }
 

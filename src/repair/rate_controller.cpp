@@ -11,6 +11,9 @@ constexpr Duration kInterval = 40ms;
 constexpr Duration kShortQueue = 15ms;
 constexpr Duration kLongQueue = 30ms;
 constexpr Duration kDrainTime = 300ms;
+constexpr Duration kCongestionMemory = 4s;
+constexpr Duration kLullInterval = 3s;
+constexpr Duration kLull = 200ms;
 constexpr double kPacketBytes = 1200;
 
 }  // namespace
@@ -18,7 +21,16 @@ constexpr double kPacketBytes = 1200;
 void RateController::add(Instant now, const Delivery& delivery, double random_loss) {
   const Duration delay = delivery.newest_arrived_at - delivery.newest_sent_at.time_since_epoch();
   least_delay_.add(now, delay);
-  interval_.least_queue = std::min(interval_.least_queue, delay - least_delay_.value());
+  // A latecomer to a queue that never empties takes it for the path's own delay, and crowds the others out.
+  // So all who have met congestion lately hold back at the same moment, and everyone sees the empty link.
+  const bool is_congested = cuts_in_a_row_ >= 3 && now - cut_at_ < kCongestionMemory;
+  const Duration phase = delivery.fleet_time % kLullInterval;
+  in_lull_ = is_congested && phase < kLull;
+  const Duration queue = delay - least_delay_.value();
+  interval_.least_queue = std::min(interval_.least_queue, queue);
+  // However quick the path, a packet spends its size over the link's rate on the wire.
+  interval_.least_capacity = std::max(interval_.least_capacity,
+                                      static_cast<double>(delivery.newest_bytes) / to_seconds(queue + 1ms));
   interval_.arrived_bytes += static_cast<double>(delivery.arrived_bytes);
   interval_.lost_bytes += static_cast<double>(delivery.lost_bytes);
   const Duration arriving = delivery.newest_arrived_at - interval_.arrived_from;
@@ -35,13 +47,16 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
         .queue = interval_.least_queue,
         .length = std::min(arriving, 8 * kInterval),
         .in_full_use = offered > 0.7 * rate_};
+    usual_offered_ += (offered - usual_offered_) / 8;
     const bool is_lossy = loses_too_much(measure);
 
     if (queue_grows(measure) || is_lossy) {
       cut(now, measure);
-    } else if (queue_evidence_ == 0 && lossy_intervals_ == 0) {
+    } else if (queue_evidence_ == 0 && lossy_intervals_ < 2 && !(is_congested && phase < 2 * kLull)) {
       raise(now, measure);
+      leap(now);
     }
+    previous_queue_ = measure.queue;
   }
   interval_ = {.sent_from = delivery.newest_sent_at, .arrived_from = delivery.newest_arrived_at};
 }
@@ -55,25 +70,27 @@ bool RateController::queue_grows(const Measure& measure) {
     queue_evidence_ = 0;
     return false;
   }
-  queue_evidence_ += measure.in_full_use || measure.carried < 0.85 * measure.offered ? 3 : 1;
+  const bool is_pushing = measure.in_full_use || measure.carried < 0.85 * measure.offered;
+  const bool still_rises = measure.queue > previous_queue_ + from_seconds(KNOB(RISE, 0.001));
+  queue_evidence_ += is_pushing && still_rises ? 3 : static_cast<int>(KNOB(MID, 1));
   return queue_evidence_ >= 6;
 }
 
 bool RateController::loses_too_much(const Measure& measure) {
   const double total = interval_.arrived_bytes + interval_.lost_bytes;
   // A policer shows no queue. A radio's burst of loss is as heavy, but lasts three intervals at most.
-  lossy_intervals_ = interval_.lost_bytes > KNOB(HEAVY, 0.2) * total ? lossy_intervals_ + 1 : 0;
+  lossy_intervals_ = interval_.lost_bytes > KNOB(HEAVY, 0.3) * total ? lossy_intervals_ + 1 : 0;
   if (measure.queue < kShortQueue) {
     calm_loss_ += (std::min(interval_.lost_bytes / total, 0.2) - calm_loss_) *
                   std::min(0.1, total / (300 * kPacketBytes));
     excess_lost_bytes_ /= 2;
-  } else if (standing_queue_ > kShortQueue) {
+  } else if (standing_queue_ > kShortQueue && previous_queue_ > kShortQueue) {
     excess_lost_bytes_ =
-        std::max(0.0, excess_lost_bytes_ + interval_.lost_bytes - KNOB(CALM, 2) * calm_loss_ * total);
+        std::max(0.0, excess_lost_bytes_ + interval_.lost_bytes - KNOB(CALM, 1.3) * calm_loss_ * total);
   }
   lasting_loss_ += (std::min(interval_.lost_bytes / total, 0.4) - lasting_loss_) *
                    std::min(0.04, total / (KNOB(LASTPK, 200) * kPacketBytes));
-  return lossy_intervals_ >= 5 ||
+  return lossy_intervals_ >= KNOB(LOSSY, 6) ||
          lasting_loss_ > (measure.in_full_use ? KNOB(LASTING, 0.125) : KNOB(LASTING2, 0.15)) ||
          excess_lost_bytes_ > 1.5 * kPacketBytes;
 }
@@ -81,39 +98,54 @@ bool RateController::loses_too_much(const Measure& measure) {
 // It first goes lower still, for long enough to empty the queue if the queue is its own.
 void RateController::cut(Instant now, const Measure& measure) {
   const bool is_overloaded = measure.carried < 0.6 * measure.offered && now - cut_at_ < 1s;
-  const double least = (is_overloaded         ? KNOB(OVER, 0.35)
-                        : measure.in_full_use ? KNOB(LEAST, 0.7)
-                                              : 0.5) *
+  const double least = (is_overloaded                                  ? KNOB(OVER, 0.35)
+                        : measure.in_full_use                          ? KNOB(LEAST, 0.7)
+                        : now - cut_at_ < from_seconds(KNOB(AGAIN, 3)) ? 0.15
+                                                                       : 0.5) *
                        rate_;
   resume_rate_ = std::max(limits_.floor, std::clamp(0.9 * measure.carried, least, KNOB(CUT, 0.85) * rate_));
   const bool is_under_limit = resume_rate_ <= measure.carried;
   const double depth = is_under_limit ? std::min(0.5, to_seconds(measure.queue) / to_seconds(kDrainTime)) : 0;
   rate_ = std::max(limits_.floor, resume_rate_ * (1 - depth));
+  if (now - leapt_at_ < 1s && leapt_at_ > cut_at_) {
+    leap_wait_ = now - next_leap_at_ > 10s ? 1s : std::min<Duration>(2 * leap_wait_, 32s);
+    next_leap_at_ = now + leap_wait_;
+  }
+  cuts_in_a_row_ = now - cut_at_ < kCongestionMemory ? cuts_in_a_row_ + 1 : 1;
   cut_at_ = now;
   // Until the rate is down to what the link carries, the queue has not been answered.
   if (is_under_limit) standing_queue_ = measure.queue;
   queue_evidence_ = std::min(queue_evidence_, 3);
   lossy_intervals_ = std::min(lossy_intervals_, 3);
   excess_lost_bytes_ = 0;
-  lasting_loss_ = std::min(lasting_loss_, KNOB(RESET, 0.09));
+  lasting_loss_ = std::min(lasting_loss_, KNOB(RESET, 0.11));
+}
+
+// A link that has grown again shows it at once, in how quickly a piece crosses it. A shared radio or a
+// policer looks the same, so each leap that ends in a cut doubles the wait for the next.
+void RateController::leap(Instant now) {
+  const double target = std::min(limits_.initial, 0.8 * interval_.least_capacity);
+  if (target < 1.5 * rate_ || now < next_leap_at_ || lasting_loss_ >= KNOB(CALML, 0.1)) return;
+  rate_ = std::min(target, 4 * rate_);
+  leapt_at_ = now;
 }
 
 // Near a known limit the steps are equal for all, which is what makes shares converge.
 void RateController::raise(Instant now, const Measure& measure) {
-  const bool is_calm = measure.queue < from_seconds(KNOB(CALMQ, 0.015));
+  const bool is_calm = measure.queue < kShortQueue;
   if (!is_calm && now - cut_at_ < kDrainTime + 2 * measure.queue) return;
   rate_ = std::max(rate_, std::exchange(resume_rate_, 0));
 
-  if (is_calm && now - cut_at_ > 1s) {
+  if (is_calm && now - cut_at_ > 1s && lasting_loss_ < KNOB(CALML, 0.1)) {
     if (measure.in_full_use) {
       rate_ = std::min(limits_.ceiling, rate_ * 1.25);
     } else if (rate_ < limits_.initial) {
-      rate_ *= 1 + KNOB(IDLEUP, 1) * to_seconds(measure.length);
+      rate_ *= 1 + KNOB(IDLEUP, 1.5) * to_seconds(measure.length);
     }
   } else if (measure.in_full_use) {
     rate_ = std::min(limits_.ceiling,
                      rate_ + to_seconds(measure.length) *
-                                 std::min(KNOB(AIMAX, 1.2) * rate_, KNOB(AI, 75000) + 0.12 * rate_));
+                                 std::min(KNOB(AIMAX, 1.2) * rate_, KNOB(AI, 100000) + 0.12 * rate_));
   }
 }
 

@@ -2,14 +2,16 @@
 
 #include <cstddef>
 
-#include "base/recent_minimum.h"
+#include "base/source_clock.h"
 
 namespace holdfast {
 
 // What one feedback message newly told about a link.
 struct Delivery {
+  SourceTime fleet_time{};  // the same on every relay
   Instant newest_sent_at;
   Duration newest_arrived_at{};  // on the receiver's clock
+  std::size_t newest_bytes = 0;
   std::size_t arrived_bytes = 0;
   std::size_t lost_bytes = 0;
 };
@@ -30,6 +32,10 @@ class RateController {
   void add(Instant now, const Delivery& delivery, double random_loss);
 
   [[nodiscard]] double bytes_per_second() const { return rate_; }
+  // What to pace at just now: less, during a lull.
+  [[nodiscard]] double pace() const {
+    return in_lull_ ? std::max(limits_.floor, std::min(rate_, usual_offered_) / 4) : rate_;
+  }
 
  private:
   struct Interval {
@@ -38,6 +44,7 @@ class RateController {
     double arrived_bytes = 0;
     double lost_bytes = 0;
     Duration least_queue = Duration::max();
+    double least_capacity = 0;
   };
   struct Measure {
     double offered;  // bytes a second
@@ -50,6 +57,7 @@ class RateController {
   bool queue_grows(const Measure& measure);
   bool loses_too_much(const Measure& measure);
   void cut(Instant now, const Measure& measure);
+  void leap(Instant now);
   void raise(Instant now, const Measure& measure);
 
   RateLimits limits_;
@@ -58,10 +66,17 @@ class RateController {
   Interval interval_;
   Instant cut_at_ = kLongAgo;
 
+  Instant leapt_at_ = kLongAgo;
+  Instant next_leap_at_ = kLongAgo;
+  Duration leap_wait_{};
+  Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
   double resume_rate_ = 0;
+  double usual_offered_ = 0;
+  bool in_lull_ = false;
   int queue_evidence_ = 0;
   int lossy_intervals_ = 0;
+  int cuts_in_a_row_ = 0;
   double calm_loss_ = 0.02;
   double lasting_loss_ = 0;
   double excess_lost_bytes_ = 0;

@@ -53,11 +53,11 @@ const Transfer* Sender::find(const wire::FrameTag& tag) const {
   return nullptr;
 }
 
-void Sender::on_arrivals(Instant now, const wire::Arrivals& arrivals) {
+void Sender::on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals) {
   if (arrivals.newest < newest_arrived_ || arrivals.newest >= next_sequence()) return;
   echo_ = static_cast<wire::Echo>((arrivals.newest_at + arrivals.waited) / wire::kEchoTick % 256);
   mark_arrived(arrivals);
-  if (arrivals.newest > newest_arrived_ && arrivals.newest >= first_logged_) learn(now, arrivals);
+  if (arrivals.newest > newest_arrived_ && arrivals.newest >= first_logged_) learn(now, fleet_time, arrivals);
   if (!profile_.reliable) mark_lost_tail(arrivals);
   while (!log_.empty() && first_logged_ <= newest_arrived_ &&
          (log_.front().fate == Fate::kArrived || first_logged_ + kReorderPackets < newest_arrived_)) {
@@ -78,9 +78,12 @@ void Sender::mark_arrived(const wire::Arrivals& arrivals) {
 }
 
 // Accounts for every packet up to the newest that arrived: those not marked by now are lost.
-void Sender::learn(Instant now, const wire::Arrivals& arrivals) {
+void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals) {
   reached_at_ = log_[arrivals.newest - first_logged_].at;
-  Delivery delivery{.newest_sent_at = reached_at_, .newest_arrived_at = arrivals.newest_at};
+  Delivery delivery{.fleet_time = fleet_time,
+                    .newest_sent_at = reached_at_,
+                    .newest_arrived_at = arrivals.newest_at,
+                    .newest_bytes = log_[arrivals.newest - first_logged_].bytes};
   std::size_t arrived = 0;
   std::size_t lost = 0;
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at <= arrivals.newest; ++at) {
@@ -97,7 +100,7 @@ void Sender::learn(Instant now, const wire::Arrivals& arrivals) {
   path_.add_round_trip(now, path_.is_measured() ? std::min(sample, 2 * path_.round_trip() + 50ms) : sample);
   path_.add_outcomes(arrived, lost);
   rate_.add(now, delivery, path_.loss());
-  pacer_.reshape(now, bytes_per_second(), burst_bytes(bytes_per_second()));
+  pacer_.reshape(now, rate_.pace(), burst_bytes(rate_.pace()));
 
   unanswered_since_ = kNever;
   for (std::uint64_t at = newest_arrived_ + 1; at < next_sequence() && unanswered_since_ == kNever; ++at) {
@@ -112,7 +115,7 @@ void Sender::learn(Instant now, const wire::Arrivals& arrivals) {
 // The receiver says how long it has heard nothing. What left that soon after the newest arrival is lost,
 // which shows a lost tail without waiting for a timeout.
 void Sender::mark_lost_tail(const wire::Arrivals& arrivals) {
-  const Duration spacing = from_seconds(KNOB(TAILMS, 2) * 1e-3 + 2 * kPacketBytes / bytes_per_second());
+  const Duration spacing = from_seconds(KNOB(TAILMS, 2) * 1e-3 + 2 * kPacketBytes / rate_.pace());
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at < next_sequence(); ++at) {
     Sent& sent = log_[at - first_logged_];
     const Duration behind = sent.at - reached_at_;
@@ -189,7 +192,7 @@ void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink
 }
 
 std::size_t Sender::burst_pieces(const Transfer& transfer) const {
-  const auto fitting = static_cast<std::size_t>(burst_bytes(bytes_per_second())) / packet_bytes(transfer);
+  const auto fitting = static_cast<std::size_t>(burst_bytes(rate_.pace())) / packet_bytes(transfer);
   return std::min({transfer.owed(), fitting, kMaxBurstPieces});
 }
 

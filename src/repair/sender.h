@@ -39,7 +39,7 @@ class Sender {
     std::erase_if(transfers_, is_unwanted);
   }
 
-  void on_arrivals(Instant now, const wire::Arrivals& arrivals);
+  void on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
   // Numbers a message that is not a piece, so that it too shows whether the link works.
   std::uint64_t number_message(Instant now);
   // Sends one burst, if one is due.
@@ -69,7 +69,7 @@ class Sender {
   std::uint64_t log(Instant now, std::uint32_t transfer, std::size_t bytes, PiecePlace place);
   void settle(Sent& sent, Fate fate);
   void mark_arrived(const wire::Arrivals& arrivals);
-  void learn(Instant now, const wire::Arrivals& arrivals);
+  void learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
   void mark_lost_tail(const wire::Arrivals& arrivals);
   void emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink);
   [[nodiscard]] std::size_t burst_pieces(const Transfer& transfer) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -61,6 +62,7 @@ class BottleneckRun {
     RateController controller{{.floor = 0.1e6 / 8, .initial = 20e6 / 8, .ceiling = 64e6 / 8}};
     Path path{40ms};
     std::deque<Packet> unanswered;
+    bool is_new = true;
     double backlog = 0;
     double credit = 0;
     double delivered = 0;
@@ -68,10 +70,12 @@ class BottleneckRun {
     Instant next_feedback_at{};
   };
 
+  Duration serialization() const { return from_seconds(kPacket * 8 / (setup_.mbps * 1e6)); }
+
   void send(Instant now, Flow& flow) {
     const Duration wait = std::max(free_at_ - now, Duration{});
     const bool overflows = wait > setup_.queue;
-    if (!overflows) free_at_ = now + wait + from_seconds(kPacket * 8 / (setup_.mbps * 1e6));
+    if (!overflows) free_at_ = now + wait + serialization();
     const bool lost = overflows || random_.unit() < setup_.loss;
     flow.unanswered.push_back({now, std::max(free_at_, now) + setup_.round_trip / 2, lost});
     if (now < kSettled) return;
@@ -87,7 +91,8 @@ class BottleneckRun {
       flow.next_frame_at = Instant{(now.time_since_epoch() / 33333us + 1) * 33333us};
       if (flow.backlog < rate * 0.1) flow.backlog += setup_.demand_mbps * 1e6 / 8 / 30;  // else it is skipped
     }
-    flow.credit = std::min(flow.credit + rate * to_seconds(kTick), std::max(2.0 * kPacket, rate * 5e-3));
+    flow.credit = std::min(flow.credit + flow.controller.pace() * to_seconds(kTick),
+                           std::max(2.0 * kPacket, rate * 5e-3));
     const double window = rate * to_seconds(setup_.round_trip + 120ms) / kPacket + 2;  // as in Sender
     while (flow.backlog > 0 && flow.credit >= kPacket &&
            (static_cast<double>(flow.unanswered.size()) <= window ||
@@ -105,7 +110,8 @@ class BottleneckRun {
       const Packet& packet = flow.unanswered[at];
       if (packet.arrives_at + setup_.round_trip / 2 > now) break;
       if (packet.lost) continue;
-      delivery = {packet.sent_at, packet.arrives_at.time_since_epoch(), delivery.arrived_bytes + kPacket};
+      delivery = {now.time_since_epoch(), packet.sent_at, packet.arrives_at.time_since_epoch(), kPacket,
+                  delivery.arrived_bytes + kPacket};
       told = at + 1;
     }
     if (told == 0) return;
@@ -113,6 +119,13 @@ class BottleneckRun {
     flow.unanswered.erase(flow.unanswered.begin(),
                           flow.unanswered.begin() + static_cast<std::ptrdiff_t>(told));
     flow.path.add_outcomes(delivery.arrived_bytes / kPacket, delivery.lost_bytes / kPacket);
+    // A relay's notices are small, and show the delay without a piece's time on the wire.
+    if (std::exchange(flow.is_new, false)) {
+      flow.controller.add(
+          now,
+          {delivery.fleet_time, delivery.newest_sent_at, delivery.newest_arrived_at - serialization(), 76},
+          0);
+    }
     flow.controller.add(now, delivery, flow.path.loss());
   }
 

@@ -48,6 +48,12 @@ TEST(RateController, SharesOneRadioFairlyAmong32) {
   }
 }
 
+TEST(RateController, StarvesNobodyOnARadioAThirdOfTheSizeNeeded) {
+  const Shares shares = share({.mbps = 25, .round_trip = 15ms, .loss = 0.01, .viewers = 32});
+  EXPECT_GT(shares.viewer_mbps.front(), 0.4 * 25 / 32);
+  EXPECT_LT(shares.viewer_mbps.back(), 1.5 * 25 / 32);
+}
+
 TEST(RateController, KeepsItsStreamBesideATcpDownloadWhenThereIsRoom) {
   for (const Duration queue : {100ms, 500ms}) {
     const Shares shares = share({.mbps = 10, .queue = queue, .has_tcp = true});
