@@ -103,7 +103,7 @@ class Builder:
         return made
 
 
-def write_scenario(name: str, changes: Table, folder: Path) -> None:
+def write_scenario(name: str, changes: Table, seed: int, folder: Path) -> None:
     """A scenario here is the lecture's stream and links with a small fleet and a small audience."""
     scenario = json.loads((ROOT / "scenarios/lecture-small.json").read_text())
     relays = [0, changes.get("relays", 3) - 1]
@@ -111,14 +111,16 @@ def write_scenario(name: str, changes: Table, folder: Path) -> None:
     scenario["sites"] = [scenario["sites"][0] | {"relays": relays, "max_viewers": seats}]
     scenario["stream"]["phases"] = [{"kind": changes.get("screen", "steady"), "frames": 1}]
     for link, fields in changes.get("links", {}).items():
+        if round_trips := fields.pop("rtt_ms_by_seed", None):
+            fields["rtt_ms"] = round_trips[(seed - 1) % len(round_trips)]
         scenario["links"][link] = scenario["links"][fields.pop("like")] | fields
     scenario["cohorts"] = [
         {"name": link, "link": link, "count": count, "relays": home * 2 or relays, "zipf": 0,
          "joins": [{"from_s": from_s, "to_s": to_s, "count": count}]}
         for link, (count, from_s, to_s, *home) in changes["viewers"].items()]
-    scenario |= {"name": name, "duration_s": changes["duration_s"], "events": changes.get("events", []),
-                 "checks": {"refusals": changes.get("refusals", "none")}}
-    (folder / f"{name}.json").write_text(json.dumps(scenario))
+    scenario |= {"name": name, "seeds": [seed], "duration_s": changes["duration_s"],
+                 "events": changes.get("events", []), "checks": {"refusals": changes.get("refusals", "none")}}
+    (folder / f"{name}-{seed}.json").write_text(json.dumps(scenario))
 
 
 @dataclass
@@ -129,9 +131,8 @@ class Bench:
 
     def violations(self, program: Path, mutant: Table, seed: int) -> list[Table]:
         report = self.folder / f"{mutant['name']}.report"
-        scenario = self.folder / f"{mutant['scenario']}.json"
-        options = f"--seed {seed} --threads 1 --report".split()
-        done = subprocess.run([program, "sim", scenario, *options, report],
+        scenario = self.folder / f"{mutant['scenario']}-{seed}.json"
+        done = subprocess.run([program, "sim", scenario, "--threads", "1", "--report", report],
                               capture_output=True, text=True, timeout=600)
         if done.returncode not in (0, 1):
             raise RuntimeError(f"it stopped before the checker could judge it: {done.stderr[-300:]}")
@@ -184,8 +185,9 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as temporary:
         folder = (flags.keep or Path(temporary)).resolve()
         folder.mkdir(exist_ok=flags.keep is None)
-        for name, changes in load("scenarios.toml").items():
-            write_scenario(name, changes, folder)
+        for seed in range(1, flags.seeds + 1):
+            for name, changes in load("scenarios.toml").items():
+                write_scenario(name, changes, seed, folder)
         bench = Bench(Builder(flags.build.resolve()), folder, flags.seeds)
         with ThreadPoolExecutor(int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))) as pool:
             for mutant, (is_caught, how) in zip(mutants, pool.map(bench.judge, mutants)):
