@@ -8,26 +8,27 @@ namespace {
 constexpr double kLossWeight = 1.0 / 256;
 // A longer hole is an outage, which says nothing about the link's usual loss.
 constexpr std::uint64_t kLongestCountedHole = 8;
-// No sender waits to hear about older packets.
-constexpr std::uint64_t kRemembered = 512;
+// Several messages in a row tell of each packet, and then it is forgotten, to keep them small.
+constexpr Duration kRemembered = 200ms;
 
 }  // namespace
 
 void ArrivalLog::add(Instant now, std::uint64_t sequence) {
   if (sequence <= newest()) {
-    add_late(sequence);
+    add_late(now, sequence);
   } else {
     const std::uint64_t hole = sequence - newest() - 1;
     loss_ += kLossWeight * (static_cast<double>(std::min(hole, kLongestCountedHole)) * (1 - loss_) - loss_);
     if (hole == 0 && !spans_.empty()) {
       spans_.back().last = sequence;
+      spans_.back().at = now;
     } else {
-      spans_.push_back({sequence, sequence});
+      spans_.push_back({sequence, sequence, now});
     }
     newest_at_ = now;
   }
   while (spans_.size() > wire::Arrivals::kMaxRuns ||
-         (!spans_.empty() && spans_.front().last + kRemembered < newest())) {
+         (spans_.size() > 1 && spans_.front().at + kRemembered < now)) {
     spans_.erase(spans_.begin());
   }
 }
@@ -38,14 +39,14 @@ void ArrivalLog::on_echo(Instant now, wire::Echo echo) {
   answered_at_ = std::max(answered_at_, now - ticks_ago * wire::kEchoTick);
 }
 
-void ArrivalLog::add_late(std::uint64_t sequence) {
+void ArrivalLog::add_late(Instant now, std::uint64_t sequence) {
   auto above =
       std::find_if(spans_.begin(), spans_.end(), [&](const Span& span) { return span.last >= sequence; });
   if (above == spans_.end() || above->first <= sequence) return;
   if (above->first == sequence + 1) {
     above->first = sequence;
   } else {
-    above = spans_.insert(above, {sequence, sequence});
+    above = spans_.insert(above, {sequence, sequence, now});
   }
   if (above != spans_.begin() && std::prev(above)->last + 1 == sequence) {
     above->first = std::prev(above)->first;

@@ -24,9 +24,10 @@ class ArrivalLog {
   struct Span {
     std::uint64_t first;
     std::uint64_t last;
+    Instant at;  // when `last` came
   };
 
-  void add_late(std::uint64_t sequence);
+  void add_late(Instant now, std::uint64_t sequence);
 
   Instant origin_;
   Instant newest_at_;

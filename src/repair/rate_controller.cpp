@@ -26,7 +26,10 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   const bool is_congested = cuts_in_a_row_ >= 3 && now - cut_at_ < kCongestionMemory;
   const Duration phase = delivery.fleet_time % kLullInterval;
   in_lull_ = is_congested && phase < kLull;
-  const Duration queue = delay - least_delay_.value();
+  // The one-way delay is free of the uplink's jitter, and the round trip of the two clocks' drift.
+  least_round_trip_.add(now, delivery.round_trip);
+  const Duration queue =
+      std::min(delay - least_delay_.value(), delivery.round_trip - least_round_trip_.value());
   interval_.least_queue = std::min(interval_.least_queue, queue);
   // However quick the path, a packet spends its size over the link's rate on the wire.
   interval_.least_capacity = std::max(interval_.least_capacity,
@@ -143,9 +146,8 @@ void RateController::raise(Instant now, const Measure& measure) {
       rate_ *= 1 + KNOB(IDLEUP, 1.5) * to_seconds(measure.length);
     }
   } else if (measure.in_full_use) {
-    rate_ = std::min(limits_.ceiling,
-                     rate_ + to_seconds(measure.length) *
-                                 std::min(KNOB(AIMAX, 1.2) * rate_, KNOB(AI, 100000) + 0.12 * rate_));
+    rate_ = std::min(limits_.ceiling, rate_ + to_seconds(measure.length) *
+                                                  std::min(0.9 * rate_, KNOB(AI, 100000) + 0.12 * rate_));
   }
 }
 

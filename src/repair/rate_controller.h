@@ -11,6 +11,7 @@ struct Delivery {
   SourceTime fleet_time{};  // the same on every relay
   Instant newest_sent_at;
   Duration newest_arrived_at{};  // on the receiver's clock
+  Duration round_trip{};
   std::size_t newest_bytes = 0;
   std::size_t arrived_bytes = 0;
   std::size_t lost_bytes = 0;
@@ -63,6 +64,7 @@ class RateController {
   RateLimits limits_;
   double rate_;
   RecentMinimum least_delay_{20s};
+  RecentMinimum least_round_trip_{20s};
   Interval interval_;
   Instant cut_at_ = kLongAgo;
 

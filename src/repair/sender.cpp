@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxBurstPieces = 8;  // Firefox drops datagrams that come in larger batches
 constexpr std::size_t kMaxLogged = 8192;    // older packets count as lost
-constexpr std::uint64_t kReorderPackets = 32;
+constexpr Duration kLongestReordering = 80ms;
 constexpr std::size_t kEnvelopeBytes = 76;  // a piece's header, QUIC, UDP and IP
 constexpr double kPacketBytes = wire::kMaxPieceBytes + kEnvelopeBytes;
 constexpr Duration kQueueAllowance = 120ms;
@@ -60,7 +60,7 @@ void Sender::on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrival
   if (arrivals.newest > newest_arrived_ && arrivals.newest >= first_logged_) learn(now, fleet_time, arrivals);
   if (!profile_.reliable) mark_lost_tail(arrivals);
   while (!log_.empty() && first_logged_ <= newest_arrived_ &&
-         (log_.front().fate == Fate::kArrived || first_logged_ + kReorderPackets < newest_arrived_)) {
+         (log_.front().fate == Fate::kArrived || log_.front().at + kLongestReordering < reached_at_)) {
     log_.pop_front();
     ++first_logged_;
   }
@@ -72,7 +72,11 @@ void Sender::mark_arrived(const wire::Arrivals& arrivals) {
   for (const wire::Arrivals::Run& run : arrivals.runs) {
     if (end <= first_logged_) break;
     const std::uint64_t first = end - std::min<std::uint64_t>(run.arrived, end - first_logged_);
-    for (std::uint64_t at = first; at < end; ++at) settle(log_[at - first_logged_], Fate::kArrived);
+    for (std::uint64_t at = first; at < end; ++at) {
+      Sent& sent = log_[at - first_logged_];
+      if (sent.fate == Fate::kLost && at <= newest_arrived_) ++overtaken_;
+      settle(sent, Fate::kArrived);
+    }
     end = first - std::min<std::uint64_t>(run.missing, first);
   }
 }
@@ -83,20 +87,25 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
   Delivery delivery{.fleet_time = fleet_time,
                     .newest_sent_at = reached_at_,
                     .newest_arrived_at = arrivals.newest_at,
+                    .round_trip = std::max<Duration>(now - reached_at_ - arrivals.waited, 100us),
                     .newest_bytes = log_[arrivals.newest - first_logged_].bytes};
   std::size_t arrived = 0;
   std::size_t lost = 0;
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at <= arrivals.newest; ++at) {
     Sent& sent = log_[at - first_logged_];
     settle(sent, Fate::kLost);
-    ++(sent.fate == Fate::kArrived ? arrived : lost);
-    (sent.fate == Fate::kArrived ? delivery.arrived_bytes : delivery.lost_bytes) += sent.bytes;
+    // Each packet that was counted as lost and was only late makes up for one that is missing now.
+    const bool is_excused = sent.fate == Fate::kLost && overtaken_ > 0;
+    if (is_excused) --overtaken_;
+    const bool is_lost = sent.fate == Fate::kLost && !is_excused;
+    ++(is_lost ? lost : arrived);
+    (is_lost ? delivery.lost_bytes : delivery.arrived_bytes) += sent.bytes;
   }
   newest_arrived_ = arrivals.newest;
   last_progress_at_ = now;
 
   // An answer that was held up by a stall or a break is no measure of the path.
-  const Duration sample = std::max<Duration>(now - reached_at_ - arrivals.waited, 100us);
+  const Duration sample = delivery.round_trip;
   path_.add_round_trip(now, path_.is_measured() ? std::min(sample, 2 * path_.round_trip() + 50ms) : sample);
   path_.add_outcomes(arrived, lost);
   rate_.add(now, delivery, path_.loss());

@@ -88,6 +88,7 @@ class Sender {
   std::uint64_t newest_arrived_ = 0;
   Instant reached_at_ = kLongAgo;
   std::size_t bytes_in_flight_ = 0;
+  std::size_t overtaken_ = 0;
   wire::Echo echo_{};
   Instant last_sent_at_ = kLongAgo;
   Instant last_progress_at_ = kLongAgo;

@@ -68,7 +68,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   std::for_each(notice.offers.rbegin(), notice.offers.rend(),
                 [&](const auto& offer) { contacts_.add(offer.contact); });
   if (link.phase == Phase::kAsking) {
-    // A relay has one seat for each viewer, which the new connection has taken over.
+    // Two contacts may name one relay.
     close_if(
         [&](const Link& each) { return each.phase == Phase::kSeated && each.notice.relay == notice.relay; });
     if (stand_in_ != nullptr) close(*stand_in_);
@@ -245,6 +245,10 @@ void Links::ask(Instant now) {
       return !reached(now, other.phase_began_at + wait + std::min<Duration>(other.handshake, 300ms));
     });
     if (must_wait) continue;
+    // A relay has one seat for each viewer, which the newest request takes over.
+    close_if([&](const Link& other) {
+      return other.phase >= Phase::kAsking && is_same_relay(other.contact, link.contact);
+    });
     link.phase = Phase::kAsking;
     link.phase_began_at = now;
     say_hello(now, link);

@@ -77,7 +77,7 @@ struct Sound {
 
 // Which sequence numbers have arrived. It steers repair and pacing, and never counts as holding a frame.
 struct Arrivals {
-  static constexpr std::size_t kMaxRuns = 16;
+  static constexpr std::size_t kMaxRuns = 32;
   // From `newest` downward: so many arrived, then so many did not.
   struct Run {
     std::uint32_t arrived = 0;

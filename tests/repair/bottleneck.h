@@ -110,7 +110,11 @@ class BottleneckRun {
       const Packet& packet = flow.unanswered[at];
       if (packet.arrives_at + setup_.round_trip / 2 > now) break;
       if (packet.lost) continue;
-      delivery = {now.time_since_epoch(), packet.sent_at, packet.arrives_at.time_since_epoch(), kPacket,
+      delivery = {now.time_since_epoch(),
+                  packet.sent_at,
+                  packet.arrives_at.time_since_epoch(),
+                  packet.arrives_at - packet.sent_at + setup_.round_trip / 2,
+                  kPacket,
                   delivery.arrived_bytes + kPacket};
       told = at + 1;
     }
@@ -123,7 +127,8 @@ class BottleneckRun {
     if (std::exchange(flow.is_new, false)) {
       flow.controller.add(
           now,
-          {delivery.fleet_time, delivery.newest_sent_at, delivery.newest_arrived_at - serialization(), 76},
+          {delivery.fleet_time, delivery.newest_sent_at, delivery.newest_arrived_at - serialization(),
+           delivery.round_trip - serialization(), 76},
           0);
     }
     flow.controller.add(now, delivery, flow.path.loss());
