@@ -34,6 +34,12 @@ std::string fill(std::string_view pattern, const json& object) {
   return fmt::vformat(pattern, fields);
 }
 
+bool is_well(const json& status) {
+  if (status.at("role") == "relay") return status.value("why_unready", "").empty();
+  return std::ranges::none_of(status.at("findings"),
+                              [](const json& finding) { return finding.at("level") == "bad"; });
+}
+
 void print_fleet(const json& status, std::ostream& out) {
   out << fill(
       "Stream {stream}, version {version}\n"
@@ -53,19 +59,13 @@ void print_fleet(const json& status, std::ostream& out) {
 }
 
 void print_relay(json status, std::ostream& out) {
-  status["state"] = status.at("why_unready") == "" ? json("ready") : status.at("why_unready");
+  status["state"] = is_well(status) ? json("ready") : status.at("why_unready");
   out << fill(
       "Relay {id} of stream {stream}, version {version}: {state}\n"
       "{load_members} members, {load_guests} guests, {load_lossy} on lossy links, {load_free_seats} free "
       "seats.\n"
       "Since it started: {freezes} freezes, {refusals} refusals. It feeds {children} relays.\n",
       status);
-}
-
-bool is_well(const json& status) {
-  if (status.at("role") == "relay") return status.at("why_unready") == "";
-  return std::ranges::none_of(status.at("findings"),
-                              [](const json& finding) { return finding.at("level") == "bad"; });
 }
 
 json await_status(const AdminClient& server, Instant deadline) {
