@@ -70,6 +70,25 @@ TEST(FieldCases, ABackgroundTabLosesItsDecoder) {
   EXPECT_EQ(run.events(EventKind::kHeardWithdrawal).size(), 3);
 }
 
+class FrozenPage : public testing::TestWithParam<int> {};
+
+TEST_P(FrozenPage, ResumesAtTheLiveEdge) {
+  const std::chrono::seconds wakes{10 + GetParam()};
+  const SimulatedRun run(small_scenario(R"({"duration_s": )" + std::to_string(wakes.count() + 10) + R"(,
+      "cohorts": [{"name": "class", "link": "plain", "count": 2, "relays": [0, 0], "joins": [{"from_s": 3, "to_s": 4, "count": 2}]}],
+      "events": [{"at_s": 10, "kind": "stall", "who": {"cohort": "class", "pick": 1}, "for_s": )" +
+                                        std::to_string(GetParam()) + "}]}"));
+  EXPECT_EQ(run.failures(), "");
+  // A fast-forward would show the pictures that it missed.
+  const auto stale = std::ranges::count_if(run.events(EventKind::kDisplayed), [&](const StampedEvent& shown) {
+    return shown.at >= wakes &&
+           to_seconds(shown.at) - static_cast<double>(raw(shown.event.frame) - 1) / 30 > 1;
+  });
+  EXPECT_LE(stale, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, FrozenPage, testing::Values(2, 30, 300));
+
 TEST(FieldCases, TheReaderIsBlockedWhileABurstArrives) {
   const SimulatedRun run(small_scenario(R"({"duration_s": 15,
       "stream": {"phases": [{"kind": "steady", "frames": 240}, {"kind": "flip", "frames": 3}]},
