@@ -88,8 +88,7 @@ bool RateController::loses_too_much(const Measure& measure) {
                   std::min(0.1, total / (300 * kPacketBytes));
     excess_lost_bytes_ /= 2;
   } else if (standing_queue_ > kShortQueue && previous_queue_ > kShortQueue) {
-    excess_lost_bytes_ =
-        std::max(0.0, excess_lost_bytes_ + interval_.lost_bytes - KNOB(CALM, 1.3) * calm_loss_ * total);
+    excess_lost_bytes_ = std::max(0.0, excess_lost_bytes_ + interval_.lost_bytes - 1.5 * calm_loss_ * total);
   }
   lasting_loss_ += (std::min(interval_.lost_bytes / total, 0.4) - lasting_loss_) *
                    std::min(0.04, total / (KNOB(LASTPK, 200) * kPacketBytes));
@@ -101,11 +100,7 @@ bool RateController::loses_too_much(const Measure& measure) {
 // It first goes lower still, for long enough to empty the queue if the queue is its own.
 void RateController::cut(Instant now, const Measure& measure) {
   const bool is_overloaded = measure.carried < 0.6 * measure.offered && now - cut_at_ < 1s;
-  const double least = (is_overloaded                                  ? KNOB(OVER, 0.35)
-                        : measure.in_full_use                          ? KNOB(LEAST, 0.7)
-                        : now - cut_at_ < from_seconds(KNOB(AGAIN, 3)) ? 0.15
-                                                                       : 0.5) *
-                       rate_;
+  const double least = (is_overloaded ? 0.5 : measure.in_full_use ? KNOB(LEAST, 0.7) : 0.5) * rate_;
   resume_rate_ = std::max(limits_.floor, std::clamp(0.9 * measure.carried, least, KNOB(CUT, 0.85) * rate_));
   const bool is_under_limit = resume_rate_ <= measure.carried;
   const double depth = is_under_limit ? std::min(0.5, to_seconds(measure.queue) / to_seconds(kDrainTime)) : 0;
@@ -140,7 +135,7 @@ void RateController::raise(Instant now, const Measure& measure) {
   rate_ = std::max(rate_, std::exchange(resume_rate_, 0));
 
   if (is_calm && now - cut_at_ > 1s && lasting_loss_ < KNOB(CALML, 0.1)) {
-    if (measure.in_full_use) {
+    if (measure.offered > 0.85 * rate_) {
       rate_ = std::min(limits_.ceiling, rate_ * 1.25);
     } else if (rate_ < limits_.initial) {
       rate_ *= 1 + KNOB(IDLEUP, 1.5) * to_seconds(measure.length);

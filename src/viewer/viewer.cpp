@@ -18,7 +18,7 @@ constexpr Duration kStalePicture = 1s;
 // longer the relay has not answered, the less often it is told, at a pace that lasts for 1.4 s.
 Instant feedback_due(const Link& link) {
   const Duration overdue = link.told_at - link.answer_due_at();
-  if (overdue < from_seconds(KNOB(OVERDUE, 0.06))) return link.feedback.due();
+  if (overdue < from_seconds(KNOB(OVERDUE, 0.08))) return link.feedback.due();
   return link.told_at + (overdue > 1500ms ? 300ms
                                           : std::min<Duration>((overdue + link.notice.round_trip) / 4,
                                                                from_seconds(KNOB(SLOWFB, 0.15))));
