@@ -87,7 +87,7 @@ Plan ReferencePlanner::plan_inner(const Capture& capture, std::size_t level) {
   const bool is_leaf = level == strides_.size();
   const Reference& usual = newest_[is_leaf ? level - 1 : level];
   // On a nearly still screen a reference nearer the spine costs nothing, and more viewers have confirmed it.
-  const Reference reference = KNOB(COMMON, 0) > 0 ? spine_.front() : *std::find_if(newest_.begin(), newest_.end(), [&](const Reference& each) {
+  const Reference reference = *std::find_if(newest_.begin(), newest_.end(), [&](const Reference& each) {
     return usual.change_before - each.change_before <= KNOB(FREEINNER, kFreeInnerBytes);
   });
   const auto slot = static_cast<std::uint8_t>(is_leaf ? kNoSlot : kSpineSlots + level - 1);

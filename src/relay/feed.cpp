@@ -70,8 +70,7 @@ void Feed::cancel_useless(const View& view) {
       return true;
     }
     if (!frame.on_spine()) return frame.id <= view.decoded || is_expired(view, frame);
-    if (KNOB(UNGATED, 0) > 0) return frame.id <= view.position || (KNOB(KEYLOSS, 0) > 0 && (frame.id < view.stream.cache.newest_key_id()));
- if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
+    if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
     return frame.id <= view.position || transfer.is_delivered();
   });
 }
@@ -79,13 +78,6 @@ void Feed::cancel_useless(const View& view) {
 // The newest spine frame that the gate admits is the next step of a replay, or an anchor that cuts it short.
 bool Feed::continue_spine(const View& view) const {
   const auto& spine = view.stream.cache.spine();
-  if (KNOB(UNGATED, 0) > 0) {
-    for (auto frame = spine.rbegin(); frame != spine.rend() && (*frame)->header().id > view.position; ++frame) {
-      if (view.sender.find((*frame)->tag()) == nullptr) view.sender.start(*view.gate.clear(*frame));
-      if (is_key((*frame)->header().kind)) break;
-    }
-    return true;
-  }
   for (auto frame = spine.rbegin(); frame != spine.rend() && (*frame)->header().id > view.position; ++frame) {
     const std::optional<Clearance> clearance = view.gate.clear(*frame);
     if (!clearance) continue;
@@ -129,8 +121,7 @@ void Feed::consider_key(const View& view, bool spine_continues) {
   const Duration since_last = view.now - key_started_at_;
   // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
   wants_new_key_ = since_last < 300ms && key_age(view) > kAgingKey;
-  if (KNOB(KEYLOSS, 0) > 0 && answers && behind > 100ms + path.round_trip()) wants_new_key_ = true;
- if (key_ || !answers || !view.gate.report().settled || view.stream.is_cut_off(view.now) ||
+  if (key_ || !answers || !view.gate.report().settled || view.stream.is_cut_off(view.now) ||
       view.stream.bulletin.source != SourceState::kLive) {
     return;
   }

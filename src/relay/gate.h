@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "base/event.h"
-#include "base/knob.h"
 #include "repair/clearance.h"
 #include "wire/viewer_messages.h"
 
@@ -34,7 +33,7 @@ class Gate {
   }
 
   [[nodiscard]] bool is_open_to(const FrameHeader& frame) const {
-    return KNOB(UNGATED, 0) > 0 || is_key(frame.kind) || holds(frame.epoch, frame.reference);
+    return is_key(frame.kind) || holds(frame.epoch, frame.reference);
   }
 
   // The holder must cancel the transfer if a later report shuts the gate again.

@@ -179,7 +179,7 @@ void Sender::send(Instant now, PieceSink& sink) {
       if (!transfer.is_delivered() && is_better) chosen = &transfer;
     }
     last_probe_at_ = now;
-    if (chosen != nullptr && (KNOB(KEYLOSS, 0) == 0 || is_key(chosen->frame().header().kind) || path_.round_trip() <= 8ms)) emit(now, *chosen, 1, sink);
+    if (chosen != nullptr) emit(now, *chosen, 1, sink);
   }
 }
 

@@ -55,7 +55,6 @@ void Transfer::on_lost(PiecePlace place) {
 }
 
 void Transfer::top_up(const Path& path) {
- if (KNOB(KEYLOSS, 0) > 0 && !is_key(frame_->header().kind) && path.round_trip() > 8ms) return;
   for (Block& block : blocks_) {
     if (block.in_flight + block.owed >= block.missing) continue;
     const double failure = tolerable_failure(frame_->header(), path, Stakes::kTopUp);

@@ -1,7 +1,5 @@
 #include "viewer/viewer.h"
 
-#include <map>
-
 #include "base/knob.h"
 #include "repair/assembler.h"
 #include "viewer/links.h"
@@ -146,12 +144,7 @@ class Viewer::Core {
       link.finished_key_at = now;
     }
     const bool is_leaf = frame->header().is_leaf();
-    if (KNOB(UNGATED, 0) > 0) {
-      early_.emplace(piece.frame.id, std::move(*frame));
-      std::erase_if(early_, [&](const auto& each) { return playout_.accept(now, each.second, link.notice.relay) || !playout_.wants({piece.frame.epoch, each.first, FrameKind::kSpine}); });
-    } else {
-      playout_.accept(now, std::move(*frame), link.notice.relay);
-    }
+    playout_.accept(now, std::move(*frame), link.notice.relay);
     assembler_.drop_if([&](const wire::FrameTag& tag) {
       return is_key(tag.kind) ? is_key(piece.frame.kind) || raw(tag.id) + kAbandonedKey < raw(piece.frame.id)
                               : !playout_.wants(tag);
@@ -228,7 +221,6 @@ class Viewer::Core {
   ViewerHost& host_;
   Recorder& recorder_;
   Assembler assembler_;
-  std::map<FrameId, Frame> early_;
   Playout playout_;
   Links links_;
   Instant expected_at_;
