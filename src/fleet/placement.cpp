@@ -66,9 +66,12 @@ Placement place(Instant now, const ChildList& children, const wire::Attach& newc
 }
 
 Child* misplaced_child(Instant now, const ChildList& children) {
-  if (children.size() <= kMaxHubs / 2 || !outgrows_flat(now, children, 0)) return nullptr;
+  // Grants that are never answered, as across a one-way cut, must not move relays that are at work.
+  const auto fed = std::count_if(children.begin(), children.end(),
+                                 [](const auto& each) { return each->report().has_value(); });
+  if (static_cast<std::size_t>(fed) <= kMaxHubs / 2 || !outgrows_flat(now, children, 0)) return nullptr;
   for (auto child = children.rbegin(); child != children.rend(); ++child) {
-    if (!is_hub(*child) && (*child)->is_responsive(now) &&
+    if (!is_hub(*child) && (*child)->is_responsive(now) && (*child)->report()->load.members == 0 &&
         hub_with_room(now, children, (*child)->attach()) != nullptr) {
       return child->get();
     }

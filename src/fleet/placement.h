@@ -20,7 +20,7 @@ struct Placement {
 
 Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root);
 
-// A child of the root that would be better off under a hub, if there is one.
+// A child of the root that would be better off under a hub and has no members to disturb, if there is one.
 Child* misplaced_child(Instant now, const ChildList& children);
 
 }  // namespace holdfast

@@ -43,7 +43,7 @@ class Transfer {
     std::size_t next_index = 0;
   };
 
-  PiecePlace take_from(std::size_t block);
+  PiecePlace take_from(std::size_t at);
   void owe(Block& block, std::size_t pieces);
 
   std::uint32_t number_;
