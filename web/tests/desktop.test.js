@@ -27,7 +27,9 @@ for (const name of ["chromium", "firefox"]) {
       const tab = await Tab.open(browser, fleet.url, { inPage: [hashPictures] });
       await tab.watch(pictures);
       await tab.screenshot(`desktop-${name}`);
-      assert.deepEqual(await tab.page.$eval("canvas", ({ width, height }) => [width, height]), [2560, 1440]);
+      assert.match(await tab.text("figures"), /2560 × 1440/);
+      const [slide, editor] = [await tab.pixel(40, 700), await tab.pixel(2550, 700)];
+      assert.ok(slide[0] > 200 && editor[0] < 60, "the slide and the editor are on the screen");
       fleet.links("outage 1000");
       await sleep(1000);
       const before = await tab.watch(pictures);

@@ -1,6 +1,7 @@
-// The canvas, and whether what it holds may pass for live.
+// The picture, and whether it may pass for live.
 import type { Picture, ViewerStatus } from "../terms";
 import { element } from "./dom";
+import { Surface } from "./surface";
 import { TestCard } from "./test_card";
 
 // The longest that a picture may stand and still look live.
@@ -10,32 +11,25 @@ const maxWaitMs = 500;
 
 export class Screen {
   private readonly player = element("player", HTMLElement);
-  private readonly canvas = element("picture", HTMLCanvasElement);
-  private readonly context = this.canvas.getContext("2d", { alpha: false });
+  private readonly surface = new Surface();
   private readonly testCard = new TestCard();
   private paintedAt: number | undefined;
   /** From the core's order to the paint, smoothed. */
   lagMs = 0;
   description = "";
 
-  constructor() {
-    addEventListener("resize", this.publishSize.bind(this));
-  }
-
   /** False if the picture came too late to be shown. */
   paint(picture: Picture, status: ViewerStatus | undefined): boolean {
     const { frame, image } = picture;
-    if (!this.context || Date.now() - picture.readyAt > maxWaitMs) return false;
-    if (image) {
-      this.resize(image.displayWidth, image.displayHeight);
-      this.context.drawImage(image, 0, 0);
-    } else {
-      this.resize(TestCard.width, TestCard.height);
-      this.testCard.draw(this.context, picture, status);
-    }
+    if (Date.now() - picture.readyAt > maxWaitMs) return false;
+    if (image) this.surface.show(image);
+    else
+      this.surface.draw(TestCard.width, TestCard.height, (canvas) =>
+        this.testCard.draw(canvas, picture, status),
+      );
     this.paintedAt = frame.orderedAt;
     this.lagMs += (Math.min(Date.now() - frame.orderedAt, maxWaitMs) - this.lagMs) / 32;
-    this.description = image ? `AV1, ${this.canvas.width} × ${this.canvas.height}` : "Synthetic";
+    this.description = image ? `AV1, ${this.surface.width} × ${this.surface.height}` : "Synthetic";
     return true;
   }
 
@@ -55,17 +49,5 @@ export class Screen {
   mark(flowing: boolean): void {
     const look = flowing && this.isFresh() ? "fresh" : "stale";
     this.player.dataset.picture = this.hasPicture() ? look : "none";
-  }
-
-  private resize(width: number, height: number): void {
-    if (this.canvas.width === width && this.canvas.height === height) return;
-    Object.assign(this.canvas, { width, height });
-    this.publishSize();
-  }
-
-  /** At actual size, one pixel of the lecture is one pixel of the display. */
-  private publishSize(): void {
-    this.canvas.style.setProperty("--actual-width", `${this.canvas.width / devicePixelRatio}px`);
-    this.canvas.style.setProperty("--actual-height", `${this.canvas.height / devicePixelRatio}px`);
   }
 }

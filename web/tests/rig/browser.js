@@ -44,6 +44,11 @@ export async function launch(scope, name = "chromium", { display, args = [], env
 /** Runs in the page, before the player. */
 function observe() {
   const seen = (window.seen = { pictures: [], status: undefined, states: [], errors: [] });
+  window.pixelOf = (image, x, y) => {
+    const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+    canvas.drawImage(image, -x, -y);
+    return [...canvas.getImageData(0, 0, 1, 1).data];
+  };
   addEventListener("holdfast:status", ({ detail }) => (seen.status = detail));
   addEventListener("holdfast:picture", ({ detail }) =>
     seen.pictures.push({ ...detail.frame, at: Date.now() }),
@@ -103,6 +108,16 @@ export class Tab {
   /** `state` and `picture`, as the page shows them. */
   look() {
     return this.frame.evaluate(() => ({ ...document.getElementById("player").dataset }));
+  }
+
+  /** Red, green and blue, from the element that is on the screen. */
+  pixel(x, y) {
+    return this.frame.$eval(
+      "#picture > :not([hidden])",
+      (shown, ...at) => window.pixelOf(shown, ...at),
+      x,
+      y,
+    );
   }
 
   text(id) {

@@ -17,11 +17,10 @@ export async function makeClapper(scope, seconds, size = "320x180") {
 /** Runs in the page: notes when each clap is painted and when it is due at the loudspeaker. */
 export function watchClaps() {
   const claps = (window.claps = { seen: [], heard: [], soundMs: 0 });
-  const note = (list, at) => list.push(at);
   let wasWhite = true;
-  addEventListener("holdfast:picture", () => {
-    const white = document.querySelector("canvas").getContext("2d").getImageData(8, 8, 1, 1).data[0] > 128;
-    if (white && !wasWhite) note(claps.seen, performance.now());
+  addEventListener("holdfast:picture", ({ detail }) => {
+    const white = window.pixelOf(detail.image, 8, 8)[0] > 128;
+    if (white && !wasWhite) claps.seen.push(performance.now());
     wasWhite = white;
   });
   let loudAt = -Infinity;
@@ -30,7 +29,7 @@ export function watchClaps() {
     const { contextTime, performanceTime } = this.context.getOutputTimestamp();
     const loud = this.buffer.getChannelData(0).findIndex((sample) => Math.abs(sample) > 0.2);
     const at = performanceTime + 1000 * (when - contextTime + loud / this.buffer.sampleRate);
-    if (loud >= 0 && at - loudAt > 500) note(claps.heard, at);
+    if (loud >= 0 && at - loudAt > 500) claps.heard.push(at);
     if (loud >= 0) loudAt = at;
     claps.soundMs += 1000 * this.buffer.duration;
     start.call(this, when);
