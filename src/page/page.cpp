@@ -27,7 +27,7 @@ struct PageFile {
 }  // namespace
 
 std::optional<PageAsset> find_page_asset(std::string_view path) {
-  static const std::array kFiles{
+  static const std::array files{
       PageFile{"/", "text/html; charset=utf-8", embedded::player_html()},
       PageFile{"/player.css", "text/css; charset=utf-8", embedded::player_css()},
       PageFile{"/icon.svg", "image/svg+xml", embedded::player_icon()},
@@ -35,7 +35,7 @@ std::optional<PageAsset> find_page_asset(std::string_view path) {
       PageFile{"/worker.js", "text/javascript; charset=utf-8", embedded::worker_js()},
       PageFile{"/viewer.wasm", "application/wasm", embedded::viewer_wasm()},
   };
-  for (const PageFile& file : kFiles) {
+  for (const PageFile& file : files) {
     if (file.path == path) return PageAsset{file.content_type, file.body, file.etag};
   }
   return std::nullopt;

@@ -42,6 +42,16 @@ export async function startRelay(
   return relay;
 }
 
+/** What the servers have recorded so far. */
+export async function readEvents(scope, folder, ...kinds) {
+  const dump = start(scope, holdfast, ["dump", folder, ...kinds.flatMap((kind) => ["--event", kind])]);
+  const events = [];
+  dump.lines.on("line", (line) => events.push(JSON.parse(line)));
+  const [code] = await dump.exited;
+  if (code !== 0) throw new Error(dump.log);
+  return events.filter(({ event }) => kinds.includes(event));
+}
+
 export async function startFleet(scope, { relays: count = 1, encoderArgs = [], ...options } = {}) {
   const folder = makeFolder(scope);
   const records = ["--records", folder];
@@ -61,14 +71,6 @@ export async function startFleet(scope, { relays: count = 1, encoderArgs = [], .
     url: relays[0].url,
     /** One command to the link of every relay. */
     links: (command) => relays.forEach((relay) => relay.link(command)),
-    /** What the servers have recorded so far. */
-    async events(...kinds) {
-      const dump = start(scope, holdfast, ["dump", folder, ...kinds.flatMap((kind) => ["--event", kind])]);
-      const events = [];
-      dump.lines.on("line", (line) => events.push(JSON.parse(line)));
-      const [code] = await dump.exited;
-      if (code !== 0) throw new Error(dump.log);
-      return events.filter(({ event }) => kinds.includes(event));
-    },
+    events: (...kinds) => readEvents(scope, folder, ...kinds),
   };
 }
