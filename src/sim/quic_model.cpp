@@ -150,9 +150,10 @@ class QuicModel final : public Endpoint {
     const bool has_token = packet.head[1] != 0;
     if (hello_parts_ == 0 && part == 2 && !has_token) {
       transmit(now, {.kind = kRetry}, kShortHandshakeBytes);
-    } else if ((hello_parts_ |= part) == kBothHelloParts) {
-      start_flight(now, kServerHello);
+      return;
     }
+    hello_parts_ |= part;
+    if (hello_parts_ == kBothHelloParts) start_flight(now, kServerHello);
   }
 
   void open() {

@@ -165,6 +165,13 @@ SimulationFigures simulate(const World& world, RecordStore& store, const Simulat
     throw std::runtime_error("--quic: runs at most " + std::to_string(kMaxRealQuicViewers) +
                              " viewers, and the scenario has " + std::to_string(world.viewers().size()));
   }
+  const auto viewer_seconds =
+      static_cast<std::uint64_t>(world.scenario().duration_s * static_cast<double>(world.viewers().size()));
+  if (viewer_seconds > kMaxSimulatedViewerSeconds) {
+    throw std::runtime_error("duration_s: times the viewers it is " + std::to_string(viewer_seconds) +
+                             ", and a simulation holds at most " +
+                             std::to_string(kMaxSimulatedViewerSeconds));
+  }
   return sim::Simulation(world, store, options).run();
 }
 

@@ -89,6 +89,18 @@ TEST(Simulation, ADeadOrPausedServerRecordsNothing) {
   EXPECT_EQ(run.failures(), "");
 }
 
+TEST(Simulation, RefusesWhatItCannotHold) {
+  const Scenario crowd =
+      small_scenario(R"({"duration_s": 86400, "cohorts": [{"name": "class", "link": "plain",
+      "count": 2000, "relays": [0, 3], "joins": [{"from_s": 3, "to_s": 4, "count": 2000}]}]})");
+  using testing::StartsWith;
+  using testing::ThrowsMessage;
+  EXPECT_THAT([&] { simulate_and_check(crowd, 1); },
+              ThrowsMessage<std::runtime_error>(StartsWith("duration_s")));
+  EXPECT_THAT([&] { simulate_and_check(crowd, 1, {.real_quic = true}); },
+              ThrowsMessage<std::runtime_error>(StartsWith("--quic")));
+}
+
 class LectureSmall : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(LectureSmall, HoldsAllTenChecks) {
