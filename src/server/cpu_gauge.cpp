@@ -1,6 +1,7 @@
 #include "server/cpu_gauge.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace holdfast {
 namespace {
@@ -16,6 +17,8 @@ constexpr double kTargetBusy = 0.9;
 constexpr double kFewestSeats = 16;
 // A loop with time to spare spends up to this share of it on wake-ups, which larger batches save.
 constexpr double kIdleWaste = 0.25;
+// A thread with no time to spare saves work by being late, so its costs are at least what they seem.
+constexpr double kSaturated = 0.95;
 // A longer sample spans a pause of the whole process, which says nothing of costs.
 constexpr double kLongestSampleSeconds = 2;
 
@@ -40,7 +43,7 @@ void CpuGauge::add(const CpuSample& sample) {
     if (sample.viewers > 0) {
       costs_.learn({(sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
                     rate(&CpuSample::handshakes)},
-                   busy - kIdleWaste * (1 - busy), busy);
+                   busy - kIdleWaste * (1 - busy), busy < kSaturated ? busy : INFINITY);
     }
     watch_stream(rate(&CpuSample::stream_bytes), seconds);
   }
