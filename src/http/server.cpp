@@ -9,7 +9,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/time.h"
 #include "http/link.h"
 #include "http/session.h"
 
@@ -72,9 +71,10 @@ class HttpServer::Core {
     accept();
     tick();
     thread_ = std::thread([this] { io_.run(); });
+    pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
   }
 
-  ~Core() {
+  ~Core() {  // NOLINT(bugprone-exception-escape): only if memory has run out
     asio::post(io_, [this] {
       acceptor_.close();
       accept_timer_.cancel();
@@ -87,6 +87,12 @@ class HttpServer::Core {
   }
 
   [[nodiscard]] std::uint16_t port() const { return config_.listen.port; }
+
+  [[nodiscard]] Duration cpu_time() const {
+    timespec used{};
+    clock_gettime(cpu_clock_, &used);
+    return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec / 1000);
+  }
 
   void reload_certificate() {
     asio::post(io_, [this, tls = load_tls(config_)] { tls_ = tls; });
@@ -190,6 +196,7 @@ class HttpServer::Core {
   std::uint64_t accepted_ = 0;
   std::map<ConnectionId, std::shared_ptr<HttpSession>> sessions_;  // oldest first
   std::thread thread_;
+  clockid_t cpu_clock_{};
 };
 
 HttpServer::HttpServer(HttpServerConfig config) : core_(std::make_unique<Core>(std::move(config))) {}
@@ -198,6 +205,10 @@ HttpServer::~HttpServer() = default;
 
 std::uint16_t HttpServer::port() const {
   return core_->port();
+}
+
+Duration HttpServer::cpu_time() const {
+  return core_->cpu_time();
 }
 
 void HttpServer::reload_certificate() {

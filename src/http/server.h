@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "http/message.h"
 
 namespace holdfast {
@@ -42,6 +43,8 @@ class HttpServer {
   ~HttpServer();
 
   [[nodiscard]] std::uint16_t port() const;
+  // What its thread has used so far.
+  [[nodiscard]] Duration cpu_time() const;
   // Reads the PEM files again, for new connections. If they are bad it throws, and keeps the old ones.
   void reload_certificate();
 

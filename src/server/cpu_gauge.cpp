@@ -38,7 +38,9 @@ void CpuGauge::add(const CpuSample& sample) {
   const double seconds = to_seconds(sample.at - last_.at);
   if (seconds > 0 && seconds < kLongestSampleSeconds) {
     const auto rate = [&](auto total) { return static_cast<double>(sample.*total - last_.*total) / seconds; };
-    const double busy = std::clamp(1 - to_seconds(sample.idle - last_.idle) / seconds, 0.0, 1.0);
+    const Duration worked =
+        std::max(sample.at - last_.at - (sample.idle - last_.idle), sample.http_cpu - last_.http_cpu);
+    const double busy = std::min(to_seconds(worked) / seconds, 1.0);
     busy_ += (busy - busy_) / 4;
     if (sample.viewers > 0) {
       costs_.learn({(sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),

@@ -11,6 +11,7 @@ namespace holdfast {
 struct CpuSample {
   Instant at;
   Duration idle{};
+  Duration http_cpu{};  // of the thread that serves WebSocket viewers, which may be the busier
   std::uint64_t sent_bytes = 0;
   std::uint64_t stream_bytes = 0;
   std::uint64_t handshakes = 0;

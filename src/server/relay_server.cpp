@@ -178,6 +178,7 @@ void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
 void RelayServer::measure_cpu(const RelayStatus& status) {
   const CpuSample sample{.at = monotonic_now(),
                          .idle = ports_.idle_time(),
+                         .http_cpu = ports_.http_cpu_time(),
                          .sent_bytes = status.sent_bytes,
                          .stream_bytes = status.stream_bytes,
                          .handshakes = ports_.door().counters().handshakes,

@@ -28,6 +28,7 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
 
   // Of the busiest thread.
   Duration idle_time() { return door_->idle_time(); }
+  [[nodiscard]] Duration http_cpu_time() const { return http_->cpu_time(); }
   [[nodiscard]] const Door& door() const { return *door_; }
 
  private:

@@ -92,6 +92,18 @@ TEST(CpuGauge, AStormOfHandshakesTakesFewSeatsAway) {
   EXPECT_GT(machine.gauge.seats(), calm * 0.8);
 }
 
+TEST(CpuGauge, ABusyHttpThreadCountsThoughTheRelaysOwnIsIdle) {
+  CpuSample sample{.viewers = 300};
+  CpuGauge gauge(sample);
+  for (int quarter = 0; quarter < 40; ++quarter) {
+    sample.at += 250ms;
+    sample.idle += 200ms;
+    sample.http_cpu += 250ms;
+    gauge.add(sample);
+  }
+  EXPECT_LE(gauge.seats(), 300);
+}
+
 TEST(CpuGauge, AFewViewersDoNotMakeTheRelayLookSmall) {
   Machine machine{.waiting = 2};
   machine.run(600s);
