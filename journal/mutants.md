@@ -44,7 +44,7 @@ rule guards.
 | The root skips a session that trails | Relays demote first, at 1,350 ms. Two relays must each be cut off just before demoting, 600 ms apart; then a viewer is counted while it trails by 2.4 s. |
 | The oldest candidate is never evicted | A new stall every 100 ms. Then nothing is common for 10 s. |
 | An empty relay abstains; if all do, the newest frame is pinned | The first viewer must come late. |
-| An anchor retires what it bypasses | It is enforced three times: in the encoder's candidates, in the relays' reports, and by allowing no second anchor before the first is common. The mutant removes all three, on a still screen, where anchors are frequent. |
+| An anchor retires what it bypasses | It is enforced three times: in the encoder's candidates, in the relays' reports, and by allowing no second anchor before the first is common. The mutant removes all three, with an anchor wanted at every step. |
 | A key does not reset a live decoder; a new relay fetches the spine | Far viewers, and a restart while others are joining, so that the cached key is old. |
 | No anchor from 60 captures back | It survived 12 seeds at the usual periods: on a still screen with a period of 24, anchors reached back 48 captures. It is caught with the period fixed at 20. So the rule is a guard for some periods, not a daily need. |
 | A guest near the live edge holds back new reports | **The design has made this nearly unnecessary.** The period now follows the longest round trip, so a guest at the live edge is under one step behind and soon holds all that is reported. With round trips from 200 to 740 ms the mutant failed nothing that the sound program passed. With the period fixed at 8 and round trips of about 240 ms, far guests miss the 5 s limit without it. It stays, as it costs one line. |

@@ -14,11 +14,12 @@ bool has_peer(const FaultNote& fault, RelayId server) {
   return fault.kind == FaultKind::kPartition && std::ranges::count(fault.peer_servers, server) != 0;
 }
 
-// A relay lives from its last event until the kill that the lab noted, if there is one soon after.
+// A relay lives from its last event until the kill or pause that the lab noted, if there is one soon after.
 TrueTime time_of_death(const ScannedLog& log, const Faults& faults) {
   TrueTime killed = kForever;
   for (const FaultNote* fault : faults) {
-    if (fault->kind == FaultKind::kKill && fault->until > log.written.until) {
+    if ((fault->kind == FaultKind::kKill || fault->kind == FaultKind::kPause) &&
+        fault->until > log.written.until) {
       killed = std::min(killed, std::max(fault->from, log.written.until));
     }
   }

@@ -231,11 +231,13 @@ TEST_F(Safety, AViewerDroppedWithItsRelayNeedsAKeyOrAHandover) {
   EXPECT_THAT(failing(), fails());
 }
 
-TEST_F(Safety, AViewerIsAMemberUntilItsRelayIsKilled) {
+TEST_F(Safety, AViewerIsAMemberUntilItsRelayIsStopped) {
   end.at = 12s;
   erase([](const Line& line) { return line.log != kEncoder && line.at > captured(300) + 30ms; });
   erase(during(kEncoder, captured(301), kForever));
   fault(FaultKind::kKill, FaultTarget::kRelay, 0, captured(300) + 31ms, kForever);
+  EXPECT_THAT(failing(), fails());
+  faults[0].kind = FaultKind::kPause;
   EXPECT_THAT(failing(), fails());
 }
 
