@@ -7,7 +7,7 @@
 namespace holdfast::search {
 namespace {
 
-constexpr double kFirstEventS = 5;
+constexpr double kFirstEventS = 2;
 constexpr double kHealingS = 12;
 
 // Brief, near the 1.3 s and 1.5 s limits, or long.
@@ -127,7 +127,7 @@ std::map<EventKind, std::vector<Moment>> find_moments(const Records& records, Tr
 
 void add_random_events(Dice& dice, Json& scenario) {
   double at_s = dice.between(kFirstEventS, last_event_s(scenario));
-  for (int left = dice.whole(1, 6); left > 0; --left) {
+  for (int left = dice.chance(0.3) ? dice.whole(7, 20) : dice.whole(1, 6); left > 0; --left) {
     Json event = dice.chance(0.5) ? viewer_event(dice, random_viewers(dice, scenario))
                                   : server_event(dice, scenario, random_servers(dice, scenario));
     if (dice.chance(0.2)) {

@@ -106,7 +106,7 @@ Json random_cohort(Dice& dice, const LinkClass& kind, int relays, int duration_s
               {"relays", {0, relays - 1}},
               {"zipf", dice.one_of({0.0, 0.3, 2.0})},
               {"witness", &kind == kLinkClasses.data()}};
-  cohort["joins"].push_back({{"from_s", 3}, {"to_s", 6}, {"count", early}});
+  cohort["joins"].push_back({{"from_s", dice.one_of({0, 3})}, {"to_s", 6}, {"count", early}});
   if (late > 0) cohort["joins"].push_back({{"from_s", 6}, {"to_s", duration_s - 8}, {"count", late}});
   if (dice.chance(0.2)) {
     cohort["leaves"].push_back({{"from_s", 7}, {"to_s", duration_s}, {"count", 1}, {"silent_pct", 50}});
@@ -117,6 +117,13 @@ Json random_cohort(Dice& dice, const LinkClass& kind, int relays, int duration_s
   }
   if (!kind.covered && dice.chance(0.25)) cohort["decode_fps"] = span({3, 25});
   return cohort;
+}
+
+Json random_encoder_link(Dice& dice) {
+  const bool is_remote = dice.chance(0.15);
+  return {{"rtt_ms", is_remote ? dice.whole(5, 40) : 1},
+          {"mbps", 2000},
+          {"loss", {{"model", "bernoulli"}, {"pct", is_remote ? dice.between(0, 2) : 0}}}};
 }
 
 Json random_sites(Dice& dice, int relays, int max_viewers) {
@@ -136,7 +143,7 @@ Json random_sites(Dice& dice, int relays, int max_viewers) {
 }  // namespace
 
 Json random_fleet(Dice& dice, std::uint64_t seed) {
-  const int relays = dice.chance(0.04) ? dice.whole(66, 90) : dice.whole(2, 6);
+  const int relays = dice.chance(0.08) ? dice.whole(66, 90) : dice.whole(2, 6);
   const int duration_s = dice.whole(26, 40);
   Json links;
   Json cohorts;
@@ -149,19 +156,19 @@ Json random_fleet(Dice& dice, std::uint64_t seed) {
     cohorts.push_back(random_cohort(dice, kind, relays, duration_s));
     viewers += cohorts.back()["count"].get<int>();
   }
-  // Twice the seats that a viewer needs are left on any one relay, or in a tight fleet on any half of them.
-  const int max_viewers = relays >= 4 && dice.chance(0.25) ? 4 * viewers / relays + 1 : 2 * viewers;
+  const bool is_crowded = dice.chance(0.2);
+  const int max_viewers = is_crowded ? viewers * dice.whole(7, 20) / 10 / relays + 1 : 2 * viewers;
   return {{"name", "search-" + std::to_string(seed)},
           {"summary", "Made by holdfast search."},
           {"seeds", Json::array({seed})},
           {"duration_s", duration_s},
           {"stream", random_stream(dice)},
-          {"encoder_link", {{"rtt_ms", 1}, {"mbps", 2000}, {"loss", {{"model", "bernoulli"}, {"pct", 0}}}}},
+          {"encoder_link", random_encoder_link(dice)},
           {"sites", random_sites(dice, relays, max_viewers)},
           {"links", links},
           {"cohorts", cohorts},
           {"events", Json::array()},
-          {"checks", {{"refusals", "none"}}}};
+          {"checks", is_crowded ? Json::object() : Json{{"refusals", "none"}}}};
 }
 
 }  // namespace holdfast::search
