@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/knob.h"
 #include "encoder/key_limiter.h"
 #include "encoder/reference_planner.h"
 #include "fleet/children.h"
@@ -55,7 +54,7 @@ class Encoder::Core {
     EncoderStatus status = counts_;
     status.epoch = cache_.epoch();
     status.source = source_.state();
-    status.common_age = cache_.spine_age(planner_.pinned(), source_time(now));
+    status.common_age = cache_.spine_age(newest_common_, source_time(now));
     status.fleet = children_.load(now);
     const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit);
     for (const auto& child : children_.list()) {
@@ -80,7 +79,7 @@ class Encoder::Core {
     const bool has_no_picture = state == SourceState::kLive && cache_.newest() == FrameId{};
     return {.source = has_no_picture ? SourceState::kNotStarted : state,
             .source_now = source_time(now),
-            .common = planner_.pinned(),
+            .common = newest_common_,
             .newest_spine = cache_.newest_spine(),
             .spine_period = from_seconds(static_cast<double>(planner_.period()) / source_.format().fps),
             .max_kbps = static_cast<std::uint32_t>(max_bytes_per_second_ * 8 / 1000),
@@ -101,9 +100,6 @@ class Encoder::Core {
       newest = capture;
     }
     if (!newest) return;
-    if (KNOB(SHARED, 0) > 0 && now >= limiter_.opens_at() && children_.requests(now, {}).key) {
-      needs_shared_key_ = true;
-    }
     if (needs_shared_key_) {
       if (now < limiter_.opens_at()) return;
       limiter_.on_started();
@@ -112,8 +108,7 @@ class Encoder::Core {
     } else if (byte_budget_.tokens(now) > 0 ||
                source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
       planner_.set_shape(tree_shape(source_.format().fps, children_.longest_round_trip()));
-      const bool anchor_wanted = KNOB(ANCHOR, 1) > 1 || (KNOB(ANCHOR, 1) > 0 && anchor_debt_ <= 0 &&
-                                                         children_.requests(now, {}).anchor);
+      const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
       start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
     }
   }
@@ -137,7 +132,6 @@ class Encoder::Core {
 
   // Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
   void start_join_key(Instant now) {
-    if (KNOB(SHARED, 0) > 0) return;
     if (needs_shared_key_ || (encoding_ && encoding_->on_spine()) || source_.state() != SourceState::kLive)
       return;
     const FrameHeader& spine = cache_.spine().back()->header();
@@ -222,6 +216,7 @@ class Encoder::Core {
                       .count = static_cast<std::uint32_t>(tally.cited.size())});
     children_.record_citations(tally);
     planner_.pin(common);
+    newest_common_ = common;
   }
 
   Source& source_;
@@ -234,6 +229,7 @@ class Encoder::Core {
   ReferencePlanner planner_;
   KeyLimiter limiter_;
   TokenBucket byte_budget_;
+  FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key
   double anchor_debt_ = 0;
   bool needs_shared_key_ = true;
   bool holdings_changed_ = false;

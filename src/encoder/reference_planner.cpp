@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/knob.h"
-
 namespace holdfast {
 namespace {
 
@@ -48,7 +46,7 @@ Plan ReferencePlanner::plan(const Capture& capture, bool anchor_wanted) {
 // Each frame whose reference is older than a large change pays for it again, so such a change goes as near
 // the spine as it can.
 std::size_t ReferencePlanner::level_for(const Capture& capture) {
-  const bool is_large = std::exchange(large_change_, false) && KNOB(PROMOTE, 1) > 0;
+  const bool is_large = std::exchange(large_change_, false);
   if (is_large && spare_steps_ >= 1) return 0;
   for (std::size_t level = 0; level < strides_.size(); ++level) {
     if (raw(capture.id) - raw(newest_[level].id) >= strides_[level] || (is_large && level == 1)) return level;
@@ -62,8 +60,7 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
   std::size_t bypassed = 0;
   for (std::size_t at = 1; at < spine_.size(); ++at) bypassed += spine_[at].bytes;
   const bool is_anchor =
-      can_anchor(capture.id) &&
-      bypassed <= (anchor_wanted ? KNOB(ANCHORMAX, kLargestAnchorBytes) : KNOB(FREEANCHOR, kFreeAnchorBytes));
+      can_anchor(capture.id) && bypassed <= (anchor_wanted ? kLargestAnchorBytes : kFreeAnchorBytes);
   if (is_anchor) {
     spine_.resize(1);  // the candidates that it bypasses must never become common
     newest_anchor_ = capture.id;
@@ -88,7 +85,7 @@ Plan ReferencePlanner::plan_inner(const Capture& capture, std::size_t level) {
   const Reference& usual = newest_[is_leaf ? level - 1 : level];
   // On a nearly still screen a reference nearer the spine costs nothing, and more viewers have confirmed it.
   const Reference reference = *std::find_if(newest_.begin(), newest_.end(), [&](const Reference& each) {
-    return usual.change_before - each.change_before <= KNOB(FREEINNER, kFreeInnerBytes);
+    return usual.change_before - each.change_before <= kFreeInnerBytes;
   });
   const auto slot = static_cast<std::uint8_t>(is_leaf ? kNoSlot : kSpineSlots + level - 1);
   if (!is_leaf) {

@@ -32,7 +32,6 @@ class ReferencePlanner {
   [[nodiscard]] std::vector<FrameId> candidates() const;
   void pin(FrameId common);
 
-  [[nodiscard]] FrameId pinned() const { return pinned_; }
   [[nodiscard]] std::uint64_t period() const { return strides_.front(); }
   [[nodiscard]] std::uint32_t references_kept() const;
 

@@ -6,6 +6,8 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kSeatSilence = 10s;
+// A lost goodbye must not hold a restart up.
+constexpr Duration kDrainingSeatSilence = 2s;
 constexpr Duration kStandbySilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
 constexpr double kMessagesPerSecond = 500;
@@ -153,9 +155,10 @@ Instant Audience::deadline() const {
 
 void Audience::drop_silent(Instant now) {
   next_sweep_at_ = now + 500ms;
+  const Duration seat_silence = hall_.draining ? kDrainingSeatSilence : kSeatSilence;
   std::vector<ConnectionId> silent;
   for (const auto& [id, connection] : connections_) {
-    if (now - connection.heard_at > (connection.seat ? kSeatSilence : kStandbySilence)) silent.push_back(id);
+    if (now - connection.heard_at > (connection.seat ? seat_silence : kStandbySilence)) silent.push_back(id);
   }
   std::sort(silent.begin(), silent.end());
   for (const ConnectionId id : silent) drop(now, connections_.at(id), VisitEnd::kSilent);

@@ -1,7 +1,5 @@
 #include "relay/feed.h"
 
-#include "base/knob.h"
-
 namespace holdfast {
 namespace {
 
@@ -50,14 +48,12 @@ void Feed::set_keyed(bool keyed) {
 void Feed::finish_key(const View& view) {
   const Transfer* transfer = view.sender.find(key_->tag());
   const bool is_current = key_->header().epoch == view.stream.cache.epoch();
-  if (transfer != nullptr && transfer->is_delivered()) {
-    keyed_ = keyed_ || (is_current && view.gate.report().keys_verified != keys_verified_before_);
-    key_ = nullptr;
-  } else if (transfer == nullptr || !is_current || (keyed_ && view.position >= key_->header().id)) {
-    key_ = nullptr;
-  } else if (view.now - view.sender.reached_at() > kKeyRetry) {
-    key_ = nullptr;  // it will be stale by the time that the viewer is back
-  }
+  const bool is_delivered = transfer != nullptr && transfer->is_delivered();
+  if (is_delivered && is_current && view.gate.report().keys_verified != keys_verified_before_) keyed_ = true;
+  const bool is_needless = keyed_ && view.position >= key_->header().id;
+  // It would be stale by the time that the viewer is back.
+  const bool is_abandoned = view.now - view.sender.reached_at() > kKeyRetry;
+  if (transfer == nullptr || is_delivered || !is_current || is_needless || is_abandoned) key_ = nullptr;
 }
 
 void Feed::cancel_useless(const View& view) {
@@ -116,7 +112,7 @@ void Feed::consider_key(const View& view, bool spine_continues) {
   too_slow_ = cost >= 1 && behind > 1500ms;
   // An anchor saves round trips, not bytes.
   wants_anchor_ = answers && behind > 2 * view.stream.bulletin.spine_period &&
-                  path.round_trip() > KNOB(ANCHORCOST, 0.3) * view.stream.bulletin.spine_period &&
+                  path.round_trip() > 0.3 * view.stream.bulletin.spine_period &&
                   path.round_trip() < 2 * path.least_round_trip();
   const Duration since_last = view.now - key_started_at_;
   // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
@@ -169,7 +165,7 @@ Duration Feed::key_age(const View& view) {
 }
 
 Duration Feed::inner_life(const View& view) {
-  return from_seconds(KNOB(INNERLIFE, 0.3)) + 2 * view.sender.path().least_round_trip();
+  return 300ms + 2 * view.sender.path().least_round_trip();
 }
 
 // The rest of a step hangs on the heads of its groups, so they are of use until the next step is confirmed.

@@ -2,7 +2,6 @@
 
 #include <tuple>
 
-#include "base/knob.h"
 #include "repair/feedback_timer.h"
 
 namespace holdfast {
@@ -15,9 +14,7 @@ constexpr Duration kOffersInterval = 4s;
 constexpr Duration kKeepAlive = 60ms;
 
 LinkProfile viewer_link(Carrier carrier, Duration round_trip) {
-  return {.rate = {.floor = 0.1e6 / 8,
-                   .initial = KNOB(RATE0, 20) * 1e6 / 8,
-                   .ceiling = KNOB(RATEMAX, 64) * 1e6 / 8},
+  return {.rate = {.floor = 0.1e6 / 8, .initial = 20 * 1e6 / 8, .ceiling = 64 * 1e6 / 8},
           .round_trip = std::clamp<Duration>(round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
           .reliable = carrier == Carrier::kWebSocket};

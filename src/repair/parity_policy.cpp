@@ -2,23 +2,16 @@
 
 #include <cmath>
 
-#include "base/knob.h"
-
 namespace holdfast {
 
 double tolerable_failure(const FrameHeader& frame, const Path& path, Stakes stakes) {
   // A resend costs one round trip, and a short one hides in the playout delay.
   const double shortness = 120e-3 / std::clamp(to_seconds(path.round_trip()), 1e-3, 250e-3);
-  double failure = KNOB(FAIL, 0.002) * std::pow(shortness, KNOB(FAILPOW, 3));
-  if (is_key(frame.kind)) {
-    failure *= KNOB(FAILKEY, 5);
-  } else if (frame.is_leaf()) {
-    failure *= KNOB(FAILLEAF, 25);
-  } else if (!frame.on_spine()) {
-    failure *= KNOB(FAILINNER, 5);
-  }
-  if (stakes == Stakes::kReplay) return failure * KNOB(FAILREPLAY, 0.05);
-  return stakes == Stakes::kTopUp ? std::min(failure * KNOB(FAILTOPK, 0.25), KNOB(FAILTOP, 0.05)) : failure;
+  // Leaves cost only themselves when lost, and a key's delay is a wait, not a freeze.
+  const double on_far_link = frame.is_leaf() ? 0.05 : frame.on_spine() && !is_key(frame.kind) ? 0.002 : 0.01;
+  const double failure = on_far_link * shortness * shortness * shortness;
+  if (stakes == Stakes::kReplay) return failure / 20;
+  return stakes == Stakes::kTopUp ? std::min(failure / 4, 0.05) : failure;
 }
 
 std::size_t pieces_to_send(std::size_t needed, double loss, double failure) {

@@ -2,14 +2,14 @@
 
 #include <utility>
 
-#include "base/knob.h"
-
 namespace holdfast {
 namespace {
 
 constexpr Duration kInterval = 40ms;
 constexpr Duration kShortQueue = 15ms;
 constexpr Duration kLongQueue = 30ms;
+constexpr Duration kQueueStep = 20ms;
+constexpr double kMostRandomLoss = 0.1;
 constexpr Duration kDrainTime = 300ms;
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
@@ -37,7 +37,7 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   interval_.arrived_bytes += static_cast<double>(delivery.arrived_bytes);
   interval_.lost_bytes += static_cast<double>(delivery.lost_bytes);
   const Duration arriving = delivery.newest_arrived_at - interval_.arrived_from;
-  const bool has_few_packets = interval_.arrived_bytes < KNOB(FEW, 2) * kPacketBytes;
+  const bool has_few_packets = interval_.arrived_bytes < 2 * kPacketBytes;
   if (arriving < (has_few_packets ? 4 * kInterval : kInterval)) return;
 
   // Packets sent before the last cut say nothing about the present rate.
@@ -68,21 +68,20 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
 bool RateController::queue_grows(const Measure& measure) {
   standing_queue_ = std::min(standing_queue_, measure.queue);
   if (measure.queue <=
-      std::max<Duration>(kLongQueue,
-                         standing_queue_ + std::max(from_seconds(KNOB(STEP, 0.02)), standing_queue_ / 2))) {
+      std::max<Duration>(kLongQueue, standing_queue_ + std::max(kQueueStep, standing_queue_ / 2))) {
     queue_evidence_ = 0;
     return false;
   }
   const bool is_pushing = measure.in_full_use || measure.carried < 0.85 * measure.offered;
-  const bool still_rises = measure.queue > previous_queue_ + from_seconds(KNOB(RISE, 0.001));
-  queue_evidence_ += is_pushing && still_rises ? 3 : static_cast<int>(KNOB(MID, 1));
+  const bool still_rises = measure.queue > previous_queue_ + 1ms;
+  queue_evidence_ += is_pushing && still_rises ? 3 : 1;
   return queue_evidence_ >= 6;
 }
 
 bool RateController::loses_too_much(const Measure& measure) {
   const double total = interval_.arrived_bytes + interval_.lost_bytes;
   // A policer shows no queue. A radio's burst of loss is as heavy, but lasts three intervals at most.
-  lossy_intervals_ = interval_.lost_bytes > KNOB(HEAVY, 0.3) * total ? lossy_intervals_ + 1 : 0;
+  lossy_intervals_ = interval_.lost_bytes > 0.3 * total ? lossy_intervals_ + 1 : 0;
   if (measure.queue < kShortQueue) {
     calm_loss_ += (std::min(interval_.lost_bytes / total, 0.2) - calm_loss_) *
                   std::min(0.1, total / (300 * kPacketBytes));
@@ -91,17 +90,16 @@ bool RateController::loses_too_much(const Measure& measure) {
     excess_lost_bytes_ = std::max(0.0, excess_lost_bytes_ + interval_.lost_bytes - 1.5 * calm_loss_ * total);
   }
   lasting_loss_ += (std::min(interval_.lost_bytes / total, 0.4) - lasting_loss_) *
-                   std::min(0.04, total / (KNOB(LASTPK, 200) * kPacketBytes));
-  return lossy_intervals_ >= KNOB(LOSSY, 6) ||
-         lasting_loss_ > (measure.in_full_use ? KNOB(LASTING, 0.125) : KNOB(LASTING2, 0.15)) ||
+                   std::min(0.04, total / (200 * kPacketBytes));
+  return lossy_intervals_ >= 6 || lasting_loss_ > (measure.in_full_use ? 0.125 : 0.15) ||
          excess_lost_bytes_ > 1.5 * kPacketBytes;
 }
 
 // It first goes lower still, for long enough to empty the queue if the queue is its own.
 void RateController::cut(Instant now, const Measure& measure) {
   const bool is_overloaded = measure.carried < 0.6 * measure.offered && now - cut_at_ < 1s;
-  const double least = (is_overloaded ? 0.5 : measure.in_full_use ? KNOB(LEAST, 0.7) : 0.5) * rate_;
-  resume_rate_ = std::max(limits_.floor, std::clamp(0.9 * measure.carried, least, KNOB(CUT, 0.85) * rate_));
+  const double least = (measure.in_full_use && !is_overloaded ? 0.7 : 0.5) * rate_;
+  resume_rate_ = std::max(limits_.floor, std::clamp(0.9 * measure.carried, least, 0.85 * rate_));
   const bool is_under_limit = resume_rate_ <= measure.carried;
   const double depth = is_under_limit ? std::min(0.5, to_seconds(measure.queue) / to_seconds(kDrainTime)) : 0;
   rate_ = std::max(limits_.floor, resume_rate_ * (1 - depth));
@@ -116,14 +114,14 @@ void RateController::cut(Instant now, const Measure& measure) {
   queue_evidence_ = std::min(queue_evidence_, 3);
   lossy_intervals_ = std::min(lossy_intervals_, 3);
   excess_lost_bytes_ = 0;
-  lasting_loss_ = std::min(lasting_loss_, KNOB(RESET, 0.11));
+  lasting_loss_ = std::min(lasting_loss_, 0.11);
 }
 
 // A link that has grown again shows it at once, in how quickly a piece crosses it. A shared radio or a
 // policer looks the same, so each leap that ends in a cut doubles the wait for the next.
 void RateController::leap(Instant now) {
   const double target = std::min(limits_.initial, 0.8 * interval_.least_capacity);
-  if (target < 1.5 * rate_ || now < next_leap_at_ || lasting_loss_ >= KNOB(CALML, 0.1)) return;
+  if (target < 1.5 * rate_ || now < next_leap_at_ || lasting_loss_ >= kMostRandomLoss) return;
   rate_ = std::min(target, 4 * rate_);
   leapt_at_ = now;
 }
@@ -134,15 +132,15 @@ void RateController::raise(Instant now, const Measure& measure) {
   if (!is_calm && now - cut_at_ < kDrainTime + 2 * measure.queue) return;
   rate_ = std::max(rate_, std::exchange(resume_rate_, 0));
 
-  if (is_calm && now - cut_at_ > 1s && lasting_loss_ < KNOB(CALML, 0.1)) {
+  if (is_calm && now - cut_at_ > 1s && lasting_loss_ < kMostRandomLoss) {
     if (measure.offered > 0.85 * rate_) {
       rate_ = std::min(limits_.ceiling, rate_ * 1.25);
     } else if (rate_ < limits_.initial) {
-      rate_ *= 1 + KNOB(IDLEUP, 1.5) * to_seconds(measure.length);
+      rate_ *= 1 + 1.5 * to_seconds(measure.length);
     }
   } else if (measure.in_full_use) {
-    rate_ = std::min(limits_.ceiling, rate_ + to_seconds(measure.length) *
-                                                  std::min(0.9 * rate_, KNOB(AI, 100000) + 0.12 * rate_));
+    rate_ = std::min(limits_.ceiling,
+                     rate_ + to_seconds(measure.length) * std::min(0.9 * rate_, 100000 + 0.12 * rate_));
   }
 }
 

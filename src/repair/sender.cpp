@@ -1,7 +1,5 @@
 #include "repair/sender.h"
 
-#include "base/knob.h"
-
 namespace holdfast {
 namespace {
 
@@ -124,7 +122,7 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
 // The receiver says how long it has heard nothing. What left that soon after the newest arrival is lost,
 // which shows a lost tail without waiting for a timeout.
 void Sender::mark_lost_tail(const wire::Arrivals& arrivals) {
-  const Duration spacing = from_seconds(KNOB(TAILMS, 2) * 1e-3 + 2 * kPacketBytes / rate_.pace());
+  const Duration spacing = 2ms + from_seconds(2 * kPacketBytes / rate_.pace());
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at < next_sequence(); ++at) {
     Sent& sent = log_[at - first_logged_];
     const Duration behind = sent.at - reached_at_;

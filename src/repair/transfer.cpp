@@ -1,7 +1,5 @@
 #include "repair/transfer.h"
 
-#include "base/knob.h"
-
 namespace holdfast {
 
 Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes)
@@ -59,8 +57,7 @@ void Transfer::top_up(const Path& path) {
     if (block.in_flight + block.owed >= block.missing) continue;
     const double failure = tolerable_failure(frame_->header(), path, Stakes::kTopUp);
     // A spine frame that has met a burst of loss twice is probably still in it.
-    const bool is_in_burst = KNOB(BURST, 1) > 0 && frame_->header().on_spine() &&
-                             !is_key(frame_->header().kind) && (is_repairing() || KNOB(BURST, 1) > 1);
+    const bool is_in_burst = frame_->header().on_spine() && !is_key(frame_->header().kind) && is_repairing();
     const double seen = static_cast<double>(lost_) / static_cast<double>(sent_);
     const double loss = is_in_burst ? std::clamp(seen, path.loss(), 0.4) : path.loss();
     owe(block, pieces_to_send(block.missing, loss, failure) - block.in_flight);

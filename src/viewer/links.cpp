@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/knob.h"
-
 namespace holdfast {
 namespace {
 
@@ -193,7 +191,9 @@ void Links::choose_between_seats(Instant now) {
   }
   // Only once another relay has answered is it known that the silence is not this viewer's own link.
   if (stand_in_ != nullptr) {
-    if (!silent || reached(now, stand_in_->phase_began_at + kPatience)) close(*own_);
+    // A member leaves a draining relay only once it counts at the next.
+    const bool is_early = own_->notice.draining && own_->notice.member && !stand_in_->notice.member;
+    if ((!silent && !is_early) || reached(now, stand_in_->phase_began_at + kPatience)) close(*own_);
   } else if (refusal_ && !own_->notice.draining && (!silent || reached(now, refused_at_ + kPatience))) {
     close(*own_);
     hold_refusal();
@@ -267,7 +267,7 @@ void Links::dial_next(Instant now) {
   const Duration longest = own_answers && !own_->notice.draining ? 4000ms
                            : now - search_->began_at < kGiveUp   ? 450ms
                                                                  : 1000ms;
-  const Duration wait = from_seconds(KNOB(RACE, 0.15)) * (1 << std::min(search_->dials++ / 2, 5U));
+  const Duration wait = kFirstRace * (1 << std::min(search_->dials++ / 2, 5U));
   search_->next_dial_at = now + std::min(wait, longest);
   reached(now, search_->next_dial_at);
   if (!search_->last_contact.empty()) dial(now, search_->last_contact, carrier_);

@@ -1,13 +1,13 @@
 #include "viewer/playout.h"
 
-#include "base/knob.h"
-
 namespace holdfast {
 namespace {
 
 constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
 constexpr std::size_t kMaxOverdue = 3;       // frames shown in quick succession; earlier ones are passed over
 constexpr Duration kReplayInterval = 165ms;  // not a fast-forward, and slow enough to keep a frame in hand
+constexpr Duration kOverdue = 50ms;
+constexpr Duration kStretch = 130ms;
 constexpr Duration kFreeze = 250ms;
 constexpr Duration kSoundMargin = 40ms;  // for the two repeats of a lost packet
 constexpr std::size_t kMaxQueued = 160;
@@ -177,14 +177,11 @@ Instant Playout::next_display_at(Instant now) const {
   // An old picture is worth showing only on the way to a live one.
   if (front.epoch != clock_epoch_ || (source_lost_ && late > delay_.limit())) return kNever;
   const bool is_replay = lateness(now, queue_.back().frame.header()) > delay_.limit() + delay_.value();
-  // When the next frames are overdue, the last ones in hand are spread over the gap that is coming.
-  const bool runs_dry =
-      queue_.size() <= KNOB(DRY, 1) &&
-      lateness(now, queue_.back().frame.header()) + std::max(delay_.value() - late, Duration{}) >
-          delay_.usual_limit() + from_seconds(KNOB(DRYMS, 50) / 1000);
-  const Duration spacing = is_replay  ? kReplayInterval
-                           : runs_dry ? from_seconds(KNOB(STRETCH, 130) / 1000)
-                                      : kRefreshInterval;
+  // When the next frames are overdue, the last one in hand is shown in the middle of the gap that is coming.
+  const bool runs_dry = queue_.size() == 1 && lateness(now, queue_.back().frame.header()) +
+                                                      std::max(delay_.value() - late, Duration{}) >
+                                                  delay_.usual_limit() + kOverdue;
+  const Duration spacing = is_replay ? kReplayInterval : runs_dry ? kStretch : kRefreshInterval;
   return std::max(now + (delay_.value() - late), displayed_at_ + spacing);
 }
 

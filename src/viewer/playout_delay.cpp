@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace holdfast {
 namespace {
 
+constexpr double kPercentile = 0.95;
 constexpr Duration kCatchUpTail = 600ms;
 // The point moves in small steps, so that no step is a freeze.
 constexpr Duration kRisePerFrame = 15ms;
@@ -20,7 +19,7 @@ Duration PlayoutDelay::limit() const {
 
 void PlayoutDelay::expect_loss(double loss) {
   if (count_ > 0) return;
-  delay_ = std::min(limit(), round_trip_ + from_seconds(KNOB(PRIOR, 1.5) * std::min(loss, 0.06)));
+  delay_ = std::min(limit(), round_trip_ + from_seconds(1.5 * std::min(loss, 0.06)));
   for (int copies = 0; copies < 6; ++copies) add(delay_);
 }
 
@@ -39,7 +38,7 @@ void PlayoutDelay::add(Duration sample) {
   if (count_ < 32 || count_ % 8 == 0) {
     auto sorted = samples_us_;
     const auto size = static_cast<std::ptrdiff_t>(std::min(count_, sorted.size()));
-    const auto rank = static_cast<std::ptrdiff_t>(KNOB(PCT, 0.95) * static_cast<double>(size));
+    const auto rank = static_cast<std::ptrdiff_t>(kPercentile * static_cast<double>(size));
     std::nth_element(sorted.begin(), sorted.begin() + rank, sorted.begin() + size);
     target_ = Duration{*(sorted.begin() + rank)};
     std::nth_element(sorted.begin(), sorted.begin() + rank / 2, sorted.begin() + rank);

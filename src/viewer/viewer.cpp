@@ -1,6 +1,5 @@
 #include "viewer/viewer.h"
 
-#include "base/knob.h"
 #include "repair/assembler.h"
 #include "viewer/links.h"
 
@@ -18,10 +17,9 @@ constexpr Duration kStalePicture = 1s;
 // longer the relay has not answered, the less often it is told, at a pace that lasts for 1.4 s.
 Instant feedback_due(const Link& link) {
   const Duration overdue = link.told_at - link.answer_due_at();
-  if (overdue < from_seconds(KNOB(OVERDUE, 0.08))) return link.feedback.due();
-  return link.told_at + (overdue > 1500ms ? 300ms
-                                          : std::min<Duration>((overdue + link.notice.round_trip) / 4,
-                                                               from_seconds(KNOB(SLOWFB, 0.15))));
+  if (overdue < 80ms) return link.feedback.due();
+  return link.told_at +
+         (overdue > 1500ms ? 300ms : std::min<Duration>((overdue + link.notice.round_trip) / 4, 150ms));
 }
 
 void note_packet(Instant now, Link& link, wire::Echo echo) {
@@ -176,8 +174,7 @@ class Viewer::Core {
       link.feedback.request(now);
       if (others_wait && link.carrier == Carrier::kWebTransport) {
         const bool is_new = link.arrivals.newest() < 1000;
-        link.repeats =
-            is_new || link.arrivals.loss() > KNOB(REPLOSS, 0.015) ? static_cast<int>(KNOB(REPEATS, 2)) : 0;
+        link.repeats = is_new || link.arrivals.loss() > 0.015 ? 2 : 0;
         link.repeat_wait = 4ms;
       }
     }
