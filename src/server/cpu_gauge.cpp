@@ -13,6 +13,8 @@ constexpr double kHandshakeCost = 800e-6;
 
 // The rest is for slide flips, key frames and handshakes.
 constexpr double kTargetBusy = 0.9;
+// So far past the target, viewers get more delay and longer gaps at slide flips, but the promises hold.
+constexpr double kTrustedStretch = 1.5;
 // Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
 constexpr double kFewestSeats = 16;
 // A loop with time to spare spends up to this share of it on wake-ups, which larger batches save.
@@ -62,6 +64,10 @@ std::uint32_t CpuGauge::seats() const {
   if (last_.stream_cap_mbps > 0) planned = std::min(planned, last_.stream_cap_mbps * kBytesPerMegabit);
   const double cost = costs_.cautious_cost({1, planned * kSentPerStreamByte, 0});
   return static_cast<std::uint32_t>(std::clamp(kTargetBusy / cost, kFewestSeats, 1e6));
+}
+
+std::uint32_t CpuGauge::allow(std::optional<std::uint32_t> max_viewers) const {
+  return max_viewers && *max_viewers <= kTrustedStretch * seats() ? *max_viewers : seats();
 }
 
 }  // namespace holdfast

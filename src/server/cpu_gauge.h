@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "server/cost_model.h"
@@ -29,6 +30,8 @@ class CpuGauge {
   void add(const CpuSample& sample);
 
   [[nodiscard]] std::uint32_t seats() const;
+  // The same, except that an operator's own limit is trusted if it is not far higher.
+  [[nodiscard]] std::uint32_t allow(std::optional<std::uint32_t> max_viewers) const;
   // The share of time that the thread has lately spent working or waiting for a core.
   [[nodiscard]] double busy() const { return busy_; }
 

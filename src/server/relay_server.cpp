@@ -34,6 +34,7 @@ HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening
 RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
     : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
+      max_viewers_(settings.max_viewers),
       reread_(std::move(reread)),
       basics_(settings.server, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.clock().wall()),
@@ -185,7 +186,7 @@ void RelayServer::measure_cpu(const RelayStatus& status) {
                          .viewers = status.own.members + status.own.guests,
                          .stream_cap_mbps = status.stream_cap_mbps};
   gauge_.add(sample);
-  relay_->set_cpu_seats(gauge_.seats());
+  relay_->set_cpu_seats(gauge_.allow(max_viewers_));
   log_event(LogLevel::kDebug, "cpu",
             {{"seats", gauge_.seats()},
              {"viewers", sample.viewers},

@@ -56,6 +56,7 @@ class RelayServer final : private RelayHost {
 
   RelayId id_;
   Duration drain_timeout_;
+  std::optional<std::uint32_t> max_viewers_;
   Reread reread_;
   ServerBasics basics_;
   RelayCertificate certificate_;

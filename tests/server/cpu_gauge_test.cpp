@@ -104,6 +104,15 @@ TEST(CpuGauge, ABusyHttpThreadCountsThoughTheRelaysOwnIsIdle) {
   EXPECT_LE(gauge.seats(), 300);
 }
 
+TEST(CpuGauge, TrustsAnOperatorsLimitOnlyIfItIsWithinReach) {
+  Machine machine{.waiting = 500};
+  machine.run(20s);
+  const std::uint32_t seats = machine.gauge.seats();
+  EXPECT_EQ(machine.gauge.allow(std::nullopt), seats);
+  EXPECT_EQ(machine.gauge.allow(seats * 5 / 4), seats * 5 / 4);
+  EXPECT_EQ(machine.gauge.allow(seats * 2), seats);
+}
+
 TEST(CpuGauge, AFewViewersDoNotMakeTheRelayLookSmall) {
   Machine machine{.waiting = 2};
   machine.run(600s);
