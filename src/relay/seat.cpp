@@ -17,6 +17,7 @@ LinkProfile viewer_link(Carrier carrier, Duration round_trip) {
   return {.rate = {.floor = 0.1e6 / 8, .initial = 20 * 1e6 / 8, .ceiling = 64 * 1e6 / 8},
           .round_trip = std::clamp<Duration>(round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
+          .answers_leaves = false,
           .reliable = carrier == Carrier::kWebSocket};
 }
 

@@ -19,6 +19,7 @@ class Assembler {
   // Gives the frame if this piece completes it and it verifies.
   std::optional<Frame> add(const wire::Piece& piece);
 
+  [[nodiscard]] bool empty() const { return partials_.empty(); }
   [[nodiscard]] std::uint64_t checksum_failures() const { return checksum_failures_; }
 
   template <typename Predicate>

@@ -113,7 +113,7 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
   for (std::uint64_t at = newest_arrived_ + 1; at < next_sequence() && unanswered_since_ == kNever; ++at) {
     const Sent& sent = log_[at - first_logged_];
     const auto is_its = [&](const Transfer& each) {
-      return each.number() == sent.transfer && !each.is_delivered();
+      return each.number() == sent.transfer && awaits_answer(each);
     };
     if (std::any_of(transfers_.begin(), transfers_.end(), is_its)) unanswered_since_ = sent.at;
   }
@@ -174,7 +174,7 @@ void Sender::send(Instant now, PieceSink& sink) {
     for (Transfer& transfer : transfers_) {
       const FrameKind kind = transfer.frame().header().kind;
       const bool is_better = chosen == nullptr || kind == FrameKind::kSpine || kind == FrameKind::kAnchor;
-      if (!transfer.is_delivered() && is_better) chosen = &transfer;
+      if (awaits_answer(transfer) && is_better) chosen = &transfer;
     }
     last_probe_at_ = now;
     if (chosen != nullptr) emit(now, *chosen, 1, sink);
@@ -185,7 +185,7 @@ void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink
   const CutFrame& frame = transfer.frame();
   sink.on_burst(frame, pieces * frame.layout().piece_bytes(), transfer.is_repairing());
   pacer_.spend(now, static_cast<double>(pieces * packet_bytes(transfer)));
-  unanswered_since_ = std::min(unanswered_since_, now);
+  if (awaits_answer(transfer)) unanswered_since_ = std::min(unanswered_since_, now);
   for (std::size_t count = 0; count < pieces; ++count) {
     const PiecePlace place = is_owed(transfer) ? transfer.take_piece() : transfer.take_probe();
     const wire::Piece head{.sequence = log(now, transfer.number(), packet_bytes(transfer), place),
@@ -216,7 +216,7 @@ Instant Sender::burst_due() const {
 // When answers are overdue, useful pieces keep flowing. A long link gets more, so that a frame is whole soon
 // after an outage ends, without the round trip that it would take to learn of the end.
 Instant Sender::probe_due() const {
-  const auto is_open = [](const Transfer& transfer) { return !transfer.is_delivered(); };
+  const auto is_open = [&](const Transfer& transfer) { return awaits_answer(transfer); };
   if (profile_.reliable || unanswered_since_ == kNever ||
       std::none_of(transfers_.begin(), transfers_.end(), is_open)) {
     return kNever;
@@ -228,6 +228,10 @@ Instant Sender::probe_due() const {
       std::max({unanswered_since_ + path_.round_trip() + patience, last_progress_at_ + patience,
                 last_probe_at_ + spacing, pacer_.ready_at(kPacketBytes)});
   return due > reached_at_ + kProbingLimit + path_.round_trip() ? kNever : due;
+}
+
+bool Sender::awaits_answer(const Transfer& transfer) const {
+  return !transfer.is_delivered() && (profile_.answers_leaves || !transfer.frame().header().is_leaf());
 }
 
 Instant Sender::deadline() const {

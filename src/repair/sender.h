@@ -21,9 +21,10 @@ class PieceSink {
 
 struct LinkProfile {
   RateLimits rate;
-  Duration round_trip;      // a guess
-  Duration feedback_delay;  // the longest that the receiver sits on news
-  bool reliable = false;    // the carrier resends by itself
+  Duration round_trip;         // a guess
+  Duration feedback_delay;     // the longest that the receiver sits on news
+  bool answers_leaves = true;  // or else it tells of them with the next frame
+  bool reliable = false;       // the carrier resends by itself
 };
 
 // The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
@@ -73,6 +74,7 @@ class Sender {
   void mark_lost_tail(const wire::Arrivals& arrivals);
   void emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink);
   [[nodiscard]] std::size_t burst_pieces(const Transfer& transfer) const;
+  [[nodiscard]] bool awaits_answer(const Transfer& transfer) const;
   [[nodiscard]] Instant burst_due() const;
   [[nodiscard]] Instant probe_due() const;
   [[nodiscard]] std::uint64_t next_sequence() const { return first_logged_ + log_.size(); }

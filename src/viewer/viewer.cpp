@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration kLongPause = 120ms;
 constexpr std::uint64_t kAbandonedKey = 900;  // captures
-constexpr Duration kIdleFeedback = 45ms;
+constexpr Duration kIdleFeedback = 75ms;
+constexpr Duration kProbeSpacing = 10ms;
 constexpr Duration kOverslept = 200ms;
 constexpr Duration kLongSleep = 3s;
 constexpr Duration kStalePicture = 1s;
@@ -71,7 +72,7 @@ class Viewer::Core {
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
       told_withdrawals_ = playout_.withdrawals();
-      announce(now, true);
+      announce(now);
     }
     links_.poll(now);
     expected_at_ = std::min(playout_.deadline(now), links_.deadline());
@@ -129,7 +130,8 @@ class Viewer::Core {
     const bool is_spare_key_piece = piece.frame == link.finished_key &&
                                     link.arrivals.answered_at() < link.finished_key_at + 2 * wire::kEchoTick;
     if (is_spare_key_piece || !playout_.wants(piece.frame)) {
-      link.feedback.request(now + 25ms);
+      // Parity trails a frame closely. Anything later is a probe, so the last feedback was lost.
+      if (now - link.told_at > kProbeSpacing) link.feedback.request(now + kProbeSpacing);
       return;
     }
 
@@ -147,7 +149,13 @@ class Viewer::Core {
       return is_key(tag.kind) ? is_key(piece.frame.kind) || raw(tag.id) + kAbandonedKey < raw(piece.frame.id)
                               : !playout_.wants(tag);
     });
-    announce(now, !is_leaf);
+    // Nothing waits for a leaf, so it is confirmed with the next frame.
+    if (!is_leaf) {
+      announce(now);
+    } else if (assembler_.empty() && link.repeats == 0) {
+      link.feedback.on_sent();
+      link.feedback.request(std::max(link.told_at + kIdleFeedback, now + kProbeSpacing));
+    }
   }
 
   void record_first_piece(Link& link, const wire::FrameTag& tag) {
@@ -168,15 +176,13 @@ class Viewer::Core {
     }
   }
 
-  // Frames wait at the gate for a confirmation, so on a lossy link one that others depend on is repeated.
-  void announce(Instant now, bool others_wait) {
+  // Frames wait at the gate for a confirmation, so it is repeated where a loss is likely or slow to mend.
+  void announce(Instant now) {
     for (Link& link : links_.all()) {
+      const double stall = link.arrivals.loss() * to_seconds(link.notice.round_trip + 30ms);
       link.feedback.request(now);
-      if (others_wait && link.carrier == Carrier::kWebTransport) {
-        const bool is_new = link.arrivals.newest() < 1000;
-        link.repeats = is_new || link.arrivals.loss() > 0.015 ? 2 : 0;
-        link.repeat_wait = 4ms;
-      }
+      link.repeats = link.carrier != Carrier::kWebTransport || stall < 1.5e-3 ? 0 : stall < 3e-3 ? 1 : 2;
+      link.repeat_wait = 4ms;
     }
   }
 
