@@ -241,7 +241,9 @@ void Watch::find_gaps() {
     const Picture& picture = pictures[index];
     const TimeSpan span{picture.at, index + 1 < pictures.size() ? pictures[index + 1].at : until};
     const std::vector<const Block*> touched = touching(span, &picture);
-    gaps.push_back({span, blocked.outside(span), return_start(touched, span), !touched.empty()});
+    // Nothing was owed before it asked.
+    const TrueTime returns_from = std::max(return_start(touched, span), picture.asked);
+    gaps.push_back({span, blocked.outside(span), returns_from, !touched.empty()});
   }
 }
 

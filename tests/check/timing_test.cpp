@@ -136,6 +136,15 @@ TEST_F(Timing, AJoinersStalePictureIsExcusedOnlyByTheEncoder) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Timing, ARefusalAnswersABlockForGood) {
+  fault(kPause, FaultTarget::kEncoder, 0, 5100ms, 6500ms);
+  refuse(7s);
+  add(kViewers, 15s, {.kind = kAsked, .viewer = kAnn});
+  erase(is(kDisplayed, kAnn, 152, 454));
+  edit(is(kDisplayed, kAnn, 151), [](Line& line) { line.at = 15100ms; });
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
   make_join_key(193);
   send_join_key(kRelay0, 193);
