@@ -88,6 +88,8 @@ class HttpServer::Core {
 
   [[nodiscard]] std::uint16_t port() const { return config_.listen.port; }
 
+  [[nodiscard]] bool has_bbr() const { return has_bbr_; }
+
   [[nodiscard]] Duration cpu_time() const {
     timespec used{};
     clock_gettime(cpu_clock_, &used);
@@ -120,11 +122,10 @@ class HttpServer::Core {
     const tcp::endpoint endpoint = to_endpoint(config_.listen);
     acceptor_.open(endpoint.protocol());
     acceptor_.set_option(tcp::acceptor::reuse_address(true));
-    // Connections inherit these three. Without BBR, which a kernel may lack, TCP takes all loss for
-    // congestion.
+    // Connections inherit these three.
     acceptor_.set_option(tcp::no_delay(true));
     setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentLowWaterBytes, sizeof(int));
-    setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3);
+    has_bbr_ = setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) == 0;
     Link::Error error;
     if (acceptor_.bind(endpoint, error) || acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
       throw std::system_error(error.value(), std::generic_category(),
@@ -185,6 +186,7 @@ class HttpServer::Core {
   }
 
   HttpServerConfig config_;
+  bool has_bbr_ = false;
   Batch batch_;  // the sending thread's
   std::atomic<std::size_t> handed_over_bytes_ = 0;
 
@@ -205,6 +207,10 @@ HttpServer::~HttpServer() = default;
 
 std::uint16_t HttpServer::port() const {
   return core_->port();
+}
+
+bool HttpServer::has_bbr() const {
+  return core_->has_bbr();
 }
 
 Duration HttpServer::cpu_time() const {

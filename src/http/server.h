@@ -43,6 +43,8 @@ class HttpServer {
   ~HttpServer();
 
   [[nodiscard]] std::uint16_t port() const;
+  // Whether the kernel granted it. Without it, TCP takes all loss for congestion.
+  [[nodiscard]] bool has_bbr() const;
   // What its thread has used so far.
   [[nodiscard]] Duration cpu_time() const;
   // Reads the PEM files again, for new connections. If they are bad it throws, and keeps the old ones.

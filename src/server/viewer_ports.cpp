@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "server/log.h"
 #include "server/server_basics.h"
 
 namespace holdfast {
@@ -32,6 +33,11 @@ ViewerPorts::ViewerPorts(EventLoop& loop, const DriftingClock& clock, const Rela
                          const Certificate& certificate, Entrance& entrance, std::optional<Relay>& relay)
     : loop_(loop), clock_(clock), entrance_(entrance), relay_(relay) {
   listen(settings, certificate);
+  if (!http_->has_bbr()) {
+    log_event(LogLevel::kWarn, "no BBR",
+              {{"effect", "WebSocket viewers on lossy links will fall behind"},
+               {"cure", "load tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control"}});
+  }
 }
 
 void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certificate) {
