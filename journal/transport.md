@@ -2,7 +2,7 @@
 
 A browser has to get 30 frames a second over a link that loses up to 8% of its packets, with the relay in
 charge of what is sent again and when. The result is WebTransport datagrams. ngtcp2 and GnuTLS do the server's
-handshake, and every packet after that is written by about 600 lines of our own. The simulated viewers run on
+handshake, and every packet after that is written by about 700 lines of our own. The simulated viewers run on
 ngtcp2 from end to end.
 
 ## Which protocol
