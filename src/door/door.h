@@ -10,7 +10,7 @@ namespace holdfast {
 class LaneThread;
 
 // A relay's WebTransport listener on one UDP port. It and its listener belong to the loop's thread, whose
-// rounds it spaces a millisecond apart. The loop's turn must end with flush(), after whatever sends:
+// rounds it spaces 1 to 2 ms apart. The loop's turn must end with flush(), after whatever sends:
 //
 //   loop.run([&](Instant now) {
 //     const Instant due = relay.poll(now);

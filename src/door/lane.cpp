@@ -1,5 +1,6 @@
 #include "door/lane.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "net/clock.h"
@@ -7,14 +8,16 @@
 namespace holdfast {
 namespace {
 
-constexpr Duration kRoundSpacing = 1ms;
+// Longer rounds make larger batches, which matters only once there are many viewers.
+constexpr Duration round_spacing(std::uint32_t sessions) {
+  return std::clamp<Duration>(sessions * 3us, 1ms, 2ms);
+}
 
 }  // namespace
 
 Lane::Lane(EventLoop& loop, UdpSocket socket, const Certificate& certificate, SessionListener& listener,
            const WebTransportLimits& limits)
     : loop_(loop), socket_(std::move(socket)), server_(limits, certificate, *this, listener) {
-  loop_.set_round_spacing(kRoundSpacing);
   loop_.watch(socket_.descriptor(), [this] {
     now_ = monotonic_now();
     socket_.receive([this](const Address& from, ByteView packet) { server_.on_packet(now_, from, packet); });
@@ -39,6 +42,7 @@ Instant Lane::flush(Instant now) {
   const Instant due = server_.poll(now);
   socket_.flush();
   now_ = kLongAgo;
+  loop_.set_round_spacing(round_spacing(sessions));
   return server_.counters().sessions == sessions ? due : now;
 }
 

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::uint32_t kByteValues = 256;
 // The relay's own work, where that of all the lanes together is kByteValues.
-constexpr std::uint32_t kRelayWork = 64;
+constexpr std::uint32_t kRelayWork = 110;
 constexpr std::uint32_t kIdInShortHeader = 1;
 constexpr std::uint32_t kIdInLongHeader = 6;
 

@@ -9,8 +9,8 @@
 namespace holdfast::quic {
 namespace {
 
-// So many may start at once, which delays the viewers' packets by a millisecond or two.
-constexpr int kBurst = 8;
+// So many may start at once, which delays the viewers' packets by about 2 ms.
+constexpr int kBurst = 4;
 constexpr std::size_t kPacketsPerHello = 2;
 // By then its client has sent it again, and again.
 constexpr Duration kLongestWait = 2s;
