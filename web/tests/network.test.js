@@ -1,9 +1,12 @@
 // Networks and browsers that break WebTransport.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { launch, Tab } from "./rig/browser.js";
 import { assertFaithful, longestGapMs, scopedTest } from "./rig/checks.js";
 import { cleanLink, lossyLink, startFleet } from "./rig/fleet.js";
-import { sleep } from "./rig/processes.js";
+import { makeFolder, sleep } from "./rig/processes.js";
 
 function keepSessions() {
   self.sessions = [];
@@ -112,3 +115,31 @@ scopedTest("viewers stay, rejoin and join while a pinned certificate rotates", a
   assert.equal((await early.watch()).carrier, "WebTransport");
   assert.equal((await (await Tab.open(browser, fleet.url)).watch()).carrier, "WebTransport");
 });
+
+scopedTest(
+  "with certificate files the page is on HTTPS, and both transports work with no pin",
+  async (scope) => {
+    const [chain, key] = ["chain", "key"].map((name) => `${makeFolder(scope)}/${name}.pem`);
+    const request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=relay -addext subjectAltName=IP:127.0.0.1";
+    execFileSync("openssl", [...request.split(" "), "-out", chain, "-keyout", key], { stdio: "ignore" });
+    const publicKey = new X509Certificate(readFileSync(chain)).publicKey.export({
+      type: "spki",
+      format: "der",
+    });
+    const trusted = createHash("sha256").update(publicKey).digest("base64");
+    // These stand in for a public authority's signature, for this one key.
+    const args = [`--ignore-certificate-errors-spki-list=${trusted}`, "--webtransport-developer-mode"];
+
+    const fleet = await startFleet(scope, {
+      link: cleanLink,
+      relayArgs: ["--certificate", chain, "--private-key", key],
+    });
+    const tab = await Tab.open(
+      await launch(scope, "chromium", { args }),
+      fleet.url.replace("http:", "https:"),
+    );
+    assert.equal((await tab.watch()).carrier, "WebTransport");
+    fleet.links("udp off");
+    await assertStaysOnWebSocket(fleet, tab);
+  },
+);

@@ -5,13 +5,12 @@ import { cleanLink, startFleet } from "./rig/fleet.js";
 import { clapOffsets, makeClapper, percentile, watchClaps } from "./rig/media.js";
 import { sleep } from "./rig/processes.js";
 
-async function listen(scope, inWorker) {
+async function listen(scope, { inWorker, inPage = [] } = {}) {
   const encoderArgs = ["--input", await makeClapper(scope, 120)];
   const fleet = await startFleet(scope, { link: cleanLink, encoderArgs });
   const browser = await launch(scope);
-  const tab = await Tab.open(browser, fleet.url, { inPage: [watchClaps], inWorker });
+  const tab = await Tab.open(browser, fleet.url, { inPage: [watchClaps, ...inPage], inWorker });
   await tab.watch();
-  await tab.page.click("#stage");
   const claps = () => tab.page.evaluate(() => window.claps);
   async function hear(count) {
     const goal = (await claps()).heard.length + count;
@@ -20,12 +19,44 @@ async function listen(scope, inWorker) {
   return { browser, tab, claps, hear };
 }
 
-scopedTest("sound is within 80 ms of the picture, and M mutes it", async (scope, note) => {
-  const { tab, claps, hear } = await listen(scope);
-  await hear(9);
-  const offsetMs = percentile(clapOffsets(await claps()), 0.5);
-  note(`the sound is ${offsetMs.toFixed(0)} ms after the picture`);
-  assert.ok(Math.abs(offsetMs) <= 80, `the median offset is ${offsetMs} ms`);
+function wearSlowEarphones() {
+  const { getOutputTimestamp } = AudioContext.prototype;
+  AudioContext.prototype.getOutputTimestamp = function () {
+    const { contextTime, performanceTime } = getOutputTimestamp.call(this);
+    return { contextTime, performanceTime: performanceTime + 200 };
+  };
+}
+
+for (const [output, inPage] of Object.entries({
+  "a loudspeaker": [],
+  "earphones 200 ms away": [wearSlowEarphones],
+})) {
+  scopedTest(`sound through ${output} is within 80 ms of the picture`, async (scope, note) => {
+    const { claps, hear } = await listen(scope, { inPage });
+    await hear(9);
+    const offsetMs = percentile(clapOffsets(await claps()), 0.5);
+    note(`the sound is ${offsetMs.toFixed(0)} ms after the picture`);
+    assert.ok(Math.abs(offsetMs) <= 80, `the median offset is ${offsetMs} ms`);
+  });
+}
+
+/** Plays a browser that wants a touch first. Driving a page counts as one, so the real rule is not met here. */
+function wantGesture() {
+  window.AudioContext = class extends AudioContext {
+    constructor(options) {
+      super(options);
+      this.suspend();
+    }
+  };
+}
+
+scopedTest("a page that may not play sound yet offers to, and M mutes it", async (scope) => {
+  const { tab, claps, hear } = await listen(scope, { inPage: [wantGesture] });
+  await tab.page.waitForSelector("#unmute", { visible: true });
+  await tab.screenshot("unmute");
+  await tab.page.click("#unmute");
+  await hear(1);
+  await tab.page.waitForSelector("#unmute", { hidden: true });
 
   await tab.page.keyboard.press("m");
   assert.equal(await tab.page.$eval("#mute", (button) => button.ariaPressed), "true");
@@ -50,11 +81,13 @@ scopedTest("sound goes on in a background tab, which comes back to the live pict
 });
 
 scopedTest("sound goes on while the picture is frozen, and the picture does not look live", async (scope) => {
-  const { tab, claps, hear } = await listen(scope, () => {
-    const { decode } = VideoDecoder.prototype;
-    VideoDecoder.prototype.decode = function (chunk) {
-      if (!self.hung) decode.call(this, chunk);
-    };
+  const { tab, claps, hear } = await listen(scope, {
+    inWorker: () => {
+      const { decode } = VideoDecoder.prototype;
+      VideoDecoder.prototype.decode = function (chunk) {
+        if (!self.hung) decode.call(this, chunk);
+      };
+    },
   });
   await hear(1);
   await tab.inWorker(() => (self.hung = true));

@@ -49,6 +49,7 @@ export class Player {
   /** A state that nothing but a reload ends. */
   private final: PlayerState | undefined;
   private soundUnsupported = false;
+  private held = Promise.resolve();
 
   async run(): Promise<void> {
     if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal)) this.final = "unsupported";
@@ -114,14 +115,24 @@ export class Player {
       return;
     }
     this.tell({ type: "taken", what: message.type });
-    if (message.type === "picture") this.onPicture(message.picture);
+    if (message.type === "picture") this.hold(message.picture);
     else if (message.type === "sound") this.speaker.play(message.sound, this.screen.lagMs);
     else this.onStatus(message.status);
   }
 
-  private onPicture(picture: Picture): void {
+  /** The hold is capped, and so is the core's frame rate, which bounds the pictures that wait here. */
+  private hold(picture: Picture): void {
+    const heldMs = this.speaker.pictureHoldMs();
+    const due = heldMs < 1 ? undefined : sleep(heldMs);
+    this.held = this.held
+      .then(() => due)
+      .then(() => this.onPicture(picture, heldMs))
+      .catch(console.error);
+  }
+
+  private onPicture(picture: Picture, heldMs: number): void {
     const wasFresh = this.screen.isFresh();
-    if (this.screen.paint(picture, this.status)) announce("picture", picture);
+    if (this.screen.paint(picture, heldMs, this.status)) announce("picture", picture);
     picture.image?.close();
     if (!wasFresh) this.render();
   }
@@ -132,8 +143,11 @@ export class Player {
     if (status.seated && recall().reloadedToUpdate) remember({ reloadedToUpdate: false });
     if (status.state === "ended" || status.state === "notStarted") this.screen.clear();
     if (this.situation().state === "outdated") this.update();
-    const { description: picture, lagMs: pictureLagMs } = this.screen;
-    this.statistics.update(status, { picture, pictureLagMs, sound: this.describeSound() });
+    this.statistics.update(status, {
+      picture: this.screen.description,
+      pictureLagMs: this.screen.lagMs + this.speaker.pictureHoldMs(),
+      sound: this.describeSound(),
+    });
     this.render();
     announce("status", status);
   }
@@ -159,9 +173,7 @@ export class Player {
   private describeSound(): string {
     if (this.soundUnsupported) return "not supported here";
     if (!this.speaker.hasSound()) return "none";
-    const { offsetMs } = this.speaker;
-    if (offsetMs === undefined || this.speaker.isMuted()) return "Opus, off";
-    return `Opus, ${Math.abs(offsetMs).toFixed(0)} ms ${offsetMs < 0 ? "early" : "late"}`;
+    return this.speaker.isMuted() || this.speaker.needsGesture() ? "Opus, off" : "Opus";
   }
 
   private situation(): Situation {

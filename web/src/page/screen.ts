@@ -14,21 +14,21 @@ export class Screen {
   private readonly surface = new Surface();
   private readonly testCard = new TestCard();
   private paintedAt: number | undefined;
-  /** From the core's order to the paint, smoothed. */
+  /** From the core's order to the paint, less any hold, smoothed. */
   lagMs = 0;
   description = "";
 
   /** False if the picture came too late to be shown. */
-  paint(picture: Picture, status: ViewerStatus | undefined): boolean {
+  paint(picture: Picture, heldMs: number, status: ViewerStatus | undefined): boolean {
     const { frame, image } = picture;
-    if (Date.now() - picture.readyAt > maxWaitMs) return false;
+    if (Date.now() - picture.readyAt - heldMs > maxWaitMs) return false;
     if (image) this.surface.show(image);
     else
       this.surface.draw(TestCard.width, TestCard.height, (canvas) =>
         this.testCard.draw(canvas, picture, status),
       );
     this.paintedAt = frame.orderedAt;
-    this.lagMs += (Math.min(Date.now() - frame.orderedAt, maxWaitMs) - this.lagMs) / 32;
+    this.lagMs += (Math.min(Date.now() - frame.orderedAt - heldMs, maxWaitMs) - this.lagMs) / 32;
     this.description = image ? `AV1, ${this.surface.width} × ${this.surface.height}` : "Synthetic";
     return true;
   }

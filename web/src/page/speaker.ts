@@ -3,12 +3,14 @@
 import type { Sound } from "../terms";
 
 // Packets run on without a seam while they are within this much of where they belong.
-const maxEarlyS = 0.015;
-const maxLateS = 0.04;
+// The core already sets sound 40 ms behind its picture, so there is more room before than after.
+const maxEarlyS = 0.035;
+const maxLateS = 0.02;
 // The least notice that the audio thread needs.
-const noticeS = 0.012;
+const noticeS = 0.015;
 // Sound that waited this long for a blocked page is history.
 const maxOverdueMs = 150;
+const maxHoldS = 0.3;
 const fadeS = 0.004;
 
 function fadeIn(samples: Float32Array, count: number): void {
@@ -20,8 +22,7 @@ export class Speaker {
   private muted = false;
   /** The context's time at which the sound queued so far runs out. */
   private end = 0;
-  /** How long after its picture the last sound is heard. */
-  offsetMs: number | undefined;
+  private holdS = 0;
 
   constructor(private readonly onChange: () => void) {}
 
@@ -36,6 +37,11 @@ export class Speaker {
   /** Browsers keep a page silent until it has been touched. */
   needsGesture(): boolean {
     return !this.muted && this.context !== undefined && this.context.state !== "running";
+  }
+
+  /** How long pictures must wait, if sound is to get through the loudspeaker or the earphones in time. */
+  pictureHoldMs(): number {
+    return this.muted || this.needsGesture() ? 0 : 1000 * this.holdS;
   }
 
   wake(): void {
@@ -56,16 +62,16 @@ export class Speaker {
 
     const { contextTime = 0, performanceTime = 0 } = context.getOutputTimestamp();
     if (contextTime === 0) return;
-    const ideal = contextTime + (performance.now() - performanceTime + dueInMs) / 1000;
+    const unheld = contextTime + (performance.now() - performanceTime + dueInMs) / 1000;
     const earliest = context.currentTime + noticeS;
-    const best = Math.max(ideal, earliest);
-    if (this.end > best + maxLateS) return;
+    // It rises fast and falls slowly, and so follows the later packets.
+    const neededS = Math.min(Math.max(earliest - unheld, 0), maxHoldS);
+    this.holdS += (neededS - this.holdS) / (neededS > this.holdS ? 8 : 256);
+    const ideal = unheld + this.holdS;
+    if (this.end > Math.max(ideal, earliest) + maxLateS) return;
 
     const seamless = this.end > context.currentTime && this.end >= ideal - maxEarlyS;
-    // After a break, a little slack lets the packets that follow come unevenly.
-    const start = seamless ? this.end : Math.max(ideal, earliest + noticeS, this.end);
-    this.schedule(context, sound, start, seamless);
-    this.offsetMs = (start - ideal) * 1000;
+    this.schedule(context, sound, seamless ? this.end : Math.max(ideal, earliest, this.end), seamless);
   }
 
   private open(sampleRate: number): AudioContext {

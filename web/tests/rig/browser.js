@@ -9,7 +9,7 @@ function locate(program) {
   return execFileSync("sh", ["-c", 'command -v "$0"', program], { encoding: "utf8" }).trim();
 }
 
-/** With `display` it has a real window there. Nothing is relaxed for it: no flag touches QUIC or certificates. */
+/** With `display` it has a real window there. No default flag touches QUIC or certificates. */
 export async function launch(scope, name = "chromium", { display, args = [], env = {}, sound = false } = {}) {
   const common = {
     headless: !display,
