@@ -27,7 +27,7 @@ class Encoder::Core {
         cache_(Epoch{Random(config.seed).next() | 1U}),
         directory_(Random(config.seed).fork(1)),
         children_(kRoot, config.stream, Random(config.seed).fork(2), cache_, directory_, port, recorder),
-        planner_(tree_shape(source.format().fps, {})),
+        planner_(tree_shape(source.format().fps, {}, {})),
         limiter_(now),
         byte_budget_(max_bytes_per_second_, max_bytes_per_second_) {}
 
@@ -107,7 +107,8 @@ class Encoder::Core {
       start_frame(now, *newest, planner_.plan_shared_key(*newest));
     } else if (byte_budget_.tokens(now) > 0 ||
                source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
-      planner_.set_shape(tree_shape(source_.format().fps, children_.longest_round_trip()));
+      planner_.set_shape(
+          tree_shape(source_.format().fps, children_.longest_round_trip(), children_.load(now)));
       const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
       start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
     }

@@ -15,7 +15,7 @@ constexpr Duration kLongestStep = 533ms;
 
 }  // namespace
 
-Strides tree_shape(int fps, Duration round_trip) {
+Strides tree_shape(int fps, Duration round_trip, const Load& fleet) {
   const auto captures = [&](Duration span) {
     return static_cast<std::uint64_t>(std::max(1.0, std::round(to_seconds(span) * fps)));
   };
@@ -27,6 +27,9 @@ Strides tree_shape(int fps, Duration round_trip) {
   for (std::uint64_t stride = group; stride > 1 && strides.size() < kDeepestLevel; stride /= 2) {
     if (stride < strides.back()) strides.push_back(stride);
   }
+  // The last level saves 7% of the bytes, and costs each far viewer most of a round trip of delay.
+  if (strides.size() > 2 && 3 * std::uint64_t{fleet.far} > std::uint64_t{fleet.members} + fleet.guests)
+    strides.pop_back();
   return strides;
 }
 

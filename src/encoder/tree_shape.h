@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/load.h"
 #include "base/time.h"
 
 namespace holdfast {
@@ -11,6 +12,6 @@ namespace holdfast {
 using Strides = std::vector<std::uint64_t>;
 
 // The shape for a fleet whose farthest viewer is `round_trip` away.
-Strides tree_shape(int fps, Duration round_trip);
+Strides tree_shape(int fps, Duration round_trip, const Load& fleet);
 
 }  // namespace holdfast

@@ -35,6 +35,8 @@ class Child final : private PieceSink {
   [[nodiscard]] bool is_responsive(Instant now) const;
   [[nodiscard]] wire::Requests requests(Instant now) const;
   [[nodiscard]] const wire::Offer& offer() const { return offer_; }
+  [[nodiscard]] bool is_sending_key() const { return sender_.owes_key(); }
+  void limit_key_rate(Instant now, double bytes_per_second) { sender_.limit_key_rate(now, bytes_per_second); }
   [[nodiscard]] const Path& path() const { return sender_.path(); }
   [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
 

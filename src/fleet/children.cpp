@@ -97,6 +97,7 @@ void Children::poll(Instant now, const wire::Bulletin& bulletin) {
     next_tidy_at_ = now + 20ms;
     if (const Child* misplaced = misplaced_child(now, children_)) dismiss(*misplaced, true);
   }
+  key_pace_.update(now, children_);
   deadline_ = kNever;
   for (std::size_t at = 0; at < children_.size();) {
     Child& child = *children_[at];
@@ -105,6 +106,7 @@ void Children::poll(Instant now, const wire::Bulletin& bulletin) {
       continue;
     }
     const std::uint64_t sent_before = child.sent_bytes();
+    child.limit_key_rate(now, key_pace_.bytes_per_second());
     child.poll(now, bulletin, directory_);
     sent_bytes_ += child.sent_bytes() - sent_before;
     deadline_ = std::min(deadline_, child.deadline());

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/event.h"
-#include "fleet/placement.h"
+#include "fleet/key_pace.h"
 
 namespace holdfast {
 
@@ -57,6 +57,7 @@ class Children {
   ServerPort& port_;
   Recorder& recorder_;
   ChildList children_;
+  KeyPace key_pace_;
   bool accepting_ = true;
   Instant deadline_ = kNever;
   Instant next_tidy_at_ = kLongAgo;

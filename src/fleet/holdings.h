@@ -31,6 +31,7 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.displaced += more.displaced;
   sum.refusals += more.refusals;
   sum.freezes += more.freezes;
+  sum.far += more.far;
   sum.lossy += more.lossy;
   return sum;
 }

@@ -14,6 +14,8 @@ constexpr Duration kSpineRetry = 250ms;
 constexpr Duration kOldestKey = 2800ms;
 constexpr Duration kAgingKey = 2200ms;
 constexpr Duration kKeyRetry = 2s;
+constexpr double kBackgroundKeyRate = 8e6 / 8;
+constexpr double kUnlimitedKeyRate = 1e9;
 constexpr Duration kKeyCatchUp = 5s;
 constexpr Duration kSlowKeyRetry = 30s;
 
@@ -145,7 +147,8 @@ void Feed::send_key(const View& view) {
   const Duration oldest =
       std::min(kOldestKey + view.stream.bulletin.spine_period, from_seconds(0.3 + 3 * (1 - cost) / cost));
   const bool is_awaited = passed_over_key_ && id > *passed_over_key_ && key_age(view) < kOldestKey;
-  const bool only_earns_membership = !keyed_ && view.position >= id && key_age(view) < kOldestKey;
+  const bool only_earns_membership =
+      !keyed_ && view.position != FrameId{} && view.position >= id && key_age(view) < kOldestKey;
   if (!is_awaited && !only_earns_membership && (key_age(view) > oldest || id <= view.position)) {
     passed_over_key_ = id;
     wants_new_key_ = true;
@@ -154,6 +157,8 @@ void Feed::send_key(const View& view) {
   passed_over_key_.reset();
   view.sender.cancel_if([&](const Transfer& transfer) { return &transfer.frame() == key.get(); });
   if (const std::optional<Clearance> clearance = view.gate.clear(key)) view.sender.start(*clearance);
+  // A key that only earns membership can wait a second, and a whole radio's viewers may need one at once.
+  view.sender.limit_key_rate(view.now, only_earns_membership ? kBackgroundKeyRate : kUnlimitedKeyRate);
   key_ = key;
   key_started_at_ = view.now;
   keys_verified_before_ = view.gate.report().keys_verified;

@@ -170,6 +170,7 @@ class Relay::Core final : private Uplink::Listener {
               .freezes = hall_.freezes};
     for (const Seat* seat : audience_.seats()) {
       ++(seat->is_member() ? load.members : load.guests);
+      if (seat->path().least_round_trip() > 70ms) ++load.far;
       if (seat->path().loss() > 0.05) ++load.lossy;
     }
     return load;

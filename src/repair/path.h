@@ -19,6 +19,7 @@ class Path {
       variation_ = sample / 8 + 2ms;
     }
     least_.add(now, sample);
+    latest_ = sample;
     variation_ += (std::chrono::abs(sample - smoothed_) - variation_) / 8;
     smoothed_ += (sample - smoothed_) / 8;
   }
@@ -36,6 +37,7 @@ class Path {
 
   [[nodiscard]] Duration round_trip() const { return smoothed_; }
   [[nodiscard]] Duration least_round_trip() const { return least_.empty() ? smoothed_ : least_.value(); }
+  [[nodiscard]] Duration queue() const { return least_.empty() ? Duration{} : latest_ - least_.value(); }
   [[nodiscard]] Duration variation() const { return variation_; }
   [[nodiscard]] bool is_measured() const { return !least_.empty(); }
   // Capped, because more than this is congestion, which parity would feed.
@@ -46,6 +48,7 @@ class Path {
   static constexpr double kMemoryPackets = 800;
 
   RecentMinimum least_;
+  Duration latest_{};
   Duration smoothed_;
   Duration variation_;
   double lost_;

@@ -24,6 +24,10 @@ auto urgency(const FrameHeader& frame) {
   return std::pair(frame.kind == FrameKind::kJoinKey, frame.id);
 }
 
+bool is_join_key(const Transfer& transfer) {
+  return transfer.frame().header().kind == FrameKind::kJoinKey;
+}
+
 bool is_owed(const Transfer& transfer) {
   return transfer.owed() > 0;
 }
@@ -34,7 +38,8 @@ Sender::Sender(const LinkProfile& profile)
     : profile_(profile),
       path_(profile.round_trip),
       rate_(profile.rate),
-      pacer_(profile.rate.initial, burst_bytes(profile.rate.initial)) {}
+      pacer_(profile.rate.initial, burst_bytes(profile.rate.initial)),
+      key_pacer_(profile.rate.ceiling, kMaxBurstPieces * kPacketBytes) {}
 
 void Sender::start(const Clearance& clearance, Stakes stakes) {
   const auto later = std::find_if(transfers_.begin(), transfers_.end(), [&](const Transfer& each) {
@@ -49,6 +54,14 @@ const Transfer* Sender::find(const wire::FrameTag& tag) const {
     if (transfer.frame().tag() == tag) return &transfer;
   }
   return nullptr;
+}
+
+void Sender::limit_key_rate(Instant now, double bytes_per_second) {
+  key_pacer_.reshape(now, bytes_per_second, kMaxBurstPieces * kPacketBytes);
+}
+
+bool Sender::owes_key() const {
+  return !transfers_.empty() && is_join_key(transfers_.back()) && is_owed(transfers_.back());
 }
 
 void Sender::on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals) {
@@ -184,7 +197,9 @@ void Sender::send(Instant now, PieceSink& sink) {
 void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink) {
   const CutFrame& frame = transfer.frame();
   sink.on_burst(frame, pieces * frame.layout().piece_bytes(), transfer.is_repairing());
-  pacer_.spend(now, static_cast<double>(pieces * packet_bytes(transfer)));
+  const auto bytes = static_cast<double>(pieces * packet_bytes(transfer));
+  pacer_.spend(now, bytes);
+  if (is_join_key(transfer)) key_pacer_.spend(now, bytes);
   if (awaits_answer(transfer)) unanswered_since_ = std::min(unanswered_since_, now);
   for (std::size_t count = 0; count < pieces; ++count) {
     const PiecePlace place = is_owed(transfer) ? transfer.take_piece() : transfer.take_probe();
@@ -210,7 +225,8 @@ Instant Sender::burst_due() const {
     return kNever;
   // Without an answer for this long, only probes go out.
   if (last_sent_at_ > reached_at_ + kProbingLimit + 2 * path_.round_trip()) return kNever;
-  return pacer_.ready_at(static_cast<double>(burst_pieces(*next) * packet_bytes(*next)));
+  const auto bytes = static_cast<double>(burst_pieces(*next) * packet_bytes(*next));
+  return std::max(pacer_.ready_at(bytes), is_join_key(*next) ? key_pacer_.ready_at(bytes) : kLongAgo);
 }
 
 // When answers are overdue, useful pieces keep flowing. A long link gets more, so that a frame is whole soon
@@ -241,8 +257,7 @@ Instant Sender::deadline() const {
 Duration Sender::backlog() const {
   std::size_t bytes = 0;
   for (const Transfer& transfer : transfers_) {
-    if (transfer.frame().header().kind != FrameKind::kJoinKey)
-      bytes += transfer.owed() * packet_bytes(transfer);
+    if (!is_join_key(transfer)) bytes += transfer.owed() * packet_bytes(transfer);
   }
   return from_seconds(static_cast<double>(bytes) / bytes_per_second());
 }

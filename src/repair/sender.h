@@ -40,6 +40,10 @@ class Sender {
     std::erase_if(transfers_, is_unwanted);
   }
 
+  // A join key goes no faster than this, whatever the link could carry.
+  void limit_key_rate(Instant now, double bytes_per_second);
+  [[nodiscard]] bool owes_key() const;
+
   void on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
   // Numbers a message that is not a piece, so that it too shows whether the link works.
   std::uint64_t number_message(Instant now);
@@ -83,6 +87,7 @@ class Sender {
   Path path_;
   RateController rate_;
   TokenBucket pacer_;
+  TokenBucket key_pacer_;
   std::vector<Transfer> transfers_;  // the most urgent first
   std::uint32_t transfers_started_ = 0;
   std::deque<Sent> log_;

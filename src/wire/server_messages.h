@@ -81,6 +81,7 @@ void load_fields(auto& io, auto& load) {
   io.number(load.displaced);
   io.number(load.refusals);
   io.number(load.freezes);
+  io.number(load.far);
   io.number(load.lossy);
 }
 
