@@ -1,0 +1,46 @@
+# Parity, resends and the playout point
+
+**Problem.** A resend is free until it is needed, and then costs a round trip at every level of the tree. Parity costs bytes always. A
+later playout point hides both, and is delay.
+
+**Parity**, at commit 9b211c6, by the method in `reference-structure.md`:
+
+| parity | bytes | worst gap | over 250 ms | delay p50 / p99 | lowest fps |
+|---|---|---|---|---|---|
+| none (`FAIL=1000 FAILTOP=1`) | 1.62 | 713 | 3.5% | 66 / 566 | 22.6 |
+| on resends only (`FAIL=1000`) | 1.63 | 489 | 2.8% | 66 / 564 | 23.0 |
+| ten times the failure chance (`FAIL=0.02`) | 1.64 | 293 | 0.2% | 66 / 385 | 28.1 |
+| **by link** | 1.68 | 204 | 0 | 65 / 303 | 29.1 |
+| the same on every link (`FAIL=0.0005 FAILPOW=0`) | 1.92 | 230 | 0 | 55 / 298 | 29.3 |
+
+"By link" allows a spine frame a 0.2% chance of needing a resend at 120 ms, an inner frame 1% and a leaf 5%, and scales that by the
+cube of 120 ms over the round trip. So links under about 30 ms get none. Parity everywhere buys 10 ms of median delay for 14% more bytes.
+
+**Resends.** The sender counts pieces, since any piece replaces any other. It has no retransmission timeout. Feedback says how long the
+receiver has heard nothing, which shows a lost tail in half a round trip plus 5 ms. When feedback is overdue the sender keeps sending
+useful pieces, faster on long links, so a frame is whole soon after an outage ends, before the sender can know that it has.
+
+**The playout point.**
+
+| percentile of lateness | delay p50 / p99 | freezes, as WebRTC counts | lowest fps | heavy content: over 250 ms |
+|---|---|---|---|---|
+| 50 | 35 / 219 | 58 | 22.5 | 32% |
+| 80 | 42 / 268 | 23 | 25.3 | 18% |
+| 90 | 51 / 285 | 6 | 28.6 | 2.6% |
+| **95** | 65 / 303 | 2 | 29.1 | 0 |
+| 99 | 102 / 354 | 2 | 29.2 | 0.6% |
+| 95, without the frame in hand (`DRY=0`) | 65 / 297 | 4 | 29.1 | 13% |
+
+The last row is the surprise. When the next frames are overdue, the viewer shows the last one that it has up to 130 ms after the one
+before, in place of on time. That splits one gap in two and costs the median nothing. On 300 weak campus links over three seeds it took
+freezes from 15 a run to 2. Holding two frames did no better, and added 14 ms at p99.
+
+**Wrong guesses.**
+
+- We thought that a later playout point would remove the worst gaps. At the 99th percentile they stayed (307, 250 and 442 ms on weak campus
+  links), because the worst are runs of bursts that a viewer meets once an hour, and cannot learn from its last 8 s.
+- A percentile of the frames that arrive is biased: a frame that is too late is never sent, so its lateness is never seen. Each hole in the
+  frames' serial numbers counts as a sample just past the present point.
+- Confirming every frame at once seemed necessary. Nothing waits on a leaf, so it is confirmed with the next frame. That took out half of the frames'
+  feedback messages, for 2 ms of median delay.
+- Heavy reordering (20% by 30 ms) read as 20% loss and collapsed the rate. A packet that turns out to be late now excuses the next missing one.
