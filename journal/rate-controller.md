@@ -4,7 +4,7 @@
 thin the stream on a small link without filling the queue, and share with 31 other viewers or a TCP download.
 
 **Method.** `tests/repair/bottleneck.h`: flows that want 2.3 Mbit/s behind one tail-drop queue, with a Reno model. Rates are Mbit/s. The
-first column ran before that harness had the sender's window, which flatters none of its figures but the queue's.
+first column ran before that harness had the sender's window, which would have shortened its queues.
 
 | case | 1. cut on a long queue (9d43445) | 2. cut on a *growing* queue (b4c15b9) | 3. and leaps and lulls (now) |
 |---|---|---|---|
@@ -34,6 +34,6 @@ campus links, jitter and bursts could hold it at 0.2 Mbit/s for 25 s.
 **Misses.** Against a policer it wastes about 16% of what it sends, since loss under 12% must be taken for random. On a radio a third
 of the size needed, shares differ by 2.7 times and 15% overflows; that case moves with every small change, and its test passes narrowly.
 On a radio that is only just large enough (`shared-radios.json`, `tight`), a slide flip to 32 viewers takes 180 ms of air, and most of
-them see one gap of 250 to 370 ms. No controller can fix that; multicast or a smaller flip could.
+them see a gap of 250 to 370 ms. No controller can fix that; multicast or a smaller flip could.
 
 A clock that drifts by 1,000 ppm reads as a growing one-way delay. The queue is therefore the lesser of the one-way and round-trip estimates.

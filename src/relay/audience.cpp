@@ -10,6 +10,7 @@ constexpr Duration kSeatSilence = 10s;
 constexpr Duration kDrainingSeatSilence = 2s;
 constexpr Duration kStandbySilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
+constexpr Duration kRefusalLife = 700ms;
 constexpr double kMessagesPerSecond = 500;
 constexpr double kMessagesBurst = 2000;
 constexpr std::uint64_t kPacketOverheadBytes = 60;
@@ -66,6 +67,11 @@ void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& 
     queue(now, connection);
     return;
   }
+  // A copy of a refused hello must not take a seat that its viewer no longer waits for.
+  if (now - connection.refused_at < kRefusalLife) {
+    hall_.host.send_to_viewer(connection.id, wire::write(connection.refusal).view(), {});
+    return;
+  }
   // A viewer that comes back on a new connection takes its own seat over, even in a full house.
   const auto own = std::find_if(seated_.begin(), seated_.end(),
                                 [&](const Connection* each) { return each->seat->viewer() == hello.viewer; });
@@ -85,8 +91,9 @@ void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& 
 
 void Audience::refuse(Instant now, Connection& connection, const wire::Hello& hello,
                       const wire::Refusal& refusal) {
-  const bool is_repeat = now - std::exchange(connection.refused_at, now) < 700ms;
-  if (!is_repeat && refusal.reason != RefusalReason::kUnavailable) {
+  connection.refused_at = now;
+  connection.refusal = refusal;
+  if (refusal.reason != RefusalReason::kUnavailable) {
     if (refusal.offers.empty()) {
       admission_.on_turned_away(now, hello);
       hall_.recorder.record(

@@ -38,6 +38,7 @@ class Audience {
     Instant heard_at;
     TokenBucket allowance;
     Instant refused_at = kLongAgo;
+    wire::Refusal refusal;
     std::unique_ptr<Seat> seat;
     Instant queued_for = kNever;
   };
