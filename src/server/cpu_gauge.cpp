@@ -17,6 +17,8 @@ constexpr double kTargetBusy = 0.9;
 constexpr double kTrustedStretch = 1.5;
 // Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
 constexpr double kFewestSeats = 16;
+constexpr Duration kCrowdMemory = 10s;
+constexpr double kRiseSeconds = 20;
 // A loop with time to spare spends up to this share of it on wake-ups, which larger batches save.
 constexpr double kIdleWaste = 0.25;
 // A thread with no time to spare saves work by being late, so its costs are at least what they seem.
@@ -34,7 +36,9 @@ constexpr double kStreamPeakSeconds = 600;
 }  // namespace
 
 CpuGauge::CpuGauge(const CpuSample& first, std::uint32_t threads)
-    : last_(first), costs_({kViewerCost / threads, kByteCost / threads, kHandshakeCost / threads}) {}
+    : last_(first),
+      costs_({kViewerCost / threads, kByteCost / threads, kHandshakeCost / threads}),
+      seats_(capacity()) {}
 
 void CpuGauge::add(const CpuSample& sample) {
   const double seconds = to_seconds(sample.at - last_.at);
@@ -52,6 +56,10 @@ void CpuGauge::add(const CpuSample& sample) {
     watch_stream(rate(&CpuSample::stream_bytes), seconds);
   }
   last_ = sample;
+  // A waiting crowd takes every seat that a lucky moment offers, and none can be taken back.
+  if (sample.viewers >= seats()) full_at_ = sample.at;
+  const double rise = sample.at - full_at_ < kCrowdMemory ? std::min(seconds / kRiseSeconds, 1.0) : 1;
+  seats_ = std::min(capacity(), seats_ + (capacity() - seats_) * rise);
 }
 
 void CpuGauge::watch_stream(double bytes_per_s, double seconds) {
@@ -59,15 +67,15 @@ void CpuGauge::watch_stream(double bytes_per_s, double seconds) {
   stream_peak_ = std::max(stream_rate_, stream_peak_ * (1 - seconds / kStreamPeakSeconds));
 }
 
-std::uint32_t CpuGauge::seats() const {
+double CpuGauge::capacity() const {
   double planned = std::max(stream_peak_, kBusyScreenMbps * kBytesPerMegabit);
   if (last_.stream_cap_mbps > 0) planned = std::min(planned, last_.stream_cap_mbps * kBytesPerMegabit);
   const double cost = costs_.cautious_cost({1, planned * kSentPerStreamByte, 0});
-  return static_cast<std::uint32_t>(std::clamp(kTargetBusy / cost, kFewestSeats, 1e6));
+  return std::clamp(kTargetBusy / cost, kFewestSeats, 1e6);
 }
 
 std::uint32_t CpuGauge::allow(std::optional<std::uint32_t> max_viewers) const {
-  return max_viewers && *max_viewers <= kTrustedStretch * seats() ? *max_viewers : seats();
+  return max_viewers && *max_viewers <= kTrustedStretch * capacity() ? *max_viewers : seats();
 }
 
 }  // namespace holdfast

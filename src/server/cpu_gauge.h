@@ -29,13 +29,14 @@ class CpuGauge {
 
   void add(const CpuSample& sample);
 
-  [[nodiscard]] std::uint32_t seats() const;
+  [[nodiscard]] std::uint32_t seats() const { return static_cast<std::uint32_t>(seats_); }
   // The same, except that an operator's own limit is trusted if it is not far higher.
   [[nodiscard]] std::uint32_t allow(std::optional<std::uint32_t> max_viewers) const;
   // The share of time that the thread has lately spent working or waiting for a core.
   [[nodiscard]] double busy() const { return busy_; }
 
  private:
+  [[nodiscard]] double capacity() const;
   void watch_stream(double bytes_per_s, double seconds);
 
   CpuSample last_;
@@ -44,6 +45,9 @@ class CpuGauge {
   // In bytes a second.
   double stream_rate_ = 0;
   double stream_peak_ = 0;
+
+  Instant full_at_ = kLongAgo;
+  double seats_;
 };
 
 }  // namespace holdfast

@@ -113,6 +113,17 @@ TEST(CpuGauge, TrustsAnOperatorsLimitOnlyIfItIsWithinReach) {
   EXPECT_EQ(machine.gauge.allow(seats * 2), seats);
 }
 
+TEST(CpuGauge, AFastMomentLetsFewOfAWaitingCrowdIn) {
+  Machine machine{.waiting = 100'000};
+  machine.run(60s);
+  const std::uint32_t before = machine.sample.viewers;
+  machine.viewer_cost *= 0.6;
+  machine.run(3s);
+  EXPECT_LT(machine.sample.viewers, before * 1.05);
+  machine.run(60s);
+  EXPECT_GT(machine.sample.viewers, before * 1.15);
+}
+
 TEST(CpuGauge, AFewViewersDoNotMakeTheRelayLookSmall) {
   Machine machine{.waiting = 2};
   machine.run(600s);
