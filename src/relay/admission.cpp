@@ -40,7 +40,8 @@ void Admission::on_turned_away(Instant now, const wire::Hello& hello) {
   std::erase_if(displaced_, [&](const auto& claim) {
     return claim.first == hello.viewer || now - claim.second > kClaimLife;
   });
-  if (hello.watching && displaced_.size() < kMaxClaims) displaced_.emplace_back(hello.viewer, now);
+  const bool has_claim = hello.watching && hello.stream == config_.stream;
+  if (has_claim && displaced_.size() < kMaxClaims) displaced_.emplace_back(hello.viewer, now);
 }
 
 std::uint32_t Admission::free_seats(std::size_t seated) const {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kQuietAfter = 110ms;
+constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kOffersInterval = 4s;
 // A viewer takes 300 ms of silence for its relay's death.
 constexpr Duration kKeepAlive = 60ms;
@@ -84,7 +85,8 @@ void Seat::notify(Instant now) {
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;
   told_ = notice;
-  next_notice_at_ = now + (is_news ? kKeepAlive : kNoticeInterval);  // news is told twice
+  if (is_news) news_until_ = now + kNewsRepeated;
+  next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
   if (now >= next_offers_at_ || notice.draining) {
     next_offers_at_ = now + kOffersInterval;
     notice.offers = hall_.directory.pick(3, hall_.relay);

@@ -62,6 +62,7 @@ class Seat final : private PieceSink {
   bool member_ = false;
   wire::Notice told_;
   Instant next_notice_at_ = kLongAgo;
+  Instant news_until_ = kLongAgo;
   Instant next_offers_at_ = kLongAgo;
 };
 

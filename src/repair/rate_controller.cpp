@@ -5,16 +5,27 @@
 namespace holdfast {
 namespace {
 
+constexpr double kPacketBytes = 1200;
 constexpr Duration kInterval = 40ms;
+
 constexpr Duration kShortQueue = 15ms;
 constexpr Duration kLongQueue = 30ms;
-constexpr Duration kQueueStep = 20ms;
-constexpr double kMostRandomLoss = 0.1;
+constexpr Duration kQueueStep = 20ms;  // growth that earns another cut
 constexpr Duration kDrainTime = 300ms;
+constexpr int kEnoughEvidence = 6;  // intervals; one in which a pushing sender's queue rises counts as three
+
+// Links are promised up to 8% loss, and an average over 200 packets strays from that.
+constexpr double kMostRandomLoss = 0.1;
+constexpr double kTooMuchLossWhenPushing = 0.125;
+constexpr double kTooMuchLoss = 0.15;
+constexpr double kHeavyLoss = 0.3;
+
+constexpr double kEqualStep = 100'000;  // bytes a second, each second
+constexpr double kIdleGrowth = 1.5;     // of the rate, each second
+
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
 constexpr Duration kLull = 200ms;
-constexpr double kPacketBytes = 1200;
 
 }  // namespace
 
@@ -75,13 +86,14 @@ bool RateController::queue_grows(const Measure& measure) {
   const bool is_pushing = measure.in_full_use || measure.carried < 0.85 * measure.offered;
   const bool still_rises = measure.queue > previous_queue_ + 1ms;
   queue_evidence_ += is_pushing && still_rises ? 3 : 1;
-  return queue_evidence_ >= 6;
+  return queue_evidence_ >= kEnoughEvidence;
 }
 
 bool RateController::loses_too_much(const Measure& measure) {
   const double total = interval_.arrived_bytes + interval_.lost_bytes;
   // A policer shows no queue. A radio's burst of loss is as heavy, but lasts three intervals at most.
-  lossy_intervals_ = interval_.lost_bytes > 0.3 * total ? lossy_intervals_ + 1 : 0;
+  lossy_intervals_ = interval_.lost_bytes > kHeavyLoss * total ? lossy_intervals_ + 1 : 0;
+  // At a standing queue, loss beyond what the link has when calm is overflow, as TCP would take it.
   if (measure.queue < kShortQueue) {
     calm_loss_ += (std::min(interval_.lost_bytes / total, 0.2) - calm_loss_) *
                   std::min(0.1, total / (300 * kPacketBytes));
@@ -91,7 +103,8 @@ bool RateController::loses_too_much(const Measure& measure) {
   }
   lasting_loss_ += (std::min(interval_.lost_bytes / total, 0.4) - lasting_loss_) *
                    std::min(0.04, total / (200 * kPacketBytes));
-  return lossy_intervals_ >= 6 || lasting_loss_ > (measure.in_full_use ? 0.125 : 0.15) ||
+  return lossy_intervals_ >= kEnoughEvidence ||
+         lasting_loss_ > (measure.in_full_use ? kTooMuchLossWhenPushing : kTooMuchLoss) ||
          excess_lost_bytes_ > 1.5 * kPacketBytes;
 }
 
@@ -111,8 +124,8 @@ void RateController::cut(Instant now, const Measure& measure) {
   cut_at_ = now;
   // Until the rate is down to what the link carries, the queue has not been answered.
   if (is_under_limit) standing_queue_ = measure.queue;
-  queue_evidence_ = std::min(queue_evidence_, 3);
-  lossy_intervals_ = std::min(lossy_intervals_, 3);
+  queue_evidence_ = std::min(queue_evidence_, kEnoughEvidence / 2);
+  lossy_intervals_ = std::min(lossy_intervals_, kEnoughEvidence / 2);
   excess_lost_bytes_ = 0;
   lasting_loss_ = std::min(lasting_loss_, 0.11);
 }
@@ -136,11 +149,11 @@ void RateController::raise(Instant now, const Measure& measure) {
     if (measure.offered > 0.85 * rate_) {
       rate_ = std::min(limits_.ceiling, rate_ * 1.25);
     } else if (rate_ < limits_.initial) {
-      rate_ *= 1 + 1.5 * to_seconds(measure.length);
+      rate_ *= 1 + kIdleGrowth * to_seconds(measure.length);
     }
   } else if (measure.in_full_use) {
     rate_ = std::min(limits_.ceiling,
-                     rate_ + to_seconds(measure.length) * std::min(0.9 * rate_, 100000 + 0.12 * rate_));
+                     rate_ + to_seconds(measure.length) * std::min(0.9 * rate_, kEqualStep + 0.12 * rate_));
   }
 }
 

@@ -20,6 +20,11 @@ struct Link {
     return std::max(arrivals.answered_at(), phase_began_at) + notice.round_trip;
   }
 
+  // A relay that does not hear the viewer is as useless as one that the viewer does not hear.
+  [[nodiscard]] Instant working_until() const {
+    return std::max(std::min(heard_at, answer_due_at() + 150ms), woken_at);
+  }
+
   ConnectionId id;
   std::string contact;
   Carrier carrier;
@@ -31,6 +36,7 @@ struct Link {
   // Once it is seated.
   wire::Notice notice;
   Instant heard_at = kLongAgo;
+  Instant woken_at = kLongAgo;
   Instant told_at = kLongAgo;  // when feedback was last sent
   Instant cut_off_since = kNever;
   ArrivalLog arrivals;

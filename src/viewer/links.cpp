@@ -8,7 +8,7 @@ namespace {
 using Phase = Link::Phase;
 
 constexpr Duration kSilence = 300ms;
-constexpr Duration kLateAnswer = 150ms;
+
 // A relay that is back within this time has kept its session, and a viewer that waited needs no key.
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kGiveUp = 10s;
@@ -125,8 +125,13 @@ void Links::hold_refusal() {
   must_record_asking_ = true;
 }
 
-void Links::on_woken(Instant now) {
-  if (own_ != nullptr && woken_at_ < own_->arrivals.answered_at()) woken_at_ = now + own_->notice.round_trip;
+// Only once in each silence, since a background tab oversleeps every timer.
+void Links::on_woken(Instant now, Instant slept_from) {
+  for (Link& link : links_) {
+    const bool was_working = link.working_until() + kSilence >= slept_from;
+    if (was_working && link.woken_at < link.arrivals.answered_at())
+      link.woken_at = now + link.notice.round_trip;
+  }
   if (search_) search_->dials = 0;
 }
 
@@ -140,13 +145,12 @@ bool Links::reached(Instant now, Instant at) {
   return now >= at;
 }
 
-// A relay that does not hear the viewer is as useless as one that the viewer does not hear.
-Instant Links::working_until(const Link& link) const {
-  return std::max(std::min(link.heard_at, link.answer_due_at() + kLateAnswer), woken_at_);
+bool Links::has_working_stand_in(Instant now) {
+  return stand_in_ != nullptr && !is_silent(now, *stand_in_) && !stand_in_->notice.cut_off;
 }
 
 bool Links::is_silent(Instant now, const Link& link) {
-  return reached(now, working_until(link) + kSilence);
+  return reached(now, link.working_until() + kSilence);
 }
 
 bool Links::is_failing(Instant now, const Link& link) {
@@ -168,7 +172,7 @@ void Links::poll(Instant now) {
     if (link.phase == Phase::kAsking && link.carrier == carrier_) ++carrier_failures_;
     return true;
   });
-  if (own_ != nullptr && (stand_in_ != nullptr || !is_failing(now, *own_))) {
+  if (own_ != nullptr && (has_working_stand_in(now) || !is_failing(now, *own_))) {
     rest(now);
   } else if (reached(now, retry_at_)) {
     search(now);
@@ -180,7 +184,6 @@ void Links::poll(Instant now) {
 }
 
 void Links::choose_between_seats(Instant now) {
-  if (stand_in_ != nullptr && (is_silent(now, *stand_in_) || stand_in_->notice.cut_off)) close(*stand_in_);
   if (own_ == nullptr) return;
   const bool silent = is_silent(now, *own_);
   if (!is_failing(now, *own_)) {
@@ -190,14 +193,15 @@ void Links::choose_between_seats(Instant now) {
     return;
   }
   // Only once another relay has answered is it known that the silence is not this viewer's own link.
-  if (stand_in_ != nullptr) {
+  if (has_working_stand_in(now)) {
     // A member leaves a draining relay only once it counts at the next.
     const bool is_early = own_->notice.draining && own_->notice.member && !stand_in_->notice.member;
     if ((!silent && !is_early) || reached(now, stand_in_->phase_began_at + kPatience)) close(*own_);
-  } else if (refusal_ && !own_->notice.draining && (!silent || reached(now, refused_at_ + kPatience))) {
+  } else if (refusal_ && stand_in_ == nullptr && !own_->notice.draining &&
+             reached(now, (silent ? refused_at_ : playout_.last_displayed_at()) + kPatience)) {
     close(*own_);
     hold_refusal();
-  } else if (reached(now, working_until(*own_) + kGiveUp)) {
+  } else if (reached(now, own_->working_until() + kGiveUp)) {
     close(*own_);
   }
 }
@@ -259,7 +263,7 @@ void Links::ask(Instant now) {
 // A lost handshake packet costs more than a second handshake, so a slow one is raced.
 void Links::dial_next(Instant now) {
   const bool own_answers = own_ != nullptr && !is_silent(now, *own_);
-  const bool keeps_own = own_ != nullptr && (own_answers || now - working_until(*own_) < kPatience);
+  const bool keeps_own = own_ != nullptr && (own_answers || now - own_->working_until() < kPatience);
   const bool races_same =
       search_->dials == 1 && own_ == nullptr && search_->redirects == 0 && !search_->last_contact.empty();
   if (!races_same) search_->last_contact = contacts_.take(now, keeps_own ? own_->contact : "");

@@ -23,7 +23,7 @@ class Links {
   void on_notice(Instant now, Link& link, const wire::Notice& notice);
   void on_refusal(Instant now, Link& link, const wire::Refusal& refusal);
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
-  void on_woken(Instant now);
+  void on_woken(Instant now, Instant slept_from);
   void add_contact(const std::string& contact) { contacts_.add(contact); }
   void leave();
 
@@ -49,7 +49,7 @@ class Links {
 
   // True once `at` has come. Until then it makes sure that poll() runs again at that instant.
   bool reached(Instant now, Instant at);
-  [[nodiscard]] Instant working_until(const Link& link) const;
+  bool has_working_stand_in(Instant now);
   bool is_silent(Instant now, const Link& link);
   bool is_failing(Instant now, const Link& link);
   void choose_between_seats(Instant now);
@@ -93,7 +93,7 @@ class Links {
   std::optional<RefusalReason> refusal_;
   Instant refused_at_ = kLongAgo;
   Instant retry_at_ = kLongAgo;
-  Instant woken_at_ = kLongAgo;
+
   Instant next_standby_at_ = kLongAgo;
   Instant deadline_ = kLongAgo;
 };

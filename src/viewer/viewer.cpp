@@ -11,7 +11,7 @@ constexpr std::uint64_t kAbandonedKey = 900;  // captures
 constexpr Duration kIdleFeedback = 75ms;
 constexpr Duration kProbeSpacing = 10ms;
 constexpr Duration kOverslept = 200ms;
-constexpr Duration kLongSleep = 3s;
+constexpr Duration kLongSleep = 1500ms;
 constexpr Duration kStalePicture = 1s;
 
 // Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended. So the
@@ -65,7 +65,7 @@ class Viewer::Core {
 
   Instant poll(Instant now) {
     const Duration overslept = now - std::min(now, expected_at_);
-    if (overslept > kOverslept) links_.on_woken(now);
+    if (overslept > kOverslept) links_.on_woken(now, expected_at_);
     if (overslept > kLongSleep) playout_.on_woken(now);
     const Link* serving = links_.serving();
     playout_.set_source_lost(serving != nullptr && serving->notice.quiet);
