@@ -24,6 +24,8 @@ a sceptic would, unless no system could pass it. `docs/promises.md` states the r
   a picture captured before it, and check 6 wants a fresh one.
 - **A join that a severe block interrupts** has the bound of check 6. A joiner that has waited 2 s when the encoder is killed must wait 2 s more for the
   first key of the next run, whatever the system does.
+- **A viewer that loses its own relay while a second one feeds it** sees no gap, so check 5 would forbid the key that check 4 demands. A severe block on any
+  relay where it has a seat earns it one. That block takes no time off its gaps.
 - **A viewer that is stalled or offline for good** can be shown nothing, and counts as having left.
 
 ## False alarms, and what they taught

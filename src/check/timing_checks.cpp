@@ -51,13 +51,24 @@ SpanSet key_entitlement(const Watch& watch) {
   for (const Wait& wait : watch.waits) {
     spans.push_back({wait.span.from - error, wait.span.until + error + 1us});
   }
+  // Further short blocks can put off the key that it needs to be a member again.
+  const auto add_until_settled = [&](TimeSpan upset) {
+    const TrueTime settled = upset.until + kSettled;
+    const TrueTime member_again =
+        watch.member.contains(settled) ? settled : watch.member.holes({settled, kForever}).front().until;
+    spans.push_back({upset.from - error, std::min(member_again, watch.until) + error});
+  };
   for (const Gap& gap : watch.gaps) {
     if (gap.is_return()) {
-      // Further short blocks can put off the key that it needs to be a member again.
-      const TrueTime settled = gap.span.until + kSettled;
-      const TrueTime member_again =
-          watch.member.contains(settled) ? settled : watch.member.holes({settled, kForever}).front().until;
-      spans.push_back({gap.span.from - error, std::min(member_again, watch.until) + error});
+      add_until_settled(gap.span);
+    }
+  }
+  // It may be watching through a second relay when it loses its own, and check 4 then demands a key.
+  for (const Seat& seat : watch.seats) {
+    for (const Block& block : watch.evidence.fleet.blocks_of(seat.relay)) {
+      if (is_severe(*block.fault) && meets(block.span, seat.span)) {
+        add_until_settled(clip(block.span, {seat.span.from, std::min(seat.span.until, watch.until)}));
+      }
     }
   }
   return SpanSet(std::move(spans));
