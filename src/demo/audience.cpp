@@ -34,11 +34,11 @@ Scenario write_scenario(std::uint32_t relays, const AudiencePlan& plan) {
 
 }  // namespace
 
-Audience::Audience(const std::vector<std::string>& relays, const AudiencePlan& plan)
+DemoAudience::DemoAudience(const std::vector<std::string>& relays, const AudiencePlan& plan)
     : world_(write_scenario(relays.size(), plan), 1),
       swarm_(world_, {.fleet = {.relays = relays}}, nullptr) {}
 
-bool Audience::stall_one(Duration length) {
+bool DemoAudience::stall_one(Duration length) {
   for (std::size_t tried = 0; tried < world_.viewers().size(); ++tried) {
     const std::uint32_t viewer = next_stalled_++ % world_.viewers().size();
     if (swarm_.is_admitted(viewer)) {

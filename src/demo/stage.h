@@ -48,8 +48,8 @@ class Stage {
   std::size_t next_victim_ = 0;
   Instant lossy_until_ = kLongAgo;
   Random random_{1};
-  std::optional<Audience> regulars_;
-  std::optional<Audience> storm_;
+  std::optional<DemoAudience> regulars_;
+  std::optional<DemoAudience> storm_;
   std::jthread thread_;
 };
 

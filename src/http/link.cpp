@@ -7,13 +7,13 @@ namespace holdfast {
 
 namespace asio = boost::asio;
 
-Link::Link(Socket socket, asio::ssl::context* tls) : socket_(std::move(socket)) {
+HttpLink::HttpLink(Socket socket, asio::ssl::context* tls) : socket_(std::move(socket)) {
   if (tls != nullptr) {
     tls_.emplace(socket_, *tls);
   }
 }
 
-void Link::handshake(std::function<void(Error)> done) {
+void HttpLink::handshake(std::function<void(Error)> done) {
   if (tls_) {
     tls_->async_handshake(asio::ssl::stream_base::server, std::move(done));
   } else {
@@ -21,22 +21,22 @@ void Link::handshake(std::function<void(Error)> done) {
   }
 }
 
-void Link::write(std::string_view bytes) {
+void HttpLink::write(std::string_view bytes) {
   outbox_.append(bytes);
   wake_writer();
 }
 
-void Link::when_drained(std::function<void()> then) {
+void HttpLink::when_drained(std::function<void()> then) {
   on_drained_ = std::move(then);
   wake_writer();
 }
 
-void Link::close() {
+void HttpLink::close() {
   Error ignored;
   socket_.close(ignored);
 }
 
-void Link::read(asio::mutable_buffer into, Completion done) {
+void HttpLink::read(asio::mutable_buffer into, Completion done) {
   if (tls_) {
     tls_->async_read_some(into, std::move(done));
   } else {
@@ -44,17 +44,17 @@ void Link::read(asio::mutable_buffer into, Completion done) {
   }
 }
 
-void Link::complete(std::size_t bytes, Completion done) {
+void HttpLink::complete(std::size_t bytes, Completion done) {
   asio::post(get_executor(), [bytes, done = std::move(done)] { done({}, bytes); });
 }
 
-void Link::wake_writer() {
+void HttpLink::wake_writer() {
   if (!std::exchange(writer_awake_, true)) {
     asio::post(get_executor(), [self = shared_from_this()] { self->write_outbox(); });
   }
 }
 
-void Link::write_outbox() {
+void HttpLink::write_outbox() {
   writing_.clear();
   if (outbox_.empty() || !socket_.is_open()) {
     outbox_.clear();

@@ -16,14 +16,14 @@ namespace holdfast {
 
 // A TCP connection, plain or TLS, as one stream type for Beast. A write is taken whole and at once into an
 // outbox, so that many small messages share one system call and one TLS record. Its owner bounds backlog().
-class Link : public std::enable_shared_from_this<Link> {
+class HttpLink : public std::enable_shared_from_this<HttpLink> {
  public:
   using executor_type = boost::asio::io_context::executor_type;  // NOLINT(readability-identifier-naming)
   using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, executor_type>;
   using Error = boost::system::error_code;
 
   // `tls` may be null.
-  Link(Socket socket, boost::asio::ssl::context* tls);
+  HttpLink(Socket socket, boost::asio::ssl::context* tls);
 
   void handshake(std::function<void(Error)> done);
   void write(std::string_view bytes);

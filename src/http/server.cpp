@@ -50,7 +50,7 @@ std::shared_ptr<TlsContext> load_tls(const HttpServerConfig& config) {
   auto context = std::make_shared<TlsContext>(TlsContext::tls_server);
   context->set_options(TlsContext::default_workarounds | TlsContext::no_tlsv1 | TlsContext::no_tlsv1_1);
   context->set_password_callback([](auto /*size*/, auto /*purpose*/) { return std::string(); });
-  Link::Error error;
+  HttpLink::Error error;
   if (context->use_certificate_chain_file(config.certificate, error)) {
     throw std::runtime_error("certificate " + config.certificate + ": " + error.message());
   }
@@ -126,7 +126,7 @@ class HttpServer::Core {
     acceptor_.set_option(tcp::no_delay(true));
     setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentLowWaterBytes, sizeof(int));
     has_bbr_ = setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) == 0;
-    Link::Error error;
+    HttpLink::Error error;
     if (acceptor_.bind(endpoint, error) || acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
       throw std::system_error(error.value(), std::generic_category(),
                               "cannot listen on TCP " + endpoint.address().to_string() + " port " +
@@ -136,17 +136,17 @@ class HttpServer::Core {
   }
 
   void accept() {
-    acceptor_.async_accept(io_.get_executor(), [this](Link::Error error, Link::Socket socket) {
+    acceptor_.async_accept(io_.get_executor(), [this](HttpLink::Error error, HttpLink::Socket socket) {
       if (!acceptor_.is_open()) {
         return;
       }
       if (!error && make_room()) {
         const ConnectionId id{kWebSocketIdBit | ++accepted_};
-        sessions_[id] = HttpSession::start(id, std::make_shared<Link>(std::move(socket), tls_.get()), config_,
-                                           [this, id] { sessions_.erase(id); });
+        sessions_[id] = HttpSession::start(id, std::make_shared<HttpLink>(std::move(socket), tls_.get()),
+                                           config_, [this, id] { sessions_.erase(id); });
       }
       accept_timer_.expires_after(error ? kAcceptErrorGap : tls_ ? kTlsAcceptGap : 0ms);
-      accept_timer_.async_wait([this](Link::Error /*cancelled*/) { accept(); });
+      accept_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
     });
   }
 
@@ -170,7 +170,7 @@ class HttpServer::Core {
     }
     if (acceptor_.is_open()) {
       tick_timer_.expires_after(1s);
-      tick_timer_.async_wait([this](Link::Error /*cancelled*/) { tick(); });
+      tick_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { tick(); });
     }
   }
 

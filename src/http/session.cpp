@@ -19,11 +19,11 @@ namespace holdfast {
 
 // Beast finds these two by argument. The session itself closes the link, once the outbox has drained.
 template <typename Handler>
-void async_teardown(boost::beast::role_type /*role*/, Link& link, Handler handler) {
-  boost::asio::post(link.get_executor(), [done = std::move(handler)]() mutable { done(Link::Error{}); });
+void async_teardown(boost::beast::role_type /*role*/, HttpLink& link, Handler handler) {
+  boost::asio::post(link.get_executor(), [done = std::move(handler)]() mutable { done(HttpLink::Error{}); });
 }
 
-void beast_close_socket(Link& link) {  // NOLINT(misc-use-internal-linkage)
+void beast_close_socket(HttpLink& link) {  // NOLINT(misc-use-internal-linkage)
   link.close();
 }
 
@@ -80,13 +80,13 @@ std::string serialize(HttpResponse response, bool keep_alive, bool with_body) {
 
 class Session final : public HttpSession, public std::enable_shared_from_this<Session> {
  public:
-  Session(ConnectionId id, std::shared_ptr<Link> link, const HttpServerConfig& config,
+  Session(ConnectionId id, std::shared_ptr<HttpLink> link, const HttpServerConfig& config,
           std::function<void()> on_end)
       : id_(id), link_(std::move(link)), config_(config), on_end_(std::move(on_end)) {}
 
   void begin() {
     link_->handshake(
-        [self = shared_from_this()](Link::Error error) { error ? self->end() : self->read_request(); });
+        [self = shared_from_this()](HttpLink::Error error) { error ? self->end() : self->read_request(); });
   }
 
   [[nodiscard]] bool is_websocket() const override { return websocket_.has_value(); }
@@ -108,7 +108,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     if (websocket_ && std::exchange(open_, false)) {
       seconds_left_ = kClosingSeconds;
       websocket_->async_close(beast::websocket::close_code::normal,
-                              [self = shared_from_this()](Link::Error) {});
+                              [self = shared_from_this()](HttpLink::Error) {});
     }
   }
 
@@ -130,12 +130,12 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(kMaxBodyBytes);
     http::async_read(*link_, buffer_, *parser_,
-                     [self = shared_from_this(), parser = &*parser_](Link::Error error, std::size_t) {
+                     [self = shared_from_this(), parser = &*parser_](HttpLink::Error error, std::size_t) {
                        error ? self->refuse(error) : self->on_request(parser->get());
                      });
   }
 
-  void refuse(Link::Error error) {
+  void refuse(HttpLink::Error error) {
     if (error == http::error::header_limit) {
       respond({.status = 431, .body = "the headers are over 16 KiB\n"}, false, true);
     } else if (error == http::error::body_limit) {
@@ -180,8 +180,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
         abort();
       }
     });
-    websocket_->async_accept(
-        parsed, [self = shared_from_this()](Link::Error error) { error ? self->end() : self->on_open(); });
+    websocket_->async_accept(parsed, [self = shared_from_this()](HttpLink::Error error) {
+      error ? self->end() : self->on_open();
+    });
   }
 
   void on_open() {
@@ -193,7 +194,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void read_message() {
     if (websocket_) {
-      websocket_->async_read(buffer_, [self = shared_from_this()](Link::Error error, std::size_t) {
+      websocket_->async_read(buffer_, [self = shared_from_this()](HttpLink::Error error, std::size_t) {
         error ? self->end() : self->on_message();
       });
     }
@@ -225,12 +226,12 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   ConnectionId id_;
-  std::shared_ptr<Link> link_;
+  std::shared_ptr<HttpLink> link_;
   const HttpServerConfig& config_;
   std::function<void()> on_end_;
   beast::flat_buffer buffer_{kMaxHeaderBytes + kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
-  std::optional<beast::websocket::stream<Link&, false>> websocket_;
+  std::optional<beast::websocket::stream<HttpLink&, false>> websocket_;
   bool open_ = false;
   int seconds_left_ = kRequestSeconds;
   int allowance_ = kMessagesPerSecond;  // at zero, reading waits for the next tick
@@ -239,7 +240,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
 }  // namespace
 
-std::shared_ptr<HttpSession> HttpSession::start(ConnectionId id, std::shared_ptr<Link> link,
+std::shared_ptr<HttpSession> HttpSession::start(ConnectionId id, std::shared_ptr<HttpLink> link,
                                                 const HttpServerConfig& config,
                                                 std::function<void()> on_end) {
   auto session = std::make_shared<Session>(id, std::move(link), config, std::move(on_end));

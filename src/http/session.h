@@ -7,7 +7,7 @@
 
 namespace holdfast {
 
-class Link;
+class HttpLink;
 
 // One accepted connection: HTTP requests, and perhaps then a WebSocket.
 class HttpSession {
@@ -15,7 +15,7 @@ class HttpSession {
   virtual ~HttpSession() = default;
 
   // `on_end` is called once, and never from within a method of the session.
-  static std::shared_ptr<HttpSession> start(ConnectionId id, std::shared_ptr<Link> link,
+  static std::shared_ptr<HttpSession> start(ConnectionId id, std::shared_ptr<HttpLink> link,
                                             const HttpServerConfig& config, std::function<void()> on_end);
 
   [[nodiscard]] virtual bool is_websocket() const = 0;

@@ -36,7 +36,7 @@ spdlog::logger& logger() {
 }
 
 std::string join(std::string text, Fields fields) {
-  for (const Field& field : fields) {
+  for (const LogField& field : fields) {
     text += text.empty() ? "" : ",";
     text += field.json();
   }
@@ -45,12 +45,12 @@ std::string join(std::string text, Fields fields) {
 
 }  // namespace
 
-Field::Field(std::string_view name, std::string_view text)
+LogField::LogField(std::string_view name, std::string_view text)
     : json_(fmt::format("\"{}\":{}", name,
                         nlohmann::json(text).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))) {
 }
 
-std::string Field::number_member(std::string_view name, double number) {
+std::string LogField::number_member(std::string_view name, double number) {
   return std::isfinite(number) ? fmt::format("\"{}\":{}", name, std::round(number * 1000) / 1000)
                                : fmt::format("\"{}\":null", name);
 }

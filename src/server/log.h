@@ -9,12 +9,12 @@
 namespace holdfast {
 
 // One member of a JSON object. Any text is safe: it is escaped, and bytes that are not UTF-8 are replaced.
-class Field {
+class LogField {
  public:
-  Field(std::string_view name, std::string_view text);
+  LogField(std::string_view name, std::string_view text);
   template <typename Number>
     requires std::is_arithmetic_v<Number>
-  Field(std::string_view name, Number number) : json_(number_member(name, static_cast<double>(number))) {}
+  LogField(std::string_view name, Number number) : json_(number_member(name, static_cast<double>(number))) {}
 
   [[nodiscard]] const std::string& json() const { return json_; }
 
@@ -24,7 +24,7 @@ class Field {
   std::string json_;
 };
 
-using Fields = std::initializer_list<Field>;
+using Fields = std::initializer_list<LogField>;
 
 enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarn, kError };
 

@@ -16,7 +16,7 @@ namespace holdfast {
 // What all the threads of a swarm share.
 struct SwarmCommons {
   const World& world;
-  const Directory& directory;
+  const SwarmDirectory& directory;
   RunClock clock;
   std::deque<ServerGate> gates;        // in the order of World::relays()
   std::atomic<TrueTime> calm_until{};  // no fault starts before this

@@ -31,7 +31,7 @@ WebTarget parse_relay(std::string_view text, std::string path) {
 
 }  // namespace
 
-Directory::Directory(const World& world, const FleetAccess& access)
+SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access)
     : world_(world),
       query_(access.ticket.empty() ? "" : "?ticket=" + access.ticket),
       ca_file_(access.ca_file),
@@ -65,13 +65,13 @@ Directory::Directory(const World& world, const FleetAccess& access)
   });
 }
 
-void Directory::ask_all() {
+void SwarmDirectory::ask_all() {
   for (Entry& entry : entries_) {
     if (!std::exchange(entry.asking, true)) ask(entry);
   }
 }
 
-void Directory::ask(Entry& entry) {
+void SwarmDirectory::ask(Entry& entry) {
   client_.get(entry.join, kAnswerTime, [this, &entry](int status, const std::string& body) {
     entry.asking = false;
     if (status != 200) {
@@ -87,7 +87,7 @@ void Directory::ask(Entry& entry) {
   });
 }
 
-void Directory::learn(Entry& entry, const std::string& body) {
+void SwarmDirectory::learn(Entry& entry, const std::string& body) {
   const std::string text = nlohmann::json::parse(body).at("contacts").at(0);
   if (text == entry.contact) return;
   const HostPort place = or_throw(parse_contact(text), text).place;
@@ -97,7 +97,7 @@ void Directory::learn(Entry& entry, const std::string& body) {
   entry.watch = {address, place, entry.join.tls, "/watch" + query_};
 }
 
-std::vector<std::string> Directory::contacts(const std::vector<RelayId>& relays) const {
+std::vector<std::string> SwarmDirectory::contacts(const std::vector<RelayId>& relays) const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> found;
   found.reserve(relays.size());
@@ -105,7 +105,7 @@ std::vector<std::string> Directory::contacts(const std::vector<RelayId>& relays)
   return found;
 }
 
-std::optional<Destination> Directory::find(std::string_view contact) const {
+std::optional<Destination> SwarmDirectory::find(std::string_view contact) const {
   const auto parsed = parse_contact(contact);
   const std::scoped_lock lock(mutex_);
   for (std::size_t position = 0; parsed && position < entries_.size(); ++position) {

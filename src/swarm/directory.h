@@ -26,10 +26,10 @@ struct Destination {
 
 // Each relay's contact, kept fresh from its join endpoint, since a restart changes the certificate.
 // Any thread may call it.
-class Directory {
+class SwarmDirectory {
  public:
   // Throws std::runtime_error, naming the relay, unless all of them answer within a few seconds.
-  Directory(const World& world, const FleetAccess& access);
+  SwarmDirectory(const World& world, const FleetAccess& access);
 
   [[nodiscard]] std::vector<std::string> contacts(const std::vector<RelayId>& relays) const;
   // Nothing if it names no relay of the world.

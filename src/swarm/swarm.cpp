@@ -51,7 +51,7 @@ struct Swarm::State {
                                                        : party.index];
   }
 
-  Directory directory;
+  SwarmDirectory directory;
   SwarmCommons commons;
   std::vector<std::atomic<Standing>> standings;
   std::vector<Worker*> worker_of;  // null for a viewer of another share

@@ -49,7 +49,7 @@ TEST_F(Srt, StaysUpWhileThePresenterComesLeavesHangsAndReturnsAtAnotherSize) {
   ASSERT_EQ(driver.open({.url = url + "?mode=listener&passphrase=" + kPassphrase}), "");
   EXPECT_EQ(driver.state(), SourceState::kNotStarted);
   {
-    Command first(presenter("320x180"));
+    ToolCommand first(presenter("320x180"));
     ASSERT_TRUE(run_until_size({320, 180}));
     EXPECT_EQ(driver.state(), SourceState::kLive);
     first.signal(SIGTERM);
@@ -58,13 +58,13 @@ TEST_F(Srt, StaysUpWhileThePresenterComesLeavesHangsAndReturnsAtAnotherSize) {
   ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
   ASSERT_TRUE(run_for_frames(10));
 
-  Command second(presenter("640x360"));
+  ToolCommand second(presenter("640x360"));
   ASSERT_TRUE(run_until_size({640, 360}));
   EXPECT_EQ(driver.state(), SourceState::kLive);
   second.signal(SIGSTOP);
   ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
 
-  const Command third(presenter("640x360"));
+  const ToolCommand third(presenter("640x360"));
   ASSERT_TRUE(driver.run_until(SourceState::kLive));
   EXPECT_EQ(std::ranges::count_if(driver.frames, [](const auto& frame) { return frame.capture.needs_key; }),
             2);
@@ -74,10 +74,10 @@ TEST_F(Srt, StaysUpWhileThePresenterComesLeavesHangsAndReturnsAtAnotherSize) {
 
 TEST_F(Srt, TurnsAwayAWrongPassphraseAndKeepsSoundInStepForTheRightOne) {
   ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
-  EXPECT_FALSE(Command(presenter("320x180", "some-other-words")).succeeds());
+  EXPECT_FALSE(ToolCommand(presenter("320x180", "some-other-words")).succeeds());
   EXPECT_EQ(driver.state(), SourceState::kNotStarted);
 
-  const Command right(presenter("320x180"));
+  const ToolCommand right(presenter("320x180"));
   ASSERT_TRUE(driver.run_until([&] { return driver.audio.size() >= 400; }));
   EXPECT_THAT(beep_delays(), testing::Contains(testing::AllOf(testing::Gt(-40ms), testing::Lt(40ms))));
 }
@@ -115,20 +115,20 @@ TEST(InputPlace, ALabelHoldsNoSecretEvenIfTheUrlIsMistyped) {
 class X11 : public InputTest {};
 
 TEST_F(X11, FollowsADisplayThatChangesColourShrinksAndGrows) {
-  Command server("Xvfb -displayfd 1 -noreset -nolisten tcp -wr -screen 0 640x480x24");
+  ToolCommand server("Xvfb -displayfd 1 -noreset -nolisten tcp -wr -screen 0 640x480x24");
   const std::string display = server.read_line(60s).value().insert(0, 1, ':');
   EXPECT_THAT(driver.open({.url = display + "?colour=1"}), HasSubstr("no option colour"));
   ASSERT_EQ(driver.open({.url = "x11grab:" + display}), "");
   ASSERT_TRUE(run_until_size({640, 480}));
   EXPECT_NEAR(*shown().row(0, 0), 235, 2);
 
-  ASSERT_TRUE(Command("xsetroot -display " + display + " -solid black").succeeds());
+  ASSERT_TRUE(ToolCommand("xsetroot -display " + display + " -solid black").succeeds());
   ASSERT_TRUE(driver.run_until([&] { return *shown().row(0, 479) < 20; }));
 
   const std::string xrandr = "xrandr -display " + display;
-  ASSERT_TRUE(Command(xrandr + " --output screen --off --fb 320x240").succeeds());
+  ASSERT_TRUE(ToolCommand(xrandr + " --output screen --off --fb 320x240").succeeds());
   ASSERT_TRUE(run_until_size({320, 240}));
-  ASSERT_TRUE(Command(xrandr + " --fb 600x400").succeeds());
+  ASSERT_TRUE(ToolCommand(xrandr + " --fb 600x400").succeeds());
   ASSERT_TRUE(run_until_size({600, 400}));
   EXPECT_EQ(driver.state(), SourceState::kLive);
 

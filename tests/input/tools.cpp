@@ -48,7 +48,7 @@ InputTest::~InputTest() {
 }
 
 std::string InputTest::make(const std::string& name, const std::string& arguments) {
-  EXPECT_TRUE(Command(kFfmpeg + arguments + " '" + path(name) + "'").succeeds()) << arguments;
+  EXPECT_TRUE(ToolCommand(kFfmpeg + arguments + " '" + path(name) + "'").succeeds()) << arguments;
   return path(name);
 }
 

@@ -13,9 +13,9 @@
 namespace holdfast {
 
 // A shell command that is ended with the object.
-class Command : public Process {
+class ToolCommand : public Process {
  public:
-  explicit Command(const std::string& line)
+  explicit ToolCommand(const std::string& line)
       : Process({.program = "/bin/sh", .arguments = {"-c", "exec " + line}}) {}
 
   bool succeeds() {

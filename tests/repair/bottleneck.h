@@ -11,7 +11,7 @@
 namespace holdfast {
 
 // Viewers' rate controllers, and perhaps a TCP Reno download, behind one tail-drop queue.
-struct Bottleneck {
+struct TestBottleneck {
   double mbps = 0;
   Duration queue = 100ms;
   Duration round_trip = 40ms;
@@ -31,7 +31,7 @@ struct Shares {
 
 class BottleneckRun {
  public:
-  explicit BottleneckRun(const Bottleneck& setup) : setup_(setup), flows_(setup.viewers + 1) {}
+  explicit BottleneckRun(const TestBottleneck& setup) : setup_(setup), flows_(setup.viewers + 1) {}
 
   Shares run() {
     for (Instant now{}; now < kEnd; now += kTick) {
@@ -148,7 +148,7 @@ class BottleneckRun {
     while (static_cast<double>(flow.unanswered.size()) < window_) send(now, flow);
   }
 
-  Bottleneck setup_;
+  TestBottleneck setup_;
   std::vector<Flow> flows_;
   Random random_{7};
   Instant free_at_{};

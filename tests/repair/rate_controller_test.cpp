@@ -8,7 +8,7 @@
 namespace holdfast {
 namespace {
 
-Shares share(const Bottleneck& setup) {
+Shares share(const TestBottleneck& setup) {
   Shares shares = BottleneckRun(setup).run();
   std::sort(shares.viewer_mbps.begin(), shares.viewer_mbps.end());
   std::cout << "viewers " << shares.viewer_mbps.front() << " to " << shares.viewer_mbps.back()
