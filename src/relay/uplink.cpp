@@ -63,8 +63,8 @@ void Uplink::on_grant(Instant now, const Address& from, SessionId session, const
   if (grant.epoch != stream_.cache.epoch()) {
     stream_.cache = FrameCache(grant.epoch);
     stream_.clock = {};
-    stream_.bulletin.common = {};
-    stream_.bulletin.source = SourceState::kNotStarted;
+    // Only what is known of the fleet outlasts an epoch. The rest would mislead this relay's children.
+    stream_.bulletin = {.max_kbps = stream_.bulletin.max_kbps, .fleet = stream_.bulletin.fleet};
     assembler_ = {};
   }
   stream_.session = session;
