@@ -19,6 +19,7 @@ constexpr double kTrustedStretch = 1.5;
 constexpr double kFewestSeats = 16;
 constexpr Duration kCrowdMemory = 10s;
 constexpr double kRiseSeconds = 20;
+constexpr double kLightLoad = 0.25;
 // A loop with time to spare spends up to this share of it on wake-ups, which larger batches save.
 constexpr double kIdleWaste = 0.25;
 // A thread with no time to spare saves work by being late, so its costs are at least what they seem.
@@ -58,7 +59,8 @@ void CpuGauge::add(const CpuSample& sample) {
   last_ = sample;
   // A waiting crowd takes every seat that a lucky moment offers, and none can be taken back.
   if (sample.viewers >= seats()) full_at_ = sample.at;
-  const double rise = sample.at - full_at_ < kCrowdMemory ? std::min(seconds / kRiseSeconds, 1.0) : 1;
+  const bool is_crowded = sample.at - full_at_ < kCrowdMemory && busy_ > kLightLoad;
+  const double rise = is_crowded ? std::min(seconds / kRiseSeconds, 1.0) : 1;
   seats_ = std::min(capacity(), seats_ + (capacity() - seats_) * rise);
 }
 
