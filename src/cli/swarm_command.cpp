@@ -41,7 +41,8 @@ std::function<int()> declare(CLI::App& app) {
   app.add_option("--ticket", swarm.fleet.ticket, "A course ticket, from `holdfast ticket --bare`")
       ->envname("HOLDFAST_TICKET");
   app.add_option("--ca-file", swarm.fleet.ca_file, "Trust these CAs, and not the system's");
-  app.add_option("--seed", flags->seed, "Default: the scenario's first");
+  app.add_option("--seed", flags->seed, "Default: the scenario's first")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
   app.add_option("--records", flags->options.records, "Add the viewers' records to this folder");
   app.add_option("--share", flags->share, "Run only the K-th of N equal shares of the viewers")
       ->delimiter('/')

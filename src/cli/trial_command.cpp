@@ -21,6 +21,11 @@ struct TrialFlags {
 int run(TrialFlags& flags) {
   const Scenario scenario = load_scenario(flags.file);
   if (flags.rolling_restart_at) flags.options.rolling_restart_at = from_seconds(*flags.rolling_restart_at);
+  const std::filesystem::path folder = std::filesystem::path(flags.report).parent_path();
+  // The run is long, so a mistyped path is refused before it. The records' folder is made if need be.
+  if (!folder.empty() && folder != flags.options.records && !std::filesystem::is_directory(folder)) {
+    throw std::runtime_error("--report: " + folder.string() + ": no such folder");
+  }
   catch_interrupts();
   const World world(scenario, flags.seed.value_or(scenario.seeds.front()));
   const std::optional<TrialResult> result = run_trial(world, flags.options, std::cerr);
@@ -33,7 +38,8 @@ int run(TrialFlags& flags) {
 std::function<int()> declare(CLI::App& app) {
   const auto flags = std::make_shared<TrialFlags>();
   app.add_option("FILE", flags->file, "The scenario")->required();
-  app.add_option("--seed", flags->seed, "Default: the scenario's first");
+  app.add_option("--seed", flags->seed, "Default: the scenario's first")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
   app.add_option("--records", flags->options.records,
                  "Keep the records and the servers' logs in this folder");
   app.add_option("--report", flags->report, "Write the report to this file, as JSON");

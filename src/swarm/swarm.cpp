@@ -9,6 +9,8 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kViewersPerThread = 125;
+// Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
+constexpr std::size_t kDescriptorsPerViewer = 3;
 constexpr Duration kUsualJoinTime = 3s;
 
 std::size_t usable_cores() {
@@ -60,7 +62,7 @@ struct Swarm::State {
 
 Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store) {
   const std::vector<std::uint32_t> viewers = viewers_of_share(world, options);
-  reserve_descriptors(viewers.size());
+  reserve_descriptors(viewers.size() * kDescriptorsPerViewer, "divide the viewers among swarms with --share");
   keep_memory();
   state_ = std::make_unique<State>(world, options);
   for (const RelayPlan& relay : world.relays())

@@ -41,12 +41,11 @@ class Progress {
     const double cores = (cpu - std::exchange(cpu_, cpu)) / to_seconds(kProgressPeriod);
     peak_cores_ = std::max(peak_cores_, cores);
     shown_at_ += kProgressPeriod;
-    out_ << fmt::format("{:4} of {} s: {} of {} viewers present, {} watching, {} refused; swarm {:.1f} cores",
-                        now / 1s, end_ / 1s, status.present, status.planned, status.watching, status.refused,
-                        cores);
     const Duration late = status.lateness.noticeable - std::exchange(late_, status.lateness.noticeable);
-    if (late > Lateness::kNoticeable) out_ << fmt::format(", RUNNING LATE for {} ms", late / 1ms);
-    out_ << std::endl;  // NOLINT(performance-avoid-endl)
+    out_ << fmt::format(
+        "{:4} of {} s: {} of {} viewers present, {} watching, {} refused; swarm {:.1f} cores{}\n", now / 1s,
+        end_ / 1s, status.present, status.planned, status.watching, status.refused, cores,
+        late > Lateness::kNoticeable ? fmt::format(", RUNNING LATE for {} ms", late / 1ms) : "");
   }
 
   void sum_up(const SwarmStatus& status) {
@@ -54,14 +53,14 @@ class Progress {
     getrusage(RUSAGE_SELF, &usage);
     const Lateness& lateness = status.lateness;
     out_ << fmt::format(
-        "swarm: {} threads, {:.1f} CPU s, {:.1f} cores and {} MB at its peak; at worst {} ms late, "
-        "at {:.1f} s\n",
-        status.threads, cpu_seconds(), peak_cores_, usage.ru_maxrss / 1024, lateness.worst / 1ms,
+        "swarm: {:.1f} CPU s, {:.1f} cores and {} MB at its peak; the slowest of its threads ({}) was {} ms "
+        "late at worst, at {:.1f} s\n",
+        cpu_seconds(), peak_cores_, usage.ru_maxrss / 1024, status.threads, lateness.worst / 1ms,
         to_seconds(lateness.worst_at));
     if (lateness.noticeable > 0s) {
       out_ << fmt::format(
           "warning: a thread of the swarm ran over {} ms late for {} ms in all, which its viewers "
-          "felt as stalls; the machine is too busy for exact timing figures\n",
+          "felt as stalls, so freezes and delay may be overstated\n",
           Lateness::kNoticeable / 1ms, lateness.noticeable / 1ms);
     }
   }

@@ -16,23 +16,20 @@
 namespace holdfast {
 namespace {
 
-// Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
-constexpr std::size_t kDescriptorsPerViewer = 3;
 constexpr std::size_t kOtherDescriptors = 256;
 constexpr std::size_t kChunkBytes = 8 << 10;
 constexpr std::size_t kChunksPerViewer = 60;
 
 }  // namespace
 
-void reserve_descriptors(std::size_t viewers) {
+void reserve_descriptors(std::size_t count, std::string_view advice) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  const std::size_t needed = viewers * kDescriptorsPerViewer + kOtherDescriptors;
+  const std::size_t needed = count + kOtherDescriptors;
   if (limit.rlim_max < needed) {
     throw std::runtime_error(
-        fmt::format("{} viewers need {} open files, and the limit is {}: raise `ulimit -Hn`, or divide them "
-                    "among several swarms with --share",
-                    viewers, needed, limit.rlim_max));
+        fmt::format("the run needs {} open files, and the limit is {}: raise `ulimit -Hn`, or {}", needed,
+                    limit.rlim_max, advice));
   }
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 
 // Growing a process stops all its threads, which thousands of viewers feel as one freeze. So it is done
 // first.
 namespace holdfast {
 
-// Raises the limit on open files, and grows the kernel's table of them. Throws if the limit is too low.
-void reserve_descriptors(std::size_t viewers);
+// Raises the limit on open files, and grows the kernel's table of them. Throws, with `advice`, if it cannot.
+void reserve_descriptors(std::size_t count, std::string_view advice);
 
 // From now on memory comes in huge pages, and is never given back.
 void keep_memory();

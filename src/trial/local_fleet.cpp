@@ -10,11 +10,13 @@
 #include "base/terms.h"
 #include "net/addresses.h"
 #include "swarm/interrupt.h"
+#include "swarm/warm_up.h"
 
 namespace holdfast {
 namespace {
 
 constexpr Duration kStartTime = 30s;
+constexpr std::size_t kDescriptorsPerServer = 5;
 
 std::string loopback(const PortClaim& claim) {
   return format_address(loopback_address(claim.port()));
@@ -39,6 +41,7 @@ LocalFleet::LocalFleet(const World& world, FleetOptions options)
 }
 
 std::map<Party, LocalFleet::Server> LocalFleet::plan(const World& world) {
+  reserve_descriptors(world.relays().size() * kDescriptorsPerServer, "run fewer relays");
   std::map<Party, Server> servers;
   servers[Party::encoder()];
   for (const RelayPlan& relay : world.relays()) servers[Party::relay(relay.id)];

@@ -121,9 +121,7 @@ class Trial {
       if (now > world_.end() + kSwarmPatience) throw std::runtime_error("the swarm did not finish");
       rolling_.tend(now, fleet_, progress_);
       const TrueTime limit = std::min(fleet_.tend(now), now + kLongestSleep);
-      for (const Fault& fault : schedule.wait(limit, [](std::uint32_t /*viewer*/) { return false; })) {
-        if (!acts_on_viewers(fault)) produce(fault, clock);
-      }
+      produce(schedule.wait(limit, [](std::uint32_t /*viewer*/) { return false; }), clock);
     }
     return false;
   }
@@ -147,11 +145,19 @@ class Trial {
     return launch;
   }
 
-  void produce(const Fault& fault, const RunClock& clock) {
-    fleet_.apply(fault, clock);
-    note_fault(world_, fault, clock.start(), *store_);
-    progress_ << fmt::format("{:6.1f} s: {} of {}\n", to_seconds(fault.from), name_of(fault.kind),
-                             server_name(fault.target));
+  void produce(const std::vector<Fault>& faults, const RunClock& clock) {
+    std::map<Disruption, std::vector<std::string>> targets;
+    for (const Fault& fault : faults) {
+      if (acts_on_viewers(fault)) continue;
+      fleet_.apply(fault, clock);
+      note_fault(world_, fault, clock.start(), *store_);
+      targets[fault.kind].push_back(server_name(fault.target));
+    }
+    for (const auto& [kind, names] : targets) {
+      progress_ << fmt::format("{:6.1f} s: {} of {}{}\n", to_seconds(faults.front().from), name_of(kind),
+                               names.front(),
+                               names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "");
+    }
   }
 
   const World& world_;
@@ -175,9 +181,14 @@ std::optional<TrialResult> run_trial(const World& world, const TrialOptions& opt
   // The children read a copy, since the original may be a pipe, or be edited before the encoder restarts.
   const fs::path scenario_file = scratch.path() / "scenario.json";
   std::ofstream(scenario_file) << world.scenario().text;
-  Trial trial(world, options, options.records.empty() ? scratch.path() : options.records, scenario_file,
-              progress);
-  return trial.run() ? std::optional(trial.judge()) : std::nullopt;
+  try {
+    Trial trial(world, options, options.records.empty() ? scratch.path() : options.records, scenario_file,
+                progress);
+    return trial.run() ? std::optional(trial.judge()) : std::nullopt;
+  } catch (const std::runtime_error&) {
+    if (interrupt() == 0) throw;
+    return std::nullopt;
+  }
 }
 
 void print_trial(const TrialResult& result, std::ostream& out, bool verbose) {
