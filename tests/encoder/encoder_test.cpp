@@ -1,0 +1,35 @@
+#include <gtest/gtest.h>
+
+#include "core_kit/mini_fleet.h"
+
+namespace holdfast {
+namespace {
+
+TEST(Encoder, WithNoMembersPinsItsNewestSpineFrameAndMakesNoFurtherKey) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_relay();
+  fleet.run(20s);
+  EXPECT_LT(fleet.encoder().status(fleet.now()).common_age, 400ms);
+  EXPECT_EQ(fleet.encoder().status(fleet.now()).keys, 1U);
+}
+
+TEST(Encoder, DeclaresNothingCommonWhileItCannotHearItsOnlyMembers) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_viewer(fleet.add_relay());
+  fleet.run(5s);
+  fleet.tamper = [](const Packet& packet) { return packet.hop != Hop::kToEncoder; };
+  const Instant cut_at = fleet.now();
+  fleet.run(1600ms);
+  EXPECT_TRUE(fleet.events(EventKind::kCommonDeclared, cut_at + 50ms).empty());
+}
+
+TEST(Encoder, SkipsCapturesToStayUnderItsCap) {
+  MiniFleet fleet(steady_screen(40'000));
+  fleet.run(22s);
+  const EncoderStatus status = fleet.encoder().status(fleet.now());
+  EXPECT_GT(status.skipped_captures, 0U);
+  EXPECT_NEAR(static_cast<double>(status.frame_bytes) * 8e-6 / 20, EncoderConfig{}.max_mbps, 0.5);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,30 @@
+#include "encoder/key_limiter.h"
+
+#include <gtest/gtest.h>
+
+namespace holdfast {
+namespace {
+
+TEST(KeyLimiter, ANewEncoderWaitsAsIfItsPredecessorHadJustMadeAKey) {
+  EXPECT_GT(KeyLimiter(Instant{5s}).opens_at(), Instant{7s});
+}
+
+TEST(KeyLimiter, StaysShutWhileAKeyIsBeingMade) {
+  KeyLimiter limiter(Instant{});
+  limiter.on_started();
+  limiter.on_clock_read(Instant{60s});
+  EXPECT_EQ(limiter.opens_at(), kNever);
+}
+
+TEST(KeyLimiter, CountsFromTheFirstReadingOfTheClockAfterAKeyWentOut) {
+  KeyLimiter limiter(Instant{});
+  limiter.on_started();
+  limiter.on_clock_read(Instant{3s});
+  limiter.on_published();
+  limiter.on_clock_read(Instant{9s});
+  limiter.on_clock_read(Instant{10s});
+  EXPECT_EQ(limiter.opens_at(), Instant{9s} + KeyLimiter::kSpacing);
+}
+
+}  // namespace
+}  // namespace holdfast
