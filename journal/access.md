@@ -52,6 +52,23 @@ each start. That needs no clock, and is useless after the restart that follows a
 Loopback is not private either: a web page can point its own name at 127.0.0.1, or post a form there. Without a token the
 `Host` header must be loopback, and every command needs a header that a form cannot send.
 
+## What it costs
+
+A ticket is checked once for each connection, never for a frame. In a loop of 20,000, CPU time was 9 µs for a connection,
+17 µs for a join that signs a pass, and 57 µs for a join on an RS256 token.
+
+`trial` always runs with tickets. To compare, a copy with the signing key taken out ran `lecture-small.json` at the same
+moment, while the normal one also had all five servers' metrics scraped about once a second. Datagrams between servers
+are sealed in both. The machine (32 vCPUs of AMD EPYC, Debian 12) had a load average of 70, so this shows no more than
+that the difference is lost in the noise. No run broke a check.
+
+| seed | tickets and scrapes | relay CPU s | net gap p99.9, max ms | delay p50 ms | join p99 ms |
+|---|---|---|---|---|---|
+| 1 | on | 19.8 | 136, 215 | 79 | 804 |
+| 1 | off | 18.4 | 134, 262 | 77 | 788 |
+| 2 | on | 18.3 | 131, 176 | 75 | 898 |
+| 2 | off | 19.0 | 132, 221 | 79 | 979 |
+
 ## Wrong guesses
 
 - A reload first took whatever `[access]` held. A file that had lost its keys, and listed a loopback address, passed the
