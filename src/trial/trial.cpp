@@ -92,12 +92,12 @@ class RollingRestart {
 
 class Trial {
  public:
-  Trial(const World& world, const TrialOptions& options, const fs::path& records,
+  Trial(const World& world, const TrialOptions& options, const fs::path& records, RecordStore& store,
         const fs::path& scenario_file, std::ostream& progress)
       : world_(world),
         records_(records),
         progress_(progress),
-        store_(make_folder_store(records)),
+        store_(store),
         fleet_(world, fleet_options(world, options, records, scenario_file, credentials_)),
         rolling_(world, options.rolling_restart_at),
         swarm_(swarm_launch(options, scenario_file)) {}
@@ -129,9 +129,9 @@ class Trial {
   TrialResult judge() {
     TrialResult result{.crashes = fleet_.crashes(), .usage = fleet_.stop()};
     for (const auto& [server, usage] : result.usage) {
-      if (server != Party::encoder()) store_->note(RelayCpuNote{RelayId{server.index}, usage.cpu_s});
+      if (server != Party::encoder()) store_.note(RelayCpuNote{RelayId{server.index}, usage.cpu_s});
     }
-    result.report = check_records(store_->read());
+    result.report = check_records(store_.read());
     return result;
   }
 
@@ -150,7 +150,7 @@ class Trial {
     for (const Fault& fault : faults) {
       if (acts_on_viewers(fault)) continue;
       fleet_.apply(fault, clock);
-      note_fault(world_, fault, clock.start(), *store_);
+      note_fault(world_, fault, clock.start(), store_);
       targets[fault.kind].push_back(server_name(fault.target));
     }
     for (const auto& [kind, names] : targets) {
@@ -163,7 +163,7 @@ class Trial {
   const World& world_;
   fs::path records_;
   std::ostream& progress_;
-  std::unique_ptr<RecordStore> store_;
+  RecordStore& store_;
   Credentials credentials_;
   LocalFleet fleet_;
   RollingRestart rolling_;
@@ -177,13 +177,16 @@ std::optional<TrialResult> run_trial(const World& world, const TrialOptions& opt
   refuse_oversize(world);
   require_no_records(options.records);
   const double viewer_seconds = static_cast<double>(world.viewers().size()) * world.scenario().duration_s;
-  const ScratchFolder scratch(static_cast<std::uintmax_t>(viewer_seconds * kRecordBytesPerViewerSecond));
+  std::optional<ScratchFolder> scratch;
+  if (options.records.empty())
+    scratch.emplace(static_cast<std::uintmax_t>(viewer_seconds * kRecordBytesPerViewerSecond));
+  const fs::path records = scratch ? scratch->path() : options.records;
+  const std::unique_ptr<RecordStore> store = make_folder_store(records);
   // The children read a copy, since the original may be a pipe, or be edited before the encoder restarts.
-  const fs::path scenario_file = scratch.path() / "scenario.json";
+  const fs::path scenario_file = records / "scenario-as-run.json";
   std::ofstream(scenario_file) << world.scenario().text;
   try {
-    Trial trial(world, options, options.records.empty() ? scratch.path() : options.records, scenario_file,
-                progress);
+    Trial trial(world, options, records, *store, scenario_file, progress);
     return trial.run() ? std::optional(trial.judge()) : std::nullopt;
   } catch (const std::runtime_error&) {
     if (interrupt() == 0) throw;
