@@ -3,10 +3,12 @@
 namespace holdfast {
 namespace {
 
-constexpr std::size_t kMaxHubs = 24;
-constexpr std::uint32_t kFullHub = 56;  // under kMaxChildren, so that orphans find room
+// A hub's death freezes its whole subtree, so a site first gets several small hubs, and then they grow.
+constexpr std::size_t kSmallHub = 12;
+constexpr std::size_t kSmallHubsPerSite = 6;
+constexpr std::size_t kFullHub = 56;  // under kMaxChildren, so that orphans find room
 
-bool is_hub(const std::unique_ptr<Child>& child) {
+bool is_hub(const Child* child) {
   return child->subtree_size() > 1;
 }
 
@@ -16,17 +18,24 @@ bool can_adopt(Instant now, const Child& child, RelayId newcomer) {
          (!child.report() || (child.is_responsive(now) && child.report()->takes_children));
 }
 
-// The fullest child of the site that still has room, so that hubs stay few.
-Child* hub_with_room(Instant now, const ChildList& children, const wire::Attach& newcomer) {
-  Child* best = nullptr;
+struct SiteHubs {
+  std::vector<Child*> hubs;
+  std::size_t wanted = 0;
+};
+
+// The root's children that feed the newcomer's site, or are next in line to.
+SiteHubs site_hubs(Instant now, const ChildList& children, const wire::Attach& newcomer) {
+  SiteHubs site;
+  std::size_t relays = 1;
   for (const auto& child : children) {
-    if (can_adopt(now, *child, newcomer.relay) && child->attach().site == newcomer.site &&
-        child->subtree_size() < kFullHub &&
-        (best == nullptr || child->subtree_size() > best->subtree_size())) {
-      best = child.get();
-    }
+    if (child->attach().site != newcomer.site || !can_adopt(now, *child, newcomer.relay)) continue;
+    site.hubs.push_back(child.get());
+    relays += child->subtree_size();
   }
-  return best;
+  site.wanted = std::max(std::min(relays / kSmallHub + 1, kSmallHubsPerSite), relays / kFullHub + 1);
+  std::stable_partition(site.hubs.begin(), site.hubs.end(), is_hub);
+  site.hubs.resize(std::min(site.hubs.size(), site.wanted));
+  return site;
 }
 
 Child* smallest_subtree(Instant now, const ChildList& children, const wire::Attach& newcomer) {
@@ -57,9 +66,12 @@ Placement place(Instant now, const ChildList& children, const wire::Attach& newc
   if (children.size() < 2 * kMaxChildren) {
     if (is_root ? !outgrows_flat(now, children, 1) : children.size() < kMaxChildren) return {.here = true};
     if (is_root) {
-      if (Child* hub = hub_with_room(now, children, newcomer)) return {.under = hub};
-      const auto hubs = static_cast<std::size_t>(std::count_if(children.begin(), children.end(), is_hub));
-      if (hubs < kMaxHubs) return {.here = true};
+      const SiteHubs site = site_hubs(now, children, newcomer);
+      if (site.hubs.size() < site.wanted) return {.here = true};
+      return {.under = *std::min_element(site.hubs.begin(), site.hubs.end(),
+                                         [](const Child* left, const Child* right) {
+                                           return left->subtree_size() < right->subtree_size();
+                                         })};
     }
   }
   return {.under = smallest_subtree(now, children, newcomer)};
@@ -69,12 +81,12 @@ Child* misplaced_child(Instant now, const ChildList& children) {
   // Grants that are never answered, as across a one-way cut, must not move relays that are at work.
   const auto fed = std::count_if(children.begin(), children.end(),
                                  [](const auto& each) { return each->report().has_value(); });
-  if (static_cast<std::size_t>(fed) <= kMaxHubs / 2 || !outgrows_flat(now, children, 0)) return nullptr;
+  if (static_cast<std::size_t>(fed) <= kSmallHub || !outgrows_flat(now, children, 0)) return nullptr;
   for (auto child = children.rbegin(); child != children.rend(); ++child) {
-    if (!is_hub(*child) && (*child)->is_responsive(now) && (*child)->report()->load.members == 0 &&
-        hub_with_room(now, children, (*child)->attach()) != nullptr) {
-      return child->get();
-    }
+    if (is_hub(child->get()) || !(*child)->is_responsive(now) || (*child)->report()->load.members > 0)
+      continue;
+    const SiteHubs others = site_hubs(now, children, (*child)->attach());
+    if (others.hubs.size() == others.wanted) return child->get();
   }
   return nullptr;
 }

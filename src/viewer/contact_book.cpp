@@ -7,7 +7,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxContacts = 10;
-constexpr Duration kRefusalMemory = 1s;
+constexpr Duration kRefusalMemory = 750ms;
 
 }  // namespace
 

@@ -14,6 +14,7 @@ constexpr Duration kPatience = 1500ms;
 constexpr Duration kGiveUp = 10s;
 constexpr Duration kDialTimeout = 4s;
 constexpr Duration kFirstRace = 150ms;
+constexpr Duration kRetryRepeat = 300ms;
 constexpr Duration kStandbyKeepAlive = 4s;
 // From here on a new handshake takes too much of the second that a failover may last.
 constexpr Duration kStandbyRoundTrip = 55ms;
@@ -222,7 +223,8 @@ void Links::search(Instant now) {
         .began_at = now, .next_dial_at = now, .next_fallback_at = now + (carrier_proven_ ? 2s : 700ms)};
     for (const Link& link : links_) {
       if (link.phase == Phase::kOpen)
-        search_->next_dial_at = now + kFirstRace + std::min<Duration>(link.handshake / 2, 200ms);
+        search_->next_dial_at = now + (refusal_ ? kRetryRepeat : Duration{}) + kFirstRace +
+                                std::min<Duration>(link.handshake / 2, 200ms);
     }
   }
   ask(now);
@@ -256,7 +258,7 @@ void Links::ask(Instant now) {
     link.phase = Phase::kAsking;
     link.phase_began_at = now;
     say_hello(now, link);
-    say_hello(now, link);
+    if (!refusal_) say_hello(now, link);
   }
 }
 
@@ -311,14 +313,22 @@ void Links::dial(Instant now, const std::string& contact, Carrier carrier) {
   host_.connect(link.id, link.contact, carrier);
 }
 
+// A chase that has lasted this long must end in an answer, however few its redirects.
+std::uint32_t Links::redirects_claimed(Instant now) const {
+  if (!search_) return 0;
+  const bool is_overdue = search_->redirects >= 2 && now - search_->began_at > kPatience;
+  return is_overdue ? wire::Hello::kMaxRedirects : search_->redirects;
+}
+
 void Links::say_hello(Instant now, Link& link) {
   const bool standby = link.phase == Phase::kOpen;
-  link.next_hello_at =
-      now + (standby ? kStandbyKeepAlive : std::clamp<Duration>(link.handshake / 4, 40ms, 200ms));
+  // Thousands may be waiting at a full relay, and must not ask faster when it slows down.
+  const Duration repeat = refusal_ ? kRetryRepeat : std::clamp<Duration>(link.handshake / 4, 40ms, 200ms);
+  link.next_hello_at = now + (standby ? kStandbyKeepAlive : repeat);
   reached(now, link.next_hello_at);
   const wire::Hello hello{.stream = config_.stream,
                           .viewer = config_.id,
-                          .redirects = search_ ? search_->redirects : 0,
+                          .redirects = redirects_claimed(now),
                           .round_trip = own_ != nullptr ? own_->notice.round_trip : link.handshake / 2,
                           .keyed_in = keyed_in_,
                           .standby = standby,

@@ -58,6 +58,7 @@ class Links {
   void dial_next(Instant now);
   void rest(Instant now);
   void dial(Instant now, const std::string& contact, Carrier carrier);
+  [[nodiscard]] std::uint32_t redirects_claimed(Instant now) const;
   void say_hello(Instant now, Link& link);
   void hold_refusal();
   void close(Link& link);

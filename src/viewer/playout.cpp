@@ -136,6 +136,12 @@ void Playout::set_visible(bool visible) {
   gap_counts_ = gap_counts_ && visible;
 }
 
+// A viewer that was live has no old pictures to hold back, and must not wait for word that the source is
+// back.
+void Playout::set_source_lost(bool lost) {
+  holds_replay_ = lost && (displayed_ == FrameId{} || counts_.delay > delay_.limit() + round_trip_);
+}
+
 Duration Playout::lateness(Instant now, const FrameHeader& header) const {
   return header.epoch == clock_epoch_ ? clock_.at(now) - header.captured : delay_.limit();
 }
@@ -175,7 +181,7 @@ Instant Playout::next_display_at(Instant now) const {
   const FrameHeader& front = queue_.front().frame.header();
   const Duration late = lateness(now, front);
   // An old picture is worth showing only on the way to a live one.
-  if (front.epoch != clock_epoch_ || (source_lost_ && late > delay_.limit())) return kNever;
+  if (front.epoch != clock_epoch_ || (holds_replay_ && late > delay_.limit())) return kNever;
   const bool is_replay = lateness(now, queue_.back().frame.header()) > delay_.limit() + delay_.value();
   // When the next frames are overdue, the last one in hand is shown in the middle of the gap that is coming.
   const bool runs_dry = queue_.size() == 1 && lateness(now, queue_.back().frame.header()) +

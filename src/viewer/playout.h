@@ -35,7 +35,7 @@ class Playout {
   void set_visible(bool visible);
   // After a long sleep it resumes at the live edge, and not with the pictures on the way there.
   void on_woken(Instant now) { hides_replay_until_ = now + 2500ms; }
-  void set_source_lost(bool lost) { source_lost_ = lost; }
+  void set_source_lost(bool lost);
 
   void poll(Instant now);
   [[nodiscard]] Instant deadline(Instant now) const;
@@ -86,7 +86,7 @@ class Playout {
   Instant displayed_at_ = kLongAgo;
   bool gap_counts_ = false;  // it has been visible since the last picture
   bool visible_ = true;
-  bool source_lost_ = false;
+  bool holds_replay_ = false;
   Instant hides_replay_until_ = kLongAgo;
   bool waits_for_decoder_ = false;
   SourceTime played_sound_{};

@@ -113,12 +113,14 @@ class Viewer::Core {
 
  private:
   void on_notice(Instant now, Link& link, const wire::Notice& notice) {
+    const bool is_newest = notice.sequence >= link.notice.sequence;
     note_packet(now, link, notice.echo);
     links_.on_notice(now, link, notice);
     if (link.phase != Link::Phase::kSeated) return;
     link.arrivals.add(now, notice.sequence);
 
-    if (!notice.cut_off) playout_.on_source_clock(now, notice.epoch, notice.source_now, notice.round_trip);
+    if (is_newest && !notice.cut_off)
+      playout_.on_source_clock(now, notice.epoch, notice.source_now, notice.round_trip);
   }
 
   void on_piece(Instant now, Link& link, const wire::Piece& piece) {
