@@ -77,6 +77,7 @@ void SwarmDirectory::ask(Entry& entry) {
     if (status != 200) {
       const std::string cause = body.substr(0, std::min<std::size_t>(body.find('\n'), 200));
       entry.trouble = status == 0 ? cause : fmt::format("status {}: {}", status, cause);
+      if (status == 0 && !entry.join.tls) entry.trouble += " (write https:// first if it has a certificate)";
       return;
     }
     try {
