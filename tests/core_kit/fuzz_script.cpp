@@ -47,8 +47,8 @@ class Player {
   Player(Hop hop, ByteView script) : hop_(hop), script_(script), fleet_(steady_screen(300)) {
     fleet_.tamper = [this](Packet& packet) { return intercept(packet); };
     fleet_.sleep(2s);
-    fleet_.add_viewer(fleet_.add_relay(0, 2));
-    fleet_.add_viewer(fleet_.add_relay(1, 2));
+    fleet_.add_viewer(fleet_.add_relay(0, {.max_viewers = 2}));
+    fleet_.add_viewer(fleet_.add_relay(1, {.max_viewers = 2}));
     fleet_.run(600ms);
   }
 

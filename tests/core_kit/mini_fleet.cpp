@@ -123,13 +123,14 @@ MiniFleet::MiniFleet(const ScreenModel& screen) : encoder_(std::make_unique<Enco
 
 MiniFleet::~MiniFleet() = default;
 
-std::size_t MiniFleet::add_relay(std::size_t parent, std::uint32_t max_viewers) {
+std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) {
   const auto number = static_cast<std::uint32_t>(relays_.size() + 1);
   relays_.push_back(std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
                                                                    .id = RelayId{number},
                                                                    .contact = std::to_string(number),
                                                                    .root = address_of(parent),
-                                                                   .max_viewers = max_viewers}));
+                                                                   .max_viewers = limits.max_viewers,
+                                                                   .egress_mbps = limits.egress_mbps}));
   return number;
 }
 

@@ -35,7 +35,7 @@ class MiniFleet final : private Recorder {
   ~MiniFleet() override;
 
   // Each returns the newcomer's number.
-  std::size_t add_relay(std::size_t parent = 0, std::uint32_t max_viewers = 100);
+  std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100});
   std::size_t add_viewer(std::size_t relay);
 
   void run(Duration span);

@@ -6,11 +6,19 @@
 namespace holdfast {
 namespace {
 
+constexpr Duration kWarmUp = 5s;
 constexpr Duration kSpell = 20s;
-// The most that a seat is ever paced at, and what a seat starts with.
+// The most that a seat is ever paced at.
 constexpr double kSeatCeilingMbps = 64;
-constexpr double kSeatInitialMbps = 20;
 constexpr std::uint64_t kHuge = FieldSetter::kLargestNumber;
+
+// Nothing arrives and its clock stands still, so the rate controller has no measure to back off from.
+void ask_for_keys_without_end(wire::Feedback& feedback) {
+  feedback.report.confirmed.bits = {};
+  feedback.report.newest_spine = {};
+  feedback.arrivals.runs.clear();
+  feedback.arrivals.waited += std::exchange(feedback.arrivals.newest_at, {});
+}
 
 // Two honest members, one of them beside a third member that then turns bad.
 class BadViewer : public testing::Test {
@@ -19,7 +27,7 @@ class BadViewer : public testing::Test {
     fleet.add_viewer(fleet.add_relay());
     fleet.add_viewer(fleet.add_relay());
     bad = fleet.add_viewer(1);
-    fleet.run(5s);
+    fleet.run(kWarmUp);
     began = fleet.now();
     for (std::size_t viewer = 0; viewer <= bad; ++viewer) {
       displayed_before.push_back(fleet.viewer(viewer).status(began).frames_displayed);
@@ -58,6 +66,10 @@ class BadViewer : public testing::Test {
     return {.stream = "lecture", .viewer = ViewerId{bad}, .report = {.number = ++reports, .settled = true}};
   }
 
+  [[nodiscard]] FrameId captured_ago(Duration age) const {
+    return FrameId{static_cast<std::uint64_t>((fleet.now() - began + kWarmUp - age) * 30 / 1s)};
+  }
+
   [[nodiscard]] double mbps_to(std::size_t viewer) const {
     return static_cast<double>(fleet.bytes_sent_to(viewer) - bytes_before[viewer]) * 8e-6 /
            to_seconds(fleet.now() - began);
@@ -92,7 +104,7 @@ class BadViewer : public testing::Test {
   static double honest_mbps() {
     MiniFleet calm(steady_screen(kChangeBytes));
     calm.add_viewer(calm.add_relay());
-    calm.run(5s);
+    calm.run(kWarmUp);
     const std::uint64_t before = calm.bytes_sent_to(0);
     calm.run(kSpell);
     return static_cast<double>(calm.bytes_sent_to(0) - before) * 8e-6 / to_seconds(kSpell);
@@ -110,8 +122,7 @@ class BadViewer : public testing::Test {
 
 TEST_F(BadViewer, ThatConfirmsWhatItLacksHarmsOnlyItself) {
   lie([&](wire::Feedback& feedback) {
-    feedback.report.confirmed.newest =
-        FrameId{static_cast<std::uint64_t>((fleet.now() - began + 5s) / 33333us)};
+    feedback.report.confirmed.newest = captured_ago({});
     feedback.report.confirmed.bits = {~0ULL, ~0ULL};
   });
   expect_others_unharmed();
@@ -128,8 +139,7 @@ TEST_F(BadViewer, ThatConfirmsFutureFramesIsDemoted) {
 
 TEST_F(BadViewer, ThatDeniesItsSpineFramesDoesNotHoldUpTheCommonFrame) {
   lie([&](wire::Feedback& feedback) {
-    const FrameId live{static_cast<std::uint64_t>((fleet.now() - began + 5s) / 33333us)};
-    feedback.report.confirmed.newest = feedback.report.newest_spine = live;
+    feedback.report.confirmed.newest = feedback.report.newest_spine = captured_ago({});
     feedback.report.confirmed.bits = {};
   });
   expect_others_unharmed();
@@ -138,8 +148,7 @@ TEST_F(BadViewer, ThatDeniesItsSpineFramesDoesNotHoldUpTheCommonFrame) {
 
 TEST_F(BadViewer, ThatTrailsJustInsideTheLimitDoesNotHoldUpTheCommonFrame) {
   lie([&](wire::Feedback& feedback) {
-    const FrameId lagging{static_cast<std::uint64_t>((fleet.now() - began + 5s - 1200ms) / 33333us)};
-    feedback.report.confirmed.newest = feedback.report.newest_spine = lagging;
+    feedback.report.confirmed.newest = feedback.report.newest_spine = captured_ago(1200ms);
     feedback.report.confirmed.bits = {~0ULL, ~0ULL};
   });
   expect_others_unharmed();
@@ -169,16 +178,9 @@ TEST_F(BadViewer, ThatClaimsLossForEverIsSlowedDown) {
   EXPECT_LT(mbps_to(bad), 2 * honest_mbps());
 }
 
-TEST_F(BadViewer, ThatClaimsLossAndStopsItsClockGetsNoMoreThanANewSeat) {
-  lie([](wire::Feedback& feedback) {
-    feedback.report.confirmed.bits = {};
-    feedback.report.newest_spine = {};
-    feedback.arrivals.runs.clear();
-    feedback.arrivals.waited += feedback.arrivals.newest_at;
-    feedback.arrivals.newest_at = {};
-  });
+TEST_F(BadViewer, ThatClaimsLossAndHidesItsRateHarmsOnlyItself) {
+  lie(ask_for_keys_without_end);
   expect_others_unharmed();
-  EXPECT_LT(mbps_to(bad), kSeatInitialMbps);
 }
 
 TEST_F(BadViewer, ThatWithdrawsWithoutEndGetsAKeyEveryTwoSecondsAtMost) {
@@ -238,6 +240,25 @@ TEST_F(BadViewer, ThatAsksForAnotherStreamReservesNoSeats) {
   const std::size_t newcomer = fleet.add_viewer(2);
   fleet.run(500ms);
   EXPECT_TRUE(fleet.viewer(newcomer).status(fleet.now()).seated);
+}
+
+TEST(BadViewers, OnHalfTheSeatsOfAFullLinkCostTheRestNoPicture) {
+  MiniFleet fleet(steady_screen(22'000));
+  fleet.add_relay(0, {.egress_mbps = 93});
+  for (int count = 0; count < 10; ++count) fleet.add_viewer(1);
+  fleet.run(8s);
+  ASSERT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 0U);
+  const ViewerStatus before = fleet.viewer(0).status(fleet.now());
+  fleet.tamper = [](Packet& packet) {
+    if (packet.hop == Hop::kViewerToRelay && packet.viewer >= 5) {
+      rewrite<wire::Feedback>(packet.bytes, ask_for_keys_without_end);
+    }
+    return true;
+  };
+  fleet.run(10s);
+  const ViewerStatus after = fleet.viewer(0).status(fleet.now());
+  EXPECT_GE(after.frames_displayed - before.frames_displayed, 290U);
+  EXPECT_EQ(after.freezes, before.freezes);
 }
 
 }  // namespace
