@@ -27,7 +27,7 @@ class Door {
   // Closes every connection.
   ~Door();
 
-  // Neither calls the listener. An unknown connection is ignored.
+  // Neither calls the listener. An unknown connection is ignored. Sending waits for a thread that is behind.
   void send(ConnectionId connection, ByteView head, ByteView body = {});
   void close(ConnectionId connection);
   // Does all that is due and sends what is queued. Returns when to call it again, which is `now` if it called

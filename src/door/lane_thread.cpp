@@ -13,6 +13,10 @@ using Kind = Mailbox::Kind;
 
 // Keeps the counters fresh while nothing happens.
 constexpr Duration kLongestRest = 10ms;
+// The lane starts on these while the relay cuts more.
+constexpr std::size_t kLettersPerBatch = 512;
+// A few milliseconds of work, which outlasts the pause between two rounds.
+constexpr std::size_t kMaxLettersBehind = 2048;
 
 // The head of a request's letter. Its body is the path and then the origin.
 struct Request {
@@ -49,6 +53,14 @@ LaneThread::~LaneThread() {
 
 void LaneThread::send(ConnectionId connection, ByteView head, ByteView body) {
   orders_.add({Kind::kMessage, own_id(connection), head, body});
+  if (orders_.undelivered() >= kLettersPerBatch) flush();
+}
+
+// The relay can cut pieces faster than a lane can send them. A queue here would look to it like a slow and
+// lossy link, which it would answer with more pieces, so it waits, as it does for a lane on its own thread.
+void LaneThread::flush() {
+  orders_.deliver();
+  orders_.await_reader(kMaxLettersBehind);
 }
 
 void LaneThread::close(ConnectionId connection) {

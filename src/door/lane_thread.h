@@ -19,7 +19,7 @@ class LaneThread final : SessionListener {
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
-  void flush() { orders_.deliver(); }
+  void flush();
   void set_certificate(const Certificate& certificate);
 
   [[nodiscard]] LaneCounters counters() const;

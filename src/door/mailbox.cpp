@@ -38,8 +38,15 @@ void Mailbox::deliver() {
       shared->reader({entry.kind, entry.connection, batch.at(entry.head), batch.at(entry.body)});
     }
     shared->unread_letters -= batch.entries.size();
+    shared->unread_letters.notify_one();
   });
   if (!posted) shared_->unread_letters -= letters;
+}
+
+void Mailbox::await_reader(std::size_t letters) const {
+  for (std::size_t unread = shared_->unread_letters; unread > letters; unread = shared_->unread_letters) {
+    shared_->unread_letters.wait(unread);
+  }
 }
 
 Mailbox::Place Mailbox::copy(ByteView bytes) {

@@ -12,7 +12,7 @@
 
 namespace holdfast {
 
-// Carries news of connections from one thread to another's loop, in order, one batch a turn.
+// Carries news of connections from one thread to another's loop, in order and in batches.
 class Mailbox {
  public:
   enum class Kind : std::uint8_t { kRequest, kAnswer, kMessage, kClose };
@@ -32,6 +32,10 @@ class Mailbox {
   // Copies the letter. Messages are dropped while the reader is far behind.
   void add(const Letter& letter);
   void deliver();
+  // Blocks until no more than `letters` of those delivered are unread.
+  void await_reader(std::size_t letters) const;
+
+  [[nodiscard]] std::size_t undelivered() const { return batch_.entries.size(); }
 
  private:
   struct Place {

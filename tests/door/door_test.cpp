@@ -144,6 +144,19 @@ TEST_P(DoorTest, CarriesSessionsFromOpenToClose) {
   EXPECT_LE(door->udp_counters().sent_batches + kClients * (kBurst - 3), door->udp_counters().sent_packets);
 }
 
+TEST_P(DoorTest, SendsAllOfAFloodHoweverFastItComes) {
+  constexpr std::uint64_t kFlood = 5000;
+  connect();
+  const auto handled = [&] {
+    return door->udp_counters().sent_packets + door->udp_counters().unsent_packets;
+  };
+  const std::uint64_t before = handled();
+  for (const ConnectionId session : sessions) {
+    for (std::uint64_t i = 0; i < kFlood; ++i) door->send(session, Bytes{1});
+  }
+  run_until_all([&](const Client&) { return handled() - before >= kClients * kFlood; });
+}
+
 TEST_P(DoorTest, RefusesWhatItsListenerDoes) {
   connect("/other");
   for (const Client& client : clients) EXPECT_EQ(client.session.failure(), "HTTP status 403");
