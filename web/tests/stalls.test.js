@@ -32,7 +32,7 @@ for (const seconds of long ? [2, 30, 300] : [2, 30]) {
   scopedTest(
     `a page frozen for ${seconds} s resumes at the live edge, with no fast-forward`,
     async (scope, note) => {
-      const fleet = await startFleet(scope);
+      const fleet = await startFleet(scope, { link: ["--rtt-ms", 100] });
       const browser = await launch(scope);
       const tab = await Tab.open(browser, fleet.url);
       await tab.watch(90);

@@ -146,6 +146,7 @@ export class Player {
     this.statistics.update(status, {
       picture: this.screen.description,
       pictureLagMs: this.screen.lagMs + this.speaker.pictureHoldMs(),
+      painted: this.screen.painted,
       sound: this.describeSound(),
     });
     this.render();

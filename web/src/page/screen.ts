@@ -16,6 +16,7 @@ export class Screen {
   private paintedAt: number | undefined;
   /** From the core's order to the paint, less any hold, smoothed. */
   lagMs = 0;
+  painted = 0;
   description = "";
 
   /** False if the picture came too late to be shown. */
@@ -27,6 +28,7 @@ export class Screen {
       this.surface.draw(TestCard.width, TestCard.height, (canvas) =>
         this.testCard.draw(canvas, picture, status),
       );
+    this.painted += 1;
     this.paintedAt = frame.orderedAt;
     this.lagMs += (Math.min(Date.now() - frame.orderedAt - heldMs, maxWaitMs) - this.lagMs) / 32;
     this.description = image ? `AV1, ${this.surface.width} × ${this.surface.height}` : "Synthetic";

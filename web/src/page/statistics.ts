@@ -5,7 +5,14 @@ import { element, setText } from "./dom";
 export interface Playback {
   picture: string;
   pictureLagMs: number;
+  painted: number;
   sound: string;
+}
+
+interface Totals {
+  at: number;
+  painted: number;
+  bytes: number;
 }
 
 const rateWindowMs = 2000;
@@ -17,17 +24,18 @@ function ms(value: number): string {
 export class Statistics {
   private readonly list = element("figures", HTMLDListElement);
   private readonly cells = new Map<string, HTMLElement>();
-  private recent: { at: number; status: ViewerStatus }[] = [];
+  private recent: Totals[] = [];
 
   update(status: ViewerStatus, playback: Playback): void {
-    const now = performance.now();
-    const counts = (old: { at: number; status: ViewerStatus }) =>
-      old.at > now - rateWindowMs && old.status.supportCode === status.supportCode;
-    this.recent = this.recent.filter(counts);
-    const [first] = this.recent;
-    this.recent.push({ at: now, status });
-    const perSecond = (field: "framesDisplayed" | "receivedBytes") =>
-      first && now > first.at ? (1000 * (status[field] - first.status[field])) / (now - first.at) : 0;
+    const now = { at: performance.now(), painted: playback.painted, bytes: status.receivedBytes };
+    // A new Worker counts its bytes from nothing.
+    this.recent = [
+      ...this.recent.filter(({ at, bytes }) => at > now.at - rateWindowMs && bytes <= now.bytes),
+      now,
+    ];
+    const [first = now] = this.recent;
+    const perSecond = (total: keyof Totals) =>
+      (1000 * (now[total] - first[total])) / Math.max(now.at - first.at, 1);
 
     const figures = {
       "Support code": status.supportCode,
@@ -35,8 +43,8 @@ export class Statistics {
       Transport: status.seated ? status.carrier : "none",
       Picture: playback.picture === "" ? "none" : playback.picture,
       Sound: playback.sound,
-      "Frame rate": `${perSecond("framesDisplayed").toFixed(0)} a second`,
-      "Bit rate": `${((8 * perSecond("receivedBytes")) / 1e6).toFixed(2)} Mbit/s`,
+      "Frame rate": `${perSecond("painted").toFixed(0)} a second`,
+      "Bit rate": `${((8 * perSecond("bytes")) / 1e6).toFixed(2)} Mbit/s`,
       Delay: ms(status.delayMs + playback.pictureLagMs),
       "Round trip": ms(status.roundTripMs),
       "Packet loss": `${(100 * status.loss).toFixed(1)}%`,

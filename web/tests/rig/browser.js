@@ -142,7 +142,10 @@ export class Tab {
   async watch(count = 30) {
     const painted = () => this.frame.evaluate(() => window.seen.pictures.length);
     const goal = (await painted()) + count;
-    await this.until(`${count} more pictures`, async () => (await painted()) >= goal);
+    for (let step = goal - count; step < goal;) {
+      step = Math.min(step + 30, goal);
+      await this.until(`picture ${step} of ${goal}`, async () => (await painted()) >= step);
+    }
     await this.untilState("live");
     return this.status();
   }

@@ -1,0 +1,83 @@
+# The player
+
+The promises are proved on the C++ viewer core, in the simulator. A page that decided anything for itself would be a
+second viewer that nobody had proved. So the page runs that core as WebAssembly (129 kB, 49 kB compressed) and only
+carries out its orders. What was left to decide is below. Figures are from 32 vCPUs of AMD EPYC with no GPU, while other
+jobs kept the load average between 30 and 60: they rank the options, and overstate each.
+
+## Where the picture is drawn
+
+The Worker must read datagrams promptly, since the relay's gate waits on its confirmations. Drawing a 1440p frame took
+over 20 ms, so an OffscreenCanvas in the Worker was ruled out before it was built. The Worker hands each frame to the
+page, one at a time, and a newer frame replaces one that still waits. A blocked page therefore cannot grow a queue.
+
+The first version drew on a 2D canvas (commit f2eaa43). Between two X displays Chromium was then 60 ms slower than Firefox,
+though I had expected the reverse: Firefox's decoder converts every frame to RGB. Chromium just pays for that conversion
+later, on the page's thread. I timed the ways of showing 100 frames of 2560x1440 in a 1920x1080 window, one run each:
+
+| ms a frame | Chromium: the call | all its processes | Firefox: the call | all its processes |
+|---|---|---|---|---|
+| nothing drawn | 0 | 3 | 0 | 8 |
+| 2D canvas | 22 | 46 | 5 | 21 |
+| 2D canvas, `desynchronized` | 24 | 48 | 5 | 20 |
+| 2D canvas of the window's size | 33 | 55 | 13 | 23 |
+| `bitmaprenderer` | 37 | 67 | 0 | 53 |
+| video element fed by `MediaStreamTrackGenerator` | 0.2 | 24 | not offered | |
+
+In two alternating pairs of runs the median screen-to-screen delay was 160 and 177 ms with the canvas, and 107 and 156 ms
+with the video element, which also showed a tenth more frames. It costs a second path of 15 lines, and one new way to
+freeze: a media key can pause the element, so each frame resumes it. Chromium gets the video element and Firefox the canvas.
+
+## Sound
+
+Decoded packets are scheduled as Web Audio buffers, end to end on whole samples. Messages drive this, so the throttled
+timers of a background tab do not matter, and no AudioWorklet or ring buffer was needed.
+
+At first the picture was shown at once and sound as soon after as it could be (commit f2eaa43). The test's median was 66 ms
+and it passed. Listing every clap showed what the median hid. The core sets sound 40 ms back to allow for its repeats,
+I let it drift 40 ms more to avoid seams, and the browser's output latency set a floor of its own:
+
+| sound behind the paint, 33 claps, ms | clean link | 8% loss, 20 ms | 8% loss, 100 ms | breaks in 30 s |
+|---|---|---|---|---|
+| picture at once, drift of -15 to +40 | 58 to 175 | 38 to 87 | 35 to 99 | 2, 0, 0 |
+| picture held for the output, drift of -35 to +20 | 40 to 63 | 27 to 60 | 22 to 63 | 0, 2, 1 |
+
+The hold is open-loop: it follows how late the sound must be, and does not feed back on itself. It also covers an output
+that is 200 ms away (53 ms behind, in the test). This is the one piece of timing that the page adds. It would serve
+better as a floor under the core's playout delay, where the wait would buy time for repairs too.
+
+## A frozen picture never looks live
+
+The core knows what it ordered, but not what was painted. The page therefore calls a picture live only if the core says so
+and it has itself painted one in the last second. Tests hang the decoder and block the Worker to check this. The watchdog
+for a hung decoder counts ticks and not seconds, or every page that woke from sleep would throw away a good decoder.
+
+## What the real browsers found
+
+- After a 30 s freeze the core replayed the whole spine, and displayed frames that were 30, 24 and 15 s old on the way. No
+  check of the ten objects to that, since the time counts as catching up. The core now hides the replay after a sleep.
+- A viewer that lost its session after its relay's pins had rotated fell back to WebSocket for good, because the page
+  refreshed its contacts only every 3 s or so and the fallback won. It now asks as soon as it has no seat.
+- I feared that at 8% loss a slow QUIC handshake would often lose its race with WebSocket, whose packets the test link
+  does not drop. It won 20 of 20 joins in each browser.
+- With the link's MTU at 1,280 both browsers fell back. The link counts an IPv6 header, and over IPv4 the browsers pad their
+  first packet to fill 1,280 bytes with a 20-byte one. The test now gives them a true IPv4 path of 1,280 bytes, and a
+  second test checks the fallback on a narrower one.
+- A Worker script that was rewritten through the debugging protocol could not reach loopback at all, probably because
+  Chromium then takes it for a public page. The tests now break the Worker's APIs after it has loaded. If that guess is right,
+  relays on private addresses, framed by a public course site, will need the student's permission. That is untested.
+
+## Beside WebRTC
+
+The first samples at 8% loss had no freezes, but a median delay of 159 ms at a 20 ms round trip and 296 and 298 ms at 100 ms.
+The latter missed half of Janus's 560 ms. The wait at the gate grows with the depth of the reference tree, and the encoder now
+flattens the tree when much of its audience is far away. [The current figures](../docs/webrtc.md) are of a fleet with one
+viewer, which therefore gets the shape that suits it. A far viewer in a near audience does not: in the 3,000-viewer trial with
+AV1, the far class had a median of 303 ms before any painting.
+
+## Comparing pixels
+
+Chromium hands out I420, so its hashes are compared with dav1d's as well as with its own loss-free decode. Firefox hands out
+only RGB, so it is compared with itself. The reference decode shares no code with the player, and reads the stream that the
+encoder saved. Copying and hashing 15 MB a frame slows headless Firefox to between 5 and 9 frames a second on a busy machine,
+which the test tolerates: skipping is what it is there to check.
