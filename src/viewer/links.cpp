@@ -102,7 +102,7 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   if (!refusal.offers.empty()) {
     std::for_each(refusal.offers.rbegin(), refusal.offers.rend(),
                   [&](const auto& offer) { contacts_.add(offer.contact); });
-    ++search_->redirects;
+    if (search_->redirects++ == 0) search_->redirected_at = now;
     search_->dials = 0;
     search_->next_dial_at = now;
     search_->next_fallback_at = now + kPatience;
@@ -316,7 +316,7 @@ void Links::dial(Instant now, const std::string& contact, Carrier carrier) {
 // A chase that has lasted this long must end in an answer, however few its redirects.
 std::uint32_t Links::redirects_claimed(Instant now) const {
   if (!search_) return 0;
-  const bool is_overdue = search_->redirects >= 2 && now - search_->began_at > kPatience;
+  const bool is_overdue = search_->redirects >= 2 && now - search_->redirected_at > kPatience;
   return is_overdue ? wire::Hello::kMaxRedirects : search_->redirects;
 }
 

@@ -44,6 +44,7 @@ class Links {
     Instant next_fallback_at;
     std::uint32_t dials = 0;
     std::uint32_t redirects = 0;
+    Instant redirected_at = kLongAgo;  // first
     std::string last_contact;
   };
 
