@@ -14,7 +14,7 @@ lint() {
 lint '\.(cpp|h)$' clang-format-19 --dry-run --Werror
 lint '\.sh$|^\.ci/run$|^packaging/(pre|post)|/stand_ins/' shellcheck
 tools/unique_types.py || status=1
-lint '\.py$' flake8 --max-line-length 110
+lint '\.py$' flake8 --max-line-length 120
 lint '^(tools|bench)/.*\.py$' -n 1 mypy --strict --ignore-missing-imports --no-error-summary --cache-dir build/mypy
 if printf '%s\n' "${files[@]}" | grep -E '\.ts$' >/dev/null; then
   { [[ -d web/node_modules ]] || npm --prefix web ci; } &&
