@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -5,6 +6,7 @@
 #include "console/console.h"
 #include "rig.h"
 #include "trial/port_claim.h"
+#include "trial/trial.h"
 
 namespace holdfast {
 namespace {
@@ -65,6 +67,35 @@ TEST(DrainAlone, EndsAtItsTimeout) {
   relay.process().signal(SIGTERM);
   EXPECT_EQ(relay.process().wait(kPatience).value().describe(), "exited with code 0");
   EXPECT_EQ(relay.logged("drain timed out").at(0).at("viewers"), 1);
+}
+
+TEST(RollingRestart, EveryRelayDrainsAndNoAnswerIsWrong) {
+  json file = json::parse(read_text(HOLDFAST_SOURCE_DIR "/scenarios/lecture-small.json"));
+  file["duration_s"] = 45;
+  file["events"] = json::array();
+  file["checks"]["key_free_s"] = json::array();
+  for (json& cohort : file["cohorts"]) {
+    cohort.erase("leaves");
+    cohort.update({{"count", 2}, {"joins", {{{"from_s", 3}, {"to_s", 4}, {"count", 2}}}}});
+  }
+  const World world(parse_scenario(file.dump()), 1);
+  const ScratchFolder records;
+  std::ostringstream progress;
+  const TrialResult result =
+      run_trial(world, {.program = HOLDFAST_PROGRAM, .records = records.path(), .rolling_restart_at = 10s},
+                progress)
+          .value();
+
+  EXPECT_THAT(result.crashes, testing::IsEmpty());
+  for (const RelayPlan& relay : world.relays()) {
+    const std::string log = server_name(Party::relay(relay.id)) + ".log";
+    EXPECT_THAT(read_text(records.path() / log), testing::HasSubstr(R"("event":"drained")")) << log;
+  }
+  for (const Check check : {Check::kReferences, Check::kChecksums, Check::kKeyFrames}) {
+    EXPECT_EQ(result.report.violations(check), 0) << kCheckNames.at(raw(check));
+  }
+  EXPECT_EQ(result.report.viewers.admitted, world.viewers().size());
+  EXPECT_EQ(result.report.viewers.refused, 0);
 }
 
 TEST(AddedRelay, TakesThoseWhoWereRefused) {
