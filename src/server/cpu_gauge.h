@@ -25,6 +25,9 @@ struct CpuSample {
 // handshakes come and go.
 class CpuGauge {
  public:
+  // The rest is for slide flips, handshakes, and a neighbour that slows a shared core down.
+  static constexpr double kTargetBusy = 0.8;
+
   explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1);
 
   void add(const CpuSample& sample);

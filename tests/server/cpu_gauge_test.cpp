@@ -60,14 +60,14 @@ class CpuGaugeAtSpeed : public testing::TestWithParam<double> {
 
 TEST_P(CpuGaugeAtSpeed, FillsMostOfTheCoreAndNoMore) {
   machine.run(60s);
-  EXPECT_GT(machine.demand(kVideo), 0.7);
+  EXPECT_GT(machine.demand(kVideo), CpuGauge::kTargetBusy * 7 / 9);
   EXPECT_LT(machine.demand(kVideo), 1);
 }
 
 TEST_P(CpuGaugeAtSpeed, LeavesRoomForVideoThoughAllJoinWhileTheScreenIsStill) {
   machine.stream = kStill;
   machine.run(60s);
-  EXPECT_GT(machine.demand(kVideo), 0.5);
+  EXPECT_GT(machine.demand(kVideo), CpuGauge::kTargetBusy * 5 / 9);
   EXPECT_LT(machine.demand(kVideo), 1);
 }
 
@@ -109,8 +109,8 @@ TEST(CpuGauge, TrustsAnOperatorsLimitOnlyIfItIsWithinReach) {
   machine.run(20s);
   const std::uint32_t seats = machine.gauge.seats();
   EXPECT_EQ(machine.gauge.allow(std::nullopt), seats);
-  EXPECT_EQ(machine.gauge.allow(seats * 5 / 4), seats * 5 / 4);
-  EXPECT_EQ(machine.gauge.allow(seats * 2), seats);
+  EXPECT_EQ(machine.gauge.allow(seats * 2), seats * 2);
+  EXPECT_EQ(machine.gauge.allow(seats * 3), seats);
 }
 
 TEST(CpuGauge, AFastMomentLetsFewOfAWaitingCrowdIn) {
