@@ -7,6 +7,9 @@ namespace holdfast {
 // Time since the encoder's epoch began, on the encoder's clock.
 using SourceTime = Duration;
 
+// A larger step back is not drift or a slower path: the encoder's clock has stood still.
+inline constexpr Duration kClockStep = 200ms;
+
 // Follows the encoder's clock from the readings that arrive, so it runs behind by the quickest path's delay.
 class SourceClock {
  public:

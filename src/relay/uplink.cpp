@@ -99,6 +99,9 @@ void Uplink::on_beacon(Instant now, const wire::Beacon& beacon) {
     stream_.bulletin.fleet = known;
   }
   if (stream_.is_cut_off(now)) return;
+  // It was sent after the stamp that it returns. If it seems older, the encoder's machine was suspended.
+  if (stream_.clock.at(now) - beacon.bulletin.source_now > stamp(now) - beacon.echo + kClockStep)
+    stream_.clock = {};
   stream_.clock.observe(now, beacon.bulletin.source_now);
   for (const wire::Offer& offer : beacon.offers) directory_.add(now, offer);
 }

@@ -30,6 +30,12 @@ void Playout::on_source_clock(Instant now, Epoch epoch, SourceTime reading, Dura
   delay_.set_round_trip(round_trip);
 }
 
+void Playout::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
+  if (epoch != clock_epoch_) return;
+  clock_ = {};
+  clock_.observe(now, reading);
+}
+
 bool Playout::wants(const wire::FrameTag& tag) const {
   return is_key(tag.kind) || (tag.epoch == wire::epoch_tag(confirmed_.epoch) && newest_spine_ != FrameId{} &&
                               tag.id > decoded_ && !confirmed_.has(tag.id));

@@ -26,6 +26,7 @@ class Playout {
   Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder);
 
   void on_source_clock(Instant now, Epoch epoch, SourceTime reading, Duration round_trip);
+  void on_clock_step(Instant now, Epoch epoch, SourceTime reading);
   [[nodiscard]] bool wants(const wire::FrameTag& tag) const;
   // Returns true if the frame was confirmed.
   bool accept(Instant now, Frame frame, RelayId from);

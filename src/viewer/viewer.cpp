@@ -115,6 +115,8 @@ class Viewer::Core {
   void on_notice(Instant now, Link& link, const wire::Notice& notice) {
     const bool is_newest = notice.sequence >= link.notice.sequence;
     note_packet(now, link, notice.echo);
+    if (notice.sequence > link.notice.sequence && notice.source_now + kClockStep < link.notice.source_now)
+      playout_.on_clock_step(now, notice.epoch, notice.source_now);
     links_.on_notice(now, link, notice);
     if (link.phase != Link::Phase::kSeated) return;
     link.arrivals.add(now, notice.sequence);

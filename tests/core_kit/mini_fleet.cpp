@@ -66,6 +66,8 @@ struct MiniFleet::EncoderNode final : ServerPort {
   ResizableSource source;
   Encoder core;
   Instant due = kLongAgo;
+  Instant wakes_at = kLongAgo;
+  Duration slept{};
 };
 
 struct MiniFleet::RelayNode final : RelayHost {
@@ -152,12 +154,13 @@ void MiniFleet::run(Duration span) {
 }
 
 Instant MiniFleet::poll_due() {
-  Instant deadline = kNever;
+  if (encoder_->due <= now_ && now_ >= encoder_->wakes_at)
+    encoder_->due = encoder_->core.poll(now_ - encoder_->slept) + encoder_->slept;
+  Instant deadline = std::max(encoder_->due, encoder_->wakes_at);
   const auto poll = [&](const auto& node) {
     if (node->due <= now_) node->due = node->core.poll(now_);
     deadline = std::min(deadline, node->due);
   };
-  poll(encoder_);
   std::ranges::for_each(relays_, poll);
   std::ranges::for_each(viewers_, poll);
   return deadline;
@@ -177,7 +180,8 @@ void MiniFleet::send(Packet packet, Duration delay) {
 
 void MiniFleet::deliver(const Packet& packet) {
   if (packet.hop == Hop::kToEncoder) {
-    encoder().on_server_message(now_, address_of(packet.from), packet.bytes);
+    if (now_ < encoder_->wakes_at) return;
+    encoder().on_server_message(now_ - encoder_->slept, address_of(packet.from), packet.bytes);
   } else if (packet.hop == Hop::kToViewer) {
     viewer(packet.viewer).on_message(now_, packet.connection, packet.bytes);
   } else if (packet.hop == Hop::kViewerToRelay) {
@@ -207,6 +211,11 @@ void MiniFleet::close(std::size_t viewer, ConnectionId connection) {
 
 void MiniFleet::resize_screen() {
   encoder_->source.resize();
+}
+
+void MiniFleet::suspend_encoder(Duration span) {
+  encoder_->wakes_at = now_ + span;
+  encoder_->slept += span;
 }
 
 Encoder& MiniFleet::encoder() {

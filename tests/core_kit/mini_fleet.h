@@ -47,6 +47,8 @@ class MiniFleet final : private Recorder {
   void close(std::size_t viewer, ConnectionId connection);
   // The next capture cannot be predicted from any before it.
   void resize_screen();
+  // Its clock stands still too, as when a laptop's lid is closed.
+  void suspend_encoder(Duration span);
 
   [[nodiscard]] Instant now() const { return now_; }
   Encoder& encoder();

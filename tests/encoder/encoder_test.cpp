@@ -23,6 +23,19 @@ TEST(Encoder, DeclaresNothingCommonWhileItCannotHearItsOnlyMembers) {
   EXPECT_TRUE(fleet.events(EventKind::kCommonDeclared, cut_at + 50ms).empty());
 }
 
+TEST(Encoder, AfterItsMachineWasSuspendedIsWatchedAtFullRateAtOnce) {
+  for (const Duration span : {500ms, 3000ms, 60'000ms}) {
+    MiniFleet fleet(steady_screen(4000));
+    fleet.add_viewer(fleet.add_relay(fleet.add_relay()));
+    fleet.run(12s);
+    fleet.suspend_encoder(span);
+    fleet.run(span + 1s);
+    const std::uint64_t before = fleet.viewer(0).status(fleet.now()).frames_displayed;
+    fleet.run(3s);
+    EXPECT_GE(fleet.viewer(0).status(fleet.now()).frames_displayed - before, 85U) << span.count();
+  }
+}
+
 TEST(Encoder, SkipsCapturesToStayUnderItsCap) {
   MiniFleet fleet(steady_screen(40'000));
   fleet.run(22s);
