@@ -1,0 +1,53 @@
+# The random fault search
+
+Written scenarios hold the faults that someone thought of. The search is for the others. `docs/scenarios.md` says how to run it.
+
+## Choices
+
+- **A seed makes an ordinary scenario file.** The other way is to inject faults through hooks in the simulator, which could aim at any internal state. But a file
+  can be edited, cut down, kept as a test and run by `trial`, and it goes through the real parser.
+- **Aiming by running twice.** The format can wait for a key frame and for nothing else. To hit an anchor, a promotion or the end of a lease, the seed runs once,
+  picks such a moment from its records, adds an event 2 µs to 100 ms later and runs again. Each event has its own random stream, so the second run is the first until
+  then. This costs 40% more runs, and nothing in the cores or the format.
+- **A process for each seed.** A broken invariant aborts. In a thread it would end the search and not say which seed it was.
+- **Small fleets, and event lengths near the limits.** A quarter of all events last 1.2 to 1.9 s, around the 1.3 s and 1.5 s of the promises, and half start
+  within 2 s of the one before. Every event starts 12 s or more before the end, or a little less if it is aimed or waits for a key, so that the fleet is seen to heal.
+
+## What it found
+
+No seed has broken checks 1, 2, 9 or 10, or made a frame common that a member lacked. `journal/mutants.md` shows that the checker would see it. The failures were of timing and
+liveness, and few of them show in the six standard scenarios.
+
+| found in the cores | how it showed |
+|---|---|
+| A viewer judged its relay by the downlink alone | with only the way up cut, notices kept coming, and it froze for 10 s until the relay gave its seat up |
+| Unanswered feedback shut the browser's congestion window | up to 1.1 s of extra freeze after an outage, with real ngtcp2 too |
+| One uncovered viewer 600 ms away doubled the spine's period | every covered viewer that replayed then saw pictures 800 ms apart |
+| The rate did not climb again on a quiet screen | a slide took 530 ms on a 30 Mbit/s link, 6 s after a dip had ended |
+| A relay on a very lossy uplink kept its beacons and lost its frames | it never said that it was cut off, so its viewers stayed |
+| Members were promoted before the first declaration after a long pause of the encoder | the common frame was 6.4 s old, for 120 ms |
+| The only free seats were on a relay that viewers could not reach | redirects without end, and no refusal |
+| A replayed notice from an epoch that never had a key moved the playout's clock | 1.3 s frozen, with every frame in hand |
+| A viewer that woke from a stall took its healthy stand-in for silent | it left the only relay that worked |
+| Tidying the tree moved relays that had members | their viewers were no members for 43 to 81 ms |
+
+| false alarm in the checker | cause |
+|---|---|
+| "counts again without a key" after a clean handover | the parent ends the session 1 ms before the child records the handover |
+| "evicted" | the seat of a reloaded page's earlier life, given up 10 s later |
+| "1 of 3 frames late" | a viewer that left while it was catching up |
+| "no member for 3 ms" | a relay's log stops a moment before its fault begins |
+| a long gap, or a late return | the wait of a viewer that held refusals meanwhile |
+
+Ten of the scenarios are kept as tests, in `tests/sim/found/`. The generator had one unfair case of its own: a `bloat` of over 2,000 ms is still holding packets
+after its event has ended, which no system could hide, so it now stops at 2,000.
+
+## Runs
+
+| cores | generator | seeds | failed |
+|---|---|---|---|
+| the first version | 1 to 6 events | 1,000 | 51 |
+| after the first round of fixes | the same | 1,500 | 7 |
+| after the second | up to 20 events, full fleets, early joins, a remote encoder | 1,200 | 16 |
+| about the same, on ngtcp2 | the same | 200 | 2 |
+| 8a0e0db | the same | 10,000 | 122 |

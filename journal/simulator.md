@@ -1,0 +1,72 @@
+# The simulator
+
+**Problem.** It has to run the production cores with real payload bytes, give one result for one seed on any number of threads, and be quick enough to tune with.
+The lecture is about 150 million packets, and open-day over 20 times that. Servers of one site are 0.25 ms apart and the nearest viewers 1 ms, so threads cannot run far ahead of each other.
+
+Figures are single runs on 32 vCPUs of AMD EPYC that were always busy with other work, unless they say otherwise. Only differences of over 20% mean much.
+
+## Time
+
+| option | verdict |
+|---|---|
+| One queue of events, one thread | not built: the lecture would take minutes and open-day hours |
+| Running ahead and rolling back | not built: a core cannot be copied |
+| Every node in lock step, in windows of 0.25 ms | not built: each viewer's state would be loaded for nearly every packet |
+| **Servers in windows, viewers in bursts** | chosen |
+
+A viewer's input is known one link delay ahead, and its output is not needed until one link delay later. So it runs once a round trip, and its records are out of order with other viewers'.
+When an event is due, all viewers are brought to that moment first, since picking its targets needs to know who has a seat. While an event waits for a key frame, nobody runs past the earliest moment
+at which it could start. Packets are ordered by time, sender and count, so the order in which threads post them does not matter.
+
+Windows are 1 ms, and 0.25 ms while relays of one site are talking. The first such packet can be up to 0.75 ms late. That is the one inexact step, it is never early, and it spares a flat fleet three rounds in four.
+
+## Speed
+
+The guess was that heaps and allocation would cost most. It is memory. With stand-in cores that did nothing, a packet cost 0.45 µs among 100 viewers and 1.5 µs among 2,500. With the real cores the profile is flat: no function has over 9%.
+
+| change | effect |
+|---|---|
+| A piece's bytes are shared among the viewers that it goes to | there from the start |
+| Packets in cells that a thread reuses, in place of an array for each queue | 25.6 to 21.3 s, stand-in cores, one thread |
+| Prefetching a viewer's packets and state when it wakes | 28.5 to 27.4 s, run side by side: within the noise. Kept, since the time in `pop()` fell by 60% |
+| glibc's allocator with huge pages and larger caches | 14.0 to 10.5 s; it needs an environment variable |
+| **mimalloc** | 13.1 and 14.0 s to 9.3, 9.0 and 8.9 s, for the first 35 s of the lecture on 8 threads. Huge pages added nothing |
+| Sleeping on a futex between rounds, in place of yielding | 40 and 66 s against 47 and 21 s, at a load average of 100. Dropped |
+
+A round waits for its jobs and not for its threads, which was meant to make a busy machine harmless. It does not. With two or three runnable programs for each core, a thread is often put aside in the middle of a job, and eight
+threads are then no faster than one. On such a machine use `--threads 1`, and run several seeds at once.
+
+## The model of QUIC
+
+Real ngtcp2 makes a run about 4 times slower, so the default is a model, and `--quic` is there to keep it honest. The first model had the handshake, the overheads and the ACKs, and no congestion window, on the
+guess that 60-byte feedback could never fill one. It can. Under steady loss a browser's window sits at two packets, an outage leaves some 25 messages unanswered, and only a probe whose timer backs off opens it again.
+
+On 90 viewers with outages of 0.3 to 1.25 s, before the cores budgeted their feedback:
+
+| | bytes ratio | delay p50, p99, ms | join p50, ms | misses of check 5 | worst gap, ms |
+|---|---|---|---|---|---|
+| ngtcp2 | 1.76 | 105, 419 | 397 | 24 | 1,138 |
+| the model, first try | 1.75 | 104, 418 | 388 | 43 | 8,761 |
+| the model | 1.76 | 105, 414 | 388 | 38 | 2,771 |
+
+The first try sent one probe where QUIC sends two, and set no timer when a loss shrank the window shut. What is left is on the harsh side, probably because the model's window grows only while it is in use. A test holds the model
+within 5% of ngtcp2 for bytes and 10% for delay.
+
+With `--quic`, signatures vary in length by a byte or two, which would make every run differ. Packets with long headers are therefore charged 1,200 bytes.
+
+## Against real processes
+
+`journal/trial.md` has the comparison. Bytes agree. Median delay agrees within 10% for about 100 viewers, and **not** for the lecture, where the simulator is lower: a real relay serves its viewers one after another, and here that takes no time.
+A cost for each packet would close the gap, and was left out. A scenario says nothing of CPUs, so the cost would be that of one machine, and it would decide `one-relay.json`. For delay at scale, trust `trial`.
+
+## Where the format allowed two readings
+
+| question | chosen |
+|---|---|
+| Which IP header counts against the MTU and the rate? | IPv6's, the larger |
+| Does a lost packet use the link? | yes |
+| Does a held break overflow the queue? | no; what it held leaves at the link's rate afterwards |
+| Are `its_viewers` those seated when the partition starts? | all viewers, so the relay cannot be joined either |
+| Does a viewer at another site meet the core's loss? | yes, at both sites |
+| Do `bloat`'s ramps lie inside `for_s`? | yes. Over 2,000 ms of it cannot drain in time, and delays packets past its end |
+| Does a stalled viewer's transport go on acknowledging? | no |

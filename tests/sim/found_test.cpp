@@ -1,0 +1,39 @@
+// Scenarios that the fault search made, each of which once broke a check.
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+struct Finding {
+  const char* name;
+  Check broke;
+};
+
+void PrintTo(const Finding& finding, std::ostream* out) {
+  *out << finding.name;
+}
+
+class Found : public testing::TestWithParam<Finding> {};
+
+TEST_P(Found, StaysFixed) {
+  const Scenario scenario =
+      load_scenario(HOLDFAST_SOURCE_DIR "/tests/sim/found/" + std::string(GetParam().name) + ".json");
+  const SimulatedRun run(scenario, scenario.seeds.front());
+  EXPECT_EQ(run.report.violations(GetParam().broke), 0) << run.failures();
+  EXPECT_EQ(describe_failures(run.report, true), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Search, Found,
+                         testing::Values(Finding{"only_the_way_up_is_cut", Check::kReturn},
+                                         Finding{"long_outage_upward", Check::kReturn},
+                                         Finding{"far_uncovered_viewer", Check::kRecovery},
+                                         Finding{"quiet_screen_after_a_dip", Check::kRecovery},
+                                         Finding{"long_encoder_pause", Check::kCommon},
+                                         Finding{"seats_only_out_of_reach", Check::kJoin},
+                                         Finding{"slow_chase_for_seats", Check::kJoin},
+                                         Finding{"tidying_beside_a_cut_site", Check::kMembership},
+                                         Finding{"replayed_notice_of_an_old_epoch", Check::kRecovery},
+                                         Finding{"stall_on_a_stand_in", Check::kRecovery}));
+
+}  // namespace
+}  // namespace holdfast
