@@ -55,11 +55,18 @@ std::uint32_t Admission::displaced(Instant now) const {
                     [&](const auto& claim) { return now - claim.second <= kClaimLife; }));
 }
 
+bool Admission::has_room_for_child(std::size_t seated) const {
+  return !closed_ && streams_for_viewers() >= static_cast<double>(seated + 1);
+}
+
+double Admission::streams_for_viewers() const {
+  const std::uint32_t kbps = stream_.bulletin.max_kbps == 0 ? kAssumedKbps : stream_.bulletin.max_kbps;
+  return config_.egress_mbps * 1000 / (kbps * kEgressPerStreamByte) - static_cast<double>(children_);
+}
+
 Admission::Limit Admission::limit() const {
   if (closed_) return {0, RefusalReason::kSeats};
-  const std::uint32_t kbps = stream_.bulletin.max_kbps == 0 ? kAssumedKbps : stream_.bulletin.max_kbps;
-  const double streams =
-      config_.egress_mbps * 1000 / (kbps * kEgressPerStreamByte) - static_cast<double>(children_);
+  const double streams = streams_for_viewers();
   Limit lowest{config_.max_viewers, RefusalReason::kSeats};
   if (streams < lowest.seats)
     lowest = {static_cast<std::uint32_t>(std::max(0.0, streams)), RefusalReason::kEgress};

@@ -24,6 +24,7 @@ class Admission {
   void close() { closed_ = true; }
 
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
+  [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   [[nodiscard]] std::uint32_t displaced(Instant now) const;
   [[nodiscard]] std::uint32_t refusals() const { return refusals_; }
 
@@ -34,6 +35,7 @@ class Admission {
   };
 
   [[nodiscard]] Limit limit() const;
+  [[nodiscard]] double streams_for_viewers() const;
 
   const RelayConfig& config_;
   const Stream& stream_;

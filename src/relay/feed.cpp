@@ -79,6 +79,7 @@ bool Feed::continue_spine(const View& view) const {
   for (auto frame = spine.rbegin(); frame != spine.rend() && (*frame)->header().id > view.position; ++frame) {
     const std::optional<Clearance> clearance = view.gate.clear(*frame);
     if (!clearance) continue;
+    if (view.gate.holds((*frame)->header().epoch, (*frame)->header().id)) return true;
     const bool is_late = view.source_now - (*frame)->header().captured > 150ms;
     if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
       view.sender.start(*clearance, is_late ? Stakes::kReplay : Stakes::kUsual);
@@ -143,7 +144,7 @@ void Feed::consider_key(const View& view, bool spine_continues) {
 void Feed::send_key(const View& view) {
   const SharedFrame& key = view.stream.cache.newest_key();
   const FrameId id = view.stream.cache.newest_key_id();
-  const double cost = replay_cost(view);
+  const double cost = std::max(replay_cost(view), 1e-3);
   const Duration oldest =
       std::min(kOldestKey + view.stream.bulletin.spine_period, from_seconds(0.3 + 3 * (1 - cost) / cost));
   const bool is_awaited = passed_over_key_ && id > *passed_over_key_ && key_age(view) < kOldestKey;

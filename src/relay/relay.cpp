@@ -155,7 +155,7 @@ class Relay::Core final : private Uplink::Listener {
     wire::Report report{.holdings = tally.holdings,
                         .load = children_.load(now),
                         .longest_round_trip = longest_round_trip(),
-                        .takes_children = !hall_.draining};
+                        .takes_children = admission_.has_room_for_child(audience_.seats().size())};
     report.load += own_load(now);
     last_report_at_ = now;
     uplink_.send_report(now, std::move(report), membership_.view(), tally.cited.size(),
