@@ -80,7 +80,7 @@ Bytes bytes_of(const Message& message) {
 template <typename... Messages, typename Edit>
 bool rewrite(Bytes& bytes, Edit edit) {
   const Bytes original = bytes;
-  return wire::dispatch<Messages...>(original, [&](auto message) {
+  return wire::dispatch<Messages...>(original, [&](auto& message) {
     edit(message);
     bytes = bytes_of(message);
   });

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core_kit/mini_fleet.h"
+#include "wire/server_messages.h"
 
 namespace holdfast {
 namespace {
@@ -13,13 +14,15 @@ TEST(Encoder, WithNoMembersPinsItsNewestSpineFrameAndMakesNoFurtherKey) {
   EXPECT_EQ(fleet.encoder().status(fleet.now()).keys, 1U);
 }
 
-TEST(Encoder, DeclaresNothingCommonWhileItCannotHearItsOnlyMembers) {
+TEST(Encoder, DeclaresNothingCommonWhileItsOnlyMembersReportsAreLost) {
   MiniFleet fleet(steady_screen(4000));
   fleet.add_viewer(fleet.add_relay());
   fleet.run(5s);
-  fleet.tamper = [](const Packet& packet) { return packet.hop != Hop::kToEncoder; };
+  fleet.tamper = [](const Packet& packet) {
+    return packet.hop != Hop::kToEncoder || packet.bytes[sizeof(SessionId)] != wire::Report::kType;
+  };
   const Instant cut_at = fleet.now();
-  fleet.run(1600ms);
+  fleet.run(3s);
   EXPECT_TRUE(fleet.events(EventKind::kCommonDeclared, cut_at + 50ms).empty());
 }
 
