@@ -11,8 +11,8 @@ constexpr double kViewerCost = 400e-6;
 constexpr double kByteCost = 1e-9;
 constexpr double kHandshakeCost = 800e-6;
 
-// A thread carries well past the target, at the price of delay, and a rush of joins makes it look smaller.
-constexpr double kTrustedStretch = 2.5;
+// So far past the target, viewers get more delay and longer gaps at slide flips, but the promises hold.
+constexpr double kTrustedStretch = 1.7;
 // Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
 constexpr double kFewestSeats = 16;
 constexpr Duration kCrowdMemory = 10s;

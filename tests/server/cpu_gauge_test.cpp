@@ -109,8 +109,8 @@ TEST(CpuGauge, TrustsAnOperatorsLimitOnlyIfItIsWithinReach) {
   machine.run(20s);
   const std::uint32_t seats = machine.gauge.seats();
   EXPECT_EQ(machine.gauge.allow(std::nullopt), seats);
-  EXPECT_EQ(machine.gauge.allow(seats * 2), seats * 2);
-  EXPECT_EQ(machine.gauge.allow(seats * 3), seats);
+  EXPECT_EQ(machine.gauge.allow(seats * 3 / 2), seats * 3 / 2);
+  EXPECT_EQ(machine.gauge.allow(seats * 2), seats);
 }
 
 TEST(CpuGauge, AFastMomentLetsFewOfAWaitingCrowdIn) {
