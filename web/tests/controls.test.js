@@ -62,7 +62,8 @@ scopedTest("it plays in another site's frame", async (scope) => {
     );
   }).listen(0, "127.0.0.1");
   await once(course, "listening");
-  scope.defer(() => course.close().closeAllConnections());
+  scope.defer(() => course.closeAllConnections());
+  scope.defer(() => course.close());
   const { page } = await Tab.open(await launch(scope), `http://localhost:${course.address().port}/`);
   const tab = new Tab(page, await page.waitForFrame(fleet.url));
   assert.equal((await tab.watch()).carrier, "WebTransport");

@@ -23,10 +23,14 @@ for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exi
 /** Runs `body`, then undoes what it started, newest first. */
 export async function withScope(body) {
   const cleanups = [];
+  // A cleanup that fails must not leave the rest running, or the test would never end.
+  const undo = async () => {
+    if (cleanups.length > 0) await Promise.resolve().then(cleanups.shift()).finally(undo);
+  };
   try {
     return await body({ defer: (cleanup) => cleanups.unshift(cleanup) });
   } finally {
-    for (const cleanup of cleanups) await cleanup();
+    await undo();
   }
 }
 
