@@ -79,5 +79,8 @@ AV1, the far class had a median of 303 ms before any painting.
 
 Chromium hands out I420, so its hashes are compared with dav1d's as well as with its own loss-free decode. Firefox hands out
 only RGB, so it is compared with itself. The reference decode shares no code with the player, and reads the stream that the
-encoder saved. Copying and hashing 15 MB a frame slows headless Firefox to between 5 and 9 frames a second on a busy machine,
+encoder saved. Copying and hashing 15 MB a frame slows headless Firefox to between 3 and 9 frames a second on a busy machine,
 which the test tolerates: skipping is what it is there to check.
+
+Two of six runs of the sound benchmark in Firefox gave no result before their time limit. It did not happen again with
+tracing on, so I do not know whether the page, Firefox, PulseAudio or the clean-up hung. No test in ctest has hung.

@@ -37,7 +37,11 @@ export async function launch(scope, name = "chromium", { display, args = [], env
   });
   const firefox = () => ({ browser: "firefox", executablePath: locate("firefox-esr"), args });
   const browser = await puppeteer.launch({ ...common, ...{ chromium, firefox }[name]() });
-  scope.defer(() => browser.close());
+  scope.defer(async () => {
+    const impatience = setTimeout(() => browser.process().kill("SIGKILL"), 15_000);
+    await browser.close();
+    clearTimeout(impatience);
+  });
   return browser;
 }
 
