@@ -12,6 +12,8 @@ namespace {
 
 // Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
 constexpr Duration kLongestSkip = 400ms;
+// Everyone waits for a shared key, so it is begun this long before it may go out.
+constexpr Duration kSharedKeyLead = 250ms;
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -41,13 +43,17 @@ class Encoder::Core {
 
   Instant poll(Instant now) {
     limiter_.on_clock_read(now);
-    while (std::optional<Encoded> encoded = source_.take_encoded(now)) publish(now, *encoded);
+    while (now >= holding_until_) {
+      const std::optional<Encoded> encoded = source_.take_encoded(now);
+      if (!encoded) break;
+      publish(now, *encoded);
+    }
     while (std::optional<AudioPacket> packet = source_.take_audio()) publish(std::move(*packet));
     if (std::exchange(holdings_changed_, false)) declare_common(now);
     if (!encoding_) take_captures(now);
     if (now >= limiter_.opens_at() && children_.requests(now, {}).key) start_join_key(now);
     if (now >= children_.deadline()) children_.poll(now, bulletin(now));
-    return std::min(children_.deadline(), source_.deadline());
+    return std::min(children_.deadline(), now < holding_until_ ? holding_until_ : source_.deadline());
   }
 
   [[nodiscard]] EncoderStatus status(Instant now) const {
@@ -101,7 +107,8 @@ class Encoder::Core {
     }
     if (!newest) return;
     if (needs_shared_key_) {
-      if (now < limiter_.opens_at()) return;
+      if (now + kSharedKeyLead < limiter_.opens_at()) return;
+      holding_until_ = limiter_.opens_at();
       limiter_.on_started();
       needs_shared_key_ = false;
       start_frame(now, *newest, planner_.plan_shared_key(*newest));
@@ -232,6 +239,7 @@ class Encoder::Core {
   TokenBucket byte_budget_;
   FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key
   double anchor_debt_ = 0;
+  Instant holding_until_ = kLongAgo;  // a shared key that was begun early
   bool needs_shared_key_ = true;
   bool holdings_changed_ = false;
   std::optional<FrameHeader> encoding_;

@@ -37,7 +37,8 @@ struct Link {
   wire::Notice notice;
   Instant heard_at = kLongAgo;
   Instant woken_at = kLongAgo;
-  Instant told_at = kLongAgo;  // when feedback was last sent
+  Instant working_since = kNever;  // as a stand-in
+  Instant told_at = kLongAgo;      // when feedback was last sent
   Instant cut_off_since = kNever;
   ArrivalLog arrivals;
   FeedbackTimer feedback;

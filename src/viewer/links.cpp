@@ -147,7 +147,10 @@ bool Links::reached(Instant now, Instant at) {
 }
 
 bool Links::has_working_stand_in(Instant now) {
-  return stand_in_ != nullptr && !is_silent(now, *stand_in_) && !stand_in_->notice.cut_off;
+  if (stand_in_ == nullptr) return false;
+  const bool works = !is_silent(now, *stand_in_) && !stand_in_->notice.cut_off;
+  stand_in_->working_since = works ? std::min(stand_in_->working_since, now) : kNever;
+  return works;
 }
 
 bool Links::is_silent(Instant now, const Link& link) {
@@ -197,7 +200,10 @@ void Links::choose_between_seats(Instant now) {
   if (has_working_stand_in(now)) {
     // A member leaves a draining relay only once it counts at the next.
     const bool is_early = own_->notice.draining && own_->notice.member && !stand_in_->notice.member;
-    if ((!silent && !is_early) || reached(now, stand_in_->phase_began_at + kPatience)) close(*own_);
+    // After a break that hit both, its own relay gets time to be heard too.
+    const Instant working_since = std::max(stand_in_->working_since, stand_in_->woken_at);
+    const Instant commit_at = std::max(stand_in_->phase_began_at + kPatience, working_since + 2 * kSilence);
+    if ((!silent && !is_early) || reached(now, commit_at)) close(*own_);
   } else if (refusal_ && stand_in_ == nullptr && !own_->notice.draining &&
              reached(now, (silent ? refused_at_ : playout_.last_displayed_at()) + kPatience)) {
     close(*own_);
