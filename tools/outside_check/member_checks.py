@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from typing import NamedTuple
 
 from run_record import ENCODER, Event, Finding, Findings, Run, relay_of
@@ -81,8 +81,10 @@ def stragglers(run: Run, declarations: list[Declaration]) -> Findings:
     progress: dict[str, tuple[list[float], list[float]]] = {}
     for viewer, timeline in run.by_viewer.items():
         confirmed = [event for event in timeline if event.name == "confirmed"]
-        behind_since = accumulate((successor_made.get(event.frame, math.inf) for event in confirmed), max)
-        progress[viewer] = ([event.at for event in confirmed], [-math.inf, *behind_since])
+        behind_since = [-math.inf]
+        for event in confirmed:
+            behind_since.append(max(behind_since[-1], successor_made.get(event.frame, math.inf)))
+        progress[viewer] = ([event.at for event in confirmed], behind_since)
     for event, reports, _ in declarations:
         for sent, members in reports:
             relay = relay_of(sent)
