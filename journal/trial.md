@@ -49,7 +49,7 @@ the relay. The lecture's 3,000 viewers took 10.5 cores at first. They take 7.7 a
   Safety held in that run, as it should.
 - **A flip is still the rig's limit.** 2,500 viewers each get about 130 packets within 50 ms. One thread handles its 125 viewers' share
   under 20 ms late, but 20 threads and 40 relays then want the whole machine. With other work running, the swarm was 111 to 258 ms late,
-  and 0.3% to 31% of viewers saw a gap over 250 ms. On separate hosts it is 0.2% (`real-machines.md`). Trust a trial's freezes only when it
+  and 0.3% to 31% of viewers saw a gap over 250 ms. On separate hosts it is 0.2% to 0.3% (`real-machines.md`). Trust a trial's freezes only when it
   prints no warning.
 
 ## Against the simulator
@@ -73,7 +73,7 @@ median and p95:
 
 A simulated node takes no time. A real relay, and a real swarm thread, serve their viewers one after another, and the swarm's ticks add about
 1.5 ms to a round trip. Playout sits at the p95 of lateness, so it pays for the tail of that and not the mean. Separate hosts, with a real
-network 2 ms long, gave 82 ms, so a busy machine is not the cause.
+network 2 ms long, gave 82 ms and later 77, so a busy machine is not the main cause.
 
 The encoder starts about 0.9 s before a trial's time zero, and at zero in the simulator. Slide flips and the first key come that much
 earlier. In the second row above a radio's rate fell just as a slide flipped in the simulator, which missed check 5 eight times; in the
