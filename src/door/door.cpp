@@ -100,10 +100,7 @@ LaneThread* Door::thread_of(ConnectionId connection) const {
 
 std::vector<LaneCounters> Door::lane_counters() const {
   std::vector<LaneCounters> lanes = {lane_->counters()};
-  for (const auto& thread : threads_) {
-    lanes.push_back(thread->counters());
-    lanes[0].idle_time += thread->waited_for();
-  }
+  for (const auto& thread : threads_) lanes.push_back(thread->counters());
   return lanes;
 }
 

@@ -60,9 +60,7 @@ void LaneThread::send(ConnectionId connection, ByteView head, ByteView body) {
 // lossy link, which it would answer with more pieces, so it waits, as it does for a lane on its own thread.
 void LaneThread::flush() {
   orders_.deliver();
-  const Instant start = monotonic_now();
   orders_.await_reader(kMaxLettersBehind);
-  waited_for_ += monotonic_now() - start;
 }
 
 void LaneThread::close(ConnectionId connection) {

@@ -23,8 +23,6 @@ class LaneThread final : SessionListener {
   void set_certificate(const Certificate& certificate);
 
   [[nodiscard]] LaneCounters counters() const;
-  // How long the door's thread has stood idle for this one.
-  [[nodiscard]] Duration waited_for() const { return waited_for_; }
 
  private:
   void on_news(const Mailbox::Letter& letter);
@@ -43,7 +41,6 @@ class LaneThread final : SessionListener {
   SessionListener& listener_;
   std::uint64_t first_id_;
   std::unordered_set<ConnectionId> open_;  // as the listener knows; news of others is stale
-  Duration waited_for_{};
   EventLoop loop_;
   Mailbox orders_;
   Mailbox news_;
