@@ -1,0 +1,91 @@
+# The cost of a relay
+
+The aims were 1,000 viewers on one core, 200 kB each, twice MediaMTX's bits for a core, and 3.2 times the
+viewers on four threads. The first three are met and the last is missed, at about 2.5. Today's figures are in
+[docs/capacity.md](../docs/capacity.md).
+
+## The transport alone
+
+`door_bench` sends 1,000 viewers 8 pieces 30 times a second, at 2% loss. These runs were made in turn, three
+each, on a Zen 5 VM that had other work.
+
+| design | commit | µs a packet | where the time went |
+|---|---|---|---|
+| ngtcp2 for every packet | bc76b9a | over 4.2: the core was full | kernel 43%, ngtcp2 32%, GnuTLS 16% |
+| our own 1-RTT packets, sealed by GnuTLS | 6532e14 | 2.8-3.0 | kernel 49%, GnuTLS 36%, ours 13% |
+| the same, sealed by Intel's IPsec library | d20b233 | 2.2-2.4 | kernel 61%, AES 11%, ours 24% |
+
+The first row settled it: the transport alone took the whole budget. [transport.md](transport.md) has what the
+second design gave up. An earlier probe had put GnuTLS at 0.29 µs a packet, and here it took about 1.1. The
+probe used one key in a hot loop. With a thousand connections each burst meets its keys cold, behind several
+pointers. The IPsec library lets the keys lie inside the connection, and has 512-bit AES where the processor
+does. It is for x86-64 only, so GnuTLS stays for the rest; the tests pass with both.
+
+Two small things mattered as much as a library:
+
+- **One size in a burst.** The kernel takes a batch only if its packets are equally long. Padding the others by
+  the length of the first one's ACK, some 8 bytes, took the mean batch from 4.1 packets to 8.0.
+- **Not waking for each packet.** Keeping the loop's rounds 1 ms apart, on both ends, took 16% off at 500
+  viewers. At 1,000 viewers in a whole relay, 2 ms took another 9% (0.66, 0.69 and 0.77 cores, against 0.75,
+  0.77 and 0.82). The spacing now grows from 1 ms to 2 with the audience.
+
+## The whole relay
+
+A profile of `one-relay.json` on a saturated core:
+
+| part | share |
+|---|---|
+| sending, in the kernel | 35%, of which 16 is loopback delivering to the viewer's socket |
+| receiving, in the kernel | 8% |
+| the relay core | 27% |
+| our QUIC, and the door | 15% |
+| AES | 9% |
+| the C library, and records | 6% |
+
+The wrong guess was that cost follows bytes. It follows events. In that run a viewer was sent about 45 batches a
+second and sent 80 packets back, and a still screen, with a tenth of the bytes, cost three quarters as much.
+No function took over 6%, and the largest were first touches of a viewer's state.
+
+That looked like cache misses, so three cures were tried. None was kept.
+
+| tried | cores for 1,000 viewers, three runs | |
+|---|---|---|
+| nothing | 0.74, 0.76, 0.82 | |
+| prefetch a connection's keys, a batch ahead | 0.73, 0.86, 0.87 | no gain |
+| and keep each seat in one piece, in a flat map, prefetched | 0.75, 0.77, 0.82 | no gain |
+| huge pages, mimalloc or jemalloc, by preloading | 0% to 7% less, at 600 viewers on a busy machine | within the noise |
+
+What would help next is fewer events: fewer feedback messages, and ACKs that ride on them.
+
+## Threads
+
+| design | for | against |
+|---|---|---|
+| a relay core for each thread, each with a port and an id, as children of the first | scales without limit | operators open N ports; seat limits, tickets, drains and records are split; balancing needs redirects. It is what running N processes already gives |
+| one relay core, with the transport spread over threads | one port, one id, and nothing else changes | the core's thread is a ceiling |
+
+The second was built, and the first was not. A filter in the kernel picks a socket by the first byte of the
+connection id, which the server copies from the client's, so a viewer stays on its thread when a NAT moves it.
+
+It failed at first in a way that averages hid. With no thread over 71% busy, 1,800 viewers on two threads and
+3,200 on four froze for 1.4 to 1.5 s. The core can cut a burst faster than a thread can send it. On one thread
+it simply runs slower. With a queue between them it saw late answers, which is what a slow and lossy link
+looks like, and it answers those with more pieces. Now it waits once a thread is 2,048 messages behind, and the
+same runs hold all ten checks, with freezes of 386 and 468 ms.
+
+That wait counts as work when admission measures the CPU, and so 3,850 viewers were cut to 2,894 with no thread
+over 43% busy. It looked like a mistake, and commit c5fbad2 counted the wait as idle. Then 3,500, 3,850 and
+4,200 were all admitted, and froze for 0.7 to 1.1 s. The wait is the best sign that bursts no longer fit, so
+the change was reverted.
+
+**The miss.** One thread held every check with 1,300 viewers and four with 3,200, in runs of 26 s. By mean load
+four would reach about 3.2 times one: the busiest thread was at 0.48 for 3,200 viewers, and a lone thread at
+0.47 for 1,000. But the limit is a slide flip, which is nearly all sending, and only three of the four threads
+send. Giving the first thread a share of the viewers (`kRelayWork` in `steering.cpp`) should raise that, at
+some cost in mean load. It has not been measured.
+
+## Runs that went worse
+
+On another VM and an earlier commit, `one-relay.json` took 0.84 and 0.85 cores, and in one of the two runs a
+viewer on weak Wi-Fi froze for 686 ms at the two flips that come 0.7 s apart. On a machine with twice as many
+running threads as cores, nothing here holds.
