@@ -17,7 +17,7 @@ each, on a Zen 5 VM that had other work.
 
 The first row settled it: the transport alone took the whole budget. [transport.md](transport.md) has what the
 second design gave up. An earlier probe had put GnuTLS at 0.29 µs a packet, and here it took about 1.1. The
-probe used one key in a hot loop. With a thousand connections each burst meets its keys cold, behind several
+likely cause is that with a thousand connections each burst meets its keys cold, behind several
 pointers. The IPsec library lets the keys lie inside the connection, and has 512-bit AES where the processor
 does. It is for x86-64 only, so GnuTLS stays for the rest; the tests pass with both.
 
