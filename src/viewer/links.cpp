@@ -228,9 +228,10 @@ void Links::search(Instant now) {
     search_ = {
         .began_at = now, .next_dial_at = now, .next_fallback_at = now + (carrier_proven_ ? 2s : 700ms)};
     for (const Link& link : links_) {
-      if (link.phase == Phase::kOpen)
+      if (link.phase == Phase::kOpen) {
         search_->next_dial_at = now + (refusal_ ? kRetryRepeat : Duration{}) + kFirstRace +
                                 std::min<Duration>(link.handshake / 2, 200ms);
+      }
     }
   }
   ask(now);
