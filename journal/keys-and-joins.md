@@ -19,7 +19,7 @@ earlier models left out.
    common frame. It does so only if a joiner blocks frames older than its key. Ours holds back a report only until its own position
    has passed that frame, and is promoted once the common frame reaches its key.
 2. The period follows the longest round trip, so replay gains on the live edge.
-3. A relay gives the cached key only if this viewer's replay would end in 3 s. Otherwise it waits for the next.
+3. A relay gives the cached key only if this viewer's replay would end in 2.5 s. Otherwise it waits for the next.
 4. A joiner that takes a key older than 2.2 s also asks for the next, so in a storm nobody waits for the encoder.
 
 In `lecture.json` the slowest far joiner was within a second of live 1.4 s after its first picture.

@@ -146,7 +146,7 @@ void Feed::send_key(const View& view) {
   const FrameId id = view.stream.cache.newest_key_id();
   const double cost = std::max(replay_cost(view), 1e-3);
   const Duration oldest =
-      std::min(kOldestKey + view.stream.bulletin.spine_period, from_seconds(0.3 + 3 * (1 - cost) / cost));
+      std::min(kOldestKey + view.stream.bulletin.spine_period, from_seconds(0.3 + 2.5 * (1 - cost) / cost));
   const bool is_awaited = passed_over_key_ && id > *passed_over_key_ && key_age(view) < kOldestKey;
   const bool only_earns_membership =
       !keyed_ && view.position != FrameId{} && view.position >= id && key_age(view) < kOldestKey;
