@@ -27,5 +27,5 @@ its round trip*. That happens on `satellite.json` and `lossy-encoder.json`, abou
 - "Free" was first judged from the codec's guess of the change. Real AV1 sharpens a still picture in frames of 10 to 50 kB whose guess is
   zero. The bypassed frames' real sizes are a true upper bound, so we use those.
 
-**Two rules that the starting design lacked.** No anchor while an earlier one is not yet common, or each bypasses the last and nothing
+**Two more rules.** No anchor while an earlier one is not yet common, or each bypasses the last and nothing
 becomes common. And no anchor from behind the newest join key, whose joiners hold nothing older.

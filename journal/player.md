@@ -12,8 +12,8 @@ over 20 ms, so an OffscreenCanvas in the Worker was ruled out before it was buil
 page, one at a time, and a newer frame replaces one that still waits. A blocked page therefore cannot grow a queue.
 
 The first version drew on a 2D canvas (commit f2eaa43). Between two X displays Chromium was then 60 ms slower than Firefox,
-though I had expected the reverse: Firefox's decoder converts every frame to RGB. Chromium just pays for that conversion
-later, on the page's thread. I timed the ways of showing 100 frames of 2560x1440 in a 1920x1080 window, one run each:
+though we had expected the reverse: Firefox's decoder converts every frame to RGB. Chromium just pays for that conversion
+later, on the page's thread. We timed the ways of showing 100 frames of 2560x1440 in a 1920x1080 window, one run each:
 
 | ms a frame | Chromium: the call | all its processes | Firefox: the call | all its processes |
 |---|---|---|---|---|
@@ -35,7 +35,7 @@ timers of a background tab do not matter, and no AudioWorklet or ring buffer was
 
 At first the picture was shown at once and sound as soon after as it could be (commit f2eaa43). The test's median was 66 ms
 and it passed. Listing every clap showed what the median hid. The core sets sound 40 ms back to allow for its repeats,
-I let it drift 40 ms more to avoid seams, and the browser's output latency set a floor of its own:
+the page let it drift 40 ms more to avoid seams, and the browser's output latency set a floor of its own:
 
 | sound behind the paint, 33 claps, ms | clean link | 8% loss, 20 ms | 8% loss, 100 ms | breaks in 30 s |
 |---|---|---|---|---|
@@ -58,7 +58,7 @@ for a hung decoder counts ticks and not seconds, or every page that woke from sl
   check of the ten objects to that, since the time counts as catching up. The core now hides the replay after a sleep.
 - A viewer that lost its session after its relay's pins had rotated fell back to WebSocket for good, because the page
   refreshed its contacts only every 3 s or so and the fallback won. It now asks as soon as it has no seat.
-- I feared that at 8% loss a slow QUIC handshake would often lose its race with WebSocket, whose packets the test link
+- We feared that at 8% loss a slow QUIC handshake would often lose its race with WebSocket, whose packets the test link
   does not drop. It won 20 of 20 joins in each browser.
 - With the link's MTU at 1,280 both browsers fell back. The link counts an IPv6 header, and over IPv4 the browsers pad their
   first packet to fill 1,280 bytes with a 20-byte one. The test now gives them a true IPv4 path of 1,280 bytes, and a
@@ -83,4 +83,4 @@ encoder saved. Copying and hashing 15 MB a frame slows headless Firefox to betwe
 which the test tolerates: skipping is what it is there to check.
 
 Two of six runs of the sound benchmark in Firefox gave no result before their time limit. It did not happen again with
-tracing on, so I do not know whether the page, Firefox, PulseAudio or the clean-up hung. No test in ctest has hung.
+tracing on, so we do not know whether the page, Firefox, PulseAudio or the clean-up hung. No test in ctest has hung.

@@ -1,6 +1,6 @@
 # The rate controller
 
-**Problem.** QUIC's own controller collapses at 8% loss, so it is set wide, and ours is the only protection. It must ignore random loss,
+**Problem.** QUIC's own controller collapses at 8% loss, so a relay's sessions have none, and ours is the only protection. It must ignore random loss,
 thin the stream on a small link without filling the queue, and share with 31 other viewers or a TCP download.
 
 **Method.** `tests/repair/bottleneck.h`: flows that want 2.3 Mbit/s behind one tail-drop queue, with a Reno model. Rates are Mbit/s. The
@@ -35,5 +35,8 @@ campus links, jitter and bursts could hold it at 0.2 Mbit/s for 25 s.
 of the size needed, shares differ by 2.7 times and 15% overflows; that case moves with every small change, and its test passes narrowly.
 On a radio that is only just large enough (`shared-radios.json`, `tight`), a slide flip to 32 viewers takes 180 ms of air, and most of
 them see a gap of 250 to 370 ms. No controller can fix that; multicast or a smaller flip could.
+
+A viewer that claims loss and stops its clock gives the controller nothing to back off from. `tests/relay/liar_test.cpp` first held it to a new
+seat's 20 Mbit/s. Since 9c8ae8f it asserts only the seat's ceiling of 64, and that honest viewers on the same full link lose no picture.
 
 A clock that drifts by 1,000 ppm reads as a growing one-way delay. The queue is therefore the lesser of the one-way and round-trip estimates.
