@@ -88,8 +88,7 @@ CORRUPTIONS: dict[str, Corruption] = {
     "return.late": lambda run: without(run, victim(run, 6), "displayed", 43000, 54000),
     "join.slow": lambda run: without(run, victim(run, 6), "displayed", 0, 13000),
     "join.overfull": crowded,
-    "join.evicted": lambda run: added(
-        run, first(run, "displayed", 12000)._replace(name="refused", at=12100)),
+    "join.evicted": lambda run: added(run, first(run, "asked", 0)._replace(name="refused", at=12100)),
     "no_hiding.fps": every_other_picture,
     "no_hiding.catch_up": shown_late,
     "key_frames.spacing": key_too_soon,
@@ -106,7 +105,7 @@ if __name__ == "__main__":
     GOOD = run_from_arguments(__doc__)  # Forked workers inherit it.
     before = judge(GOOD)
     missed = 0
-    with ProcessPoolExecutor(max_workers=4) as pool:
+    with ProcessPoolExecutor(max_workers=6) as pool:
         for clause, after in zip(CORRUPTIONS, pool.map(count_after, CORRUPTIONS)):
             missed += after <= len(before[clause])
             print(f"{clause}: {len(before[clause])} findings before, {after} after", flush=True)

@@ -42,6 +42,10 @@ def declarations_of(run: Run) -> list[Declaration]:
     return declarations
 
 
+def session_ends(run: Run) -> dict[str, float]:
+    return {event.session: event.at for event in reversed(run.named("detached", "session_ended"))}
+
+
 def common(run: Run, declarations: list[Declaration]) -> Findings:
     for event, reports, unsent in declarations:
         if unsent or len(reports) != event.amount:
@@ -58,11 +62,14 @@ def common(run: Run, declarations: list[Declaration]) -> Findings:
         elif event.amount > 8:
             yield Finding("common.references", event.at, f"{event.amount} are kept")
     server_faults = [fault for fault in run.faults if fault.target != "viewer"]
+    over = session_ends(run)
     newest = -math.inf
     for declaration, until in zip(declarations, [later.event.at for later in declarations[1:]] + [run.end]):
         newest = max(newest, run.captured[declaration.event.frame])
         blocked = any(fault.start <= until <= fault.end for fault in server_faults)
-        if until - newest >= 4000 and not blocked and any(report.members for report in declaration.reports):
+        has_members = any(members and over.get(sent.session, math.inf) >= until
+                          for sent, members in declaration.reports)
+        if until - newest >= 4000 and has_members and not blocked:
             yield Finding("common.age", until, f"{until - newest:.0f} ms old")
 
 
@@ -103,7 +110,7 @@ def stragglers(run: Run, declarations: list[Declaration]) -> Findings:
 
 def rejoins(run: Run, declarations: list[Declaration]) -> Findings:
     """A viewer last counted through a relay that was then lost needs a key from after the loss."""
-    over = {event.session: event.at for event in reversed(run.named("detached", "session_ended"))}
+    over = session_ends(run)
     keys = defaultdict(list)
     for event in run.named("confirmed"):
         if (event.frame, event.kind) in run.keys:
