@@ -86,6 +86,14 @@ tl::expected<InputPlace, std::string> url_place(const std::string& scheme, const
       .listens = scheme == "udp" || scheme == "rtp" || option_of(url, "listen").value_or("0") != "0",
       .label = scheme + "://" + without_options(host.data())};
   if (port >= 0) place.label.append(":").append(std::to_string(port));
+  // Left alone, FFmpeg trusts any certificate, and listens for UDP on every interface whatever the host.
+  if (!place.listens && (scheme == "https" || scheme == "rtmps")) {
+    place.options.emplace_back("tls_verify", "1");
+  }
+  if (scheme == "udp" || scheme == "rtp") {
+    const auto address = resolve_address(HostPort{host.data(), 1});
+    if (address && is_loopback(*address)) place.options.emplace_back("localaddr", host.data());
+  }
   if (scheme != "srt") return place;
   if (port < 1 || port > UINT16_MAX) return tl::unexpected(place.label + ": the port must be 1 to 65535");
   return secure_srt(std::move(place), host.data(), passphrase);
