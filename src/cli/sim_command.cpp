@@ -7,6 +7,7 @@
 #include "check/check.h"
 #include "commands.h"
 #include "sim/simulation.h"
+#include "swarm/warm_up.h"
 
 namespace holdfast {
 namespace {
@@ -33,6 +34,7 @@ void print_figures(const World& world, const SimulationFigures& figures, bool ve
 }
 
 int run(SimFlags& flags) {
+  keep_memory();
   const Scenario scenario = load_scenario(flags.file);
   const World world(scenario, flags.seed.value_or(scenario.seeds.front()));
   if (!flags.records.empty()) require_no_records(flags.records);
