@@ -51,3 +51,16 @@ after its event has ended, which no system could hide, so it now stops at 2,000.
 | after the second | up to 20 events, full fleets, early joins, a remote encoder | 1,200 | 16 |
 | about the same, on ngtcp2 | the same | 200 | 2 |
 | 8a0e0db | the same | 10,000 | 122 |
+| b211e06 | the same | 10,000 | 50 |
+
+## Still open
+
+In the last run no seed broke checks 1, 2, 3, 9 or 10. A seed can fail several checks.
+
+| check | seeds | what, where it was looked into |
+|---|---|---|
+| 5 | 36 | gaps of over 500 ms, and keys that were not owed. Those looked into in earlier runs came just after a dip or a stall ends, or after several short faults in a row had ended a relay's session |
+| 7 | 7 | late joins, and one eviction; not looked into |
+| 8 | 5 | slow catching up; not looked into |
+| 6 | 4 | not looked into |
+| 4 | 3 | Seed 24803: a relay that is cut off one way demotes and promotes a lagging viewer again and again within one session, and the checker wants a key. Seeds 22061 and 23139 no longer break check 4 on later cores, which may be chance |
