@@ -30,7 +30,7 @@ def gaps_of(run: Run, watch: Watch) -> Iterator[Gap]:
         # A hard block can be over before the pictures that were ahead of it have all been shown.
         captured = run.captured[picture.frame]
         blocks = [block for block in watch.touching(captured, end)
-                  if block.end >= picture.at or (block.hard and block.start >= captured)]
+                  if block.end > picture.at or (block.hard and block.start >= captured)]
         length = sum(block.end - block.start for block in blocks)
         yield Gap(picture.at, end, blocks, length > 1300 or any(block.hard for block in blocks))
 

@@ -1,0 +1,80 @@
+# A second checker
+
+**Problem.** `src/check` grew up beside the system that it judges, and was loosened after false alarms. `tools/outside_check/` is a second
+reading of the promises, written without reading `src/check`. Its only inputs are `holdfast dump` and the scenario.
+
+```sh
+build/holdfast trial tools/outside_check/scenarios/crash-ward.json --seed 7102 --records run
+tools/outside_check/judge.py tools/outside_check/scenarios/crash-ward.json run     # about 30 s and 1.8 million events
+tools/outside_check/corrupt.py tools/outside_check/scenarios/crash-ward.json run   # shows that it can fail
+```
+
+| promise | clauses of `judge.py` |
+|---|---|
+| No frame is sent before its reference is confirmed, and every picture verifies. | `references.*`, `checksums.*` |
+| A common frame is confirmed by all who count. Viewers of a lost relay count again only through a key. | `common.*`, `membership.lost_relay`, `keyless`, `same_session` |
+| A picture again within 500 ms with no key, or within J + 1,500 ms of a hard block, near live and at full rate. | `recovery.*`, `return.*`, `no_hiding.*` |
+| Keys are 2 s apart, and a joiner waits at most J. | `key_frames.*`, `join.slow`, `interrupted` |
+| A stalled viewer stops counting, a healthy one counts, and reports do not grow with the audience. | `membership.trails`, `not_member`, `left_out`, `merging.*` |
+| A full fleet refuses, and evicts nobody. | the other `join.*` |
+
+`corrupt.py` damages a copy of a real run's events in 22 ways, at least one for each of the ten checks, and each is caught under its own clause.
+Two clauses are stricter than `docs/promises.md` on purpose, so `judge.py` exits 1 on some runs that `holdfast check` passes: `join.interrupted`
+and `membership.same_session`, both discussed below.
+
+**Not covered.** Relays below other relays, draining, real browsers and AV1. Both checkers trust the nodes to record what they do.
+
+## The scenarios
+
+Each has 200 to 266 viewers with uneven homes on 6 to 12 relays, and lasts 56 to 68 s. None was changed after its first run.
+
+| scenario | what breaks |
+|---|---|
+| `crash-ward` | kills with each disk state during join storms, one for good; the encoder restarts just after a key with its clock set back |
+| `split-brain` | one-way and held partitions, replays, pauses on both sides of the lease, a stream of stalls |
+| `last-seats` | 216 viewers in 228 seats, then storms, a kill and a pause |
+| `restless-room` | short faults inside `key_free_s`, then resets, sleeps, reloads, thin links and slow decoders |
+| `shaky-podium` | the encoder is paused, held, and killed twice in a row during a storm |
+| `double-trouble` | short faults of relays that overlap short faults of their viewers |
+
+`paused-mid-key` and `far-sleeper` are the two kinds of failure among 90 random fleets of 39 viewers, run in `sim`.
+
+## What the first pass found
+
+Ten trials at 504d60d, and 105 simulations at that commit or soon after, on 32 vCPUs of AMD EPYC under a load average of 55 to 105.
+Checks 1, 2, 3 and 10, the spacing of keys and the limits on who may count held in all. Five of the trials were starved (the swarm ran late for
+1.9 to 27 s in all), and their many timing misses say nothing about the fleet.
+
+| # | miss | replay | cause |
+|---|---|---|---|
+| 1 | A key after two short faults (checks 5 and 9) | `restless-room` seeds 7403 to 7405, `double-trouble` | A viewer on a stand-in had an outage of its own, heard the stand-in first, and left a relay that was healthy again. Fixed in 483cee6. |
+| 2 | Gaps of 547 and 579 ms (check 5) | `restless-room` seed 7402, in `trial` only | A slide flip came just as a `rate` or `bloat` event ended, while the relay still paced slowly. |
+| 3 | Joins up to 286 ms over J (check 7) | `paused-mid-key` | A join key under way when the encoder was paused was finished 4 s stale, sent to nobody, and delayed the next by 2 s. |
+| 4 | A gap of 555 ms (check 5) | `far-sleeper` | After a short sleep its relay fed it one spine frame each 0.5 s, and it went back to that relay from a faster stand-in. |
+
+The second checker had faults of its own. It took viewers of ended sessions for members, which raised a false `common.age` after each long pause
+of the encoder. It also let a block excuse the gap after it, and so missed four gaps that `src/check` found.
+
+## Were the first checker's looser readings justified?
+
+Judged from `docs/promises.md`, `checker.md` and the commit subjects, and by running the stricter clauses on the same records.
+
+| reading | verdict |
+|---|---|
+| Pictures in flight do not end the wait after a severe block. | Justified. Otherwise an encoder that restarts in 100 ms owes a picture in 500 ms, which check 9 forbids. The second checker needed the same rule. |
+| A join that a severe block interrupts has the bound of check 6. | Justified for a killed encoder: in `shaky-podium` no system could meet J and check 9. **Too wide otherwise: it hid miss 3.** Even after one kill, 300 ms of the wait is the new encoder starting its key at 2 s, not finishing it then. |
+| A severe block on any relay where a viewer has a seat earns it a key (843f781). | Justified, since check 4 demands that key. The second checker has no such excuse, and never needed it. |
+| A viewer that is stalled or offline for good has left. | Justified: nothing can be shown to it. No scenario here has one. |
+| During a gap, a relay where the viewer merely has a seat blocks it. | The likely reason that **check 5 passed miss 1**, by adding up two short blocks. Only `key_free_s` caught it. |
+| Declarations may leave a healthy viewer out for 1,500 ms. | Looser than the letter, but it hid nothing: with no allowance, `membership.left_out` fired only in starved trials. |
+| Members count until the kill or the pause, not the relay's last event (26f6691, e42cbf9). | Justified: the fault's own time is the truth. |
+| Handovers by the relay's own end, and evictions by the viewer's own life (99d4a10). | Evictions: justified, as a reloaded page joins afresh. Handovers: a planned drain is no failure, but nothing here tests it. |
+| Catching up is not cut short by a block before the first picture, and a block on the encoder excuses a joiner's stale picture (d17baf1, 8af94c7). | Justified by check 8's own 4 s. The second checker's `no_hiding` fired only in starved trials. |
+| Check 6 starts no earlier than the viewer's request (e817d80). | Justified: nobody is owed a picture before asking. |
+| A scenario may leave refusals unstated (dfa83d7). | Harmless. Every scenario here states them. |
+
+One disagreement is a matter of words. A relay paused for 1,650 ms is left out of a declaration, and its viewers then count again in the same session
+with no key (`membership.same_session`, in `split-brain`). That is not judged a violation: check 4 lets them count for 1,750 ms, the session ends at
+1,700 ms, and they had confirmed every frame declared. But "dropped with its relay" means that its session ended, not that a declaration left it out.
+
+Seen from outside the records: no trial left a process behind, nor did one ended by SIGINT, SIGTERM or SIGKILL. A missing scenario and the records of a killed trial exit 2.
