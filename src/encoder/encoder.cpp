@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kLongestSkip = 400ms;
 // Everyone waits for a shared key, so it is begun this long before it may go out.
 constexpr Duration kSharedKeyLead = 250ms;
+constexpr Duration kStaleKey = 3s;
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -158,6 +159,11 @@ class Encoder::Core {
   void publish(Instant now, const Encoded& encoded) {
     const std::optional<FrameHeader> header = std::exchange(encoded.is_join_key ? keying_ : encoding_, {});
     invariant(header && header->id == encoded.id, "the source finishes what it was asked for");
+    // After a long pause no relay would use it, and it must not hold up the one that they need.
+    if (encoded.is_join_key && source_time(now) - header->captured > kStaleKey) {
+      limiter_.on_discarded(now);
+      return;
+    }
     const Frame frame = Frame::seal(*header, encoded.payload);
     invariant(frame.sealed().size() <= kMaxFrameBytes, "a frame is within the wire's limit");
     recorder_.record({.kind = EventKind::kMade,

@@ -14,6 +14,7 @@ class KeyLimiter {
 
   [[nodiscard]] Instant opens_at() const { return opens_at_; }
   void on_started() { opens_at_ = kNever; }
+  void on_discarded(Instant now) { opens_at_ = now; }
   void on_published() { published_ = true; }
 
   // The wait runs from the first reading of the clock after a key went out, since the process may have stood

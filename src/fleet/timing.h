@@ -12,6 +12,7 @@ inline constexpr Duration kCutOffAfter = 500ms;
 // A relay stops counting a member, or a child's report, this far behind: early enough that its own report is
 // still under the root's limit when the next one replaces it.
 inline constexpr Duration kRelayLagLimit = 1350ms;
+inline constexpr Duration kPromotionLag = 1000ms;
 inline constexpr Duration kRootLagLimit = 1500ms;
 // A break of 1,300 ms, with a beacon's and a report's wait on each side of it, must not end a session.
 inline constexpr Duration kParentLease = 1700ms;

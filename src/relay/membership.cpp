@@ -22,8 +22,12 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
       demote(*seat);
       continue;
     }
-    if (!seat->is_member() && seat->feed().is_keyed() && holds_all_in_use(*seat, live, source_now))
-      change(*seat, true);
+    // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at
+    // once.
+    const bool may_join =
+        !seat->is_member() && seat->feed().is_keyed() && !stream_.is_cut_off(now) &&
+        stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <= kPromotionLag;
+    if (may_join && holds_all_in_use(*seat, live, source_now)) change(*seat, true);
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
     // reported.

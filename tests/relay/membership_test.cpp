@@ -41,7 +41,7 @@ class Members : public testing::Test, private RelayHost {
 
   Instant now{10s};
   Frame key = shared_key(1);
-  Stream stream{.cache = FrameCache(kEpoch)};
+  Stream stream{.cache = FrameCache(kEpoch), .fresh_until = kNever};
   Directory directory{Random(1)};
   NullRecorder recorder;
   Hall hall{RelayId{}, stream, directory, *this, recorder};
