@@ -33,7 +33,7 @@ struct ViewerReport {
 // Asks for a seat. Its type and version bytes are the same in every version.
 struct Hello {
   static constexpr std::uint8_t kType = 1;
-  static constexpr std::uint32_t kMaxRedirects = 5;  // after which a relay admits or refuses
+  static constexpr std::uint32_t kMaxRedirects = 5;  // after which a fleet with little room refuses
   std::uint8_t version = kProtocolVersion;
   std::string stream;
   ViewerId viewer{};
