@@ -22,7 +22,7 @@ and one lost handshake packet would take the whole second.
 | Beacons crossed a link that frames could not, so nobody moved | a relay that lacks a spine frame 1.35 s after hearing of it is cut off |
 | After a long encoder pause, members were promoted 120 ms before the common frame caught up (check 3) | no promotion while it is over 3 s old |
 | Two connections asked one relay; the second took the seat, and the viewer closed it | one request to each relay |
-| The only free seats were on a relay that viewers could not reach, and they were redirected for 9 s | five redirects, then a refusal, but only if the free seats would fit on three relays: without that condition 51 viewers were refused in `open-day.json`, with 28,000 seats free |
+| The only free seats were on a relay that viewers could not reach, and they were redirected for 9 s | a refusal after 1.5 s of redirects (3 s for one who was watching), and only if the free seats would fit on three relays: a plain cap of five redirects came first, and under it 51 viewers were refused in `open-day.json`, with 28,000 seats free |
 | A joiner showed the dead encoder's picture, then waited 2 s for the new one | no old picture is shown while the encoder is quiet |
 
 Two more came from real processes. Refused viewers shook hands again for each retry, which alone filled a core at threefold overload; they now

@@ -320,11 +320,15 @@ void Links::dial(Instant now, const std::string& contact, Carrier carrier) {
   host_.connect(link.id, link.contact, carrier);
 }
 
-// A chase that has lasted this long must end in an answer, however few its redirects.
+// A chase that has lasted this long must end in an answer. The count of its redirects does not end it.
 std::uint32_t Links::redirects_claimed(Instant now) const {
   if (!search_) return 0;
-  const bool is_overdue = search_->redirects >= 2 && now - search_->redirected_at > kPatience;
-  return is_overdue ? wire::Hello::kMaxRedirects : search_->redirects;
+  // When a whole site moves, offers go stale at once. One who was watching has longer to find a seat.
+  const bool was_watching = own_ != nullptr || now - playout_.last_displayed_at() < kDisplacedClaim;
+  const bool is_overdue =
+      search_->redirects >= 2 && now - search_->redirected_at > (was_watching ? 2 : 1) * kPatience;
+  return is_overdue ? wire::Hello::kMaxRedirects
+                    : std::min<std::uint32_t>(search_->redirects, wire::Hello::kMaxRedirects - 1);
 }
 
 void Links::say_hello(Instant now, Link& link) {
