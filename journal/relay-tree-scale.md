@@ -32,3 +32,18 @@ the sealing of packets, so it is a floor. It was taken once, on 32 busy vCPUs of
 - The first run of `tree-40.json` failed check 5, with gaps of 555 ms on wired links. A join key went to 40 relays at 48 Mbit/s each, overflowed the 50 ms queue, and
   the senders' floor of 12 Mbit/s each kept it full. The standard scenarios could not show it: the flat ones have 2 Gbit/s, and open-day has a tree. Join keys between servers
   now give way when that shared queue grows.
+
+## With the audience
+
+`holdfast sim scenarios/open-day.json`, seed 1 only: 100,000 viewers, 1,000 relays, a billion recorded events. All were admitted in each run.
+
+| cores | checks | root sent, Mbit/s | reports a second | delay p50, p99, ms | viewers with a gap over 250 ms | failover p99, ms |
+|---|---|---|---|---|---|---|
+| 83eaea9 | all ten | 90 | 194 | 141, 362 | 6.07% | 1,343 |
+| ee7fcd0: more and smaller hubs, and a bounded chase for seats | 51 refusals break check 7 | 113 | 288 | 92, 348 | 0.56% | 637 |
+| 9a31c2d, with the chase bounded by time alone | all ten | 113 | 288 | 92, 348 | 0.52% | 631 |
+
+The refusals came from a fix. The fault search had found viewers redirected without end, so a chase was ended after five redirects or 1.5 s. When a site of 20,000 viewers moves at once, offers
+go stale as they are made, and some viewers reached that bound with 28,000 seats free. No small fleet showed it. Now only time ends a chase, and a viewer that was watching has twice as long.
+
+The table above this section is from before the hubs were made smaller, so at 1,000 relays the root now has more children than it shows.

@@ -70,3 +70,8 @@ A cost for each packet would close the gap, and was left out. A scenario says no
 | Does a viewer at another site meet the core's loss? | yes, at both sites |
 | Do `bloat`'s ramps lie inside `for_s`? | yes. Over 2,000 ms of it cannot drain in time, and delays packets past its end |
 | Does a stalled viewer's transport go on acknowledging? | no |
+
+## Open-day
+
+The aim was 5 minutes on 32 idle cores, and no idle machine was to be had; `docs/scenarios.md` has the time on a shared one, which is within the 30 minutes asked for. The first full run took 65 minutes on 8 threads at a
+load average of 40 to 100, with 197 million page faults, because the allocator kept giving memory back. Keeping it, in huge pages, left 0.2 million and raised the peak from 34 to 38 GB.
