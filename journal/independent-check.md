@@ -49,11 +49,32 @@ Checks 1, 2, 3 and 10, the spacing of keys and the limits on who may count held 
 |---|---|---|---|
 | 1 | A key after two short faults (checks 5 and 9) | `restless-room` seeds 7403 to 7405, `double-trouble` | A viewer on a stand-in had an outage of its own, heard the stand-in first, and left a relay that was healthy again. Fixed in 483cee6. |
 | 2 | Gaps of 547 and 579 ms (check 5) | `restless-room` seed 7402, in `trial` only | A slide flip came just as a `rate` or `bloat` event ended, while the relay still paced slowly. |
-| 3 | Joins up to 286 ms over J (check 7) | `paused-mid-key` | A join key under way when the encoder was paused was finished 4 s stale, sent to nobody, and delayed the next by 2 s. |
+| 3 | Joins up to 286 ms over J (check 7) | `paused-mid-key` | A join key under way when the encoder was paused was finished 4 s stale, sent to nobody, and delayed the next by 2 s. Fixed in 3f9cade. |
 | 4 | A gap of 555 ms (check 5) | `far-sleeper` | After a short sleep its relay fed it one spine frame each 0.5 s, and it went back to that relay from a faster stand-in. |
 
 The second checker had faults of its own. It took viewers of ended sessions for members, which raised a false `common.age` after each long pause
 of the encoder. It also let a block excuse the gap after it, and so missed four gaps that `src/check` found.
+
+## The repeat, on the final code
+
+Each scenario ran as a trial with a fresh seed on 0118633, and with another on 18df025, which followed it with a change to admission. Three ran side
+by side, at a load average of 21 to 27. The swarm was at most 47 ms late, except in `shaky-podium` (280 ms). No run was repeated or left out.
+
+| scenario | seeds | `holdfast trial` | `judge.py` |
+|---|---|---|---|
+| `crash-ward` | 7151, 7171 | passes both | 2 and 1 joins up to 233 ms over J, across the encoder's kill |
+| `split-brain` | 7251, 7271 | passes both | passes 7251; `same_session` for 22 viewers in 7271 |
+| `last-seats` | 7351, 7371 | passes both | passes both |
+| `restless-room` | 7451, 7471 | **fails check 5 in 7451**; passes 7471 | the same |
+| `shaky-podium` | 7551, 7571 | passes both | 9 joins in each up to 1,156 ms over J, across two kills of the encoder |
+| `double-trouble` | 7651, 7671 | passes both | passes both |
+
+Checks 1, 2, 3, 6, 8, 9 and 10 held in all twelve by both checkers, and they disagree only in the two stricter clauses. The same six in `sim` on 0118633
+(each file's first seed plus 60) pass `holdfast check`, with the same two disagreements.
+
+Misses 1 and 3 are gone. **Misses 2 and 4 remain.** In seed 7451 miss 2 is a gap of 807 ms with the swarm on time: viewer 114's downlink returned from
+0.8 to 33 Mbit/s at 50.0 s, and its relay paced a 70 KB slide at under 1 Mbit/s until 50.9 s. It appeared in 2 of the 3 trials of `restless-room` that were
+not starved, and in no simulation. Nothing between the two commits addresses it. `far-sleeper` still fails check 5 in `sim`, with its gap of 555 ms.
 
 ## Were the first checker's looser readings justified?
 
@@ -61,7 +82,7 @@ Judged from `docs/promises.md`, `checker.md` and the commit subjects, and by run
 
 | reading | verdict |
 |---|---|
-| Pictures in flight do not end the wait after a severe block. | Justified. Otherwise an encoder that restarts in 100 ms owes a picture in 500 ms, which check 9 forbids. The second checker needed the same rule. |
+| Pictures in flight do not end the wait after a severe block. | Justified. Otherwise an encoder that restarts in 100 ms owes a picture in 500 ms, which check 9 forbids. The second checker uses the same rule. |
 | A join that a severe block interrupts has the bound of check 6. | Justified for a killed encoder: in `shaky-podium` no system could meet J and check 9. **Too wide otherwise: it hid miss 3.** Even after one kill, 300 ms of the wait is the new encoder starting its key at 2 s, not finishing it then. |
 | A severe block on any relay where a viewer has a seat earns it a key (843f781). | Justified, since check 4 demands that key. The second checker has no such excuse, and never needed it. |
 | A viewer that is stalled or offline for good has left. | Justified: nothing can be shown to it. No scenario here has one. |
