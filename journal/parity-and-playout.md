@@ -45,7 +45,7 @@ freezes from 15 a run to 2. Holding two frames did no better, and added 14 ms at
   feedback messages, for 2 ms of median delay.
 - Heavy reordering (20% by 30 ms) read as 20% loss and collapsed the rate. A packet that turns out to be late now excuses the next missing one.
 
-**A late trim.** On real processes the median delay was 84 ms against a target of 80, since relays and the swarm serve viewers in turn. On a
+**A late trim.** On real processes the median delay was 84 ms on a shared machine (78 on an idle one, we learned later) against a target of 80, since relays and the swarm serve viewers in turn. On a
 steady link the 95th percentile is set by spine frames, which take a few milliseconds longer to make and send. Showing 12 ms earlier on every link
 took the simulated median from 66 to 55 ms, and the share over 250 ms on heavy content from 1.0% to 4.5%. On links under 100 ms alone it gave 55 ms
 and 3.9%. The freeze is the main figure, so we took only 8 ms, on those links.
