@@ -49,3 +49,7 @@ freezes from 15 a run to 2. Holding two frames did no better, and added 14 ms at
 steady link the 95th percentile is set by spine frames, which take a few milliseconds longer to make and send. Showing 12 ms earlier on every link
 took the simulated median from 66 to 55 ms, and the share over 250 ms on heavy content from 1.0% to 4.5%. On links under 100 ms alone it gave 55 ms
 and 3.9%. The freeze is the main figure, so we took only 8 ms, on those links.
+
+Measured afterwards on an idle machine, alternating 716388a (without the trim) with 18df025, seeds 1 to 3: median delay 77, 76, 78 against 69, 69, 68;
+worst gap 238, 206, 251 against 249, 264, 292; freezes among 3,000 viewers 42, 14, 9 against 74, 21, 14. Both meet every target. The trim buys 8 ms with
+half as many freezes again, which on an idle machine is a poor trade, and is the first thing to reconsider.
