@@ -5,9 +5,13 @@
 
 namespace holdfast {
 
-// One run of the encoder, drawn at random when it starts. Zero is "none".
+// One stream of pictures, drawn at random by the encoder that begins it. Other runs may continue it. Zero is
+// "none".
 enum class Epoch : std::uint64_t {};
-// The number of a capture within its epoch, from 1. Skipped captures leave holes. Zero is "none".
+// One spell in which one encoder makes an epoch's frames. A later spell has a higher term.
+enum class Term : std::uint32_t {};
+// A frame's term, then the number of its capture within the epoch, from 1. So every frame of a later term comes
+// after every frame of an earlier one. Skipped captures leave holes. Zero is "none".
 enum class FrameId : std::uint64_t {};
 // One life of a viewer: a reloaded page is a new viewer.
 enum class ViewerId : std::uint64_t {};
@@ -23,6 +27,18 @@ inline constexpr RelayId kRoot{0xffffffff};
 template <typename Id>
 constexpr auto raw(Id id) {
   return static_cast<std::underlying_type_t<Id>>(id);
+}
+
+constexpr FrameId frame_id(Term term, std::uint32_t capture) {
+  return FrameId{std::uint64_t{raw(term)} << 32 | capture};
+}
+
+constexpr Term term_of(FrameId id) {
+  return Term{static_cast<std::uint32_t>(raw(id) >> 32)};
+}
+
+constexpr std::uint32_t capture_of(FrameId id) {
+  return static_cast<std::uint32_t>(raw(id));
 }
 
 }  // namespace holdfast

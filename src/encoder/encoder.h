@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct EncoderConfig {
   std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
   std::string stream = "lecture";
   double max_mbps = kDefaultMaxMbps;  // captures are skipped to stay under it
+  std::uint32_t index = 0;            // 0 or 1. Of two that start together, 0 leads.
+  std::optional<Address> peer;        // the other encoder
+  std::vector<RelayId> voters;        // from choose_voters(), and the same for both
 };
 
 struct ChildStatus {
@@ -29,6 +33,9 @@ struct ChildStatus {
 };
 
 struct EncoderStatus {
+  bool leads = true;
+  bool ready = false;  // as a standby, it has the newest picture and could go on from it
+  Term term{};
   Epoch epoch{};
   SourceState source{};
   Duration common_age{};

@@ -17,7 +17,7 @@ struct RelayConfig {
   std::string stream = "lecture";
   std::string site;     // at most kMaxNameBytes
   std::string contact;  // how viewers reach this relay; opaque to the cores, at most kMaxContactBytes
-  Address root;
+  std::vector<Address> encoders;  // one or two
   std::uint32_t max_viewers = 1000;
   double egress_mbps = 10000;
 };

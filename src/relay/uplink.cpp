@@ -24,9 +24,9 @@ Uplink::Uplink(Instant now, const RelayConfig& config, Stream& stream, Directory
       recorder_(recorder),
       random_(Random(config.seed).fork(3)),
       began_at_(now),
-      root_(config.root),
+      root_(config.encoders.front()),
       attach_{.nonce = random_.next(), .stream = config.stream, .relay = config.id, .site = config.site},
-      asked_(config.root),
+      asked_(root_),
       attach_due_(now),
       arrivals_(now),
       allowance_(kOtherMessagesPerSecond, kOtherMessagesBurst) {}

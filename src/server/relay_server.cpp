@@ -61,7 +61,7 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
                              .stream = settings.server.stream,
                              .site = settings.site,
                              .contact = contact(),
-                             .root = root_,
+                             .encoders = {root_},
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
                              .egress_mbps = settings.egress_mbps},
                  static_cast<RelayHost&>(*this), basics_.recorder());

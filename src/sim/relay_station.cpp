@@ -85,7 +85,7 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
                            .id = id_,
                            .site = setting().world.scenario().sites[plan.site].name,
                            .contact = contact_of(id_),
-                           .root = address_of(Party::encoder()),
+                           .encoders = {address_of(Party::encoder())},
                            .max_viewers = plan.max_viewers,
                            .egress_mbps = plan.egress_mbps};
   core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);

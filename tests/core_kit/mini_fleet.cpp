@@ -130,7 +130,7 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
   relays_.push_back(std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
                                                                    .id = RelayId{number},
                                                                    .contact = std::to_string(number),
-                                                                   .root = address_of(parent),
+                                                                   .encoders = {address_of(parent)},
                                                                    .max_viewers = limits.max_viewers,
                                                                    .egress_mbps = limits.egress_mbps}));
   return number;
