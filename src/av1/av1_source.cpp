@@ -51,6 +51,7 @@ std::optional<Capture> Av1Source::take_capture(Instant /*now*/) {
   std::optional<Capturer::Taken> taken = capturer_.take();
   if (!taken || state_ == SourceState::kEnded) return std::nullopt;
   taken_ = std::move(*taken);
+  taken_.capture.id = FrameId{raw(taken_.capture.id) + id_offset_};
   taken_.capture.needs_key = taken_.picture->size() != keyed_size_;
   return taken_.capture;
 }
@@ -71,6 +72,11 @@ void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
   join_key_job_ = std::jthread([this, spine, picture = spine_] {
     finish({{.id = spine, .is_join_key = true, .payload = join_keys_.encode(*picture)}});
   });
+}
+
+void Av1Source::renumber(FrameId id) {
+  id_offset_ += raw(id) - raw(taken_.capture.id);
+  taken_.capture.id = id;
 }
 
 void Av1Source::finish(Finished finished) {

@@ -36,6 +36,11 @@ class Av1Source : public Source {
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio() override;
+  // AV1 cannot yet continue another run's stream, so a takeover makes a shared key.
+  void follow(Instant /*now*/, const FollowedFrame& /*frame*/) override {}
+  Following following(Instant /*now*/) override { return Following::kIdle; }
+  void renumber(FrameId id) override;
+  bool resume(Instant /*now*/, FrameId /*reference*/, std::uint8_t /*slot*/) override { return false; }
   [[nodiscard]] Instant deadline() const override { return kNever; }
 
  private:
@@ -57,6 +62,7 @@ class Av1Source : public Source {
 
   // The core's thread alone uses these.
   Capturer::Taken taken_;
+  std::uint64_t id_offset_ = 0;  // from the capturer's numbers to the stream's, modulo 2^64
   PictureSize keyed_size_;
   FrameId spine_id_{};
   SharedPicture spine_;

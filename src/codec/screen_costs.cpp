@@ -18,20 +18,21 @@ ScreenCosts::ScreenCosts(ScreenModel model, std::uint64_t seed) : model_(std::mo
 }
 
 const ScreenPhase& ScreenCosts::phase_of(FrameId id) const {
-  const std::uint64_t place = (raw(id) - 1) % phase_ends_.back();
+  const std::uint64_t place = (capture_of(id) - 1) % phase_ends_.back();
   const auto index = std::ranges::upper_bound(phase_ends_, place) - phase_ends_.begin();
   return model_.phases[static_cast<std::size_t>(index)];
 }
 
 double ScreenCosts::change(FrameId id) const {
-  const double draw = (2 * changes_.fork(raw(id)).unit()) - 1;
+  const double draw = (2 * changes_.fork(capture_of(id)).unit()) - 1;
   return phase_of(id).change_bytes * (1 + (model_.spread * draw));
 }
 
 std::uint32_t ScreenCosts::predicted_bytes(FrameId id, FrameId reference) const {
   const auto cap = static_cast<double>(model_.key_bytes);
   double bytes = model_.floor_bytes + change(id);
-  for (std::uint64_t between = raw(reference) + 1; between < raw(id) && bytes < cap; ++between) {
+  for (std::uint64_t between = capture_of(reference) + 1; between < capture_of(id) && bytes < cap;
+       ++between) {
     bytes += phase_of(FrameId{between}).carry * change(FrameId{between});
   }
   return static_cast<std::uint32_t>(std::lround(std::min(bytes, cap)));

@@ -9,7 +9,8 @@
 
 namespace holdfast {
 
-// The size of any frame of a synthetic screen. It depends on the model, the seed and the ids alone.
+// The size of any frame of a synthetic screen. It depends on the model, the seed and the capture numbers
+// alone.
 class ScreenCosts {
  public:
   ScreenCosts(ScreenModel model, std::uint64_t seed);

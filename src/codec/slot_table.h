@@ -30,6 +30,16 @@ class SlotTable {
     newest_ = request.id;
   }
 
+  void keep_only(FrameId reference, std::uint8_t slot) {
+    invariant(slot < kSlotCount, "the slot resumed from exists");
+    held_ = {};
+    held_[slot] = reference;
+    newest_ = reference;
+  }
+
+  // Ids that follow need not be above the earlier ones.
+  void renumber() { newest_ = {}; }
+
  private:
   std::array<FrameId, kSlotCount> held_{};
   FrameId newest_{};

@@ -34,6 +34,15 @@ struct Encoded {
   Bytes payload;
 };
 
+// A key or a spine frame of the stream, whichever encoder made it.
+struct FollowedFrame {
+  FrameKind kind{};
+  ByteView payload;  // valid during the call
+};
+
+// How the last follow() stands. After a failure only a key can be followed.
+enum class Following : std::uint8_t { kIdle, kBusy, kFailed };
+
 struct AudioPacket {
   Instant at;  // when its first sample was captured
   Bytes opus;  // at most kMaxOpusBytes
@@ -63,7 +72,18 @@ class Source {
   virtual std::optional<Encoded> take_encoded(Instant now) = 0;
   virtual std::optional<AudioPacket> take_audio() = 0;
 
-  // When a take_ call next has something new. A source with its own threads wakes its driver instead.
+  // Decodes a frame as a viewer would, without delaying any encode, and with or without an input. A spine
+  // frame predicts from the frame followed before it. A key may come at any time.
+  virtual void follow(Instant now, const FollowedFrame& frame) = 0;
+  virtual Following following(Instant now) = 0;
+  // The capture taken last is from now on called `id`, and later ones count on from it.
+  virtual void renumber(FrameId id) = 0;
+  // Makes the picture followed last the only reference, and the newest spine frame. No encode() may be
+  // unfinished. Fails unless following() is idle and that picture can predict the capture taken last.
+  virtual bool resume(Instant now, FrameId reference, std::uint8_t slot) = 0;
+
+  // When a take_ call or following() next has something new. A source with its own threads wakes its driver
+  // instead.
   [[nodiscard]] virtual Instant deadline() const = 0;
 };
 

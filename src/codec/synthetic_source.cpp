@@ -42,14 +42,15 @@ SourceFormat SyntheticSource::format() const {
 }
 
 Instant SyntheticSource::next_capture_time() const {
-  return start_ + (Duration{1s} * static_cast<std::int64_t>(raw(taken_)) / costs_.model().fps);
+  return start_ + (Duration{1s} * captures_ / costs_.model().fps);
 }
 
 std::optional<Capture> SyntheticSource::take_capture(Instant now) {
   const Instant at = next_capture_time();
   if (now < at) return std::nullopt;
+  ++captures_;
   taken_ = FrameId{raw(taken_) + 1};
-  const double error = kGuessError * ((2 * guesses_.fork(raw(taken_)).unit()) - 1);
+  const double error = kGuessError * ((2 * guesses_.fork(capture_of(taken_)).unit()) - 1);
   return Capture{.id = taken_,
                  .at = at,
                  .change_bytes = static_cast<std::uint32_t>(costs_.change(taken_) * (1 + error)),
@@ -86,9 +87,37 @@ std::optional<Encoded> SyntheticSource::take_encoded(Instant now) {
   return Encoded{.id = job.id, .is_join_key = is_join_key, .payload = random_bytes(random, job.bytes)};
 }
 
+void SyntheticSource::follow(Instant now, const FollowedFrame& frame) {
+  invariant(frame.kind != FrameKind::kInner, "only keys and spine frames are followed");
+  has_followed_key_ = has_followed_key_ || is_key(frame.kind);
+  follow_failed_ = !has_followed_key_;
+  decoded_at_ = std::max(now, decoded_at_.value_or(now)) + modelled_decode_time(frame.payload.size());
+}
+
+Following SyntheticSource::following(Instant now) {
+  if (decoded_at_ && now < *decoded_at_) return Following::kBusy;
+  decoded_at_.reset();
+  return follow_failed_ ? Following::kFailed : Following::kIdle;
+}
+
+void SyntheticSource::renumber(FrameId id) {
+  invariant(captures_ > 0 && capture_of(id) > 0, "a capture has been taken, and gets a number");
+  taken_ = id;
+  slots_.renumber();
+}
+
+bool SyntheticSource::resume(Instant now, FrameId reference, std::uint8_t slot) {
+  invariant(!frame_.running(), "no frame is being encoded at a takeover");
+  if (!has_followed_key_ || following(now) != Following::kIdle) return false;
+  slots_.keep_only(reference, slot);
+  newest_spine_ = reference;
+  return true;
+}
+
 Instant SyntheticSource::deadline() const {
   // Nobody takes a capture during an encode, so one that falls then is no reason to wake.
-  return std::min(join_key_.done, frame_.running() ? frame_.done : next_capture_time());
+  return std::min(
+      {join_key_.done, decoded_at_.value_or(kNever), frame_.running() ? frame_.done : next_capture_time()});
 }
 
 }  // namespace holdfast

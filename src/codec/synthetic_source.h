@@ -16,6 +16,10 @@ constexpr Duration modelled_encode_time(std::size_t bytes) {
   return 8ms + Duration{static_cast<std::int64_t>(bytes / 2)};
 }
 inline constexpr Duration kModelledKeyTime = 300ms;
+// How long dav1d takes over a frame or a key of that size, on one thread.
+constexpr Duration modelled_decode_time(std::size_t bytes) {
+  return 6ms + Duration{static_cast<std::int64_t>(bytes / 8)};
+}
 
 // A screen whose frames are random bytes, as many as a ScreenModel says, and which take time to make.
 class SyntheticSource final : public Source {
@@ -31,6 +35,10 @@ class SyntheticSource final : public Source {
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio() override { return std::nullopt; }
+  void follow(Instant now, const FollowedFrame& frame) override;
+  Following following(Instant now) override;
+  void renumber(FrameId id) override;
+  bool resume(Instant now, FrameId reference, std::uint8_t slot) override;
   [[nodiscard]] Instant deadline() const override;
 
  private:
@@ -49,11 +57,15 @@ class SyntheticSource final : public Source {
   Random guesses_;
   Random payloads_;
   Instant start_;
+  std::int64_t captures_ = 0;
   FrameId taken_{};
   FrameId newest_spine_{};
   SlotTable slots_;
   Job frame_;
   Job join_key_;
+  std::optional<Instant> decoded_at_;  // while a followed frame is being decoded
+  bool has_followed_key_ = false;
+  bool follow_failed_ = false;
 };
 
 }  // namespace holdfast

@@ -99,6 +99,37 @@ TEST_F(Synthetic, StopsOnARequestThatBreaksTheSlotRules) {
   EXPECT_DEATH(source.encode_join_key(now, FrameId{1}), "newest finished spine");
 }
 
+TEST_F(Synthetic, FollowingTakesTimeAndNeedsAKey) {
+  const Bytes payload(80000);
+  source.follow(now, {FrameKind::kSpine, payload});
+  EXPECT_EQ(source.following(now += 1s), Following::kFailed);
+  EXPECT_FALSE(source.resume(now, FrameId{1}, 0));
+
+  start(key(1));
+  source.follow(now, {FrameKind::kJoinKey, payload});
+  EXPECT_EQ(source.deadline(), now + modelled_decode_time(80000));
+  EXPECT_EQ(source.following(source.deadline() - 1us), Following::kBusy);
+  EXPECT_EQ(source.following(source.deadline()), Following::kIdle);
+  EXPECT_EQ(source.deadline(), now + kModelledKeyTime);
+}
+
+TEST_F(Synthetic, ResumesFromAFrameOlderThanItsFirstCaptureAndPaysForTheDistance) {
+  source.follow(now, {FrameKind::kSharedKey, Bytes(80000)});
+  ASSERT_TRUE(source.take_capture(now));
+  taken = frame_id(Term{2}, 405);
+  source.renumber(taken);
+  const FrameId reference = frame_id(Term{1}, 402);
+  EXPECT_FALSE(source.resume(now, reference, 3)) << "it is still decoding";
+  ASSERT_TRUE(source.resume(now += 20ms, reference, 3));
+
+  EXPECT_DEATH(start({taken, FrameKind::kSpine, reference, 2, 0}), "holds the reference");
+  EXPECT_EQ(make({taken, FrameKind::kSpine, reference, 3, 0}).size(), 100 + 1000 + 500 + 50000);
+  source.encode_join_key(now, taken);
+  const Capture next = source.take_capture(now).value();
+  EXPECT_EQ(next.id, frame_id(Term{2}, 406));
+  EXPECT_EQ(next.at, kStart + 33333us);
+}
+
 TEST(SyntheticGuess, IsWithinAQuarterOfTheChangeAndRarelyRight) {
   SyntheticSource source({.key_bytes = 80000, .floor_bytes = 100, .phases = {{1, 1000, 1}}}, 1, kStart);
   std::set<std::uint32_t> guesses;

@@ -45,6 +45,12 @@ class ResizableSource final : public Source {
   void encode_join_key(Instant now, FrameId spine) override { inner_.encode_join_key(now, spine); }
   std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
   std::optional<AudioPacket> take_audio() override { return std::nullopt; }
+  void follow(Instant now, const FollowedFrame& frame) override { inner_.follow(now, frame); }
+  Following following(Instant now) override { return inner_.following(now); }
+  void renumber(FrameId id) override { inner_.renumber(id); }
+  bool resume(Instant now, FrameId reference, std::uint8_t slot) override {
+    return inner_.resume(now, reference, slot);
+  }
   [[nodiscard]] Instant deadline() const override { return inner_.deadline(); }
 
  private:
