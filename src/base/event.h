@@ -21,9 +21,11 @@ constexpr bool is_key(FrameKind kind) {
 inline constexpr std::uint8_t kSlotCount = 8;
 inline constexpr std::uint8_t kNoSlot = 0xff;
 
-// What a node did or heard. Each comment lists the fields of Event that the kind fills.
+// What a node did or heard. Each comment lists the fields of Event that the kind fills. `version` goes with
+// every `frame` that names a picture, and `reference_version` with every `reference`. The numbers are part
+// of the record format, so new kinds go last.
 enum class EventKind : std::uint8_t {
-  // The encoder.
+  // The encoder that leads.
   kCaptured,  // epoch, frame, bytes (its cost in a plain chain; 0 if unknown), count (its age in us)
   // epoch, frame, frame_kind, reference, read_slot, refresh_slot, checksum, bytes, count (references kept).
   // A join key repeats the id and the checksum of the frame whose picture it holds.
@@ -31,7 +33,7 @@ enum class EventKind : std::uint8_t {
   kCommonDeclared,  // epoch, frame, count (the kCited events that follow at once)
 
   // The encoder and relays, as parents.
-  kSessionGranted,  // relay (the child), session
+  kSessionGranted,  // relay (the child), session: counted or spare
   kSessionEnded,    // relay (the child), session
   kReportHeard,     // session, report
   kCited,           // session, report: a child's report that the declaration or report before it counts
@@ -39,8 +41,8 @@ enum class EventKind : std::uint8_t {
   // Relays.
   kAttached,         // relay (the parent, or kRoot), session. The session starts with no members, in view 0.
   kDetached,         // session. All its members are dropped.
-  kReportSent,       // session, report, view, bytes, count (the kCited events that follow at once)
-  kSentUpward,       // bytes: any other message toward the encoder
+  kReportSent,       // session, report, view, peer, bytes, count (the kCited events that follow at once)
+  kSentUpward,       // peer, bytes: any other message to a parent or encoder, but for frames asked for
   kAdmitted,         // viewer: takes a seat
   kReleased,         // viewer, count (a VisitEnd): gives it up
   kRedirected,       // viewer
@@ -61,6 +63,17 @@ enum class EventKind : std::uint8_t {
   kConfirmed,  // epoch, frame, frame_kind, reference, checksum
   kWithdrew,   // all earlier confirmations are void
   kDisplayed,  // relay (that delivered it), epoch, frame, checksum (as computed from the slot that it read)
+
+  // Encoders.
+  kLed,          // epoch, frame (capture 0 of its term), count (its index): it starts to lead
+  kSteppedDown,  // epoch, frame (likewise)
+  // epoch, frame, frame_kind, reference, checksum: it has decoded another run's frame, along a chain from a
+  // key
+  kVerified,
+
+  // Relays.
+  kKeyAccepted,  // epoch, frame, frame_kind: it took a key into its cache
+  kFedBy,        // relay (a parent, or kRoot), count (1: it starts to feed this relay; 0: that ends)
 };
 
 struct Event {
@@ -79,6 +92,9 @@ struct Event {
   std::uint64_t checksum = 0;
   std::uint32_t bytes = 0;
   std::uint32_t count = 0;
+  std::uint32_t peer = 0;    // a label of the address that a message went to
+  std::uint8_t version = 0;  // of the capture: a picture is an epoch, a frame and a version
+  std::uint8_t reference_version = 0;
 };
 
 // Takes one node's events, and stamps them with true time. A core records before it sends.

@@ -17,16 +17,17 @@ struct Header {
   std::array<char, 8> magic{'H', 'O', 'L', 'D', 'F', 'A', 'S', 'T'};
   std::uint32_t version = kRecordVersion;
   std::uint32_t role = 0;
-  std::uint32_t relay = 0;
+  std::uint32_t number = 0;  // of the relay or the encoder
 };
 static_assert(sizeof(Header) == kLogHeaderBytes);
 
 // The fields that change most come first, so that the mask usually fits one byte.
 LogContext::Fields to_fields(const Event& event) {
-  return {raw(event.viewer),  event.checksum,       raw(event.frame), raw(event.frame_kind),
-          event.bytes,        raw(event.reference), raw(event.relay), raw(event.epoch),
-          raw(event.session), event.report,         event.view,       event.read_slot,
-          event.refresh_slot, event.count};
+  return {
+      raw(event.viewer),    event.checksum,         raw(event.frame),   raw(event.frame_kind), event.bytes,
+      raw(event.reference), raw(event.relay),       raw(event.epoch),   raw(event.session),    event.report,
+      event.view,           event.read_slot,        event.refresh_slot, event.count,           event.peer,
+      event.version,        event.reference_version};
 }
 
 Event to_event(EventKind kind, const LogContext::Fields& fields) {
@@ -44,7 +45,10 @@ Event to_event(EventKind kind, const LogContext::Fields& fields) {
           .refresh_slot = static_cast<std::uint8_t>(fields[12]),
           .checksum = fields[1],
           .bytes = static_cast<std::uint32_t>(fields[4]),
-          .count = static_cast<std::uint32_t>(fields[13])};
+          .count = static_cast<std::uint32_t>(fields[13]),
+          .peer = static_cast<std::uint32_t>(fields[14]),
+          .version = static_cast<std::uint8_t>(fields[15]),
+          .reference_version = static_cast<std::uint8_t>(fields[16])};
 }
 
 // Viewer, checksum, epoch and session are random, so a difference would be no shorter than the value.
@@ -88,10 +92,12 @@ std::uint8_t* put_identifier(LogContext& context, std::uint64_t value, std::uint
 }  // namespace
 
 void write_log_header(LogOwner owner, std::uint8_t* out) {
-  put_fixed(Header{.role = raw(owner.role), .relay = raw(owner.relay)}, out);
+  put_fixed(Header{.role = raw(owner.role),
+                   .number = owner.role == NodeRole::kEncoder ? owner.encoder : raw(owner.relay)},
+            out);
 }
 
-LogOwner read_log_header(const std::string& name, ByteView file) {
+StoredLog read_log_header(const std::string& name, ByteView file) {
   Header header{.magic = {}};
   if (file.size() >= sizeof header) {
     std::memcpy(&header, file.data(), sizeof header);
@@ -99,11 +105,15 @@ LogOwner read_log_header(const std::string& name, ByteView file) {
   if (header.magic != Header{}.magic || header.role > raw(NodeRole::kViewers)) {
     throw std::runtime_error(fmt::format("{}: not a Holdfast log", name));
   }
-  if (header.version != kRecordVersion) {
-    throw std::runtime_error(fmt::format("{}: record version {}, but this program reads version {}", name,
-                                         header.version, kRecordVersion));
+  if (!is_known_version(header.version)) {
+    throw std::runtime_error(fmt::format("{}: record version {}, but this program reads versions 1 to {}",
+                                         name, header.version, kRecordVersion));
   }
-  return {.role = static_cast<NodeRole>(header.role), .relay = RelayId{header.relay}};
+  const auto role = static_cast<NodeRole>(header.role);
+  return {.name = name,
+          .owner = role == NodeRole::kEncoder ? LogOwner{.role = role, .encoder = header.number}
+                                              : LogOwner{.role = role, .relay = RelayId{header.number}},
+          .version = header.version};
 }
 
 std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event, std::uint8_t* out) {

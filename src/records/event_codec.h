@@ -10,7 +10,10 @@
 // The bytes of a log. docs/records.md is the specification.
 namespace holdfast {
 
-inline constexpr std::uint32_t kRecordVersion = 1;
+// A version only adds kinds and fields, so one reader serves them all.
+constexpr bool is_known_version(std::uint64_t version) {
+  return version >= 1 && version <= kRecordVersion;
+}
 inline constexpr std::size_t kLogBlockBytes = std::size_t{256} << 10;
 inline constexpr std::size_t kLogHeaderBytes = 20;
 inline constexpr std::size_t kMaxEncodedEventBytes = 160;
@@ -23,12 +26,12 @@ struct StampedEvent {
 };
 
 void write_log_header(LogOwner owner, std::uint8_t* out);
-// Throws if `file` is not a log of this version.
-LogOwner read_log_header(const std::string& name, ByteView file);
+// A log with no blocks yet. Throws if `file` is not a log of a known version.
+StoredLog read_log_header(const std::string& name, ByteView file);
 
 // What a writer and its reader both remember, so that an event need only say what is new.
 struct LogContext {
-  static constexpr std::size_t kFieldCount = 14;
+  static constexpr std::size_t kFieldCount = 17;
   static constexpr std::size_t kKindCount = 64;
   static constexpr unsigned kTableBits = 14;
   using Fields = std::array<std::uint64_t, kFieldCount>;

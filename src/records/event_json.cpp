@@ -20,6 +20,8 @@ enum Field : std::uint16_t {
   kChecksum = 1U << 9,
   kBytes = 1U << 10,
   kCount = 1U << 11,
+  kPeer = 1U << 12,
+  kTerm = 1U << 13,  // with no capture
 };
 
 struct Shape {
@@ -39,8 +41,8 @@ Shape shape_of(EventKind kind) {
     case EventKind::kCited:           return {"cited", kSession | kReport};
     case EventKind::kAttached:        return {"attached", kRelay | kSession};
     case EventKind::kDetached:        return {"detached", kSession};
-    case EventKind::kReportSent:      return {"report_sent", kSession | kReport | kView | kBytes | kCount};
-    case EventKind::kSentUpward:      return {"sent_upward", kBytes};
+    case EventKind::kReportSent:      return {"report_sent", kSession | kReport | kView | kPeer | kBytes | kCount};
+    case EventKind::kSentUpward:      return {"sent_upward", kPeer | kBytes};
     case EventKind::kAdmitted:        return {"admitted", kViewer};
     case EventKind::kReleased:        return {"released", kViewer | kCount};
     case EventKind::kRedirected:      return {"redirected", kViewer};
@@ -59,6 +61,11 @@ Shape shape_of(EventKind kind) {
     case EventKind::kConfirmed:       return {"confirmed", kViewer | kFrame | kFrameKind | kReference | kChecksum};
     case EventKind::kWithdrew:        return {"withdrew", kViewer};
     case EventKind::kDisplayed:       return {"displayed", kViewer | kRelay | kFrame | kChecksum};
+    case EventKind::kLed:             return {"led", kTerm | kCount};
+    case EventKind::kSteppedDown:     return {"stepped_down", kTerm};
+    case EventKind::kVerified:        return {"verified", kFrame | kFrameKind | kReference | kChecksum};
+    case EventKind::kKeyAccepted:     return {"key_accepted", kFrame | kFrameKind};
+    case EventKind::kFedBy:           return {"fed_by", kRelay | kCount};
       // clang-format on
   }
   return {"unknown", ~0};
@@ -78,24 +85,28 @@ std::string_view frame_kind_name(FrameKind kind) {
 
 void append_event_json(const Event& event, fmt::memory_buffer& out) {
   const Shape shape = shape_of(event.kind);
-  const auto number = [&](Field field, std::string_view name, std::uint64_t value) {
+  const auto number = [&](int field, std::string_view name, std::uint64_t value) {
     if ((shape.fields & field) != 0) {
       fmt::format_to(fmt::appender(out), FMT_COMPILE(R"(,"{}":{})"), name, value);
     }
   };
   // As text, because many JSON readers round numbers above 2^53.
-  const auto identifier = [&](Field field, std::string_view name, std::uint64_t value) {
+  const auto identifier = [&](int field, std::string_view name, std::uint64_t value) {
     if ((shape.fields & field) != 0) {
       fmt::format_to(fmt::appender(out), FMT_COMPILE(R"(,"{}":"{:016x}")"), name, value);
     }
   };
   fmt::format_to(fmt::appender(out), FMT_COMPILE(R"("event":"{}")"), shape.name);
-  number(kFrame, "frame", raw(event.frame));
+  number(kFrame | kTerm, "term", raw(term_of(event.frame)));
+  number(kFrame, "frame", capture_of(event.frame));
+  number(kFrame, "version", event.version);
   if ((shape.fields & kFrameKind) != 0) {
     fmt::format_to(fmt::appender(out), FMT_COMPILE(R"(,"frame_kind":"{}")"),
                    frame_kind_name(event.frame_kind));
   }
-  number(kReference, "reference", raw(event.reference));
+  number(kReference, "reference_term", raw(term_of(event.reference)));
+  number(kReference, "reference", capture_of(event.reference));
+  number(kReference, "reference_version", event.reference_version);
   number(kSlots, "read_slot", event.read_slot);
   number(kSlots, "refresh_slot", event.refresh_slot);
   number(kBytes, "bytes", event.bytes);
@@ -103,9 +114,10 @@ void append_event_json(const Event& event, fmt::memory_buffer& out) {
   number(kRelay, "relay", raw(event.relay));
   number(kReport, "report", event.report);
   number(kView, "view", event.view);
+  number(kPeer, "peer", event.peer);
   identifier(kSession, "session", raw(event.session));
   identifier(kViewer, "viewer", raw(event.viewer));
-  identifier(kFrame, "epoch", raw(event.epoch));
+  identifier(kFrame | kTerm, "epoch", raw(event.epoch));
   identifier(kChecksum, "checksum", event.checksum);
 }
 

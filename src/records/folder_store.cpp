@@ -100,7 +100,7 @@ std::vector<fs::path> record_files(const fs::path& folder) {
 }
 
 StoredLog split_log(const fs::path& path, ByteView file) {
-  StoredLog log{.name = path.string(), .owner = read_log_header(path.string(), file)};
+  StoredLog log = read_log_header(path.string(), file);
   for (std::size_t offset = 0; offset < file.size(); offset += kLogBlockBytes) {
     log.blocks.push_back(file.subspan(offset, std::min(kLogBlockBytes, file.size() - offset)));
   }
@@ -146,7 +146,10 @@ std::string owner_name(LogOwner owner) {
   if (owner.role == NodeRole::kRelay) {
     return fmt::format("relay-{}", raw(owner.relay));
   }
-  return owner.role == NodeRole::kEncoder ? "encoder" : "viewers";
+  if (owner.role == NodeRole::kEncoder) {
+    return owner.encoder == 0 ? "encoder" : fmt::format("encoder-{}", owner.encoder);
+  }
+  return "viewers";
 }
 
 std::unique_ptr<RecordStore> make_folder_store(const fs::path& folder) {

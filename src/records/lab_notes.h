@@ -36,6 +36,8 @@ struct RunStartNote {
   std::vector<AdmissionFloor> min_admitted;
   bool refusals_optional = false;  // the scenario says nothing of them
   std::vector<std::string> links;  // the names of its link classes, used or not
+  bool masked = false;             // check 12 applies
+  std::uint32_t encoders = 1;
 };
 
 // Later events are left out of the checks and the figures.
@@ -60,6 +62,7 @@ struct ViewerNote {
   double downlink_mbps = 0;  // the lesser of its own and its equal share of a shared one
   TrueTime joins{};
   TrueTime leaves = kForever;
+  Duration retry = 4s;  // its wait after a refusal; the longest, if that varies
 };
 
 // Written when a viewer's core is made: at its join, and after each reload.
@@ -98,15 +101,16 @@ enum class FaultDirection : std::uint8_t { kBoth, kOut, kIn };
 struct FaultNote {
   FaultKind kind{};
   FaultTarget target{};
-  std::uint32_t id = 0;  // the ViewerNumber or the RelayId
+  std::uint32_t id = 0;  // the ViewerNumber, the RelayId or the encoder's index
   TrueTime from{};
   TrueTime until{};  // `from` for an instant; kForever if it never ends
   FaultDirection direction = FaultDirection::kBoth;
   // The other side of a partition.
-  std::vector<RelayId> peer_servers;  // kRoot is the encoder
+  std::vector<RelayId> peer_servers;  // kRoot is every encoder
   std::vector<ViewerNumber> peer_viewers;
   bool peer_all_viewers = false;  // `its_viewers`
   double mbps = 0;                // kRate: the new downlink; kGroupRate: the viewer's equal share of it
+  std::vector<std::uint32_t> peer_encoders;  // more of a partition's other side, by index
 };
 
 // UDP or TCP payload sent toward a viewer, lost or not. Notes for one viewer add up.

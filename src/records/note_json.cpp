@@ -19,10 +19,11 @@ constexpr std::array kNoteNames{"run_start"sv, "run_end"sv, "relay"sv,        "v
                                 "life"sv,      "fault"sv,   "viewer_bytes"sv, "relay_cpu"sv};
 static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 
-// So that an operator can note a fault by hand in a short line.
+// So that an operator can note a fault by hand in a short line, and for the notes of version 1.
 constexpr std::array kOptionalFields{
     "direction"sv, "peer_servers"sv,      "peer_viewers"sv, "peer_all_viewers"sv,
-    "mbps"sv,      "refusals_optional"sv, "links"sv};
+    "mbps"sv,      "refusals_optional"sv, "links"sv,        "masked"sv,
+    "encoders"sv,  "retry_us"sv,          "peer_encoders"sv};
 
 constexpr auto names(FaultKind /*tag*/) {
   return std::array{"break"sv, "outage"sv,    "rate"sv,          "group_rate"sv, "bloat"sv,  "stall"sv,
@@ -55,6 +56,8 @@ void fields(RunStartNote& note, auto field) {
   field("min_admitted", note.min_admitted);
   field("refusals_optional", note.refusals_optional);
   field("links", note.links);
+  field("masked", note.masked);
+  field("encoders", note.encoders);
 }
 void fields(RunEndNote& note, auto field) {
   field("at_us", note.at);
@@ -75,6 +78,7 @@ void fields(ViewerNote& note, auto field) {
   field("downlink_mbps", note.downlink_mbps);
   field("joins_us", note.joins);
   field("leaves_us", note.leaves);
+  field("retry_us", note.retry);
 }
 void fields(LifeNote& note, auto field) {
   field("number", note.number);
@@ -92,6 +96,7 @@ void fields(FaultNote& note, auto field) {
   field("peer_viewers", note.peer_viewers);
   field("peer_all_viewers", note.peer_all_viewers);
   field("mbps", note.mbps);
+  field("peer_encoders", note.peer_encoders);
 }
 void fields(ViewerBytesNote& note, auto field) {
   field("number", note.number);
@@ -183,8 +188,8 @@ std::string note_to_json(const LabNote& note) {
 
 LabNote note_from_json(std::string_view line) {
   const Json json = Json::parse(line);
-  if (json.at("version") != kRecordVersion) {
-    throw std::runtime_error(fmt::format("record version {}, but this program reads version {}",
+  if (!json.at("version").is_number_unsigned() || !is_known_version(json.at("version"))) {
+    throw std::runtime_error(fmt::format("record version {}, but this program reads versions 1 to {}",
                                          json.at("version").dump(), kRecordVersion));
   }
   LabNote note =

@@ -12,12 +12,15 @@
 
 namespace holdfast {
 
+inline constexpr std::uint32_t kRecordVersion = 2;
+
 enum class NodeRole : std::uint8_t { kEncoder, kRelay, kViewers };
 
 // Who writes a log. Each start of a server opens a new one; any number of viewers may share one.
 struct LogOwner {
   NodeRole role{};
   RelayId relay{};
+  std::uint32_t encoder = 0;  // its index
 };
 
 // One log of events, ready to be read with EventReader.
@@ -25,6 +28,7 @@ struct StoredLog {
   std::string name;
   LogOwner owner;
   std::vector<ByteView> blocks;
+  std::uint32_t version = kRecordVersion;
 };
 
 // All the records of a run.

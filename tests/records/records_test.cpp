@@ -27,7 +27,7 @@ Event random_event(Random& random) {
   const auto any = [&] { return random.below(3) == 0 ? random.next() : random.below(4); };
   const auto narrow = [&] { return static_cast<std::uint32_t>(any()); };
   const auto slot = [&] { return static_cast<std::uint8_t>(any()); };
-  return {static_cast<EventKind>(random.below(29)),
+  return {static_cast<EventKind>(random.below(34)),
           ViewerId{any()},
           RelayId{narrow()},
           SessionId{any()},
@@ -41,13 +41,17 @@ Event random_event(Random& random) {
           slot(),
           any(),
           narrow(),
-          narrow()};
+          narrow(),
+          narrow(),
+          slot(),
+          slot()};
 }
 
 auto tied(const Event& event) {
   return std::tuple(event.kind, event.viewer, event.relay, event.session, event.report, event.view,
                     event.epoch, event.frame, event.frame_kind, event.reference, event.read_slot,
-                    event.refresh_slot, event.checksum, event.bytes, event.count);
+                    event.refresh_slot, event.checksum, event.bytes, event.count, event.peer, event.version,
+                    event.reference_version);
 }
 
 class RecordsTest : public testing::Test {
@@ -176,9 +180,9 @@ TEST_F(RecordsTest, BadFoldersAndLogsAreRefusedByName) {
   expect_refused("holds no records");
   write_file("a.hflog", "some other kind of file");
   expect_refused("a.hflog: not a Holdfast log");
-  std::string log = std::string("HOLDFAST\2") + std::string(11, '\0');
+  std::string log = std::string("HOLDFAST\3") + std::string(11, '\0');
   write_file("a.hflog", log);
-  expect_refused("record version 2");
+  expect_refused("record version 3");
   log[8] = 1;
   write_file("a.hflog", log + "\1\1");
   expect_refused("an event cut short");
@@ -207,7 +211,7 @@ TEST_F(RecordsTest, DumpsOneViewersTimelineAcrossLogs) {
           "\n"
           R"({"t":4.000000,"node":"viewers","event":"welcomed","relay":7,"viewer":"00000000000000ab","log":1,"at_us":14000000})"
           "\n"));
-  EXPECT_THAT(out.str(), Not(HasSubstr("asked")));
+  EXPECT_THAT(out.str(), Not(HasSubstr(R"("asked")")));
   EXPECT_THROW(dump_records(store->read(), {.viewer = "5"}, out), std::runtime_error);
   EXPECT_THROW(dump_records(store->read(), {.events = {"shown"}}, out), std::runtime_error);
 }
