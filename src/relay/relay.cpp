@@ -90,6 +90,8 @@ class Relay::Core final : private Uplink::Listener {
                        .common_age = stream_.cache.spine_age(stream_.bulletin.common, stream_.clock.at(now)),
                        .own = own_load(now),
                        .fleet = stream_.bulletin.fleet,
+                       .census = take_census(now, audience_.seats()),
+                       .uplink_loss = uplink_.loss(),
                        .children = static_cast<std::uint32_t>(children_.list().size()),
                        .connections = static_cast<std::uint32_t>(audience_.connections()),
                        .stream_cap_mbps = stream_.bulletin.max_kbps / 1000.0,

@@ -7,6 +7,7 @@
 
 #include "base/event.h"
 #include "base/load.h"
+#include "relay/census.h"
 #include "relay/relay_host.h"
 
 namespace holdfast {
@@ -31,6 +32,8 @@ struct RelayStatus {
   Duration common_age{};
   Load own;
   Load fleet;
+  Census census;
+  double uplink_loss = 0;  // of packets from its parent
   std::uint32_t children = 0;
   std::uint32_t connections = 0;
   double stream_cap_mbps = 0;      // zero until the root has told it

@@ -50,7 +50,11 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
 void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   const std::uint32_t freezes = gate_.report().freezes;
   if (!gate_.hear(feedback.report)) return;
-  if (feedback.report.freezes > freezes) ++hall_.freezes;
+  if (feedback.report.settled) watched_at_ = now;
+  if (feedback.report.freezes > freezes) {
+    ++hall_.freezes;
+    froze_at_ = now;
+  }
   sender_.on_arrivals(now, hall_.stream.clock.at(now), feedback.arrivals);
   replan(now);
 }

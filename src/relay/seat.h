@@ -40,6 +40,10 @@ class Seat final : private PieceSink {
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const Feed& feed() const { return feed_; }
   [[nodiscard]] const Path& path() const { return sender_.path(); }
+  [[nodiscard]] Carrier carrier() const { return carrier_; }
+  // When its viewer last spoke to this relay as to its own, and last told of a freeze.
+  [[nodiscard]] Instant watched_at() const { return watched_at_; }
+  [[nodiscard]] Instant froze_at() const { return froze_at_; }
   [[nodiscard]] bool is_member() const { return member_; }
   void set_member(bool member) { member_ = member; }
   void set_keyed(bool keyed) { feed_.set_keyed(keyed); }
@@ -56,6 +60,8 @@ class Seat final : private PieceSink {
   Carrier carrier_;
   Instant admitted_at_;
   std::uint32_t freezes_before_;
+  Instant watched_at_ = kLongAgo;
+  Instant froze_at_ = kLongAgo;
   Gate gate_;
   Sender sender_;
   Feed feed_;

@@ -50,6 +50,7 @@ class Uplink {
   void send_vacancy(wire::Offer offer);
 
   [[nodiscard]] bool is_attached() const { return stream_.session != SessionId{}; }
+  [[nodiscard]] double loss() const { return arrivals_.loss(); }
   [[nodiscard]] RelayId parent() const { return parent_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
 

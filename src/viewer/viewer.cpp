@@ -111,6 +111,7 @@ class Viewer::Core {
     if (const Link* link = links_.serving()) {
       status.seated = true;
       status.member = link->notice.member;
+      status.starved = link->notice.quiet || link->notice.cut_off;
       status.relay = link->notice.relay;
       status.carrier = link->carrier;
       status.round_trip = link->notice.round_trip;

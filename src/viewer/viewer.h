@@ -38,6 +38,7 @@ struct ViewerStatus {
   Duration retry_in{};
   bool seated = false;
   bool member = false;
+  bool starved = false;  // its relay says that nothing reaches it from the encoder
   RelayId relay{};
   Carrier carrier{};
   Duration round_trip{};

@@ -176,6 +176,7 @@ FOR_HOST(tellStatus) void tell_status(double now) {
   tell("retryInMs", to_ms(status.retry_in));
   tell("seated", status.seated);
   tell("member", status.member);
+  tell("starved", status.starved);
   tell("relay", raw(status.relay));
   tell("carrier", raw(status.carrier));
   tell("roundTripMs", to_ms(status.round_trip));

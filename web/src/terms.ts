@@ -1,4 +1,5 @@
 // What the page and its Worker say to each other. The lists follow the core's enumerations, by position.
+// Times are by performance.now(): the Worker's until they reach the page, and the page's from then on.
 
 export const viewerStates = [
   "joining",
@@ -32,6 +33,8 @@ export interface ViewerStatus {
   retryInMs: number;
   seated: boolean;
   member: boolean;
+  /** Its relay says that nothing reaches it from the encoder. */
+  starved: boolean;
   relay: number;
   carrier: Carrier;
   roundTripMs: number;
@@ -58,7 +61,6 @@ export interface FrameNote {
   bytes: number;
   display: boolean;
   delayMs: number;
-  /** By Date.now(), the one clock that a page and its Worker are sure to share. */
   orderedAt: number;
 }
 
@@ -68,14 +70,13 @@ export interface Picture {
   decoded: FrameNote[];
   /** The synthetic codec has none. */
   image?: VideoFrame;
-  /** When the decoder finished it, by Date.now(). */
+  /** When the decoder finished it. */
   readyAt: number;
 }
 
 export interface Sound {
   channels: Float32Array<ArrayBuffer>[];
   sampleRate: number;
-  /** By Date.now(). */
   playAt: number;
 }
 
@@ -99,3 +100,5 @@ export type FromWorker =
   | { type: "sound"; sound: Sound }
   | { type: "status"; status: ViewerStatus }
   | { type: "unsupported"; what: "video" | "sound" };
+
+export type Stamped = FromWorker & { sentAt: number };

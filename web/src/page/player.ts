@@ -1,5 +1,5 @@
 // Joins, runs the Worker, and keeps the page telling the truth.
-import type { FromWorker, Invitation, Picture, ToWorker, ViewerStatus } from "../terms";
+import type { FromWorker, Invitation, Picture, Stamped, ToWorker, ViewerStatus } from "../terms";
 import { Controls } from "./controls";
 import { sleep } from "./dom";
 import { Joiner, recall, remember } from "./join";
@@ -9,6 +9,7 @@ import type { PlayerState, Situation } from "./notice";
 import { Screen } from "./screen";
 import { Speaker } from "./speaker";
 import { Statistics } from "./statistics";
+import { WorkerClock } from "./worker_clock";
 
 const renderMs = 250;
 // While the core finds no seat, its contacts or its ticket may be out of date. Otherwise they age slowly.
@@ -89,8 +90,9 @@ export class Player {
   private startWorker(): void {
     if (this.worker || this.final || !this.invitation) return;
     this.worker = new Worker("worker.js");
-    this.worker.onmessage = ({ data }: MessageEvent<FromWorker>) => {
-      this.hear(data);
+    const clock = new WorkerClock();
+    this.worker.onmessage = ({ data }: MessageEvent<Stamped>) => {
+      this.hear(clock.translate(data));
     };
     this.worker.onerror = () => {
       this.stopWorker();

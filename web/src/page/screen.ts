@@ -22,7 +22,7 @@ export class Screen {
   /** False if the picture came too late to be shown. */
   paint(picture: Picture, heldMs: number, status: ViewerStatus | undefined): boolean {
     const { frame, image } = picture;
-    if (Date.now() - picture.readyAt - heldMs > maxWaitMs) return false;
+    if (performance.now() - picture.readyAt - heldMs > maxWaitMs) return false;
     if (image) this.surface.show(image);
     else
       this.surface.draw(TestCard.width, TestCard.height, (canvas) =>
@@ -30,7 +30,7 @@ export class Screen {
       );
     this.painted += 1;
     this.paintedAt = frame.orderedAt;
-    this.lagMs += (Math.min(Date.now() - frame.orderedAt - heldMs, maxWaitMs) - this.lagMs) / 32;
+    this.lagMs += (Math.min(performance.now() - frame.orderedAt - heldMs, maxWaitMs) - this.lagMs) / 32;
     this.description = image ? `AV1, ${this.surface.width} × ${this.surface.height}` : "Synthetic";
     return true;
   }
@@ -44,7 +44,7 @@ export class Screen {
   }
 
   isFresh(): boolean {
-    return this.paintedAt !== undefined && Date.now() - this.paintedAt < freshMs;
+    return this.paintedAt !== undefined && performance.now() - this.paintedAt < freshMs;
   }
 
   /** Greys the picture unless it is both flowing and fresh. */

@@ -66,7 +66,7 @@ export class Speaker {
   /** `pictureLagMs` is how long a picture takes from the core to the screen. */
   play(sound: Sound, pictureLagMs: number): void {
     const context = (this.context ??= this.open(sound.sampleRate));
-    const dueInMs = sound.playAt + pictureLagMs - Date.now();
+    const dueInMs = sound.playAt + pictureLagMs - performance.now();
     if (this.muted || context.state !== "running" || dueInMs < -maxOverdueMs) return;
 
     const { contextTime = 0, performanceTime = 0 } = outputTimestamp(context);

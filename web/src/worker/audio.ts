@@ -17,7 +17,7 @@ export class Audio {
 
   constructor(private readonly listener: AudioListener) {}
 
-  /** `playAt` is by Date.now(). */
+  /** `playAt` is by performance.now(). */
   decode(packet: Uint8Array, playAt: number): void {
     if (!("AudioDecoder" in self)) this.giveUp();
     if (!this.supported || packet.length === 0) return;

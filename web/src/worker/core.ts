@@ -114,6 +114,7 @@ export class Core {
       carrier: nameOf(carriers, fields.carrier),
       seated: fields.seated !== 0,
       member: fields.member !== 0,
+      starved: fields.starved !== 0,
       supportCode: this.text(this.wasm.mailbox(), this.wasm.supportCode()),
     };
   }
@@ -165,7 +166,7 @@ export class Core {
           bytes,
           display: display !== 0,
           delayMs,
-          orderedAt: Date.now(),
+          orderedAt: performance.now(),
         };
         host.decode(frame, this.bytes(address, bytes));
       },

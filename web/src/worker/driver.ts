@@ -95,7 +95,7 @@ export class Driver implements Host {
   }
 
   play(opus: Uint8Array, playAt: number): void {
-    this.audio.decode(opus, Date.now() + playAt - performance.now());
+    this.audio.decode(opus, playAt);
   }
 
   private input(give: (core: Core) => void): void {

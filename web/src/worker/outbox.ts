@@ -1,11 +1,11 @@
 // Everything that the Worker tells the page. A page that is blocked takes nothing, so each kind has a cap.
-import type { FrameNote, FromWorker, Picture, Sound, ViewerStatus } from "../terms";
+import type { FrameNote, FromWorker, Picture, Sound, Stamped, ViewerStatus } from "../terms";
 
 const maxUntaken = { picture: 1, sound: 25, status: 1 };
 const maxDecodedNotes = 64;
 
 function post(message: FromWorker, transfer: Transferable[] = []): void {
-  self.postMessage(message, { transfer });
+  self.postMessage({ ...message, sentAt: performance.now() } satisfies Stamped, { transfer });
 }
 
 export class Outbox {
@@ -21,7 +21,7 @@ export class Outbox {
       return;
     }
     this.waiting?.image?.close();
-    this.waiting = { frame, image, readyAt: Date.now() };
+    this.waiting = { frame, image, readyAt: performance.now() };
     this.postPicture();
   }
 
