@@ -33,6 +33,13 @@ void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sen
                   .sender = sender,
                   .position = position,
                   .decoded = position == FrameId{} ? FrameId{} : gate.report().decoded};
+  // It has frames of an encoder that this relay has not heard from yet, so all that is here is out of date.
+  if (term_of(position) > term_of(stream.cache.newest())) {
+    sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
+    key_ = nullptr;
+    wants_new_key_ = wants_anchor_ = too_slow_ = false;
+    return;
+  }
   if (key_) finish_key(view);
   if (!stream.cache.newest_key()) passed_over_key_ = FrameId{};  // it is waiting for the run's first
   cancel_useless(view);
@@ -179,6 +186,7 @@ Duration Feed::inner_life(const View& view) {
 
 // The rest of a step hangs on the heads of its groups, so they are of use until the next step is confirmed.
 bool Feed::is_expired(const View& view, const FrameHeader& inner) {
+  if (term_of(inner.id) < term_of(view.position)) return true;
   return (inner.level > 1 || inner.id < view.position) && view.source_now - inner.captured > inner_life(view);
 }
 

@@ -40,14 +40,25 @@ void Playout::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
 
 bool Playout::wants(const wire::FrameTag& tag) const {
   return is_key(tag.kind) || (tag.epoch == wire::epoch_tag(confirmed_.epoch) && newest_spine_ != FrameId{} &&
-                              tag.id > decoded_ && !confirmed_.has(tag.id));
+                              is_awaited(tag.id));
+}
+
+// The confirmations forget an earlier term, so they could not tell a copy of one of its frames.
+bool Playout::is_awaited(FrameId id) const {
+  return id > decoded_ && term_of(id) >= term_of(newest_spine_) && !confirmed_.has(id);
 }
 
 bool Playout::accept(Instant now, Frame frame, RelayId from) {
   const FrameHeader& header = frame.header();
   if (is_key(header.kind)) return accept_key(now, std::move(frame), from);
-  if (header.epoch != confirmed_.epoch || header.id <= decoded_ || confirmed_.has(header.id) ||
-      (header.on_spine() && header.id < newest_spine_) || !holds_reference_of(header)) {
+  if (header.epoch != confirmed_.epoch || !is_awaited(header.id) ||
+      (header.on_spine() && header.id < newest_spine_)) {
+    return false;
+  }
+  if (!holds_reference_of(header)) {
+    // It followed a deposed encoder too far, and nothing that the new one makes can be decoded.
+    const bool starts_term = newest_spine_ != FrameId{} && term_of(header.id) > term_of(newest_spine_);
+    if (starts_term && header.on_spine()) withdraw();
     return false;
   }
   delay_.on_arrival(now, lateness(now, header));

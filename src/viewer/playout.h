@@ -58,6 +58,7 @@ class Playout {
   };
 
   bool accept_key(Instant now, Frame frame, RelayId from);
+  [[nodiscard]] bool is_awaited(FrameId id) const;
   [[nodiscard]] bool holds_reference_of(const FrameHeader& header) const;
   [[nodiscard]] bool is_retired(Epoch epoch) const;
   void record_confirmation(const Frame& frame);

@@ -8,7 +8,7 @@ namespace holdfast {
 inline constexpr Epoch kEpoch{7};
 
 constexpr SourceTime capture_time(std::uint64_t id) {
-  return static_cast<std::int64_t>(id) * 33ms;
+  return static_cast<std::int64_t>(capture_of(FrameId{id})) * 33ms;
 }
 
 inline FrameHeader header_of(std::uint64_t id, FrameKind kind) {

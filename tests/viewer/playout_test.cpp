@@ -93,6 +93,24 @@ TEST_F(ThePlayout, NeverReturnsToAnEncoderRunThatItHasLeft) {
   EXPECT_FALSE(accept(join_key(spine)));
 }
 
+TEST_F(ThePlayout, TakesNoFrameOfATermThatItHasLeft) {
+  const Frame continued = predicted(raw(frame_id(Term{1}, 6)), FrameKind::kSpine, key, 2);
+  for (const Frame& frame : {inner, continued}) EXPECT_TRUE(accept(frame));
+  for (const Frame& frame : {inner, leaf, spine}) {
+    EXPECT_FALSE(playout.wants(cut(frame)->tag()));
+    EXPECT_FALSE(accept(frame));
+  }
+  wait(1s);
+  EXPECT_EQ(decoded, ids(1, 3, raw(continued.header().id)));
+}
+
+TEST_F(ThePlayout, WithdrawsWhenALaterTermBeginsFromAPictureThatItHasOverwritten) {
+  accept(spine);
+  accept(predicted(9, FrameKind::kSpine, spine, 1));
+  EXPECT_FALSE(accept(predicted(raw(frame_id(Term{1}, 10)), FrameKind::kSpine, spine, 2)));
+  EXPECT_EQ(playout.withdrawals(), 1U);
+}
+
 TEST_F(ThePlayout, WhileHiddenDecodesWhatLaterFramesNeedAndShowsNothing) {
   playout.set_visible(false);
   for (const Frame& frame : {leaf, spine, after}) accept(frame);
