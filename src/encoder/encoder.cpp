@@ -5,6 +5,7 @@
 #include "encoder/key_limiter.h"
 #include "encoder/reference_planner.h"
 #include "fleet/children.h"
+#include "fleet/recent_audience.h"
 #include "fleet/timing.h"
 
 namespace holdfast {
@@ -82,7 +83,8 @@ class Encoder::Core {
  private:
   [[nodiscard]] SourceTime source_time(Instant at) const { return std::max(at - began_at_, SourceTime{}); }
 
-  [[nodiscard]] wire::Bulletin bulletin(Instant now) const {
+  [[nodiscard]] wire::Bulletin bulletin(Instant now) {
+    const Load fleet = children_.load(now);
     const SourceState state = source_.state();
     const bool has_no_picture = state == SourceState::kLive && cache_.newest() == FrameId{};
     return {.source = has_no_picture ? SourceState::kNotStarted : state,
@@ -91,7 +93,8 @@ class Encoder::Core {
             .newest_spine = cache_.newest_spine(),
             .spine_period = from_seconds(static_cast<double>(planner_.period()) / source_.format().fps),
             .max_kbps = static_cast<std::uint32_t>(max_bytes_per_second_ * 8 / 1000),
-            .fleet = children_.load(now)};
+            .fleet = fleet,
+            .recent_audience = recent_audience_.update(now, fleet)};
   }
 
   void take_captures(Instant now) {
@@ -241,6 +244,7 @@ class Encoder::Core {
   FrameCache cache_;
   Directory directory_;
   Children children_;
+  RecentAudience recent_audience_;
   ReferencePlanner planner_;
   KeyLimiter limiter_;
   TokenBucket byte_budget_;

@@ -33,6 +33,9 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.freezes += more.freezes;
   sum.far += more.far;
   sum.lossy += more.lossy;
+  sum.egress_bound += more.egress_bound;
+  sum.cpu_bound += more.cpu_bound;
+  sum.overloaded += more.overloaded;
   return sum;
 }
 

@@ -27,7 +27,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool fleet_has_room = fleet.free_seats > reserved;
   if (free_seats(seated) > 0 && (reserved == 0 || fleet_has_room)) return std::nullopt;
 
-  wire::Refusal refusal{free_seats(seated) > 0 ? RefusalReason::kSeats : limit().reason, kRetryAfter};
+  wire::Refusal refusal{free_seats(seated) > 0 ? RefusalReason::kSeats : capacity().limit, kRetryAfter};
   if (fleet_has_room && !wire::is_chase_futile(hello.redirects, fleet, seated))
     refusal.offers = directory_.pick(3, config_.id);
   return refusal;
@@ -35,11 +35,41 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
 
 void Admission::on_turned_away(Instant now, const wire::Hello& hello) {
   ++refusals_;
-  std::erase_if(displaced_, [&](const auto& claim) {
-    return claim.first == hello.viewer || now - claim.second > kClaimLife;
-  });
-  const bool has_claim = was_watching(hello) && hello.stream == config_.stream;
-  if (has_claim && displaced_.size() < kMaxClaims) displaced_.emplace_back(hello.viewer, now);
+  if (was_watching(hello) && hello.stream == config_.stream) claim(now, hello.viewer);
+}
+
+void Admission::on_waiting(Instant now, const wire::Hello& hello) {
+  if (was_watching(hello) && !hello.has_seat) claim(now, hello.viewer);
+}
+
+void Admission::on_released(Instant now, ViewerId viewer, VisitEnd end) {
+  if (end == VisitEnd::kSilent) claim(now, viewer);
+}
+
+void Admission::claim(Instant now, ViewerId viewer) {
+  std::erase_if(displaced_,
+                [&](const auto& claim) { return claim.first == viewer || now - claim.second > kClaimLife; });
+  if (displaced_.size() < kMaxClaims) displaced_.emplace_back(viewer, now);
+}
+
+void Admission::review(Instant /*now*/, std::size_t /*seated*/, std::size_t children) {
+  children_ = children;
+}
+
+std::size_t Admission::to_move(std::size_t seated) const {
+  if (closed_) return seated;
+  return std::min<std::size_t>(seated - std::min<std::size_t>(seated, capacity().seats),
+                               stream_.bulletin.fleet.free_seats);
+}
+
+Load Admission::load(Instant now, std::size_t seated) const {
+  return {.relays = 1,
+          .free_seats = free_seats(seated),
+          .displaced = displaced(now),
+          .refusals = refusals_,
+          .egress_bound = capacity().limit == RefusalReason::kEgress ? 1U : 0U,
+          .cpu_bound = capacity().limit == RefusalReason::kCpu ? 1U : 0U,
+          .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U};
 }
 
 // An epoch is 64 random bits that only a seat reveals, so a newcomer cannot name it.
@@ -50,7 +80,7 @@ bool Admission::was_watching(const wire::Hello& hello) const {
 }
 
 std::uint32_t Admission::free_seats(std::size_t seated) const {
-  const std::uint32_t seats = limit().seats;
+  const std::uint32_t seats = capacity().seats;
   return seated < seats ? seats - static_cast<std::uint32_t>(seated) : 0;
 }
 
@@ -70,13 +100,13 @@ double Admission::streams_for_viewers() const {
   return config_.egress_mbps * 1000 / (kbps * kEgressPerStreamByte) - static_cast<double>(children_);
 }
 
-Admission::Limit Admission::limit() const {
+Capacity Admission::capacity() const {
   if (closed_) return {0, RefusalReason::kSeats};
   const double streams = streams_for_viewers();
-  Limit lowest{config_.max_viewers, RefusalReason::kSeats};
+  Capacity lowest{config_.max_viewers, RefusalReason::kSeats};
   if (streams < lowest.seats)
     lowest = {static_cast<std::uint32_t>(std::max(0.0, streams)), RefusalReason::kEgress};
-  if (cpu_seats_ < lowest.seats) lowest = {cpu_seats_, RefusalReason::kCpu};
+  if (cpu_.seats < lowest.seats) lowest = {cpu_.seats, RefusalReason::kCpu};
   // Sums over the fleet must not overflow.
   lowest.seats = std::min(lowest.seats, 100'000U);
   return lowest;

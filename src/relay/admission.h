@@ -18,30 +18,34 @@ class Admission {
   // Nothing if it is admitted. A refusal with offers is a redirect.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, std::size_t seated);
   void on_turned_away(Instant now, const wire::Hello& hello);
+  // A hello that only keeps a connection open.
+  void on_waiting(Instant now, const wire::Hello& hello);
+  void on_released(Instant now, ViewerId viewer, VisitEnd end);
 
-  void set_cpu_seats(std::uint32_t seats) { cpu_seats_ = seats; }
-  void set_children(std::size_t children) { children_ = children; }
+  // `children` are all the relays that it feeds.
+  void review(Instant now, std::size_t seated, std::size_t children);
+  void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void close() { closed_ = true; }
 
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
-  [[nodiscard]] std::uint32_t displaced(Instant now) const;
-  [[nodiscard]] std::uint32_t refusals() const { return refusals_; }
+  [[nodiscard]] Capacity capacity() const;
+  // How many of the seated should be moving to other relays.
+  [[nodiscard]] std::size_t to_move(std::size_t seated) const;
+  [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
+  // The relay's own, less what only its seats know.
+  [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
-  struct Limit {
-    std::uint32_t seats;
-    RefusalReason reason;
-  };
-
+  void claim(Instant now, ViewerId viewer);
+  [[nodiscard]] std::uint32_t displaced(Instant now) const;
   [[nodiscard]] bool was_watching(const wire::Hello& hello) const;
-  [[nodiscard]] Limit limit() const;
   [[nodiscard]] double streams_for_viewers() const;
 
   const RelayConfig& config_;
   const Stream& stream_;
   Directory& directory_;
-  std::uint32_t cpu_seats_ = UINT32_MAX;
+  CpuBudget cpu_;
   std::size_t children_ = 0;
   bool closed_ = false;
   std::deque<std::pair<ViewerId, Instant>> displaced_;

@@ -69,7 +69,7 @@ class Relay::Core final : private Uplink::Listener {
     return std::min({next_review_at_, children_.deadline(), audience_.deadline(), uplink_.deadline()});
   }
 
-  void set_cpu_seats(std::uint32_t seats) { admission_.set_cpu_seats(seats); }
+  void set_cpu_budget(CpuBudget budget) { admission_.set_cpu_budget(budget); }
   void set_contact(std::string contact) { config_.contact = std::move(contact); }
 
   void drain(Instant now) {
@@ -88,6 +88,7 @@ class Relay::Core final : private Uplink::Listener {
                        .parent = uplink_.parent(),
                        .source = stream_.bulletin.source,
                        .common_age = stream_.cache.spine_age(stream_.bulletin.common, stream_.clock.at(now)),
+                       .capacity = admission_.capacity(),
                        .own = own_load(now),
                        .fleet = stream_.bulletin.fleet,
                        .census = take_census(now, audience_.seats()),
@@ -149,7 +150,8 @@ class Relay::Core final : private Uplink::Listener {
 
   void review(Instant now) {
     next_review_at_ = now + kReportInterval;
-    admission_.set_children(children_.list().size());
+    admission_.review(now, audience_.seats().size(), children_.list().size());
+    stream_.deepest_level = admission_.deepest_level();
     if (!uplink_.is_attached()) return;
     if (now >= next_vacancy_at_) {
       next_vacancy_at_ = now + kVacancyInterval;
@@ -169,11 +171,8 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   [[nodiscard]] Load own_load(Instant now) const {
-    Load load{.relays = 1,
-              .free_seats = admission_.free_seats(audience_.seats().size()),
-              .displaced = admission_.displaced(now),
-              .refusals = admission_.refusals(),
-              .freezes = hall_.freezes};
+    Load load = admission_.load(now, audience_.seats().size());
+    load.freezes = hall_.freezes;
     for (const Seat* seat : audience_.seats()) {
       ++(seat->is_member() ? load.members : load.guests);
       if (seat->path().least_round_trip() > 70ms) ++load.far;
@@ -233,8 +232,8 @@ Instant Relay::poll(Instant now) {
   return core_->poll(now);
 }
 
-void Relay::set_cpu_seats(std::uint32_t seats) {
-  core_->set_cpu_seats(seats);
+void Relay::set_cpu_budget(CpuBudget budget) {
+  core_->set_cpu_budget(budget);
 }
 
 void Relay::set_contact(std::string contact) {

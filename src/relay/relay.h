@@ -9,6 +9,7 @@
 #include "base/load.h"
 #include "relay/census.h"
 #include "relay/relay_host.h"
+#include "wire/frame.h"
 
 namespace holdfast {
 
@@ -23,6 +24,11 @@ struct RelayConfig {
   double egress_mbps = 10000;
 };
 
+struct CpuBudget {
+  std::uint32_t seats = UINT32_MAX;            // with the stream at its cap
+  std::uint8_t deepest_level = kDeepestLevel;  // of the frames that there is time to send now
+};
+
 struct RelayStatus {
   bool attached = false;  // has a session, and has heard its parent lately
   bool draining = false;
@@ -30,6 +36,7 @@ struct RelayStatus {
   RelayId parent = kRoot;
   SourceState source{};
   Duration common_age{};
+  Capacity capacity;
   Load own;
   Load fleet;
   Census census;
@@ -58,8 +65,8 @@ class Relay {
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 
-  // How many viewers the CPU can carry, by the driver's measure. Lowering it evicts nobody.
-  void set_cpu_seats(std::uint32_t seats);
+  // What the CPU can carry, by the driver's measure. Lowering it evicts nobody.
+  void set_cpu_budget(CpuBudget budget);
   // After a certificate rotates.
   void set_contact(std::string contact);
   // Admits nobody more, and hands viewers and child relays over. Done when status() shows none left.

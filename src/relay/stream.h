@@ -16,6 +16,7 @@ struct Stream {
   Instant heard_at = kLongAgo;
   Instant fresh_until = kLongAgo;
   std::uint64_t received_bytes = 0;
+  std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
 
   [[nodiscard]] bool is_cut_off(Instant now) const { return now >= fresh_until || bulletin.cut_off; }
 };

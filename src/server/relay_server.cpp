@@ -187,7 +187,7 @@ void RelayServer::measure_cpu(const RelayStatus& status) {
                          .viewers = status.own.members + status.own.guests,
                          .stream_cap_mbps = status.stream_cap_mbps};
   gauge_.add(sample);
-  relay_->set_cpu_seats(gauge_.allow(max_viewers_));
+  relay_->set_cpu_budget({.seats = gauge_.allow(max_viewers_)});
   log_event(LogLevel::kDebug, "cpu",
             {{"seats", gauge_.seats()},
              {"viewers", sample.viewers},

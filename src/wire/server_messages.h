@@ -84,6 +84,9 @@ void load_fields(auto& io, auto& load) {
   io.number(load.freezes);
   io.number(load.far);
   io.number(load.lossy);
+  io.number(load.egress_bound);
+  io.number(load.cpu_bound);
+  io.number(load.overloaded);
 }
 
 // What the root tells the whole fleet.
@@ -95,7 +98,8 @@ struct Bulletin {
   Duration spine_period{};
   std::uint32_t max_kbps = 0;
   Load fleet;
-  bool cut_off = false;  // the sender has not heard the root lately
+  std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
+  bool cut_off = false;               // the sender has not heard the root lately
 
   static void fields(auto& io, auto& self) {
     io.number(self.source, SourceState::kEnded);
@@ -105,6 +109,7 @@ struct Bulletin {
     io.duration(self.spine_period);
     io.number(self.max_kbps);
     load_fields(io, self.fleet);
+    io.number(self.recent_audience);
     io.flags(self.cut_off);
   }
 };
