@@ -56,13 +56,16 @@ std::optional<Capture> Av1Source::take_capture(Instant /*now*/) {
   return taken_.capture;
 }
 
-void Av1Source::encode(Instant now, const EncodeRequest& request) {
+void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requests) {
+  invariant(requests.size() == 1, "no more versions are asked for than the format allows");
+  const EncodeRequest& request = requests[0];
   invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
   if (is_key(request.kind)) keyed_size_ = taken_.picture->size();
   if (frame_job_.joinable()) frame_job_.join();  // it has finished; this only reaps it
   frame_job_ = std::jthread([this, now, request, picture = taken_.picture] {
     CodedFrame frame = frames_.encode(now, picture, request);
-    finish({{.id = request.id, .payload = std::move(frame.payload)}, std::move(frame.decoded)});
+    finish({{.id = request.id, .payload = std::move(frame.payload), .version = request.version},
+            std::move(frame.decoded)});
   });
 }
 

@@ -31,7 +31,8 @@ double ScreenCosts::change(FrameId id) const {
 std::uint32_t ScreenCosts::predicted_bytes(FrameId id, FrameId reference) const {
   const auto cap = static_cast<double>(model_.key_bytes);
   double bytes = model_.floor_bytes + change(id);
-  for (std::uint64_t between = capture_of(reference) + 1; between < capture_of(id) && bytes < cap;
+  // The numbers wrap, since a reference may be older than this screen's first capture.
+  for (std::uint32_t between = capture_of(reference) + 1; between != capture_of(id) && bytes < cap;
        ++between) {
     bytes += phase_of(FrameId{between}).carry * change(FrameId{between});
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/event.h"
@@ -20,18 +21,25 @@ struct Capture {
   bool needs_key = false;         // no earlier picture can be its reference (the size changed)
 };
 
+// A capture may be coded several times over, from different references. Only inner frames have versions
+// other than 0.
+inline constexpr std::uint8_t kMaxVersions = 4;
+
 struct EncodeRequest {
   FrameId id{};      // the capture taken last
   FrameKind kind{};  // never kJoinKey. A shared key fills every slot.
   FrameId reference{};
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
+  std::uint8_t version = 0;
+  std::uint8_t reference_version = 0;
 };
 
 struct Encoded {
   FrameId id{};
   bool is_join_key = false;
   Bytes payload;
+  std::uint8_t version = 0;
 };
 
 // A key or a spine frame of the stream, whichever encoder made it.
@@ -52,6 +60,7 @@ inline constexpr std::size_t kMaxOpusBytes = 250;
 struct SourceFormat {
   CodecId codec{};
   int fps = 30;
+  int max_versions = 1;  // of one capture, at the full frame rate
 };
 
 // A screen and its codec, as the encoder core sees them. No call blocks. At most one encode() and one
@@ -66,20 +75,24 @@ class Source {
   // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
   // It takes none while an encode() is unfinished.
   virtual std::optional<Capture> take_capture(Instant now) = 0;
-  virtual void encode(Instant now, const EncodeRequest& request) = 0;
+  void encode(Instant now, const EncodeRequest& request) { encode_versions(now, {&request, 1}); }
+  // All read the slots as they were before the call, and no two refresh the same one. Each comes out when it
+  // is done, and the encode is unfinished until all have.
+  virtual void encode_versions(Instant now, std::span<const EncodeRequest> requests) = 0;
   // Makes a lossless key of the newest finished frame that is not kInner, which is `spine`.
   virtual void encode_join_key(Instant now, FrameId spine) = 0;
   virtual std::optional<Encoded> take_encoded(Instant now) = 0;
   virtual std::optional<AudioPacket> take_audio() = 0;
 
   // Decodes a frame as a viewer would, without delaying any encode, and with or without an input. A spine
-  // frame predicts from the frame followed before it. A key may come at any time.
+  // frame's reference must have been followed. A key may come at any time.
   virtual void follow(Instant now, const FollowedFrame& frame) = 0;
   virtual Following following(Instant now) = 0;
   // The capture taken last is from now on called `id`, and later ones count on from it.
   virtual void renumber(FrameId id) = 0;
   // Makes the picture followed last the only reference, and the newest spine frame. No encode() may be
   // unfinished. Fails unless following() is idle and that picture can predict the capture taken last.
+  // Success overrules the `needs_key` of the captures taken so far.
   virtual bool resume(Instant now, FrameId reference, std::uint8_t slot) = 0;
 
   // When a take_ call or following() next has something new. A source with its own threads wakes its driver

@@ -27,64 +27,79 @@ Bytes random_bytes(Random random, std::size_t size) {
 
 }  // namespace
 
-SyntheticSource::SyntheticSource(ScreenModel model, std::uint64_t seed, Instant start)
+SyntheticSource::SyntheticSource(ScreenModel model, std::uint64_t seed, Instant start, Duration shown_for)
     : costs_(std::move(model), Random(seed).fork(kChanges).next()),
       guesses_(Random(seed).fork(kGuesses)),
       // Two runs of one seed differ in their bytes, so that a frame of the wrong run fails its checksum.
       payloads_(
           Random(seed).fork(kPayloads).fork(static_cast<std::uint64_t>(start.time_since_epoch().count()))),
-      start_(start) {
+      first_tick_(start - shown_for),
+      ticks_(static_cast<std::uint32_t>(
+          std::chrono::ceil<std::chrono::seconds>(shown_for * costs_.model().fps).count())) {
   invariant(costs_.model().fps > 0, "a screen has a frame rate");
 }
 
 SourceFormat SyntheticSource::format() const {
-  return {.codec = CodecId::kSynthetic, .fps = costs_.model().fps};
+  return {.codec = CodecId::kSynthetic, .fps = costs_.model().fps, .max_versions = kMaxVersions};
 }
 
 Instant SyntheticSource::next_capture_time() const {
-  return start_ + (Duration{1s} * captures_ / costs_.model().fps);
+  return first_tick_ + (Duration{1s} * ticks_ / costs_.model().fps);
 }
 
 std::optional<Capture> SyntheticSource::take_capture(Instant now) {
   const Instant at = next_capture_time();
   if (now < at) return std::nullopt;
-  ++captures_;
+  const FrameId tick{++ticks_};
   taken_ = FrameId{raw(taken_) + 1};
-  const double error = kGuessError * ((2 * guesses_.fork(capture_of(taken_)).unit()) - 1);
+  const double error = kGuessError * ((2 * guesses_.fork(ticks_).unit()) - 1);
   return Capture{.id = taken_,
                  .at = at,
-                 .change_bytes = static_cast<std::uint32_t>(costs_.change(taken_) * (1 + error)),
-                 .chain_bytes = costs_.chain_bytes(taken_)};
+                 .change_bytes = static_cast<std::uint32_t>(costs_.change(tick) * (1 + error)),
+                 .chain_bytes = costs_.chain_bytes(tick)};
 }
 
-void SyntheticSource::encode(Instant now, const EncodeRequest& request) {
-  invariant(!frame_.running(), "one frame is encoded at a time");
-  invariant(request.id == taken_, "the capture encoded is the one taken last");
-  slots_.apply(request);
-  const std::uint32_t bytes = request.kind == FrameKind::kSharedKey
-                                  ? costs_.model().key_bytes
-                                  : costs_.predicted_bytes(request.id, request.reference);
-  frame_ = {.done = now + (is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes)),
-            .id = request.id,
-            .bytes = bytes,
-            .is_spine = request.kind != FrameKind::kInner};
+std::uint32_t SyntheticSource::price(const EncodeRequest& request) const {
+  if (is_key(request.kind)) return costs_.model().key_bytes;
+  const std::uint32_t capture = capture_of(request.id);
+  const std::uint32_t distance = capture - std::min(capture_of(request.reference), capture - 1);
+  return costs_.predicted_bytes(FrameId{ticks_}, FrameId{ticks_ - distance});
+}
+
+bool SyntheticSource::is_encoding() const {
+  return std::ranges::any_of(jobs_, [](const Job& job) { return job.kind != FrameKind::kJoinKey; });
+}
+
+void SyntheticSource::start(const Job& job) {
+  jobs_.insert(std::ranges::upper_bound(jobs_, job.done, {}, &Job::done), job);
+}
+
+void SyntheticSource::encode_versions(Instant now, std::span<const EncodeRequest> requests) {
+  invariant(!is_encoding(), "one frame is encoded at a time");
+  for (const EncodeRequest& request : requests) {
+    invariant(request.id == taken_, "the capture encoded is the one taken last");
+    const std::uint32_t bytes = price(request);
+    const Duration time = is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes);
+    start({now + time, request.id, bytes, request.kind, request.version});
+  }
+  slots_.apply(requests);
 }
 
 void SyntheticSource::encode_join_key(Instant now, FrameId spine) {
-  invariant(!join_key_.running(), "one join key is encoded at a time");
+  invariant(std::ranges::count(jobs_, FrameKind::kJoinKey, &Job::kind) == 0,
+            "one join key is encoded at a time");
   invariant(spine != FrameId{} && spine == newest_spine_, "a join key is of the newest finished spine frame");
-  join_key_ = {
-      .done = now + kModelledKeyTime, .id = spine, .bytes = kJoinKeyFactor * costs_.model().key_bytes};
+  start({now + kModelledKeyTime, spine, kJoinKeyFactor * costs_.model().key_bytes, FrameKind::kJoinKey});
 }
 
 std::optional<Encoded> SyntheticSource::take_encoded(Instant now) {
-  const bool is_join_key = join_key_.done < frame_.done;
-  Job& first = is_join_key ? join_key_ : frame_;
-  if (!first.running() || now < first.done) return std::nullopt;
-  const Job job = std::exchange(first, {});
-  if (job.is_spine) newest_spine_ = job.id;
-  const Random random = payloads_.fork(raw(job.id)).fork(is_join_key ? 1 : 0);
-  return Encoded{.id = job.id, .is_join_key = is_join_key, .payload = random_bytes(random, job.bytes)};
+  if (jobs_.empty() || now < jobs_.front().done) return std::nullopt;
+  const Job job = jobs_.front();
+  jobs_.erase(jobs_.begin());
+  const bool is_join_key = job.kind == FrameKind::kJoinKey;
+  if (!is_join_key && job.kind != FrameKind::kInner) newest_spine_ = job.id;
+  const Random random = payloads_.fork(raw(job.id)).fork(is_join_key ? kMaxVersions : job.version);
+  return Encoded{job.id, is_join_key, random_bytes(random, job.bytes), job.version};
 }
 
 void SyntheticSource::follow(Instant now, const FollowedFrame& frame) {
@@ -101,13 +116,13 @@ Following SyntheticSource::following(Instant now) {
 }
 
 void SyntheticSource::renumber(FrameId id) {
-  invariant(captures_ > 0 && capture_of(id) > 0, "a capture has been taken, and gets a number");
+  invariant(taken_ != FrameId{} && capture_of(id) > 0, "a capture has been taken, and gets a number");
   taken_ = id;
   slots_.renumber();
 }
 
 bool SyntheticSource::resume(Instant now, FrameId reference, std::uint8_t slot) {
-  invariant(!frame_.running(), "no frame is being encoded at a takeover");
+  invariant(!is_encoding(), "no frame is being encoded at a takeover");
   if (!has_followed_key_ || following(now) != Following::kIdle) return false;
   slots_.keep_only(reference, slot);
   newest_spine_ = reference;
@@ -116,8 +131,8 @@ bool SyntheticSource::resume(Instant now, FrameId reference, std::uint8_t slot) 
 
 Instant SyntheticSource::deadline() const {
   // Nobody takes a capture during an encode, so one that falls then is no reason to wake.
-  return std::min(
-      {join_key_.done, decoded_at_.value_or(kNever), frame_.running() ? frame_.done : next_capture_time()});
+  return std::min({jobs_.empty() ? kNever : jobs_.front().done, decoded_at_.value_or(kNever),
+                   is_encoding() ? kNever : next_capture_time()});
 }
 
 }  // namespace holdfast

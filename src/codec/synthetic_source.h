@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/random.h"
 #include "codec/screen_costs.h"
@@ -24,14 +25,15 @@ constexpr Duration modelled_decode_time(std::size_t bytes) {
 // A screen whose frames are random bytes, as many as a ScreenModel says, and which take time to make.
 class SyntheticSource final : public Source {
  public:
-  // Capture 1 falls at `start`, and the rest follow at the frame rate whether or not they are taken.
-  SyntheticSource(ScreenModel model, std::uint64_t seed, Instant start);
+  // At `start` the screen has been running for `shown_for`. Capture 1 falls on its next tick, and the rest
+  // follow at the frame rate whether or not they are taken.
+  SyntheticSource(ScreenModel model, std::uint64_t seed, Instant start, Duration shown_for = {});
 
   [[nodiscard]] SourceFormat format() const override;
   [[nodiscard]] SourceState state() const override { return SourceState::kLive; }
 
   std::optional<Capture> take_capture(Instant now) override;
-  void encode(Instant now, const EncodeRequest& request) override;
+  void encode_versions(Instant now, std::span<const EncodeRequest> requests) override;
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio() override { return std::nullopt; }
@@ -43,26 +45,27 @@ class SyntheticSource final : public Source {
 
  private:
   struct Job {
-    Instant done = kNever;
+    Instant done;
     FrameId id{};
     std::uint32_t bytes = 0;
-    bool is_spine = false;
-
-    [[nodiscard]] bool running() const { return done != kNever; }
+    FrameKind kind{};
+    std::uint8_t version = 0;
   };
 
   [[nodiscard]] Instant next_capture_time() const;
+  [[nodiscard]] std::uint32_t price(const EncodeRequest& request) const;
+  [[nodiscard]] bool is_encoding() const;
+  void start(const Job& job);
 
   ScreenCosts costs_;
   Random guesses_;
   Random payloads_;
-  Instant start_;
-  std::int64_t captures_ = 0;
+  Instant first_tick_;
+  std::uint32_t ticks_;  // the screen's own number for the capture taken last
   FrameId taken_{};
   FrameId newest_spine_{};
   SlotTable slots_;
-  Job frame_;
-  Job join_key_;
+  std::vector<Job> jobs_;              // in the order that they finish
   std::optional<Instant> decoded_at_;  // while a followed frame is being decoded
   bool has_followed_key_ = false;
   bool follow_failed_ = false;

@@ -130,6 +130,39 @@ TEST_F(Synthetic, ResumesFromAFrameOlderThanItsFirstCaptureAndPaysForTheDistance
   EXPECT_EQ(next.at, kStart + 33333us);
 }
 
+TEST_F(Synthetic, VersionsReadTheOldSlotsAndComeOutEachWhenDone) {
+  make(key(1));
+  make({FrameId{2}, FrameKind::kInner, FrameId{1}, 0, 5, 1});
+  const FrameId id = source.take_capture(now).value().id;
+  const EncodeRequest far{id, FrameKind::kInner, FrameId{1}, 0, 5};
+  const EncodeRequest near{id, FrameKind::kInner, FrameId{2}, 5, 6, 1, 1};
+  EXPECT_DEATH(source.encode(now, {id, FrameKind::kInner, FrameId{2}, 5, 6, 1, 0}), "holds the reference");
+  EXPECT_DEATH(source.encode_versions(now, std::to_array({far, far})), "differ");
+  EXPECT_DEATH(
+      source.encode_versions(now, std::to_array({far, {id, FrameKind::kInner, FrameId{1}, 0, 5, 2}})),
+      "one slot");
+  source.encode_versions(now, std::to_array({far, near}));
+  for (const auto& [version, bytes] : {std::pair{1, 1100}, std::pair{0, 1600}}) {
+    EXPECT_EQ(source.deadline(), now + modelled_encode_time(bytes));
+    const Encoded encoded = source.take_encoded(source.deadline()).value();
+    EXPECT_EQ(encoded.version, version);
+    EXPECT_EQ(encoded.payload.size(), bytes);
+  }
+}
+
+TEST(SyntheticScreen, ASourceThatStartsLaterSeesTheSameScreenUnderItsOwnIds) {
+  SyntheticSource first(lecture_screen(), 1, kStart);
+  SyntheticSource second(lecture_screen(), 1, kStart + 19950ms, 19950ms);
+  for (int skipped = 0; skipped < 599; ++skipped) first.take_capture(kStart + 60s);
+  for (std::uint64_t id = 1; id < 100; ++id) {
+    const Capture one = first.take_capture(kStart + 60s).value();
+    const Capture other = second.take_capture(kStart + 60s).value();
+    EXPECT_EQ(other.id, FrameId{id});
+    EXPECT_EQ(other.at, one.at);
+    EXPECT_EQ(other.chain_bytes, one.chain_bytes);
+  }
+}
+
 TEST(SyntheticGuess, IsWithinAQuarterOfTheChangeAndRarelyRight) {
   SyntheticSource source({.key_bytes = 80000, .floor_bytes = 100, .phases = {{1, 1000, 1}}}, 1, kStart);
   std::set<std::uint32_t> guesses;

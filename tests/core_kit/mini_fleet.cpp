@@ -41,7 +41,9 @@ class ResizableSource final : public Source {
     if (capture) capture->needs_key = std::exchange(resized_, false);
     return capture;
   }
-  void encode(Instant now, const EncodeRequest& request) override { inner_.encode(now, request); }
+  void encode_versions(Instant now, std::span<const EncodeRequest> requests) override {
+    inner_.encode_versions(now, requests);
+  }
   void encode_join_key(Instant now, FrameId spine) override { inner_.encode_join_key(now, spine); }
   std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
   std::optional<AudioPacket> take_audio() override { return std::nullopt; }
