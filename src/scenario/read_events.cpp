@@ -81,8 +81,10 @@ TargetSpec read_target(const Field& field, const Scenario& scenario) {
     target.site = read_reference(*site, scenario.sites);
   } else if (const auto role = field.find("role")) {
     field.allow({"role"});
-    constexpr std::array kRoles{Kind::kEncoder, Kind::kControl, Kind::kItsViewers, Kind::kOtherServers};
-    target.kind = kRoles.at(role->choice({"encoder", "control", "its_viewers", "other_servers"}));
+    constexpr std::array kRoles{Kind::kEncoder, Kind::kStandby,    Kind::kHub,
+                                Kind::kControl, Kind::kItsViewers, Kind::kOtherServers};
+    target.kind =
+        kRoles.at(role->choice({"encoder", "standby", "hub", "control", "its_viewers", "other_servers"}));
   } else {
     field.refuse("needs one of cohort, relay_ids, relays, site or role");
   }

@@ -16,7 +16,8 @@ namespace {
 ScreenModel read_stream(const Field& field) {
   constexpr Field::Bounds kSide{1, 16'384};
   constexpr double kMaxKeyBytes = kMaxFrameBytes / (kJoinKeyFactor + 1.0);
-  field.allow({"width", "height", "fps", "key_bytes", "floor_bytes", "spread", "kinds", "phases"});
+  field.allow(
+      {"width", "height", "fps", "key_bytes", "floor_bytes", "spread", "kinds", "phases", "max_mbps"});
   ScreenModel model;
   model.width = static_cast<int>(field["width"].whole(kSide));
   model.height = static_cast<int>(field["height"].whole(kSide));
@@ -129,8 +130,9 @@ CohortSpec read_cohort(const Field& field, const Scenario& scenario) {
 }
 
 ChecksSpec read_checks(const Field& field) {
-  field.allow({"key_free_s", "refusals", "min_admitted"});
+  field.allow({"key_free_s", "refusals", "min_admitted", "masked"});
   ChecksSpec checks;
+  if (const auto masked = field.find("masked")) checks.masked = masked->flag();
   for (const Field& entry : field.optional_items("key_free_s", kMaxListEntries)) {
     const auto ends = entry.items(2, 2);
     const double from_s = ends[0].number(kSeconds);
@@ -168,15 +170,17 @@ void require_relays(const Field& field, RelaySpan span, const Scenario& scenario
 Scenario parse_scenario(std::string_view text) {
   if (text.size() > kMaxScenarioBytes) throw std::runtime_error("larger than 4 MiB");
   const Field top = Field::parse(text);
-  top.allow({"name", "summary", "seeds", "duration_s", "stream", "encoder_link", "sites", "links", "cohorts",
-             "events", "checks"});
+  top.allow({"name", "summary", "seeds", "duration_s", "encoders", "stream", "encoder_link", "sites", "links",
+             "cohorts", "events", "checks"});
   Scenario scenario;
   scenario.text = text;
   scenario.name = top["name"].text();
   if (const auto summary = top.find("summary")) scenario.summary = summary->text();
   for (const Field& seed : top["seeds"].items(1, kMaxListEntries)) scenario.seeds.push_back(seed.seed());
   scenario.duration_s = top["duration_s"].number(kPeriodSeconds);
+  if (const auto encoders = top.find("encoders")) scenario.encoders = encoders->whole({1, 2});
   scenario.stream = read_stream(top["stream"]);
+  if (const auto cap = top["stream"].find("max_mbps")) scenario.max_mbps = cap->number(kStreamMbps);
   scenario.encoder_link = read_encoder_link(top["encoder_link"]);
   for (const Field& site : top["sites"].items(1, kMaxListEntries)) {
     scenario.sites.push_back(read_site(site, scenario.sites));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "base/terms.h"
 #include "codec/screen_model.h"
 
 // A scenario file as written: the world outside the system, before anything is drawn.
@@ -155,6 +156,8 @@ struct TargetSpec {
     kPickedRelays,  // relays, pick
     kSite,          // site
     kEncoder,
+    kStandby,
+    kHub,
     kControl,
     kItsViewers,
     kOtherServers,
@@ -211,6 +214,7 @@ struct ChecksSpec {
   std::vector<Span> key_free;
   Refusals refusals{};
   std::vector<MinAdmitted> min_admitted;
+  bool masked = false;
 };
 
 struct Scenario {
@@ -218,7 +222,9 @@ struct Scenario {
   std::string summary;
   double duration_s = 0;
   std::vector<std::uint64_t> seeds;  // never empty
+  std::uint32_t encoders = 1;
   ScreenModel stream;
+  double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
   EncoderLinkSpec encoder_link;
   std::vector<SiteSpec> sites;  // their relay ids never overlap, and may leave holes
   std::vector<LinkSpec> links;  // in the file's order

@@ -15,6 +15,7 @@ inline constexpr Field::Bounds kSeconds{0, 86'400};
 inline constexpr Field::Bounds kPeriodSeconds{0.001, 86'400};
 inline constexpr Field::Bounds kMilliseconds{0, 86'400'000};
 inline constexpr Field::Bounds kMbps{0.001, 1'000'000};
+inline constexpr Field::Bounds kStreamMbps{0.1, 1000};
 inline constexpr Field::Bounds kPercent{0, 100};
 inline constexpr Field::Bounds kViewerCount{0, kMaxScenarioViewers};
 inline constexpr Field::Bounds kRelayIds{0, 999'999};

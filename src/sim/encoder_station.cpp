@@ -12,8 +12,12 @@ void EncoderStation::start(std::uint64_t seed, Recorder& log) {
   const World& world = setting().world;
   log_ = &log;
   source_.emplace(world.scenario().stream, world.random(World::Stream::kContent).next(), own_now());
-  core_.emplace(own_now(), EncoderConfig{.seed = seed}, *source_, static_cast<ServerPort&>(*this),
-                static_cast<Recorder&>(*this));
+  EncoderConfig config{.seed = seed, .max_mbps = world.scenario().max_mbps, .index = self().index};
+  if (world.encoder_count() == 2) {
+    config.peer = address_of(Party::encoder(1 - config.index));
+    config.voters = world.voters();
+  }
+  core_.emplace(own_now(), config, *source_, static_cast<ServerPort&>(*this), static_cast<Recorder&>(*this));
 }
 
 void EncoderStation::stop() {
@@ -28,6 +32,7 @@ void EncoderStation::handle(const Packet& packet) {
 
 void EncoderStation::record(const Event& event) {
   if (event.kind == EventKind::kMade && is_key(event.frame_kind)) key_frames_.push_back(now());
+  if (event.kind == EventKind::kMade && event.frame_kind != FrameKind::kJoinKey) last_made_ = now();
   log_->record(event);
 }
 

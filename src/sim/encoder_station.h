@@ -12,11 +12,13 @@ namespace holdfast::sim {
 
 class EncoderStation final : public ServerStation, ServerPort, Recorder {
  public:
-  explicit EncoderStation(const Setting& setting) : ServerStation(setting, Party::encoder()) {}
+  EncoderStation(const Setting& setting, std::uint32_t index)
+      : ServerStation(setting, Party::encoder(index)) {}
 
   void run(TrueTime horizon) override;
   // When the key frames since the last call were made.
   std::vector<TrueTime> take_key_frames() { return std::exchange(key_frames_, {}); }
+  [[nodiscard]] TrueTime last_made() const { return last_made_; }
   // Real time spent on the root, the synthetic codec and their packets.
   [[nodiscard]] std::chrono::nanoseconds busy() const { return busy_; }
 
@@ -34,6 +36,7 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
   std::optional<SyntheticSource> source_;
   std::optional<Encoder> core_;
   std::vector<TrueTime> key_frames_;
+  TrueTime last_made_{};
   std::chrono::nanoseconds busy_{};
 };
 

@@ -79,15 +79,23 @@ void RelayStation::add_sent_bytes(std::vector<std::uint64_t>& by_viewer) const {
   }
 }
 
+RelayWork RelayStation::work(TrueTime at) const {
+  if (!runs_at(at)) return {};
+  const RelayStatus status = core_->status(own_now());
+  return {status.children, status.own.members + status.own.guests};
+}
+
 void RelayStation::start(std::uint64_t seed, Recorder& log) {
   const RelayPlan& plan = setting().world.relay(id_);
-  const RelayConfig config{.seed = seed,
-                           .id = id_,
-                           .site = setting().world.scenario().sites[plan.site].name,
-                           .contact = contact_of(id_),
-                           .encoders = {address_of(Party::encoder())},
-                           .max_viewers = plan.max_viewers,
-                           .egress_mbps = plan.egress_mbps};
+  RelayConfig config{.seed = seed,
+                     .id = id_,
+                     .site = setting().world.scenario().sites[plan.site].name,
+                     .contact = contact_of(id_),
+                     .max_viewers = plan.max_viewers,
+                     .egress_mbps = plan.egress_mbps};
+  for (std::uint32_t encoder = 0; encoder < setting().world.encoder_count(); ++encoder) {
+    config.encoders.push_back(address_of(Party::encoder(encoder)));
+  }
   core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);
 }
 

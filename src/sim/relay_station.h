@@ -6,6 +6,7 @@
 
 #include "relay/relay.h"
 #include "sim/server_station.h"
+#include "world/onlooker.h"
 
 namespace holdfast::sim {
 
@@ -16,6 +17,7 @@ class RelayStation final : public ServerStation, RelayHost {
 
   // Adds the UDP and TCP payload that it has sent to each viewer.
   void add_sent_bytes(std::vector<std::uint64_t>& by_viewer) const;
+  [[nodiscard]] RelayWork work(TrueTime at) const;
 
  private:
   class Connection;

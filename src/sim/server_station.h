@@ -33,6 +33,8 @@ class ServerStation : public Station {
 
   void send_datagram(const Address& to, ByteView head, ByteView body);
   void send(Packet&& packet, Duration propagation);
+  [[nodiscard]] Party self() const { return self_; }
+  [[nodiscard]] bool runs_at(TrueTime at) const { return running_ && at >= halted_until_; }
   [[nodiscard]] const Setting& setting() const { return setting_; }
   [[nodiscard]] TrueTime now() const { return stamp_.now(); }
   [[nodiscard]] Instant own_now() const { return clock_.read(now()); }

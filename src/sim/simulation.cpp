@@ -17,7 +17,7 @@ namespace {
 constexpr std::uint32_t kViewersPerShard = 160;
 constexpr std::size_t kViewersPerThread = 250;
 
-class Simulation {
+class Simulation final : Onlooker {
  public:
   Simulation(const World& world, RecordStore& store, const SimulationOptions& options)
       : world_(world),
@@ -26,7 +26,9 @@ class Simulation {
         network_(world),
         setting_{world, store, network_.least_delay(), options.real_quic},
         viewers_(world.viewers().size()) {
-    encoder_ = place<EncoderStation>(network_.add_shard(), {Party::encoder()}, {});
+    for (std::uint32_t index = 0; index < world.encoder_count(); ++index) {
+      encoders_.push_back(place<EncoderStation>(network_.add_shard(), {Party::encoder(index)}, {}, index));
+    }
     std::vector<std::vector<const ViewerPlan*>> by_home(world.relays().size());
     for (const ViewerPlan& plan : world.viewers()) {
       if (plan.group && world.groups()[*plan.group].first_viewer != plan.index) continue;
@@ -44,7 +46,9 @@ class Simulation {
       if (schedule_.next_due() <= network_.now()) start_faults();
       network_.advance(std::min(schedule_.next_due(), world_.end()),
                        std::min(schedule_.earliest_due(network_.now()), world_.end()));
-      for (const TrueTime made_at : encoder_->take_key_frames()) schedule_.on_key_frame(made_at);
+      for (EncoderStation* encoder : encoders_) {
+        for (const TrueTime made_at : encoder->take_key_frames()) schedule_.on_key_frame(made_at);
+      }
       if (options_.progress && network_.now() >= next_progress) {
         options_.progress(network_.now());
         next_progress += 1s;
@@ -53,11 +57,28 @@ class Simulation {
     network_.settle();
     note_outcome();
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - started;
-    return {threads, elapsed.count(), encoder_->traffic().sent_bytes, encoder_->traffic().received_bytes,
-            std::chrono::duration<double>(encoder_->busy()).count()};
+    SimulationFigures figures{threads, elapsed.count()};
+    for (const EncoderStation* encoder : encoders_) {
+      figures.root_sent_bytes += encoder->traffic().sent_bytes;
+      figures.root_received_bytes += encoder->traffic().received_bytes;
+      figures.root_busy_s += std::chrono::duration<double>(encoder->busy()).count();
+    }
+    return figures;
   }
 
  private:
+  [[nodiscard]] bool is_admitted(std::uint32_t viewer) const override {
+    return viewers_[viewer]->node(viewer).admitted(network_.now());
+  }
+
+  [[nodiscard]] std::uint32_t newest_maker() const override {
+    return encoders_.back()->last_made() > encoders_.front()->last_made() ? 1 : 0;
+  }
+
+  [[nodiscard]] RelayWork work_of(RelayId relay) const override {
+    return relays_[world_.position(relay)]->work(network_.now());
+  }
+
   template <typename Kind, typename... Arguments>
   Kind* place(Shard& shard, const std::vector<Party>& parties, Duration delay, Arguments&&... arguments) {
     auto station = std::make_unique<Kind>(setting_, std::forward<Arguments>(arguments)...);
@@ -106,9 +127,7 @@ class Simulation {
 
   void start_faults() {
     network_.settle();
-    const TrueTime now = network_.now();
-    const auto admitted = [&](std::uint32_t viewer) { return viewers_[viewer]->node(viewer).admitted(now); };
-    for (const Fault& fault : schedule_.take_due(now, admitted)) {
+    for (const Fault& fault : schedule_.take_due(network_.now(), *this)) {
       note_fault(world_, fault, {}, setting_.store);
       const std::uint32_t index = fault.target.index;
       switch (fault.target.role) {
@@ -116,7 +135,7 @@ class Simulation {
           viewers_[world_.groups()[index].first_viewer]->shared_link().apply(fault);
           continue;
         case Party::Role::kEncoder:
-          encoder_->apply(fault);
+          encoders_[index]->apply(fault);
           break;
         case Party::Role::kRelay:
           relays_[world_.position(RelayId{index})]->apply(fault);
@@ -145,7 +164,7 @@ class Simulation {
   std::vector<std::unique_ptr<ViewerLog>> logs_;
   Network network_;
   Setting setting_;
-  EncoderStation* encoder_ = nullptr;
+  std::vector<EncoderStation*> encoders_;
   std::vector<RelayStation*> relays_;
   std::vector<ViewerStation*> viewers_;
 };

@@ -12,12 +12,28 @@ bool names_viewers(const TargetSpec& target) {
   return target.kind == Kind::kViewers || target.kind == Kind::kGroups || target.kind == Kind::kItsViewers;
 }
 
+class Seats final : public Onlooker {
+ public:
+  explicit Seats(const LiveSchedule::IsAdmitted& is_admitted) : is_admitted_(is_admitted) {}
+
+  [[nodiscard]] bool is_admitted(std::uint32_t viewer) const override { return is_admitted_(viewer); }
+  [[nodiscard]] std::uint32_t newest_maker() const override {
+    throw std::runtime_error("encoders: only `sim` runs two");
+  }
+  [[nodiscard]] RelayWork work_of(RelayId /*relay*/) const override {
+    throw std::runtime_error("hub: only `sim` finds it");
+  }
+
+ private:
+  const LiveSchedule::IsAdmitted& is_admitted_;
+};
+
 }  // namespace
 
 LiveSchedule::LiveSchedule(const World& world, const RunClock& clock, std::filesystem::path records)
     : schedule_(world), clock_(clock), records_(std::move(records)) {}
 
-std::vector<Fault> LiveSchedule::wait(TrueTime limit, const Schedule::IsAdmitted& is_admitted) {
+std::vector<Fault> LiveSchedule::wait(TrueTime limit, const IsAdmitted& is_admitted) {
   const TrueTime now = clock_.now();
   // A key frame is read a little after it is made.
   const TrueTime if_key = schedule_.earliest_due(now - kKeyPollPeriod);
@@ -27,7 +43,7 @@ std::vector<Fault> LiveSchedule::wait(TrueTime limit, const Schedule::IsAdmitted
     limit = std::min(limit, std::max(if_key, now + kKeyPollPeriod));
   }
   clock_.sleep_until(std::min(limit, schedule_.next_due()));
-  return schedule_.take_due(clock_.now(), is_admitted);
+  return schedule_.take_due(clock_.now(), Seats(is_admitted));
 }
 
 bool acts_on_viewers(const Fault& fault) {

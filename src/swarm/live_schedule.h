@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "swarm/run_clock.h"
 #include "world/schedule.h"
@@ -10,11 +11,13 @@ namespace holdfast {
 // A scenario's events in real time. Processes that share a world and a start draw the same faults on servers.
 class LiveSchedule {
  public:
+  using IsAdmitted = std::function<bool(std::uint32_t)>;
+
   // `after_key_ms` watches the encoder's record in `records`. If there is none it waits its full 4 s.
   LiveSchedule(const World& world, const RunClock& clock, std::filesystem::path records);
 
   // Sleeps until the next faults start, but not past `limit`, and returns them.
-  std::vector<Fault> wait(TrueTime limit, const Schedule::IsAdmitted& is_admitted);
+  std::vector<Fault> wait(TrueTime limit, const IsAdmitted& is_admitted);
   // No fault starts before this.
   [[nodiscard]] TrueTime calm_until() const { return schedule_.earliest_due(clock_.now()); }
 

@@ -79,7 +79,7 @@ void note_fault(const World& world, const Fault& fault, TrueTime start, RecordSt
   if (fault.direction == Direction::kIn) note.direction = FaultDirection::kIn;
   for (const Party peer : fault.peers.listed) {
     if (peer.is_server()) {
-      note.peer_servers.push_back(peer == Party::encoder() ? kRoot : RelayId{peer.index});
+      note.peer_servers.push_back(peer.is_encoder() ? kRoot : RelayId{peer.index});
     } else {
       note.peer_viewers.push_back(peer.index);
     }

@@ -47,15 +47,22 @@ std::vector<Party> relays_of(RelaySpan span) {
   return relays;
 }
 
+// Of equals, the one with the lowest id.
+Party hub_of(const World& world, const Onlooker& onlooker) {
+  const auto work = [&](const RelayPlan& relay) { return onlooker.work_of(relay.id); };
+  return Party::relay(std::ranges::max(world.relays(), {}, work).id);
+}
+
 // Everyone whom `spec` can name, before any picking.
-std::vector<Party> candidates(const World& world, const TargetSpec& spec) {
+std::vector<Party> candidates(const World& world, const TargetSpec& spec, const Onlooker& onlooker) {
   std::vector<Party> all;
   if (spec.kind == Kind::kSite) return relays_of(world.scenario().sites[spec.site].relays);
   if (spec.kind == Kind::kPickedRelays) return relays_of(spec.relays);
-  if (spec.kind == Kind::kEncoder || spec.kind == Kind::kOtherServers) all.push_back(Party::encoder());
-  if (spec.kind == Kind::kOtherServers) {
-    for (const RelayPlan& relay : world.relays()) all.push_back(Party::relay(relay.id));
-  }
+  if (spec.kind == Kind::kOtherServers) return world.servers();
+  if (spec.kind == Kind::kHub) return {hub_of(world, onlooker)};
+  const bool has_standby = world.encoder_count() == 2;
+  if (spec.kind == Kind::kEncoder) return {Party::encoder(has_standby ? onlooker.newest_maker() : 0)};
+  if (spec.kind == Kind::kStandby && has_standby) return {Party::encoder(1 - onlooker.newest_maker())};
   for (const std::uint32_t id : spec.relay_ids) all.push_back(Party::relay(RelayId{id}));
   if (spec.kind == Kind::kViewers) {
     for (const ViewerPlan& viewer : world.viewers()) {
@@ -119,24 +126,24 @@ void Schedule::on_key_frame(TrueTime made_at) {
   }
 }
 
-std::vector<Fault> Schedule::take_due(TrueTime now, const IsAdmitted& is_admitted) {
+std::vector<Fault> Schedule::take_due(TrueTime now, const Onlooker& onlooker) {
   std::vector<Fault> faults;
   for (auto position = std::ssize(pending_) - 1; position >= 0; --position) {
     const auto each = pending_.begin() + position;
     if (each->at > now) break;
     if (each->due > now) continue;
-    fire(*each, now, is_admitted, faults);
+    fire(*each, now, onlooker, faults);
     pending_.erase(each);
   }
   return faults;
 }
 
 // The targets of one occurrence. `named` is left with all that its `who` is known to mean.
-std::vector<Party> Schedule::take_turn(const Occurrence& occurrence, TrueTime now,
-                                       const IsAdmitted& is_admitted, std::set<Party>& named) {
+std::vector<Party> Schedule::take_turn(const Occurrence& occurrence, TrueTime now, const Onlooker& onlooker,
+                                       std::set<Party>& named) {
   const FaultSpec& spec = world_.scenario().events[occurrence.event];
   if (spec.turns == 1 || !spec.who.picks()) {
-    std::vector<Party> all = choose(spec.who, occurrence.random.fork(kWho), now, is_admitted, {});
+    std::vector<Party> all = choose(spec.who, occurrence.random.fork(kWho), now, onlooker, {});
     named.insert(all.begin(), all.end());
     return spec.turns == 1 ? all : std::vector{all[occurrence.turn]};
   }
@@ -146,25 +153,25 @@ std::vector<Party> Schedule::take_turn(const Occurrence& occurrence, TrueTime no
   TargetSpec one = spec.who;
   one.pick = 1;
   std::set<Party>& picked = picked_in_turn_[{occurrence.event, occurrence.round}];
-  std::vector<Party> chosen = choose(one, of_round, now, is_admitted, picked);
+  std::vector<Party> chosen = choose(one, of_round, now, onlooker, picked);
   picked.insert(chosen.begin(), chosen.end());
   if (spec.peer) named = picked;
   return chosen;
 }
 
-void Schedule::fire(const Occurrence& occurrence, TrueTime now, const IsAdmitted& is_admitted,
+void Schedule::fire(const Occurrence& occurrence, TrueTime now, const Onlooker& onlooker,
                     std::vector<Fault>& out) {
   const FaultSpec& spec = world_.scenario().events[occurrence.event];
   std::set<Party> named;
-  const std::vector<Party> targets = take_turn(occurrence, now, is_admitted, named);
+  const std::vector<Party> targets = take_turn(occurrence, now, onlooker, named);
   Peers peers;
   if (spec.peer) {
     peers.all_viewers = spec.peer->kind == Kind::kItsViewers;
-    for (const Party peer : choose(*spec.peer, occurrence.random.fork(kPeer), now, is_admitted, named)) {
+    for (const Party peer : choose(*spec.peer, occurrence.random.fork(kPeer), now, onlooker, named)) {
       if (spec.peer->kind == Kind::kOtherServers && named.contains(peer)) continue;
       std::ranges::copy(members(peer), std::back_inserter(peers.listed));
     }
-    if (spec.peer->kind == Kind::kControl) return;
+    if (!peers.all_viewers && peers.listed.empty()) return;
   }
   for (const Party target : targets) {
     Fault fault = draw_fault(spec, now, occurrence.random.fork(kNumbers).fork(label_of(target)));
@@ -180,10 +187,10 @@ void Schedule::fire(const Occurrence& occurrence, TrueTime now, const IsAdmitted
 
 // Sorted. Each candidate's rank is drawn by itself, so who else is eligible does not change it.
 std::vector<Party> Schedule::choose(const TargetSpec& spec, Random random, TrueTime now,
-                                    const IsAdmitted& is_admitted, const std::set<Party>& passed_over) const {
-  std::vector<Party> chosen = candidates(world_, spec);
+                                    const Onlooker& onlooker, const std::set<Party>& passed_over) const {
+  std::vector<Party> chosen = candidates(world_, spec, onlooker);
   if (spec.picks()) {
-    const auto admitted = [&](Party party) { return party.is_server() || is_admitted(party.index); };
+    const auto admitted = [&](Party party) { return party.is_server() || onlooker.is_admitted(party.index); };
     const auto busy = [&](Party party) {
       const auto found = busy_until_.find(party);
       return found != busy_until_.end() && now < found->second + kRestAfterEvent;

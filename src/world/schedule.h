@@ -1,20 +1,17 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 #include <vector>
 
 #include "world/fault.h"
+#include "world/onlooker.h"
 
 namespace holdfast {
 
 // Turns a scenario's events into faults as the run goes on.
 class Schedule {
  public:
-  // Whether the viewer with that index holds a seat now.
-  using IsAdmitted = std::function<bool(std::uint32_t)>;
-
   explicit Schedule(const World& world);
 
   // When take_due() next has work, if no key frame comes first; kForever if never.
@@ -23,7 +20,7 @@ class Schedule {
   [[nodiscard]] TrueTime earliest_due(TrueTime now) const;
   void on_key_frame(TrueTime made_at);
   // The faults that start at `now`. The driver gives each to its target's link, and does the rest itself.
-  std::vector<Fault> take_due(TrueTime now, const IsAdmitted& is_admitted);
+  std::vector<Fault> take_due(TrueTime now, const Onlooker& onlooker);
 
  private:
   struct Occurrence {
@@ -38,12 +35,10 @@ class Schedule {
 
   void plan(std::uint32_t event, std::uint32_t turn, Random draws);
   [[nodiscard]] std::vector<Party> take_turn(const Occurrence& occurrence, TrueTime now,
-                                             const IsAdmitted& is_admitted, std::set<Party>& named);
-  void fire(const Occurrence& occurrence, TrueTime now, const IsAdmitted& is_admitted,
-            std::vector<Fault>& out);
+                                             const Onlooker& onlooker, std::set<Party>& named);
+  void fire(const Occurrence& occurrence, TrueTime now, const Onlooker& onlooker, std::vector<Fault>& out);
   [[nodiscard]] std::vector<Party> choose(const TargetSpec& spec, Random random, TrueTime now,
-                                          const IsAdmitted& is_admitted,
-                                          const std::set<Party>& passed_over) const;
+                                          const Onlooker& onlooker, const std::set<Party>& passed_over) const;
   [[nodiscard]] std::vector<Party> members(Party target) const;
 
   const World& world_;

@@ -8,13 +8,13 @@ constexpr Duration kServerQueue = 50ms;
 enum Label : std::uint8_t { kOut, kIn, kCore, kFaults };
 
 LossSpec own_loss(const World& world, Party server) {
-  return server == Party::encoder() ? world.scenario().encoder_link.loss : LossSpec{};
+  return server.is_encoder() ? world.scenario().encoder_link.loss : LossSpec{};
 }
 
 double own_mbps(const World& world, Party server) {
   Random draws = world.random(World::Stream::kLink, server);
-  return server == Party::encoder() ? world.scenario().encoder_link.mbps.draw(draws)
-                                    : world.relay(RelayId{server.index}).egress_mbps;
+  return server.is_encoder() ? world.scenario().encoder_link.mbps.draw(draws)
+                             : world.relay(RelayId{server.index}).egress_mbps;
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ Arrivals ServerLink::send(TrueTime now, PacketShape packet, Party to) {
 
 Arrivals ServerLink::receive(TrueTime now, PacketShape packet, Party from) {
   std::optional<TrueTime> arrives = now;
-  if (self_ == Party::encoder()) {
+  if (self_.is_encoder()) {
     arrives = in_.pass(now, packet.wire_bytes, mbps_);
     if (!arrives || in_loss_.loses(*arrives)) return {};
   }

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "fleet/voters.h"
+
 namespace holdfast {
 namespace {
 
@@ -39,9 +41,28 @@ std::uint64_t World::node_seed(Party party, std::uint32_t life) const {
   return random(Stream::kNode, party).fork(life).next();
 }
 
+std::vector<Party> World::servers() const {
+  std::vector<Party> all;
+  all.reserve(encoder_count() + relays_.size());
+  for (std::uint32_t encoder = 0; encoder < encoder_count(); ++encoder)
+    all.push_back(Party::encoder(encoder));
+  for (const RelayPlan& relay : relays_) all.push_back(Party::relay(relay.id));
+  return all;
+}
+
+std::vector<RelayId> World::voters() const {
+  std::map<RelayId, std::string> site_of_relay;
+  for (const RelayPlan& relay : relays_) site_of_relay[relay.id] = scenario_.sites[relay.site].name;
+  return choose_voters(site_of_relay);
+}
+
 void World::plan_servers() {
   Random draws = random(Stream::kPlan);
-  encoder_rtt_ = from_milliseconds(scenario_.encoder_link.rtt_ms.draw(draws));
+  for (std::uint32_t encoder = 0; encoder < encoder_count(); ++encoder) {
+    Random own = random(Stream::kPlan, Party::encoder(encoder));
+    encoder_rtts_.push_back(
+        from_milliseconds(scenario_.encoder_link.rtt_ms.draw(encoder == 0 ? draws : own)));
+  }
   for (const SiteSpec& spec : scenario_.sites) {
     for (std::uint32_t id = spec.relays.first; id <= spec.relays.last; ++id) {
       relays_.push_back(
@@ -169,8 +190,8 @@ bool World::inside_one_site(Party server, Party other_server) const {
 }
 
 SitePlan World::way_to_core(Party server) const {
-  return server.role == Party::Role::kEncoder ? SitePlan{encoder_rtt_, 0}
-                                              : sites_[relay(RelayId{server.index}).site];
+  return server.is_encoder() ? SitePlan{encoder_rtt(server.index), 0}
+                             : sites_[relay(RelayId{server.index}).site];
 }
 
 }  // namespace holdfast

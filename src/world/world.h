@@ -21,12 +21,14 @@ constexpr Duration from_milliseconds(double milliseconds) {
 struct Party {
   enum class Role : std::uint8_t { kEncoder, kRelay, kViewer, kGroup };
   Role role{};
-  std::uint32_t index = 0;  // a relay's id, or an index into World::viewers() or World::groups()
+  std::uint32_t index =
+      0;  // an encoder's 0 or 1, a relay's id, or a place in World::viewers() or World::groups()
 
-  static constexpr Party encoder() { return {Role::kEncoder, 0}; }
+  static constexpr Party encoder(std::uint32_t index = 0) { return {Role::kEncoder, index}; }
   static constexpr Party relay(RelayId id) { return {Role::kRelay, raw(id)}; }
   static constexpr Party viewer(std::uint32_t index) { return {Role::kViewer, index}; }
-  [[nodiscard]] constexpr bool is_server() const { return role == Role::kEncoder || role == Role::kRelay; }
+  [[nodiscard]] constexpr bool is_encoder() const { return role == Role::kEncoder; }
+  [[nodiscard]] constexpr bool is_server() const { return is_encoder() || role == Role::kRelay; }
   friend auto operator<=>(const Party&, const Party&) = default;
 };
 
@@ -95,7 +97,12 @@ class World {
   [[nodiscard]] const Scenario& scenario() const { return scenario_; }
   [[nodiscard]] std::uint64_t seed() const { return seed_; }
   [[nodiscard]] TrueTime end() const { return from_seconds(scenario_.duration_s); }
-  [[nodiscard]] Duration encoder_rtt() const { return encoder_rtt_; }
+  [[nodiscard]] std::uint32_t encoder_count() const { return scenario_.encoders; }
+  [[nodiscard]] Duration encoder_rtt(std::uint32_t encoder = 0) const { return encoder_rtts_.at(encoder); }
+  // The encoders, then the relays.
+  [[nodiscard]] std::vector<Party> servers() const;
+  // What an operator's config would tell both encoders.
+  [[nodiscard]] std::vector<RelayId> voters() const;
   [[nodiscard]] const std::vector<SitePlan>& sites() const { return sites_; }
   [[nodiscard]] const std::vector<RelayPlan>& relays() const { return relays_; }  // by rising id
   [[nodiscard]] const std::vector<ViewerPlan>& viewers() const { return viewers_; }
@@ -126,7 +133,7 @@ class World {
 
   Scenario scenario_;
   std::uint64_t seed_;
-  Duration encoder_rtt_{};
+  std::vector<Duration> encoder_rtts_;
   std::vector<SitePlan> sites_;
   std::vector<RelayPlan> relays_;
   std::vector<std::uint32_t> positions_;

@@ -15,9 +15,15 @@ World with_event(const std::string& fields) {
   return {small_scenario(R"({"events": [{)" + fields + "}]}"), 1};
 }
 
-bool everyone(std::uint32_t /*viewer*/) {
-  return true;
-}
+struct Scene final : Onlooker {
+  [[nodiscard]] bool is_admitted(std::uint32_t viewer) const override { return viewer < admitted; }
+  [[nodiscard]] std::uint32_t newest_maker() const override { return maker; }
+  [[nodiscard]] RelayWork work_of(RelayId relay) const override { return work.at(raw(relay)); }
+
+  std::uint32_t admitted = 1000;
+  std::uint32_t maker = 0;
+  std::array<RelayWork, 4> work{};
+};
 
 TEST(World, HomesFollowZipfAndLeaversHaveJoined) {
   const World world(
@@ -58,11 +64,12 @@ TEST(Schedule, PicksOnlyTheAdmittedWhoHaveRested) {
   const World world = with_event(R"("at_s": 5, "kind": "stall", "who": {"cohort": "class", "pick": 3},
       "for_s": [0.5, 0.9], "repeat": {"every_s": 1, "until_s": 9})");
   Schedule schedule(world);
+  Scene scene;
+  scene.admitted = 7;
   std::vector<std::size_t> counts;
   std::set<TrueTime> ends;
   while (schedule.next_due() != kForever) {
-    const auto faults =
-        schedule.take_due(schedule.next_due(), [](std::uint32_t viewer) { return viewer < 7; });
+    const auto faults = schedule.take_due(schedule.next_due(), scene);
     counts.push_back(faults.size());
     for (const Fault& fault : faults) {
       EXPECT_LT(fault.target.index, 7);
@@ -83,13 +90,13 @@ TEST(Schedule, WaitsForTheNextKeyFrameFourSecondsAtMost) {
   schedule.on_key_frame(6s);
   schedule.on_key_frame(6020ms);
   EXPECT_EQ(schedule.next_due(), 6030ms);
-  EXPECT_EQ(schedule.take_due(6030ms, everyone).at(0).until, kForever);
+  EXPECT_EQ(schedule.take_due(6030ms, Scene()).at(0).until, kForever);
 }
 
 TEST(Schedule, OtherServersAreThoseOutsideTheWholeTarget) {
   const World world = with_event(R"("at_s": 1, "kind": "partition", "who": {"site": "away"}, "for_s": 1,
       "peer": {"role": "other_servers"}, "direction": "both", "effect": "drop")");
-  const auto faults = Schedule(world).take_due(1s, everyone);
+  const auto faults = Schedule(world).take_due(1s, Scene());
   ASSERT_EQ(faults.size(), 2);
   EXPECT_THAT(faults[1].peers.listed,
               ElementsAre(Party::encoder(), Party::relay(RelayId{0}), Party::relay(RelayId{1})));
@@ -99,7 +106,7 @@ std::vector<Fault> all_faults(const World& world) {
   Schedule schedule(world);
   std::vector<Fault> faults;
   while (schedule.next_due() < kForever) {
-    std::ranges::copy(schedule.take_due(schedule.next_due(), everyone), std::back_inserter(faults));
+    std::ranges::copy(schedule.take_due(schedule.next_due(), Scene()), std::back_inserter(faults));
   }
   return faults;
 }
@@ -137,7 +144,45 @@ TEST(Schedule, NobodyIsPickedAsItsOwnPeer) {
 
 TEST(Schedule, ThereAreNoControlServers) {
   const World world = with_event(R"("at_s": 1, "kind": "pause", "who": {"role": "control"}, "for_s": 1)");
-  EXPECT_THAT(Schedule(world).take_due(1s, everyone), testing::IsEmpty());
+  EXPECT_THAT(Schedule(world).take_due(1s, Scene()), testing::IsEmpty());
+}
+
+TEST(Schedule, TheEncoderAndTheStandbyAreFoundWhenTheEventFires) {
+  const World world(small_scenario(R"({"encoders": 2, "events": [{"at_s": 1, "kind": "partition", "for_s": 1,
+      "who": {"role": "encoder"}, "peer": {"role": "standby"}, "effect": "drop",
+      "repeat": {"every_s": 1, "until_s": 2}}]})"),
+                    1);
+  Schedule schedule(world);
+  Scene scene;
+  for (scene.maker = 0; scene.maker < 2; ++scene.maker) {
+    const Fault fault = schedule.take_due(schedule.next_due(), scene).at(0);
+    EXPECT_EQ(fault.target, Party::encoder(scene.maker));
+    EXPECT_THAT(fault.peers.listed, ElementsAre(Party::encoder(1 - scene.maker)));
+  }
+}
+
+TEST(Schedule, EventsThatNameAMissingStandbyAreSkipped) {
+  EXPECT_THAT(all_faults(with_event(R"("at_s": 1, "kind": "pause", "who": {"role": "standby"}, "for_s": 1)")),
+              testing::IsEmpty());
+  EXPECT_THAT(all_faults(with_event(R"("at_s": 1, "kind": "partition", "who": {"role": "encoder"}, "for_s": 1,
+      "peer": {"role": "standby"}, "effect": "drop")")),
+              testing::IsEmpty());
+}
+
+TEST(Schedule, TheHubFeedsTheMostRelaysOrElseIsTheFullest) {
+  const World world = with_event(R"("at_s": 1, "kind": "pause", "who": {"role": "hub"}, "for_s": 1)");
+  Scene scene;
+  scene.work = {{{0, 5}, {0, 9}, {0, 2}, {0, 9}}};
+  EXPECT_EQ(Schedule(world).take_due(1s, scene).at(0).target, Party::relay(RelayId{1}));
+  scene.work[2].relays = 1;
+  EXPECT_EQ(Schedule(world).take_due(1s, scene).at(0).target, Party::relay(RelayId{2}));
+}
+
+TEST(World, EachEncoderHasItsOwnLink) {
+  const World world(small_scenario(R"({"encoders": 2, "encoder_link": {"rtt_ms": [10, 90]}})"), 1);
+  EXPECT_NE(world.encoder_rtt(0), world.encoder_rtt(1));
+  EXPECT_EQ(world.propagation(Party::encoder(0), Party::encoder(1)),
+            (world.encoder_rtt(0) + world.encoder_rtt(1)) / 2);
 }
 
 TEST(OwnClock, DriftsAndItsTimersDriftWithIt) {

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace holdfast {
+
+// Whom a relay feeds. One that is dead or paused feeds nobody.
+struct RelayWork {
+  std::uint32_t relays = 0;
+  std::uint32_t viewers = 0;
+
+  friend auto operator<=>(const RelayWork&, const RelayWork&) = default;
+};
+
+// What a driver sees of the running system, so that an event can find its targets when it fires.
+class Onlooker {
+ public:
+  virtual ~Onlooker() = default;
+
+  // Whether the viewer with that index holds a seat now.
+  [[nodiscard]] virtual bool is_admitted(std::uint32_t viewer) const = 0;
+  // The encoder that made the newest frame, or 0 if none has been made.
+  [[nodiscard]] virtual std::uint32_t newest_maker() const = 0;
+  [[nodiscard]] virtual RelayWork work_of(RelayId relay) const = 0;
+};
+
+}  // namespace holdfast
