@@ -12,7 +12,9 @@ ServerStation::ServerStation(const Setting& setting, Party self)
 
 // Logs are opened between windows, so that their order does not depend on threads.
 void ServerStation::open_log() {
-  const LogOwner owner = {self_.is_encoder() ? NodeRole::kEncoder : NodeRole::kRelay, RelayId{self_.index}};
+  const LogOwner owner = self_.is_encoder()
+                             ? LogOwner{.role = NodeRole::kEncoder, .encoder = self_.index}
+                             : LogOwner{.role = NodeRole::kRelay, .relay = RelayId{self_.index}};
   log_ = setting_.store.open_log(owner, stamp_);
 }
 

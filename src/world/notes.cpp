@@ -16,12 +16,15 @@ static_assert(kNotedKinds.size() == raw(Disruption::kClock) + 1);
 
 void note_run(const World& world, TrueTime start, RecordStore& store) {
   const ChecksSpec& checks = world.scenario().checks;
-  RunStartNote run{.scenario = world.scenario().name,
-                   .seed = world.seed(),
-                   .at = start,
-                   .encoder_round_trip = world.encoder_rtt(),
-                   .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired,
-                   .refusals_optional = checks.refusals == ChecksSpec::Refusals::kUnstated};
+  RunStartNote run{
+      .scenario = world.scenario().name,
+      .seed = world.seed(),
+      .at = start,
+      .encoder_round_trip = std::min(world.encoder_rtt(0), world.encoder_rtt(world.encoder_count() - 1)),
+      .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired,
+      .refusals_optional = checks.refusals == ChecksSpec::Refusals::kUnstated};
+  run.masked = checks.masked;
+  run.encoders = world.encoder_count();
   for (const auto& span : checks.key_free) {
     run.key_free.push_back({start + from_seconds(span.from_s), start + from_seconds(span.to_s)});
   }
@@ -44,7 +47,8 @@ void note_viewer(const World& world, const ViewerPlan& plan, TrueTime start, Rec
                         .round_trip = plan.rtt,
                         .downlink_mbps = mbps,
                         .joins = start + plan.join_at,
-                        .leaves = shifted(plan.leave_at, start)});
+                        .leaves = shifted(plan.leave_at, start),
+                        .retry = plan.retry_max});
   for (const BreakPlan& each : plan.breaks) {
     for (TrueTime from = each.first; from < std::min(world.end(), plan.leave_at); from += each.every) {
       if (from + each.length <= plan.join_at) continue;
@@ -78,7 +82,9 @@ void note_fault(const World& world, const Fault& fault, TrueTime start, RecordSt
   if (fault.direction == Direction::kOut) note.direction = FaultDirection::kOut;
   if (fault.direction == Direction::kIn) note.direction = FaultDirection::kIn;
   for (const Party peer : fault.peers.listed) {
-    if (peer.is_server()) {
+    if (peer.is_encoder() && world.encoder_count() > 1) {
+      note.peer_encoders.push_back(peer.index);
+    } else if (peer.is_server()) {
       note.peer_servers.push_back(peer.is_encoder() ? kRoot : RelayId{peer.index});
     } else {
       note.peer_viewers.push_back(peer.index);
