@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "access/doorman.h"
+#include "admin/roll_call.h"
 #include "encoder/encoder.h"
 #include "http/message.h"
 #include "relay/relay.h"
@@ -31,6 +32,8 @@ struct DemoControl {
 // Hooks are called on other threads, from the making of the handler until its end.
 struct EncoderHooks {
   std::function<EncoderStatus()> status;
+  std::function<RollNews()> news;
+  std::vector<ListedRelay> relays;
   std::function<std::vector<Figure>()> figures;  // optional
   std::vector<DemoControl> controls;
 };

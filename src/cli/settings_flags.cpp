@@ -36,6 +36,8 @@ std::function<EncoderSettings()> add_encoder_settings(CLI::App& app) {
   });
   return [sources] {
     EncoderSettings settings = load_settings(sources()).encoder;
+    for (const RelaySettings& relay : load_listed_relays(sources()))
+      settings.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
     require_fit(settings);
     return settings;
   };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/clock.h"
 #include "server/log.h"
 #include "server/open_source.h"
 
@@ -28,14 +29,18 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, EncoderExtras extr
               }),
       fleet_(basics_.loop(), resolve_setting("listen", settings.listen), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
-               encoder_.on_server_message(basics_.clock().now(), from, message);
+               if (!roll_.on_datagram(monotonic_now(), message))
+                 encoder_.on_server_message(basics_.clock().now(), from, message);
              }),
       source_(open_source(settings, basics_.loop())),
       encoder_(basics_.clock().now(),
                {.seed = draw_seed(), .stream = settings.server.stream, .max_mbps = settings.max_mbps},
                *source_, fleet_, basics_.recorder()),
+      roll_(monotonic_now(), draw_seed(), fleet_),
       admin_(settings.server,
              encoder_admin(settings.server, {.status = [this] { return published_.get().status; },
+                                             .news = [this] { return roll_.take_news(); },
+                                             .relays = settings.relays,
                                              .figures =
                                                  [this] {
                                                    return std::vector{refused_datagrams_figure(
@@ -65,6 +70,7 @@ void EncoderServer::keep_house(Instant now) {
   EncoderStatus status = encoder_.status(now);
   log_difference("relay joined", status, before);
   log_difference("relay left", before, status);
+  roll_.on_turn(monotonic_now(), status, peer_);
   published_.publish({std::move(status), fleet_.refused_datagrams()});
 }
 

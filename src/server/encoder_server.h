@@ -43,7 +43,9 @@ class EncoderServer {
   ServerBasics basics_;
   FleetSocket fleet_;
   std::unique_ptr<Source> source_;
+  std::optional<Address> peer_;  // the other encoder
   Encoder encoder_;
+  RollKeeper roll_;
   Snapshot<Published> published_;
   AdminListener admin_;
 };

@@ -65,6 +65,7 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
                              .egress_mbps = settings.egress_mbps},
                  static_cast<RelayHost&>(*this), basics_.recorder());
+  roll_.emplace(now, draw_seed(), id_, settings.site, contact(), fleet_, basics_.recorder());
   publish(relay_->status(now));
 }
 
@@ -202,6 +203,7 @@ void RelayServer::keep_house(Instant now) {
   measure_cpu(status);
   refresh_certificate(false);
   log_.observe(now, status, gauge_.seats());
+  roll_->on_turn(now, status, {&root_, 1});
   stop_if_drained(now, status);
   publish(std::move(status));
 }

@@ -67,6 +67,7 @@ class RelayServer final : private RelayHost {
   ViewerPorts ports_;
   HostPort advertised_;
   RelayLog log_;
+  std::optional<RollCaller> roll_;
   CpuGauge gauge_;
   Instant drain_deadline_ = kNever;
   bool terminated_ = false;

@@ -16,7 +16,7 @@
 namespace holdfast {
 
 // How often a server refreshes what its other threads read.
-inline constexpr Duration kHousekeepingPeriod = 250ms;
+inline constexpr Duration kHousekeepingPeriod = kRollTick;
 
 // Throws an error that starts with the setting's name.
 Address resolve_setting(std::string_view name, const std::string& text);

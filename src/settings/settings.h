@@ -30,6 +30,13 @@ struct AccessSettings {
   std::uint32_t visit_hours = 4;  // how long a viewer who came in on a good ticket may stay
 };
 
+// One [relays.ID] section, as far as the encoder needs it.
+struct ListedRelay {
+  std::uint32_t id = 0;
+  std::string site;
+  std::string advertise;
+};
+
 struct EncoderSettings {
   ServerSettings server;
   std::string listen = "127.0.0.1:7400";  // UDP, for relays
@@ -40,6 +47,7 @@ struct EncoderSettings {
   std::string scenario;                   // a file whose `stream` section sizes the synthetic stream
   std::optional<std::uint64_t> seed;      // of the synthetic stream
   double max_mbps = kDefaultMaxMbps;
+  std::vector<ListedRelay> relays;  // those that the fleet should have
 };
 
 struct RelaySettings {
