@@ -11,7 +11,7 @@ void EncoderStation::run(TrueTime horizon) {
 void EncoderStation::start(std::uint64_t seed, Recorder& log) {
   const World& world = setting().world;
   log_ = &log;
-  source_.emplace(world.scenario().stream, world.random(World::Stream::kContent).next(), own_now());
+  source_.emplace(world.scenario().stream, world.random(World::Stream::kContent).next(), own_now(), now());
   EncoderConfig config{.seed = seed, .max_mbps = world.scenario().max_mbps, .index = self().index};
   if (world.encoder_count() == 2) {
     config.peer = address_of(Party::encoder(1 - config.index));
