@@ -143,7 +143,7 @@ ViewerNode::Connection* ViewerNode::find(ConnectionId id) {
   return found == connections_.end() ? nullptr : found->get();
 }
 
-void ViewerNode::connect(ConnectionId id, std::string_view contact, Carrier carrier) {
+void ViewerNode::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
   connections_.push_back(
       std::make_unique<Connection>(*this, id, relay_at(contact), carrier == Carrier::kWebSocket));
 }
@@ -153,7 +153,7 @@ void ViewerNode::send(ConnectionId id, ByteView message) {
   if (Connection* connection = find(id)) connection->endpoint->send(now(), message, {});
 }
 
-void ViewerNode::close(ConnectionId id) {
+void ViewerNode::hang_up(ConnectionId id) {
   if (Connection* connection = find(id)) {
     connection->known_to_core = false;
     connection->endpoint->close(now());

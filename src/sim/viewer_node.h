@@ -30,9 +30,9 @@ class ViewerNode final : Spectator {
  private:
   class Connection;
 
-  void connect(ConnectionId id, std::string_view contact, Carrier carrier) override;
+  void dial(ConnectionId id, std::string_view contact, Carrier carrier) override;
   void send(ConnectionId id, ByteView message) override;
-  void close(ConnectionId id) override;
+  void hang_up(ConnectionId id) override;
   std::vector<std::string> contacts() override;
   void on_born(ViewerId id) override { lives_.push_back({plan_.index, id, now()}); }
   void on_vanished() override;

@@ -7,6 +7,7 @@ namespace {
 
 // A page with no seat asks the join endpoint again this often.
 constexpr Duration kRejoinPeriod = 3s;
+constexpr Duration kRefusalTime = 1ms;
 
 }  // namespace
 
@@ -48,6 +49,7 @@ void Spectator::apply(const Fault& fault) {
 void Spectator::begin_step(TrueTime now) {
   now_ = now;
   if (now >= plan_due_) follow_plan();
+  for (const ConnectionId id : std::exchange(refused_dials_, {})) on_closed(id);
   if (core_ && now >= rejoin_at_) {
     rejoin_at_ = now + kRejoinPeriod;
     if (!core_->status(clock_.read(now)).seated) {
@@ -84,6 +86,7 @@ void Spectator::begin_life() {
   ++lives_;
   on_born(config.id);
   clock_.restart(config.seed);
+  throttle_ = DialThrottle(Random(config.seed).fork(lives_));
   hidden_ = false;
   rejoin_at_ = now_ + kRejoinPeriod;
   core_.emplace(clock_.read(now_), config, *this, recorder_);
@@ -91,11 +94,23 @@ void Spectator::begin_life() {
 
 void Spectator::vanish() {
   core_.reset();
+  refused_dials_.clear();
   on_vanished();
+}
+
+void Spectator::connect(ConnectionId id, std::string_view contact, Carrier carrier) {
+  if (!throttle_.ask(now_, {id, std::string(contact), carrier})) refused_dials_.push_back(id);
+}
+
+void Spectator::close(ConnectionId id) {
+  throttle_.on_ended(now_, id);
+  std::erase(refused_dials_, id);
+  hang_up(id);
 }
 
 void Spectator::on_opened(ConnectionId connection) {
   had_input_ = true;
+  throttle_.on_opened(now_, connection);
   if (core_) core_->on_opened(clock_.read(now_), connection);
 }
 
@@ -106,6 +121,7 @@ void Spectator::on_message(ConnectionId connection, ByteView message) {
 
 void Spectator::on_closed(ConnectionId connection) {
   had_input_ = true;
+  throttle_.on_ended(now_, connection);
   if (core_) core_->on_closed(clock_.read(now_), connection);
 }
 
@@ -116,7 +132,8 @@ TrueTime Spectator::end_step() {
     if (decoder_free_at_ > now_) core_due_ = std::min(core_due_, decoder_free_at_);
     if (hidden_) core_due_ = (core_due_ + kHiddenTimerPeriod - 1us) / kHiddenTimerPeriod * kHiddenTimerPeriod;
   }
-  return std::min(core_due_, plan_due_);
+  while (const auto next = throttle_.take(now_)) dial(next->id, next->contact, next->carrier);
+  return std::min({core_due_, plan_due_, refused_dials_.empty() ? throttle_.due() : now_ + kRefusalTime});
 }
 
 std::optional<ViewerStatus> Spectator::status(TrueTime now) const {

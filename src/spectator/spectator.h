@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "spectator/dial_throttle.h"
 #include "viewer/viewer.h"
 #include "world/own_clock.h"
 
@@ -33,6 +34,10 @@ class Spectator : public ViewerHost {
   // Of the step.
   [[nodiscard]] TrueTime now() const { return now_; }
 
+  // As ViewerHost's connect() and close(), once the browser lets the handshake start. The second may name a
+  // connection that never came to that.
+  virtual void dial(ConnectionId id, std::string_view contact, Carrier carrier) = 0;
+  virtual void hang_up(ConnectionId id) = 0;
   // What the join endpoint would give it now.
   virtual std::vector<std::string> contacts() = 0;
   virtual void on_born(ViewerId id) = 0;
@@ -41,6 +46,8 @@ class Spectator : public ViewerHost {
   virtual void on_new_address() = 0;
 
  private:
+  void connect(ConnectionId id, std::string_view contact, Carrier carrier) final;
+  void close(ConnectionId id) final;
   bool decoder_ready() final { return now_ >= decoder_free_at_; }
   void decode(const DecodeOrder& order) final;
   void play(ByteView /*opus*/, Instant /*play_at*/) final {}
@@ -54,6 +61,8 @@ class Spectator : public ViewerHost {
   Recorder& recorder_;
   OwnClock clock_;
   std::optional<Viewer> core_;
+  DialThrottle throttle_{Random(0)};
+  std::vector<ConnectionId> refused_dials_;
   std::uint32_t lives_ = 0;
   TrueTime now_{};
   TrueTime born_at_;   // of its next life

@@ -66,7 +66,7 @@ void SimulatedViewer::note_bytes() const {
   outputs_.store->note(ViewerBytesNote{device_.plan.index, device_.down_bytes});
 }
 
-void SimulatedViewer::connect(ConnectionId id, std::string_view contact, Carrier carrier) {
+void SimulatedViewer::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
   if (const std::optional<Destination> destination = device_.thread.swarm.directory.find(contact)) {
     const auto open = carrier == Carrier::kWebTransport ? open_webtransport : open_websocket;
     connections_.push_back({id, open(now(), id, *destination, device_, *this)});
@@ -79,7 +79,7 @@ void SimulatedViewer::send(ConnectionId id, ByteView message) {
   if (const Open* open = find(id)) open->connection->send(now(), message);
 }
 
-void SimulatedViewer::close(ConnectionId id) {
+void SimulatedViewer::hang_up(ConnectionId id) {
   std::erase(failed_, id);
   if (Open* open = find(id)) {
     open->connection->close(now());

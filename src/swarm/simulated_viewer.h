@@ -38,9 +38,9 @@ class SimulatedViewer final : Spectator {
     TrueTime ends = kForever;  // set once the core has forgotten it
   };
 
-  void connect(ConnectionId id, std::string_view contact, Carrier carrier) override;
+  void dial(ConnectionId id, std::string_view contact, Carrier carrier) override;
   void send(ConnectionId id, ByteView message) override;
-  void close(ConnectionId id) override;
+  void hang_up(ConnectionId id) override;
   std::vector<std::string> contacts() override;
   void on_born(ViewerId id) override;
   void on_vanished() override;
