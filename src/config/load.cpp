@@ -9,6 +9,8 @@
 #include <charconv>
 #include <fstream>
 
+#include "config/dotted_keys.h"
+
 namespace holdfast {
 namespace {
 
@@ -107,6 +109,7 @@ class ConfigFile {
   }
 
   static toml::table parse(std::string_view text) try {
+    refuse_long_dotted_keys(text);
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
     throw std::invalid_argument(explain(error, text));

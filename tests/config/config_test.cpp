@@ -113,6 +113,57 @@ TEST_F(ConfigTest, RefusesAMistakeByName) {
   EXPECT_THAT(complaint([&] { load_settings({.file = folder / "none"}); }), HasSubstr("No such file"));
 }
 
+std::string repeated(const std::string& text, int times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+TEST_F(ConfigTest, RefusesDeepNestingOfEveryKind) {
+  for (const char* part : {"a.", "a . ", R"("=,#".)", R"("\"".)", R"('\'.)"}) {
+    const std::string key = repeated(part, 100'000) + "a";
+    for (const std::string& line : {key + " = 1", "[" + key + "]", "[[" + key + "]]", "b = {" + key + " = 1}",
+                                    R"(b = ["""x"""", {)" + key + " = 1}]"}) {
+      EXPECT_THAT(refusal("# the dean's\n" + line), HasSubstr("line 2: a key has more than 16 dotted parts"));
+    }
+  }
+  for (const std::string& opening :
+       {std::string("["), std::string("{a="), "[{" + repeated("a.", 15) + "a="}) {
+    EXPECT_THAT(refusal("a = " + repeated(opening, 20'000)), HasSubstr("nested"));
+  }
+  const std::string dots(100, '.');
+  EXPECT_EQ(load("encoder.input = '" + dots + "' # " + dots).encoder.input, dots);
+}
+
+// Version 0.2.0 wrote both samples: the file with `init` (its secrets were replaced, and more keys set), and
+// the links with `ticket`.
+TEST_F(ConfigTest, TheFileAndTheLinksOfVersion020StillWork) {
+  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/config/0.2.0";
+  sources.file = samples / "holdfast.toml";
+  const Settings settings = load_settings(sources);
+  EXPECT_NO_THROW(require_fit(settings.encoder));
+  EXPECT_EQ(settings.url, "https://r1.example.edu");
+  EXPECT_EQ(settings.encoder.input_passphrase, "four-random-words-here");
+  EXPECT_EQ(settings.encoder.max_mbps, 6);
+  const std::vector<RelaySettings> relays = load_listed_relays(sources);
+  ASSERT_EQ(relays.size(), 2);
+  for (const RelaySettings& relay : relays) EXPECT_NO_THROW(require_fit(relay));
+  EXPECT_EQ(relays[1].max_viewers, 500);
+  EXPECT_EQ(relays[1].site, "North");
+
+  const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
+  std::ifstream links(samples / "links.txt");
+  std::vector<std::string> holders;
+  for (std::string link; std::getline(links, link);) {
+    const auto verified = Keyring(relays[0].access).verify(link.substr(link.find('=') + 1), "lecture", start);
+    ASSERT_TRUE(verified) << link;
+    EXPECT_EQ(verified->ticket.starts, start);
+    EXPECT_EQ(verified->ticket.expires, start + 2h);
+    holders.push_back(verified->ticket.holder);
+  }
+  EXPECT_THAT(holders, ElementsAre("", "s1024", "Zoë"));
+}
+
 TEST_F(ConfigTest, RefusesABadVariableOrFlagByName) {
   sources.flags["relay.max_viewers"] = "5x";
   EXPECT_THAT(refusal(""), HasSubstr("--max-viewers: must be"));
