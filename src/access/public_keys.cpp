@@ -6,6 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "access/jwt.h"
 #include "net/gnutls_support.h"
 
 namespace holdfast {
@@ -15,14 +16,11 @@ using nlohmann::json;
 
 constexpr std::string_view kPemStart = "-----BEGIN ";
 
-std::string from_base64url(std::string text) {
-  std::ranges::replace(text, '-', '+');
-  std::ranges::replace(text, '_', '/');
-  text.resize((text.size() + 3) / 4 * 4, '=');
-  const gnutls_datum_t encoded = as_datum(text);
-  gnutls_datum_t decoded;
-  check_gnutls(gnutls_base64_decode2(&encoded, &decoded));
-  return take_datum(decoded);
+// Copying a parsed value recurses.
+bool refuse_deep_nesting(int depth, json::parse_event_t /*event*/, json& /*value*/) {
+  constexpr int kMaxDepth = 16;
+  if (depth > kMaxDepth) throw std::runtime_error("is nested too deeply to be a key set");
+  return true;
 }
 
 template <typename Import>
@@ -45,8 +43,8 @@ std::vector<PublicKey> parse_key_set(const json& set) {
   for (const json& entry : set.value("keys", json::array({set}))) {
     const bool is_rsa = entry.value("kty", "") == "RSA";
     if (entry.value("use", "sig") != "sig" || (!is_rsa && entry.value("crv", "") != "P-256")) continue;
-    const std::string first = from_base64url(entry.at(is_rsa ? "n" : "x"));
-    const std::string second = from_base64url(entry.at(is_rsa ? "e" : "y"));
+    const std::string first = from_base64url(entry.at(is_rsa ? "n" : "x").get<std::string>());
+    const std::string second = from_base64url(entry.at(is_rsa ? "e" : "y").get<std::string>());
     const gnutls_datum_t one = as_datum(first);
     const gnutls_datum_t two = as_datum(second);
     const auto import = [&](gnutls_pubkey_t key) {
@@ -87,7 +85,7 @@ std::vector<PublicKey> read_public_keys(const std::string& file) try {
   if (!stream) throw std::runtime_error(std::generic_category().message(errno));
   const std::string text(std::istreambuf_iterator<char>(stream), {});
   if (text.find('\0') != std::string::npos) throw std::runtime_error("is not UTF-8 text; save it as UTF-8");
-  if (const json set = json::parse(text, nullptr, /*allow_exceptions=*/false); set.is_object()) {
+  if (const json set = json::parse(text, refuse_deep_nesting, /*allow_exceptions=*/false); set.is_object()) {
     return parse_key_set(set);
   }
   if (text.find(kPemStart) == std::string::npos)

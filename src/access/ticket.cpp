@@ -1,20 +1,16 @@
 #include "access/ticket.h"
 
-#include <jwt.h>
-
 #include <algorithm>
 #include <array>
-#include <memory>
-#include <nlohmann/json.hpp>
+#include <cmath>
 
-#include "base/invariant.h"
+#include "access/jwt.h"
 
 namespace holdfast {
 namespace {
 
 using nlohmann::json;
 using std::chrono::sys_seconds;
-using Jwt = std::unique_ptr<jwt_t, decltype([](jwt_t* jwt) { jwt_free(jwt); })>;
 
 constexpr std::chrono::seconds kClockLeeway{30};
 
@@ -26,7 +22,8 @@ struct FaultText {
 constexpr std::array<FaultText, kTicketFaultCount> kFaultTexts{{
     {"none", "You may watch."},
     {"missing", "This lecture needs a ticket. Open it from your course link."},
-    {"malformed", "This link is damaged or cut short. Copy all of it again."},
+    {"malformed",
+     "This link is damaged or cut short. Please copy the link again, whole and with nothing after it."},
     {"forged", "This link is not signed by a key that this lecture accepts. Ask for a new one."},
     {"expired", "This link has expired. Ask for a new one."},
     {"not_yet_valid", "This link does not work yet. Come back when the lecture starts."},
@@ -35,39 +32,25 @@ constexpr std::array<FaultText, kTicketFaultCount> kFaultTexts{{
     {"too_many_connections", "This ticket is open on too many devices. Close one, and try again."},
 }};
 
-const unsigned char* key_bytes(std::string_view key) {
-  return reinterpret_cast<const unsigned char*>(key.data());
-}
-
-std::string take_text(char* text) {
-  invariant(text != nullptr, "libjwt has memory");
-  const std::unique_ptr<char, decltype(&std::free)> owner(text, &std::free);
-  return text;
-}
-
-// With an empty key it only parses.
-Jwt decode(const std::string& text, std::string_view key = {}) {
-  jwt_t* jwt = nullptr;
-  const int error = jwt_decode(&jwt, text.c_str(), key_bytes(key), static_cast<int>(key.size()));
-  return Jwt(error == 0 ? jwt : nullptr);
-}
-
-bool is_signed_by(const std::string& text, const std::string& key) {
-  const Jwt jwt = decode(text, key);
-  return jwt && jwt_get_alg(jwt.get()) != JWT_ALG_NONE;
-}
-
-const std::string* find_signer(const std::string& text, const std::vector<std::string>& keys) {
+const std::string* find_signer(const Jwt& jwt, const std::vector<std::string>& keys) {
   const auto signer =
-      std::ranges::find_if(keys, [&](const std::string& key) { return is_signed_by(text, key); });
+      std::ranges::find_if(keys, [&](const std::string& key) { return jwt.is_signed_by_secret(key); });
   return signer == keys.end() ? nullptr : &*signer;
 }
 
 // Each try stalls the relay's thread, so a token that names a known key gets that one alone.
-bool has_public_signer(const std::string& text, const char* id, const std::vector<PublicKey>& keys) {
-  const bool is_named = id != nullptr && std::ranges::count(keys, std::string_view(id), &PublicKey::id) > 0;
-  return std::ranges::any_of(
-      keys, [&](const PublicKey& key) { return (!is_named || key.id == id) && is_signed_by(text, key.pem); });
+bool has_public_signer(const Jwt& jwt, const std::vector<PublicKey>& keys) {
+  const std::string& id = jwt.key_id();
+  const bool is_named = !id.empty() && std::ranges::count(keys, id, &PublicKey::id) > 0;
+  return std::ranges::any_of(keys, [&](const PublicKey& key) {
+    return (!is_named || key.id == id) && jwt.is_signed_by_public_key(key.pem);
+  });
+}
+
+// The standard wants text, but some platforms give a user's number.
+std::string holder_of(const json& claims) {
+  const json subject = claims.value("sub", json(""));
+  return subject.is_number() ? subject.dump() : subject.get<std::string>();
 }
 
 sys_seconds to_time(const json& seconds) {
@@ -109,14 +92,7 @@ std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
   if (!ticket.holder.empty()) claims["sub"] = ticket.holder;
   if (ticket.starts != sys_seconds{}) claims["nbf"] = ticket.starts.time_since_epoch().count();
   if (ticket.is_pass) claims["pass"] = true;
-  jwt_t* made = nullptr;
-  invariant(jwt_new(&made) == 0, "libjwt has memory");
-  const Jwt jwt(made);
-  invariant(
-      jwt_add_grants_json(made, claims.dump().c_str()) == 0 &&
-          jwt_set_alg(made, JWT_ALG_HS256, key_bytes(signing_key), static_cast<int>(signing_key.size())) == 0,
-      "a ticket can be signed");
-  return take_text(jwt_encode_str(made));
+  return Jwt::sign(claims, signing_key);
 }
 
 Keyring::Keyring(AccessSettings settings) : settings_(std::move(settings)) {
@@ -129,27 +105,22 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
                                                           sys_seconds now) const try {
   if (text.empty()) return tl::unexpected(TicketFault::kMissing);
   if (text.size() > kMaxTicketBytes) return tl::unexpected(TicketFault::kMalformed);
-  const std::string token(text);
-  const Jwt jwt = decode(token);
+  const std::optional<Jwt> jwt = Jwt::parse(text);
   if (!jwt) return tl::unexpected(TicketFault::kMalformed);
 
-  // A public key is no secret, so it must never be tried as an HMAC key.
-  const char* algorithm = jwt_get_header(jwt.get(), "alg");
-  const jwt_alg_t kind = algorithm != nullptr ? jwt_str_alg(algorithm) : JWT_ALG_NONE;
-  const bool is_hmac = kind == JWT_ALG_HS256 || kind == JWT_ALG_HS384 || kind == JWT_ALG_HS512;
-  const std::string* own_key = is_hmac ? find_signer(token, settings_.signing_keys) : nullptr;
-  const bool is_signed = is_hmac
-                             ? own_key != nullptr || find_signer(token, settings_.platform_secrets) != nullptr
-                             : has_public_signer(token, jwt_get_header(jwt.get(), "kid"), public_keys_);
-  if (!is_signed) return tl::unexpected(TicketFault::kForged);
+  const std::string* own_key = find_signer(*jwt, settings_.signing_keys);
+  if (own_key == nullptr && find_signer(*jwt, settings_.platform_secrets) == nullptr &&
+      !has_public_signer(*jwt, public_keys_)) {
+    return tl::unexpected(jwt->looks_whole() ? TicketFault::kForged : TicketFault::kMalformed);
+  }
 
-  const json claims = json::parse(take_text(jwt_get_grants_json(jwt.get(), nullptr)));
+  const json& claims = jwt->claims();
   if (own_key == nullptr && !is_for_this_fleet(claims, settings_)) {
     return tl::unexpected(TicketFault::kWrongAudience);
   }
   // A platform's audience names the fleet, so its tokens may leave the stream out.
   Ticket ticket{.stream = claims.value("stream", std::string(own_key == nullptr ? stream : "")),
-                .holder = claims.value("sub", ""),
+                .holder = holder_of(claims),
                 .starts = to_time(claims.value("nbf", json(0))),
                 .expires = to_time(claims.at("exp")),
                 .is_pass = own_key != nullptr && claims.value("pass", false)};

@@ -90,15 +90,23 @@ TEST_F(DoormanTest, RefusesForgeries) {
   EXPECT_EQ(judge(platform::sign_hmac(claims, key)), kNone);
   EXPECT_EQ(judge(platform::sign_hmac(claims, make_secret())), kForged);
   EXPECT_EQ(judge(platform::signed_part("HS256", claims) + real.substr(real.rfind('.'))), kForged);
-  EXPECT_EQ(judge(platform::signed_part("HS256", claims) + '.'), kForged);
+  EXPECT_EQ(judge(platform::signed_part("HS256", claims) + '.'), kMalformed);
   EXPECT_EQ(judge(platform::signed_part("none", claims) + '.'), kForged);
 }
 
-TEST_F(DoormanTest, RefusesEveryShortenedLink) {
-  const std::string real = link();
-  for (std::size_t size = 1; size < real.size(); ++size) {
-    EXPECT_THAT(judge(real.substr(0, size)), testing::AnyOf(kMalformed, kForged)) << size;
+TEST_F(DoormanTest, AsksToCopyAgainALinkThatWasCutShortOrAddedTo) {
+  const platform::KeyPair rsa(true);
+  const platform::KeyPair curve(false);
+  trust(rsa.pem() + curve.pem(), ".pem");
+  for (const std::string& real : {link(), rsa.sign(claims), curve.sign(claims)}) {
+    ASSERT_EQ(judge(real), kNone);
+    for (std::size_t size = 1; size < real.size(); ++size) {
+      EXPECT_EQ(judge(real.substr(0, size)), kMalformed) << size;
+    }
+    for (const char* tail : {".", ",", ").", ">", "Regards", "%20"})
+      EXPECT_EQ(judge(real + tail), kMalformed);
   }
+  EXPECT_THAT(explain(kMalformed), testing::HasSubstr("copy the link again"));
   EXPECT_EQ(judge(link(std::string(kMaxTicketBytes, 'x'))), kMalformed);
 }
 
@@ -179,6 +187,33 @@ TEST_F(DoormanTest, TrustsAPemKeyForSignaturesOnly) {
   }
 }
 
+TEST_F(DoormanTest, TakesEveryRsaAlgorithmFromTheRightKeyOnly) {
+  const platform::KeyPair pair(/*is_rsa=*/true);
+  const platform::KeyPair other(/*is_rsa=*/true);
+  trust(json{{"keys", {platform::KeyPair(false).jwk(), pair.jwk()}}}.dump(), ".json");
+  for (const char* algorithm : {"RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}) {
+    EXPECT_EQ(judge(pair.sign(claims, {{"alg", algorithm}})), kNone) << algorithm;
+    EXPECT_EQ(judge(other.sign(claims, {{"alg", algorithm}})), kForged) << algorithm;
+  }
+}
+
+TEST_F(DoormanTest, TakesAnAccessTokenButNoOtherKindThatThePlatformSigns) {
+  const platform::KeyPair pair(/*is_rsa=*/false);
+  trust(pair.pem(), ".pem");
+  for (const json& type : {json("at+jwt"), json("application/at+JWT"), json("jwt"), json(nullptr)}) {
+    EXPECT_EQ(judge(pair.sign(claims, {{"typ", type}})), kNone) << type;
+  }
+  EXPECT_EQ(judge(pair.sign(claims, {{"typ", "logout+jwt"}})), kMalformed);
+  EXPECT_EQ(judge(pair.sign(claims, {{"crit", json::array({"b64"})}})), kMalformed);
+}
+
+TEST_F(DoormanTest, AUsersNumberNamesAHolder) {
+  settings.access.platform_secrets = {make_secret()};
+  claims["sub"] = 1024;
+  const std::string token = platform::sign_hmac(claims, settings.access.platform_secrets[0]);
+  EXPECT_EQ(Keyring(settings.access).verify(token, "lecture", kNow).value().ticket.holder, "1024");
+}
+
 TEST_F(DoormanTest, ReadsAKeySet) {
   const platform::KeyPair rsa(true);
   const platform::KeyPair curve(false);
@@ -218,6 +253,7 @@ TEST_F(DoormanTest, SaysWhyAKeyFileIsOfNoUse) {
   const std::pair<std::string, const char*> files[] = {
       {std::string("\xFF\xFE{\0}\0", 6), "save it as UTF-8"},
       {platform::KeyPair(false).certificate() + platform::KeyPair(false).certificate(), "a chain"},
+      {R"({"keys":)" + std::string(500'000, '[') + std::string(500'000, ']') + "}", "nested too deeply"},
       {"<html>", "neither PEM nor"},
       {"-----BEGIN PRIVATE KEY-----\n", "no BEGIN PUBLIC KEY"},
       {"-----BEGIN PUBLIC KEY-----\n" + ed25519 + "\n-----END PUBLIC KEY-----\n", "neither RSA nor ECDSA"}};

@@ -5,6 +5,7 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/pem.h>
+#include <openssl/rsa.h>
 
 #include <algorithm>
 #include <array>
@@ -34,9 +35,11 @@ inline std::string base64url(const std::string& data) {
   return text;
 }
 
-inline std::string signed_part(const std::string& algorithm, const json& claims) {
-  return base64url(json{{"alg", algorithm}, {"typ", "JWT"}, {"kid", "1"}}.dump()) + '.' +
-         base64url(claims.dump());
+inline std::string signed_part(const std::string& algorithm, const json& claims,
+                               const json& more_header = json::object()) {
+  json header{{"alg", algorithm}, {"typ", "JWT"}, {"kid", "1"}};
+  header.merge_patch(more_header);
+  return base64url(header.dump()) + '.' + base64url(claims.dump());
 }
 
 inline std::string sign_hmac(const json& claims, const std::string& secret,
@@ -91,10 +94,17 @@ class KeyPair {
             {"y", field(OSSL_PKEY_PARAM_EC_PUB_Y, 32)}};
   }
 
-  [[nodiscard]] std::string sign(const json& claims) const {
-    const std::string part = signed_part(is_rsa_ ? "RS256" : "ES256", claims);
+  [[nodiscard]] std::string sign(const json& claims, const json& header = json::object()) const {
+    const std::string algorithm = header.value("alg", is_rsa_ ? "RS256" : "ES256");
+    const std::string part = signed_part(algorithm, claims, header);
     const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), &EVP_MD_CTX_free);
-    EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, key_.get());
+    EVP_PKEY_CTX* options = nullptr;
+    EVP_DigestSignInit(context.get(), &options, EVP_get_digestbyname(("SHA" + algorithm.substr(2)).c_str()),
+                       nullptr, key_.get());
+    if (algorithm.starts_with("PS")) {
+      EVP_PKEY_CTX_set_rsa_padding(options, RSA_PKCS1_PSS_PADDING);
+      EVP_PKEY_CTX_set_rsa_pss_saltlen(options, RSA_PSS_SALTLEN_DIGEST);
+    }
     std::string signature(256, '\0');
     std::size_t size = signature.size();
     EVP_DigestSign(context.get(), bytes(signature), &size, bytes(part), part.size());
