@@ -1,11 +1,19 @@
 #include "server/relay_certificate.h"
 
+#include <array>
+#include <fstream>
 #include <stdexcept>
 
 namespace holdfast {
+namespace {
+
+// Ten times a usual chain.
+constexpr std::size_t kComparedBytes = std::size_t{64} << 10;
+
+}  // namespace
 
 RelayCertificate::RelayCertificate(const RelaySettings& settings, WallTime now)
-    : chain_file_(settings.certificate), key_file_(settings.private_key), read_stamps_(stamps()) {
+    : chain_file_(settings.certificate), key_file_(settings.private_key), last_read_(contents()) {
   if (chain_file_.empty()) {
     rotation_.emplace(now, std::chrono::seconds(settings.certificate_term_s));
   } else if (auto loaded = load_certificate(chain_file_, key_file_)) {
@@ -22,7 +30,7 @@ bool RelayCertificate::refresh(WallTime now, bool reread,
     if (has_turned) install(current());
     return has_turned;
   }
-  if (const Stamps before = std::exchange(read_stamps_, stamps()); before == read_stamps_ && !reread) {
+  if (const std::string before = std::exchange(last_read_, contents()); before == last_read_ && !reread) {
     return false;
   }
   auto loaded = load_certificate(chain_file_, key_file_);
@@ -36,9 +44,16 @@ std::vector<CertificateHash> RelayCertificate::pins() const {
   return rotation_ ? rotation_->hashes() : std::vector<CertificateHash>();
 }
 
-RelayCertificate::Stamps RelayCertificate::stamps() const {
-  std::error_code missing;  // gives a stamp of its own
-  return {last_write_time(chain_file_, missing), last_write_time(key_file_, missing)};
+// The bytes themselves, since `cp -p`, rsync and package stores keep a file's old time. A missing file is
+// empty.
+std::string RelayCertificate::contents() const {
+  std::string both;
+  for (const std::filesystem::path& file : {chain_file_, key_file_}) {
+    std::array<char, kComparedBytes> bytes{};
+    both.append(bytes.data(),
+                std::ifstream(file, std::ios::binary).read(bytes.data(), bytes.size()).gcount());
+  }
+  return both;
 }
 
 }  // namespace holdfast

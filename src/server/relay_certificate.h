@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -17,7 +18,7 @@ class RelayCertificate {
   // Throws if the files are bad.
   RelayCertificate(const RelaySettings& settings, WallTime now);
 
-  // True if current() has changed. Files are read if they have been written, or if `reread`.
+  // True if current() has changed. Files are loaded if they have changed, or if `reread`.
   // If they are bad or `install` throws, it throws once, and the old certificate stays.
   bool refresh(WallTime now, bool reread, const std::function<void(const Certificate&)>& install);
 
@@ -26,12 +27,11 @@ class RelayCertificate {
   [[nodiscard]] std::vector<CertificateHash> pins() const;
 
  private:
-  using Stamps = std::pair<std::filesystem::file_time_type, std::filesystem::file_time_type>;
-  [[nodiscard]] Stamps stamps() const;
+  [[nodiscard]] std::string contents() const;
 
   std::filesystem::path chain_file_;
   std::filesystem::path key_file_;
-  Stamps read_stamps_;
+  std::string last_read_;
   Certificate loaded_;
   std::optional<CertificateRotation> rotation_;
 };

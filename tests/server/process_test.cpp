@@ -212,6 +212,26 @@ TEST(Servers, ReloadCertificateFilesOnBothCarriersAndDropNobody) {
   EXPECT_EQ(relay.logged("visit").size(), visits);
 }
 
+TEST(Servers, ServeACertificateThatKeptTheOldOnesModificationTime) {
+  const ScratchFolder folder;
+  const std::string chain = folder.path() / "chain.pem";
+  const std::string key = folder.path() / "key.pem";
+  const auto install = [&] {
+    write_certificate(chain + ".new", key + ".new");
+    for (const std::string& file : {chain, key}) {
+      std::filesystem::last_write_time(file + ".new", std::filesystem::file_time_type{});
+      std::filesystem::rename(file + ".new", file);
+    }
+  };
+  install();
+  const Server encoder = start_encoder();
+  const Server relay = start_relay(encoder, {"--certificate", chain, "--private-key", key});
+  const std::string url = "https://" + relay.address("viewer_port") + "/join";
+  ASSERT_THAT(get(url, chain), HasSubstr("contacts"));
+  install();
+  EXPECT_TRUE(eventually([&] { return get(url, chain) != "null"; }));
+}
+
 TEST(Servers, KeepTheOldCertificateOnBothCarriersIfOneRefusesTheNew) {
   const ScratchFolder folder;
   const std::string both = folder.path() / "both.pem";
