@@ -8,8 +8,9 @@
 #include <vector>
 
 #include "av1/change_guess.h"
+#include "av1/dav1d_decoder.h"
 #include "av1/frame_coder.h"
-#include "av1_kit/dav1d_decoder.h"
+#include "av1_kit/fidelity.h"
 #include "av1_kit/reference_tree.h"
 #include "codec/screen_costs.h"
 #include "input/demuxer.h"

@@ -3,6 +3,7 @@
 #include <aom/aomcx.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/invariant.h"
@@ -14,7 +15,22 @@ constexpr unsigned kThreads = 4;
 // Never binds, since each frame's quantizer is pinned.
 constexpr int kNominalKbps = 6000;
 
+aom_image_t wrap(const Picture& picture) {
+  aom_image_t image{};
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): libaom only reads it
+  auto* pixels = const_cast<std::uint8_t*>(picture.bytes().data());
+  aom_img_wrap(&image, AOM_IMG_FMT_I420, static_cast<unsigned>(picture.width(0)),
+               static_cast<unsigned>(picture.height(0)), 1, pixels);
+  return image;
+}
+
 }  // namespace
+
+ByteView sequence_header(ByteView key) {
+  // A temporal delimiter of two bytes, then the header's type and its length, which is under 128.
+  constexpr std::size_t kStart = 4;
+  return key.size() < kStart ? ByteView{} : key.first(std::min(key.size(), kStart + key[kStart - 1]));
+}
 
 AomEncoder::AomEncoder(PictureSize size) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
@@ -116,10 +132,7 @@ Bytes AomEncoder::encode(const Picture& picture, const EncodeRequest& request, i
   declare_layers(quantizer);
   choose_slots(request);
 
-  aom_image_t image{};
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): libaom only reads it
-  auto* pixels = const_cast<std::uint8_t*>(picture.bytes().data());
-  aom_img_wrap(&image, AOM_IMG_FMT_I420, config_.g_w, config_.g_h, 1, pixels);
+  const aom_image_t image = wrap(picture);
   const bool key = is_key(request.kind);
   check(aom_codec_encode(&codec_, &image, frames_++, 1, key ? AOM_EFLAG_FORCE_KF : 0));
 
@@ -139,6 +152,24 @@ Picture AomEncoder::decoded(std::uint8_t slot) {
     picture.fill_plane(plane, reference.img.planes[plane], reference.img.stride[plane]);
   }
   return picture;
+}
+
+void AomEncoder::load(std::uint8_t slot, const Picture& picture) {
+  // libaom copies whole rows of its own buffer, whose sides are multiples of 8.
+  const auto pad = [](int side) { return (side + 7) / 8 * 8; };
+  const PictureSize padded_size{pad(picture.width(0)), pad(picture.height(0))};
+  std::optional<Picture> padded;
+  if (padded_size != picture.size()) {
+    padded.emplace(padded_size);
+    for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+      for (int y = 0; y < picture.height(plane); ++y) {
+        std::copy_n(picture.row(plane, y), picture.width(plane), padded->row(plane, y));
+      }
+    }
+  }
+  av1_ref_frame_t reference{.idx = slot, .img = wrap(padded ? *padded : picture)};
+  aom_img_set_rect(&reference.img, 0, 0, config_.g_w, config_.g_h, 0);
+  check(aom_codec_control(&codec_, AV1_SET_REFERENCE, &reference));
 }
 
 }  // namespace holdfast

@@ -14,6 +14,9 @@ namespace holdfast {
 inline constexpr int kLosslessQuantizer = 0;
 inline constexpr int kCoarsestQuantizer = 63;
 
+// The start of a key, up to the end of its sequence header, by which every later frame is parsed.
+ByteView sequence_header(ByteView key);
+
 // libaom in real-time screen mode, for one picture size. It decides nothing: the caller names each frame's
 // slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
 class AomEncoder {
@@ -28,6 +31,8 @@ class AomEncoder {
   Bytes encode(const Picture& picture, const EncodeRequest& request, int quantizer, int speed);
   // The picture that a decoder has in that slot.
   [[nodiscard]] Picture decoded(std::uint8_t slot);
+  // Overwrites that slot's pixels, and so those of every slot that holds the same frame. A key must be first.
+  void load(std::uint8_t slot, const Picture& picture);
 
  private:
   void choose_tools();

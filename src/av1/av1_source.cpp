@@ -1,20 +1,29 @@
 #include "av1/av1_source.h"
 
 #include <utility>
+#include <vector>
 
 #include "av1/wait.h"
 #include "base/invariant.h"
+#include "net/clock.h"
 
 namespace holdfast {
 namespace {
 
 // One second. Past it the oldest is dropped.
 constexpr std::size_t kMaxUntakenAudio = 50;
+// Past these an encode has hung. A key of small text takes most of a second on a busy host.
+constexpr Duration kMaxFrameTime = 1s;
+constexpr Duration kMaxKeyTime = 3s;
 
 }  // namespace
 
-Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
-    : wake_(std::move(wake)), frames_(max_mbps), capturer_(wake_) {}
+Av1Source::Av1Source(double max_mbps, std::function<void()> wake, int max_versions)
+    : wake_(std::move(wake)),
+      max_versions_(max_versions),
+      frames_(max_mbps, max_versions),
+      capturer_(wake_),
+      follower_(wake_) {}
 
 void Av1Source::show(SharedPicture picture, Instant at) {
   state_ = SourceState::kLive;
@@ -47,32 +56,52 @@ void Av1Source::wait_until_streaming(const std::stop_token& stop, Instant latest
   streaming_.wait_until(lock, stop, to_steady(latest), [this] { return is_streaming_; });
 }
 
+SourceState Av1Source::state() const {
+  const SourceState state = state_;
+  return state == SourceState::kLive && monotonic_now() >= hung_at_.load() ? SourceState::kDisconnected
+                                                                           : state;
+}
+
+Instant Av1Source::deadline() const {
+  const Instant hung_at = hung_at_;
+  return hung_at > monotonic_now() ? hung_at : kNever;
+}
+
 std::optional<Capture> Av1Source::take_capture(Instant /*now*/) {
   std::optional<Capturer::Taken> taken = capturer_.take();
   if (!taken || state_ == SourceState::kEnded) return std::nullopt;
   taken_ = std::move(*taken);
+  if (captured_size_.exchange(taken_.picture->size()) != taken_.picture->size()) {
+    has_reference_ = false;
+    frame_worker_.post([this] { frames_.prepare(captured_size_); });
+  }
   taken_.capture.id = FrameId{raw(taken_.capture.id) + id_offset_};
-  taken_.capture.needs_key = taken_.picture->size() != keyed_size_;
+  taken_.capture.needs_key = !has_reference_;
   return taken_.capture;
 }
 
 void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requests) {
-  invariant(requests.size() == 1, "no more versions are asked for than the format allows");
-  const EncodeRequest& request = requests[0];
-  invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
-  if (is_key(request.kind)) keyed_size_ = taken_.picture->size();
-  if (frame_job_.joinable()) frame_job_.join();  // it has finished; this only reaps it
-  frame_job_ = std::jthread([this, now, request, picture = taken_.picture] {
-    CodedFrame frame = frames_.encode(now, picture, request);
-    finish({{.id = request.id, .payload = std::move(frame.payload), .version = request.version},
-            std::move(frame.decoded)});
+  slots_.apply(requests);
+  invariant(taken_.picture && requests[0].id == taken_.capture.id,
+            "the capture encoded is the one taken last");
+  const bool key = is_key(requests[0].kind);
+  invariant(key || has_reference_, "a picture of a new size gets a key");
+  has_reference_ = true;
+  const Instant hung_at = hung_at_ = now + (key ? kMaxKeyTime : kMaxFrameTime);
+  frame_worker_.post([this, now, hung_at, requests = std::vector(requests.begin(), requests.end()),
+                      picture = taken_.picture] {
+    frames_.encode(now, picture, requests, [this](const EncodeRequest& request, CodedFrame frame) {
+      finish({{.id = request.id, .payload = std::move(frame.payload), .version = request.version},
+              request.kind == FrameKind::kInner ? nullptr : std::move(frame.decoded)});
+    });
+    Instant own = hung_at;  // the next encode may have been asked for already
+    hung_at_.compare_exchange_strong(own, kNever);
   });
 }
 
 void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
   invariant(spine_ && spine == spine_id_, "a join key is of the newest finished spine frame");
-  if (join_key_job_.joinable()) join_key_job_.join();
-  join_key_job_ = std::jthread([this, spine, picture = spine_] {
+  join_key_worker_.post([this, spine, picture = spine_] {
     finish({{.id = spine, .is_join_key = true, .payload = join_keys_.encode(*picture)}});
   });
 }
@@ -80,6 +109,18 @@ void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
 void Av1Source::renumber(FrameId id) {
   id_offset_ += raw(id) - raw(taken_.capture.id);
   taken_.capture.id = id;
+  slots_.renumber();
+}
+
+bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
+  const SharedPicture followed = follower_.picture();
+  if (!followed || followed->size() != captured_size_.load()) return false;
+  slots_.keep_only(reference, slot);
+  has_reference_ = true;
+  spine_id_ = reference;
+  spine_ = followed;
+  frame_worker_.post([this, slot, followed] { frames_.resume(slot, followed); });
+  return true;
 }
 
 void Av1Source::finish(Finished finished) {

@@ -5,10 +5,12 @@
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <thread>
 
 #include "av1/capturer.h"
+#include "av1/follower.h"
 #include "av1/frame_coder.h"
+#include "av1/worker.h"
+#include "codec/slot_table.h"
 #include "codec/source.h"
 
 namespace holdfast {
@@ -16,8 +18,8 @@ namespace holdfast {
 // A real screen as AV1, encoded on threads of its own. Its instants are those of monotonic_now().
 class Av1Source : public Source {
  public:
-  // `wake` is called on any thread, whenever a take_ call or state() has something new.
-  Av1Source(double max_mbps, std::function<void()> wake);
+  // `wake` is called on any thread, whenever a take_ call, following() or state() has something new.
+  Av1Source(double max_mbps, std::function<void()> wake, int max_versions = 1);
 
   // For whatever feeds it, on any thread. A picture makes it live.
   void show(SharedPicture picture, Instant at);
@@ -28,20 +30,22 @@ class Av1Source : public Source {
   // Blocks until the first frame has been encoded, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
-  [[nodiscard]] SourceFormat format() const override { return {CodecId::kAv1, kCapturesPerSecond}; }
-  [[nodiscard]] SourceState state() const override { return state_; }
+  [[nodiscard]] SourceFormat format() const override {
+    return {CodecId::kAv1, kCapturesPerSecond, max_versions_};
+  }
+  // An encode that hangs counts as a lost input, so that a standby takes over.
+  [[nodiscard]] SourceState state() const override;
 
   std::optional<Capture> take_capture(Instant now) override;
   void encode_versions(Instant now, std::span<const EncodeRequest> requests) override;
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio() override;
-  // AV1 cannot yet continue another run's stream, so a takeover makes a shared key.
-  void follow(Instant /*now*/, const FollowedFrame& /*frame*/) override {}
-  Following following(Instant /*now*/) override { return Following::kIdle; }
+  void follow(Instant /*now*/, const FollowedFrame& frame) override { follower_.follow(frame); }
+  Following following(Instant /*now*/) override { return follower_.state(); }
   void renumber(FrameId id) override;
-  bool resume(Instant /*now*/, FrameId /*reference*/, std::uint8_t /*slot*/) override { return false; }
-  [[nodiscard]] Instant deadline() const override { return kNever; }
+  bool resume(Instant now, FrameId reference, std::uint8_t slot) override;
+  [[nodiscard]] Instant deadline() const override;
 
  private:
   struct Finished {
@@ -52,10 +56,13 @@ class Av1Source : public Source {
   void finish(Finished finished);
 
   std::function<void()> wake_;
+  int max_versions_;
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
+  std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
+  std::atomic<PictureSize> captured_size_;
 
   std::mutex mutex_;
-  std::deque<Finished> finished_;  // a frame and a join key at most
+  std::deque<Finished> finished_;  // one capture's versions and a join key at most
   std::deque<AudioPacket> audio_;
   bool is_streaming_ = false;
   std::condition_variable_any streaming_;
@@ -63,15 +70,17 @@ class Av1Source : public Source {
   // The core's thread alone uses these.
   Capturer::Taken taken_;
   std::uint64_t id_offset_ = 0;  // from the capturer's numbers to the stream's, modulo 2^64
-  PictureSize keyed_size_;
+  SlotTable slots_;
+  bool has_reference_ = false;  // of the captured size
   FrameId spine_id_{};
   SharedPicture spine_;
 
   FrameCoder frames_;
   JoinKeyCoder join_keys_;
   Capturer capturer_;
-  std::jthread frame_job_;
-  std::jthread join_key_job_;
+  Follower follower_;
+  Worker frame_worker_;
+  Worker join_key_worker_;
 };
 
 }  // namespace holdfast

@@ -1,51 +1,96 @@
 #include "av1/frame_coder.h"
 
+#include <algorithm>
+#include <thread>
+
 #include "av1/change_guess.h"
+#include "base/invariant.h"
 
 namespace holdfast {
 namespace {
 
-constexpr int kUsualSpeed = 7;
-// At the usual speed a large frame outlasts its period, and the next one then has further to predict.
-constexpr int kBriskSpeed = 8;
-constexpr int kHurriedSpeed = 9;
-constexpr std::uint32_t kHurryBytes = 4000;
+constexpr std::uint32_t kLargeFrameBytes = 4000;
 constexpr int kJoinKeySpeed = 10;
 
-void fit(std::optional<AomEncoder>& encoder, PictureSize size) {
-  if (!encoder || encoder->size() != size) encoder.emplace(size);
+template <typename Coder>
+void fit(std::optional<Coder>& coder, PictureSize size) {
+  if (!coder || coder->size() != size) coder.emplace(size);
 }
 
 }  // namespace
 
+FrameCoder::FrameCoder(double max_mbps, int max_versions)
+    : coders_(static_cast<std::size_t>(max_versions)), quantizer_(max_mbps) {}
+
+void FrameCoder::prepare(PictureSize size) {
+  for (std::optional<VersionCoder>& coder : coders_) fit(coder, size);
+}
+
+void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
+  prepare(decoded->size());
+  slots_ = {};
+  slots_[slot] = {decoded, decoded};
+}
+
+std::vector<FrameCoder::Job> FrameCoder::plan(Instant now, const Picture& picture,
+                                              std::span<const EncodeRequest> requests) {
+  invariant(requests.size() <= coders_.size(), "no more versions are asked for than the format allows");
+  std::vector<VersionCoder*> idle;
+  for (std::optional<VersionCoder>& coder : coders_) idle.push_back(&coder.value());
+
+  std::vector<Job> jobs;
+  for (const EncodeRequest& request : requests) {
+    Job& job = jobs.emplace_back(request);
+    auto chosen = idle.begin();
+    if (!is_key(request.kind)) {
+      job.reference = slots_[request.read_slot];
+      invariant(job.reference.original->size() == picture.size(), "a picture of a new size gets a key");
+      job.guessed_bytes = guess_change_bytes(*job.reference.original, picture);
+      chosen = std::ranges::max_element(idle, {}, [&](const VersionCoder* coder) {
+        return coder->holds(request.read_slot, job.reference);
+      });
+    }
+    job.coder = *chosen;
+    idle.erase(chosen);
+    job.quantizer = quantizer_.choose(now, request.kind, job.guessed_bytes);
+  }
+  return jobs;
+}
+
+void FrameCoder::run(Job& job, const SharedPicture& picture, const Deliver& deliver) {
+  const EncodeRequest& request = job.request;
+  CodedFrame frame;
+  if (is_key(request.kind)) {
+    frame = job.coder->encode_key(picture, job.quantizer);
+    slots_.fill({picture, frame.decoded});
+  } else {
+    frame = job.coder->predict(picture, request, job.reference, job.quantizer,
+                               job.guessed_bytes >= kLargeFrameBytes);
+    if (frame.decoded) slots_[request.refresh_slot] = {picture, frame.decoded};
+  }
+  invariant(frame.decoded || request.kind == FrameKind::kInner, "a spine frame is kept in a slot");
+  job.bytes = frame.payload.size();
+  deliver(request, std::move(frame));
+}
+
+void FrameCoder::encode(Instant now, const SharedPicture& picture, std::span<const EncodeRequest> requests,
+                        const Deliver& deliver) {
+  prepare(picture->size());
+  std::vector<Job> jobs = plan(now, *picture, requests);
+  {
+    std::vector<std::jthread> others;
+    for (Job& job : std::span(jobs).subspan(1)) others.emplace_back([&] { run(job, picture, deliver); });
+    run(jobs[0], picture, deliver);
+  }
+  // A viewer gets one version of each capture.
+  quantizer_.spend(std::ranges::max(jobs, {}, &Job::bytes).bytes);
+}
+
 CodedFrame FrameCoder::encode(Instant now, const SharedPicture& picture, const EncodeRequest& request) {
-  slots_.apply(request);
-  const bool key = is_key(request.kind);
-  if (key) fit(encoder_, picture->size());
-  invariant(picture->size() == encoder_->size(), "a picture of a new size gets a key");
-
-  const std::uint32_t guess = key ? 0 : guess_change_bytes(*originals_[request.read_slot], *picture);
-  const int quantizer = quantizer_.choose(now, request.kind, guess);
-  // In a hurry libaom skips blocks that match one of these two frames, which leaves them stale unless that
-  // frame is the reference.
-  const bool may_hurry = request.reference == newest_ || request.reference == newest_spine_;
-  const int fastest = may_hurry ? kHurriedSpeed : kBriskSpeed;
-  const int speed = guess >= kHurryBytes ? fastest : kUsualSpeed;
-  CodedFrame frame{.payload = encoder_->encode(*picture, request, quantizer, speed)};
-  newest_ = request.id;
-  quantizer_.spend(frame.payload.size());
-
-  if (key) {
-    originals_.fill(picture);
-  } else if (request.refresh_slot != kNoSlot) {
-    originals_[request.refresh_slot] = picture;
-  }
-  if (request.kind != FrameKind::kInner) {
-    newest_spine_ = request.id;
-    invariant(key || request.refresh_slot != kNoSlot, "a spine frame is kept in a slot");
-    frame.decoded = std::make_shared<Picture>(encoder_->decoded(key ? 0 : request.refresh_slot));
-  }
-  return frame;
+  CodedFrame coded;
+  encode(now, picture, {&request, 1},
+         [&](const EncodeRequest&, CodedFrame frame) { coded = std::move(frame); });
+  return coded;
 }
 
 Bytes JoinKeyCoder::encode(const Picture& decoded) {

@@ -1,35 +1,53 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "av1/aom_encoder.h"
 #include "av1/picture.h"
 #include "av1/quantizer.h"
-#include "codec/slot_table.h"
+#include "av1/version_coder.h"
 #include "codec/source.h"
 
 namespace holdfast {
 
-struct CodedFrame {
-  Bytes payload;
-  SharedPicture decoded;  // what a decoder will show; not kept for an inner frame
-};
-
-// Encodes the stream's frames as the core asks, under the bit rate cap. It blocks, and has no clock.
+// Encodes the stream's frames as the core asks, under the bit rate cap. It blocks, and has no clock. The
+// caller sees to it that each slot read holds the reference.
 class FrameCoder {
  public:
-  explicit FrameCoder(double max_mbps) : quantizer_(max_mbps) {}
+  using Deliver = std::function<void(const EncodeRequest&, CodedFrame)>;
 
+  explicit FrameCoder(double max_mbps, int max_versions = 1);
+
+  // Gets ready for pictures of that size. If it is a new one, the slots are lost.
+  void prepare(PictureSize size);
+  // Puts another encoder's frame in a slot.
+  void resume(std::uint8_t slot, const SharedPicture& decoded);
+
+  // Codes the versions side by side, and delivers each from its own thread as soon as it is done.
+  void encode(Instant now, const SharedPicture& picture, std::span<const EncodeRequest> requests,
+              const Deliver& deliver);
   CodedFrame encode(Instant now, const SharedPicture& picture, const EncodeRequest& request);
 
  private:
-  std::optional<AomEncoder> encoder_;
+  struct Job {
+    EncodeRequest request;
+    VersionCoder* coder = nullptr;
+    Reference reference;
+    std::uint32_t guessed_bytes = 0;
+    int quantizer = 0;
+    std::size_t bytes = 0;
+  };
+
+  std::vector<Job> plan(Instant now, const Picture& picture, std::span<const EncodeRequest> requests);
+  void run(Job& job, const SharedPicture& picture, const Deliver& deliver);
+
+  std::vector<std::optional<VersionCoder>> coders_;
   Quantizer quantizer_;
-  SlotTable slots_;
-  std::array<SharedPicture, kSlotCount> originals_;  // what each slot's frame was made from
-  FrameId newest_{};
-  FrameId newest_spine_{};
+  std::array<Reference, kSlotCount> slots_;
 };
 
 // Makes lossless keys with the stream's own sequence header, so that the stream decodes on from them.

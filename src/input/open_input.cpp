@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "av1/av1_source.h"
+#include "av1/self_test.h"
 #include "input/demo_feed.h"
 #include "input/input_place.h"
 #include "input/ivf_writer.h"
@@ -70,6 +71,10 @@ tl::expected<std::unique_ptr<Source>, std::string> open_input(const InputOptions
   std::error_code ignored;
   if (std::filesystem::equivalent(options.url, options.save_stream, ignored)) {
     return tl::unexpected<std::string>("cannot save the stream over its own input");
+  }
+  if (!encoder_and_decoder_agree()) {
+    return tl::unexpected<std::string>(
+        "libaom and dav1d disagree on a test picture, so one of them is faulty");
   }
   auto source = std::make_unique<InputSource>(options);
   const bool has_own_sound = options.audio_url.empty();

@@ -6,42 +6,19 @@
 #include <vector>
 
 #include "av1/change_guess.h"
-#include "av1_kit/dav1d_decoder.h"
+#include "av1/dav1d_decoder.h"
+#include "av1/self_test.h"
+#include "av1_kit/fidelity.h"
+#include "av1_kit/pictures.h"
 #include "av1_kit/reference_tree.h"
 #include "base/random.h"
-#include "input/demo_desktop.h"
 #include "input/picture_converter.h"
 
 namespace holdfast {
 
-void PrintTo(PictureSize size, std::ostream* out) {
-  *out << size.width << "x" << size.height;
-}
-
 namespace {
 
 constexpr Duration kPeriod = 33333us;
-
-SharedPicture desktop_at(Duration elapsed) {
-  return PictureConverter().convert(*draw_demo_desktop(elapsed, {}));
-}
-
-SharedPicture part_of(const Picture& whole, int left, int top, PictureSize size) {
-  auto part = std::make_shared<Picture>(size);
-  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
-    const int halve = plane == 0 ? 0 : 1;
-    part->fill_plane(plane, whole.row(plane, top >> halve) + (left >> halve), whole.width(plane));
-  }
-  return part;
-}
-
-SharedPicture noise(PictureSize size, std::uint64_t seed, unsigned strength) {
-  auto picture = std::make_shared<Picture>(size);
-  Random random(seed);
-  std::generate_n(picture->row(0, 0), picture->bytes().size(),
-                  [&] { return 128 - (strength / 2) + random.below(strength); });
-  return picture;
-}
 
 // Every frame that a coder made, with the picture that a viewer who lost nothing sees.
 struct Stream {
@@ -92,19 +69,6 @@ struct Watcher {
   Dav1dDecoder decoder;
   std::array<FrameId, kSlotCount> held{};
 };
-
-// A window that scrolls over a desktop, stops, jumps, and turns to noise that passes the cap.
-std::vector<SharedPicture> varied_pictures(PictureSize size) {
-  const SharedPicture slide = desktop_at(0s);
-  const SharedPicture handout = desktop_at(20s);
-  std::vector<SharedPicture> pictures;
-  pictures.reserve(106);
-  for (int step = 0; step < 30; ++step) pictures.push_back(part_of(*handout, 100, 100 + (step * 14), size));
-  pictures.insert(pictures.end(), 40, part_of(*slide, 100, 200, size));
-  for (unsigned step = 0; step < 6; ++step) pictures.push_back(noise(size, step, 80));
-  for (int step = 0; step < 30; ++step) pictures.push_back(part_of(*slide, 1200 + (step * 6), 60, size));
-  return pictures;
-}
 
 class OfSize : public testing::TestWithParam<PictureSize> {};
 INSTANTIATE_TEST_SUITE_P(Av1, OfSize,
@@ -220,6 +184,40 @@ TEST(Av1, AStillPictureSharpensAndThenCostsNextToNothing) {
   for (int step = 0; step < 90; ++step) stream.add(page);
   EXPECT_GT(compare(*page, stream.frames.back().shown).whole, at_first + 3);
   EXPECT_LT(stream.bytes(62, 30), 30 * 100);
+}
+
+TEST_P(OfSize, VersionsMayReadEachOthersSlots) {
+  const auto pictures = varied_pictures(GetParam());
+  FrameCoder coder(8, 3);
+  Dav1dDecoder decoder;
+  decoder.decode(coder.encode({}, pictures[0], {.kind = FrameKind::kSharedKey}).payload);
+  Random random(3);
+  for (std::size_t index = 1; index < 70; ++index) {
+    // One decoder takes every version, so those of a capture read one half of the slots and refresh the
+    // other.
+    const auto slot = [&](std::size_t half, std::uint64_t place) {
+      return static_cast<std::uint8_t>((half % 2 * 4) + place);
+    };
+    std::vector<EncodeRequest> requests(1 + random.below(3));
+    for (std::uint8_t version = 0; version < requests.size(); ++version) {
+      requests[version] = {.kind = FrameKind::kInner,
+                           .read_slot = slot(index, random.below(2)),
+                           .refresh_slot = slot(index + 1, version),
+                           .version = version};
+    }
+    std::vector<CodedFrame> frames(requests.size());
+    coder.encode(
+        Instant{kPeriod * index}, pictures[index], requests,
+        [&](const EncodeRequest& request, CodedFrame frame) { frames[request.version] = std::move(frame); });
+    for (const CodedFrame& frame : frames) {
+      EXPECT_TRUE(decoder.decode(frame.payload) == *frame.decoded) << index;
+      EXPECT_FALSE(compare(*pictures[index], *frame.decoded).worst_block < 24) << index;
+    }
+  }
+}
+
+TEST(Av1, TheInstalledLibrariesPassTheSelfTest) {
+  EXPECT_TRUE(encoder_and_decoder_agree());
 }
 
 TEST(Av1, AKeyMayChangeTheSize) {

@@ -1,2 +1,1 @@
-pkg_check_modules(dav1d REQUIRED IMPORTED_TARGET GLOBAL dav1d)
-holdfast_library(holdfast_input PkgConfig::dav1d)
+holdfast_library(holdfast_input)

@@ -24,6 +24,13 @@ class ReferenceTree {
     return {.id = id, .kind = FrameKind::kSharedKey};
   }
 
+  // Goes on from another encoder's frame, as after a takeover.
+  EncodeRequest resume(FrameId id, FrameId reference, std::uint8_t slot) {
+    held_.fill(reference);
+    spine_slot_ = slot;
+    return on_spine(id, FrameKind::kSpine, slot);
+  }
+
   EncodeRequest next(FrameId id, std::uint32_t change_bytes = 0) {
     if (held_[0] == FrameId{}) return key(id);
     if (++place_ == period_ || change_bytes >= kLargeChange)

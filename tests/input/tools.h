@@ -6,7 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "av1_kit/dav1d_decoder.h"
+#include "av1/dav1d_decoder.h"
+#include "av1_kit/fidelity.h"
 #include "av1_kit/source_driver.h"
 #include "trial/process.h"
 

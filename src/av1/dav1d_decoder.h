@@ -9,7 +9,7 @@ struct Dav1dContext;
 
 namespace holdfast {
 
-// An AV1 decoder that shares no code with the encoder.
+// The AV1 decoder that browsers use. It shares no code with the encoder.
 class Dav1dDecoder {
  public:
   Dav1dDecoder();
@@ -17,17 +17,13 @@ class Dav1dDecoder {
   Dav1dDecoder(const Dav1dDecoder&) = delete;
   Dav1dDecoder& operator=(const Dav1dDecoder&) = delete;
 
+  // Fails on a frame that is damaged or is no Picture, and from then on until a key.
   std::optional<Picture> decode(ByteView frame);
 
  private:
+  std::optional<Picture> try_decode(ByteView frame);
+
   Dav1dContext* context_ = nullptr;
 };
-
-// The peak signal-to-noise ratio of luma, in dB.
-struct Fidelity {
-  double whole = 0;
-  double worst_block = 0;  // of 32 by 32 pixels: a stale block hides in the figure for the whole
-};
-Fidelity compare(const Picture& original, const Picture& decoded);
 
 }  // namespace holdfast

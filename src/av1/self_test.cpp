@@ -1,0 +1,43 @@
+#include "av1/self_test.h"
+
+#include "av1/dav1d_decoder.h"
+#include "av1/frame_coder.h"
+#include "base/terms.h"
+
+namespace holdfast {
+namespace {
+
+// Edges that move and a gradient that does not, at a size that leaves part of a block at each side.
+SharedPicture pattern(int step) {
+  auto picture = std::make_shared<Picture>(PictureSize{162, 98});
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    for (int y = 0; y < picture->height(plane); ++y) {
+      for (int x = 0; x < picture->width(plane); ++x) {
+        const bool is_ink = ((x + step) / 3 * ((y + (5 * step)) / 4) % 7) < 2;
+        picture->row(plane, y)[x] = static_cast<std::uint8_t>(is_ink ? 30 : 60 + x + (y / 4));
+      }
+    }
+  }
+  return picture;
+}
+
+}  // namespace
+
+bool encoder_and_decoder_agree() {
+  Dav1dDecoder viewer;
+  FrameCoder leader(kDefaultMaxMbps);
+  CodedFrame frame = leader.encode({}, pattern(0), {.kind = FrameKind::kSharedKey});
+  if (viewer.decode(frame.payload) != *frame.decoded) return false;
+
+  FrameCoder standby(kDefaultMaxMbps);
+  standby.resume(0, frame.decoded);
+  for (std::uint8_t slot = 1; slot < 4; ++slot) {
+    const auto read = static_cast<std::uint8_t>(slot - 1);
+    frame = standby.encode({}, pattern(slot),
+                           {.kind = FrameKind::kSpine, .read_slot = read, .refresh_slot = slot});
+    if (viewer.decode(frame.payload) != *frame.decoded) return false;
+  }
+  return viewer.decode(JoinKeyCoder().encode(*frame.decoded)) == *frame.decoded;
+}
+
+}  // namespace holdfast

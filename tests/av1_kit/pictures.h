@@ -1,0 +1,21 @@
+#pragma once
+
+#include <ostream>
+#include <vector>
+
+#include "av1/picture.h"
+#include "base/time.h"
+
+namespace holdfast {
+
+inline void PrintTo(PictureSize size, std::ostream* out) {
+  *out << size.width << "x" << size.height;
+}
+
+SharedPicture desktop_at(Duration elapsed);
+SharedPicture part_of(const Picture& whole, int left, int top, PictureSize size);
+SharedPicture noise(PictureSize size, std::uint64_t seed, unsigned strength);
+// A window that scrolls over a desktop, stops, jumps, and turns to noise that passes the cap.
+std::vector<SharedPicture> varied_pictures(PictureSize size);
+
+}  // namespace holdfast
