@@ -14,6 +14,10 @@ std::function<int()> declare(CLI::App& app) {
   app.add_option("--scenario", lab->scenario, "A scenario file that sizes the synthetic stream")
       ->group("Testing");
   app.add_option("--seed", lab->seed, "The synthetic stream's seed")->group("Testing");
+  app.add_option("--screen-started-us", lab->screen_started_us,
+                 "When the synthetic screen began, in microseconds since 1970")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX))
+      ->group("Testing");
   app.add_option("--save-stream", lab->save_stream, "An IVF file to write the AV1 stream to")
       ->group("Testing");
   return [load, lab] {
@@ -21,6 +25,7 @@ std::function<int()> declare(CLI::App& app) {
     settings.server.records = lab->server.records;
     settings.scenario = lab->scenario;
     settings.seed = lab->seed;
+    settings.screen_started_us = lab->screen_started_us;
     settings.save_stream = lab->save_stream;
     EncoderServer server(settings);
     announce(

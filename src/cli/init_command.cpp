@@ -13,6 +13,8 @@ std::function<int()> declare_init(CLI::App& app) {
   const auto plan = std::make_shared<FleetPlan>();
   app.add_option("--config", *file, "The file to write")->envname("HOLDFAST_CONFIG")->capture_default_str();
   app.add_option("--encoder", plan->encoder, "HOST[:PORT] where relays reach the encoder");
+  app.add_option("--standby", plan->standby,
+                 "HOST[:PORT] of a second encoder, which takes over if the first fails");
   app.add_option("--relay", plan->relays, "HOST[:PORT] where students reach a relay; once for each");
   app.add_option("--url", plan->url, "The one address that students open; by default, the first relay");
   app.add_option("--stream", plan->stream, "The lecture's name")->capture_default_str();

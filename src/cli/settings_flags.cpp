@@ -32,12 +32,11 @@ std::function<Sources()> add_flags(CLI::App& app, const std::string& default_fil
 
 std::function<EncoderSettings()> add_encoder_settings(CLI::App& app) {
   const auto sources = add_flags(app, "", [](const Key& key) {
-    return key.section == "encoder" || key.name == "stream" || key.name == "log_level";
+    return key.section == "encoder" || key.name == "encoder" || key.name == "stream" ||
+           key.name == "log_level";
   });
   return [sources] {
     EncoderSettings settings = load_settings(sources()).encoder;
-    for (const RelaySettings& relay : load_listed_relays(sources()))
-      settings.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
     require_fit(settings);
     return settings;
   };

@@ -24,6 +24,19 @@ void require_together(bool is_set, std::string_view key, bool other_is_set, std:
 void require_fit(const EncoderSettings& settings) {
   const ServerSettings& server = settings.server;
   require_credential("encoder.listen", settings.listen, "fleet.secret", !server.fleet_secret.empty());
+  for (const std::string& encoder : settings.encoders) {
+    require_credential("fleet.encoder", encoder, "fleet.secret", !server.fleet_secret.empty());
+  }
+  if (settings.index() >= settings.encoders.size()) {
+    throw std::invalid_argument("--id 2 needs a second address in fleet.encoder");
+  }
+  if (settings.encoders.size() == 2 && !settings.id) {
+    throw std::invalid_argument("fleet.encoder names two encoders, so give this one --id 1 or --id 2");
+  }
+  if (settings.encoders.size() == 2 && settings.relays.empty()) {
+    throw std::invalid_argument(
+        "two encoders need the relays listed as [relays.N], since some of them vote on who leads");
+  }
   require_credential("encoder.admin_listen", server.admin_listen, "fleet.admin_token",
                      !server.admin_token.empty());
 }
@@ -37,7 +50,9 @@ void require_fit(const RelaySettings& settings) {
   require_credential("relay.advertise", settings.advertise, "access.signing_keys", has_keys);
   require_credential("relay.listen", settings.listen, "fleet.secret", has_secret);
   require_credential("relay.fleet_listen", settings.fleet_listen, "fleet.secret", has_secret);
-  require_credential("fleet.encoder", settings.encoder, "fleet.secret", has_secret);
+  for (const std::string& encoder : settings.encoders) {
+    require_credential("fleet.encoder", encoder, "fleet.secret", has_secret);
+  }
   require_credential("relay.admin_listen", server.admin_listen, "fleet.admin_token",
                      !server.admin_token.empty());
 
@@ -45,7 +60,7 @@ void require_fit(const RelaySettings& settings) {
                    !settings.advertise.empty(), "relay.advertise");
   // The fleet would count its seats, and send students to their own machines.
   if (settings.advertise.empty() && is_loopback(parse_host_port(settings.listen).value()) &&
-      !is_loopback(parse_host_port(settings.encoder).value())) {
+      !is_loopback(parse_host_port(settings.encoders.front()).value())) {
     throw std::invalid_argument(
         fmt::format("students cannot reach relay.listen = {}; give --id N for a [relays.N] section that has "
                     "listen and advertise",

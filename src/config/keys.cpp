@@ -73,7 +73,8 @@ std::vector<Key> bind_keys(Settings& settings) {
   return {
       {"fleet", "stream", &relay.server.stream, kName, "The lecture's name"},
       {"fleet", "url", &settings.url, kUrl, "The one address that students open"},
-      {"fleet", "encoder", &relay.encoder, kPeer, "HOST:PORT where relays reach the encoder"},
+      {"fleet", "encoder", &relay.encoders, kPeer,
+       "HOST:PORT where relays reach the encoder; two, with a comma, for a standby"},
       {"fleet", "secret", &relay.server.fleet_secret, kSecret},
       {"fleet", "admin_token", &relay.server.admin_token, kSecret},
       {"fleet", "log_level", &relay.server.log_level, kLevel, "debug, info, warn, error or off"},
@@ -86,6 +87,8 @@ std::vector<Key> bind_keys(Settings& settings) {
       {"access", "max_devices", &access.max_devices, kAny, "", 1, 1000},
       {"access", "visit_hours", &access.visit_hours, kAny, "", 1, 168},
 
+      {"encoder", "id", &encoder.id, kAny, "Which of two encoders this is, which selects [encoders.ID]", 1,
+       2},
       {"encoder", "listen", &encoder.listen, kListen, "HOST:PORT for relays, on UDP"},
       {"encoder", "admin_listen", &encoder.server.admin_listen, kListen,
        "HOST:PORT for the fleet page and metrics"},
@@ -141,7 +144,13 @@ void Key::set(std::string_view text) const {
     set_number(error == std::errc{} && end == text.end() ? number : NAN);
   } else if (is_list()) {
     std::vector<std::string> texts(1);
-    for (const char c : text) c == ',' ? void(texts.emplace_back()) : texts.back().push_back(c);
+    for (const char c : text) {
+      if (c == ',') {
+        texts.emplace_back();
+      } else if (c != ' ' || !texts.back().empty() || form != Form::kPeer) {
+        texts.back().push_back(c);
+      }
+    }
     set_list(texts);
   } else {
     check_form(form, text);
@@ -164,6 +173,11 @@ void Key::set_number(double number) const {
 
 void Key::set_list(const std::vector<std::string>& texts) const {
   for (const std::string& text : texts) check_form(form, text);
+  if (form == Form::kPeer) {
+    require(texts.size() == 1 || texts.size() == 2, "must name one encoder or two");
+    require(texts.size() == 1 || parse_host_port(texts.front()) != parse_host_port(texts.back()),
+            "names one encoder twice");
+  }
   *std::get<std::vector<std::string>*>(field) = texts;
 }
 

@@ -63,8 +63,16 @@ std::string explain(const toml::parse_error& error, std::string_view text) {
   return fmt::format("line {}, column {}: {}", line, column, cause);
 }
 
+// Whose own sections apply.
+struct Reader {
+  std::optional<std::uint32_t> relay;
+  std::optional<std::uint32_t> encoder;
+};
+
 class ConfigFile {
  public:
+  using Servers = std::map<std::uint32_t, const toml::table*>;
+
   explicit ConfigFile(std::filesystem::path path) : path_(std::move(path)) {
     if (path_.empty()) return;
     at(path_.string(), [&] { root_ = parse(read()); });
@@ -77,23 +85,29 @@ class ConfigFile {
           throw std::invalid_argument(fmt::format("must be a section, as in [{}]", section));
       });
     }
-    if (const toml::table* relays = root_["relays"].as_table()) list_relays(*relays);
+    relays_ = list_servers("relay", 0, UINT32_MAX - 1);
+    encoders_ = list_servers("encoder", 1, 2);
   }
 
-  [[nodiscard]] const std::map<std::uint32_t, const toml::table*>& relays() const { return relays_; }
+  [[nodiscard]] const Servers& relays() const { return relays_; }
 
-  void apply(const std::vector<Key>& keys, std::optional<std::uint32_t> relay) const {
+  void apply(const std::vector<Key>& keys, const Reader& reader) const {
     for (const std::string_view section : kSections) {
       const toml::table* table = root_[section].as_table();
-      if (table != nullptr && section != "relays") apply(keys, *table, section, section);
+      if (table != nullptr && section != "relays" && section != "encoders")
+        apply(keys, *table, section, section);
     }
-    if (relay && relays_.contains(*relay)) {
-      apply(keys, *relays_.at(*relay), "relay", fmt::format("relays.{}", *relay));
+    if (reader.relay && relays_.contains(*reader.relay)) {
+      apply(keys, *relays_.at(*reader.relay), "relay", fmt::format("relays.{}", *reader.relay));
+    }
+    if (const auto own = encoders_.find(reader.encoder.value_or(1)); own != encoders_.end()) {
+      apply(keys, *own->second, "encoder", fmt::format("encoders.{}", own->first));
     }
   }
 
  private:
-  static constexpr std::array<std::string_view, 5> kSections{"fleet", "access", "encoder", "relay", "relays"};
+  static constexpr std::array<std::string_view, 6> kSections{"fleet",    "access", "encoder",
+                                                             "encoders", "relay",  "relays"};
 
   [[nodiscard]] std::string read() const {
     std::ifstream stream(path_, std::ios::binary);
@@ -119,16 +133,21 @@ class ConfigFile {
     return fmt::format("{}: line {}: {}", path_.string(), key.source().begin.line, one_line(name));
   }
 
-  void list_relays(const toml::table& relays) {
-    for (const auto& [name, node] : relays) {
+  [[nodiscard]] Servers list_servers(std::string_view role, std::uint32_t least, std::uint32_t most) const {
+    Servers servers;
+    const toml::table* sections = root_[fmt::format("{}s", role)].as_table();
+    if (sections == nullptr) return servers;
+    for (const auto& [name, node] : *sections) {
       std::uint32_t id = 0;
       std::from_chars(name.begin(), name.end(), id);
-      if (!node.is_table() || name.str() != std::to_string(id) || id == UINT32_MAX) {
-        throw std::invalid_argument(where(name, fmt::format("relays.{}", name.str())) +
-                                    ": must be a section named by the relay's number, as in [relays.1]");
+      if (!node.is_table() || name.str() != std::to_string(id) || id < least || id > most) {
+        throw std::invalid_argument(fmt::format(
+            "{0}: must be a section named by the {1}'s number, as in [{1}s.1]{2}",
+            where(name, fmt::format("{}s.{}", role, name.str())), role, most == 2 ? " or [encoders.2]" : ""));
       }
-      relays_[id] = node.as_table();
+      servers[id] = node.as_table();
     }
+    return servers;
   }
 
   void apply(const std::vector<Key>& keys, const toml::table& table, std::string_view section,
@@ -140,7 +159,9 @@ class ConfigFile {
   }
 
   static const Key& find_key(const std::vector<Key>& keys, std::string_view section, std::string_view name) {
-    if (name == "id") throw std::invalid_argument("the fleet shares this file, so give each relay its --id");
+    if (name == "id")
+      throw std::invalid_argument(
+          fmt::format("the fleet shares this file, so give each {} its --id", section));
     std::vector<std::string_view> known;
     for (const Key& key : keys) {
       if (key.section != section || key.name == "id") continue;
@@ -154,6 +175,8 @@ class ConfigFile {
     if (key.is_number()) {
       if (value.is_string()) throw std::invalid_argument("must be a number, with no quotes");
       key.set_number(value.is_number() ? value.value_or<double>(NAN) : NAN);
+    } else if (key.form == Form::kPeer && !value.is_array()) {
+      key.set(text_of(key, value));
     } else if (key.is_list()) {
       if (!value.is_array()) throw std::invalid_argument(R"(must be a list, as in ["one", "two"])");
       std::vector<std::string> texts;
@@ -172,7 +195,8 @@ class ConfigFile {
 
   std::filesystem::path path_;
   toml::table root_;
-  std::map<std::uint32_t, const toml::table*> relays_;
+  Servers relays_;
+  Servers encoders_;
 };
 
 void apply_overrides(const std::vector<Key>& keys, const Sources& sources) {
@@ -193,12 +217,14 @@ void apply_overrides(const std::vector<Key>& keys, const Sources& sources) {
   }
 }
 
-Settings merge(const ConfigFile& file, const Sources& sources, std::optional<std::uint32_t> relay) {
+Settings merge(const ConfigFile& file, const Sources& sources, const Reader& reader) {
   Settings settings;
   const std::vector<Key> keys = bind_keys(settings);
-  file.apply(keys, relay);
+  file.apply(keys, reader);
   apply_overrides(keys, sources);
-  settings.relay.id = relay;
+  settings.relay.id = reader.relay;
+  settings.encoder.id = reader.encoder;
+  settings.encoder.encoders = settings.relay.encoders;
   ServerSettings shared = settings.relay.server;
   shared.admin_listen = settings.encoder.server.admin_listen;
   settings.encoder.server = shared;
@@ -207,7 +233,8 @@ Settings merge(const ConfigFile& file, const Sources& sources, std::optional<std
 
 std::vector<RelaySettings> merge_relays(const ConfigFile& file, const Sources& sources) {
   std::vector<RelaySettings> relays;
-  for (const auto& listed : file.relays()) relays.push_back(merge(file, sources, listed.first).relay);
+  for (const auto& listed : file.relays())
+    relays.push_back(merge(file, sources, {.relay = listed.first}).relay);
   return relays;
 }
 
@@ -225,10 +252,25 @@ std::map<std::string, std::string> read_environment() {
 
 Settings load_settings(const Sources& sources) {
   const ConfigFile file(sources.file);
-  merge_relays(file, {});
+  const std::vector<RelaySettings> relays = merge_relays(file, {});
+  for (const std::uint32_t encoder : {1, 2}) merge(file, {}, {.encoder = encoder});
   Settings overrides;
   apply_overrides(bind_keys(overrides), sources);
-  return merge(file, sources, overrides.relay.id);
+  Settings settings = merge(file, sources, {overrides.relay.id, overrides.encoder.id});
+  for (const RelaySettings& relay : relays) {
+    settings.encoder.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
+  }
+  return settings;
+}
+
+std::vector<EncoderSettings> load_listed_encoders(const Sources& sources) {
+  std::vector<EncoderSettings> encoders;
+  do {
+    Sources own = sources;
+    own.flags["encoder.id"] = std::to_string(encoders.size() + 1);
+    encoders.push_back(load_settings(own).encoder);
+  } while (encoders.size() < encoders.front().encoders.size());
+  return encoders;
 }
 
 std::vector<RelaySettings> load_listed_relays(const Sources& sources) {

@@ -25,7 +25,7 @@ constexpr std::string_view kTemplate =
 stream = {stream}
 # The one address that students open. Any relay, or a name for several, will do.
 url = {url}
-# Where relays reach the encoder, on UDP.
+# Where relays reach the encoder, on UDP. A list of two gives it a standby.
 encoder = {encoder}
 # Servers take nothing from a server that lacks this.
 secret = "{secret}"
@@ -97,11 +97,23 @@ std::string listen_for(const HostPort& place) {
   return is_loopback(place) ? quote(format_host_port(place)) : listen_everywhere(place, place.port);
 }
 
+std::string standby_section(const HostPort& encoder, const HostPort& standby) {
+  return fmt::format(
+      "\n# Start the two with `holdfast encoder --id 1` and `--id 2`. Any key of [encoder] may be set again "
+      "for one.\n"
+      "[encoders.2]\nlisten = {}\n{}",
+      listen_for(standby), standby.host == encoder.host ? "admin_listen = \"127.0.0.1:7399\"\n" : "");
+}
+
 std::string starter_text(const FleetPlan& plan) {
   if (plan.encoder.empty() != plan.relays.empty()) {
     throw std::invalid_argument("--encoder and --relay go together");
   }
   const HostPort encoder = place_of("--encoder", plan.encoder.empty() ? "127.0.0.1" : plan.encoder, 7400);
+  const auto standby =
+      plan.standby.empty() ? std::nullopt : std::optional(place_of("--standby", plan.standby, 7400));
+  if (standby && plan.encoder.empty()) throw std::invalid_argument("--standby needs --encoder too");
+  if (standby == encoder) throw std::invalid_argument("--standby: is the same as --encoder");
   std::vector<HostPort> relays;
   relays.reserve(plan.relays.size());
   for (const std::string& relay : plan.relays) {
@@ -120,11 +132,15 @@ std::string starter_text(const FleetPlan& plan) {
 
   std::string text = fmt::format(
       kTemplate, fmt::arg("stream", quote(plan.stream)), fmt::arg("url", quote(url)),
-      fmt::arg("encoder", quote(format_host_port(encoder))), fmt::arg("encoder_listen", listen_for(encoder)),
-      fmt::arg("secret", make_secret()), fmt::arg("admin_token", make_secret()),
-      fmt::arg("signing_key", make_secret()), fmt::arg("max_mbps", kDefaultMaxMbps),
+      fmt::arg("encoder", standby ? fmt::format("[{}, {}]", quote(format_host_port(encoder)),
+                                                quote(format_host_port(*standby)))
+                                  : quote(format_host_port(encoder))),
+      fmt::arg("encoder_listen", listen_for(encoder)), fmt::arg("secret", make_secret()),
+      fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
+      fmt::arg("max_mbps", kDefaultMaxMbps),
       fmt::arg("transport", is_local ? std::string(kOnLoopback)
                                      : fmt::format(kWithCertificate, listen_everywhere(encoder, 7403))));
+  if (standby) text += standby_section(encoder, *standby);
   for (std::size_t i = 0; i < relays.size(); ++i) {
     text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
                         listen_for(relays[i]), quote(format_host_port(relays[i])));

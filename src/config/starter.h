@@ -10,6 +10,7 @@ namespace holdfast {
 struct FleetPlan {
   std::string stream = "lecture";
   std::string encoder;              // HOST[:PORT]
+  std::string standby;              // HOST[:PORT] of a second encoder, if any
   std::vector<std::string> relays;  // HOST[:PORT] of each, numbered from 1
   std::string url;                  // by default, the first relay
 };

@@ -20,7 +20,8 @@ AdminClient::AdminClient(const Settings& settings, const std::string& address)
   auto place = parse_host_port(address.empty() ? server_.admin_listen : address);
   if (!place) throw std::invalid_argument("--admin: " + place.error());
   if (is_wildcard(*place)) {
-    const std::string& known_as = settings.relay.id ? settings.relay.advertise : settings.relay.encoder;
+    const std::string& known_as =
+        settings.relay.id ? settings.relay.advertise : settings.encoder.encoders.at(settings.encoder.index());
     place->host = parse_advertised(known_as, 1).value_or(HostPort{"localhost"}).host;
   }
   address_ = format_host_port(*place);

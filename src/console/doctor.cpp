@@ -202,9 +202,11 @@ void check_roster(Checkup& checkup, const Settings& settings, const std::vector<
                                   status.value("source", "")));
 }
 
-Checkup check_encoder(Settings settings, const std::vector<RelaySettings>& relays) {
-  Checkup checkup("encoder");
-  const HostPort place = parse_host_port(settings.relay.encoder).value();
+Checkup check_encoder(Settings settings, const EncoderSettings& encoder,
+                      const std::vector<RelaySettings>& relays) {
+  Checkup checkup(encoder.encoders.size() == 1 ? "encoder" : fmt::format("encoder {}", encoder.index() + 1));
+  settings.encoder = encoder;
+  const HostPort place = parse_host_port(encoder.encoders.at(encoder.index())).value();
   if (!check_fit(checkup, settings.encoder) || !check_name(checkup, place)) return checkup;
   check_udp(checkup, "fleet port", place, probe_fleet_port(place, settings.relay.server.fleet_secret));
   settings.relay.id.reset();
@@ -254,7 +256,9 @@ bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream
     }
   };
   running.push_back(std::async(std::launch::async, check_file, sources, settings));
-  running.push_back(std::async(std::launch::async, check_encoder, settings, relays));
+  for (const EncoderSettings& encoder : load_listed_encoders(sources)) {
+    running.push_back(std::async(std::launch::async, check_encoder, settings, encoder, relays));
+  }
   running.push_back(std::async(std::launch::async, check_students_address, settings, ca_file));
   for (const RelaySettings& relay : relays) {
     running.push_back(

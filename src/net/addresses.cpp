@@ -8,6 +8,7 @@
 #include <charconv>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "net/socket_address.h"
 
@@ -74,17 +75,19 @@ tl::expected<Address, std::string> parse_address(std::string_view text) {
   return refuse(text, "needs an IP address");
 }
 
-tl::expected<Address, std::string> resolve_address(const HostPort& place) {
+tl::expected<Address, std::string> resolve_address(const HostPort& place, const Address& known) {
   if (const auto address = numeric_address(place)) return *address;
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
   const int error = getaddrinfo(place.host.c_str(), std::to_string(place.port).c_str(), &hints, &first);
   if (error != 0) return refuse(place.host, std::string("cannot be resolved: ") + gai_strerror(error));
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> answers(first, freeaddrinfo);
+  std::vector<Address> found;
   for (const addrinfo* answer = first; answer != nullptr; answer = answer->ai_next) {
-    if (answer->ai_family == AF_INET) return from_socket_address(*answer->ai_addr);
+    found.push_back(from_socket_address(*answer->ai_addr));
   }
-  return from_socket_address(*first->ai_addr);
+  return std::ranges::max(found, {},
+                          [&](const Address& each) { return std::pair(each == known, is_ipv4(each)); });
 }
 
 tl::expected<Address, std::string> resolve_address(std::string_view text) {

@@ -26,8 +26,8 @@ std::string format_host_port(const HostPort& place);
 
 // As parse_host_port(), for IP addresses only. It never blocks.
 tl::expected<Address, std::string> parse_address(std::string_view text);
-// Names too, so it may block. IPv4 is preferred.
-tl::expected<Address, std::string> resolve_address(const HostPort& place);
+// Names too, so it may block. Of several answers `known` is preferred, and then IPv4.
+tl::expected<Address, std::string> resolve_address(const HostPort& place, const Address& known = {});
 tl::expected<Address, std::string> resolve_address(std::string_view text);
 
 std::string format_ip(const Address& address);

@@ -174,22 +174,26 @@ Records read_records(const fs::path& folder) {
   return read_files(files);
 }
 
-std::vector<TrueTime> read_key_frame_times(const fs::path& folder) {
+EncodersProgress read_encoders_progress(const fs::path& folder) {
   std::vector<fs::path> files = record_files(folder);
   std::erase_if(files,
                 [](const fs::path& path) { return !path.filename().string().starts_with("encoder-"); });
   const Records records = read_files(files);
-  std::vector<TrueTime> times;
+  EncodersProgress progress;
+  TrueTime newest{};
   for (const StoredLog& log : records.logs) {
     EventReader reader(log);
     for (StampedEvent stamped; reader.next(stamped);) {
-      if (stamped.event.kind == EventKind::kMade && is_key(stamped.event.frame_kind)) {
-        times.push_back(stamped.at);
+      if (stamped.event.kind != EventKind::kMade) continue;
+      if (is_key(stamped.event.frame_kind)) progress.key_frames.push_back(stamped.at);
+      if (stamped.event.frame_kind != FrameKind::kJoinKey && stamped.at > newest) {
+        newest = stamped.at;
+        progress.newest_maker = log.owner.encoder;
       }
     }
   }
-  std::ranges::sort(times);
-  return times;
+  std::ranges::sort(progress.key_frames);
+  return progress;
 }
 
 }  // namespace holdfast

@@ -65,7 +65,12 @@ void require_no_records(const std::filesystem::path& folder);
 // Reads a folder and its subfolders.
 Records read_records(const std::filesystem::path& folder);
 
-// When each key frame so far was made. Cheap enough to poll while the run goes on.
-std::vector<TrueTime> read_key_frame_times(const std::filesystem::path& folder);
+struct EncodersProgress {
+  std::vector<TrueTime> key_frames;  // when each was made
+  std::uint32_t newest_maker = 0;    // the encoder that made the newest frame
+};
+
+// Cheap enough to poll while the run goes on.
+EncodersProgress read_encoders_progress(const std::filesystem::path& folder);
 
 }  // namespace holdfast

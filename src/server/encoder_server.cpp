@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fleet/voters.h"
 #include "net/clock.h"
 #include "server/log.h"
 #include "server/open_source.h"
@@ -18,10 +19,32 @@ void log_difference(std::string_view event, const EncoderStatus& these, const En
   }
 }
 
+std::vector<std::string> other_encoders(const EncoderSettings& settings) {
+  std::vector<std::string> others = settings.encoders;
+  others.erase(others.begin() + settings.index());
+  return others;
+}
+
+std::optional<Address> only_address(const AddressBook& book) {
+  return book.addresses().empty() ? std::nullopt : std::optional(book.addresses().front());
+}
+
+EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& peer) {
+  EncoderConfig config{.seed = draw_seed(),
+                       .stream = settings.server.stream,
+                       .max_mbps = settings.max_mbps,
+                       .index = settings.index(),
+                       .peer = only_address(peer)};
+  std::map<RelayId, std::string> site_of_relay;
+  for (const ListedRelay& relay : settings.relays) site_of_relay[RelayId{relay.id}] = relay.site;
+  if (config.peer) config.voters = choose_voters(site_of_relay);
+  return config;
+}
+
 }  // namespace
 
 EncoderServer::EncoderServer(const EncoderSettings& settings, EncoderExtras extras)
-    : basics_(settings.server, {.role = NodeRole::kEncoder},
+    : basics_(settings.server, {.role = NodeRole::kEncoder, .encoder = settings.index()},
               [this, stops_on_hangup = extras.stops_on_hangup](int signal) {
                 if (signal == SIGTERM || stops_on_hangup) {
                   stop();
@@ -33,9 +56,8 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, EncoderExtras extr
                  encoder_.on_server_message(basics_.clock().now(), from, message);
              }),
       source_(open_source(settings, basics_.loop())),
-      encoder_(basics_.clock().now(),
-               {.seed = draw_seed(), .stream = settings.server.stream, .max_mbps = settings.max_mbps},
-               *source_, fleet_, basics_.recorder()),
+      peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce, [this] {}),
+      encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
       roll_(monotonic_now(), draw_seed(), fleet_),
       admin_(settings.server,
              encoder_admin(settings.server, {.status = [this] { return published_.get().status; },
@@ -70,7 +92,7 @@ void EncoderServer::keep_house(Instant now) {
   EncoderStatus status = encoder_.status(now);
   log_difference("relay joined", status, before);
   log_difference("relay left", before, status);
-  roll_.on_turn(monotonic_now(), status, peer_);
+  roll_.on_turn(monotonic_now(), status, only_address(peer_));
   published_.publish({std::move(status), fleet_.refused_datagrams()});
 }
 

@@ -6,6 +6,7 @@
 
 #include "admin/admin.h"
 #include "encoder/encoder.h"
+#include "server/address_book.h"
 #include "server/fleet_socket.h"
 #include "server/server_basics.h"
 #include "server/snapshot.h"
@@ -43,7 +44,7 @@ class EncoderServer {
   ServerBasics basics_;
   FleetSocket fleet_;
   std::unique_ptr<Source> source_;
-  std::optional<Address> peer_;  // the other encoder
+  AddressBook peer_;  // the other encoder, if any
   Encoder encoder_;
   RollKeeper roll_;
   Snapshot<Published> published_;

@@ -27,7 +27,7 @@ FleetSocket::~FleetSocket() {
 }
 
 void FleetSocket::send_to_server(const Address& to, ByteView head, ByteView body) {
-  socket_.send(to, seal_.seal(head, body));
+  if (to != Address{}) socket_.send(to, seal_.seal(head, body));
 }
 
 void FleetSocket::on_packet(const Address& from, ByteView packet) {

@@ -1,5 +1,7 @@
 #include "server/relay_server.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <stdexcept>
 
@@ -14,12 +16,17 @@ namespace {
 constexpr std::uint32_t kFirstDrawnId = 100'000'000;
 constexpr std::uint32_t kDrawnIds = 900'000'000;
 
-Address fleet_address(const RelaySettings& settings, const Address& root) {
-  if (settings.fleet_listen.empty()) return local_address_toward(root);
+Address fleet_address(const RelaySettings& settings, std::vector<Address> encoders) {
+  std::erase(encoders, Address{});
+  // The socket must reach the harder of the two.
+  const Address farthest = std::ranges::max(encoders, {}, [](const Address& encoder) {
+    return std::pair(!is_ipv4(encoder), !is_loopback(encoder));
+  });
+  if (settings.fleet_listen.empty()) return local_address_toward(farthest);
   const Address local = resolve_setting("fleet-listen", settings.fleet_listen);
-  if (is_ipv4(local) && !is_ipv4(root)) {
+  if (is_ipv4(local) && !is_ipv4(farthest)) {
     throw std::runtime_error("relay.fleet_listen is IPv4, and cannot reach the encoder at " +
-                             format_address(root) + "; use [::]:PORT");
+                             format_address(farthest) + "; use [::]:PORT");
   }
   return local;
 }
@@ -39,14 +46,14 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
       basics_(settings.server, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.clock().wall()),
       entrance_(settings, basics_.clock()),
-      root_(resolve_setting("encoder", settings.encoder)),
-      fleet_(basics_.loop(), fleet_address(settings, root_), settings.server.fleet_secret,
+      encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound, [this] {}),
+      fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
                relay_->on_server_message(basics_.clock().now(), from, message);
              }),
       ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), entrance_, relay_),
       advertised_(advertised_place(settings, viewer_port())),
-      log_(basics_.clock().now(), id_, settings.encoder),
+      log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
       gauge_({.at = monotonic_now()}, settings.threads,
              settings.max_viewers ? CpuPlan::kBusyScreen : CpuPlan::kStreamCap),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
@@ -61,7 +68,7 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
                              .stream = settings.server.stream,
                              .site = settings.site,
                              .contact = contact(),
-                             .encoders = {root_},
+                             .encoders = encoders_.addresses(),
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
                              .egress_mbps = settings.egress_mbps},
                  static_cast<RelayHost&>(*this), basics_.recorder());
@@ -203,7 +210,7 @@ void RelayServer::keep_house(Instant now) {
   measure_cpu(status);
   refresh_certificate(false);
   log_.observe(now, status, gauge_.seats());
-  roll_->on_turn(now, status, {&root_, 1});
+  roll_->on_turn(now, status, encoders_.addresses());
   stop_if_drained(now, status);
   publish(std::move(status));
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "net/addresses.h"
+#include "server/address_book.h"
 #include "server/cpu_gauge.h"
 #include "server/fleet_socket.h"
 #include "server/relay_certificate.h"
@@ -61,7 +62,7 @@ class RelayServer final : private RelayHost {
   ServerBasics basics_;
   RelayCertificate certificate_;
   Entrance entrance_;
-  Address root_;
+  AddressBook encoders_;
   FleetSocket fleet_;
   std::optional<Relay> relay_;  // made last, once the contact is known
   ViewerPorts ports_;

@@ -38,14 +38,20 @@ struct ListedRelay {
 };
 
 struct EncoderSettings {
+  // Where it stands in `encoders`.
+  [[nodiscard]] std::uint32_t index() const { return id.value_or(1) - 1; }
+
   ServerSettings server;
-  std::string listen = "127.0.0.1:7400";  // UDP, for relays
-  std::string input;                      // what FFmpeg opens; without it the stream is synthetic
-  std::string audio_input;                // if set, sound comes from here instead
-  std::string input_passphrase;           // for SRT
-  std::string save_stream;                // an IVF file to write the AV1 stream to
-  std::string scenario;                   // a file whose `stream` section sizes the synthetic stream
-  std::optional<std::uint64_t> seed;      // of the synthetic stream
+  std::optional<std::uint32_t> id;                      // 1 or 2
+  std::vector<std::string> encoders{"127.0.0.1:7400"};  // where others reach it, and the other one if any
+  std::string listen = "127.0.0.1:7400";                // UDP, for relays
+  std::string input;                              // what FFmpeg opens; without it the stream is synthetic
+  std::string audio_input;                        // if set, sound comes from here instead
+  std::string input_passphrase;                   // for SRT
+  std::string save_stream;                        // an IVF file to write the AV1 stream to
+  std::string scenario;                           // a file whose `stream` section sizes the synthetic stream
+  std::optional<std::uint64_t> seed;              // of the synthetic stream
+  std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
   double max_mbps = kDefaultMaxMbps;
   std::vector<ListedRelay> relays;  // those that the fleet should have
 };
@@ -55,11 +61,11 @@ struct RelaySettings {
   AccessSettings access;
   std::optional<std::uint32_t> id;  // drawn at random if not set
   std::string site;
-  std::string encoder = "127.0.0.1:7400";
-  std::string listen = "127.0.0.1:4433";  // UDP and TCP, for viewers
-  std::string advertise;                  // HOST or HOST:PORT; by default, where it listens
-  std::string fleet_listen;               // UDP, for other servers; by default a free port
-  std::string certificate;                // PEM files; without them it pins certificates of its own
+  std::vector<std::string> encoders{"127.0.0.1:7400"};  // one or two
+  std::string listen = "127.0.0.1:4433";                // UDP and TCP, for viewers
+  std::string advertise;                                // HOST or HOST:PORT; by default, where it listens
+  std::string fleet_listen;                             // UDP, for other servers; by default a free port
+  std::string certificate;  // PEM files; without them it pins certificates of its own
   std::string private_key;
   std::uint32_t certificate_term_s = 5 * 86400;  // how long each pinned certificate serves
   std::optional<std::uint32_t> max_viewers;      // without it, egress and CPU are the only limits

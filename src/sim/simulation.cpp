@@ -75,8 +75,9 @@ class Simulation final : Onlooker {
     return encoders_.back()->last_made() > encoders_.front()->last_made() ? 1 : 0;
   }
 
-  [[nodiscard]] RelayWork work_of(RelayId relay) const override {
-    return relays_[world_.position(relay)]->work(network_.now());
+  [[nodiscard]] RelayId hub() const override {
+    return choose_hub(world_,
+                      [&](RelayId relay) { return relays_[world_.position(relay)]->work(network_.now()); });
   }
 
   template <typename Kind, typename... Arguments>

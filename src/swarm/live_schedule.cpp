@@ -12,38 +12,32 @@ bool names_viewers(const TargetSpec& target) {
   return target.kind == Kind::kViewers || target.kind == Kind::kGroups || target.kind == Kind::kItsViewers;
 }
 
-class Seats final : public Onlooker {
- public:
-  explicit Seats(const LiveSchedule::IsAdmitted& is_admitted) : is_admitted_(is_admitted) {}
-
-  [[nodiscard]] bool is_admitted(std::uint32_t viewer) const override { return is_admitted_(viewer); }
-  [[nodiscard]] std::uint32_t newest_maker() const override {
-    throw std::runtime_error("encoders: only `sim` runs two");
-  }
-  [[nodiscard]] RelayWork work_of(RelayId /*relay*/) const override {
-    throw std::runtime_error("hub: only `sim` finds it");
-  }
-
- private:
-  const LiveSchedule::IsAdmitted& is_admitted_;
-};
-
 }  // namespace
 
-LiveSchedule::LiveSchedule(const World& world, const RunClock& clock, std::filesystem::path records)
-    : schedule_(world), clock_(clock), records_(std::move(records)) {}
+LiveSchedule::LiveSchedule(const World& world, const RunClock& clock, std::filesystem::path records,
+                           Questions questions)
+    : schedule_(world), clock_(clock), records_(std::move(records)), questions_(std::move(questions)) {}
 
-std::vector<Fault> LiveSchedule::wait(TrueTime limit, const IsAdmitted& is_admitted) {
+std::vector<Fault> LiveSchedule::wait(TrueTime limit) {
   const TrueTime now = clock_.now();
   // A key frame is read a little after it is made.
   const TrueTime if_key = schedule_.earliest_due(now - kKeyPollPeriod);
   if (!records_.empty() && if_key < schedule_.next_due()) {
-    const std::vector<TrueTime> keys = read_key_frame_times(records_);
+    const std::vector<TrueTime> keys = read_encoders_progress(records_).key_frames;
     for (; keys_seen_ < keys.size(); ++keys_seen_) schedule_.on_key_frame(keys[keys_seen_] - clock_.start());
     limit = std::min(limit, std::max(if_key, now + kKeyPollPeriod));
   }
   clock_.sleep_until(std::min(limit, schedule_.next_due()));
-  return schedule_.take_due(clock_.now(), Seats(is_admitted));
+  return schedule_.take_due(clock_.now(), *this);
+}
+
+std::uint32_t LiveSchedule::newest_maker() const {
+  return records_.empty() ? 0 : read_encoders_progress(records_).newest_maker;
+}
+
+bool names_hub(const FaultSpec& event) {
+  return event.who.kind == TargetSpec::Kind::kHub ||
+         (event.peer && event.peer->kind == TargetSpec::Kind::kHub);
 }
 
 bool acts_on_viewers(const Fault& fault) {

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <ctime>
+#include <istream>
 #include <ostream>
 
 #include "swarm/interrupt.h"
@@ -19,12 +20,22 @@ constexpr Duration kLongestSleep = 100ms;
 void refuse_server_events(const Scenario& scenario) {
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const FaultSpec& event = scenario.events[index];
-    if (acts_on_viewers(event) || event.who.kind == TargetSpec::Kind::kControl) continue;
+    const bool has_no_target = event.who.kind == TargetSpec::Kind::kControl ||
+                               (event.who.kind == TargetSpec::Kind::kStandby && scenario.encoders == 1);
+    if (acts_on_viewers(event) || has_no_target) continue;
     throw std::runtime_error(fmt::format(
         "events[{}]: a swarm cannot produce a `{}` of a server; use `holdfast trial`, or produce it "
         "yourself and pass --viewer-events-only",
         index, name_of(event.kind)));
   }
+}
+
+RelayId read_hub(const World& world, std::istream& hubs) {
+  std::uint32_t id = 0;
+  if (!(hubs >> id) || std::ranges::count(world.relays(), RelayId{id}, &RelayPlan::id) == 0) {
+    throw std::runtime_error("--hubs-from-stdin: an event names the hub, and no id of a relay came");
+  }
+  return RelayId{id};
 }
 
 double cpu_seconds() {
@@ -79,6 +90,9 @@ class Progress {
 void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream& out,
                std::ostream& progress) {
   if (!options.viewer_events_only) refuse_server_events(world.scenario());
+  if (options.hubs == nullptr && std::ranges::any_of(world.scenario().events, names_hub)) {
+    throw std::runtime_error("events: a swarm cannot see which relay is the `hub`; pass --hubs-from-stdin");
+  }
   if (options.swarm.start && *options.swarm.start < WallClock().now()) {
     throw std::runtime_error("--start-at: that time has passed");
   }
@@ -89,12 +103,13 @@ void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream&
   const bool notes_world = store && options.swarm.share == 0;
   if (notes_world) note_world(world, clock.start(), *store);
 
-  LiveSchedule schedule(world, clock, options.records);
+  LiveSchedule schedule(world, clock, options.records,
+                        {.is_admitted = [&](std::uint32_t viewer) { return swarm.is_admitted(viewer); },
+                         .hub = [&] { return read_hub(world, *options.hubs); }});
   Progress meter(progress, world.end());
-  const auto is_admitted = [&](std::uint32_t viewer) { return swarm.is_admitted(viewer); };
   while (clock.now() < world.end() && interrupt() == 0) {
     swarm.expect_calm_until(schedule.calm_until());
-    const auto faults = schedule.wait(std::min(world.end(), clock.now() + kLongestSleep), is_admitted);
+    const auto faults = schedule.wait(std::min(world.end(), clock.now() + kLongestSleep));
     for (const Fault& fault : faults) swarm.apply(fault);
     for (const Fault& fault : faults) {
       const bool own = fault.target.is_server() ? notes_world : store && swarm.holds(fault.target);

@@ -11,6 +11,8 @@ struct SwarmRunOptions {
   std::filesystem::path records;  // none are kept if it is empty
   // Someone else produces the events that act on servers. Without this such an event is refused.
   bool viewer_events_only = false;
+  // Gives a relay's id each time that an event names the role `hub`. Without this such an event is refused.
+  std::istream* hubs = nullptr;
 };
 
 // Runs a swarm and the events on its viewers, to the scenario's end or an interrupt(). The first line on

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 #include <limits>
+#include <nlohmann/json.hpp>
 
 #include "access/secrets.h"
 #include "net/addresses.h"
@@ -15,8 +16,9 @@
 namespace holdfast {
 namespace {
 
+constexpr std::string_view kConfigName = "holdfast.toml";
 constexpr Duration kStartTime = 30s;
-constexpr std::size_t kDescriptorsPerServer = 5;
+constexpr std::size_t kDescriptorsPerServer = 8;
 
 std::string loopback(const PortClaim& claim) {
   return format_address(loopback_address(claim.port()));
@@ -38,13 +40,15 @@ void step_wall_clock(Process& server, Duration step) {
 
 }  // namespace
 
-std::string server_name(Party server) {
-  return server == Party::encoder() ? "encoder" : fmt::format("relay-{}", server.index);
+std::string LocalFleet::name_of(Party server) const {
+  if (!server.is_encoder()) return fmt::format("relay-{}", server.index);
+  return world_.encoder_count() == 1 ? "encoder" : fmt::format("encoder-{}", server.index + 1);
 }
 
 LocalFleet::LocalFleet(const World& world, FleetOptions options)
     : world_(world), options_(std::move(options)), servers_(plan(world)), switch_(world, fleet_addresses()) {
   options_.environment.push_back("HOLDFAST_FLEET_SECRET=" + make_secret());
+  write_config();
   for (const auto& [party, server] : servers_) start(party);
   const Instant deadline = monotonic_now() + kStartTime;
   for (const auto& [party, server] : servers_) await(party, deadline);
@@ -53,8 +57,7 @@ LocalFleet::LocalFleet(const World& world, FleetOptions options)
 std::map<Party, LocalFleet::Server> LocalFleet::plan(const World& world) {
   reserve_descriptors(world.relays().size() * kDescriptorsPerServer, "run fewer relays");
   std::map<Party, Server> servers;
-  servers[Party::encoder()];
-  for (const RelayPlan& relay : world.relays()) servers[Party::relay(relay.id)];
+  for (const Party server : world.servers()) servers[server];
   return servers;
 }
 
@@ -67,32 +70,48 @@ std::map<Party, Address> LocalFleet::fleet_addresses() const {
 std::vector<std::string> LocalFleet::relay_addresses() const {
   std::vector<std::string> addresses;
   for (const auto& [party, server] : servers_) {
-    if (party != Party::encoder()) addresses.push_back(loopback(server.viewer_port));
+    if (!party.is_encoder()) addresses.push_back(loopback(server.viewer_port));
   }
   return addresses;
+}
+
+// A JSON string or list of strings is good TOML too.
+void LocalFleet::write_config() const {
+  nlohmann::json encoders;
+  for (std::uint32_t encoder = 0; encoder < world_.encoder_count(); ++encoder) {
+    encoders.push_back(format_address(switch_.public_address(Party::encoder(encoder))));
+  }
+  std::ofstream config(config_folder_.path() / kConfigName);
+  config << "[fleet]\nencoder = " << encoders << '\n';
+  for (const RelayPlan& relay : world_.relays()) {
+    config << "[relays." << raw(relay.id)
+           << "]\nsite = " << nlohmann::json(world_.scenario().sites[relay.site].name) << '\n';
+  }
 }
 
 void LocalFleet::start(Party party) {
   Server& server = servers_.at(party);
   Launch launch{.program = options_.program, .environment = options_.environment};
-  if (party == Party::encoder()) {
-    launch.arguments = {"encoder", "--listen", loopback(server.fleet_port)};
+  if (party.is_encoder()) {
+    launch.arguments = {"encoder", fmt::format("--id={}", party.index + 1),
+                        "--listen=" + loopback(server.fleet_port),
+                        fmt::format("--max-mbps={}", world_.scenario().max_mbps),
+                        fmt::format("--screen-started-us={}", screen_started_.count())};
     append(launch.arguments, options_.encoder_arguments);
   } else {
     const RelayPlan& relay = world_.relay(RelayId{party.index});
     launch.arguments = {"relay",
                         fmt::format("--id={}", party.index),
-                        "--site=" + world_.scenario().sites[relay.site].name,
-                        "--encoder=" + format_address(switch_.public_address(Party::encoder())),
                         "--listen=" + loopback(server.viewer_port),
                         "--fleet-listen=" + loopback(server.fleet_port),
                         fmt::format("--max-viewers={}", relay.max_viewers),
                         fmt::format("--egress-mbps={}", relay.egress_mbps)};
     append(launch.arguments, options_.relay_arguments);
   }
-  append(launch.arguments, {"--admin-listen", loopback(server.admin_port)});
+  append(launch.arguments,
+         {"--config", config_folder_.path() / kConfigName, "--admin-listen", loopback(server.admin_port)});
   if (!options_.records.empty()) append(launch.arguments, {"--records", options_.records});
-  if (!options_.logs.empty()) launch.log = options_.logs / (server_name(party) + ".log");
+  if (!options_.logs.empty()) launch.log = options_.logs / (name_of(party) + ".log");
   server.process = std::make_unique<Process>(launch);
   server.dead_until = kForever;
   server.killed = server.draining = false;
@@ -113,7 +132,7 @@ void LocalFleet::await(Party party, Instant deadline) {
 void LocalFleet::read_news(Party party, Duration timeout) {
   Server& server = servers_.at(party);
   const std::optional<std::string> line = server.process->read_line(timeout);
-  if (!line || !line->starts_with(party == Party::encoder() ? R"({"ready")" : R"({"attached")")) return;
+  if (!line || !line->starts_with(party.is_encoder() ? R"({"ready")" : R"({"attached")")) return;
   server.up = true;
   // Its machine's clocks stay wrong across a restart.
   if (server.drift_ppm != 0) server.process->signal(SIGRTMIN, server.drift_ppm);
@@ -194,9 +213,9 @@ void LocalFleet::bury(Server& server, const Ending& ending) {
 
 std::string LocalFleet::obituary(Party party, const std::string& what) const {
   std::string last;
-  std::ifstream log(options_.logs.empty() ? "" : options_.logs / (server_name(party) + ".log"));
+  std::ifstream log(options_.logs.empty() ? "" : options_.logs / (name_of(party) + ".log"));
   for (std::string line; std::getline(log, line);) last = line;
-  return fmt::format("{} {}{}", server_name(party), what, last.empty() ? "" : ": " + last);
+  return fmt::format("{} {}{}", name_of(party), what, last.empty() ? "" : ": " + last);
 }
 
 std::map<Party, ServerUsage> LocalFleet::stop() {

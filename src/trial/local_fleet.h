@@ -3,10 +3,12 @@
 #include <functional>
 #include <map>
 
+#include "net/addresses.h"
 #include "records/record_store.h"
 #include "trial/fleet_switch.h"
 #include "trial/port_claim.h"
 #include "trial/process.h"
+#include "trial/scratch_folder.h"
 
 namespace holdfast {
 
@@ -14,7 +16,7 @@ struct FleetOptions {
   std::filesystem::path program = this_program();
   std::filesystem::path records;  // the servers keep none if it is empty
   std::filesystem::path logs;     // a folder, for each server's stderr; if empty they share this process's
-  // Added to the command lines. The encoder is told of no scenario or input but these.
+  // Added to the command lines. The encoders are told of no scenario or input but these.
   std::vector<std::string> encoder_arguments;
   std::vector<std::string> relay_arguments;
   std::vector<std::string> environment;  // NAME=VALUE
@@ -26,7 +28,7 @@ struct ServerUsage {
   std::uint64_t peak_memory_bytes = 0;
 };
 
-// A world's encoder and relays as processes on loopback, joined by a FleetSwitch and a fresh fleet secret.
+// A world's encoders and relays as processes on loopback, joined by a FleetSwitch and a fresh fleet secret.
 // It belongs to one thread.
 class LocalFleet {
  public:
@@ -46,6 +48,15 @@ class LocalFleet {
   TrueTime tend(TrueTime now);
   // Whether the server runs now, and has been attached since it started.
   [[nodiscard]] bool is_up(Party server) const { return servers_.at(server).up; }
+  // Whether it is up and not paused.
+  [[nodiscard]] bool is_running(Party server) const {
+    return is_up(server) && !servers_.at(server).paused_until;
+  }
+  [[nodiscard]] Address admin_address(Party server) const {
+    return loopback_address(servers_.at(server).admin_port.port());
+  }
+  // `encoder`, `encoder-1`, `encoder-2` or `relay-N`.
+  [[nodiscard]] std::string name_of(Party server) const;
 
   // One line for each server that ended unasked. It stays down.
   [[nodiscard]] const std::vector<std::string>& crashes() const { return crashes_; }
@@ -71,6 +82,7 @@ class LocalFleet {
 
   static std::map<Party, Server> plan(const World& world);
   [[nodiscard]] std::map<Party, Address> fleet_addresses() const;
+  void write_config() const;
   void start(Party party);
   void await(Party party, Instant deadline);
   void read_news(Party party, Duration timeout);
@@ -79,12 +91,11 @@ class LocalFleet {
 
   const World& world_;
   FleetOptions options_;
+  ScratchFolder config_folder_;
+  TrueTime screen_started_ = WallClock().now();
   std::map<Party, Server> servers_;
   FleetSwitch switch_;
   std::vector<std::string> crashes_;
 };
-
-// `encoder` or `relay-N`.
-std::string server_name(Party server);
 
 }  // namespace holdfast

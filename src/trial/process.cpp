@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -30,8 +31,8 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
 }
 
 // Between fork() and exec only async-signal-safe calls are allowed.
-[[noreturn]] void become(char* const* arguments, char* const* environment, pid_t parent, int output,
-                         int log) {
+[[noreturn]] void become(char* const* arguments, char* const* environment, pid_t parent, int input,
+                         int output, int log) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(kExitNotStarted);
   setpgid(0, 0);
@@ -41,13 +42,13 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
   std::signal(SIGTTOU, SIG_IGN);  // it may write to the terminal from outside the foreground group
   dup2(output, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
-  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  dup2(input, STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
   execve(arguments[0], arguments, environment);
   _exit(kExitNotStarted);
 }
 
-pid_t spawn(const Launch& launch, int output) {
+pid_t spawn(const Launch& launch, int input, int output) {
   check_system(access(launch.program.c_str(), X_OK), "cannot run " + launch.program.string());
   std::vector<std::string> arguments = launch.arguments;
   arguments.insert(arguments.begin(), launch.program);
@@ -63,7 +64,7 @@ pid_t spawn(const Launch& launch, int output) {
       "cannot write " + launch.log.string()));
   const pid_t parent = getpid();
   const pid_t child = check_system(fork(), "cannot start a process");
-  if (child == 0) become(argv.data(), envp.data(), parent, output, log.get());
+  if (child == 0) become(argv.data(), envp.data(), parent, input, output, log.get());
   return child;
 }
 
@@ -86,7 +87,13 @@ Process::Process(const Launch& launch) {
       std::array<int, 2> ends{};
       check_system(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
       const Descriptor output(ends[0]);
-      id_ = spawn(launch, Descriptor(ends[1]).get());
+      {
+        const Descriptor its_output(ends[1]);
+        check_system(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()),
+                     "cannot make a socket pair");
+        input_.emplace(ends[0]);
+        id_ = spawn(launch, Descriptor(ends[1]).get(), its_output.get());
+      }
       promise.set_value();
       attend(output.get());
     } catch (const std::system_error&) {
@@ -98,6 +105,11 @@ Process::Process(const Launch& launch) {
 
 Process::~Process() {
   kill();
+}
+
+void Process::write_line(const std::string& line) {
+  const std::string text = line + '\n';
+  send(input_->get(), text.data(), text.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
 void Process::attend(int output) {

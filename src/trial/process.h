@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "net/descriptor.h"
 
 namespace holdfast {
 
@@ -43,6 +44,8 @@ class Process {
 
   // Does nothing once it has ended. `value` is as for sigqueue().
   void signal(int number, int value = 0);
+  // To its stdin. Dropped if it has ended, or has left much unread.
+  void write_line(const std::string& line);
   // The next line of its stdout; nothing if it ends first or the time runs out.
   std::optional<std::string> read_line(Duration timeout);
   // Nothing if it is still there when the time runs out.
@@ -54,6 +57,7 @@ class Process {
  private:
   void attend(int output);
 
+  std::optional<Descriptor> input_;
   std::mutex mutex_;
   std::condition_variable changed_;
   pid_t id_ = 0;

@@ -11,6 +11,7 @@
 #include "check/check.h"
 #include "swarm/interrupt.h"
 #include "swarm/live_schedule.h"
+#include "trial/hub_survey.h"
 #include "trial/scratch_folder.h"
 #include "world/notes.h"
 
@@ -110,7 +111,10 @@ class Trial {
     progress_ << fmt::format("{}, seed {}: {} relays are up; watch at http://{}/?ticket={}\n",
                              world_.scenario().name, world_.seed(), world_.relays().size(),
                              fleet_.relay_addresses().front(), credentials_.ticket);
-    LiveSchedule schedule(world_, clock, records_);
+    LiveSchedule schedule(world_, clock, records_,
+                          {.is_admitted = [](std::uint32_t /*viewer*/) { return false; },
+                           .hub = [this] { return tell_hub(); }});
+    const bool needs_hub = std::ranges::any_of(world_.scenario().events, names_hub);
     while (interrupt() == 0) {
       const TrueTime now = clock.now();
       if (const std::optional<Ending> ending = swarm_.wait({})) {
@@ -120,8 +124,9 @@ class Trial {
       }
       if (now > world_.end() + kSwarmPatience) throw std::runtime_error("the swarm did not finish");
       rolling_.tend(now, fleet_, progress_);
+      if (needs_hub && schedule.calm_until() < now + HubSurvey::kLead) survey_.refresh(now);
       const TrueTime limit = std::min(fleet_.tend(now), now + kLongestSleep);
-      produce(schedule.wait(limit, [](std::uint32_t /*viewer*/) { return false; }), clock);
+      produce(schedule.wait(limit), clock);
     }
     return false;
   }
@@ -129,7 +134,7 @@ class Trial {
   TrialResult judge() {
     TrialResult result{.crashes = fleet_.crashes(), .usage = fleet_.stop()};
     for (const auto& [server, usage] : result.usage) {
-      if (server != Party::encoder()) store_.note(RelayCpuNote{RelayId{server.index}, usage.cpu_s});
+      if (!server.is_encoder()) store_.note(RelayCpuNote{RelayId{server.index}, usage.cpu_s});
     }
     result.report = check_records(store_.read());
     return result;
@@ -139,10 +144,17 @@ class Trial {
   [[nodiscard]] Launch swarm_launch(const TrialOptions& options, const fs::path& scenario_file) const {
     Launch launch{.program = options.program,
                   .arguments = {"swarm", scenario_file, "--seed", std::to_string(world_.seed()), "--records",
-                                records_, "--viewer-events-only"},
+                                records_, "--viewer-events-only", "--hubs-from-stdin"},
                   .environment = {"HOLDFAST_TICKET=" + credentials_.ticket}};
     for (const std::string& relay : fleet_.relay_addresses()) launch.arguments.push_back("--relay=" + relay);
     return launch;
+  }
+
+  // The swarm asks the same question at the same point of its own schedule.
+  RelayId tell_hub() {
+    const RelayId hub = survey_.hub();
+    swarm_.write_line(std::to_string(raw(hub)));
+    return hub;
   }
 
   void produce(const std::vector<Fault>& faults, const RunClock& clock) {
@@ -151,7 +163,7 @@ class Trial {
       if (acts_on_viewers(fault)) continue;
       fleet_.apply(fault, clock);
       note_fault(world_, fault, clock.start(), store_);
-      targets[fault.kind].push_back(server_name(fault.target));
+      targets[fault.kind].push_back(fleet_.name_of(fault.target));
     }
     for (const auto& [kind, names] : targets) {
       progress_ << fmt::format("{:6.1f} s: {} of {}{}\n", to_seconds(faults.front().from), name_of(kind),
@@ -166,6 +178,7 @@ class Trial {
   RecordStore& store_;
   Credentials credentials_;
   LocalFleet fleet_;
+  HubSurvey survey_{world_, fleet_};
   RollingRestart rolling_;
   Process swarm_;
 };
@@ -197,14 +210,14 @@ std::optional<TrialResult> run_trial(const World& world, const TrialOptions& opt
 void print_trial(const TrialResult& result, std::ostream& out, bool verbose) {
   print_report(result.report, out, verbose);
   ServerUsage relays;
+  ServerUsage encoder;
   double busiest_s = 0;
   for (const auto& [server, usage] : result.usage) {
-    if (server == Party::encoder()) continue;
-    relays.cpu_s += usage.cpu_s;
-    relays.peak_memory_bytes = std::max(relays.peak_memory_bytes, usage.peak_memory_bytes);
-    busiest_s = std::max(busiest_s, usage.cpu_s);
+    ServerUsage& sum = server.is_encoder() ? encoder : relays;
+    sum.cpu_s += usage.cpu_s;
+    sum.peak_memory_bytes = std::max(sum.peak_memory_bytes, usage.peak_memory_bytes);
+    if (!server.is_encoder()) busiest_s = std::max(busiest_s, usage.cpu_s);
   }
-  const ServerUsage& encoder = result.usage.at(Party::encoder());
   out << fmt::format("\nrelays: {:.1f} CPU s in all, {:.1f} for the busiest; {} MB for the largest. ",
                      relays.cpu_s, busiest_s, relays.peak_memory_bytes >> 20)
       << fmt::format("encoder: {:.1f} CPU s, {} MB\n", encoder.cpu_s, encoder.peak_memory_bytes >> 20);

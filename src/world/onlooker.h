@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <functional>
 
-#include "base/ids.h"
+#include "world/world.h"
 
 namespace holdfast {
 
@@ -15,6 +17,11 @@ struct RelayWork {
   friend auto operator<=>(const RelayWork&, const RelayWork&) = default;
 };
 
+// The relay that feeds the most relays, or else the fullest. Of equals, the one with the lowest id.
+inline RelayId choose_hub(const World& world, const std::function<RelayWork(RelayId)>& work_of) {
+  return std::ranges::max(world.relays(), {}, [&](const RelayPlan& relay) { return work_of(relay.id); }).id;
+}
+
 // What a driver sees of the running system, so that an event can find its targets when it fires.
 class Onlooker {
  public:
@@ -24,7 +31,7 @@ class Onlooker {
   [[nodiscard]] virtual bool is_admitted(std::uint32_t viewer) const = 0;
   // The encoder that made the newest frame, or 0 if none has been made.
   [[nodiscard]] virtual std::uint32_t newest_maker() const = 0;
-  [[nodiscard]] virtual RelayWork work_of(RelayId relay) const = 0;
+  [[nodiscard]] virtual RelayId hub() const = 0;
 };
 
 }  // namespace holdfast

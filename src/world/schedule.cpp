@@ -47,19 +47,13 @@ std::vector<Party> relays_of(RelaySpan span) {
   return relays;
 }
 
-// Of equals, the one with the lowest id.
-Party hub_of(const World& world, const Onlooker& onlooker) {
-  const auto work = [&](const RelayPlan& relay) { return onlooker.work_of(relay.id); };
-  return Party::relay(std::ranges::max(world.relays(), {}, work).id);
-}
-
 // Everyone whom `spec` can name, before any picking.
 std::vector<Party> candidates(const World& world, const TargetSpec& spec, const Onlooker& onlooker) {
   std::vector<Party> all;
   if (spec.kind == Kind::kSite) return relays_of(world.scenario().sites[spec.site].relays);
   if (spec.kind == Kind::kPickedRelays) return relays_of(spec.relays);
   if (spec.kind == Kind::kOtherServers) return world.servers();
-  if (spec.kind == Kind::kHub) return {hub_of(world, onlooker)};
+  if (spec.kind == Kind::kHub) return {Party::relay(onlooker.hub())};
   const bool has_standby = world.encoder_count() == 2;
   if (spec.kind == Kind::kEncoder) return {Party::encoder(has_standby ? onlooker.newest_maker() : 0)};
   if (spec.kind == Kind::kStandby && has_standby) return {Party::encoder(1 - onlooker.newest_maker())};

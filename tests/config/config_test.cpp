@@ -61,6 +61,39 @@ TEST_F(ConfigTest, EachSourceOverridesTheOneBefore) {
   EXPECT_EQ(load(text).relay.site, "flag");
 }
 
+constexpr std::string_view kTwoEncoders = R"([fleet]
+encoder = ["127.0.0.1:7400", "127.0.0.2:7400"]
+[encoder]
+input = "both"
+[encoders.2]
+input = "own"
+[relays.7]
+site = "north"
+)";
+
+TEST_F(ConfigTest, EachOfTwoEncodersKnowsItsPlaceAndTheRelays) {
+  EXPECT_EQ(load(std::string(kTwoEncoders)).relay.encoders.size(), 2);
+  const std::vector<EncoderSettings> both = load_listed_encoders(sources);
+  ASSERT_EQ(both.size(), 2);
+  EXPECT_EQ(both[0].input, "both");
+  EXPECT_EQ(both[1].input, "own");
+  EXPECT_EQ(both[1].encoders.at(both[1].index()), "127.0.0.2:7400");
+  EXPECT_EQ(both[1].relays.at(0).site, "north");
+  EXPECT_NO_THROW(require_fit(both[1]));
+}
+
+TEST_F(ConfigTest, EncodersThatCouldNotAgreeAreRefused) {
+  EXPECT_THAT(refusal(std::string(kTwoEncoders)), HasSubstr("--id 1 or --id 2"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = []"), HasSubstr("one encoder or two"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = ['a:1', 'b:1', 'c:1']"), HasSubstr("one encoder or two"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = 'a:1, a:1'"), HasSubstr("one encoder twice"));
+  EXPECT_THAT(refusal("[encoders.0]"), HasSubstr("[encoders.1] or [encoders.2]"));
+  EXPECT_THAT(refusal("[encoders.2]\ninptu = ''"), HasSubstr("encoders.2.inptu: unknown key"));
+  sources.flags["encoder.id"] = "2";
+  EXPECT_THAT(refusal(""), HasSubstr("a second address"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = ['127.0.0.1:1', '127.0.0.1:2']"), HasSubstr("[relays.N]"));
+}
+
 TEST_F(ConfigTest, BothServersShareTheFleetSectionOnly) {
   const Settings settings =
       load("fleet.stream = 'optics'\nrelay.admin_listen = '127.0.0.1:9'\nencoder.max_mbps = 3");

@@ -129,7 +129,7 @@ TEST_F(RecordsTest, LogsOpenedAtOneInstantStayApart) {
   second->record({.kind = EventKind::kMade, .frame_kind = FrameKind::kJoinKey});
   second->record({.kind = EventKind::kMade, .frame_kind = FrameKind::kSpine});
   EXPECT_EQ(store->read().logs.size(), 2U);
-  EXPECT_THAT(read_key_frame_times(folder), testing::ElementsAre(2s));
+  EXPECT_THAT(read_encoders_progress(folder).key_frames, testing::ElementsAre(2s));
 }
 
 TEST_F(RecordsTest, NotesComeBack) {

@@ -98,7 +98,7 @@ TEST(RollingRestart, EveryRelayDrainsAndNoAnswerIsWrong) {
 
   EXPECT_THAT(result.crashes, testing::IsEmpty());
   for (const RelayPlan& relay : world.relays()) {
-    const std::string log = server_name(Party::relay(relay.id)) + ".log";
+    const std::string log = "relay-" + std::to_string(raw(relay.id)) + ".log";
     EXPECT_THAT(read_text(records.path() / log), testing::HasSubstr(R"("event":"drained")")) << log;
   }
   for (const Check check : {Check::kReferences, Check::kChecksums, Check::kKeyFrames}) {

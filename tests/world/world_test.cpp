@@ -18,7 +18,9 @@ World with_event(const std::string& fields) {
 struct Scene final : Onlooker {
   [[nodiscard]] bool is_admitted(std::uint32_t viewer) const override { return viewer < admitted; }
   [[nodiscard]] std::uint32_t newest_maker() const override { return maker; }
-  [[nodiscard]] RelayWork work_of(RelayId relay) const override { return work.at(raw(relay)); }
+  [[nodiscard]] RelayId hub() const override {
+    return choose_hub(World(small_scenario(), 1), [&](RelayId relay) { return work.at(raw(relay)); });
+  }
 
   std::uint32_t admitted = 1000;
   std::uint32_t maker = 0;
