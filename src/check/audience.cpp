@@ -1,6 +1,7 @@
 #include "check/audience.h"
 
 #include "check/bounds.h"
+#include "check/masked_check.h"
 #include "check/member_checks.h"
 #include "check/timing_checks.h"
 
@@ -9,6 +10,7 @@ namespace holdfast::check {
 Audience::Audience(const Evidence& evidence)
     : evidence_(&evidence),
       findings_(evidence.world.run),
+      seats_(evidence.world),
       key_has_cause_(evidence.stream.keys.size()),
       served_(evidence.world.is_described() ? evidence.world.start->min_admitted.size() : 0) {}
 
@@ -32,7 +34,8 @@ void Audience::judge(const Subject& subject) {
     judge_settled_membership(watch, counted, findings_);
     judge_gaps(watch, entitled, findings_);
     judge_joins(watch, findings_);
-    judge_pace(watch, pace, findings_);
+    judge_pace(watch, pace, Check::kNoHiding, findings_);
+    judge_server_faults(watch);
   } else if (!subject.lives.empty()) {
     entitled = SpanSet({{subject.lives.front().born, watch.until}});
   }
@@ -40,7 +43,21 @@ void Audience::judge(const Subject& subject) {
   links_[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace);
 }
 
+// Checks 11 and 12 excuse nothing that a server does.
+void Audience::judge_server_faults(const Watch& watch) {
+  const World& world = evidence_->world;
+  if (!world.is_described() || (!world.start->masked && world.all_server_faults.empty())) {
+    return;
+  }
+  const Watch own = watch.with_own_blocks_only();
+  seats_.judge(own);
+  if (world.start->masked) {
+    judge_masked(own, findings_);
+  }
+}
+
 void Audience::count(const Watch& watch, const SpanSet& entitled) {
+  seats_.count(watch);
   counts_.asked += watch.waits.empty() ? 0 : 1;
   counts_.admitted += watch.seats.empty() ? 0 : 1;
   counts_.refused += watch.refusals.empty() ? 0 : 1;
@@ -65,6 +82,7 @@ void Audience::count(const Watch& watch, const SpanSet& entitled) {
 
 void Audience::merge(const Audience& other) {
   findings_.merge(other.findings_);
+  seats_.merge(other.seats_);
   for (const auto& [link, tally] : other.links_) {
     links_[link].merge(tally);
   }
@@ -82,6 +100,10 @@ void Audience::merge(const Audience& other) {
 
 void Audience::judge_totals(Findings& findings) const {
   const World& world = evidence_->world;
+  seats_.conclude(findings);
+  if (world.start->masked) {
+    judge_shared_keys(evidence_->stream, findings);
+  }
   if (world.start->refusals_required && counts_.refused == 0) {
     findings.add(Check::kJoin, world.run.until, "nobody was refused, and the scenario requires refusals");
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "check/seats_check.h"
 #include "check/tally.h"
 
 namespace holdfast::check {
@@ -18,12 +19,14 @@ class Audience {
   void conclude(Findings& findings, Report& report) const;
 
  private:
+  void judge_server_faults(const Watch& watch);
   void count(const Watch& watch, const SpanSet& entitled);
   void judge_totals(Findings& findings) const;
 
   const Evidence* evidence_;
   Findings findings_;
   std::map<std::string, Tally> links_;
+  SeatsCheck seats_;
   ViewerCounts counts_;
   std::vector<bool> key_has_cause_;
   std::vector<std::uint32_t> served_;  // at each time in min_admitted

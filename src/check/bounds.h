@@ -25,6 +25,8 @@ inline constexpr std::uint64_t kTooFarBack = 60;
 inline constexpr Duration kKeySpacing = 2000ms;
 inline constexpr std::size_t kMaxReportsPerSecond = 60;
 inline constexpr std::uint32_t kMaxReportBytes = 256;
+inline constexpr Duration kSeatKept = 5s;
+inline constexpr Duration kLongestSeatedFault = 30s;
 
 // Where the promises give no number. docs/promises.md gives the reasons.
 inline constexpr Duration kMaxLeftOut = 1500ms;

@@ -14,7 +14,7 @@ struct CheckOptions {
   unsigned threads = 0;  // zero: one for each core
 };
 
-// Judges a run by the ten checks. Throws std::runtime_error if the records are missing or damaged.
+// Judges a run by the twelve checks. Throws std::runtime_error if the records are missing or damaged.
 Report check_records(const Records& records, const CheckOptions& options = {});
 
 // The verdict, a table by link class and the first violations; with `verbose`, the figures for tuning too.

@@ -1,11 +1,20 @@
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <array>
 
 #include "check/report.h"
 #include "records/lab_notes.h"
+
+// A frame is named by its capture, with its term before that if it has one: "150" or "2:150".
+template <>
+struct fmt::formatter<holdfast::FrameId> : fmt::formatter<std::string> {
+  auto format(holdfast::FrameId id, auto& context) const {
+    const std::string term = term_of(id) == holdfast::Term{} ? "" : fmt::format("{}:", raw(term_of(id)));
+    return fmt::format_to(context.out(), "{}{}", term, capture_of(id));
+  }
+};
 
 namespace holdfast::check {
 

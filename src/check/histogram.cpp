@@ -64,4 +64,51 @@ Spread Histogram::spread(double divisor) const {
           .max = scaled(max_)};
 }
 
+void AgeHistogram::add(Duration first, Duration lasts) {
+  const std::int64_t from = std::max(first, Duration{}).count();
+  const std::int64_t until = from + std::max(lasts, Duration{}).count();
+  buckets_.resize(std::max(buckets_.size(), bucket_of(until) + 1));
+  for (const auto& [age, sign] : {std::pair{from, 1}, {until, -1}}) {
+    Bucket& bucket = buckets_[bucket_of(age)];
+    bucket.opened += sign;
+    bucket.sum += sign * age;
+  }
+  ++samples_;
+  total_ += until - from;
+  max_ = std::max(max_, until);
+}
+
+void AgeHistogram::merge(const AgeHistogram& other) {
+  buckets_.resize(std::max(buckets_.size(), other.buckets_.size()));
+  for (std::size_t bucket = 0; bucket < other.buckets_.size(); ++bucket) {
+    buckets_[bucket].opened += other.buckets_[bucket].opened;
+    buckets_[bucket].sum += other.buckets_[bucket].sum;
+  }
+  samples_ += other.samples_;
+  total_ += other.total_;
+  max_ = std::max(max_, other.max_);
+}
+
+Spread AgeHistogram::spread_ms() const {
+  if (total_ == 0) {
+    return {};
+  }
+  Spread spread{.samples = samples_, .mean = 0, .max = static_cast<double>(max_) / 1000};
+  Bucket so_far;
+  double share_before = 0;
+  for (std::size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+    so_far = {so_far.opened + buckets_[bucket].opened, so_far.sum + buckets_[bucket].sum};
+    const std::int64_t age = std::min(static_cast<std::int64_t>(largest_in(bucket)), max_);
+    const double share = static_cast<double>(so_far.opened * age - so_far.sum) / static_cast<double>(total_);
+    const double ms = static_cast<double>(age) / 1000;
+    *spread.mean += ms * (share - share_before);
+    for (const auto& [figure, rank] :
+         {std::pair{&spread.p50, 0.5}, {&spread.p90, 0.9}, {&spread.p99, 0.99}, {&spread.p999, 0.999}}) {
+      *figure = !*figure && share >= rank ? ms : *figure;
+    }
+    share_before = share;
+  }
+  return spread;
+}
+
 }  // namespace holdfast::check

@@ -27,4 +27,26 @@ class Histogram {
   std::uint64_t max_ = 0;
 };
 
+// Percentiles of an age, weighted by time. They err upward, by 0.2% at most.
+class AgeHistogram {
+ public:
+  // The age grows from `first` for as long as `lasts`.
+  void add(Duration first, Duration lasts);
+  void merge(const AgeHistogram& other);
+
+  [[nodiscard]] Spread spread_ms() const;
+
+ private:
+  // Only the ends of each stretch are counted, so that a long one costs no more than a short one.
+  struct Bucket {
+    std::int64_t opened = 0;  // stretches that start here, less those that end here
+    std::int64_t sum = 0;     // of the ages at those starts, less those at those ends
+  };
+
+  std::vector<Bucket> buckets_;
+  std::uint64_t samples_ = 0;
+  std::int64_t total_ = 0;
+  std::int64_t max_ = 0;
+};
+
 }  // namespace holdfast::check

@@ -34,7 +34,7 @@ void judge_sends(const Evidence& evidence, const Subject& subject, const Trace& 
       }
       if (lack != nullptr) {
         findings.add(Check::kReferences, step.at, "relay {} sent frame {} to {}, but {} the reference {}",
-                     raw(trace.relay), raw(frame.id), subject.name, lack, raw(frame.reference_id));
+                     raw(trace.relay), frame.id, subject.name, lack, frame.reference_id);
       }
     }
   }
@@ -61,12 +61,11 @@ void judge_receipts(const Evidence& evidence, const Subject& subject, const Life
     const auto by_relay = sent.find(step.relay);
     if (by_relay == sent.end() || !by_relay->second[step.frame]) {
       findings.add(Check::kReferences, step.at,
-                   "{} received frame {}, which its relay has no record of sending", subject.name,
-                   raw(frame.id));
+                   "{} received frame {}, which its relay has no record of sending", subject.name, frame.id);
     } else if (!is_key(step.frame_kind) && !holdings.confirmed(frame.reference, {-kForever, step.at})) {
       findings.add(Check::kReferences, step.at,
-                   "{} received frame {} from relay {} before it had confirmed {}", subject.name,
-                   raw(frame.id), raw(evidence.numbering.id_of(step.relay)), raw(frame.reference_id));
+                   "{} received frame {} from relay {} before it had confirmed {}", subject.name, frame.id,
+                   raw(evidence.numbering.id_of(step.relay)), frame.reference_id);
     }
   }
 }
@@ -82,14 +81,14 @@ Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life&
       withdrawals_.push_back(step.at);
     } else if (step.kind == EventKind::kDisplayed && !held[step.frame]) {
       findings.add(Check::kChecksums, step.at, "{} displayed frame {} with no unbroken chain to a key frame",
-                   subject.name, raw(frames[step.frame].id));
+                   subject.name, frames[step.frame].id);
     } else if (step.kind == EventKind::kConfirmed) {
       const Frame& frame = frames[step.frame];
       if (is_key(step.frame_kind)) {
         keys_.push_back(step.at);
       } else if (frame.reference == kNoFrame || !held[frame.reference]) {
         findings.add(Check::kChecksums, step.at, "{} confirmed frame {} without holding its reference {}",
-                     subject.name, raw(frame.id), raw(frame.reference_id));
+                     subject.name, frame.id, frame.reference_id);
         continue;
       }
       held[step.frame] = true;

@@ -93,7 +93,7 @@ class CountingJudge {
     if (!holdings_.confirmed(declaration.frame, {-kForever, by})) {
       findings_.add(Check::kCommon, declaration.at,
                     "frame {} was declared common, but {}, a member at relay {}, had not confirmed it",
-                    raw(frames[declaration.frame].id), subject_.name, raw(membership.session->relay));
+                    frames[declaration.frame].id, subject_.name, raw(membership.session->relay));
     }
     const FrameIndex newest = holdings_.newest_by(by);
     const FrameIndex next = newest == kNoFrame ? 0 : newest + 1;

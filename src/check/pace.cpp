@@ -69,7 +69,7 @@ TimeSpan catch_up(const Watch& watch, std::size_t start, Pace& pace) {
   return behind;
 }
 
-void judge_distance(const Watch& watch, const Trace& trace, Findings& findings) {
+void judge_distance(const Watch& watch, const Trace& trace, Check check, Findings& findings) {
   const std::vector<Frame>& frames = watch.evidence.stream.frames;
   for (const Step& step : trace.steps) {
     if (step.kind != EventKind::kSent || is_key(step.frame_kind) || step.at > watch.until) {
@@ -84,9 +84,8 @@ void judge_distance(const Watch& watch, const Trace& trace, Findings& findings) 
     const TimeSpan spanned{frames[frame.reference].captured, frame.made};
     if (std::ranges::none_of(watch.evidence.world.faults_of(kRoot),
                              [&](const FaultNote* fault) { return meets(span_of(*fault), spanned); })) {
-      findings.add(Check::kNoHiding, step.at,
-                   "relay {} sent {} frame {}, which predicts from {} captures back", raw(trace.relay),
-                   watch.subject.name, raw(frame.id), distance);
+      findings.add(check, step.at, "relay {} sent {} frame {}, which predicts from {} captures back",
+                   raw(trace.relay), watch.subject.name, frame.id, distance);
     }
   }
 }
@@ -132,29 +131,26 @@ Pace measure_pace(const Watch& watch) {
   return pace;
 }
 
-void judge_pace(const Watch& watch, const Pace& pace, Findings& findings) {
+void judge_pace(const Watch& watch, const Pace& pace, Check check, Findings& findings) {
   const Subject& subject = watch.subject;
   for (const Pace::CatchUp& catching : pace.catch_ups) {
     if (catching.took > kCatchUp) {
-      findings.add(Check::kNoHiding, catching.from, "{} was over 1,000 ms behind for {} ms after {}",
-                   subject.name, whole_ms(catching.took),
-                   catching.is_first ? "its first picture" : "a block");
+      findings.add(check, catching.from, "{} was over 1,000 ms behind for {} ms after {}", subject.name,
+                   whole_ms(catching.took), catching.is_first ? "its first picture" : "a block");
     }
   }
   const double least = subject.note()->witness ? kMinWitnessFps : kMinFps;
   if (const std::optional<double> fps = pace.fps(); fps && *fps < least) {
-    findings.add(Check::kNoHiding, watch.pictures.front().at,
-                 "{} showed {:.2f} frames a second over {:.1f} s, not {}", subject.name, *fps,
-                 to_seconds(pace.time), least);
+    findings.add(check, watch.pictures.front().at, "{} showed {:.2f} frames a second over {:.1f} s, not {}",
+                 subject.name, *fps, to_seconds(pace.time), least);
   }
   if (pace.late_frames * 100 > pace.frames) {
-    findings.add(Check::kNoHiding, pace.first_late,
-                 "{} showed {} of {} frames over 1,000 ms after their capture", subject.name,
-                 pace.late_frames, pace.frames);
+    findings.add(check, pace.first_late, "{} showed {} of {} frames over 1,000 ms after their capture",
+                 subject.name, pace.late_frames, pace.frames);
   }
   for (const Life& life : subject.lives) {
     for (const Trace* trace : life.at_relays) {
-      judge_distance(watch, *trace, findings);
+      judge_distance(watch, *trace, check, findings);
     }
   }
 }

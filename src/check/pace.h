@@ -26,7 +26,7 @@ struct Pace {
 
 Pace measure_pace(const Watch& watch);
 
-// Check 8.
-void judge_pace(const Watch& watch, const Pace& pace, Findings& findings);
+// Check 8, or the part of check 12 that repeats it.
+void judge_pace(const Watch& watch, const Pace& pace, Check check, Findings& findings);
 
 }  // namespace holdfast::check

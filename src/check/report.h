@@ -22,12 +22,14 @@ enum class Check : std::uint8_t {
   kNoHiding,
   kKeyFrames,
   kMerging,
+  kSeats,
+  kMasked,
 };
 
-inline constexpr std::size_t kCheckCount = 10;
+inline constexpr std::size_t kCheckCount = 12;
 inline constexpr std::array<std::string_view, kCheckCount> kCheckNames{
-    "references", "checksums", "common",    "membership", "recovery",
-    "return",     "join",      "no_hiding", "key_frames", "merging"};
+    "references", "checksums", "common",     "membership", "recovery", "return",
+    "join",       "no_hiding", "key_frames", "merging",    "seats",    "masked"};
 
 struct Violation {
   double at_s = 0;  // from the start of the run
@@ -68,6 +70,9 @@ struct Figures {
   Figure share_over_250ms;
   Spread net_gap_ms;
   Spread recovery_gap_ms;  // only the net gaps to which check 5 applies
+  Spread raw_gap_ms;       // the gaps that none of the viewer's own blocks touches, with nothing subtracted
+  Figure share_raw_over_250ms;
+  Spread age_ms;  // of the picture on the screen, over those gaps, weighted by time
   Spread delay_ms;
   Spread join_ms;
   Spread failover_ms;
@@ -79,6 +84,7 @@ struct Figures {
   std::uint64_t key_piece_bytes = 0;  // pieces as the relays recorded them, without the transport's overhead
   std::uint64_t other_piece_bytes = 0;
   std::vector<WorstCase> worst_gaps;  // of recovery_gap_ms
+  std::vector<WorstCase> worst_raw_gaps;
   std::vector<WorstCase> worst_joins;
   std::vector<WorstCase> worst_failovers;
 };
@@ -119,7 +125,7 @@ struct Report {
     return verdicts.at(static_cast<std::size_t>(check)).violations;
   }
   [[nodiscard]] bool is_judged(Check check) const {
-    return is_described || check < Check::kRecovery || check > Check::kNoHiding;
+    return is_described || check < Check::kRecovery || check == Check::kKeyFrames || check == Check::kMerging;
   }
   [[nodiscard]] bool passed() const {
     return std::ranges::all_of(verdicts, [](const Verdict& verdict) { return verdict.violations == 0; });

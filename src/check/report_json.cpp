@@ -37,6 +37,9 @@ Json to_json(const Figures& figures) {
           {"share_over_250ms", to_json(figures.share_over_250ms)},
           {"net_gap_ms", to_json(figures.net_gap_ms)},
           {"recovery_gap_ms", to_json(figures.recovery_gap_ms)},
+          {"raw_gap_ms", to_json(figures.raw_gap_ms)},
+          {"share_raw_over_250ms", to_json(figures.share_raw_over_250ms)},
+          {"age_ms", to_json(figures.age_ms)},
           {"delay_ms", to_json(figures.delay_ms)},
           {"join_ms", to_json(figures.join_ms)},
           {"failover_ms", to_json(figures.failover_ms)},
@@ -48,6 +51,7 @@ Json to_json(const Figures& figures) {
           {"key_piece_bytes", figures.key_piece_bytes},
           {"other_piece_bytes", figures.other_piece_bytes},
           {"worst_gaps", to_json(figures.worst_gaps)},
+          {"worst_raw_gaps", to_json(figures.worst_raw_gaps)},
           {"worst_joins", to_json(figures.worst_joins)},
           {"worst_failovers", to_json(figures.worst_failovers)}};
 }

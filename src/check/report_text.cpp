@@ -8,6 +8,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kViolationsShown = 4;
+constexpr std::size_t kRawGapsShown = 3;
 
 std::string show(const Figure& figure, int decimals = 0) {
   return figure ? fmt::format("{:.{}f}", *figure, decimals) : "-";
@@ -17,24 +18,34 @@ Figure share(double part, double whole) {
   return whole == 0 ? Figure{} : part / whole;
 }
 
+std::string percent(const Figure& part) {
+  return part ? show(*part * 100, 2) + "%" : "-";
+}
+
+std::string seen_row(const Figures& row) {
+  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6}", row.viewers,
+                     show(row.raw_gap_ms.p999), show(row.raw_gap_ms.max), percent(row.share_raw_over_250ms),
+                     show(row.age_ms.p50), show(row.age_ms.p99), show(row.failover_ms.p50),
+                     show(row.failover_ms.p99), show(row.failover_ms.max));
+}
+
 std::string main_row(const Figures& row) {
-  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}",
-                     row.viewers, show(row.net_gap_ms.p999), show(row.net_gap_ms.max),
-                     row.share_over_250ms ? show(*row.share_over_250ms * 100, 2) + "%" : "-",
+  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}", row.viewers,
+                     show(row.net_gap_ms.p999), show(row.net_gap_ms.max), percent(row.share_over_250ms),
                      show(row.delay_ms.p50), show(row.delay_ms.p99), show(row.fps_min, 1),
                      show(row.bytes_ratio, 2), show(row.join_ms.p50), show(row.join_ms.p99),
-                     show(row.join_ms.max), show(row.failover_ms.p99), show(row.failover_ms.max));
+                     show(row.join_ms.max));
 }
 
 std::string tuning_row(const Figures& row) {
   const auto chain = static_cast<double>(row.chain_bytes);
-  return fmt::format(
-      "{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}", show(row.recovery_gap_ms.p99),
-      show(row.recovery_gap_ms.p999), show(row.recovery_gap_ms.max),
-      show(share(static_cast<double>(row.freezes) * 3600, row.viewer_seconds), 1), show(row.fps_mean, 2),
-      show(share(static_cast<double>(row.key_piece_bytes), chain), 2),
-      show(share(static_cast<double>(row.other_piece_bytes), chain), 2), show(row.catch_up_ms.p99),
-      show(row.catch_up_ms.max), show(row.join_ms.p90), show(row.failover_ms.p50));
+  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}",
+                     show(row.recovery_gap_ms.p99), show(row.recovery_gap_ms.p999),
+                     show(row.recovery_gap_ms.max),
+                     show(share(static_cast<double>(row.freezes) * 3600, row.viewer_seconds), 1),
+                     show(row.fps_mean, 2), show(share(static_cast<double>(row.key_piece_bytes), chain), 2),
+                     show(share(static_cast<double>(row.other_piece_bytes), chain), 2),
+                     show(row.catch_up_ms.p99), show(row.catch_up_ms.max), show(row.join_ms.p90));
 }
 
 void print_table(const Report& report, std::ostream& out, std::string_view groups, std::string_view columns,
@@ -61,8 +72,8 @@ void print_worst(std::ostream& out, std::string_view title, const std::vector<Wo
 }
 
 void print_tuning(const Report& report, std::ostream& out) {
-  print_table(report, out, "  gaps of check 5, ms freezes    fps  pieces/chain   catch-up ms   join  fail.",
-              "    p99  p99.9    max an hour   mean   keys   rest    p99    max    p90    p50", tuning_row);
+  print_table(report, out, "  gaps of check 5, ms freezes    fps  pieces/chain   catch-up ms   join",
+              "    p99  p99.9    max an hour   mean   keys   rest    p99    max    p90", tuning_row);
   fmt::print(out, "\nFrames made: {} times a plain chain. Anchors: {} bytes at the median, {} at most.\n",
              show(report.made_bytes_ratio, 2), show(report.anchor_bytes.p50), show(report.anchor_bytes.max));
   fmt::print(out, "A common frame's age when replaced: {} ms at the median, {} at p99, {} at most.\n",
@@ -93,10 +104,10 @@ void print_verdicts(const Report& report, std::ostream& out, bool verbose) {
     failed += verdict.violations != 0 ? 1 : 0;
   }
   if (failed != 0) {
-    fmt::print(out, "\n{} of the ten checks {}.\n", failed, failed == 1 ? "fails" : "fail");
+    fmt::print(out, "\n{} of the twelve checks {}.\n", failed, failed == 1 ? "fails" : "fail");
   } else {
     out << (report.is_described
-                ? "\nAll ten checks hold.\n"
+                ? "\nAll twelve checks hold.\n"
                 : "\nSafety holds. Timing is not judged, because no lab described this run.\n");
   }
 }
@@ -121,10 +132,13 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
   if (report.clock_error_ms > 0) {
     fmt::print(out, "Times from different hosts are given the benefit of {} ms.\n", report.clock_error_ms);
   }
-  print_table(report, out,
-              "           net gap ms    over      delay ms    fps  bytes              join ms   failover ms",
-              "viewers  p99.9    max  250 ms    p50    p99    min  ratio    p50    p99    max    p99    max",
-              main_row);
+  print_table(report, out, "           net gap ms    over      delay ms    fps  bytes              join ms",
+              "viewers  p99.9    max  250 ms    p50    p99    min  ratio    p50    p99    max", main_row);
+  print_table(report, out, "           raw gap ms    over        age ms          failover ms",
+              "viewers  p99.9    max  250 ms    p50    p99    p50    p99    max", seen_row);
+  out << '\n';
+  print_worst(out, "Worst raw gaps:", report.all.worst_raw_gaps,
+              verbose ? report.all.worst_raw_gaps.size() : kRawGapsShown);
   if (verbose) {
     print_tuning(report, out);
   }

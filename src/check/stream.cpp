@@ -54,13 +54,12 @@ class Stream::LogScan {
       stream_.runs_.push_back({event.epoch, index, index});
       slots_.fill(FrameId{});
     } else if (event.frame <= stream_.frames.back().id) {
-      findings_.add(Check::kChecksums, at, "the encoder made frame {} twice, or out of order",
-                    raw(event.frame));
+      findings_.add(Check::kChecksums, at, "the encoder made frame {} twice, or out of order", event.frame);
       return;
     }
     const auto captured = captured_.find(event.frame);
     if (captured == captured_.end()) {
-      throw std::runtime_error(fmt::format("{}: frame {} has no capture", log_.name, raw(event.frame)));
+      throw std::runtime_error(fmt::format("{}: frame {} has no capture", log_.name, event.frame));
     }
     stream_.frames.push_back(
         {.id = event.frame,
@@ -89,7 +88,7 @@ class Stream::LogScan {
     stream_.keys.push_back({.made = at, .frame = index, .is_join_key = true, .log = &log_});
     if (index == kNoFrame || stream_.frames[index].checksum != event.checksum) {
       findings_.add(Check::kChecksums, at, "the join key of frame {} does not hold that frame's picture",
-                    raw(event.frame));
+                    event.frame);
       return;
     }
     stream_.frames[index].join_key_bytes = std::max(event.bytes, 1U);
@@ -99,12 +98,12 @@ class Stream::LogScan {
     if (event.read_slot >= slots_.size() || slots_.at(event.read_slot) != event.reference ||
         reference == kNoFrame) {
       findings_.add(Check::kChecksums, at, "frame {} reads slot {}, which does not hold its reference {}",
-                    raw(event.frame), event.read_slot, raw(event.reference));
+                    event.frame, event.read_slot, event.reference);
     }
     if (event.count > kMaxReferences ||
         (event.refresh_slot != kNoSlot && event.refresh_slot >= slots_.size())) {
-      findings_.add(Check::kCommon, at, "at frame {} the encoder kept more than {} references",
-                    raw(event.frame), kMaxReferences);
+      findings_.add(Check::kCommon, at, "at frame {} the encoder kept more than {} references", event.frame,
+                    kMaxReferences);
     } else if (event.refresh_slot != kNoSlot) {
       slots_.at(event.refresh_slot) = event.frame;
     }
@@ -113,7 +112,7 @@ class Stream::LogScan {
                            (event.frame_kind == FrameKind::kSpine && event.reference != newest_spine_);
     if (is_anchor && (reference == kNoFrame || !stream_.frames[reference].was_common)) {
       findings_.add(Check::kCommon, at, "anchor {} predicts from frame {}, which was never declared common",
-                    raw(event.frame), raw(event.reference));
+                    event.frame, event.reference);
     }
   }
 
@@ -121,7 +120,7 @@ class Stream::LogScan {
     const FrameIndex index = stream_.find(event.epoch, event.frame);
     declaring_ = index != kNoFrame;
     if (!declaring_) {
-      findings_.add(Check::kCommon, at, "frame {} was declared common, but never made", raw(event.frame));
+      findings_.add(Check::kCommon, at, "frame {} was declared common, but never made", event.frame);
       return;
     }
     stream_.frames[index].was_common = true;

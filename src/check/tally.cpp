@@ -36,6 +36,22 @@ Figure ratio(std::uint64_t part, std::uint64_t whole) {
   return whole == 0 ? Figure{} : static_cast<double>(part) / static_cast<double>(whole);
 }
 
+// The longest gap that a picture from the killed relay opens, of those on the screen or on their way by then.
+const Gap* gap_after_kill(const Watch& watch, const FaultNote& kill) {
+  const Gap* longest = nullptr;
+  for (std::size_t index = watch.gap_at(kill.from);
+       index < watch.gaps.size() && watch.pictures[index].captured <= kill.from + watch.evidence.clock_error;
+       ++index) {
+    const Gap& gap = watch.gaps[index];
+    if (watch.evidence.numbering.id_of(watch.pictures[index].relay) == RelayId{kill.id} &&
+        watch.pictures[index].asked < kill.from && watch.first_refusal(gap.span) >= kill.from &&
+        (longest == nullptr || length(gap.span) > length(longest->span))) {
+      longest = &gap;
+    }
+  }
+  return longest;
+}
+
 }  // namespace
 
 void Tally::add(const Watch& watch, const Pace& pace) {
@@ -58,6 +74,7 @@ void Tally::add(const Watch& watch, const Pace& pace) {
     samples_[kCatchUp].add(catching.took);
   }
   add_gaps(watch);
+  add_raw_gaps(watch);
   add_failovers(watch);
   add_bytes(watch);
 }
@@ -82,28 +99,32 @@ void Tally::add_gaps(const Watch& watch) {
   sums_[kNoticed] += noticed ? 1 : 0;
 }
 
-// For each kill of the relay that fed it, the longest gap that the kill touches.
-void Tally::add_failovers(const Watch& watch) {
-  std::map<const FaultNote*, std::size_t> longest;
+void Tally::add_raw_gaps(const Watch& watch) {
+  const Gap* longest = nullptr;
   for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
-    const Gap& gap = watch.gaps[index];
-    if (!gap.is_return()) {
-      continue;
-    }
-    const Picture& picture = watch.pictures[index];
-    for (const Block* block : watch.touching(gap.span, &picture)) {
-      const FaultNote& fault = *block->fault;
-      if (fault.kind == FaultKind::kKill && fault.target == FaultTarget::kRelay &&
-          RelayId{fault.id} == watch.evidence.numbering.id_of(picture.relay)) {
-        std::size_t& kept = longest.try_emplace(&fault, index).first->second;
-        kept = length(gap.span) > length(watch.gaps[kept].span) ? index : kept;
-      }
+    if (const Gap& gap = watch.gaps[index]; gap.is_raw) {
+      samples_[kRawGap].add(length(gap.span));
+      ages_.add(gap.span.from - watch.pictures[index].captured, length(gap.span));
+      longest = longest == nullptr || length(gap.span) > length(longest->span) ? &gap : longest;
     }
   }
-  for (const auto& entry : longest) {
-    const TimeSpan span = watch.gaps[entry.second].span;
-    samples_[kFailover].add(length(span));
-    offer(worst_failovers_, watch, span.from, length(span), [&] { return watch.describe_gap(entry.second); });
+  if (longest != nullptr) {
+    sums_[kNoticedRaw] += length(longest->span) > kNoticeableGap ? 1 : 0;
+    offer(worst_raw_gaps_, watch, longest->span.from, length(longest->span),
+          [&] { return watch.describe_gap(longest - watch.gaps.data()); });
+  }
+}
+
+void Tally::add_failovers(const Watch& watch) {
+  for (const FaultNote* fault : watch.evidence.world.all_server_faults) {
+    if (fault->kind != FaultKind::kKill || fault->target != FaultTarget::kRelay) {
+      continue;
+    }
+    if (const Gap* gap = gap_after_kill(watch, *fault); gap != nullptr && gap->is_raw) {
+      samples_[kFailover].add(length(gap->span));
+      offer(worst_failovers_, watch, gap->span.from, length(gap->span),
+            [&] { return watch.describe_gap(gap - watch.gaps.data()); });
+    }
   }
 }
 
@@ -136,8 +157,10 @@ void Tally::merge(const Tally& other) {
   for (std::size_t index = 0; index < kSampleCount; ++index) {
     samples_.at(index).merge(other.samples_.at(index));
   }
+  ages_.merge(other.ages_);
   fps_min_ = least(fps_min_, other.fps_min_);
-  for (const auto list : {&Tally::worst_gaps_, &Tally::worst_joins_, &Tally::worst_failovers_}) {
+  for (const auto list :
+       {&Tally::worst_gaps_, &Tally::worst_raw_gaps_, &Tally::worst_joins_, &Tally::worst_failovers_}) {
     for (const WorstCase& worst : other.*list) {
       keep(this->*list, worst);
     }
@@ -153,6 +176,9 @@ Figures Tally::figures() const {
           .share_over_250ms = ratio(sums_[kNoticed], sums_[kWatchers]),
           .net_gap_ms = samples_[kNetGap].spread_ms(),
           .recovery_gap_ms = samples_[kRecoveryGap].spread_ms(),
+          .raw_gap_ms = samples_[kRawGap].spread_ms(),
+          .share_raw_over_250ms = ratio(sums_[kNoticedRaw], sums_[kWatchers]),
+          .age_ms = ages_.spread_ms(),
           .delay_ms = samples_[kDelay].spread_ms(),
           .join_ms = samples_[kJoin].spread_ms(),
           .failover_ms = samples_[kFailover].spread_ms(),
@@ -164,6 +190,7 @@ Figures Tally::figures() const {
           .key_piece_bytes = sums_[kKeyBytes],
           .other_piece_bytes = sums_[kOtherBytes],
           .worst_gaps = worst_gaps_,
+          .worst_raw_gaps = worst_raw_gaps_,
           .worst_joins = worst_joins_,
           .worst_failovers = worst_failovers_};
 }

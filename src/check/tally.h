@@ -14,6 +14,7 @@ class Tally {
 
  private:
   void add_gaps(const Watch& watch);
+  void add_raw_gaps(const Watch& watch);
   void add_failovers(const Watch& watch);
   void add_bytes(const Watch& watch);
 
@@ -21,6 +22,7 @@ class Tally {
     kViewers,
     kWatchers,
     kNoticed,
+    kNoticedRaw,
     kFrames,
     kFreezes,
     kWatchedUs,
@@ -32,12 +34,23 @@ class Tally {
     kOtherBytes,
     kSumCount,
   };
-  enum Sample : std::uint8_t { kNetGap, kRecoveryGap, kDelay, kJoin, kFailover, kCatchUp, kSampleCount };
+  enum Sample : std::uint8_t {
+    kNetGap,
+    kRecoveryGap,
+    kRawGap,
+    kDelay,
+    kJoin,
+    kFailover,
+    kCatchUp,
+    kSampleCount
+  };
 
   std::array<std::uint64_t, kSumCount> sums_{};
   std::array<Histogram, kSampleCount> samples_;
+  AgeHistogram ages_;
   Figure fps_min_;
   std::vector<WorstCase> worst_gaps_;
+  std::vector<WorstCase> worst_raw_gaps_;
   std::vector<WorstCase> worst_joins_;
   std::vector<WorstCase> worst_failovers_;
 };

@@ -116,7 +116,7 @@ void judge_gaps(const Watch& watch, const SpanSet& entitled, Findings& findings)
     if (key.is_join_key && key.at < watch.until && !entitled.contains(key.at)) {
       findings.add(Check::kRecovery, key.at,
                    "relay {} sent the join key of frame {} to {}, which had a picture and no long block",
-                   raw(key.relay), raw(watch.evidence.stream.frames[key.frame].id), watch.subject.name);
+                   raw(key.relay), watch.evidence.stream.frames[key.frame].id, watch.subject.name);
     }
   }
 }

@@ -165,7 +165,7 @@ class LogScan {
     }
     findings_.add(check, at, "{}: {} {} frame {}, which the encoder never made",
                   context_.world.name_of(event.viewer), event_name(event.kind),
-                  frame_kind_name(event.frame_kind), raw(event.frame));
+                  frame_kind_name(event.frame_kind), event.frame);
     return kNoFrame;
   }
 
@@ -181,7 +181,7 @@ class LogScan {
     }
     findings_.add(Check::kChecksums, at,
                   "{} {} frame {} with another checksum or reference than the encoder's",
-                  context_.world.name_of(event.viewer), event_name(event.kind), raw(event.frame));
+                  context_.world.name_of(event.viewer), event_name(event.kind), event.frame);
     return kNoFrame;
   }
 

@@ -1,5 +1,6 @@
 #include "check/watch.h"
 
+#include <functional>
 #include <set>
 #include <span>
 #include <utility>
@@ -59,7 +60,20 @@ Watch::Watch(const Evidence& known, const Subject& viewer)
   std::ranges::stable_sort(keys_sent, {}, &KeySent::at);
   member = SpanSet(std::move(memberships));
   find_blocks();
+  index_blocks();
   find_gaps();
+}
+
+Watch Watch::with_own_blocks_only() const {
+  Watch own = *this;
+  std::erase_if(own.blocks, std::not_fn(is_own));
+  own.index_blocks();
+  own.find_gaps();
+  return own;
+}
+
+std::size_t Watch::gap_at(TrueTime at) const {
+  return std::ranges::upper_bound(gaps, at, {}, [](const Gap& gap) { return gap.span.until; }) - gaps.begin();
 }
 
 void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
@@ -219,6 +233,10 @@ void Watch::find_blocks() {
       }
     }
   }
+}
+
+void Watch::index_blocks() {
+  latest_ends_.clear();
   std::ranges::stable_sort(blocks, {}, [](const Block& block) { return block.span.from; });
   std::vector<TimeSpan> all;
   std::vector<TimeSpan> ending;
@@ -278,6 +296,7 @@ TrueTime Watch::return_start(const std::vector<const Block*>& touched, TimeSpan 
 }
 
 void Watch::find_gaps() {
+  gaps.clear();
   gaps.reserve(pictures.size());
   for (std::size_t index = 0; index < pictures.size(); ++index) {
     const Picture& picture = pictures[index];
@@ -286,7 +305,10 @@ void Watch::find_gaps() {
     const std::vector<const Block*> touched = touching(up_to_refusal(span), &picture);
     // Nothing was owed before it asked.
     const TrueTime returns_from = std::max(return_start(touched, span, &picture), picture.asked);
-    gaps.push_back({span, blocked.outside(span), returns_from, !touched.empty()});
+    const bool is_raw =
+        std::ranges::none_of(first_refusal(span) == kForever ? touched : touching(span, &picture),
+                             [](const Block* block) { return is_own(*block); });
+    gaps.push_back({span, blocked.outside(span), returns_from, !touched.empty(), is_raw});
   }
 }
 
@@ -324,8 +346,8 @@ std::string Watch::describe_gap(std::size_t index) const {
   const std::vector<Frame>& frames = evidence.stream.frames;
   std::string text = fmt::format(
       "{} at relay {}, from frame {} to {}", subject.name, raw(evidence.numbering.id_of(picture.relay)),
-      raw(frames[picture.frame].id),
-      index + 1 < pictures.size() ? std::to_string(raw(frames[pictures[index + 1].frame].id)) : "the end");
+      frames[picture.frame].id,
+      index + 1 < pictures.size() ? fmt::to_string(frames[pictures[index + 1].frame].id) : "the end");
   std::set<const FaultNote*> named;
   for (const Block* block : touching(gaps[index].span, &picture)) {
     const FaultNote& fault = *block->fault;

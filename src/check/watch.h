@@ -31,6 +31,7 @@ struct Gap {
   // When check 6's time starts. kForever if check 5 applies.
   TrueTime returns_from = kForever;
   bool is_touched = false;
+  bool is_raw = false;  // none of the viewer's own blocks touches it
 
   [[nodiscard]] bool is_return() const { return returns_from != kForever; }
 };
@@ -60,6 +61,11 @@ struct KeySent {
 class Watch {
  public:
   Watch(const Evidence& known, const Subject& viewer);
+
+  // The same time, as if no server's fault blocked it.
+  [[nodiscard]] Watch with_own_blocks_only() const;
+  // The index of the first gap that ends after `at`, or the number of gaps.
+  [[nodiscard]] std::size_t gap_at(TrueTime at) const;
 
   // The blocks that touch `span`. A severe one also touches the gaps that open with an older picture than
   // itself, since what was already on its way is still shown.
@@ -95,10 +101,15 @@ class Watch {
   [[nodiscard]] TrueTime first_answer(TrueTime asked) const;
   [[nodiscard]] std::vector<Seat> carriers() const;
   void find_blocks();
+  void index_blocks();
   void find_gaps();
 
   std::vector<TrueTime> latest_ends_;  // of `blocks` up to each one
 };
+
+inline bool is_own(const Block& block) {
+  return block.fault->target == FaultTarget::kViewer;
+}
 
 // Too long or too hard for check 5, by itself.
 bool is_severe(const FaultNote& fault);

@@ -46,6 +46,7 @@ void file(World& world, const FaultNote& note) {
     world.viewers[note.id].faults.push_back(&note);
   } else if (blocks(note.kind)) {
     world.server_faults[note.target == FaultTarget::kEncoder ? kRoot : RelayId{note.id}].push_back(&note);
+    world.all_server_faults.push_back(&note);
   }
 }
 
@@ -77,6 +78,7 @@ World::World(const Records& records) {
   for (const LabNote& note : records.notes) {
     std::visit([&](const auto& alternative) { file(*this, alternative); }, note);
   }
+  std::ranges::stable_sort(all_server_faults, {}, &FaultNote::from);
   run.from = start_of(records);
   if (is_described() && (run.until == kForever || run.until <= run.from)) {
     throw std::runtime_error("the run has no end in the lab's notes: it was cut short, or notes are missing");

@@ -34,6 +34,7 @@ struct World {
   std::map<ViewerNumber, DescribedViewer> viewers;
   std::unordered_map<ViewerId, ViewerNumber> numbers;
   std::map<RelayId, Faults> server_faults;  // those that block; kRoot is the encoder
+  Faults all_server_faults;                 // the same, by their start
   std::optional<double> relay_cpu_s;
 };
 

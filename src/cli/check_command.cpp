@@ -43,7 +43,7 @@ std::function<int()> declare(CLI::App& app) {
   return [flags] { return run(*flags); };
 }
 
-const RegisterCommand kCheck({"check", "Judge the records of a run by the ten checks", declare});
+const RegisterCommand kCheck({"check", "Judge the records of a run by the twelve checks", declare});
 
 }  // namespace
 }  // namespace holdfast

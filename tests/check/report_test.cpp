@@ -92,7 +92,7 @@ TEST_F(Reporting, WordsTheFirstViolations) {
   print_report(judge(), text, true);
   EXPECT_THAT(text.str(),
               HasSubstr("at 5.030 s: a net gap of 600 ms: viewer 0 (far) at relay 0, from frame 150 to 168"));
-  EXPECT_THAT(text.str(), HasSubstr("1 of the ten checks fails."));
+  EXPECT_THAT(text.str(), HasSubstr("1 of the twelve checks fails."));
 }
 
 TEST_F(Reporting, EventsAfterTheEndAreLeftOut) {

@@ -133,9 +133,9 @@ TEST_F(Timing, ABlockOnALaterRequestDoesNotExcuseALateRefusal) {
   refuse(6500ms + 2530ms + 1500ms);
   add(kViewers, 15s, {.kind = kAsked, .viewer = kAnn});
   freeze(150, 10100ms);
-  EXPECT_THAT(failing(), fails());
+  EXPECT_THAT(failing(), fails("seats"));
   faults[0].until -= 1ms;
-  EXPECT_THAT(failing(), fails("return"));
+  EXPECT_THAT(failing(), fails("return", "seats"));
 }
 
 TEST_F(Timing, ALostRelayStopsExcusingGapsOnceAnotherGivesAPicture) {
@@ -182,7 +182,7 @@ TEST_F(Timing, ARefusalAnswersABlockForGood) {
   add(kViewers, 15s, {.kind = kAsked, .viewer = kAnn});
   erase(is(kDisplayed, kAnn, 152, 454));
   edit(is(kDisplayed, kAnn, 151), [](Line& line) { line.at = 15100ms; });
-  EXPECT_THAT(failing(), fails());
+  EXPECT_THAT(failing(), fails("seats"));
 }
 
 TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
@@ -273,9 +273,9 @@ TEST_F(Timing, ALostRelayDoesNotBlockARequestAfterARefusal) {
   add(kViewers, 6s, {.kind = kParted, .viewer = kAnn});
   refuse(6s);
   add(kViewers, captured(150) + 30ms + 10s - 2530ms, {.kind = kAsked, .viewer = kAnn});
-  EXPECT_THAT(failing(), fails());
+  EXPECT_THAT(failing(), fails("seats"));
   lines.back().at -= 1ms;
-  EXPECT_THAT(failing(), fails("join"));
+  EXPECT_THAT(failing(), fails("join", "seats"));
 }
 
 TEST_F(Timing, ASecondRelayBlocksOnlyOnceItSends) {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "check/watch.h"
+
+// Check 12.
+namespace holdfast::check {
+
+// `own` is a watch with the viewer's own blocks only.
+void judge_masked(const Watch& own, Findings& findings);
+void judge_shared_keys(const Stream& stream, Findings& findings);
+
+}  // namespace holdfast::check
