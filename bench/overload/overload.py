@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Offers a relay on one core more viewers than it can carry, with no seat limit, and judges the run.
+"""Offers a relay on one core more than it can carry, and judges the run.
 
-The viewers are those of scenarios/one-relay.json, in the same mix. The swarm runs on the other cores.
+The viewers are those of scenarios/one-relay.json, in the same mix, and all ask the first relay. The swarm runs on
+the other cores. The relays have default settings, but for an egress that loopback does not limit.
 """
 
 import argparse
@@ -19,6 +20,9 @@ from typing import Any
 ROOT = Path(__file__).resolve().parents[2]
 VIEWERS_PER_SWARM = 3000
 STORM_S = (35, 40)
+TROUBLE_S = 30
+TIMELINE_STEP_S = 5
+SAMPLES_PER_S = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -28,11 +32,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--join", type=float, nargs=2, default=[3, 13], metavar=("FROM_S", "TO_S"))
     parser.add_argument("--storm", type=int, default=0, help="so many more viewers ask between 35 and 40 s")
     parser.add_argument("--retry-ms", type=float, default=3000, help="a refused viewer's mean wait")
-    parser.add_argument("--stream-scale", type=float, default=1, help="multiplies each frame's change")
-    parser.add_argument("--video-scale", type=float, default=1, help="multiplies it again in the video, from 45 s")
+    parser.add_argument("--steady", type=float, nargs=2, metavar=("BEFORE", "AFTER"),
+                        help=f"in place of the lecture, a screen that changes so many times 5,850 bytes a frame, "
+                             f"before and after {TROUBLE_S} s; 4 is the default cap")
+    parser.add_argument("--neighbours", type=int, default=0,
+                        help=f"busy processes that join the first relay's core at {TROUBLE_S} s")
+    parser.add_argument("--relays", type=int, default=1, help="each on a core of its own")
+    parser.add_argument("--relay-flag", action="append", default=[], help="such as --relay-flag=--max-viewers=1500")
+    parser.add_argument("--max-mbps", type=float, default=8, help="the stream's cap")
     parser.add_argument("--seconds", type=float, default=70)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--refusals", choices=["required", "none"], default="required")
+    parser.add_argument("--refusals", choices=["required", "none"], help="what the checker demands")
     parser.add_argument("--keep", type=Path, help="a new folder for the records, the logs and the report")
     return parser.parse_args()
 
@@ -40,11 +50,17 @@ def parse_arguments() -> argparse.Namespace:
 def write_scenario(options: argparse.Namespace, file: Path) -> None:
     scenario = json.loads((ROOT / "scenarios/one-relay.json").read_text())
     scenario.update(name="overload", duration_s=options.seconds, seeds=[options.seed])
-    scenario["sites"][0].update(max_viewers=options.viewers + options.storm, egress_mbps=1_000_000)
-    scenario["checks"]["refusals"] = options.refusals
-    for name, kind in scenario["stream"]["kinds"].items():
-        kind["change_bytes"] *= 1 if name == "flip" else options.stream_scale
-    scenario["stream"]["kinds"]["video"]["change_bytes"] *= options.video_scale
+    scenario["sites"][0].update(relays=[0, options.relays - 1], max_viewers=options.viewers + options.storm,
+                                egress_mbps=1_000_000)
+    scenario["checks"] = {"refusals": options.refusals} if options.refusals else {}
+    stream = scenario["stream"]
+    stream.pop("max_mbps", None)
+    if options.steady:
+        steady = stream["kinds"]["steady"]
+        stream["kinds"] = {name: steady | {"change_bytes": steady["change_bytes"] * scale}
+                           for name, scale in zip(["before", "after"], options.steady)}
+        stream["phases"] = [{"kind": "before", "frames": TROUBLE_S * stream["fps"]},
+                            {"kind": "after", "frames": 1_000_000}]
     planned = sum(cohort["count"] for cohort in scenario["cohorts"])
     waves = [(options.join, options.viewers), (STORM_S, options.storm)]
     for cohort in scenario["cohorts"]:
@@ -69,27 +85,41 @@ def address(server: "subprocess.Popen[str]", port_name: str) -> str:
     return f"127.0.0.1:{json.loads(server.stdout.readline())[port_name]}"
 
 
+def print_timeline(log: Path) -> None:
+    samples = [line for line in map(json.loads, log.read_text().splitlines()) if line["event"] == "cpu"]
+    shown = samples[::TIMELINE_STEP_S * SAMPLES_PER_S]
+    for field in ("viewers", "seats", "busy", "deepest_level"):
+        print(f"{log.stem} {field:>13}:", *(f"{round(sample.get(field, 0), 2):>5}" for sample in shown))
+
+
 def run(options: argparse.Namespace, folder: Path) -> int:
     scenario = folder / "scenario.json"
     write_scenario(options, scenario)
-    others = os.sched_getaffinity(0)
-    relay_core = {max(others)}
-    others -= relay_core
+    relay_cores = sorted(os.sched_getaffinity(0))[-options.relays:]
+    others = os.sched_getaffinity(0) - set(relay_cores)
     records = ["--records", folder]
     with ExitStack() as stack:
         encoder = start(stack, others, folder / "encoder.log",
                         [options.program, "encoder", "--listen=127.0.0.1:0", "--scenario", scenario,
-                         *records])
-        relay = start(stack, relay_core, folder / "relay.log",
-                      [options.program, "relay", "--id=0", "--listen=127.0.0.1:0", "--egress-mbps=1000000",
-                       "--log-level=debug", "--encoder", address(encoder, "fleet_port"), *records])
-        swarm = [options.program, "swarm", scenario, "--relay", address(relay, "viewer_port"),
-                 "--start-at", time.time() + 1, *records]
+                         f"--max-mbps={options.max_mbps}", *records])
+        relay = [options.program, "relay", "--listen=127.0.0.1:0", "--egress-mbps=1000000", "--log-level=debug",
+                 "--encoder", address(encoder, "fleet_port"), *options.relay_flag, *records]
+        swarm = [options.program, "swarm", scenario, "--start-at", time.time() + 1, *records]
+        for index, core in enumerate(relay_cores):
+            server = start(stack, {core}, folder / f"relay-{index}.log", [*relay, f"--id={index}"])
+            swarm += ["--relay", address(server, "viewer_port")]
+        for _ in range(options.neighbours):
+            start(stack, {relay_cores[0]}, folder / "neighbour.log",
+                  [sys.executable, "-c", f"import time\ntime.sleep({TROUBLE_S + 1})\nwhile True: pass"])
         shares = math.ceil((options.viewers + options.storm) / VIEWERS_PER_SWARM)
         swarms = [start(stack, others, folder / f"swarm-{share}.log", [*swarm, f"--share={share}/{shares}"])
                   for share in range(1, shares + 1)]
         if any([each.wait() for each in swarms]):
             sys.exit((folder / "swarm-1.log").read_text())
+    print(f"Each {TIMELINE_STEP_S} s:")
+    for index in range(options.relays):
+        print_timeline(folder / f"relay-{index}.log")
+    sys.stdout.flush()
     return subprocess.call([options.program, "check", folder, "--report", folder / "report.json"])
 
 

@@ -106,8 +106,10 @@ std::vector<Key> bind_keys(Settings& settings) {
        "HOST:PORT for metrics, health and drain"},
       {"relay", "certificate", &relay.certificate, kPath, "A PEM chain; without it, pinned certificates"},
       {"relay", "private_key", &relay.private_key, kPath, "The certificate's PEM key"},
-      {"relay", "max_viewers", &relay.max_viewers, kAny, "Seats; without it, egress and CPU decide", 0, 1e6},
-      {"relay", "egress_mbps", &relay.egress_mbps, kAny, "What its link can send", 0.1, 1e6},
+      {"relay", "max_viewers", &relay.max_viewers, kAny, "A ceiling on seats; egress and CPU may allow fewer",
+       0, 1e6},
+      {"relay", "egress_mbps", &relay.egress_mbps, kAny, "What its link can send; without it, at most 1000",
+       0.1, 1e6},
       {"relay", "threads", &relay.threads, kAny, "Threads that serve viewers", 1, 64},
       {"relay", "drain_timeout_s", &relay.drain_timeout_s, kAny, "The longest that a drain takes", 0, 3600},
   };

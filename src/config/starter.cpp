@@ -58,9 +58,10 @@ max_mbps = {max_mbps:g}
 [relay]
 admin_listen = "127.0.0.1:7402"
 {transport}
-# Without these, a relay takes as many viewers as its CPU can serve at encoder.max_mbps.
+# A relay seats as many viewers as its link and its CPU can serve at encoder.max_mbps.
+# Its link is taken to carry 1000 Mbit/s, which is about 70 viewers. Say so if it carries more.
+# egress_mbps = 10000
 # max_viewers = 500
-# egress_mbps = 1000
 )";
 
 constexpr std::string_view kWithCertificate = R"(# Servers reach each other here, on UDP.

@@ -41,8 +41,8 @@ void Stage::start_relay(std::uint16_t public_port, std::uint16_t encoder_port,
   addresses_.push_back(format_address(relay.link->address()));
   relay.launch = {
       .program = this_program(),
-      .arguments = {"relay", fmt::format("--id={}", relays_.size()), "--site=demo", "--log-level=error",
-                    "--encoder=" + format_address(loopback_address(encoder_port)),
+      .arguments = {"relay", fmt::format("--id={}", relays_.size()), "--site=demo", "--egress-mbps=10000",
+                    "--log-level=error", "--encoder=" + format_address(loopback_address(encoder_port)),
                     "--listen=" + format_address(own), "--advertise=" + addresses_.back()},
       .environment = {"HOLDFAST_FLEET_SECRET=" + fleet_secret}};
   if (!relay.process.emplace(relay.launch).read_line(kStartTime)) {

@@ -1,30 +1,34 @@
 #pragma once
 
-#include <deque>
-#include <utility>
+#include <algorithm>
 
 #include "base/load.h"
 #include "base/time.h"
 
 namespace holdfast {
 
-// The most viewers that the fleet has had lately. A relay that restarts learns from it how many may come
-// back.
+// How many viewers the fleet had before it last lost a relay. One that restarts learns from it how many may
+// come back.
 class RecentAudience {
  public:
   // Outlasts the longest fault after which viewers are promised their seats.
   static constexpr Duration kMemory = 40s;
 
   std::uint32_t update(Instant now, const Load& fleet) {
+    if (now - lost_at_ > kMemory) before_loss_ = 0;
     const std::uint32_t viewers = fleet.members + fleet.guests;
-    while (!peaks_.empty() && peaks_.back().second <= viewers) peaks_.pop_back();
-    peaks_.emplace_back(now, viewers);
-    while (now - peaks_.front().first > kMemory) peaks_.pop_front();
-    return peaks_.front().second;
+    if (fleet.relays < last_.relays && last_.members + last_.guests > viewers) {
+      before_loss_ = std::max(before_loss_, last_.members + last_.guests);
+      lost_at_ = now;
+    }
+    last_ = fleet;
+    return std::max(before_loss_, viewers);
   }
 
  private:
-  std::deque<std::pair<Instant, std::uint32_t>> peaks_;  // each is later and lower than the one before
+  Load last_;
+  std::uint32_t before_loss_ = 0;
+  Instant lost_at_ = kLongAgo;
 };
 
 }  // namespace holdfast

@@ -1,115 +1,129 @@
 #include "relay/admission.h"
 
+#include "base/saturating.h"
 #include "wire/chase.h"
 
 namespace holdfast {
 namespace {
 
 constexpr Duration kRetryAfter = 3s;
-// A displaced viewer's claim on a seat lasts until it has had time to ask again.
-constexpr Duration kClaimLife = 4500ms;
-constexpr std::size_t kMaxClaims = 1024;
-// Parity, resends and packet headers.
-constexpr double kEgressPerStreamByte = 1.15;
+// The fleet's sums are up to this many reviews old.
+constexpr std::size_t kReviewsToTheRootAndBack = 6;
+// Capacity leaves more slack than this, so a figure that wavers moves nobody.
+constexpr double kToleratedExcess = 1.1;
 
 }  // namespace
 
 Admission::Admission(const RelayConfig& config, const Stream& stream, Directory& directory)
-    : config_(config), stream_(stream), directory_(directory) {}
+    : config_(config), stream_(stream), directory_(directory), recent_free_seats_(kReviewsToTheRootAndBack) {}
 
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, std::size_t seated) {
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
-  if (hello.has_seat && stream_.is_cut_off(now))
+  claims_.on_viewer_heard(now);
+  const Applicant applicant{
+      .was_watching = was_watching(hello),
+      .may_search = !wire::is_chase_futile(hello.redirects, stream_.bulletin.fleet, seated)};
+  if ((hello.has_seat && stream_.is_cut_off(now)) || (!applicant.was_watching && claims_.is_blind()))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
 
-  const Load& fleet = stream_.bulletin.fleet;
-  const std::uint32_t reserved = was_watching(hello) ? 0 : fleet.displaced;
-  const bool fleet_has_room = fleet.free_seats > reserved;
-  if (free_seats(seated) > 0 && (reserved == 0 || fleet_has_room)) return std::nullopt;
-
-  wire::Refusal refusal{free_seats(seated) > 0 ? RefusalReason::kSeats : capacity().limit, kRetryAfter};
-  if (fleet_has_room && !wire::is_chase_futile(hello.redirects, fleet, seated))
-    refusal.offers = directory_.pick(3, config_.id);
+  const Decision decision = decide(room(seated), applicant);
+  if (decision == Decision::kAdmit) {
+    claims_.on_admitted(hello.viewer, applicant.was_watching);
+    return std::nullopt;
+  }
+  wire::Refusal refusal{capacity().limit, kRetryAfter};
+  if (decision == Decision::kRedirect) refusal.offers = directory_.pick(3, config_.id);
   return refusal;
 }
 
 void Admission::on_turned_away(Instant now, const wire::Hello& hello) {
   ++refusals_;
-  if (was_watching(hello) && hello.stream == config_.stream) claim(now, hello.viewer);
+  if (was_watching(hello)) claims_.add(now, hello.viewer);
 }
 
 void Admission::on_waiting(Instant now, const wire::Hello& hello) {
-  if (was_watching(hello) && !hello.has_seat) claim(now, hello.viewer);
+  claims_.on_viewer_heard(now);
+  if (hello.has_seat) {
+    claims_.remove(hello.viewer);
+  } else if (was_watching(hello)) {
+    claims_.add(now, hello.viewer);
+  }
 }
 
+// A viewer that is done with its seat says so.
 void Admission::on_released(Instant now, ViewerId viewer, VisitEnd end) {
-  if (end == VisitEnd::kSilent) claim(now, viewer);
+  if (end == VisitEnd::kSilent || end == VisitEnd::kClosed) claims_.add(now, viewer);
 }
 
-void Admission::claim(Instant now, ViewerId viewer) {
-  std::erase_if(displaced_,
-                [&](const auto& claim) { return claim.first == viewer || now - claim.second > kClaimLife; });
-  if (displaced_.size() < kMaxClaims) displaced_.emplace_back(viewer, now);
-}
-
-void Admission::review(Instant /*now*/, std::size_t /*seated*/, std::size_t children) {
+void Admission::review(Instant now, std::size_t seated, std::size_t children) {
   children_ = children;
+  if (seated > 0) claims_.on_viewer_heard(now);
+  claims_.review(now, stream_.is_cut_off(now) ? nullptr : &stream_.bulletin);
+  recent_free_seats_.push_back(free_seats(seated));
+  const bool is_eager = is_shedding_ || deepest_level() < kDeepestLevel;
+  is_shedding_ = static_cast<double>(seated) > capacity().seats * (is_eager ? 1 : kToleratedExcess);
+}
+
+Capacity Admission::capacity_with(std::size_t children) const {
+  // Until the root has told the stream's cap, it is taken to be the default.
+  const std::uint32_t kbps = stream_.bulletin.max_kbps;
+  return capacity_of({.max_viewers = closed_ ? 0 : config_.max_viewers,
+                      .cpu_seats = cpu_.seats,
+                      .egress_mbps = config_.egress_mbps,
+                      .stream_cap_mbps = kbps == 0 ? kDefaultMaxMbps : kbps / 1000.0,
+                      .children = children});
+}
+
+std::uint32_t Admission::free_seats(std::size_t seated) const {
+  return deepest_level() < kDeepestLevel ? 0 : minus_or_zero(capacity().seats, seated);
+}
+
+bool Admission::has_room_for_child(std::size_t seated) const {
+  const Capacity then = capacity_with(children_ + 1);
+  return !closed_ && (then.limit != RefusalReason::kEgress || then.seats >= std::max<std::size_t>(seated, 1));
+}
+
+std::uint32_t Admission::surplus(std::size_t seated) const {
+  return is_shedding_ || closed_ ? minus_or_zero(seated, capacity().seats) : 0;
 }
 
 std::size_t Admission::to_move(std::size_t seated) const {
-  if (closed_) return seated;
-  return std::min<std::size_t>(seated - std::min<std::size_t>(seated, capacity().seats),
-                               stream_.bulletin.fleet.free_seats);
+  return closed_ || stream_.bulletin.fleet.free_seats > 0 ? surplus(seated) : 0;
 }
 
-Load Admission::load(Instant now, std::size_t seated) const {
+// Each relay holds a share of the seats that the fleet owes. The share is of the seats that it had free when
+// the fleet was counted, or newcomers could take them all before the next count.
+Room Admission::room(std::size_t seated) const {
+  const Load& fleet = stream_.bulletin.fleet;
+  const std::uint32_t free_here = free_seats(seated);
+  std::uint64_t free_lately = free_here;
+  for (const std::uint64_t free_then : recent_free_seats_) free_lately = std::max(free_lately, free_then);
+  const std::uint32_t owed = std::max(fleet.displaced, claims_.named());
+  const std::uint64_t whole = std::max<std::uint64_t>({fleet.free_seats, free_lately, 1});
+  const auto share = static_cast<std::uint32_t>((owed * free_lately + whole - 1) / whole);
+  return {.free_here = free_here,
+          .held_here = std::max(share, claims_.missing(fleet)),
+          .free_in_fleet = fleet.free_seats,
+          .held_in_fleet = owed};
+}
+
+Load Admission::load(Instant /*now*/, std::size_t seated) const {
+  const RefusalReason limit = capacity().limit;
   return {.relays = 1,
           .free_seats = free_seats(seated),
-          .displaced = displaced(now),
+          .displaced = claims_.named() + surplus(seated),
           .refusals = refusals_,
-          .egress_bound = capacity().limit == RefusalReason::kEgress ? 1U : 0U,
-          .cpu_bound = capacity().limit == RefusalReason::kCpu ? 1U : 0U,
+          .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
+          .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
           .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U};
 }
 
 // An epoch is 64 random bits that only a seat reveals, so a newcomer cannot name it.
 bool Admission::was_watching(const wire::Hello& hello) const {
   const Epoch held = hello.report.confirmed.epoch;
-  return hello.watching && held != Epoch{} &&
-         (held == stream_.cache.epoch() || held == stream_.earlier_epoch);
-}
-
-std::uint32_t Admission::free_seats(std::size_t seated) const {
-  const std::uint32_t seats = capacity().seats;
-  return seated < seats ? seats - static_cast<std::uint32_t>(seated) : 0;
-}
-
-std::uint32_t Admission::displaced(Instant now) const {
-  return static_cast<std::uint32_t>(
-      std::count_if(displaced_.begin(), displaced_.end(),
-                    [&](const auto& claim) { return now - claim.second <= kClaimLife; }));
-}
-
-bool Admission::has_room_for_child(std::size_t seated) const {
-  return !closed_ && streams_for_viewers() >= static_cast<double>(seated + 1);
-}
-
-double Admission::streams_for_viewers() const {
-  // Until the root has told the stream's cap, it is taken to be the default.
-  const double kbps = stream_.bulletin.max_kbps == 0 ? kDefaultMaxMbps * 1000 : stream_.bulletin.max_kbps;
-  return config_.egress_mbps * 1000 / (kbps * kEgressPerStreamByte) - static_cast<double>(children_);
-}
-
-Capacity Admission::capacity() const {
-  if (closed_) return {0, RefusalReason::kSeats};
-  const double streams = streams_for_viewers();
-  Capacity lowest{config_.max_viewers, RefusalReason::kSeats};
-  if (streams < lowest.seats)
-    lowest = {static_cast<std::uint32_t>(std::max(0.0, streams)), RefusalReason::kEgress};
-  if (cpu_.seats < lowest.seats) lowest = {cpu_.seats, RefusalReason::kCpu};
-  // Sums over the fleet must not overflow.
-  lowest.seats = std::min(lowest.seats, 100'000U);
-  return lowest;
+  if (!hello.watching || held == Epoch{} || hello.stream != config_.stream) return false;
+  return held == stream_.cache.epoch() || held == stream_.earlier_epoch || claims_.is_young() ||
+         claims_.has(hello.viewer);
 }
 
 }  // namespace holdfast

@@ -1,16 +1,18 @@
 #pragma once
 
-#include <deque>
+#include <boost/circular_buffer.hpp>
 #include <optional>
 
 #include "fleet/directory.h"
+#include "relay/capacity.h"
+#include "relay/claims.h"
 #include "relay/relay.h"
 #include "relay/stream.h"
 #include "wire/viewer_messages.h"
 
 namespace holdfast {
 
-// Whether there is a seat for one more viewer, here or elsewhere in the fleet.
+// Gathers what capacity_of() and decide() need to know, and words their answers.
 class Admission {
  public:
   Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
@@ -27,9 +29,9 @@ class Admission {
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void close() { closed_ = true; }
 
+  [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
-  [[nodiscard]] Capacity capacity() const;
   // How many of the seated should be moving to other relays.
   [[nodiscard]] std::size_t to_move(std::size_t seated) const;
   [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
@@ -37,18 +39,20 @@ class Admission {
   [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
-  void claim(Instant now, ViewerId viewer);
-  [[nodiscard]] std::uint32_t displaced(Instant now) const;
+  [[nodiscard]] Capacity capacity_with(std::size_t children) const;
+  [[nodiscard]] Room room(std::size_t seated) const;
+  [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
   [[nodiscard]] bool was_watching(const wire::Hello& hello) const;
-  [[nodiscard]] double streams_for_viewers() const;
 
   const RelayConfig& config_;
   const Stream& stream_;
   Directory& directory_;
+  Claims claims_;
   CpuBudget cpu_;
   std::size_t children_ = 0;
+  boost::circular_buffer<std::uint32_t> recent_free_seats_;
+  bool is_shedding_ = false;
   bool closed_ = false;
-  std::deque<std::pair<ViewerId, Instant>> displaced_;
   std::uint32_t refusals_ = 0;
 };
 

@@ -3,42 +3,34 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/terms.h"
+
 namespace holdfast {
 namespace {
 
-// First guesses, for one thread of a server of today. Learning replaces them within a second or two of load.
-constexpr double kViewerCost = 400e-6;
+// In seconds, on one thread of a server of today.
+constexpr double kViewerCost = 250e-6;  // each second
 constexpr double kByteCost = 1e-9;
 constexpr double kHandshakeCost = 800e-6;
+// For an audience on mixed links, with parity and resends.
+constexpr double kSentPerStreamByte = 1.15;
+constexpr double kBytesPerMegabit = 125'000;
 
-// This far past the target, a lecture of slides and some video only just keeps the promises.
-constexpr double kTrustedStretch = 1.7;
+// A load this light is mostly wake-ups, and says little about the machine.
+constexpr double kLightLoad = 0.03;
+// A thread with no time to spare saves work by being late, so it is at least as slow as it seems.
+constexpr double kSaturated = 0.95;
+// A waiting crowd takes every seat that a lucky moment offers, so the busier the relay, the more slowly
+// it gives seats back.
+constexpr double kRecoverySeconds = 40;
 // Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
 constexpr double kFewestSeats = 16;
-constexpr Duration kCrowdMemory = 10s;
-constexpr double kRiseSeconds = 20;
-constexpr double kLightLoad = 0.25;
-// A loop with time to spare spends up to this share of it on wake-ups, which larger batches save.
-constexpr double kIdleWaste = 0.25;
-// A thread with no time to spare saves work by being late, so its costs are at least what they seem.
-constexpr double kSaturated = 0.95;
 // A longer sample spans a pause of the whole process, which says nothing of costs.
 constexpr double kLongestSampleSeconds = 2;
 
-constexpr double kBytesPerMegabit = 125'000;
-// A desktop that shows video. It is planned for even if this lecture has shown only slides so far.
-constexpr double kBusyScreenMbps = 3;
-constexpr double kSentPerStreamByte = 1.15;
-constexpr double kStreamAverageSeconds = 4;
-constexpr double kStreamPeakSeconds = 600;
-
 }  // namespace
 
-CpuGauge::CpuGauge(const CpuSample& first, std::uint32_t threads, CpuPlan plan)
-    : plan_(plan),
-      last_(first),
-      costs_({kViewerCost / threads, kByteCost / threads, kHandshakeCost / threads}),
-      seats_(capacity()) {}
+CpuGauge::CpuGauge(const CpuSample& first, std::uint32_t threads) : threads_(threads), last_(first) {}
 
 void CpuGauge::add(const CpuSample& sample) {
   const double seconds = to_seconds(sample.at - last_.at);
@@ -46,39 +38,35 @@ void CpuGauge::add(const CpuSample& sample) {
     const auto rate = [&](auto total) { return static_cast<double>(sample.*total - last_.*total) / seconds; };
     const Duration worked =
         std::max(sample.at - last_.at - (sample.idle - last_.idle), sample.http_cpu - last_.http_cpu);
-    const double busy = std::min(to_seconds(worked) / seconds, 1.0);
-    busy_ += (busy - busy_) / 4;
-    if (sample.viewers > 0) {
-      costs_.learn({(sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
-                    rate(&CpuSample::handshakes)},
-                   busy - kIdleWaste * (1 - busy), busy < kSaturated ? busy : INFINITY);
-    }
-    watch_stream(rate(&CpuSample::stream_bytes), seconds);
+    busy_ = std::min(to_seconds(worked) / seconds, 1.0);
+    sent_mbps_ = rate(&CpuSample::sent_bytes) / kBytesPerMegabit;
+    const double expected = work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
+                                 rate(&CpuSample::handshakes));
+    const double slowness = (busy_ + kLightLoad) / (expected + kLightLoad);
+    learn(busy_ < kSaturated ? slowness : std::max(slowness, slowness_), seconds);
   }
   last_ = sample;
-  // A waiting crowd takes every seat that a lucky moment offers, and none can be taken back.
-  if (sample.viewers >= seats()) full_at_ = sample.at;
-  const bool is_crowded = sample.at - full_at_ < kCrowdMemory && busy_ > kLightLoad;
-  const double rise = is_crowded ? std::min(seconds / kRiseSeconds, 1.0) : 1;
-  seats_ = std::min(capacity(), seats_ + (capacity() - seats_) * rise);
 }
 
-void CpuGauge::watch_stream(double bytes_per_s, double seconds) {
-  stream_rate_ += (bytes_per_s - stream_rate_) * seconds / kStreamAverageSeconds;
-  stream_peak_ = std::max(stream_rate_, stream_peak_ * (1 - seconds / kStreamPeakSeconds));
+// By the median, so that one stall of the host takes no seats away.
+void CpuGauge::learn(double slowness, double seconds) {
+  std::shift_left(recent_slowness_.begin(), recent_slowness_.end(), 1);
+  recent_slowness_.back() = slowness;
+  auto sorted = recent_slowness_;
+  std::ranges::sort(sorted);
+  const double median = sorted[sorted.size() / 2];
+  const double step = seconds / (seconds + kRecoverySeconds * busy_);
+  slowness_ = std::max(median, slowness_ * std::pow(median / slowness_, step));
 }
 
-double CpuGauge::capacity() const {
-  double planned = std::max(stream_peak_, kBusyScreenMbps * kBytesPerMegabit);
-  if (const double cap = last_.stream_cap_mbps * kBytesPerMegabit; cap > 0) {
-    planned = plan_ == CpuPlan::kStreamCap ? cap : std::min(planned, cap);
-  }
-  const double cost = costs_.cautious_cost({1, planned * kSentPerStreamByte, 0});
-  return std::clamp(kTargetBusy / cost, kFewestSeats, 1e6);
+double CpuGauge::work(double viewers, double bytes_per_s, double handshakes_per_s) const {
+  return (viewers * kViewerCost + bytes_per_s * kByteCost + handshakes_per_s * kHandshakeCost) / threads_;
 }
 
-std::uint32_t CpuGauge::allow(std::optional<std::uint32_t> max_viewers) const {
-  return max_viewers && *max_viewers <= kTrustedStretch * capacity() ? *max_viewers : seats();
+std::uint32_t CpuGauge::seats() const {
+  const double cap_mbps = last_.stream_cap_mbps > 0 ? last_.stream_cap_mbps : kDefaultMaxMbps;
+  const double viewer = slowness_ * work(1, cap_mbps * kBytesPerMegabit * kSentPerStreamByte, 0);
+  return static_cast<std::uint32_t>(std::clamp(kTargetBusy / viewer, kFewestSeats, 1e6));
 }
 
 }  // namespace holdfast

@@ -54,7 +54,7 @@ void RelayLog::visit_ended(const Visit& visit) {
              {"end", name_of(visit.end)}});
 }
 
-void RelayLog::observe(Instant now, const RelayStatus& status, std::uint32_t cpu_seats) {
+void RelayLog::observe(Instant now, const RelayStatus& status) {
   if (status.attached && parent_ != status.parent) {
     parent_ = status.parent;
     next_warning_ = now;
@@ -72,13 +72,35 @@ void RelayLog::observe(Instant now, const RelayStatus& status, std::uint32_t cpu
     log_event(LogLevel::kWarn, "cut off from the encoder",
               {{"relay", raw(relay_)}, {"encoder", encoder_}, {"cause", explain_cut_off(status.rejection)}});
   }
+  if (!status.draining) observe_capacity(now, status);
+}
+
+void RelayLog::observe_capacity(Instant now, const RelayStatus& status) {
+  const Capacity capacity = status.capacity;
+  const auto log = [&](LogLevel level, const char* event, std::uint32_t refused) {
+    log_event(level, event,
+              {{"relay", raw(relay_)},
+               {"count", refused},
+               {"viewers", status.own.members + status.own.guests},
+               {"seats", capacity.seats},
+               {"held_seats", status.fleet.displaced},
+               {"limit", limit_name(capacity.limit)},
+               {"cure", how_to_raise(capacity.limit)}});
+  };
+  const bool is_news = !logged_capacity_ || logged_capacity_->limit != capacity.limit;
+  if (is_news && status.attached && now >= next_capacity_line_) {
+    logged_capacity_ = capacity;
+    next_capacity_line_ = now + kWarningPeriod;
+    log(LogLevel::kInfo, "capacity", 0);
+  }
+  const bool is_overloaded = status.own.overloaded > 0;
+  if (is_overloaded != std::exchange(was_overloaded_, is_overloaded))
+    log(is_overloaded ? LogLevel::kWarn : LogLevel::kInfo, is_overloaded ? "overloaded" : "overload ended",
+        0);
   if (status.own.refusals != logged_refusals_ && now >= next_refusal_line_) {
     next_refusal_line_ = now + kRefusalLinePeriod;
-    log_event(LogLevel::kWarn, "joins refused",
-              {{"relay", raw(relay_)},
-               {"count", status.own.refusals - std::exchange(logged_refusals_, status.own.refusals)},
-               {"viewers", status.own.members + status.own.guests},
-               {"cpu_seats", cpu_seats}});
+    log(LogLevel::kWarn, "joins refused",
+        status.own.refusals - std::exchange(logged_refusals_, status.own.refusals));
   }
 }
 

@@ -16,12 +16,14 @@ class RelayLog {
   RelayLog(Instant now, RelayId relay, std::string encoder);
 
   void visit_ended(const Visit& visit);
-  void observe(Instant now, const RelayStatus& status, std::uint32_t cpu_seats);
+  void observe(Instant now, const RelayStatus& status);
 
   // Visits so far, by how they ended.
   [[nodiscard]] std::vector<Figure> figures() const;
 
  private:
+  void observe_capacity(Instant now, const RelayStatus& status);
+
   RelayId relay_;
   std::string encoder_;
   std::map<VisitEnd, std::uint64_t> visits_;
@@ -30,6 +32,9 @@ class RelayLog {
   Instant next_warning_;
   Instant next_refusal_line_ = kLongAgo;
   std::uint32_t logged_refusals_ = 0;
+  Instant next_capacity_line_ = kLongAgo;
+  std::optional<Capacity> logged_capacity_;
+  bool was_overloaded_ = false;
 };
 
 }  // namespace holdfast

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "net/contact.h"
+#include "net/link_speed.h"
 #include "net/places.h"
 #include "server/log.h"
 
@@ -15,6 +16,7 @@ namespace {
 // Drawn ids stay clear of those that people choose.
 constexpr std::uint32_t kFirstDrawnId = 100'000'000;
 constexpr std::uint32_t kDrawnIds = 900'000'000;
+constexpr double kWirePerMessageByte = 1.06;
 
 Address fleet_address(const RelaySettings& settings, std::vector<Address> encoders) {
   std::erase(encoders, Address{});
@@ -41,7 +43,7 @@ HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening
 RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
     : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
-      max_viewers_(settings.max_viewers),
+      egress_mbps_(settings.egress_mbps > 0 ? settings.egress_mbps : default_egress_mbps()),
       reread_(std::move(reread)),
       basics_(settings.server, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.clock().wall()),
@@ -54,8 +56,7 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
       ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), entrance_, relay_),
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
-      gauge_({.at = monotonic_now()}, settings.threads,
-             settings.max_viewers ? CpuPlan::kBusyScreen : CpuPlan::kStreamCap),
+      gauge_({.at = monotonic_now()}, settings.threads),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
     throw std::runtime_error("advertise: the host name is " +
@@ -70,9 +71,10 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
                              .contact = contact(),
                              .encoders = encoders_.addresses(),
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
-                             .egress_mbps = settings.egress_mbps},
+                             .egress_mbps = egress_mbps_},
                  static_cast<RelayHost&>(*this), basics_.recorder());
   roll_.emplace(now, draw_seed(), id_, settings.site, contact(), fleet_, basics_.recorder());
+  relay_->set_cpu_budget({.seats = gauge_.seats()});
   publish(relay_->status(now));
 }
 
@@ -84,6 +86,7 @@ void RelayServer::run() {
   log_event(LogLevel::kInfo, "relay started",
             {{"relay", raw(id_)},
              {"contact", contact()},
+             {"egress_mbps", egress_mbps_},
              {"fleet_port", fleet_port()},
              {"admin_port", admin_port()}});
   const DriftingClock& clock = basics_.clock();
@@ -185,31 +188,32 @@ void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
   }
 }
 
-void RelayServer::measure_cpu(const RelayStatus& status) {
+void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   const CpuSample sample{.at = monotonic_now(),
                          .idle = ports_.idle_time(),
                          .http_cpu = ports_.http_cpu_time(),
                          .sent_bytes = status.sent_bytes,
-                         .stream_bytes = status.stream_bytes,
                          .handshakes = ports_.door().counters().handshakes,
                          .viewers = status.own.members + status.own.guests,
                          .stream_cap_mbps = status.stream_cap_mbps};
   gauge_.add(sample);
-  relay_->set_cpu_budget({.seats = gauge_.allow(max_viewers_)});
+  thinner_.update(now, std::max(gauge_.busy(), gauge_.sent_mbps() * kWirePerMessageByte / egress_mbps_),
+                  sample.viewers > status.capacity.seats);
+  relay_->set_cpu_budget({.seats = gauge_.seats(), .deepest_level = thinner_.deepest_level()});
   log_event(LogLevel::kDebug, "cpu",
             {{"seats", gauge_.seats()},
              {"viewers", sample.viewers},
-             {"idle_s", to_seconds(sample.idle)},
+             {"busy", gauge_.busy()},
+             {"deepest_level", thinner_.deepest_level()},
              {"sent_bytes", sample.sent_bytes},
-             {"stream_bytes", sample.stream_bytes},
              {"handshakes", sample.handshakes}});
 }
 
 void RelayServer::keep_house(Instant now) {
   RelayStatus status = relay_->status(now);
-  measure_cpu(status);
+  measure_cpu(now, status);
   refresh_certificate(false);
-  log_.observe(now, status, gauge_.seats());
+  log_.observe(now, status);
   roll_->on_turn(now, status, encoders_.addresses());
   stop_if_drained(now, status);
   publish(std::move(status));

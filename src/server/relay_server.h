@@ -11,6 +11,7 @@
 #include "server/relay_certificate.h"
 #include "server/relay_log.h"
 #include "server/server_basics.h"
+#include "server/thinner.h"
 #include "server/viewer_ports.h"
 
 namespace holdfast {
@@ -51,13 +52,13 @@ class RelayServer final : private RelayHost {
   void refresh_certificate(bool reread);
   void drain();
   void stop_if_drained(Instant now, const RelayStatus& status);
-  void measure_cpu(const RelayStatus& status);
+  void measure_cpu(Instant now, const RelayStatus& status);
   void keep_house(Instant now);
   void publish(RelayStatus status);
 
   RelayId id_;
   Duration drain_timeout_;
-  std::optional<std::uint32_t> max_viewers_;
+  double egress_mbps_;
   Reread reread_;
   ServerBasics basics_;
   RelayCertificate certificate_;
@@ -70,6 +71,7 @@ class RelayServer final : private RelayHost {
   RelayLog log_;
   std::optional<RollCaller> roll_;
   CpuGauge gauge_;
+  Thinner thinner_;
   Instant drain_deadline_ = kNever;
   bool terminated_ = false;
   Snapshot<Published> published_;

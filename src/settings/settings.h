@@ -69,7 +69,7 @@ struct RelaySettings {
   std::string private_key;
   std::uint32_t certificate_term_s = 5 * 86400;  // how long each pinned certificate serves
   std::optional<std::uint32_t> max_viewers;      // without it, egress and CPU are the only limits
-  double egress_mbps = 10000;
+  double egress_mbps = 0;                        // zero for default_egress_mbps()
   std::uint32_t threads = 1;
   double drain_timeout_s = 20;
 };

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "base/random.h"
 
@@ -12,7 +11,7 @@ namespace {
 
 constexpr double kStill = 5e3;  // bytes a second
 constexpr double kSlides = 250e3;
-constexpr double kVideo = 375e3;
+constexpr double kCap = 1e6;
 
 // A relay's thread with known costs, which admits whom its gauge allows.
 struct Machine {
@@ -34,12 +33,11 @@ struct Machine {
       waiting -= admitted;
       sample.viewers += admitted;
       const double work = (demand(stream) + handshakes_per_s * handshake_cost) * (0.9 + 0.2 * noise.unit());
-      const double busy = std::min(1.0, work + 0.1 * std::max(0.0, 1 - work));
+      const double busy = std::min(1.0, work + 0.02 * std::max(0.0, 1 - work));
       sample.at += 250ms;
       sample.idle += from_seconds((1 - busy) / 4);
       sample.sent_bytes +=
           static_cast<std::uint64_t>(sample.viewers * stream * 1.15 / 4 / std::max(1.0, work));
-      sample.stream_bytes += static_cast<std::uint64_t>(stream / 4);
       sample.handshakes += static_cast<std::uint64_t>(handshakes_per_s / 4);
       gauge.add(sample);
     }
@@ -60,32 +58,15 @@ class CpuGaugeAtSpeed : public testing::TestWithParam<double> {
 
 TEST_P(CpuGaugeAtSpeed, FillsMostOfTheCoreAndNoMore) {
   machine.run(60s);
-  EXPECT_GT(machine.demand(kVideo), CpuGauge::kTargetBusy * 7 / 9);
-  EXPECT_LT(machine.demand(kVideo), 1);
+  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 5 / 9);
+  EXPECT_LT(machine.demand(kCap), 1);
 }
 
-TEST_P(CpuGaugeAtSpeed, LeavesRoomForVideoThoughAllJoinWhileTheScreenIsStill) {
+TEST_P(CpuGaugeAtSpeed, LeavesRoomForTheCapThoughAllJoinWhileTheScreenIsStill) {
   machine.stream = kStill;
   machine.run(60s);
-  EXPECT_GT(machine.demand(kVideo), CpuGauge::kTargetBusy * 5 / 9);
-  EXPECT_LT(machine.demand(kVideo), 1);
-}
-
-TEST_P(CpuGaugeAtSpeed, PlansForTheHighestRateThatItHasSeen) {
-  const std::uint32_t waiting = std::exchange(machine.waiting, 0);
-  machine.stream = 1e6;
-  machine.run(20s);
-  machine.stream = kSlides;
-  machine.waiting = waiting;
-  machine.run(30s);
-  EXPECT_LT(machine.demand(1e6), 1);
-}
-
-TEST_P(CpuGaugeAtSpeed, PlannedForTheCapItLeavesRoomForARateThatItHasNeverSeen) {
-  machine.gauge = CpuGauge(machine.sample, 1, CpuPlan::kStreamCap);
-  machine.run(60s);
-  EXPECT_GT(machine.demand(1e6), CpuGauge::kTargetBusy * 5 / 9);
-  EXPECT_LT(machine.demand(1e6), 1);
+  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 5 / 9);
+  EXPECT_LT(machine.demand(kCap), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Slowness, CpuGaugeAtSpeed, testing::Values(0.3, 1, 3));
@@ -111,15 +92,6 @@ TEST(CpuGauge, ABusyHttpThreadCountsThoughTheRelaysOwnIsIdle) {
   EXPECT_LE(gauge.seats(), 300);
 }
 
-TEST(CpuGauge, TrustsAnOperatorsLimitOnlyIfItIsWithinReach) {
-  Machine machine{.waiting = 500};
-  machine.run(20s);
-  const std::uint32_t seats = machine.gauge.seats();
-  EXPECT_EQ(machine.gauge.allow(std::nullopt), seats);
-  EXPECT_EQ(machine.gauge.allow(seats * 3 / 2), seats * 3 / 2);
-  EXPECT_EQ(machine.gauge.allow(seats * 2), seats);
-}
-
 TEST(CpuGauge, AFastMomentLetsFewOfAWaitingCrowdIn) {
   Machine machine{.waiting = 100'000};
   machine.run(60s);
@@ -131,10 +103,28 @@ TEST(CpuGauge, AFastMomentLetsFewOfAWaitingCrowdIn) {
   EXPECT_GT(machine.sample.viewers, before * 1.15);
 }
 
+TEST(CpuGauge, AShortStallOfTheHostTakesNoSeatsAway) {
+  Machine machine{.waiting = 100};
+  machine.run(20s);
+  const std::uint32_t calm = machine.gauge.seats();
+  machine.viewer_cost *= 100;
+  machine.run(500ms);
+  EXPECT_GT(machine.gauge.seats(), calm * 0.9);
+}
+
+TEST(CpuGauge, ABusyNeighbourTakesSeatsAwayWithinASecond) {
+  Machine machine{.waiting = 100'000};
+  machine.run(20s);
+  machine.viewer_cost *= 2;
+  machine.byte_cost *= 2;
+  machine.run(1s);
+  EXPECT_LT(machine.gauge.seats(), machine.sample.viewers * 0.65);
+}
+
 TEST(CpuGauge, AFewViewersDoNotMakeTheRelayLookSmall) {
   Machine machine{.waiting = 2};
   machine.run(600s);
-  EXPECT_GT(machine.gauge.seats(), 400);
+  EXPECT_GT(machine.gauge.seats(), CpuGauge({}).seats() / 2);
 }
 
 TEST(CpuGauge, GivesSeatsBackOnceAnotherProgramHasLetGoOfTheCore) {

@@ -68,12 +68,29 @@ TEST(Servers, StopThoughNobodyReadsTheirLog) {
   EXPECT_EQ(encoder.wait(kPatience).value().describe(), "exited with code 0");
 }
 
-TEST(Servers, CountSeatsForTheStreamsCapUnlessGivenALimit) {
+// The line that a relay logs once it has reached the encoder.
+json capacity_of(const Server& relay) {
+  EXPECT_TRUE(eventually([&] { return !relay.logged("capacity").empty(); }));
+  return relay.logged("capacity").at(0);
+}
+
+TEST(Servers, SeatNoMoreThanAGigabitCarriesByDefaultAndNameTheSetting) {
   const Server encoder = start_encoder();
-  const Server plain = start_relay(encoder);
-  const Server sized = start_relay(encoder, {"--max-viewers=100000"});
-  const auto seats = [](const Server& relay) { return relay.status()["load"]["free_seats"].get<int>(); };
-  EXPECT_TRUE(eventually([&] { return seats(sized) < 1000 && seats(plain) < seats(sized) * 2 / 3; }));
+  for (const Texts& flags : {Texts{}, Texts{"--max-viewers=1500"}}) {
+    const json capacity = capacity_of(start_relay(encoder, flags));
+    EXPECT_LE(capacity["seats"].get<double>() * kDefaultMaxMbps * 1.4, 1000);
+    EXPECT_THAT(capacity["cure"].get<std::string>(), HasSubstr("relay.egress_mbps"));
+  }
+}
+
+TEST(Servers, TakeMaxViewersOnlyAsACeiling) {
+  const Server encoder = start_encoder();
+  const json high = capacity_of(start_relay(encoder, {"--egress-mbps=100000", "--max-viewers=1500"}));
+  EXPECT_LT(high["seats"].get<int>(), 1000);
+  EXPECT_EQ(high["limit"], "CPU");
+  const json low = capacity_of(start_relay(encoder, {"--max-viewers=7"}));
+  EXPECT_EQ(low["seats"], 7);
+  EXPECT_THAT(low["cure"].get<std::string>(), HasSubstr("relay.max_viewers"));
 }
 
 TEST(Servers, NameAPortThatIsTaken) {

@@ -129,7 +129,7 @@ TEST(FieldCases, ANatChangesThePortAndNoKeyIsNeeded) {
 
 TEST(FieldCases, LoadPassesWhatTheRelaysLinkCarries) {
   const SimulatedRun run(small_scenario(R"({"duration_s": 25,
-      "sites": [{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 1000, "egress_mbps": 80}],
+      "sites": [{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 1000, "egress_mbps": 120}],
       "cohorts": [{"name": "class", "link": "plain", "count": 60, "relays": [0, 0], "joins": [{"from_s": 3, "to_s": 15, "count": 60}]}],
       "checks": {"refusals": "required", "min_admitted": [{"at_s": 20, "count": 8}]}})"));
   EXPECT_EQ(run.failures(), "");

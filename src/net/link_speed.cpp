@@ -1,0 +1,19 @@
+#include "net/link_speed.h"
+
+#include <algorithm>
+#include <fstream>
+
+namespace holdfast {
+
+double default_egress_mbps(const std::filesystem::path& interfaces) {
+  double slowest = 1000;
+  std::error_code unreadable;
+  for (const auto& interface : std::filesystem::directory_iterator(interfaces, unreadable)) {
+    double mbps = 0;
+    std::ifstream(interface.path() / "speed") >> mbps;
+    if (mbps > 0 && exists(interface.path() / "device", unreadable)) slowest = std::min(slowest, mbps);
+  }
+  return slowest;
+}
+
+}  // namespace holdfast

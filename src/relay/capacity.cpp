@@ -1,0 +1,32 @@
+#include "relay/capacity.h"
+
+#include <algorithm>
+
+namespace holdfast {
+namespace {
+
+// Each frame is due at all viewers at once, so a fuller link makes the last of them late.
+constexpr double kFullestLink = 0.8;
+// Sums over the fleet must not overflow.
+constexpr std::uint32_t kMostSeats = 100'000;
+
+}  // namespace
+
+Capacity capacity_of(const Limits& limits) {
+  const double streams =
+      kFullestLink * limits.egress_mbps / (limits.stream_cap_mbps * kWireBytesPerStreamByte);
+  const double egress_seats = std::max(0.0, streams - static_cast<double>(limits.children));
+  Capacity lowest{std::min(limits.max_viewers, kMostSeats), RefusalReason::kSeats};
+  if (egress_seats < lowest.seats)
+    lowest = {static_cast<std::uint32_t>(egress_seats), RefusalReason::kEgress};
+  if (limits.cpu_seats < lowest.seats) lowest = {limits.cpu_seats, RefusalReason::kCpu};
+  return lowest;
+}
+
+Decision decide(const Room& room, Applicant applicant) {
+  if (room.free_here > (applicant.was_watching ? 0 : room.held_here)) return Decision::kAdmit;
+  const bool fleet_has_room = room.free_in_fleet > (applicant.was_watching ? 0 : room.held_in_fleet);
+  return fleet_has_room && applicant.may_search ? Decision::kRedirect : Decision::kRefuse;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/load.h"
+
+// How many viewers a relay takes, and who gets a seat. Both are pure functions.
+namespace holdfast {
+
+// What is sent for each byte of the stream at 8% loss, with parity, resends and packet headers.
+inline constexpr double kWireBytesPerStreamByte = 1.4;
+
+struct Limits {
+  std::uint32_t max_viewers = 0;
+  std::uint32_t cpu_seats = 0;
+  double egress_mbps = 0;
+  double stream_cap_mbps = 0;
+  std::size_t children = 0;  // all the relays that it feeds
+};
+
+Capacity capacity_of(const Limits& limits);
+
+struct Room {
+  std::uint32_t free_here = 0;
+  std::uint32_t held_here = 0;  // of those, for viewers who lost their seats
+  std::uint32_t free_in_fleet = 0;
+  std::uint32_t held_in_fleet = 0;
+};
+
+struct Applicant {
+  bool was_watching = false;
+  bool may_search = true;  // has time to be sent to another relay
+};
+
+enum class Decision : std::uint8_t { kAdmit, kRedirect, kRefuse };
+
+Decision decide(const Room& room, Applicant applicant);
+
+}  // namespace holdfast

@@ -1,0 +1,52 @@
+#include "relay/claims.h"
+
+#include <algorithm>
+
+#include "base/saturating.h"
+
+namespace holdfast {
+namespace {
+
+// Long enough to dial again, or for several hellos of a viewer that waits to be lost.
+constexpr Duration kClaimLife = 5s;
+constexpr std::size_t kMaxClaims = 32'768;
+constexpr Duration kDeafAfter = 1s;
+// An encoder that has been away needs this long to hear from all the relays.
+constexpr Duration kFleetGathers = 1s;
+
+}  // namespace
+
+void Claims::add(Instant now, ViewerId viewer) {
+  if (named_.size() < kMaxClaims || has(viewer)) named_[viewer] = now;
+}
+
+void Claims::on_admitted(ViewerId viewer, bool was_watching) {
+  remove(viewer);
+  ++(was_watching ? watchers_admitted_ : newcomers_admitted_);
+}
+
+void Claims::review(Instant now, const wire::Bulletin* bulletin) {
+  if (!started_at_) started_at_ = heard_at_ = now;
+  is_young_ = now - *started_at_ < kLongestFault;
+  if (bulletin != nullptr && !first_bulletin_at_) first_bulletin_at_ = now;
+  if (bulletin != nullptr && !is_informed_) {
+    expected_ = bulletin->recent_audience;
+    is_informed_ = now - *started_at_ < kFleetGathers || now - *first_bulletin_at_ >= kFleetGathers;
+  }
+
+  // While it hears no viewer at all the fault may be its own, and claims do not age.
+  if (now - heard_at_ > kDeafAfter && now - heard_at_ < kLongestFault) deaf_at_ = now;
+  const auto has_lapsed = [&](Instant renewed_at) {
+    return now - std::max(renewed_at, deaf_at_) > kClaimLife;
+  };
+  boost::unordered::erase_if(named_, [&](const auto& claim) { return has_lapsed(claim.second); });
+  if (first_bulletin_at_ && has_lapsed(*first_bulletin_at_)) expected_ = 0;
+}
+
+// The fleet's count is a moment old, and so may lack those that were just admitted here.
+std::uint32_t Claims::missing(const Load& fleet) const {
+  const std::uint32_t back = minus_or_zero(fleet.members + fleet.guests, newcomers_admitted_);
+  return minus_or_zero(expected_, std::max(back, watchers_admitted_));
+}
+
+}  // namespace holdfast
