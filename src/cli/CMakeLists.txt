@@ -19,4 +19,6 @@ target_link_libraries(holdfast PRIVATE
 if(NOT HOLDFAST_SANITIZE AND NOT HOLDFAST_FUZZ)
   find_library(MIMALLOC mimalloc REQUIRED)
   target_link_libraries(holdfast PRIVATE ${MIMALLOC})
+else()
+  set_source_files_properties(out_of_memory.cpp PROPERTIES HEADER_FILE_ONLY ON)
 endif()

@@ -1,5 +1,7 @@
 #include "sim/crew.h"
 
+#include <system_error>
+
 namespace holdfast::sim {
 namespace {
 
@@ -14,11 +16,20 @@ Crew::Crew(unsigned threads, std::uint32_t jobs, std::function<void(std::uint32_
     shares_[thread].begin = jobs * thread / threads;
     shares_[thread].next = shares_[thread].end = jobs * (thread + 1) / threads;
   }
-  for (unsigned thread = 1; thread < threads; ++thread)
-    threads_.emplace_back([this, thread] { serve(thread); });
+  try {
+    for (unsigned thread = 1; thread < threads; ++thread)
+      threads_.emplace_back([this, thread] { serve(thread); });
+  } catch (const std::system_error& error) {
+    dismiss();
+    throw std::system_error(error.code(), "out of memory or of threads; lower --threads");
+  }
 }
 
 Crew::~Crew() {
+  dismiss();
+}
+
+void Crew::dismiss() {
   stopping_ = true;
   ++round_;
   round_.notify_all();

@@ -30,6 +30,7 @@ class Crew {
     std::uint32_t end = 0;
   };
 
+  void dismiss();
   void serve(std::size_t own);
   void work(std::size_t own);
   void attempt(std::uint32_t job);
