@@ -27,6 +27,7 @@ endif()
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 include(cmake/embed.cmake)
+include(cmake/libaom.cmake)
 include(cmake/targets.cmake)
 
 holdfast_add_folders(src)
