@@ -1,6 +1,7 @@
 #include "check/audience.h"
 
 #include "check/bounds.h"
+#include "check/key_checks.h"
 #include "check/masked_check.h"
 #include "check/member_checks.h"
 #include "check/timing_checks.h"
@@ -20,6 +21,7 @@ void Audience::judge(const Subject& subject) {
     const Holdings holdings(*evidence_, subject, life, findings_);
     judge_references(*evidence_, subject, life, holdings, findings_);
     judge_countings(*evidence_, subject, life, holdings, counted, findings_);
+    occupancy_.add(life);
   }
   if (!subject.keeps_records()) {
     ++counts_.unrecorded;
@@ -30,9 +32,9 @@ void Audience::judge(const Subject& subject) {
   const Pace pace = measure_pace(watch);
   SpanSet entitled;
   if (subject.is_covered()) {
-    entitled = key_entitlement(watch);
     judge_settled_membership(watch, counted, findings_);
-    judge_gaps(watch, entitled, findings_);
+    judge_gaps(watch, findings_);
+    entitled = judge_keys(watch, findings_);
     judge_joins(watch, findings_);
     judge_pace(watch, pace, Check::kNoHiding, findings_);
     judge_server_faults(watch);
@@ -82,6 +84,7 @@ void Audience::count(const Watch& watch, const SpanSet& entitled) {
 
 void Audience::merge(const Audience& other) {
   findings_.merge(other.findings_);
+  occupancy_.merge(other.occupancy_);
   seats_.merge(other.seats_);
   for (const auto& [link, tally] : other.links_) {
     links_[link].merge(tally);
@@ -123,6 +126,7 @@ void Audience::judge_totals(Findings& findings) const {
 
 void Audience::conclude(Findings& findings, Report& report) const {
   findings.merge(findings_);
+  occupancy_.judge(evidence_->world, findings);
   if (evidence_->world.is_described()) {
     judge_totals(findings);
     for (const std::string& link : evidence_->world.start->links) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "check/occupancy.h"
 #include "check/seats_check.h"
 #include "check/tally.h"
 
@@ -26,6 +27,7 @@ class Audience {
   const Evidence* evidence_;
   Findings findings_;
   std::map<std::string, Tally> links_;
+  Occupancy occupancy_;
   SeatsCheck seats_;
   ViewerCounts counts_;
   std::vector<bool> key_has_cause_;

@@ -9,7 +9,9 @@ namespace holdfast::check {
 
 inline constexpr std::uint32_t kMaxReferences = 8;
 inline constexpr Duration kMaxCommonAge = 4s;
-inline constexpr Duration kMaxTrail = 1500ms + 250ms;  // and the path's round trip
+inline constexpr Duration kLease = 1500ms;
+inline constexpr Duration kJoinedBlocks = 150ms;       // and the link's round trip
+inline constexpr Duration kMaxTrail = kLease + 250ms;  // and the path's round trip
 inline constexpr Duration kSettled = 5s;
 inline constexpr Duration kShortBlock = 1300ms;
 inline constexpr Duration kMaxNetGap = 500ms;
@@ -21,14 +23,17 @@ inline constexpr Duration kCatchUp = 4s;
 inline constexpr Duration kLive = 1000ms;
 inline constexpr double kMinFps = 20;
 inline constexpr double kMinWitnessFps = 28;
-inline constexpr std::uint64_t kTooFarBack = 60;
+inline constexpr std::int64_t kTooFarBack = 60;
 inline constexpr Duration kKeySpacing = 2000ms;
 inline constexpr std::size_t kMaxReportsPerSecond = 60;
+inline constexpr std::size_t kMaxUpwardPerSecond = 130;
 inline constexpr std::uint32_t kMaxReportBytes = 256;
 inline constexpr Duration kSeatKept = 5s;
 inline constexpr Duration kLongestSeatedFault = 30s;
 
 // Where the promises give no number. docs/promises.md gives the reasons.
+inline constexpr Duration kFeedingPause = 250ms;
+inline constexpr Duration kSameMoment = 100ms;
 inline constexpr Duration kMaxLeftOut = 1500ms;
 inline constexpr Duration kKeyCauseLasts = 4s;
 inline constexpr Duration kShortestRatedWatch = 2s;

@@ -5,6 +5,7 @@
 
 #include "base/usable_cores.h"
 #include "check/audience.h"
+#include "check/encoder_checks.h"
 #include "check/parallel.h"
 #include "check/server_checks.h"
 
@@ -25,8 +26,8 @@ Report check_records(const Records& records, const CheckOptions& options) {
   for (const check::Findings& found : std::span(scanners).subspan(1)) {
     findings.merge(found);
   }
-  Report report{.clock_error_ms = to_seconds(options.clock_error) * 1000, .events = stream.events};
-  TrueTime last_event = stream.last_event;
+  Report report{.clock_error_ms = to_seconds(options.clock_error) * 1000};
+  TrueTime last_event{};
   for (const check::ScannedLog& log : logs) {
     report.events += log.events;
     last_event = std::max(last_event, log.written.until);
@@ -42,6 +43,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
 
   const check::Fleet fleet(world, stream, logs, options.clock_error, findings);
   const check::Evidence evidence{world, stream, numbering, fleet, options.clock_error};
+  check::judge_encoders(stream, options.clock_error, findings);
   check::judge_servers(evidence, findings);
   check::describe_servers(evidence, report);
 

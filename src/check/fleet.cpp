@@ -2,17 +2,13 @@
 
 #include <stdexcept>
 
+#include "check/paths.h"
+
 namespace holdfast::check {
 namespace {
 
-// Stale parents can form a loop.
-constexpr int kMaxDepth = 16;
 // A live relay writes many events a second.
 constexpr Duration kSilenceOfDeath = 1s;
-
-bool has_peer(const FaultNote& fault, RelayId server) {
-  return fault.kind == FaultKind::kPartition && std::ranges::count(fault.peer_servers, server) != 0;
-}
 
 // A relay lives from its last event until the kill or pause that the lab noted, if there is one soon after.
 TrueTime time_of_death(const ScannedLog& log, const Faults& faults) {
@@ -27,18 +23,27 @@ TrueTime time_of_death(const ScannedLog& log, const Faults& faults) {
 }
 
 void close_log(ScannedLog& log, TrueTime died) {
-  int seats = 0;
-  for (const SeatChange& seat : log.seat_changes) {
-    seats += seat.change;
-  }
-  log.seat_changes.push_back({died, -seats});
   for (auto& [id, session] : log.sessions) {
     session.died = died;
     session.ended = std::min(session.ended, died);
   }
+  for (Feed& feed : log.feeds) {
+    feed.span.until = std::min(feed.span.until, died);
+  }
   for (auto& [viewer, trace] : log.traces) {
+    trace.relay_died = died;
     for (Membership& membership : trace.memberships) {
       membership.span.until = std::min(membership.span.until, died);
+    }
+  }
+}
+
+void link_sessions(ScannedLog& log) {
+  for (auto& [id, session] : log.sessions) {
+    for (const auto& [later_id, later] : log.sessions) {
+      if (later.attached > session.attached) {
+        session.heard_again = std::min(session.heard_again, later.heard.from);
+      }
     }
   }
 }
@@ -54,8 +59,9 @@ Fleet::Fleet(const World& world, const Stream& stream, std::vector<ScannedLog>& 
       relay.logs.push_back(&log);
       for (auto& [id, session] : log.sessions) {
         relay.sessions.push_back(&session);
-        sessions_[id] = &session;
+        sessions_[id].push_back(&session);
       }
+      keys_accepted_.insert(log.keys_accepted.begin(), log.keys_accepted.end());
     }
   }
   if (sessions_.empty() && !world.is_described()) {
@@ -66,14 +72,13 @@ Fleet::Fleet(const World& world, const Stream& stream, std::vector<ScannedLog>& 
       throw std::runtime_error(fmt::format("the records of relay {} are missing", raw(id)));
     }
   }
-  end_sessions(stream.session_ends);
   for (auto& [id, relay] : relays_) {
     std::ranges::stable_sort(relay.sessions, {}, &Session::attached);
     close_dead_logs(relay);
   }
   std::vector<TimeSpan> memberships;
   for (const ScannedLog& log : logs) {
-    end_sessions(log.session_ends);
+    take_parents_word(log);
     for (const auto& [viewer, trace] : log.traces) {
       for (const Membership& membership : trace.memberships) {
         memberships.push_back(membership.span);
@@ -81,9 +86,10 @@ Fleet::Fleet(const World& world, const Stream& stream, std::vector<ScannedLog>& 
     }
   }
   populated_ = SpanSet(std::move(memberships));
-  for (auto& [id, relay] : relays_) {
-    collect_blocks(id, {-kForever, kForever}, 0, relay.blocks);
+  for (ScannedLog& log : logs) {
+    link_sessions(log);
   }
+  source_blocks_ = trace_blocks(world, stream, relays_);
   for (std::uint32_t index = 0; index < stream.declarations.size(); ++index) {
     follow(stream.declarations[index].cited, {.declaration = index, .at = stream.declarations[index].at},
            findings);
@@ -94,6 +100,16 @@ const std::vector<Block>& Fleet::blocks_of(RelayId relay) const {
   static const std::vector<Block> none;
   const auto found = relays_.find(relay);
   return found == relays_.end() ? none : found->second.blocks;
+}
+
+const std::vector<Block>& Fleet::report_blocks_of(RelayId relay) const {
+  const auto found = relays_.find(relay);
+  return found == relays_.end() ? blocks_of(relay) : found->second.report_blocks;
+}
+
+// Version 1 does not say what the relays accepted.
+bool Fleet::is_accepted(const Key& key) const {
+  return key.log->version == 1 || keys_accepted_.contains({key.frame, key.is_join_key});
 }
 
 void Fleet::close_dead_logs(RelayHistory& relay) {
@@ -108,47 +124,42 @@ void Fleet::close_dead_logs(RelayHistory& relay) {
   }
 }
 
-void Fleet::end_sessions(const std::vector<SessionEnd>& ends) {
-  for (const SessionEnd& end : ends) {
-    if (const auto found = sessions_.find(end.session); found != sessions_.end()) {
-      found->second->ended = std::min(found->second->ended, end.at);
-    }
+Session* Fleet::find_session(SessionId id, TrueTime at) const {
+  const auto found = sessions_.find(id);
+  if (found == sessions_.end()) {
+    return nullptr;
   }
+  const auto next = std::ranges::upper_bound(found->second, at + clock_error_, {}, &Session::attached);
+  return next == found->second.begin() ? *next : *std::prev(next);
 }
 
-// A relay hangs from its last parent until it attaches to another.
-void Fleet::collect_blocks(RelayId relay, TimeSpan span, int depth, std::vector<Block>& out) const {
-  const auto add = [&](RelayId server, TimeSpan during, auto acts) {
-    for (const FaultNote* fault : world_.faults_of(server)) {
-      if (meets(span_of(*fault), during) && acts(*fault)) {
-        out.push_back({clip(span_of(*fault), during), fault});
-      }
+void Fleet::take_parents_word(const ScannedLog& parent) {
+  for (const ParentEvent& event : parent.as_parent) {
+    Session* session = find_session(event.session, event.at);
+    if (session == nullptr) {
+      continue;
     }
-  };
-  const auto history = relays_.find(relay);
-  if (history == relays_.end() || depth == kMaxDepth) {
-    return;
-  }
-  add(relay, span, [](const FaultNote& fault) { return fault.kind != FaultKind::kPartition; });
-  const std::vector<const Session*>& sessions = history->second.sessions;
-  for (std::size_t next = 0; next <= sessions.size(); ++next) {
-    const RelayId parent = next == 0 ? kRoot : sessions[next - 1]->parent;
-    const TimeSpan during = clip(span, {next == 0 ? -kForever : sessions[next - 1]->attached,
-                                        next == sessions.size() ? kForever : sessions[next]->attached});
-    if (during.from < during.until) {
-      add(relay, during, [&](const FaultNote& fault) { return has_peer(fault, parent); });
-      add(parent, during, [&](const FaultNote& fault) { return has_peer(fault, relay); });
-      collect_blocks(parent, during, depth + 1, out);
+    if (parent.owner.role == NodeRole::kEncoder && session->parent == kRoot) {
+      session->parent = encoder_id(parent.owner.encoder);
+    }
+    if (event.kind == EventKind::kSessionEnded) {
+      session->ended = std::min(session->ended, event.at);
+    } else if (event.kind == EventKind::kReportHeard) {
+      session->heard = {std::min(session->heard.from, event.at), std::max(session->heard.until, event.at)};
     }
   }
 }
 
 void Fleet::follow(const std::vector<Citation>& cited, const Descent& descent, Findings& findings) {
   for (const Citation& citation : cited) {
-    const auto found = sessions_.find(citation.session);
-    Session* session = found == sessions_.end() ? nullptr : found->second;
-    if (session == nullptr || !session->reports.contains(citation.report) ||
-        session->reports[citation.report].at > descent.at + clock_error_ || descent.depth == kMaxDepth) {
+    Session* session = nullptr;
+    if (const auto found = sessions_.find(citation.session); found != sessions_.end()) {
+      for (Session* use : found->second) {
+        const auto sent = use->reports.find(citation.report);
+        session = sent != use->reports.end() && sent->second.at <= descent.at + clock_error_ ? use : session;
+      }
+    }
+    if (session == nullptr || descent.depth == kMaxDepth) {
       findings.add(Check::kCommon, descent.at,
                    "a declaration cites report {} of session {:016x}, which no relay had sent",
                    citation.report, raw(citation.session));

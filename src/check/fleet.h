@@ -1,23 +1,21 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
-#include "check/span_set.h"
+#include "check/block.h"
 #include "check/traces.h"
 
 namespace holdfast::check {
 
-// A fault, for as long as it acted on a stream.
-struct Block {
-  TimeSpan span;
-  const FaultNote* fault = nullptr;
-};
-
 struct RelayHistory {
   std::vector<ScannedLog*> logs;
   std::vector<const Session*> sessions;  // oldest first
-  std::vector<Block> blocks;             // on it, on the relays above it, and on the links between them
+  std::vector<Feed> feeds;               // by their start, with no time between them
+  // On it, on the relays above it, and on the links between them.
+  std::vector<Block> blocks;         // of the stream, while they act on every parent's path
+  std::vector<Block> report_blocks;  // on the path of its reports
 };
 
 // The relays' logs joined up: who fed whom, which faults reached whom, and which views each declaration
@@ -29,6 +27,10 @@ class Fleet {
 
   [[nodiscard]] const std::map<RelayId, RelayHistory>& relays() const { return relays_; }
   [[nodiscard]] const std::vector<Block>& blocks_of(RelayId relay) const;
+  [[nodiscard]] const std::vector<Block>& report_blocks_of(RelayId relay) const;
+  // On the encoder that leads, and on its standby while it is needed.
+  [[nodiscard]] const std::vector<Block>& source_blocks() const { return source_blocks_; }
+  [[nodiscard]] bool is_accepted(const Key& key) const;
   // While anyone was a member.
   [[nodiscard]] const SpanSet& populated() const { return populated_; }
 
@@ -42,14 +44,17 @@ class Fleet {
   };
 
   void close_dead_logs(RelayHistory& relay);
-  void end_sessions(const std::vector<SessionEnd>& ends);
-  void collect_blocks(RelayId relay, TimeSpan span, int depth, std::vector<Block>& out) const;
+  void take_parents_word(const ScannedLog& parent);
+  // Its last use that began by `at`.
+  [[nodiscard]] Session* find_session(SessionId id, TrueTime at) const;
   void follow(const std::vector<Citation>& cited, const Descent& descent, Findings& findings);
 
   const World& world_;
   Duration clock_error_;
   std::map<RelayId, RelayHistory> relays_;
-  std::unordered_map<SessionId, Session*> sessions_;
+  std::unordered_map<SessionId, std::vector<Session*>> sessions_;
+  std::set<std::pair<FrameIndex, bool>> keys_accepted_;
+  std::vector<Block> source_blocks_;
   SpanSet populated_;
 };
 

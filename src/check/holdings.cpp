@@ -75,7 +75,14 @@ void judge_receipts(const Evidence& evidence, const Subject& subject, const Life
 Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life& life, Findings& findings) {
   const std::vector<Frame>& frames = evidence.stream.frames;
   std::vector<bool> held(frames.size());
+  std::uint32_t latest_run = 0;
   for (const Step& step : life.own) {
+    if (step.kind == EventKind::kDisplayed && frames[step.frame].run < latest_run) {
+      findings.add(Check::kChecksums, step.at, "{} displayed frame {} after one of a later run", subject.name,
+                   frames[step.frame].id);
+    } else if (step.kind == EventKind::kDisplayed) {
+      latest_run = frames[step.frame].run;
+    }
     if (step.kind == EventKind::kWithdrew) {
       held.assign(held.size(), false);
       withdrawals_.push_back(step.at);

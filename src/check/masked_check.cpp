@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "check/bounds.h"
+#include "check/key_checks.h"
 #include "check/pace.h"
-#include "check/timing_checks.h"
 
 namespace holdfast::check {
 namespace {

@@ -7,9 +7,6 @@
 namespace holdfast::check {
 namespace {
 
-// A relay demotes or hands over its members, and ends their session, in any order.
-constexpr Duration kSameMoment = 100ms;
-
 // A member lost together with its relay.
 struct Drop {
   const Membership* membership = nullptr;
@@ -29,7 +26,8 @@ class CountingJudge {
     for (const Trace* trace : life.at_relays) {
       for (const Membership& membership : trace->memberships) {
         const TrueTime lost =
-            std::min(membership.session->ended, cut_off_since(membership, limit(membership)));
+            std::min(ended_unheard(membership), cut_off_since(membership, limit(membership)));
+        // A relay demotes or hands over its members, and ends their session, in any order.
         if (lost != kForever && lost <= membership.span.until + kSameMoment &&
             !was_handed_over(membership, *trace)) {
           drops_.push_back({&membership, lost});
@@ -68,10 +66,17 @@ class CountingJudge {
            evidence_.clock_error;
   }
 
+  // A change of parent or encoder drops nobody if the relay is heard again in time.
+  [[nodiscard]] TrueTime ended_unheard(const Membership& membership) const {
+    const Session& session = *membership.session;
+    const TrueTime last_heard = std::max(session.heard.until, session.attached);
+    return session.heard_again - last_heard <= limit(membership) ? kForever : session.ended;
+  }
+
   // The start of the first fault since its promotion that kept its relay from the encoder for over `allowed`.
   [[nodiscard]] TrueTime cut_off_since(const Membership& membership, Duration allowed) const {
     TrueTime since = kForever;
-    for (const Block& block : evidence_.fleet.blocks_of(membership.session->relay)) {
+    for (const Block& block : evidence_.fleet.report_blocks_of(membership.session->relay)) {
       if (cuts_off(block) && length(block.span) > allowed &&
           block.span.until - allowed > membership.span.from) {
         since = std::min(since, std::max(block.span.from, membership.span.from));
@@ -96,7 +101,7 @@ class CountingJudge {
                     frames[declaration.frame].id, subject_.name, raw(membership.session->relay));
     }
     const FrameIndex newest = holdings_.newest_by(by);
-    const FrameIndex next = newest == kNoFrame ? 0 : newest + 1;
+    const FrameIndex next = newest == kNoFrame ? 0 : frames[newest].next;
     if (next < frames.size() && frames[next].made <= declaration.at &&
         declaration.at - frames[next].captured > allowed) {
       findings_.add(Check::kMembership, declaration.at,
@@ -125,6 +130,28 @@ class CountingJudge {
   Findings& findings_;
   std::vector<Drop> drops_;
 };
+
+// A spare keeps the pictures coming through a fault on the path that counts the viewer. The 5 s start again
+// when such a fault begins, and do not run while the viewer's pictures still come from behind it.
+SpanSet counting_upsets(const Watch& watch) {
+  std::vector<TimeSpan> upsets;
+  for (const Membership* membership : watch.memberships) {
+    const RelayId relay = membership->session->relay;
+    for (const Block& block : watch.evidence.fleet.report_blocks_of(relay)) {
+      if (!meets(block.span, {membership->span.from, membership->span.until + kSameMoment})) {
+        continue;
+      }
+      upsets.push_back({block.span.from - kSameMoment, block.span.from + 1us});
+      for (std::size_t index = watch.gap_at(block.span.from);
+           index < watch.gaps.size() && watch.gaps[index].span.from < block.span.until; ++index) {
+        if (watch.evidence.numbering.id_of(watch.pictures[index].relay) == relay) {
+          upsets.push_back(watch.gaps[index].span);
+        }
+      }
+    }
+  }
+  return SpanSet(std::move(upsets));
+}
 
 void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<bool>& counted,
                         Findings& findings) {
@@ -166,9 +193,10 @@ void judge_countings(const Evidence& evidence, const Subject& subject, const Lif
 }
 
 void judge_settled_membership(const Watch& watch, const std::vector<bool>& counted, Findings& findings) {
+  const SpanSet upset = counting_upsets(watch);
   TimeSpan steady{kForever, -kForever};
   for (const Gap& gap : watch.gaps) {
-    if (gap.is_touched || length(gap.span) > kMaxNetGap) {
+    if (gap.is_touched || upset.inside(gap.span) > Duration{} || length(gap.span) > kMaxNetGap) {
       judge_settled_span(watch, {steady.from + kSettled, steady.until}, counted, findings);
       steady = {kForever, -kForever};
     } else {

@@ -69,6 +69,16 @@ TimeSpan catch_up(const Watch& watch, std::size_t start, Pace& pace) {
   return behind;
 }
 
+// Of the encoder that made the frame or its reference, and between the two.
+bool spans_encoder_block(const Evidence& evidence, const Frame& frame) {
+  const Frame& reference = evidence.stream.frames[frame.reference];
+  return std::ranges::any_of(std::array{frame.run, reference.run}, [&](std::uint32_t run) {
+    return std::ranges::any_of(
+        evidence.world.faults_of(encoder_id(evidence.stream.runs[run].log->owner.encoder)),
+        [&](const FaultNote* fault) { return meets(span_of(*fault), {reference.captured, frame.made}); });
+  });
+}
+
 void judge_distance(const Watch& watch, const Trace& trace, Check check, Findings& findings) {
   const std::vector<Frame>& frames = watch.evidence.stream.frames;
   for (const Step& step : trace.steps) {
@@ -76,14 +86,9 @@ void judge_distance(const Watch& watch, const Trace& trace, Check check, Finding
       continue;
     }
     const Frame& frame = frames[step.frame];
-    const std::uint64_t distance = raw(frame.id) - raw(frame.reference_id);
-    if (distance < kTooFarBack || frame.reference == kNoFrame ||
-        !watch.touching({step.at - kSettled, step.at + 1us}).empty()) {
-      continue;
-    }
-    const TimeSpan spanned{frames[frame.reference].captured, frame.made};
-    if (std::ranges::none_of(watch.evidence.world.faults_of(kRoot),
-                             [&](const FaultNote* fault) { return meets(span_of(*fault), spanned); })) {
+    const std::int64_t distance = frame.reference == kNoFrame ? 0 : watch.evidence.stream.reach(frame);
+    if (distance >= kTooFarBack && watch.touching({step.at - kSettled, step.at + 1us}).empty() &&
+        !spans_encoder_block(watch.evidence, frame)) {
       findings.add(check, step.at, "relay {} sent {} frame {}, which predicts from {} captures back",
                    raw(trace.relay), watch.subject.name, frame.id, distance);
     }

@@ -11,6 +11,9 @@ namespace {
 void judge_key_frames(const Evidence& evidence, Findings& findings) {
   const Key* previous = nullptr;
   for (const Key& key : evidence.stream.keys) {
+    if (!evidence.fleet.is_accepted(key)) {
+      continue;
+    }
     if (previous != nullptr &&
         key.made - previous->made + (key.log == previous->log ? Duration{} : evidence.clock_error) <
             kKeySpacing) {
@@ -28,33 +31,29 @@ void judge_key_frames(const Evidence& evidence, Findings& findings) {
   }
 }
 
-void judge_merging(RelayId id, const RelayHistory& relay, Findings& findings) {
-  std::vector<TrueTime> sent;
-  for (const ScannedLog* log : relay.logs) {
-    sent.insert(sent.end(), log->sent_upward.begin(), log->sent_upward.end());
-  }
+void judge_rate(RelayId relay, std::vector<TrueTime> sent, std::size_t most, const char* whither,
+                Findings& findings) {
   std::ranges::sort(sent);
-  for (std::size_t index = kMaxReportsPerSecond; index < sent.size(); ++index) {
-    if (const Duration taken = sent[index] - sent[index - kMaxReportsPerSecond]; taken < 1s) {
-      findings.add(Check::kMerging, sent[index], "relay {} sent {} messages upward in {} ms", raw(id),
-                   kMaxReportsPerSecond + 1, taken / 1ms);
+  for (std::size_t index = most; index < sent.size(); ++index) {
+    if (const Duration taken = sent[index] - sent[index - most]; taken < 1s) {
+      findings.add(Check::kMerging, sent[index], "relay {} sent {} messages {} in {} ms", raw(relay),
+                   most + 1, whither, taken / 1ms);
     }
   }
 }
 
-void judge_seats(const RelayNote& note, const RelayHistory& relay, Findings& findings) {
-  std::vector<SeatChange> changes;
+void judge_merging(RelayId id, const RelayHistory& relay, Findings& findings) {
+  std::vector<TrueTime> all;
+  std::map<std::uint32_t, std::vector<TrueTime>> by_peer;
   for (const ScannedLog* log : relay.logs) {
-    changes.insert(changes.end(), log->seat_changes.begin(), log->seat_changes.end());
-  }
-  std::ranges::stable_sort(changes, {}, &SeatChange::at);
-  std::int64_t taken = 0;
-  for (const SeatChange& seat : changes) {
-    taken += seat.change;
-    if (seat.change > 0 && taken > note.max_viewers) {
-      findings.add(Check::kJoin, seat.at, "relay {} seated {} viewers, over its max_viewers of {}",
-                   raw(note.relay), taken, note.max_viewers);
+    for (const UpwardMessage& message : log->sent_upward) {
+      all.push_back(message.at);
+      by_peer[message.peer].push_back(message.at);
     }
+  }
+  judge_rate(id, std::move(all), kMaxUpwardPerSecond, "upward", findings);
+  for (auto& [peer, sent] : by_peer) {
+    judge_rate(id, std::move(sent), kMaxReportsPerSecond, "to one parent", findings);
   }
 }
 
@@ -128,9 +127,6 @@ void judge_servers(const Evidence& evidence, Findings& findings) {
   judge_key_frames(evidence, findings);
   for (const auto& [id, relay] : evidence.fleet.relays()) {
     judge_merging(id, relay, findings);
-    if (const auto note = evidence.world.relays.find(id); note != evidence.world.relays.end()) {
-      judge_seats(*note->second, relay, findings);
-    }
   }
   if (evidence.world.is_described()) {
     judge_common_age(evidence, findings);

@@ -1,162 +1,78 @@
 #include "check/stream.h"
 
 #include <algorithm>
+#include <set>
+#include <span>
 #include <stdexcept>
-#include <unordered_map>
-
-#include "check/bounds.h"
-#include "records/event_codec.h"
+#include <tuple>
 
 namespace holdfast::check {
+namespace {
 
-class Stream::LogScan {
- public:
-  LogScan(Stream& stream, const StoredLog& log, Findings& findings)
-      : stream_(stream), log_(log), findings_(findings) {}
+struct MadeRun {
+  Run run;
+  std::vector<Frame> frames;
+};
 
-  void take(TrueTime at, const Event& event) {
-    switch (event.kind) {
-      case EventKind::kCaptured:
-        captured_[event.frame] = at - Duration{event.count};
-        stream_.chain_.push_back({at - Duration{event.count}, event.bytes});
-        break;
-      case EventKind::kMade:
-        take_made(at, event);
-        break;
-      case EventKind::kCommonDeclared:
-        take_declaration(at, event);
-        break;
-      case EventKind::kCited:
-        if (declaring_) {
-          stream_.declarations.back().cited.push_back({event.session, event.report});
-        }
-        break;
-      case EventKind::kSessionEnded:
-        stream_.session_ends.push_back({event.session, at});
-        break;
-      case EventKind::kReportHeard:
-        stream_.reports_heard.push_back(at);
-        break;
-      default:
-        break;
+auto picture_of(const Frame& frame) {
+  return std::pair(frame.id, frame.version);
+}
+
+Frame as_frame(const StampedEvent& made, TrueTime captured) {
+  const Event& event = made.event;
+  return {.id = event.frame,
+          .version = event.version,
+          .kind = event.frame_kind,
+          .reference_id = event.reference,
+          .reference_version = event.reference_version,
+          .refresh_slot = event.refresh_slot,
+          .checksum = event.checksum,
+          .captured = captured,
+          .made = made.at,
+          .bytes = event.bytes};
+}
+
+// By their start, except that the terms of one epoch keep their order.
+void sort_runs(std::vector<MadeRun>& runs) {
+  std::ranges::stable_sort(runs, {}, [](const MadeRun& made) { return made.run.began; });
+  for (auto one = runs.begin(); one != runs.end(); ++one) {
+    for (auto other = std::next(one); other != runs.end(); ++other) {
+      if (other->run.epoch == one->run.epoch && other->run.term < one->run.term) {
+        std::iter_swap(one, other);
+      }
     }
   }
+}
 
- private:
-  void take_made(TrueTime at, const Event& event) {
-    const bool starts_run = stream_.runs_.empty() || stream_.runs_.back().epoch != event.epoch;
-    const auto index = static_cast<FrameIndex>(stream_.frames.size());
-    if (event.frame_kind == FrameKind::kJoinKey) {
-      take_join_key(at, event);
-      return;
-    }
-    if (starts_run) {
-      stream_.runs_.push_back({event.epoch, index, index});
-      slots_.fill(FrameId{});
-    } else if (event.frame <= stream_.frames.back().id) {
-      findings_.add(Check::kChecksums, at, "the encoder made frame {} twice, or out of order", event.frame);
-      return;
-    }
-    const auto captured = captured_.find(event.frame);
-    if (captured == captured_.end()) {
-      throw std::runtime_error(fmt::format("{}: frame {} has no capture", log_.name, event.frame));
-    }
-    stream_.frames.push_back(
-        {.id = event.frame,
-         .kind = event.frame_kind,
-         .reference_id = event.reference,
-         .reference = is_key(event.frame_kind) ? kNoFrame : stream_.find(event.epoch, event.reference),
-         .checksum = event.checksum,
-         .captured = captured->second,
-         .made = at,
-         .bytes = event.bytes,
-         .starts_run = starts_run});
-    ++stream_.runs_.back().end;
-    if (event.frame_kind == FrameKind::kSharedKey) {
-      stream_.keys.push_back({.made = at, .frame = index, .starts_run = starts_run, .log = &log_});
-      slots_.fill(event.frame);
-    } else {
-      judge_prediction(at, event, stream_.frames.back().reference);
-    }
-    if (event.frame_kind != FrameKind::kInner) {
-      newest_spine_ = event.frame;
-    }
-  }
+}  // namespace
 
-  void take_join_key(TrueTime at, const Event& event) {
-    const FrameIndex index = stream_.find(event.epoch, event.frame);
-    stream_.keys.push_back({.made = at, .frame = index, .is_join_key = true, .log = &log_});
-    if (index == kNoFrame || stream_.frames[index].checksum != event.checksum) {
-      findings_.add(Check::kChecksums, at, "the join key of frame {} does not hold that frame's picture",
-                    event.frame);
-      return;
-    }
-    stream_.frames[index].join_key_bytes = std::max(event.bytes, 1U);
-  }
-
-  void judge_prediction(TrueTime at, const Event& event, FrameIndex reference) {
-    if (event.read_slot >= slots_.size() || slots_.at(event.read_slot) != event.reference ||
-        reference == kNoFrame) {
-      findings_.add(Check::kChecksums, at, "frame {} reads slot {}, which does not hold its reference {}",
-                    event.frame, event.read_slot, event.reference);
-    }
-    if (event.count > kMaxReferences ||
-        (event.refresh_slot != kNoSlot && event.refresh_slot >= slots_.size())) {
-      findings_.add(Check::kCommon, at, "at frame {} the encoder kept more than {} references", event.frame,
-                    kMaxReferences);
-    } else if (event.refresh_slot != kNoSlot) {
-      slots_.at(event.refresh_slot) = event.frame;
-    }
-    // A spine frame that skips its forerunner is an anchor, whatever its label.
-    const bool is_anchor = event.frame_kind == FrameKind::kAnchor ||
-                           (event.frame_kind == FrameKind::kSpine && event.reference != newest_spine_);
-    if (is_anchor && (reference == kNoFrame || !stream_.frames[reference].was_common)) {
-      findings_.add(Check::kCommon, at, "anchor {} predicts from frame {}, which was never declared common",
-                    event.frame, event.reference);
-    }
-  }
-
-  void take_declaration(TrueTime at, const Event& event) {
-    const FrameIndex index = stream_.find(event.epoch, event.frame);
-    declaring_ = index != kNoFrame;
-    if (!declaring_) {
-      findings_.add(Check::kCommon, at, "frame {} was declared common, but never made", event.frame);
-      return;
-    }
-    stream_.frames[index].was_common = true;
-    stream_.declarations.push_back({.at = at, .frame = index});
-  }
-
-  Stream& stream_;
-  const StoredLog& log_;
-  Findings& findings_;
-  std::unordered_map<FrameId, TrueTime> captured_;
-  std::array<FrameId, kMaxReferences> slots_{};
-  FrameId newest_spine_{};
-  bool declaring_ = false;
+// What cannot be placed until every log has been read.
+struct Stream::Reading {
+  std::vector<MadeRun> runs;
+  std::vector<std::pair<const StoredLog*, StampedEvent>> join_keys;
+  std::vector<std::pair<Event, Declaration>> declarations;
+  // Two encoders that both think they lead take the same captures, which a chain pays for once.
+  std::set<std::pair<Epoch, std::uint32_t>> captures;
 };
 
 Stream::Stream(const Records& records, Findings& findings) {
-  std::vector<std::pair<TrueTime, const StoredLog*>> logs;
+  Reading reading;
   for (const StoredLog& log : records.logs) {
     if (StampedEvent first; log.owner.role == NodeRole::kEncoder && EventReader(log).next(first)) {
-      logs.emplace_back(first.at, &log);
+      logs.push_back(&log);
+      read(log, reading);
     }
   }
   if (logs.empty()) {
     throw std::runtime_error("the encoder's records are missing or empty");
   }
-  std::ranges::sort(logs);
-  for (const auto& [began, log] : logs) {
-    LogScan scan(*this, *log, findings);
-    EventReader reader(*log);
-    for (StampedEvent stamped; reader.next(stamped); ++events) {
-      scan.take(stamped.at, stamped.event);
-      last_event = std::max(last_event, stamped.at);
-    }
+  lay_out(reading, findings);
+  link_frames();
+  for (const auto& [log, made] : reading.join_keys) {
+    add_join_key(*log, made, findings);
   }
+  add_declarations(reading, findings);
   std::ranges::stable_sort(keys, {}, &Key::made);
-  std::ranges::stable_sort(declarations, {}, &Declaration::at);
   std::ranges::sort(reports_heard);
   std::ranges::stable_sort(chain_, {}, &ChainCost::captured);
   for (std::size_t index = 1; index < chain_.size(); ++index) {
@@ -164,24 +80,148 @@ Stream::Stream(const Records& records, Findings& findings) {
   }
 }
 
-FrameIndex Stream::find(Epoch epoch, FrameId id) const {
-  const auto run = std::ranges::find(runs_, epoch, &Run::epoch);
-  if (run == runs_.end() || run->first == run->end || id < frames[run->first].id) {
-    return kNoFrame;
+void Stream::read(const StoredLog& log, Reading& reading) {
+  std::map<std::pair<Epoch, FrameId>, TrueTime> captured;
+  const std::size_t earlier_declarations = reading.declarations.size();
+  EventReader reader(log);
+  for (StampedEvent stamped; reader.next(stamped);) {
+    const auto& [at, event] = stamped;
+    if (event.kind == EventKind::kCaptured) {
+      captured[{event.epoch, event.frame}] = at - Duration{event.count};
+      if (reading.captures.emplace(event.epoch, capture_of(event.frame)).second) {
+        chain_.push_back({at - Duration{event.count}, event.bytes});
+      }
+    } else if (event.kind == EventKind::kMade && event.frame_kind == FrameKind::kJoinKey) {
+      reading.join_keys.emplace_back(&log, stamped);
+    } else if (event.kind == EventKind::kMade) {
+      const auto capture = captured.find({event.epoch, event.frame});
+      if (capture == captured.end()) {
+        throw std::runtime_error(fmt::format("{}: frame {} has no capture", log.name, event.frame));
+      }
+      const Run* last = reading.runs.empty() ? nullptr : &reading.runs.back().run;
+      if (last == nullptr || last->log != &log || last->epoch != event.epoch ||
+          last->term != term_of(event.frame)) {
+        reading.runs.push_back({.run = {&log, event.epoch, term_of(event.frame), at}});
+      }
+      reading.runs.back().frames.push_back(as_frame(stamped, capture->second));
+    } else if (event.kind == EventKind::kCommonDeclared) {
+      reading.declarations.emplace_back(event, Declaration{.log = &log, .at = at});
+    } else if (event.kind == EventKind::kCited && reading.declarations.size() > earlier_declarations) {
+      reading.declarations.back().second.cited.push_back({event.session, event.report});
+    } else if (event.kind == EventKind::kReportHeard) {
+      reports_heard.push_back(at);
+    }
   }
-  // Only skipped captures put a frame before the place that its id gives, so the search starts there.
-  const std::uint64_t place =
-      std::min<std::uint64_t>(raw(id) - raw(frames[run->first].id), run->end - run->first - 1);
-  auto found = frames.begin() + run->first + static_cast<std::ptrdiff_t>(place);
-  if (found->id > id) {
-    found = std::ranges::lower_bound(frames.begin() + run->first, found, id, {}, &Frame::id);
+}
+
+void Stream::lay_out(Reading& reading, Findings& findings) {
+  sort_runs(reading.runs);
+  for (auto& [run, made] : reading.runs) {
+    std::map<std::uint8_t, FrameId> newest;  // of each version
+    run.first = static_cast<FrameIndex>(frames.size());
+    for (Frame& frame : made) {
+      if (frame.id <= newest[frame.version] || find(run.epoch, frame.id, frame.version) != kNoFrame) {
+        findings.add(Check::kChecksums, frame.made, "frame {} was made twice, or out of order", frame.id);
+        continue;
+      }
+      newest[frame.version] = frame.id;
+      frame.run = static_cast<std::uint32_t>(runs.size());
+      frame.starts_run = frames.size() == run.first;
+      frames.push_back(frame);
+    }
+    std::ranges::sort(std::span(frames).subspan(run.first), {}, picture_of);
+    run.end = static_cast<FrameIndex>(frames.size());
+    runs.push_back(run);
   }
-  return found->id == id ? static_cast<FrameIndex>(found - frames.begin()) : kNoFrame;
+}
+
+void Stream::link_frames() {
+  for (FrameIndex index = 0; index < frames.size(); ++index) {
+    Frame& frame = frames[index];
+    const Run& own = runs[frame.run];
+    if (is_key(frame.kind)) {
+      keys.push_back({.made = frame.made, .frame = index, .starts_run = frame.starts_run, .log = own.log});
+    } else {
+      frame.reference = find(own.epoch, frame.reference_id, frame.reference_version);
+    }
+    for (const Run& run : std::span(runs).subspan(frame.run)) {
+      const auto end = frames.begin() + run.end;
+      const auto next = &run == &own
+                            ? std::ranges::upper_bound(frames.begin() + index, end, frame.id, {}, &Frame::id)
+                            : std::ranges::upper_bound(frames.begin() + run.first, end, frame.captured, {},
+                                                       &Frame::captured);
+      if (next != end && (frame.next == kNoFrame || next->made < frames[frame.next].made)) {
+        frame.next = static_cast<FrameIndex>(next - frames.begin());
+      }
+    }
+  }
+}
+
+void Stream::add_join_key(const StoredLog& log, const StampedEvent& made, Findings& findings) {
+  const FrameIndex index = find(made.event);
+  keys.push_back({.made = made.at, .frame = index, .is_join_key = true, .log = &log});
+  if (index == kNoFrame || frames[index].checksum != made.event.checksum) {
+    findings.add(Check::kChecksums, made.at, "the join key of frame {} does not hold that frame's picture",
+                 made.event.frame);
+    return;
+  }
+  frames[index].join_key_bytes = std::max(made.event.bytes, 1U);
+}
+
+void Stream::add_declarations(Reading& reading, Findings& findings) {
+  for (auto& [event, declaration] : reading.declarations) {
+    declaration.frame = find(event);
+    if (declaration.frame == kNoFrame) {
+      findings.add(Check::kCommon, declaration.at, "frame {} was declared common, but never made",
+                   event.frame);
+    } else {
+      declarations.push_back(std::move(declaration));
+    }
+  }
+  std::ranges::stable_sort(declarations, {}, &Declaration::at);
+}
+
+FrameIndex Stream::find(Epoch epoch, FrameId id, std::uint8_t version) const {
+  const std::pair wanted(id, version);
+  for (const Run& run : runs) {
+    if (run.epoch != epoch || run.term != term_of(id) || run.first == run.end) {
+      continue;
+    }
+    // With no skipped capture and one version of each, a frame is at the place that its id gives.
+    const std::uint64_t place = raw(id) - raw(frames[run.first].id);
+    if (place < run.end - run.first && picture_of(frames[run.first + place]) == wanted) {
+      return static_cast<FrameIndex>(run.first + place);
+    }
+    const auto end = frames.begin() + run.end;
+    const auto found = std::ranges::lower_bound(frames.begin() + run.first, end, wanted, {}, picture_of);
+    if (found != end && picture_of(*found) == wanted) {
+      return static_cast<FrameIndex>(found - frames.begin());
+    }
+  }
+  return kNoFrame;
+}
+
+bool Stream::is_captured_later(FrameIndex frame, FrameIndex than) const {
+  return frames[frame].run == frames[than].run ? frames[frame].id > frames[than].id
+                                               : frames[frame].captured > frames[than].captured;
+}
+
+// A new term numbers its own captures, so across two runs they are counted too.
+std::int64_t Stream::reach(const Frame& frame) const {
+  const Frame& reference = frames[frame.reference];
+  const std::int64_t numbered = std::int64_t{capture_of(frame.id)} - capture_of(reference.id);
+  return frame.run == reference.run ? numbered
+                                    : std::max(numbered, first_capture_from(frame.captured) -
+                                                             first_capture_from(reference.captured));
+}
+
+std::vector<Stream::ChainCost>::const_iterator Stream::first_capture_from(TrueTime at) const {
+  return std::ranges::lower_bound(chain_, at, {}, &ChainCost::captured);
 }
 
 std::uint64_t Stream::chain_bytes(TimeSpan span) const {
   const auto before = [&](TrueTime at) {
-    const auto next = std::ranges::lower_bound(chain_, at, {}, &ChainCost::captured);
+    const auto next = first_capture_from(at);
     return next == chain_.begin() ? 0 : std::prev(next)->bytes_so_far;
   };
   return span.from < span.until ? before(span.until) - before(span.from) : 0;

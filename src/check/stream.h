@@ -5,25 +5,40 @@
 
 #include "check/findings.h"
 #include "check/world.h"
+#include "records/event_codec.h"
 
 namespace holdfast::check {
 
-// A frame's place among all that were made, through every run of the encoder.
+// A frame's place among all that were made: by run, then by capture, then by version.
 using FrameIndex = std::uint32_t;
 inline constexpr FrameIndex kNoFrame = std::numeric_limits<FrameIndex>::max();
 
 struct Frame {
   FrameId id{};
+  std::uint8_t version = 0;
   FrameKind kind{};
+  std::uint32_t run = 0;
   FrameId reference_id{};
   FrameIndex reference = kNoFrame;
+  FrameIndex next = kNoFrame;  // the first of a later capture, in this run or a later one
+  std::uint8_t reference_version = 0;
+  std::uint8_t refresh_slot = kNoSlot;
   std::uint64_t checksum = 0;
   TrueTime captured{};
   TrueTime made{};
   std::uint32_t bytes = 0;
   std::uint32_t join_key_bytes = 0;  // zero if no join key holds its picture
   bool starts_run = false;
-  bool was_common = false;
+};
+
+// The frames that one encoder process made in one term.
+struct Run {
+  const StoredLog* log = nullptr;
+  Epoch epoch{};
+  Term term{};
+  TrueTime began{};
+  FrameIndex first = 0;
+  FrameIndex end = 0;
 };
 
 struct Key {
@@ -40,47 +55,48 @@ struct Citation {
 };
 
 struct Declaration {
+  const StoredLog* log = nullptr;
   TrueTime at{};
   FrameIndex frame = kNoFrame;
   std::vector<Citation> cited;
 };
 
-struct SessionEnd {
-  SessionId session{};
-  TrueTime at{};
-};
-
-// What the encoder's logs say. Reading them also judges whatever they alone can show.
+// The frames, keys and declarations in the encoders' logs.
 class Stream {
  public:
   Stream(const Records& records, Findings& findings);
 
-  [[nodiscard]] FrameIndex find(Epoch epoch, FrameId id) const;
+  [[nodiscard]] FrameIndex find(Epoch epoch, FrameId id, std::uint8_t version) const;
+  [[nodiscard]] FrameIndex find(const Event& event) const {
+    return find(event.epoch, event.frame, event.version);
+  }
+  [[nodiscard]] bool is_captured_later(FrameIndex frame, FrameIndex than) const;
+  // How many captures back its reference is.
+  [[nodiscard]] std::int64_t reach(const Frame& frame) const;
   // What a loss-free chain of deltas would have cost for the captures in `span`.
   [[nodiscard]] std::uint64_t chain_bytes(TimeSpan span) const;
 
+  std::vector<const StoredLog*> logs;
+  std::vector<Run> runs;  // earliest first
   std::vector<Frame> frames;
   std::vector<Key> keys;                  // oldest first
   std::vector<Declaration> declarations;  // oldest first
-  std::vector<SessionEnd> session_ends;
   std::vector<TrueTime> reports_heard;
-  std::uint64_t events = 0;
-  TrueTime last_event{};
 
  private:
-  class LogScan;
-
-  struct Run {
-    Epoch epoch{};
-    FrameIndex first = 0;
-    FrameIndex end = 0;
-  };
+  struct Reading;
   struct ChainCost {
     TrueTime captured{};
     std::uint64_t bytes_so_far = 0;
   };
 
-  std::vector<Run> runs_;
+  void read(const StoredLog& log, Reading& reading);
+  void lay_out(Reading& reading, Findings& findings);
+  void link_frames();
+  void add_join_key(const StoredLog& log, const StampedEvent& made, Findings& findings);
+  void add_declarations(Reading& reading, Findings& findings);
+  [[nodiscard]] std::vector<ChainCost>::const_iterator first_capture_from(TrueTime at) const;
+
   std::vector<ChainCost> chain_;
 };
 

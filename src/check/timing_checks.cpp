@@ -61,37 +61,7 @@ void judge_releases(const Watch& watch, ViewerId life, const Trace& trace, Findi
 
 }  // namespace
 
-SpanSet key_entitlement(const Watch& watch) {
-  const Duration error = watch.evidence.clock_error;
-  std::vector<TimeSpan> spans;
-  spans.reserve(watch.waits.size());
-  for (const Wait& wait : watch.waits) {
-    spans.push_back({wait.span.from - error, wait.span.until + error + 1us});
-  }
-  // Further short blocks can put off the key that it needs to be a member again.
-  const auto add_until_settled = [&](TimeSpan upset) {
-    const TrueTime settled = upset.until + kSettled;
-    const TrueTime member_again =
-        watch.member.contains(settled) ? settled : watch.member.holes({settled, kForever}).front().until;
-    spans.push_back({upset.from - error, std::min(member_again, watch.until) + error});
-  };
-  for (const Gap& gap : watch.gaps) {
-    if (gap.is_return()) {
-      add_until_settled(gap.span);
-    }
-  }
-  // It may be watching through a second relay when it loses its own, and check 4 then demands a key.
-  for (const Seat& seat : watch.seats) {
-    for (const Block& block : watch.evidence.fleet.blocks_of(seat.relay)) {
-      if (is_severe(*block.fault) && meets(block.span, seat.span)) {
-        add_until_settled(clip(block.span, {seat.span.from, std::min(seat.span.until, watch.until)}));
-      }
-    }
-  }
-  return SpanSet(std::move(spans));
-}
-
-void judge_gaps(const Watch& watch, const SpanSet& entitled, Findings& findings) {
+void judge_gaps(const Watch& watch, Findings& findings) {
   for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
     const Gap& gap = watch.gaps[index];
     const TrueTime refused = watch.first_refusal(gap.span);
@@ -110,13 +80,6 @@ void judge_gaps(const Watch& watch, const SpanSet& entitled, Findings& findings)
     }
     if (refused != kForever) {
       findings.add(Check::kJoin, refused, "a viewer was evicted: {}", watch.describe_gap(index));
-    }
-  }
-  for (const KeySent& key : watch.keys_sent) {
-    if (key.is_join_key && key.at < watch.until && !entitled.contains(key.at)) {
-      findings.add(Check::kRecovery, key.at,
-                   "relay {} sent the join key of frame {} to {}, which had a picture and no long block",
-                   raw(key.relay), watch.evidence.stream.frames[key.frame].id, watch.subject.name);
     }
   }
 }

@@ -13,7 +13,9 @@ namespace {
 class LogScan {
  public:
   LogScan(const ScanContext& context, ScannedLog& out, Findings& findings)
-      : context_(context), out_(out), findings_(findings) {}
+      : context_(context), out_(out), findings_(findings) {
+    out_.runs_sent.resize(context.stream.runs.size());
+  }
 
   void take_from_viewer(TrueTime at, const Event& event) {
     Step step{.at = at, .kind = event.kind, .frame_kind = event.frame_kind};
@@ -60,30 +62,55 @@ class LogScan {
       case EventKind::kDemoted:
         take_demotion(at, event);
         break;
+      case EventKind::kKeyAccepted:
+        out_.keys_accepted.emplace(context_.stream.find(event), event.frame_kind == FrameKind::kJoinKey);
+        break;
+      case EventKind::kFedBy:
+        take_feed(at, event);
+        break;
       default:
+        take_from_parent(at, event);
         take_fleet_event(at, event);
+    }
+  }
+
+  void take_from_parent(TrueTime at, const Event& event) {
+    if (event.kind == EventKind::kSessionGranted || event.kind == EventKind::kSessionEnded ||
+        event.kind == EventKind::kReportHeard) {
+      out_.as_parent.push_back({at, event.session, event.kind});
     }
   }
 
  private:
   void take_fleet_event(TrueTime at, const Event& event) {
     if (event.kind == EventKind::kAttached) {
-      session_of(at, event).parent = event.relay;
+      Session& last = session_of(at, event);
+      (last.is_detached ? add_session(at, event) : last).parent = event.relay;
     } else if (event.kind == EventKind::kDetached) {
       take_detachment(at, session_of(at, event));
-    } else if (event.kind == EventKind::kSessionEnded) {
-      out_.session_ends.push_back({event.session, at});
     } else if (event.kind == EventKind::kCited && report_ != nullptr) {
       report_->cited.push_back({event.session, event.report});
     } else if (event.kind == EventKind::kReportSent) {
       report_ = &(session_of(at, event).reports[event.report] = {.at = at, .view = event.view});
     }
     if (event.kind == EventKind::kReportSent || event.kind == EventKind::kSentUpward) {
-      out_.sent_upward.push_back(at);
+      out_.sent_upward.push_back({at, event.peer});
       if (event.bytes > kMaxReportBytes) {
         findings_.add(Check::kMerging, at, "relay {} sent {} bytes upward in one message",
                       raw(out_.owner.relay), event.bytes);
       }
+    }
+  }
+
+  // Both encoders are kRoot, so an end closes one feed only.
+  void take_feed(TrueTime at, const Event& event) {
+    const auto open = std::ranges::find_if(out_.feeds, [&](const Feed& feed) {
+      return feed.parent == event.relay && feed.span.until == kForever;
+    });
+    if (event.count != 0) {
+      out_.feeds.push_back({event.relay, {at, kForever}});
+    } else if (open != out_.feeds.end()) {
+      open->span.until = at;
     }
   }
 
@@ -94,6 +121,14 @@ class LogScan {
     }
     Trace& trace = trace_of(event);
     trace.steps.push_back({.at = at, .frame = frame, .kind = event.kind, .frame_kind = event.frame_kind});
+    out_.runs_sent[context_.stream.frames[frame].run] = true;
+    if (is_key(event.frame_kind)) {
+      out_.keys_accepted.emplace(frame, event.frame_kind == FrameKind::kJoinKey);
+    }
+    if (trace.bytes_by_second.empty() || trace.bytes_by_second.back().first < at / 1s) {
+      trace.bytes_by_second.emplace_back(at / 1s, 0);
+    }
+    trace.bytes_by_second.back().second += event.bytes;
     if (at > context_.world.run.until) {
       return;
     }
@@ -107,7 +142,7 @@ class LogScan {
 
   void take_heard(TrueTime at, const Event& event) {
     ++out_.confirmations_by_second[at / 1s];
-    const FrameIndex frame = context_.stream.find(event.epoch, event.frame);
+    const FrameIndex frame = context_.stream.find(event);
     if (frame != kNoFrame) {
       trace_of(event).steps.push_back({.at = at, .frame = frame, .kind = event.kind});
     }
@@ -115,9 +150,7 @@ class LogScan {
 
   void take_seat_change(TrueTime at, const Event& event) {
     trace_of(event).steps.push_back({.at = at, .seats_taken = seats_taken_, .kind = event.kind});
-    const int change = event.kind == EventKind::kAdmitted ? 1 : -1;
-    seats_taken_ += change;
-    out_.seat_changes.push_back({at, change});
+    seats_taken_ += event.kind == EventKind::kAdmitted ? 1 : -1;
   }
 
   void take_demotion(TrueTime at, const Event& event) {
@@ -131,6 +164,7 @@ class LogScan {
   }
 
   void take_detachment(TrueTime at, Session& session) {
+    session.is_detached = true;
     session.ended = std::min(session.ended, at);
     for (auto& [viewer, trace] : out_.traces) {
       for (Membership& membership : trace.memberships) {
@@ -148,13 +182,17 @@ class LogScan {
   }
 
   Session& session_of(TrueTime at, const Event& event) {
-    return out_.sessions.try_emplace(event.session, Session{.relay = out_.owner.relay, .attached = at})
-        .first->second;
+    const auto [first, end] = out_.sessions.equal_range(event.session);
+    return first == end ? add_session(at, event) : std::prev(end)->second;
+  }
+
+  Session& add_session(TrueTime at, const Event& event) {
+    return out_.sessions.emplace(event.session, Session{.relay = out_.owner.relay, .attached = at})->second;
   }
 
   // Only the encoder's word makes a frame a key.
   FrameIndex frame_as_made(Check check, TrueTime at, const Event& event) {
-    const FrameIndex index = context_.stream.find(event.epoch, event.frame);
+    const FrameIndex index = context_.stream.find(event);
     if (index != kNoFrame) {
       const Frame& frame = context_.stream.frames[index];
       if (event.kind == EventKind::kDisplayed ||
@@ -176,7 +214,9 @@ class LogScan {
     }
     const Frame& frame = context_.stream.frames[index];
     const bool names_reference = event.kind == EventKind::kConfirmed && !is_key(event.frame_kind);
-    if (event.checksum == frame.checksum && (!names_reference || event.reference == frame.reference_id)) {
+    if (event.checksum == frame.checksum &&
+        (!names_reference ||
+         (event.reference == frame.reference_id && event.reference_version == frame.reference_version))) {
       return index;
     }
     findings_.add(Check::kChecksums, at,
@@ -218,15 +258,14 @@ RelayIndex RelayNumbering::index_of(RelayId relay) const {
 
 void scan_log(const ScanContext& context, const StoredLog& log, ScannedLog& out, Findings& findings) {
   out.owner = log.owner;
-  if (log.owner.role == NodeRole::kEncoder) {
-    return;
-  }
   LogScan scan(context, out, findings);
   EventReader reader(log);
   for (StampedEvent stamped; reader.next(stamped); ++out.events) {
     out.written = {std::min(out.written.from, stamped.at), stamped.at};
     if (log.owner.role == NodeRole::kRelay) {
       scan.take_from_relay(stamped.at, stamped.event);
+    } else if (log.owner.role == NodeRole::kEncoder) {
+      scan.take_from_parent(stamped.at, stamped.event);
     } else {
       scan.take_from_viewer(stamped.at, stamped.event);
     }

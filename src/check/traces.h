@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -53,6 +54,8 @@ struct Trace {
   RelayId relay{};  // whose log, unless it is the viewer's own
   std::vector<Step> steps;
   std::vector<Membership> memberships;
+  std::vector<std::pair<std::int64_t, std::uint64_t>> bytes_by_second;  // rising
+  TrueTime relay_died = kForever;
   std::uint64_t key_bytes = 0;
   std::uint64_t other_bytes = 0;
 };
@@ -74,15 +77,31 @@ struct Session {
   RelayId relay{};
   RelayId parent = kRoot;
   TrueTime attached{};
-  TrueTime ended = kForever;  // when the relay or its parent first ended it, or the relay died
+  bool is_detached = false;
+  TimeSpan heard{kForever, -kForever};  // from the first report that its parent heard to the last
+  TrueTime heard_again = kForever;      // in a later session of the same process
+  TrueTime ended = kForever;            // when the relay or its parent first ended it, or the relay died
   TrueTime died = kForever;
   std::unordered_map<std::uint32_t, SentReport> reports;
   std::vector<Counting> countings;  // oldest first
 };
 
-struct SeatChange {
+// A parent's grant or end of a session, or a report that it heard there.
+struct ParentEvent {
   TrueTime at{};
-  int change = 0;
+  SessionId session{};
+  EventKind kind{};
+};
+
+// A parent that sends a relay the stream, counted or spare.
+struct Feed {
+  RelayId parent{};
+  TimeSpan span;
+};
+
+struct UpwardMessage {
+  TrueTime at{};
+  std::uint32_t peer = 0;
 };
 
 struct ScannedLog {
@@ -91,10 +110,12 @@ struct ScannedLog {
   std::uint64_t events = 0;
   std::unordered_map<ViewerId, Trace> traces;
   std::vector<std::pair<ViewerId, TrueTime>> sent_away;  // redirected or refused
-  std::map<SessionId, Session> sessions;
-  std::vector<SessionEnd> session_ends;  // of its children
-  std::vector<TrueTime> sent_upward;
-  std::vector<SeatChange> seat_changes;
+  std::multimap<SessionId, Session> sessions;            // a spare session can be counted more than once
+  std::vector<ParentEvent> as_parent;
+  std::vector<Feed> feeds;
+  std::vector<UpwardMessage> sent_upward;
+  std::set<std::pair<FrameIndex, bool>> keys_accepted;  // and whether as a join key
+  std::vector<bool> runs_sent;                          // to any viewer
   std::map<std::int64_t, std::uint64_t> confirmations_by_second;
   std::uint64_t key_bytes_to_members = 0;
 };

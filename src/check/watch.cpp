@@ -45,20 +45,21 @@ bool is_severe(const FaultNote& fault) {
 
 Watch::Watch(const Evidence& known, const Subject& viewer)
     : evidence(known), subject(viewer), until(end_of_watch(known.world, viewer)) {
-  std::vector<TimeSpan> memberships;
   for (std::size_t index = 0; index < subject.lives.size(); ++index) {
     const Life& life = subject.lives[index];
     if (subject.keeps_records()) {
       read_own_steps(
           life, index + 1 < subject.lives.size() ? std::min(until, subject.lives[index + 1].born) : until);
     }
-    read_relay_steps(life, memberships);
+    read_relay_steps(life);
   }
   if (subject.lives.empty() && subject.note()->joins < until) {
     waits.push_back({.span = {subject.note()->joins, until}});
   }
   std::ranges::stable_sort(keys_sent, {}, &KeySent::at);
-  member = SpanSet(std::move(memberships));
+  std::vector<TimeSpan> stays(memberships.size());
+  std::ranges::transform(memberships, stays.begin(), &Membership::span);
+  member = SpanSet(std::move(stays));
   find_blocks();
   index_blocks();
   find_gaps();
@@ -89,7 +90,8 @@ void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
       break;
     }
     const bool opens_life = pictures.size() == first_picture;
-    if (step.kind == EventKind::kDisplayed && (opens_life || step.frame > pictures.back().frame)) {
+    if (step.kind == EventKind::kDisplayed &&
+        (opens_life || evidence.stream.is_captured_later(step.frame, pictures.back().frame))) {
       if (asked != kForever) {
         joined = asked;
         waits.push_back({{std::exchange(asked, kForever), step.at}, true, opens_life});
@@ -119,11 +121,11 @@ void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
   }
 }
 
-void Watch::read_relay_steps(const Life& life, std::vector<TimeSpan>& memberships) {
+void Watch::read_relay_steps(const Life& life) {
   std::map<std::pair<FrameIndex, bool>, KeySent> first_bursts;
   for (const Trace* trace : life.at_relays) {
     for (const Membership& membership : trace->memberships) {
-      memberships.push_back(membership.span);
+      memberships.push_back(&membership);
     }
     for (const Step& step : trace->steps) {
       if (step.kind == EventKind::kSent && is_key(step.frame_kind)) {
@@ -139,7 +141,7 @@ void Watch::read_relay_steps(const Life& life, std::vector<TimeSpan>& membership
 }
 
 // Another relay joins in carrying the stream with the first piece that it sends after that picture's capture.
-// A seat alone carries nothing.
+// A second seat alone carries nothing.
 void Watch::add_feeders(const Picture& opening, TimeSpan gap, std::vector<Seat>& found) const {
   for (const Life& life : subject.lives) {
     for (const Trace* trace : life.at_relays) {
@@ -158,6 +160,55 @@ void Watch::add_feeders(const Picture& opening, TimeSpan gap, std::vector<Seat>&
       }
     }
   }
+}
+
+// Once the viewer has left the relay that gave it its last picture, the stream can only come through a seat.
+void Watch::add_only_seats(const Picture& opening, TimeSpan gap, std::vector<Seat>& found) const {
+  std::vector<TimeSpan> stays;
+  for (const Seat& seat : seats) {
+    if (seat.relay == evidence.numbering.id_of(opening.relay)) {
+      stays.push_back(seat.span);
+    }
+  }
+  for (const TimeSpan& away : SpanSet(std::move(stays)).holes(gap)) {
+    for (const Seat& seat : seats) {
+      if (meets(seat.span, away)) {
+        found.push_back({seat.relay, clip(seat.span, away)});
+      }
+    }
+  }
+}
+
+std::vector<Block> Watch::blocks_via(RelayId relay) const {
+  std::vector<Block> found = evidence.fleet.blocks_of(relay);
+  for (const FaultNote* fault : evidence.world.faults_of(relay)) {
+    if (parts_from(*fault, subject.note())) {
+      found.push_back({span_of(*fault), fault});
+    }
+  }
+  return found;
+}
+
+// A relay feeds a viewer between two sends that come close together, unless it is blocked itself.
+SpanSet Watch::fed_by_others(RelayId relay, TimeSpan span) const {
+  std::vector<TimeSpan> fed;
+  for (const Life& life : subject.lives) {
+    for (const Trace* trace : life.at_relays) {
+      if (trace->relay == relay) {
+        continue;
+      }
+      const SpanSet cut = spans_of(blocks_via(trace->relay));
+      TrueTime last = -kForever;
+      for (auto step = std::ranges::lower_bound(trace->steps, span.from - kFeedingPause, {}, &Step::at);
+           step != trace->steps.end() && step->at < span.until + kFeedingPause; ++step) {
+        if (step->kind == EventKind::kSent && step->at - last <= kFeedingPause) {
+          std::ranges::copy(cut.holes({last, step->at}), std::back_inserter(fed));
+        }
+        last = step->kind == EventKind::kSent ? step->at : last;
+      }
+    }
+  }
+  return SpanSet(std::move(fed));
 }
 
 TrueTime Watch::first_answer(TrueTime asked) const {
@@ -187,6 +238,7 @@ std::vector<Seat> Watch::carriers() const {
   for (std::size_t index = 0; index < pictures.size(); ++index) {
     if (length(gap_after(index)) > kNoticeableGap) {
       add_feeders(pictures[index], gap_after(index), found);
+      add_only_seats(pictures[index], up_to_refusal(gap_after(index)), found);
     }
   }
   for (const Wait& wait : waits) {
@@ -218,18 +270,14 @@ void Watch::find_blocks() {
       add({span_of(*fault), fault}, always);
     }
   }
-  for (const FaultNote* fault : evidence.world.faults_of(kRoot)) {
-    if (fault->kind != FaultKind::kPartition) {
-      add({span_of(*fault), fault}, always);
-    }
+  for (const Block& block : evidence.fleet.source_blocks()) {
+    add(block, always);
   }
   for (const Seat& carrier : carriers()) {
-    for (const Block& block : evidence.fleet.blocks_of(carrier.relay)) {
-      add(block, carrier.span);
-    }
-    for (const FaultNote* fault : evidence.world.faults_of(carrier.relay)) {
-      if (parts_from(*fault, subject.note())) {
-        add({span_of(*fault), fault}, carrier.span);
+    for (const Block& block : blocks_via(carrier.relay)) {
+      if (meets(block.span, carrier.span)) {
+        const TimeSpan span = clip(block.span, carrier.span);
+        add_outside(fed_by_others(carrier.relay, span), {span, block.fault}, blocks);
       }
     }
   }

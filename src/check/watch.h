@@ -73,6 +73,8 @@ class Watch {
   // When check 6's time starts for a span that these blocks touch, or kForever if they are short and mild.
   [[nodiscard]] TrueTime return_start(const std::vector<const Block*>& touched, TimeSpan span,
                                       const Picture* opening = nullptr) const;
+  // On that relay's stream, and between it and this viewer.
+  [[nodiscard]] std::vector<Block> blocks_via(RelayId relay) const;
   // J, for the wait or the gap `span`.
   [[nodiscard]] Duration join_bound(TimeSpan span) const;
   [[nodiscard]] TrueTime first_refusal(TimeSpan span) const;
@@ -91,25 +93,24 @@ class Watch {
   std::vector<Block> blocks;  // by their start
   SpanSet blocked;
   SpanSet blocked_for_a_while;  // without the blocks that never end
+  std::vector<const Membership*> memberships;
   SpanSet member;
 
  private:
   void read_own_steps(const Life& life, TrueTime life_ends);
-  void read_relay_steps(const Life& life, std::vector<TimeSpan>& memberships);
+  void read_relay_steps(const Life& life);
   [[nodiscard]] TimeSpan gap_after(std::size_t picture) const;
   void add_feeders(const Picture& opening, TimeSpan gap, std::vector<Seat>& found) const;
   [[nodiscard]] TrueTime first_answer(TrueTime asked) const;
   [[nodiscard]] std::vector<Seat> carriers() const;
+  void add_only_seats(const Picture& opening, TimeSpan gap, std::vector<Seat>& found) const;
+  [[nodiscard]] SpanSet fed_by_others(RelayId relay, TimeSpan span) const;
   void find_blocks();
   void index_blocks();
   void find_gaps();
 
   std::vector<TrueTime> latest_ends_;  // of `blocks` up to each one
 };
-
-inline bool is_own(const Block& block) {
-  return block.fault->target == FaultTarget::kViewer;
-}
 
 // Too long or too hard for check 5, by itself.
 bool is_severe(const FaultNote& fault);

@@ -45,7 +45,8 @@ void file(World& world, const FaultNote& note) {
   if (note.target == FaultTarget::kViewer) {
     world.viewers[note.id].faults.push_back(&note);
   } else if (blocks(note.kind)) {
-    world.server_faults[note.target == FaultTarget::kEncoder ? kRoot : RelayId{note.id}].push_back(&note);
+    world.server_faults[note.target == FaultTarget::kEncoder ? encoder_id(note.id) : RelayId{note.id}]
+        .push_back(&note);
     world.all_server_faults.push_back(&note);
   }
 }
@@ -106,7 +107,7 @@ const Faults& World::faults_of(RelayId server) const {
 }
 
 Duration World::round_trip(RelayId parent, RelayId child) const {
-  if (parent != kRoot) {
+  if (!is_encoder(parent)) {
     return std::max(kWithinSite, between_sites(*this, parent, child));
   }
   const auto relay = relays.find(child);

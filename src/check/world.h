@@ -11,6 +11,15 @@ namespace holdfast::check {
 
 using Faults = std::vector<const FaultNote*>;
 
+// Encoders are named like relays, from the top down.
+inline constexpr std::uint32_t kMaxEncoders = 16;
+constexpr RelayId encoder_id(std::uint32_t index) {
+  return RelayId{raw(kRoot) - index};
+}
+constexpr bool is_encoder(RelayId server) {
+  return raw(kRoot) - raw(server) < kMaxEncoders;
+}
+
 struct DescribedViewer {
   const ViewerNote* note = nullptr;
   std::vector<const LifeNote*> lives;  // oldest first
@@ -33,7 +42,7 @@ struct World {
   std::map<RelayId, const RelayNote*> relays;
   std::map<ViewerNumber, DescribedViewer> viewers;
   std::unordered_map<ViewerId, ViewerNumber> numbers;
-  std::map<RelayId, Faults> server_faults;  // those that block; kRoot is the encoder
+  std::map<RelayId, Faults> server_faults;  // those that block
   Faults all_server_faults;                 // the same, by their start
   std::optional<double> relay_cpu_s;
 };

@@ -274,6 +274,13 @@ TEST_F(Safety, KeysStayTwoSecondsApartAcrossARestart) {
     copy.add(kNextEncoder, 21s, {.kind = kCaptured, .epoch = Epoch{2}, .frame = FrameId{1}});
     copy.add(kNextEncoder, captured(593) + 3ms + after,
              {.kind = kMade, .epoch = Epoch{2}, .frame = FrameId{1}, .frame_kind = FrameKind::kSharedKey});
+    copy.add(
+        kRelay1, 20s,
+        {.kind = kKeyAccepted, .epoch = kEpoch, .frame = FrameId{593}, .frame_kind = FrameKind::kJoinKey});
+    EXPECT_THAT(copy.failing(), Not(Contains("key_frames"))) << "no relay took the second key";
+    copy.add(
+        kRelay1, 22s,
+        {.kind = kKeyAccepted, .epoch = Epoch{2}, .frame = FrameId{1}, .frame_kind = FrameKind::kSharedKey});
     return copy.failing();
   };
   EXPECT_THAT(restart(2000ms), Not(Contains("key_frames")));

@@ -16,8 +16,9 @@ constexpr std::array<LogOwner, kLogCount> kOwners{{{NodeRole::kEncoder},
                                                    {NodeRole::kRelay, RelayId{0}},
                                                    {NodeRole::kRelay, RelayId{1}},
                                                    {NodeRole::kViewers},
-                                                   {NodeRole::kEncoder},
-                                                   {NodeRole::kRelay, RelayId{0}}}};
+                                                   {.role = NodeRole::kEncoder, .encoder = 1},
+                                                   {NodeRole::kRelay, RelayId{0}},
+                                                   {NodeRole::kRelay, RelayId{2}}}};
 
 }  // namespace
 

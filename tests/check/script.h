@@ -17,7 +17,16 @@ inline constexpr SessionId kSession1{0x51};
 inline constexpr std::uint32_t kKeyBytes = 125000;
 
 // Which log an event goes to.
-enum Log : std::uint8_t { kEncoder, kRelay0, kRelay1, kViewers, kNextEncoder, kNextRelay0, kLogCount };
+enum Log : std::uint8_t {
+  kEncoder,
+  kRelay0,
+  kRelay1,
+  kViewers,
+  kNextEncoder,
+  kNextRelay0,
+  kRelay2,
+  kLogCount
+};
 
 struct Line {
   Log log{};

@@ -198,17 +198,6 @@ TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
-TEST_F(Timing, LosingASeatsRelayEarnsAKeyEvenWithNoGap) {
-  make_join_key(193);
-  send_join_key(kRelay0, 193);
-  fault(kKill, FaultTarget::kRelay, 1, 5s, 6s);
-  EXPECT_THAT(failing(), fails("recovery"));
-  add(kViewers, 4s, {.kind = kWelcomed, .viewer = kAnn, .relay = RelayId{1}});
-  EXPECT_THAT(failing(), fails());
-  faults[0].kind = kPause;
-  EXPECT_THAT(failing(), fails("recovery"));
-}
-
 TEST_F(Timing, AJoinMayTakeJ) {
   const Duration bound = 2500ms + 30ms + 300ms;
   join_late(captured(97) + 30ms - bound, 97);
@@ -276,17 +265,6 @@ TEST_F(Timing, ALostRelayDoesNotBlockARequestAfterARefusal) {
   EXPECT_THAT(failing(), fails("seats"));
   lines.back().at -= 1ms;
   EXPECT_THAT(failing(), fails("join", "seats"));
-}
-
-TEST_F(Timing, ASecondRelayBlocksOnlyOnceItSends) {
-  freeze(150, 600ms);
-  add(kViewers, 4s, {.kind = kWelcomed, .viewer = kAnn, .relay = RelayId{1}});
-  fault(kPause, FaultTarget::kRelay, 1, 5100ms, 5200ms);
-  EXPECT_THAT(failing(), fails("recovery"));
-  add(kRelay1, 5200ms, about(kSent, kAnn, 1));
-  EXPECT_THAT(failing(), fails("recovery"));
-  lines.back().at = 5100ms;
-  EXPECT_THAT(failing(), fails());
 }
 
 TEST_F(Timing, ASharedLinkLengthensJ) {

@@ -1,0 +1,100 @@
+#include "check/key_checks.h"
+
+#include "check/bounds.h"
+
+namespace holdfast::check {
+namespace {
+
+// Further short blocks can put off the key that it needs to be a member again.
+TimeSpan until_settled(const Watch& watch, TimeSpan upset) {
+  const TrueTime settled = std::min(upset.until, watch.until) + kSettled;
+  const TrueTime member_again =
+      watch.member.contains(settled) ? settled : watch.member.holes({settled, kForever}).front().until;
+  const Duration error = watch.evidence.clock_error;
+  return {upset.from - error, std::min(member_again, watch.until) + error};
+}
+
+// When a relay was killed, or blocked for 1,500 ms. Blocks that come close together are joined.
+std::vector<TimeSpan> losses_of(const Watch& watch, const Session& session) {
+  const Evidence& evidence = watch.evidence;
+  std::vector<Block> blocks = watch.blocks_via(session.relay);
+  for (const auto* more :
+       {&evidence.fleet.report_blocks_of(session.relay), &evidence.fleet.source_blocks()}) {
+    blocks.insert(blocks.end(), more->begin(), more->end());
+  }
+  const Duration slack = kJoinedBlocks + evidence.world.round_trip(session.parent, session.relay) - 1us;
+  std::vector<TimeSpan> losses;
+  for (Block& block : blocks) {
+    // A fault above it counts whole, however soon it found another parent.
+    if (block.fault->kind == FaultKind::kKill || length(span_of(*block.fault)) >= kLease) {
+      losses.push_back(block.span);
+    }
+    block.span.until += slack;
+  }
+  const SpanSet joined = spans_of(blocks);
+  for (const TimeSpan& span : joined.spans()) {
+    if (length(span) - slack >= kLease) {
+      losses.push_back({span.from, span.until - slack});
+    }
+  }
+  return losses;
+}
+
+// For each loss of the relay that counted the viewer, when the one key that check 4 demands may come.
+std::vector<TimeSpan> demanded_keys(const Watch& watch) {
+  std::vector<TimeSpan> losses;
+  for (const Membership* membership : watch.memberships) {
+    for (const TimeSpan& loss : losses_of(watch, *membership->session)) {
+      if (meets(loss, {membership->span.from, membership->span.until + kSameMoment})) {
+        losses.push_back(
+            {loss.from, std::max(loss.from + 1us, std::min(loss.until, membership->span.until + kLease))});
+      }
+    }
+  }
+  std::vector<TimeSpan> windows = SpanSet(std::move(losses)).spans();
+  for (TimeSpan& window : windows) {
+    window = until_settled(watch, window);
+  }
+  return windows;
+}
+
+}  // namespace
+
+SpanSet key_entitlement(const Watch& watch) {
+  const Duration error = watch.evidence.clock_error;
+  std::vector<TimeSpan> spans;
+  spans.reserve(watch.waits.size());
+  for (const Wait& wait : watch.waits) {
+    spans.push_back({wait.span.from - error, wait.span.until + error + 1us});
+  }
+  for (const Gap& gap : watch.gaps) {
+    if (gap.is_return()) {
+      spans.push_back(until_settled(watch, gap.span));
+    }
+  }
+  return SpanSet(std::move(spans));
+}
+
+SpanSet judge_keys(const Watch& watch, Findings& findings) {
+  const SpanSet entitled = key_entitlement(watch);
+  std::vector<TimeSpan> owed = demanded_keys(watch);
+  std::vector<TimeSpan> unused = owed;
+  for (const KeySent& key : watch.keys_sent) {
+    if (!key.is_join_key || key.at >= watch.until || entitled.contains(key.at)) {
+      continue;
+    }
+    const auto window =
+        std::ranges::find_if(unused, [&](TimeSpan span) { return meets({key.at, key.at}, span); });
+    if (window != unused.end()) {
+      unused.erase(window);
+    } else {
+      findings.add(Check::kRecovery, key.at,
+                   "relay {} sent the join key of frame {} to {}, which had a picture and no long block",
+                   raw(key.relay), watch.evidence.stream.frames[key.frame].id, watch.subject.name);
+    }
+  }
+  owed.insert(owed.end(), entitled.spans().begin(), entitled.spans().end());
+  return SpanSet(std::move(owed));
+}
+
+}  // namespace holdfast::check
