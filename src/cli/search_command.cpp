@@ -9,6 +9,13 @@
 namespace holdfast {
 namespace {
 
+// --NAME or --no-NAME. With neither, `choice` stays empty.
+void add_choice(CLI::App& app, const std::string& name, std::optional<bool>& choice,
+                const std::string& help) {
+  app.add_flag_function(
+      "--" + name + ",!--no-" + name, [&choice](std::int64_t count) { choice = count > 0; }, help);
+}
+
 std::function<int()> declare(CLI::App& app) {
   const auto options = std::make_shared<SearchOptions>();
   options->jobs = usable_cores();
@@ -17,8 +24,16 @@ std::function<int()> declare(CLI::App& app) {
   app.add_option("--seeds", options->seeds, "How many seeds to run; default 100")
       ->check(CLI::Range(1, INT32_MAX));
   app.add_option("--jobs", options->jobs, "How many at once; default one a core")->check(CLI::Range(1, 512));
-  app.add_option("--write", options->folder, "Keep the scenario of each failing seed in this folder");
-  app.add_flag("--safety-only", options->safety_only, "Pass over checks 5 to 8, which promise timing");
+  CLI::Option* write =
+      app.add_option("--write", options->folder, "Keep the scenario of each failing seed in this folder");
+  app.add_flag("--shrink", options->shrink, "Cut each such scenario down to what its failure needs")
+      ->needs(write);
+  app.add_option("--encoders", options->encoders, "Only fleets with 1, or with 2")->check(CLI::Range(1, 2));
+  add_choice(app, "tree", options->tree, "Only fleets of enough relays for a tree, or none");
+  add_choice(app, "full", options->full, "Only fleets that are short of seats, or none");
+  add_choice(app, "masked", options->masked, "Only seeds in which every fault has a spare, or none");
+  app.add_flag("--safety-only", options->safety_only,
+               "Pass over checks 5 to 8, 11 and 12, which promise timing");
   app.add_flag("--quic", options->real_quic, "Run ngtcp2 itself on simulated time");
   return [options] {
     keep_memory();

@@ -126,13 +126,13 @@ Json random_encoder_link(Dice& dice) {
           {"loss", {{"model", "bernoulli"}, {"pct", is_remote ? dice.between(0, 2) : 0}}}};
 }
 
-Json random_sites(Dice& dice, int relays, int max_viewers) {
+Json random_sites(Dice& dice, int relays, int max_viewers, int longest_rtt_ms) {
   Json sites;
   const int count = dice.whole(1, std::min(relays, 3));
   for (int site = 0; site < count; ++site) {
     sites.push_back({{"name", "site" + std::to_string(site)},
                      {"relays", {relays * site / count, relays * (site + 1) / count - 1}},
-                     {"core_rtt_ms", site == 0 ? 1 : dice.whole(2, 17)},
+                     {"core_rtt_ms", site == 0 ? 1 : dice.whole(2, longest_rtt_ms)},
                      {"core_loss_pct", 0.01},
                      {"max_viewers", max_viewers},
                      {"egress_mbps", 2000}});
@@ -142,9 +142,9 @@ Json random_sites(Dice& dice, int relays, int max_viewers) {
 
 }  // namespace
 
-Json random_fleet(Dice& dice, std::uint64_t seed) {
-  const int relays = dice.chance(0.08) ? dice.whole(66, 90) : dice.whole(2, 6);
-  const int duration_s = dice.whole(26, 40);
+Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape) {
+  const int relays = shape.is_tree ? dice.whole(66, 90) : dice.whole(shape.is_masked ? 3 : 2, 6);
+  const int duration_s = dice.whole(26, 40) + (shape.is_masked ? 10 : 0);
   Json links;
   Json cohorts;
   int viewers = 0;
@@ -156,19 +156,24 @@ Json random_fleet(Dice& dice, std::uint64_t seed) {
     cohorts.push_back(random_cohort(dice, kind, relays, duration_s));
     viewers += cohorts.back()["count"].get<int>();
   }
-  const bool is_crowded = dice.chance(0.2);
-  const int max_viewers = is_crowded ? viewers * dice.whole(7, 20) / 10 / relays + 1 : 2 * viewers;
+  // Newcomers who ask often race those who lost their relay for its seats.
+  if (shape.is_full && dice.chance(0.5))
+    cohorts.back()["retry_ms"] = span({100, dice.one_of({300.0, 1500.0})});
+  const int seats = viewers * dice.one_of({5, 7, 9, 10, 12, 16}) / 10;
+  const int max_viewers = shape.is_full ? seats / relays + 1 : 2 * viewers;
+  const bool is_spread_out = !shape.is_masked && dice.chance(0.05);
   return {{"name", "search-" + std::to_string(seed)},
           {"summary", "Made by holdfast search."},
           {"seeds", Json::array({seed})},
           {"duration_s", duration_s},
+          {"encoders", shape.encoders},
           {"stream", random_stream(dice)},
           {"encoder_link", random_encoder_link(dice)},
-          {"sites", random_sites(dice, relays, max_viewers)},
+          {"sites", random_sites(dice, relays, max_viewers, is_spread_out ? 120 : 17)},
           {"links", links},
           {"cohorts", cohorts},
           {"events", Json::array()},
-          {"checks", is_crowded ? Json::object() : Json{{"refusals", "none"}}}};
+          {"checks", shape.is_full ? Json::object() : Json{{"refusals", "none"}}}};
 }
 
 }  // namespace holdfast::search

@@ -4,8 +4,14 @@
 
 namespace holdfast::search {
 
-// A whole scenario but for its events: a few relays or, now and then, enough for a tree; and a few dozen
-// viewers.
-Json random_fleet(Dice& dice, std::uint64_t seed);
+struct FleetShape {
+  int encoders = 1;
+  bool is_tree = false;    // enough relays for one, and not just a few
+  bool is_full = false;    // about as many seats as viewers, or fewer
+  bool is_masked = false;  // three relays or more, near each other, and time for faults one by one
+};
+
+// A whole scenario but for its events, with a few dozen viewers.
+Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape);
 
 }  // namespace holdfast::search

@@ -14,8 +14,10 @@
 #include <ostream>
 #include <system_error>
 
+#include "search/masked_events.h"
 #include "search/random_events.h"
 #include "search/random_fleet.h"
+#include "search/shrink.h"
 #include "sim/simulation.h"
 
 namespace holdfast {
@@ -32,20 +34,72 @@ std::filesystem::path scenario_file(const SearchOptions& options, std::uint64_t 
   return options.folder / fmt::format("search-{}.json", seed);
 }
 
+search::FleetShape draw_shape(const SearchOptions& options, search::Dice& dice) {
+  search::FleetShape shape{.encoders = options.encoders.value_or(dice.whole(1, 2)),
+                           .is_tree = options.tree.value_or(dice.chance(0.1))};
+  shape.is_masked = options.masked.value_or(dice.chance(0.3) && options.full != true);
+  shape.is_full = options.full.value_or(dice.chance(0.3) && !shape.is_masked);
+  return shape;
+}
+
+// The file is written before each run, so that a crash leaves the scenario that caused it.
+Scenario keep(const SearchOptions& options, std::uint64_t seed, const search::Json& json) {
+  const std::string text = json.dump(1) + "\n";
+  if (!options.folder.empty() && !(std::ofstream(scenario_file(options, seed)) << text << std::flush)) {
+    throw std::runtime_error("cannot write " + scenario_file(options, seed).string());
+  }
+  return parse_scenario(text);
+}
+
+// The check's name, or nothing if none fails.
+std::string first_failure(const std::string& failures) {
+  return failures.substr(0, failures.find('('));
+}
+
+// Returns what describe_failures() says of it.
+std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
+  search::Dice dice{Random(seed).fork(0)};
+  const search::FleetShape shape = draw_shape(options, dice);
+  search::Json json = search::random_fleet(dice, seed, shape);
+  const SimulationOptions simulation{.threads = 1, .real_quic = options.real_quic};
+  shape.is_masked ? search::add_masked_events(dice, json) : search::add_random_events(dice, json);
+  if (!shape.is_masked && dice.chance(0.4)) {
+    const auto store = make_memory_store();
+    simulate(World(keep(options, seed, json), seed), *store, simulation);
+    search::add_aimed_event(dice, json, store->read());
+  }
+  const auto judge = [&](const search::Json& scenario) {
+    return describe_failures(simulate_and_check(keep(options, seed, scenario), seed, simulation),
+                             options.safety_only);
+  };
+  std::string failures = judge(json);
+  if (failures.empty() || !options.shrink) return failures;
+  return judge(search::shrink(json, [&](const search::Json& smaller) {
+    return first_failure(judge(smaller)) == first_failure(failures);
+  }));
+}
+
+// The command that runs the seed again, and saves its scenario if that was not done.
+std::string replay_command(const SearchOptions& options, std::uint64_t seed) {
+  std::string command = options.real_quic ? " --quic" : "";
+  if (!options.folder.empty()) return "sim " + scenario_file(options, seed).string() + command;
+  if (options.encoders) command += fmt::format(" --encoders {}", *options.encoders);
+  for (const auto& [name, given] :
+       {std::pair{"tree", options.tree}, {"full", options.full}, {"masked", options.masked}}) {
+    if (given) command += fmt::format(" --{}{}", *given ? "" : "no-", name);
+  }
+  if (options.safety_only) command += " --safety-only";
+  return fmt::format("search --first {} --seeds 1 --write . --shrink{}", seed, command);
+}
+
 // Says what failed on its standard error, as a broken invariant does.
 [[noreturn]] void be_child(const SearchOptions& options, std::uint64_t seed, int output) try {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  const rlimit cpu{kMaxCpuSeconds, kMaxCpuSeconds + 1};
+  const rlim_t seconds = kMaxCpuSeconds * (options.shrink ? 10 : 1);
+  const rlimit cpu{seconds, seconds + 1};
   setrlimit(RLIMIT_CPU, &cpu);
   dup2(output, STDERR_FILENO);
-  const auto keep = [&](const std::string& text) {
-    if (options.folder.empty()) return;
-    std::ofstream file(scenario_file(options, seed));
-    if (!(file << text << std::flush))
-      throw std::runtime_error("cannot write " + scenario_file(options, seed).string());
-  };
-  const std::string failures =
-      describe_failures(run_search_seed(seed, options.real_quic, keep), options.safety_only);
+  const std::string failures = run_seed(options, seed);
   std::fputs(failures.c_str(), stderr);
   _exit(failures.empty() ? 0 : 1);
 } catch (const std::exception& error) {
@@ -66,48 +120,34 @@ std::string take_output(int file) {
 }
 
 // True if it failed.
-bool report_child(const SearchOptions& options, const Child& child, int status, std::ostream& out) {
+bool report_child(const SearchOptions& options, const Child& child, int status, std::ostream& out,
+                  std::map<std::string_view, int>& seeds_by_check) {
   const std::string output = take_output(child.output);
   if (status == 0) {
     if (!options.folder.empty()) std::filesystem::remove(scenario_file(options, child.seed));
     return false;
   }
-  const std::string replay = options.folder.empty()
-                                 ? fmt::format("search --first {} --seeds 1 --write .", child.seed)
-                                 : "sim " + scenario_file(options, child.seed).string();
-  out << fmt::format("seed {} fails; replay: holdfast {}{}\n{}", child.seed, replay,
-                     options.real_quic ? " --quic" : "", output);
-  if (WIFSIGNALED(status)) out << "  crash: " << sigdescr_np(WTERMSIG(status)) << '\n';
+  out << fmt::format("seed {} fails; replay: holdfast {}\n{}", child.seed,
+                     replay_command(options, child.seed), output);
+  for (const std::string_view check : kCheckNames) {
+    if (output.find(fmt::format("  {} (", check)) != std::string::npos) ++seeds_by_check[check];
+  }
+  if (WIFSIGNALED(status)) {
+    out << "  crash: " << sigdescr_np(WTERMSIG(status)) << '\n';
+    ++seeds_by_check["crash"];
+  }
   out.flush();
   return true;
 }
 
 }  // namespace
 
-Report run_search_seed(std::uint64_t seed, bool real_quic,
-                       const std::function<void(const std::string&)>& before_run) {
-  search::Dice dice{Random(seed).fork(0)};
-  search::Json json = search::random_fleet(dice, seed);
-  search::add_random_events(dice, json);
-  const auto finish = [&] {
-    const std::string text = json.dump(1) + "\n";
-    before_run(text);
-    return parse_scenario(text);
-  };
-  const SimulationOptions options{.threads = 1, .real_quic = real_quic};
-  if (dice.chance(0.4)) {
-    const auto store = make_memory_store();
-    simulate(World(finish(), seed), *store, options);
-    search::add_aimed_event(dice, json, store->read());
-  }
-  return simulate_and_check(finish(), seed, options);
-}
-
 std::string describe_failures(const Report& report, bool safety_only) {
   std::string lines;
   for (std::size_t index = 0; index < kCheckCount; ++index) {
     const Verdict& verdict = report.verdicts.at(index);
-    const bool is_timing = index >= raw(Check::kRecovery) && index <= raw(Check::kNoHiding);
+    const bool is_timing =
+        (index >= raw(Check::kRecovery) && index <= raw(Check::kNoHiding)) || index >= raw(Check::kSeats);
     if (verdict.violations == 0 || (safety_only && is_timing)) continue;
     lines += fmt::format("  {} ({}): at {:.3f} s, {}\n", kCheckNames.at(index), verdict.violations,
                          verdict.first.front().at_s, verdict.first.front().what);
@@ -116,9 +156,12 @@ std::string describe_failures(const Report& report, bool safety_only) {
 }
 
 std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out) {
+  if (options.masked == true && options.full == true)
+    throw std::runtime_error("--masked excludes --full, which leaves no spare seats");
   if (!options.folder.empty()) std::filesystem::create_directories(options.folder);
   std::map<pid_t, Child> children;
   std::uint64_t failures = 0;
+  std::map<std::string_view, int> seeds_by_check;
   for (std::uint64_t started = 0; started < options.seeds || !children.empty();) {
     if (started < options.seeds && children.size() < options.jobs) {
       const Child child{options.first_seed + started++, checked(memfd_create("seed", 0), "memfd_create")};
@@ -129,9 +172,10 @@ std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out)
     }
     int status = 0;
     const auto ended = children.extract(checked(wait(&status), "wait"));
-    if (ended && report_child(options, ended.mapped(), status, out)) ++failures;
+    if (ended && report_child(options, ended.mapped(), status, out, seeds_by_check)) ++failures;
   }
   out << fmt::format("{} of {} seeds failed.\n", failures, options.seeds);
+  for (const auto& [check, seeds] : seeds_by_check) out << fmt::format("  {}: {}\n", check, seeds);
   return failures;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <iosfwd>
+#include <optional>
 #include <string>
 
 #include "check/report.h"
@@ -15,14 +15,15 @@ struct SearchOptions {
   std::uint64_t seeds = 100;
   unsigned jobs = 1;
   bool real_quic = false;
-  bool safety_only = false;      // checks 5 to 8, which promise timing, fail no seed
+  bool safety_only = false;      // checks 5 to 8, 11 and 12, which promise timing, fail no seed
   std::filesystem::path folder;  // if given, takes the scenario of each seed that fails
+  bool shrink = false;           // and that scenario is cut down to what the failure needs
+  // Each is drawn from the seed unless it is given.
+  std::optional<int> encoders;
+  std::optional<bool> tree;
+  std::optional<bool> full;
+  std::optional<bool> masked;
 };
-
-// Runs one seed. `before_run` is handed the text of each scenario before it runs: a seed that aims an event
-// runs twice.
-Report run_search_seed(std::uint64_t seed, bool real_quic,
-                       const std::function<void(const std::string&)>& before_run);
 
 // One line for each check that fails; empty if none does.
 std::string describe_failures(const Report& report, bool safety_only);

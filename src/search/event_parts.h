@@ -1,0 +1,26 @@
+#pragma once
+
+#include "search/dice.h"
+
+// What the search's events are made of. None has its `at_s` yet.
+namespace holdfast::search {
+
+// No event starts in this last part of a run, so that the fleet has time to heal.
+inline constexpr double kHealingS = 12;
+
+int relay_count(const Json& scenario);
+double last_event_s(const Json& scenario);
+
+Json role(const char* name);
+Json one_relay(int id);
+Json random_viewers(Dice& dice, const Json& scenario);
+
+Json viewer_event(Dice& dice, Json who);
+// `peer` is used if it turns out to be a partition.
+Json server_event(Dice& dice, Json who, Json peer);
+// A relay that is neither well nor dead from `at_s` for `for_s`: it flaps, or loses most of its packets.
+Json sickness(Dice& dice, Json who, double at_s, double for_s);
+
+void add_event(Dice& dice, Json& scenario, double at_s, Json event);
+
+}  // namespace holdfast::search
