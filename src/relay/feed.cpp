@@ -1,23 +1,19 @@
 #include "relay/feed.h"
 
+#include <utility>
+
 namespace holdfast {
 namespace {
 
 // Longer than any break after which a viewer is promised no key.
 constexpr Duration kAlwaysReplayed = 3s;
-constexpr Duration kLongestReplay = 2s;
-// This much of the spine is about as large as a key.
-constexpr Duration kFarthestReplay = 12s;
+// From any farther back, the cache could drop the next step while the viewer fetches this one.
+constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
 // A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
-constexpr Duration kOldestKey = 2800ms;
+constexpr Duration kOldestKey = 3200ms;
 constexpr Duration kAgingKey = 2200ms;
-constexpr Duration kKeyRetry = 2s;
-constexpr double kBackgroundKeyRate = 8e6 / 8;
-constexpr double kUnlimitedKeyRate = 1e9;
-constexpr Duration kKeyCatchUp = 5s;
-constexpr Duration kSlowKeyRetry = 30s;
 
 // By level: on a link that is falling behind, the frames that fewest others need are left out first.
 constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
@@ -33,43 +29,25 @@ void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sen
                   .sender = sender,
                   .position = position,
                   .decoded = position == FrameId{} ? FrameId{} : gate.report().decoded};
-  // It has frames of an encoder that this relay has not heard from yet, so all that is here is out of date.
-  if (term_of(position) > term_of(stream.cache.newest())) {
+  wants_new_key_ = wants_anchor_ = too_slow_ = false;
+  // What it needs is decided afresh once it answers again, or once this relay has heard of its encoder.
+  if (sender.is_unanswered(now) || term_of(position) > term_of(stream.cache.newest())) {
     sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
-    key_ = nullptr;
-    wants_new_key_ = wants_anchor_ = too_slow_ = false;
+    keys_.give_up();
     return;
   }
-  if (key_) finish_key(view);
-  if (!stream.cache.newest_key()) passed_over_key_ = FrameId{};  // it is waiting for the run's first
+  keys_.review(stream.cache.epoch(), gate, sender);
   cancel_useless(view);
-  const bool spine_continues = position != FrameId{} && continue_spine(view);
+  const bool can_replay = position != FrameId{} && continue_spine(view);
   add_inner_frames(view);
-  consider_key(view, spine_continues);
-}
-
-void Feed::set_keyed(bool keyed) {
-  keyed_ = keyed;
-  // A key that was begun in an earlier session earns nothing in this one.
-  if (key_) key_started_at_ = kLongAgo;
-  key_ = nullptr;
-}
-
-void Feed::finish_key(const View& view) {
-  const Transfer* transfer = view.sender.find(key_->tag());
-  const bool is_current = key_->header().epoch == view.stream.cache.epoch();
-  const bool is_delivered = transfer != nullptr && transfer->is_delivered();
-  if (is_delivered && is_current && view.gate.report().keys_verified != keys_verified_before_) keyed_ = true;
-  const bool is_needless = keyed_ && view.position >= key_->header().id;
-  // It would be stale by the time that the viewer is back.
-  const bool is_abandoned = view.now - view.sender.reached_at() > kKeyRetry;
-  if (transfer == nullptr || is_delivered || !is_current || is_needless || is_abandoned) key_ = nullptr;
+  recover(view, can_replay);
+  earn_membership(view);
 }
 
 void Feed::cancel_useless(const View& view) {
   view.sender.cancel_if([&](const Transfer& transfer) {
     const FrameHeader& frame = transfer.frame().header();
-    if (&transfer.frame() == key_.get()) return false;
+    if (keys_.is_sending(transfer.frame())) return false;
     if (frame.kind == FrameKind::kJoinKey || frame.epoch != view.stream.cache.epoch()) return true;
     if (view.position == FrameId{} || !view.gate.is_open_to(frame) ||
         view.gate.holds(frame.epoch, frame.id)) {
@@ -88,6 +66,7 @@ bool Feed::continue_spine(const View& view) const {
     const std::optional<Clearance> clearance = view.gate.clear(*frame);
     if (!clearance) continue;
     if (view.gate.holds((*frame)->header().epoch, (*frame)->header().id)) return true;
+    if (view.stream.cache.newest_captured() - (*frame)->header().captured > kFarthestReplay) return false;
     const bool is_late = view.source_now - (*frame)->header().captured > 150ms;
     if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
       view.sender.start(*clearance, is_late ? Stakes::kReplay : Stakes::kUsual);
@@ -103,6 +82,7 @@ void Feed::add_inner_frames(const View& view) {
   for (auto frame = inner.rbegin(); frame != inner.rend(); ++frame) {
     const FrameHeader& header = (*frame)->header();
     if (header.id <= view.decoded || header.captured < oldest) break;
+    if (header.level > view.stream.deepest_level) continue;
     if (view.gate.holds(header.epoch, header.id) || is_expired(view, header) ||
         view.sender.find((*frame)->tag()) != nullptr)
       continue;
@@ -111,73 +91,83 @@ void Feed::add_inner_frames(const View& view) {
   }
 }
 
-void Feed::consider_key(const View& view, bool spine_continues) {
+void Feed::recover(const View& view, bool can_replay) {
   const FrameCache& cache = view.stream.cache;
-  const Path& path = view.sender.path();
   const bool has_picture = view.position != FrameId{};
   const Duration behind =
       has_picture ? cache.spine_trail(view.position, cache.newest_captured()) : Duration{};
-  const double cost = behind > 300ms ? replay_cost(view) : 0;
-  // A viewer that does not answer may be gone, and must cause nothing.
-  const bool answers = view.now - view.sender.reached_at() < 400ms + 2 * path.round_trip();
-  too_slow_ = cost >= 1 && behind > 1500ms;
-  // An anchor saves round trips, not bytes.
-  wants_anchor_ = answers && behind > 2 * view.stream.bulletin.spine_period &&
-                  path.round_trip() > 0.3 * view.stream.bulletin.spine_period &&
-                  path.round_trip() < 2 * path.least_round_trip();
-  const Duration since_last = view.now - key_started_at_;
+  if (has_picture && picture_key_ != FrameId{} && view.position >= picture_key_) {
+    picture_key_ = {};
+    least_behind_ = behind;
+  }
+  if (has_picture) least_behind_ = std::min(least_behind_, behind);
+  const std::optional<FrameId> passed_over = std::exchange(passed_over_key_, std::nullopt);
+  const bool has_just_begun_key = view.now - keys_.started_at() < 300ms && picture_key_ != FrameId{};
+  if (has_picture && behind == Duration{} && !has_just_begun_key) return;
+
+  RecoveryCase known = recovery_case(view, behind, can_replay);
+  too_slow_ = behind > 1500ms && replay_load(known) >= 1;
   // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
-  wants_new_key_ = since_last < 300ms && key_age(view) > kAgingKey;
-  // A stand-in sends no key, since the viewer may yet go back, unless it needs one wherever it ends up.
-  const bool may_leave = !view.gate.report().settled && behind <= kFarthestReplay;
-  if (key_ || !answers || may_leave || view.stream.is_cut_off(view.now) ||
-      view.stream.bulletin.source != SourceState::kLive) {
-    return;
-  }
+  wants_new_key_ = has_just_begun_key && known.cached_key.age > kAgingKey;
+  // Nobody waits for two keys in a row.
+  if (passed_over && cache.newest_key_id() > *passed_over && known.may_use_cached_key)
+    known.may_use_next_key = false;
+  if (!is_present(view)) return;
 
-  // A key is a little behind to begin with, and on a thin link far more by the time that it has arrived.
-  const double key_seconds =
-      cache.newest_key() ? cache.newest_key()->bytes() / view.sender.bytes_per_second() : 0;
-  const bool replay_is_slow =
-      !too_slow_ && to_seconds(behind) > 2 + 3 * key_seconds &&
-      (behind > kFarthestReplay || to_seconds(behind) * cost > to_seconds(kLongestReplay) * (1 - cost));
-  const bool is_lost = behind > kAlwaysReplayed && (replay_is_slow || !spine_continues) &&
-                       since_last > (too_slow_ ? kSlowKeyRetry : kKeyCatchUp);
-  if (is_lost || ((!has_picture || !keyed_) && since_last >= kKeyRetry)) {
-    send_key(view);
-  } else {
-    passed_over_key_.reset();
+  switch (choose_remedy(known)) {
+    case Remedy::kReplay:
+      break;
+    case Remedy::kAnchor:
+      wants_anchor_ = true;
+      break;
+    case Remedy::kCachedKey:
+      keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.gate, view.sender);
+      picture_key_ = cache.newest_key_id();
+      break;
+    case Remedy::kNextKey:
+      passed_over_key_ = cache.newest_key_id();
+      wants_new_key_ = true;
+      break;
   }
 }
 
-// The cached key will do if replay can bring the viewer from it to the live edge in time.
-void Feed::send_key(const View& view) {
-  const SharedFrame& key = view.stream.cache.newest_key();
-  const FrameId id = view.stream.cache.newest_key_id();
-  const double cost = std::max(replay_cost(view), 1e-3);
-  const Duration oldest =
-      std::min(kOldestKey + view.stream.bulletin.spine_period, from_seconds(0.3 + 2.5 * (1 - cost) / cost));
-  const bool is_awaited = passed_over_key_ && id > *passed_over_key_ && key_age(view) < kOldestKey;
-  const bool only_earns_membership =
-      !keyed_ && view.position != FrameId{} && view.position >= id && key_age(view) < kOldestKey;
-  if (!is_awaited && !only_earns_membership && (key_age(view) > oldest || id <= view.position)) {
-    passed_over_key_ = id;
+RecoveryCase Feed::recovery_case(const View& view, Duration behind, bool can_replay) const {
+  const FrameCache& cache = view.stream.cache;
+  const SharedFrame& key = cache.newest_key();
+  const RecoveryCase::Key cached =
+      key ? RecoveryCase::Key{view.source_now - key->header().captured, static_cast<double>(key->bytes())}
+          : RecoveryCase::Key{.age = kOldestKey};
+  // Only lost ground counts, so one that is still catching up from a key is not sent another.
+  const bool is_owed_key = view.position == FrameId{} || behind > least_behind_ + kAlwaysReplayed;
+  const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
+  return {
+      .round_trip = view.sender.path().round_trip(),
+      .bytes_per_second = view.sender.bytes_per_second(),
+      .spine_period = std::max<Duration>(view.stream.bulletin.spine_period, 1ms),
+      .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
+      .cached_key = cached,
+      .behind = can_replay ? std::optional(behind) : std::nullopt,
+      .may_use_anchor = view.gate.holds(cache.epoch(), view.stream.bulletin.common),
+      .may_use_cached_key = may_use_key && cached.age < kOldestKey && cache.newest_key_id() > view.position,
+      .may_use_next_key = may_use_key};
+}
+
+// Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.
+void Feed::earn_membership(const View& view) {
+  const FrameCache& cache = view.stream.cache;
+  if (keys_.is_keyed() || !view.gate.report().settled || view.stream.is_cut_off(view.now)) return;
+  if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
+  if (!cache.newest_key()) {
     wants_new_key_ = true;
-    return;
+  } else if (keys_.may_start(view.now, KeyDelivery::Purpose::kMembership)) {
+    keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kMembership, view.gate, view.sender);
   }
-  passed_over_key_.reset();
-  view.sender.cancel_if([&](const Transfer& transfer) { return &transfer.frame() == key.get(); });
-  if (const std::optional<Clearance> clearance = view.gate.clear(key)) view.sender.start(*clearance);
-  // A key that only earns membership can wait a second, and a whole radio's viewers may need one at once.
-  view.sender.limit_key_rate(view.now, only_earns_membership ? kBackgroundKeyRate : kUnlimitedKeyRate);
-  key_ = key;
-  key_started_at_ = view.now;
-  keys_verified_before_ = view.gate.report().keys_verified;
 }
 
-Duration Feed::key_age(const View& view) {
-  const SharedFrame& key = view.stream.cache.newest_key();
-  return key ? view.source_now - key->header().captured : Duration::max();
+// A viewer that does not answer may be gone, and must cause nothing. Nor is a key of use with no stream.
+bool Feed::is_present(const View& view) {
+  return view.now - view.sender.reached_at() < 400ms + 2 * view.sender.path().round_trip() &&
+         !view.stream.is_cut_off(view.now) && view.stream.bulletin.source == SourceState::kLive;
 }
 
 Duration Feed::inner_life(const View& view) {
@@ -188,14 +178,6 @@ Duration Feed::inner_life(const View& view) {
 bool Feed::is_expired(const View& view, const FrameHeader& inner) {
   if (term_of(inner.id) < term_of(view.position)) return true;
   return (inner.level > 1 || inner.id < view.position) && view.source_now - inner.captured > inner_life(view);
-}
-
-// The time that replay takes for each second of the stream. At 1 or more it never catches up.
-double Feed::replay_cost(const View& view) {
-  const double step =
-      1.1 * to_seconds(view.sender.path().round_trip()) +
-      static_cast<double>(view.stream.cache.mean_spine_bytes()) / view.sender.bytes_per_second();
-  return step / to_seconds(std::max<Duration>(view.stream.bulletin.spine_period, 1ms));
 }
 
 }  // namespace holdfast

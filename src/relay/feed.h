@@ -1,8 +1,8 @@
 #pragma once
 
-#include "relay/gate.h"
+#include "relay/key_delivery.h"
+#include "relay/recovery.h"
 #include "relay/stream.h"
-#include "repair/sender.h"
 
 namespace holdfast {
 
@@ -14,8 +14,8 @@ class Feed {
   void plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender);
 
   // Whether it has earned membership in the relay's session: by a key, or by being vouched for.
-  [[nodiscard]] bool is_keyed() const { return keyed_; }
-  void set_keyed(bool keyed);
+  [[nodiscard]] bool is_keyed() const { return keys_.is_keyed(); }
+  void set_keyed(bool keyed) { keys_.set_keyed(keyed); }
 
   [[nodiscard]] bool wants_new_key() const { return wants_new_key_; }
   [[nodiscard]] bool wants_anchor() const { return wants_anchor_; }
@@ -32,22 +32,20 @@ class Feed {
     FrameId decoded;
   };
 
-  void finish_key(const View& view);
   void cancel_useless(const View& view);
   bool continue_spine(const View& view) const;
   static void add_inner_frames(const View& view);
-  void consider_key(const View& view, bool spine_continues);
-  void send_key(const View& view);
-  static Duration key_age(const View& view);
+  void recover(const View& view, bool can_replay);
+  [[nodiscard]] RecoveryCase recovery_case(const View& view, Duration behind, bool can_replay) const;
+  void earn_membership(const View& view);
+  static bool is_present(const View& view);
   static Duration inner_life(const View& view);
   static bool is_expired(const View& view, const FrameHeader& inner);
-  static double replay_cost(const View& view);
 
-  bool keyed_ = false;
-  SharedFrame key_;                         // the one being sent
-  std::optional<FrameId> passed_over_key_;  // too old, so it waits for the next
-  std::uint32_t keys_verified_before_ = 0;
-  Instant key_started_at_ = kLongAgo;
+  KeyDelivery keys_;
+  std::optional<FrameId> passed_over_key_;  // it is waiting for a newer one
+  FrameId picture_key_{};                   // one that it is to go on from, and has not reached
+  Duration least_behind_{};                 // since it last went on from a key
   Instant spine_held_until_ = kLongAgo;
   bool wants_new_key_ = false;
   bool wants_anchor_ = false;

@@ -12,7 +12,8 @@ constexpr std::size_t kEnvelopeBytes = 76;  // a piece's header, QUIC, UDP and I
 constexpr double kPacketBytes = wire::kMaxPieceBytes + kEnvelopeBytes;
 constexpr Duration kQueueAllowance = 120ms;
 constexpr Duration kLongestFirstRoundTrip = 400ms;
-constexpr Duration kProbingLimit = 2s;
+// Past this the receiver is gone, or its answers are stuck in a queue that would make every frame stale.
+constexpr Duration kOldestAnswer = 2200ms;
 
 double burst_bytes(const RateController& rate) {
   return std::clamp(rate.burst_bytes(), 2 * kPacketBytes, kMaxBurstPieces * kPacketBytes);
@@ -179,7 +180,7 @@ std::uint64_t Sender::log(Instant now, std::uint32_t transfer, std::size_t bytes
   log_.push_back({now, transfer, static_cast<std::uint16_t>(bytes), place, Fate::kInFlight});
   bytes_in_flight_ += bytes;
   last_sent_at_ = now;
-  return next_sequence() - 1;
+  return profile_.sequence_base + next_sequence() - 1;
 }
 
 void Sender::send(Instant now, PieceSink& sink) {
@@ -228,8 +229,7 @@ Instant Sender::burst_due() const {
   const double window = bytes_per_second() * to_seconds(path_.least_round_trip() + kQueueAllowance);
   if (next == transfers_.end() || static_cast<double>(bytes_in_flight_) > window + 2 * kPacketBytes)
     return kNever;
-  // Without an answer for this long, only probes go out.
-  if (last_sent_at_ > reached_at_ + kProbingLimit + 2 * path_.round_trip()) return kNever;
+  if (is_unanswered(last_sent_at_)) return kNever;
   const auto bytes = static_cast<double>(burst_pieces(*next) * packet_bytes(*next));
   return std::max(pacer_.ready_at(bytes), is_join_key(*next) ? key_pacer_.ready_at(bytes) : kLongAgo);
 }
@@ -248,7 +248,11 @@ Instant Sender::probe_due() const {
   const Instant due =
       std::max({unanswered_since_ + path_.round_trip() + patience, last_progress_at_ + patience,
                 last_probe_at_ + spacing, pacer_.ready_at(kPacketBytes)});
-  return due > reached_at_ + kProbingLimit + path_.round_trip() ? kNever : due;
+  return is_unanswered(due) ? kNever : due;
+}
+
+bool Sender::is_unanswered(Instant at) const {
+  return reached_at_ != kLongAgo && at > reached_at_ + kOldestAnswer;
 }
 
 bool Sender::awaits_answer(const Transfer& transfer) const {

@@ -21,10 +21,11 @@ class PieceSink {
 
 struct LinkProfile {
   RateLimits rate;
-  Duration round_trip;         // a guess
-  Duration feedback_delay;     // the longest that the receiver sits on news
-  bool answers_leaves = true;  // or else it tells of them with the next frame
-  bool reliable = false;       // the carrier resends by itself
+  Duration round_trip;              // a guess
+  Duration feedback_delay;          // the longest that the receiver sits on news
+  bool answers_leaves = true;       // or else it tells of them with the next frame
+  bool reliable = false;            // the carrier resends by itself
+  std::uint64_t sequence_base = 0;  // added to each sequence number as it is sent, and not to the arrivals
 };
 
 // The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
@@ -60,6 +61,8 @@ class Sender {
   // When the newest packet known to have arrived was sent. An answer that waited in a queue does not renew
   // it.
   [[nodiscard]] Instant reached_at() const { return reached_at_; }
+  // No piece goes out while this holds.
+  [[nodiscard]] bool is_unanswered(Instant at) const;
 
  private:
   enum class Fate : std::uint8_t { kInFlight, kArrived, kLost };

@@ -12,7 +12,7 @@ TEST_P(Repeated, BreaksNoPromise) {
   EXPECT_EQ(SimulatedRun(scenario, scenario.seeds.front()).failures(), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, Repeated, testing::Values("dips", "stalls"));
+INSTANTIATE_TEST_SUITE_P(Faults, Repeated, testing::Values("dips", "stalls", "bloated-uplinks"));
 
 }  // namespace
 }  // namespace holdfast
