@@ -6,7 +6,7 @@
 // Terms that the cores share with whatever drives them.
 namespace holdfast {
 
-inline constexpr std::uint8_t kProtocolVersion = 1;
+inline constexpr std::uint8_t kProtocolVersion = 2;
 
 // With QUIC's or the fleet's envelope this fits an IPv6 path of 1,280 bytes.
 inline constexpr std::size_t kMaxMessageBytes = 1180;

@@ -33,7 +33,7 @@ struct ChildStatus {
 };
 
 struct EncoderStatus {
-  bool leads = true;
+  bool leads = false;
   bool ready = false;  // as a standby, it has the newest picture and could go on from it
   Term term{};
   Epoch epoch{};
@@ -49,13 +49,16 @@ struct EncoderStatus {
   std::vector<ChildStatus> children;
 };
 
-// The encoder and the root of the fleet, with no I/O. Give it any number of inputs, then call poll().
+// An encoder, with no I/O. While it leads, it makes the frames and is the root of the fleet.
+// Give it any number of inputs, then call poll().
 class Encoder {
  public:
   Encoder(Instant now, const EncoderConfig& config, Source& source, ServerPort& port, Recorder& recorder);
   ~Encoder();
 
   void on_server_message(Instant now, const Address& from, ByteView message);
+  // After its name has been resolved again.
+  void set_peer(const Address& peer);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 

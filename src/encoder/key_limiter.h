@@ -1,21 +1,19 @@
 #pragma once
 
-#include "base/time.h"
+#include "fleet/key_vote.h"
 
 namespace holdfast {
 
-// Keeps key frames of every kind over 2 s apart in true time.
+// Keeps one encoder's key frames of every kind over 2 s apart in true time.
 class KeyLimiter {
  public:
-  static constexpr Duration kSpacing = 2030ms;  // clocks drift
+  static constexpr Duration kSpacing = kKeySpacing;
 
   // An earlier encoder may have made a key just before this one started.
   explicit KeyLimiter(Instant now) : opens_at_(now + kSpacing) {}
 
-  [[nodiscard]] Instant opens_at() const { return opens_at_; }
+  [[nodiscard]] Instant opens_at() const { return published_ ? kNever : opens_at_; }
   [[nodiscard]] bool awaits_clock() const { return published_; }
-  void on_started() { opens_at_ = kNever; }
-  void on_discarded(Instant now) { opens_at_ = now; }
   void on_published() { published_ = true; }
 
   // The wait runs from the first reading of the clock after a key went out, since the process may have stood

@@ -30,11 +30,15 @@ void ReferencePlanner::on_capture(const Capture& capture) {
   spare_steps_ = std::min(2.0, spare_steps_ + 1.33 / static_cast<double>(period()));
 }
 
-Plan ReferencePlanner::plan_shared_key(const Capture& capture) {
-  spine_ = {{.id = capture.id, .slot = 0, .change_before = total_change_}};
+void ReferencePlanner::resume(FrameId spine, std::uint8_t slot) {
+  spine_ = {{.id = spine, .slot = slot, .change_before = total_change_}};
   newest_.fill(spine_.back());
   pinned_ = newest_anchor_ = {};
   large_change_ = false;
+}
+
+Plan ReferencePlanner::plan_shared_key(const Capture& capture) {
+  resume(capture.id, 0);
   return {.request = {.id = capture.id, .kind = FrameKind::kSharedKey}};
 }
 

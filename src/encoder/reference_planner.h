@@ -23,6 +23,8 @@ class ReferencePlanner {
   // Every capture, encoded or not.
   void on_capture(const Capture& capture);
   Plan plan_shared_key(const Capture& capture);
+  // Goes on from a spine frame of an earlier term, which viewers hold in `slot`.
+  void resume(FrameId spine, std::uint8_t slot);
   Plan plan(const Capture& capture, bool anchor_wanted);
 
   void on_spine_made(std::size_t bytes) { spine_.back().bytes = bytes; }

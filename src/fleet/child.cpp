@@ -1,5 +1,7 @@
 #include "fleet/child.h"
 
+#include <utility>
+
 #include "fleet/timing.h"
 
 namespace holdfast {
@@ -16,12 +18,12 @@ constexpr LinkProfile kServerLink{.rate = {.floor = 12e6 / 8, .initial = 48e6 / 
                                   .round_trip = 10ms,
                                   .feedback_delay = 25ms};
 
-bool is_worth_sending(const CutFrame& frame, const FrameCache& cache) {
-  const FrameHeader& header = frame.header();
-  if (&frame == cache.newest_key().get()) return true;
-  const Duration age = cache.newest_captured() - header.captured;
-  return header.kind != FrameKind::kJoinKey && age <= (header.on_spine() ? kSpineBackfill : kInnerBackfill);
-}
+// A follower fetches many seconds of the spine at once, while viewers may be waiting for it.
+constexpr LinkProfile kFollowerLink{.rate = {.floor = 48e6 / 8, .initial = 200e6 / 8, .ceiling = 400e6 / 8},
+                                    .round_trip = 10ms,
+                                    .feedback_delay = 25ms};
+// These count as messages to an encoder, which are limited.
+constexpr Duration kFollowerBeaconInterval = 250ms;
 
 }  // namespace
 
@@ -30,34 +32,35 @@ Child::Child(Instant now, SessionId session, const Address& address, wire::Attac
       address_(address),
       attach_(std::move(attach)),
       port_(port),
-      sender_(kServerLink),
+      sender_(is_follower() ? kFollowerLink : kServerLink),
       granted_at_(now),
       heard_at_(now),
       echoed_at_(now) {}
 
-wire::Grant Child::grant(Instant now, RelayId parent, Epoch epoch) const {
-  return {.nonce = attach_.nonce, .parent = parent, .epoch = epoch, .stamp = stamp(now)};
+wire::Grant Child::grant(Instant now, RelayId parent) const {
+  return {.nonce = attach_.nonce, .parent = parent, .stamp = stamp(now)};
 }
 
-bool Child::on_report(Instant now, const wire::Report& report, const FrameCache& cache) {
-  if ((report_ && report.number <= report_->number) || report.echo > stamp(now)) return false;
+bool Child::on_report(Instant now, const wire::Report& report) {
+  if (is_follower() || (report_ && report.number <= report_->number) || report.echo > stamp(now)) return false;
   on_stamps(now, report.stamp, report.echo);
-  const bool is_first = !report_;
+  attach_.role = wire::ChildRole::kCounted;
   report_ = report;
   if (offer_.relay == attach_.relay && report.load.relays == 1) offer_.free_seats = report.load.free_seats;
   if (now - referred_at_ > kReferralLag) expected_size_ = 1;
-  // Only now is the grant known to have been asked for, and not an old request played again.
-  if (is_first) {
-    next_beacon_at_ = now;
-    for (const SharedFrame& frame : cache.spine()) on_frame(frame, cache);
-    for (const SharedFrame& frame : cache.inner()) on_frame(frame, cache);
-    if (cache.newest_key()) on_frame(cache.newest_key(), cache);
-  }
   return true;
 }
 
 void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
   if (receipt.echo > stamp(now) || !on_stamps(now, receipt.stamp, receipt.echo)) return;
+  const wire::Progress& progress = receipt.progress;
+  if (!progress_) next_beacon_at_ = now;
+  // A follower is sent the key alone, and the spine once it has that. It may have to begin again.
+  const FrameId had = progress_ ? progress_->newest_spine : FrameId{};
+  if (is_follower() && progress.newest_spine != had && (had == FrameId{} || progress.newest_spine < had))
+    is_fed_ = false;
+  progress_ = progress;
+  progress_at_ = now;
   requests_ = receipt.requests;
   requests_at_ = granted_at_ + receipt.echo + path().round_trip();
   sender_.on_arrivals(now, stamp(now), receipt.arrivals);
@@ -67,30 +70,61 @@ void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
 bool Child::on_stamps(Instant now, Duration its_stamp, Duration echo) {
   if (its_stamp < its_stamp_) return false;
   // A child that is heard again after a break learns at once that its session lives.
-  if (report_ && its_stamp - its_stamp_ > 2 * kReportInterval) next_beacon_at_ = now;
+  if (progress_ && !is_follower() && its_stamp - its_stamp_ > 2 * kReportInterval) next_beacon_at_ = now;
   its_stamp_ = its_stamp;
   heard_at_ = now;
   echoed_at_ = std::max(echoed_at_, granted_at_ + echo);
   return true;
 }
 
-void Child::on_frame(const SharedFrame& frame, const FrameCache& cache) {
-  if (!report_ || !is_worth_sending(*frame, cache) || sender_.find(frame->tag()) != nullptr) return;
-  sender_.cancel_if([&](const Transfer& transfer) { return !is_worth_sending(transfer.frame(), cache); });
-  sender_.start(Clearance(frame));
+bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) const {
+  const FrameHeader& header = frame.header();
+  if (header.epoch != cache.epoch()) return false;
+  const wire::Progress has = progress_->epoch == header.epoch ? *progress_ : wire::Progress{};
+  if (&frame == cache.newest_key().get() && header.id > has.newest_key) return true;
+  if (header.kind == FrameKind::kJoinKey) return false;
+  if (is_follower()) return header.on_spine() && has.newest_spine != FrameId{} && header.id >= has.newest_spine;
+  const Duration age = cache.newest_captured() - header.captured;
+  if (!header.on_spine()) return age <= kInnerBackfill;
+  return age <= kSpineBackfill && (header.id > has.newest_spine || header.id <= has.chain_from);
 }
 
-void Child::poll(Instant now, const wire::Bulletin& bulletin, Directory& directory) {
-  if (now >= next_beacon_at_) {
-    next_beacon_at_ = now + kBeaconInterval;
-    wire::Beacon beacon{.sequence = sender_.number_message(now),
-                        .stamp = stamp(now),
-                        .echo = its_stamp_,
-                        .bulletin = bulletin};
-    if (beacons_++ % 2 == 0) beacon.offers = directory.pick(wire::kMaxOffers, attach_.relay);
-    send(wire::write(beacon).view(), {});
-    if (is_leaving_) send(wire::write(wire::Dismissal{.handover = true}).view(), {});
-  }
+void Child::on_frame(const SharedFrame& frame, const FrameCache& cache) {
+  if (!is_fed_) return;
+  sender_.cancel_if([&](const Transfer& transfer) { return !is_worth_sending(transfer.frame(), cache); });
+  if (is_worth_sending(*frame, cache) && sender_.find(frame->tag()) == nullptr) sender_.start(Clearance(frame));
+}
+
+void Child::backfill(const FrameCache& cache) {
+  if (!progress_ || std::exchange(is_fed_, true)) return;
+  for (const SharedFrame& frame : cache.spine()) on_frame(frame, cache);
+  for (const SharedFrame& frame : cache.inner()) on_frame(frame, cache);
+  if (cache.newest_key()) on_frame(cache.newest_key(), cache);
+}
+
+void Child::stop_feeding() {
+  is_fed_ = false;
+  sender_.cancel_if([](const Transfer& /*transfer*/) { return true; });
+}
+
+void Child::limit_key_rate(Instant now, double bytes_per_second) {
+  if (!is_follower()) sender_.limit_key_rate(now, bytes_per_second);
+}
+
+void Child::send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place,
+                        Directory& directory) {
+  next_beacon_at_ = now + (is_follower() ? kFollowerBeaconInterval : kBeaconInterval);
+  wire::Beacon beacon{.sequence = sender_.number_message(now),
+                      .stamp = stamp(now),
+                      .echo = its_stamp_,
+                      .bulletin = bulletin,
+                      .place = place};
+  if (is_counted() && beacons_++ % 2 == 0) beacon.offers = directory.pick(wire::kMaxOffers, attach_.relay);
+  send(wire::write(beacon).view(), {});
+  if (is_leaving_) send(wire::write(wire::Dismissal{.handover = true}).view(), {});
+}
+
+void Child::send_pieces(Instant now) {
   while (sender_.deadline() <= now) sender_.send(now, *this);
 }
 
@@ -113,7 +147,7 @@ Instant Child::lease_end() const {
 }
 
 bool Child::is_responsive(Instant now) const {
-  return report_ && now - echoed_at_ < kCutOffAfter;
+  return (is_counted() ? report_.has_value() : progress_.has_value()) && now - echoed_at_ < kCutOffAfter;
 }
 
 wire::Requests Child::requests(Instant now) const {

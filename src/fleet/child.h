@@ -9,22 +9,28 @@
 
 namespace holdfast {
 
-// A parent's side of one session: feeds the child every frame, and keeps its newest report.
+// A parent's side of one session: feeds the child the frames that it lacks, and keeps its newest report.
 class Child final : private PieceSink {
  public:
   Child(Instant now, SessionId session, const Address& address, wire::Attach attach, ServerPort& port);
 
-  [[nodiscard]] wire::Grant grant(Instant now, RelayId parent, Epoch epoch) const;
+  [[nodiscard]] wire::Grant grant(Instant now, RelayId parent) const;
   // False if the report is not the newest.
-  bool on_report(Instant now, const wire::Report& report, const FrameCache& cache);
+  bool on_report(Instant now, const wire::Report& report);
   void on_receipt(Instant now, const wire::Receipt& receipt);
   void on_vacancy(const wire::Vacancy& vacancy) { offer_ = vacancy.offer; }
   void on_frame(const SharedFrame& frame, const FrameCache& cache);
+  // Starts whatever its progress shows that it lacks of the cache, unless that has been done.
+  void backfill(const FrameCache& cache);
+  void stop_feeding();
+  void hurry_beacon(Instant now) { next_beacon_at_ = std::min(next_beacon_at_, progress_ ? now : kNever); }
 
   // From now on each beacon tells it to find another parent.
   void ask_to_move() { is_leaving_ = true; }
 
-  void poll(Instant now, const wire::Bulletin& bulletin, Directory& directory);
+  [[nodiscard]] bool is_beacon_due(Instant now) const { return now >= next_beacon_at_; }
+  void send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place, Directory& directory);
+  void send_pieces(Instant now);
   [[nodiscard]] Instant deadline() const;
   void send(ByteView head, ByteView body) override;
 
@@ -32,6 +38,10 @@ class Child final : private PieceSink {
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] const wire::Attach& attach() const { return attach_; }
   [[nodiscard]] const std::optional<wire::Report>& report() const { return report_; }
+  [[nodiscard]] const std::optional<wire::Progress>& progress() const { return progress_; }
+  [[nodiscard]] Instant progress_at() const { return progress_at_; }
+  [[nodiscard]] bool is_counted() const { return attach_.role == wire::ChildRole::kCounted; }
+  [[nodiscard]] bool is_follower() const { return attach_.role == wire::ChildRole::kFollower; }
   // An upper bound on the time since the newest report was sent.
   [[nodiscard]] Duration report_age(Instant now) const;
   [[nodiscard]] Instant lease_end() const;
@@ -40,7 +50,7 @@ class Child final : private PieceSink {
   [[nodiscard]] wire::Requests requests(Instant now) const;
   [[nodiscard]] const wire::Offer& offer() const { return offer_; }
   [[nodiscard]] bool is_sending_key() const { return sender_.owes_key(); }
-  void limit_key_rate(Instant now, double bytes_per_second) { sender_.limit_key_rate(now, bytes_per_second); }
+  void limit_key_rate(Instant now, double bytes_per_second);
   [[nodiscard]] const Path& path() const { return sender_.path(); }
   [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
 
@@ -50,6 +60,7 @@ class Child final : private PieceSink {
 
  private:
   void on_burst(const CutFrame& /*frame*/, std::size_t /*bytes*/, bool /*is_repair*/) override {}
+  [[nodiscard]] bool is_worth_sending(const CutFrame& frame, const FrameCache& cache) const;
   // False if a later message has been heard.
   bool on_stamps(Instant now, Duration stamp, Duration echo);
   [[nodiscard]] Duration stamp(Instant now) const { return now - granted_at_; }
@@ -64,6 +75,9 @@ class Child final : private PieceSink {
   Instant heard_at_;
   Instant echoed_at_;  // when the newest of our stamps that it has returned was sent
   std::optional<wire::Report> report_;
+  std::optional<wire::Progress> progress_;  // shows that the grant was asked for, and not by a replayed request
+  Instant progress_at_ = kLongAgo;
+  bool is_fed_ = false;
   wire::Requests requests_;
   Instant requests_at_ = kLongAgo;
   wire::Offer offer_;

@@ -3,12 +3,15 @@
 #include <utility>
 
 #include "fleet/holdings.h"
+#include "fleet/timing.h"
+#include "fleet/upward.h"
 
 namespace holdfast {
 
-Children::Children(RelayId self, std::string stream, Random random, const FrameCache& cache,
+Children::Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
                    Directory& directory, ServerPort& port, Recorder& recorder)
-    : self_(self),
+    : began_at_(now),
+      self_(self),
       stream_(std::move(stream)),
       random_(random),
       cache_(cache),
@@ -30,20 +33,20 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
                                   [&](const auto& child) { return child->session() == envelope.session; });
   // A lease that ran out while this process stood still is not renewed by what waited in its queue.
   if (found == children_.end() || (*found)->lease_end() <= now) {
-    wire::dispatch<wire::Report>(message, [&](const wire::Report& /*report*/) {
-      send_in_session(port_, from, envelope.session, wire::write(wire::Dismissal{}).view());
-    });
+    on_stranger(now, from, envelope);
     return false;
   }
   Child& child = **found;
   if (wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal /*dismissal*/) { dismiss(child); }))
     return false;
   bool is_new_report = false;
-  wire::dispatch<wire::Receipt>(message,
-                                [&](const wire::Receipt& receipt) { child.on_receipt(now, receipt); });
+  wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
+    child.on_receipt(now, receipt);
+    if (feeding_) child.backfill(cache_);
+  });
   wire::dispatch<wire::Vacancy>(message, [&](const wire::Vacancy& vacancy) { child.on_vacancy(vacancy); });
   wire::dispatch<wire::Report>(message, [&](const wire::Report& report) {
-    is_new_report = child.on_report(now, report, cache_);
+    is_new_report = child.on_report(now, report);
     if (!is_new_report) return;
     recorder_.record({.kind = EventKind::kReportHeard, .session = child.session(), .report = report.number});
     if (child.is_responsive(now)) directory_.add(now, child.offer());
@@ -52,20 +55,42 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   return is_new_report;
 }
 
+// The session may be one that this server had just before it restarted, and then its members need not be lost.
+void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
+  const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
+  wire::dispatch<wire::Report, wire::Receipt>(envelope.message, [&](const auto& /*message*/) {
+    send_in_session(port_, from, envelope.session, wire::write(dismissal).view());
+  });
+}
+
+Placement Children::placement_of(Instant now, const wire::Attach& attach) const {
+  const bool has_room = children_.size() < 4 * kMaxChildren;
+  if (attach.role == wire::ChildRole::kFollower) return {.here = welcome_.followers && has_room};
+  if (attach.role == wire::ChildRole::kSpare) return {.here = welcome_.spares && has_room};
+  if (!welcome_.counted) return {};
+  if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
+  return place(now, children_, attach, self_ == kRoot);
+}
+
 void Children::on_attach(Instant now, const Address& from, const wire::Attach& attach) {
   if (attach.stream != stream_) {
     reject(from, attach.nonce, RefusalReason::kUnknownStream);
     return;
   }
-  if (!accepting_) return;
+  const auto refer = [&](const Address& to) {
+    send_in_session(port_, from, {}, wire::write(wire::Referral{.nonce = attach.nonce, .to = to}).view());
+  };
+  if (attach.role == wire::ChildRole::kCounted && welcome_.leader) {
+    refer(*welcome_.leader);
+    return;
+  }
   auto granted = std::find_if(children_.begin(), children_.end(),
                               [&](const auto& child) { return child->attach().nonce == attach.nonce; });
   if (granted == children_.end()) {
-    const Placement placement = place(now, children_, attach, self_ == kRoot);
+    const Placement placement = placement_of(now, attach);
     if (placement.under != nullptr) {
       placement.under->note_referral(now);
-      const wire::Referral referral{.nonce = attach.nonce, .to = placement.under->address()};
-      send_in_session(port_, from, {}, wire::write(referral).view());
+      refer(placement.under->address());
     }
     if (!placement.here) return;
     const SessionId session{random_.next() | 1U};
@@ -73,7 +98,17 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     granted = children_.insert(children_.end(), std::make_unique<Child>(now, session, from, attach, port_));
     deadline_ = std::min(deadline_, (*granted)->deadline());
   }
-  (*granted)->send(wire::write((*granted)->grant(now, self_, cache_.epoch())).view(), {});
+  note_sent_to(**granted);
+  (*granted)->send(wire::write((*granted)->grant(now, self_)).view(), {});
+}
+
+// Only the frames that an encoder asked for are exempt from the limit on messages to it.
+void Children::note_sent_to(const Child& child) {
+  constexpr std::uint32_t kLargestBeaconWithoutOffers = 240;
+  if (!child.is_follower()) return;
+  recorder_.record({.kind = EventKind::kSentUpward,
+                    .bytes = kLargestBeaconWithoutOffers,
+                    .peer = peer_label(child.address())});
 }
 
 void Children::reject(const Address& to, std::uint64_t nonce, RefusalReason reason) {
@@ -89,15 +124,36 @@ void Children::on_frame(const SharedFrame& frame) {
 
 void Children::broadcast(ByteView message) {
   for (const auto& child : children_) {
-    if (child->report()) child->send(message, {});
+    if (child->progress() && !child->is_follower()) child->send(message, {});
   }
 }
 
-void Children::poll(Instant now, const wire::Bulletin& bulletin) {
+void Children::set_feeding(Instant now, bool feeding) {
+  feeding_ = feeding;
+  for (const auto& child : children_) {
+    child->stop_feeding();
+    if (feeding) child->backfill(cache_);
+    child->hurry_beacon(now);
+    deadline_ = std::min(deadline_, child->deadline());
+  }
+}
+
+void Children::send_beacon(Instant now, Child& child, const wire::Bulletin& bulletin, wire::Place place) {
+  place.lag_limit =
+      std::max<Duration>(place.lag_limit - kLagMarginPerHop - child.path().least_round_trip(), kLeastLagLimit);
+  if (child.is_counted()) {
+    if (self_ == kRoot) place.spare = pick_sibling(now, children_, child, false, random_);
+    if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);
+  }
+  note_sent_to(child);
+  child.send_beacon(now, bulletin, place, directory_);
+}
+
+void Children::poll(Instant now, const wire::Bulletin& bulletin, const wire::Place& own) {
   if (now < deadline_) return;
   if (self_ == kRoot && now >= next_tidy_at_) {
     next_tidy_at_ = now + 20ms;
-    if (Child* misplaced = misplaced_child(now, children_)) misplaced->ask_to_move();
+    if (Child* misplaced = misplaced_child(now, children_, voters_)) misplaced->ask_to_move();
   }
   key_pace_.update(now, children_);
   deadline_ = kNever;
@@ -109,7 +165,8 @@ void Children::poll(Instant now, const wire::Bulletin& bulletin) {
     }
     const std::uint64_t sent_before = child.sent_bytes();
     child.limit_key_rate(now, key_pace_.bytes_per_second());
-    child.poll(now, bulletin, directory_);
+    if (child.is_beacon_due(now)) send_beacon(now, child, bulletin, own);
+    child.send_pieces(now);
     sent_bytes_ += child.sent_bytes() - sent_before;
     deadline_ = std::min(deadline_, child.deadline());
     ++at;
@@ -127,8 +184,16 @@ void Children::ask_all_to_move() {
   for (const auto& child : children_) child->ask_to_move();
 }
 
-void Children::dismiss_all() {
-  while (!children_.empty()) dismiss(*children_.back());
+void Children::ask_counted_to_move() {
+  for (const auto& child : children_) {
+    if (child->is_counted()) child->ask_to_move();
+  }
+}
+
+void Children::dismiss_counted() {
+  for (std::size_t at = children_.size(); at-- > 0;) {
+    if (children_[at]->is_counted()) dismiss(*children_[at]);
+  }
 }
 
 Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const {
@@ -139,7 +204,7 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     holdings.staleness += child->report_age(now);
     const bool trails =
         holdings.slowest != FrameId{} && cache_.trail(holdings.slowest, source_now) > lag_limit;
-    if (trails || holdings.staleness > lag_limit) {
+    if (trails || holdings.staleness > lag_limit || child->report()->epoch != cache_.epoch()) {
       tally.skipped_some = tally.skipped_some || !holdings.abstains;
       continue;
     }
@@ -159,7 +224,7 @@ void Children::record_citations(const Tally& tally) const {
 Load Children::load(Instant now) const {
   Load sum;
   for (const auto& child : children_) {
-    if (child->is_responsive(now)) sum += child->report()->load;
+    if (child->is_counted() && child->is_responsive(now)) sum += child->report()->load;
   }
   return sum;
 }
@@ -173,10 +238,11 @@ Duration Children::longest_round_trip() const {
 }
 
 wire::Requests Children::requests(Instant now, wire::Requests own) const {
-  own.newest_key = cache_.newest_key_id();
   for (const auto& child : children_) {
+    // Spares may feed each other in a ring, around which a request would go for ever.
+    if (!child->progress() || child->attach().role == wire::ChildRole::kSpare) continue;
     const wire::Requests its = child->requests(now);
-    own.key = own.key || (its.key && its.newest_key >= own.newest_key);
+    own.key = own.key || (its.key && child->progress()->newest_key >= cache_.newest_key_id());
     own.anchor = own.anchor || its.anchor;
   }
   return own;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/event.h"
@@ -17,19 +18,31 @@ struct Tally {
 // The parent's part, for the root and for any relay: grants sessions, feeds them and merges their reports.
 class Children {
  public:
-  Children(RelayId self, std::string stream, Random random, const FrameCache& cache, Directory& directory,
+  Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache, Directory& directory,
            ServerPort& port, Recorder& recorder);
 
   // Returns true if it was a new report.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   void on_frame(const SharedFrame& frame);
   void broadcast(ByteView message);
-  void poll(Instant now, const wire::Bulletin& bulletin);
+  // `own` is this server's depth, its own lag limit, and the spare that its children should have.
+  void poll(Instant now, const wire::Bulletin& bulletin, const wire::Place& own);
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
-  void set_accepting(bool accepting) { accepting_ = accepting; }
+  struct Welcome {
+    bool counted = true;
+    bool spares = true;
+    bool followers = false;
+    std::optional<Address> leader;  // where to send those who want to be counted
+  };
+  void set_welcome(const Welcome& welcome) { welcome_ = welcome; }
+  // They are never sent further down, since both encoders must reach them.
+  void set_voters(std::vector<RelayId> voters) { voters_ = std::move(voters); }
+  // An encoder that does not lead keeps its sessions, and sends no frames in them.
+  void set_feeding(Instant now, bool feeding);
   void ask_all_to_move();
-  void dismiss_all();
+  void ask_counted_to_move();
+  void dismiss_counted();
 
   // Merges `own` with every report that, like its slowest member, is no more than `lag_limit` behind.
   [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const;
@@ -49,7 +62,12 @@ class Children {
   void on_attach(Instant now, const Address& from, const wire::Attach& attach);
   void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
   void dismiss(const Child& child);
+  void on_stranger(Instant now, const Address& from, const Envelope& envelope);
+  void send_beacon(Instant now, Child& child, const wire::Bulletin& bulletin, wire::Place place);
+  void note_sent_to(const Child& child);
+  [[nodiscard]] Placement placement_of(Instant now, const wire::Attach& attach) const;
 
+  Instant began_at_;
   RelayId self_;
   std::string stream_;
   Random random_;
@@ -59,7 +77,9 @@ class Children {
   Recorder& recorder_;
   ChildList children_;
   KeyPace key_pace_;
-  bool accepting_ = true;
+  Welcome welcome_;
+  std::vector<RelayId> voters_;
+  bool feeding_ = true;
   Instant deadline_ = kNever;
   Instant next_tidy_at_ = kLongAgo;
   std::uint64_t sent_bytes_ = 0;

@@ -10,6 +10,11 @@ Frames::const_iterator first_after(const Frames& frames, FrameId id) {
                               [&](const SharedFrame& frame) { return frame->header().id <= id; });
 }
 
+SharedFrame find(const Frames& frames, FrameId id) {
+  const auto next = first_after(frames, id);
+  return next != frames.begin() && (*std::prev(next))->header().id == id ? *std::prev(next) : nullptr;
+}
+
 Duration age_of_first_after(const Frames& frames, FrameId id, SourceTime now) {
   const auto next = first_after(frames, id);
   return next == frames.end() ? Duration{} : now - (*next)->header().captured;
@@ -19,19 +24,37 @@ Duration age_of_first_after(const Frames& frames, FrameId id, SourceTime now) {
 
 void FrameCache::add(const SharedFrame& frame) {
   const FrameHeader& header = frame->header();
-  if (is_key(header.kind) && header.id >= newest_key_id()) newest_key_ = frame;
+  if (is_key(header.kind) && header.id >= newest_key_id() && !is_abandoned(header.id)) newest_key_ = frame;
   if (header.kind == FrameKind::kJoinKey) return;
 
   Frames& frames = header.on_spine() ? spine_ : inner_;
   frames.insert(first_after(frames, header.id), frame);
-  if (header.on_spine()) spine_bytes_ += frame->bytes();
   newest_ = std::max(newest_, header.id);
   newest_captured_ = std::max(newest_captured_, header.captured);
-
   while (!inner_.empty() && inner_.front()->header().captured < newest_captured_ - kInnerKept)
     inner_.pop_front();
-  while (spine_.size() > 1 && (spine_.front()->header().captured < newest_captured_ - kSpineKept ||
-                               spine_bytes_ > kMaxSpineBytes)) {
+  if (!header.on_spine()) return;
+
+  if (term_of(header.reference) != term_of(header.id) && header.id > resumed_at_) {
+    resumed_at_ = header.id;
+    resumed_from_ = header.reference;
+    if (is_abandoned(newest_key_id())) newest_key_ = nullptr;
+  }
+  spine_bytes_ += frame->bytes();
+  evict();
+  chain_from_ = newest_spine();
+  for (auto each = spine_.rbegin(); each != spine_.rend(); ++each) {
+    const FrameHeader& link = (*each)->header();
+    if (link.id == chain_from_ && !is_key(link.kind)) chain_from_ = link.reference;
+  }
+}
+
+void FrameCache::evict() {
+  const bool replays =
+      keeps_replay_ && newest_key_ && newest_key_->header().captured > newest_captured_ - kReplayKept;
+  const SourceTime oldest =
+      std::min(newest_captured_ - kSpineKept, replays ? newest_key_->header().captured : SourceTime::max());
+  while (spine_.size() > 1 && (spine_.front()->header().captured < oldest || spine_bytes_ > kMaxSpineBytes)) {
     spine_bytes_ -= spine_.front()->bytes();
     spine_.pop_front();
   }
@@ -39,10 +62,12 @@ void FrameCache::add(const SharedFrame& frame) {
 
 bool FrameCache::has(const wire::FrameTag& tag) const {
   if (newest_key_ && newest_key_->tag() == tag) return true;
-  if (tag.kind == FrameKind::kJoinKey) return tag.id < newest_key_id();
-  const Frames& frames = tag.kind == FrameKind::kInner ? inner_ : spine_;
-  const auto next = first_after(frames, tag.id);
-  return next != frames.begin() && (*std::prev(next))->header().id == tag.id;
+  if (tag.kind == FrameKind::kJoinKey) return tag.id < newest_key_id() || is_abandoned(tag.id);
+  return find(tag.kind == FrameKind::kInner ? inner_ : spine_, tag.id) != nullptr;
+}
+
+SharedFrame FrameCache::find_spine(FrameId id) const {
+  return find(spine_, id);
 }
 
 Duration FrameCache::trail(FrameId id, SourceTime now) const {
@@ -59,9 +84,9 @@ Duration FrameCache::spine_age(FrameId id, SourceTime now) const {
 
 std::vector<const FrameHeader*> FrameCache::live_spine(FrameId common) const {
   std::vector<const FrameHeader*> live;
-  for (const SharedFrame& frame : spine_) {
-    const FrameHeader& header = frame->header();
-    if (header.id < common) continue;
+  const auto first = common == FrameId{} ? spine_.begin() : first_after(spine_, FrameId{raw(common) - 1});
+  for (auto frame = first; frame != spine_.end(); ++frame) {
+    const FrameHeader& header = (*frame)->header();
     while (!live.empty() && live.back()->id > header.reference) live.pop_back();
     live.push_back(&header);
   }

@@ -11,12 +11,16 @@ namespace holdfast {
 class FrameCache {
  public:
   static constexpr Duration kSpineKept = 30s;
+  // An encoder that starts gets the picture by replaying the spine since the newest key. Further back than
+  // this, a new key is quicker.
+  static constexpr Duration kReplayKept = 120s;
   static constexpr Duration kInnerKept = 2500ms;
   static constexpr std::size_t kMaxSpineBytes = std::size_t{64} << 20;
 
   explicit FrameCache(Epoch epoch = {}) : epoch_(epoch) {}
 
   void add(const SharedFrame& frame);
+  void keep_replay(bool keeps) { keeps_replay_ = keeps; }
   [[nodiscard]] bool has(const wire::FrameTag& tag) const;
 
   [[nodiscard]] Epoch epoch() const { return epoch_; }
@@ -28,6 +32,9 @@ class FrameCache {
   [[nodiscard]] FrameId newest_spine() const {
     return spine_.empty() ? FrameId{} : spine_.back()->header().id;
   }
+  [[nodiscard]] SharedFrame find_spine(FrameId id) const;
+  // The oldest frame from which the cached spine leads to the newest.
+  [[nodiscard]] FrameId chain_from() const { return chain_from_; }
   [[nodiscard]] SourceTime newest_captured() const { return newest_captured_; }
   [[nodiscard]] std::size_t mean_spine_bytes() const {
     return spine_.empty() ? 0 : spine_bytes_ / spine_.size();
@@ -43,6 +50,10 @@ class FrameCache {
   [[nodiscard]] std::vector<const FrameHeader*> live_spine(FrameId common) const;
 
  private:
+  // Whether a later term went on from before this frame.
+  [[nodiscard]] bool is_abandoned(FrameId id) const { return id > resumed_from_ && id < resumed_at_; }
+  void evict();
+
   Epoch epoch_;
   std::deque<SharedFrame> spine_;
   std::deque<SharedFrame> inner_;
@@ -50,6 +61,10 @@ class FrameCache {
   std::size_t spine_bytes_ = 0;
   FrameId newest_{};
   SourceTime newest_captured_{};
+  FrameId chain_from_{};
+  FrameId resumed_at_{};  // the first frame of the newest term, and its reference
+  FrameId resumed_from_{};
+  bool keeps_replay_ = false;
 };
 
 }  // namespace holdfast

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "fleet/child.h"
 
-// The shape of the relay tree. A small fleet stays flat, so that no relay's death touches another's viewers.
+// The shape of the relay tree. A small fleet stays flat, for the least delay.
 // In a large one the root feeds a few hubs for each site, and they feed the rest.
 namespace holdfast {
 
@@ -18,9 +19,14 @@ struct Placement {
   Child* under = nullptr;  // if neither, there is no place just now
 };
 
+// These look only at counted children.
 Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root);
 
 // A child of the root that would be better off under a hub and has no members to disturb, if there is one.
-Child* misplaced_child(Instant now, const ChildList& children);
+Child* misplaced_child(Instant now, const ChildList& children, std::span<const RelayId> voters);
+
+// A sibling of `child` that could feed it or its children, drawn from those that are not much farther away.
+// With `same_site`, one of another site only if there is no other.
+Address pick_sibling(Instant now, const ChildList& children, const Child& child, bool same_site, Random& random);
 
 }  // namespace holdfast

@@ -9,11 +9,16 @@ inline constexpr Duration kBeaconInterval = 50ms;
 inline constexpr Duration kReportInterval = 105ms;
 // A relay whose parent has confirmed nothing newer than this tells its viewers that it is cut off.
 inline constexpr Duration kCutOffAfter = 500ms;
-// A relay stops counting a member, or a child's report, this far behind: early enough that its own report is
-// still under the root's limit when the next one replaces it.
-inline constexpr Duration kRelayLagLimit = 1350ms;
-inline constexpr Duration kPromotionLag = 1000ms;
+// With neither a new frame nor a new beat for this long, the leader is taken to be gone.
+inline constexpr Duration kStarvedAfter = 110ms;
+// The root counts nobody who is further behind than this.
 inline constexpr Duration kRootLagLimit = 1500ms;
+// A child stops counting sooner than its parent by this and their round trip, so that its report is still
+// under the parent's limit when the next one replaces it.
+inline constexpr Duration kLagMarginPerHop = kReportInterval + 45ms;
+inline constexpr Duration kLeastLagLimit = 650ms;
+// A guest must be this far inside the limit to become a member.
+inline constexpr Duration kPromotionMargin = 350ms;
 // Either side ends a session when it has heard nothing for this long, so no longer break goes without a key.
 inline constexpr Duration kSessionSilence = 1500ms;
 // It also ends when the other side has returned no newer stamp than this, which late or replayed messages do

@@ -39,7 +39,7 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
     const bool may_join =
         !seat->is_member() && seat->feed().is_keyed() && !stream_.is_cut_off(now) &&
         !lagged_at_.contains(seat->viewer()) &&
-        stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <= kPromotionLag;
+        stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <= stream_.lag_limit - kPromotionMargin;
     if (may_join && holds_all_in_use(*seat, live, source_now)) change(*seat, true);
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
@@ -70,14 +70,14 @@ bool Membership::keeps_up(const Seat& seat, const Spine& live, SourceTime now) c
   const Epoch epoch = stream_.cache.epoch();
   const Gate& gate = seat.gate();
   if (gate.position(epoch) == FrameId{} ||
-      stream_.cache.trail(gate.report().confirmed.newest, now) > kRelayLagLimit) {
+      stream_.cache.trail(gate.report().confirmed.newest, now) > stream_.lag_limit) {
     return false;
   }
-  if (!seat.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= kRelayLagLimit;
+  if (!seat.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= stream_.lag_limit;
   const bool is_live = stream_.bulletin.source == SourceState::kLive && !live.empty();
   if (is_live && now - live.front()->captured > kOldestCommonForMembers) return false;
   return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) {
-    return now - frame->captured > kRelayLagLimit && !is_reported(frame->id) && !gate.holds(epoch, frame->id);
+    return now - frame->captured > stream_.lag_limit && !is_reported(frame->id) && !gate.holds(epoch, frame->id);
   });
 }
 
@@ -112,6 +112,11 @@ void Membership::carry_over(std::span<Seat* const> seats) {
   for (Seat* seat : seats) {
     if (seat->is_member()) change(*seat, true);
   }
+}
+
+void Membership::end_epoch(std::span<Seat* const> seats) {
+  for (Seat* seat : seats) demote(*seat);
+  reported_.clear();
 }
 
 void Membership::end_session(std::span<Seat* const> seats) {

@@ -18,8 +18,9 @@ class Membership {
   wire::Holdings review(Instant now, std::span<Seat* const> seats);
   // For a viewer that leaves, or no longer holds what it confirmed.
   void demote(Seat& seat);
-  // Into the session that has just replaced the last, with no failure between them.
+  // Into the session that has just replaced the last, before its members could be dropped.
   void carry_over(std::span<Seat* const> seats);
+  void end_epoch(std::span<Seat* const> seats);
   // Each viewer must earn its membership again.
   void end_session(std::span<Seat* const> seats);
 

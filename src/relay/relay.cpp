@@ -4,6 +4,7 @@
 
 #include "fleet/children.h"
 #include "fleet/holdings.h"
+#include "fleet/key_vote.h"
 #include "fleet/timing.h"
 #include "relay/audience.h"
 #include "relay/uplink.h"
@@ -26,10 +27,12 @@ class Relay::Core final : private Uplink::Listener {
         admission_(config_, stream_, directory_),
         membership_(stream_, recorder),
         audience_(config_, hall_, admission_, membership_),
-        children_(config_.id, config_.stream, Random(config_.seed).fork(2), stream_.cache, directory_, host,
+        upward_(host, recorder),
+        children_(now, config_.id, config_.stream, Random(config_.seed).fork(2), stream_.cache, directory_, host,
                   recorder),
-        uplink_(now, config_, stream_, directory_, *this, host, recorder) {
-    children_.set_accepting(false);
+        uplink_(config_, stream_, directory_, *this, upward_, host, recorder),
+        vote_(now) {
+    update_welcome();
   }
 
   // Every input comes through here, so that a relay that stood still past its lease acts on nothing old.
@@ -42,6 +45,10 @@ class Relay::Core final : private Uplink::Listener {
     uplink_.check_lease(now);
     const std::optional<Envelope> envelope = Envelope::open(message);
     if (!envelope || uplink_.on_message(now, from, *envelope)) return;
+    wire::dispatch<wire::KeyClaim>(envelope->message, [&](const wire::KeyClaim& claim) {
+      if (now >= upward_.ready_at(from, Upward::kUrgent) && vote_.consent(now, claim.run))
+        upward_.send(now, from, {}, wire::KeyConsent{claim.run, claim.stamp, config_.id});
+    });
     children_.on_message(now, from, *envelope);
     requests_changed_ = true;
   }
@@ -51,8 +58,7 @@ class Relay::Core final : private Uplink::Listener {
     if (now >= children_.deadline()) {
       wire::Bulletin bulletin = stream_.bulletin;
       bulletin.source_now = stream_.clock.at(now);
-      bulletin.cut_off = stream_.is_cut_off(now);
-      children_.poll(now, bulletin);
+      children_.poll(now, bulletin, uplink_.place(now));
       audience_.charge_egress(now, children_.take_sent_bytes());
     }
     const bool is_review_due = now >= next_review_at_;
@@ -70,19 +76,24 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   void set_cpu_budget(CpuBudget budget) { admission_.set_cpu_budget(budget); }
+  void set_encoders(std::vector<Address> encoders) {
+    if (std::exchange(config_.encoders, std::move(encoders)) != config_.encoders) uplink_.on_encoders_moved();
+  }
   void set_contact(std::string contact) { config_.contact = std::move(contact); }
 
   void drain(Instant now) {
     uplink_.check_lease(now);
     hall_.draining = true;
     admission_.close();
-    children_.set_accepting(false);
+    update_welcome();
     children_.ask_all_to_move();
     vouch_for_viewers();
   }
 
   [[nodiscard]] RelayStatus status(Instant now) const {
     RelayStatus status{.attached = uplink_.is_attached() && !stream_.is_cut_off(now),
+                       .starved = stream_.is_starved(now),
+                       .has_spare_parent = uplink_.has_spare(),
                        .draining = hall_.draining,
                        .rejection = uplink_.rejection(),
                        .parent = uplink_.parent(),
@@ -110,24 +121,30 @@ class Relay::Core final : private Uplink::Listener {
 
  private:
   void on_attached(Instant now) override {
-    children_.set_accepting(!hall_.draining);
+    update_welcome();
     next_review_at_ = std::max(now, last_report_at_ + kReportInterval);
   }
 
   void on_moved(Instant now) override {
-    vouch_for_viewers();
     membership_.carry_over(audience_.seats());
-    // A late referral may have led it to its own descendant, and a ring of relays would get no frames.
-    children_.ask_all_to_move();
-    // The new parent sends nothing until it has a report.
+    // A late referral may have led it to its own descendant, and a ring of relays would not be counted.
+    if (uplink_.parent() != kRoot) children_.ask_counted_to_move();
     next_review_at_ = now;
   }
 
-  // A dead parent ends its descendants' sessions too.
+  // Its descendants have not been counted either.
   void on_detached() override {
-    children_.set_accepting(false);
-    children_.dismiss_all();
+    update_welcome();
+    children_.dismiss_counted();
     membership_.end_session(audience_.seats());
+  }
+
+  void on_new_epoch() override { membership_.end_epoch(audience_.seats()); }
+
+  void update_welcome() {
+    children_.set_welcome({.counted = !hall_.draining && uplink_.is_attached(),
+                           .spares = !hall_.draining && admission_.has_room_for_child(audience_.seats().size()),
+                           .followers = !hall_.draining});
   }
 
   void on_frame(Instant /*now*/, const SharedFrame& frame) override {
@@ -136,7 +153,6 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   void on_sound(Instant now, ByteView message) override {
-    if (stream_.is_cut_off(now)) return;
     children_.broadcast(message);
     for (Seat* seat : audience_.seats()) seat->send_sound(now, message);
   }
@@ -152,6 +168,8 @@ class Relay::Core final : private Uplink::Listener {
     next_review_at_ = now + kReportInterval;
     admission_.review(now, audience_.seats().size(), children_.list().size());
     stream_.deepest_level = admission_.deepest_level();
+    update_welcome();
+    uplink_.set_subtree(children_.load(now).relays + 1);
     if (!uplink_.is_attached()) return;
     if (now >= next_vacancy_at_) {
       next_vacancy_at_ = now + kVacancyInterval;
@@ -159,8 +177,9 @@ class Relay::Core final : private Uplink::Listener {
       uplink_.send_vacancy(children_.pick_vacancy(now, own));
     }
     const Tally tally = children_.tally(now, stream_.clock.at(now),
-                                        membership_.review(now, audience_.seats()), kRelayLagLimit);
-    wire::Report report{.holdings = tally.holdings,
+                                        membership_.review(now, audience_.seats()), stream_.lag_limit);
+    wire::Report report{.epoch = stream_.cache.epoch(),
+.holdings = tally.holdings,
                         .load = children_.load(now),
                         .longest_round_trip = longest_round_trip(),
                         .takes_children = admission_.has_room_for_child(audience_.seats().size())};
@@ -198,8 +217,10 @@ class Relay::Core final : private Uplink::Listener {
   Admission admission_;
   Membership membership_;
   Audience audience_;
+  Upward upward_;
   Children children_;
   Uplink uplink_;
+  KeyVote vote_;
   Instant next_review_at_ = kLongAgo;
   Instant last_report_at_ = kLongAgo;
   Instant next_vacancy_at_ = kLongAgo;
@@ -234,6 +255,10 @@ Instant Relay::poll(Instant now) {
 
 void Relay::set_cpu_budget(CpuBudget budget) {
   core_->set_cpu_budget(budget);
+}
+
+void Relay::set_encoders(std::vector<Address> encoders) {
+  core_->set_encoders(std::move(encoders));
 }
 
 void Relay::set_contact(std::string contact) {

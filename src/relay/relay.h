@@ -31,6 +31,8 @@ struct CpuBudget {
 
 struct RelayStatus {
   bool attached = false;  // has a session, and has heard its parent lately
+  bool starved = false;  // nothing of the leading encoder reaches it by any path
+  bool has_spare_parent = false;
   bool draining = false;
   std::optional<RefusalReason> rejection;  // why the root will not have it
   RelayId parent = kRoot;
@@ -67,6 +69,8 @@ class Relay {
 
   // What the CPU can carry, by the driver's measure. Lowering it evicts nobody.
   void set_cpu_budget(CpuBudget budget);
+  // After their names have been resolved again.
+  void set_encoders(std::vector<Address> encoders);
   // After a certificate rotates.
   void set_contact(std::string contact);
   // Admits nobody more, and hands viewers and child relays over. Done when status() shows none left.

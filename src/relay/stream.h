@@ -2,6 +2,7 @@
 
 #include "base/source_clock.h"
 #include "fleet/frame_cache.h"
+#include "fleet/timing.h"
 #include "wire/server_messages.h"
 
 namespace holdfast {
@@ -12,13 +13,18 @@ struct Stream {
   Epoch earlier_epoch{};  // the last before the cache's that had a picture
   SourceClock clock;
   wire::Bulletin bulletin;  // the newest
-  SessionId session{};
-  Instant heard_at = kLongAgo;
+  SessionId session{};  // the counted one
+  Instant heard_at = kLongAgo;  // the last new frame or beat, by any path
   Instant fresh_until = kLongAgo;
+  Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
   std::uint64_t received_bytes = 0;
   std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
 
-  [[nodiscard]] bool is_cut_off(Instant now) const { return now >= fresh_until || bulletin.cut_off; }
+  [[nodiscard]] Term term() const { return std::max(bulletin.term, term_of(cache.newest())); }
+  // Nothing of the leading encoder reaches this relay.
+  [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
+  // Its reports do not reach the leading encoder, though a spare parent may still feed it.
+  [[nodiscard]] bool is_cut_off(Instant now) const { return now >= fresh_until; }
 };
 
 }  // namespace holdfast

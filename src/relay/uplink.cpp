@@ -1,223 +1,347 @@
 #include "relay/uplink.h"
 
+#include <tuple>
+#include <utility>
+
 #include "fleet/timing.h"
 
 namespace holdfast {
 namespace {
 
-constexpr Duration kAttachInterval = 100ms;
-constexpr int kAttachesPerReferral = 3;
-// With 10 reports and 2 vacancies, and the debt of two that a move may leave, this stays under 60.
-constexpr double kOtherMessagesPerSecond = 40;
-constexpr double kOtherMessagesBurst = 3;
-// A root that has just started does not know the whole fleet yet.
+// A leader that has just started does not know the whole fleet yet.
 constexpr Duration kFleetSettles = 500ms;
+
+bool is_fresh(Instant now, const ParentLink& link) {
+  return now - link.echoed_at() < kCutOffAfter;
+}
+
+// Of two encoders that both lead, the higher is followed.
+auto rank(const wire::Bulletin& bulletin) {
+  return std::tuple(bulletin.epoch != Epoch{}, bulletin.term, bulletin.epoch);
+}
 
 }  // namespace
 
-Uplink::Uplink(Instant now, const RelayConfig& config, Stream& stream, Directory& directory,
-               Listener& listener, ServerPort& port, Recorder& recorder)
-    : stream_(stream),
+Uplink::Uplink(const RelayConfig& config, Stream& stream, Directory& directory, Listener& listener,
+               Upward& upward, ServerPort& port, Recorder& recorder)
+    : config_(config),
+      stream_(stream),
       directory_(directory),
       listener_(listener),
+      upward_(upward),
       port_(port),
       recorder_(recorder),
-      random_(Random(config.seed).fork(3)),
-      began_at_(now),
-      root_(config.encoders.front()),
-      attach_{.nonce = random_.next(), .stream = config.stream, .relay = config.id, .site = config.site},
-      asked_(root_),
-      attach_due_(now),
-      arrivals_(now),
-      allowance_(kOtherMessagesPerSecond, kOtherMessagesBurst) {}
+      random_(Random(config.seed).fork(3)) {
+  invariant(!config.encoders.empty() && config.encoders.size() <= encoders_.size(), "one or two encoders");
+}
+
+std::array<Uplink::Slot*, 5> Uplink::slots() {
+  return {&counted_, &successor_, encoders_.data(), &encoders_[1], &spare_};
+}
 
 bool Uplink::on_message(Instant now, const Address& from, const Envelope& envelope) {
-  const ByteView message = envelope.message;
-  if (attach_due_ != kNever && on_answer_to_attach(now, from, envelope)) return true;
-  if (!is_attached() || envelope.session != stream_.session) return false;
-  stream_.heard_at = now;
-  wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, piece); });
-  wire::dispatch<wire::Beacon>(message, [&](const wire::Beacon& beacon) { on_beacon(now, beacon); });
-  wire::dispatch<wire::Sound>(message,
-                              [&](const wire::Sound& /*sound*/) { listener_.on_sound(now, message); });
+  for (Slot* slot : slots()) {
+    if (!*slot) continue;
+    if ((*slot)->owns(envelope)) {
+      on_session_message(now, *slot, envelope.message);
+    } else if (!(*slot)->on_answer(now, from, envelope)) {
+      continue;
+    } else if (slot == &successor_) {
+      rejection_ = successor_->rejection();
+      if (successor_->is_granted()) count_through(now, successor_);
+    } else if (slot == &spare_ && spare_->is_granted()) {
+      record_feed(*spare_, true);
+    }
+    deadline_ = now;
+    return true;
+  }
+  return false;
+}
+
+void Uplink::on_session_message(Instant now, Slot& slot, ByteView message) {
+  wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, *slot, piece); });
+  wire::dispatch<wire::Beacon>(message, [&](const wire::Beacon& beacon) { on_beacon(now, *slot, beacon); });
+  wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) {
+    if (sound.epoch != wire::epoch_tag(stream_.cache.epoch()) || sound.packets.empty()) return;
+    if (sound.packets.back().captured <= newest_sound_) return;
+    newest_sound_ = sound.packets.back().captured;
+    listener_.on_sound(now, message);
+  });
   wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal dismissal) {
-    if (dismissal.handover) {
-      seek_parent(now);
+    if (&slot != &counted_) {
+      close(now, slot);
+    } else if (dismissal.handover) {
+      must_move_ = true;
     } else {
       detach(now);
     }
   });
-  return true;
 }
 
-bool Uplink::on_answer_to_attach(Instant now, const Address& from, const Envelope& envelope) {
-  const auto on_referral = [&](const wire::Referral& referral) {
-    if (referral.nonce != attach_.nonce) return;
-    asked_ = referral.to;
-    unanswered_attaches_ = 0;
-    attach_due_ = now;
-  };
-  const auto on_rejection = [&](const wire::Rejection& rejection) {
-    if (rejection.nonce == attach_.nonce) rejection_ = rejection.reason;
-  };
-  const auto on_granted = [&](const wire::Grant& grant) { on_grant(now, from, envelope.session, grant); };
-  return wire::dispatch<wire::Grant>(envelope.message, on_granted) ||
-         wire::dispatch<wire::Referral>(envelope.message, on_referral) ||
-         wire::dispatch<wire::Rejection>(envelope.message, on_rejection);
+void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon) {
+  if (!link.on_beacon(now, beacon)) return;
+  const wire::Bulletin& news = beacon.bulletin;
+  const bool is_counted = link.session() == stream_.session;
+  if (is_counted && news.epoch != Epoch{} && news.epoch != stream_.cache.epoch()) begin_epoch(news.epoch);
+  if (is_counted) on_counted_beacon(now, beacon);
+  if (news.epoch != stream_.cache.epoch()) return;
+  wire::Bulletin& bulletin = stream_.bulletin;
+  if (news.epoch == Epoch{}) {
+    if (is_counted) bulletin = news;
+    return;
+  }
+  if (news.term < stream_.term() || std::pair(news.term, news.beat) <= std::pair(bulletin.term, bulletin.beat))
+    return;
+
+  if (news.term != bulletin.term) settling_until_ = now + kFleetSettles;
+  const wire::Bulletin before = std::exchange(bulletin, news);
+  bulletin.common = std::max(bulletin.common, before.common);
+  if (now < settling_until_ && news.fleet.relays < before.fleet.relays) bulletin.fleet = before.fleet;
+  if (!is_fresh(now, link)) return;
+  stream_.heard_at = now;
+  // It was sent after the stamp that it returns. If it seems older, the encoder's machine was suspended.
+  if (stream_.clock.at(now) - news.source_now > link.stamp(now) - beacon.echo + kClockStep) stream_.clock = {};
+  stream_.clock.observe(now, news.source_now);
 }
 
-void Uplink::on_grant(Instant now, const Address& from, SessionId session, const wire::Grant& grant) {
-  if (grant.nonce != attach_.nonce || session == SessionId{}) return;
-  if (is_attached() && grant.epoch != stream_.cache.epoch()) detach(now);
-  const SessionId left = stream_.session;
-  if (is_attached()) {
-    send_up(parent_address_, left, wire::write(wire::Dismissal{}).view());
-    allowance_.spend(now, 2);  // for that, and for the report that comes early
-  }
-  if (grant.epoch != stream_.cache.epoch()) {
-    if (stream_.cache.newest() != FrameId{}) stream_.earlier_epoch = stream_.cache.epoch();
-    stream_.cache = FrameCache(grant.epoch);
-    stream_.clock = {};
-    // Only what is known of the fleet outlasts an epoch. The rest would mislead this relay's children.
-    stream_.bulletin = {.max_kbps = stream_.bulletin.max_kbps, .fleet = stream_.bulletin.fleet};
-    assembler_ = {};
-  }
-  stream_.session = session;
-  parent_address_ = from;
-  attach_due_ = kNever;
-  parent_ = grant.parent;
-  parent_stamp_ = grant.stamp;
-  attached_at_ = echoed_at_ = now;
-  reports_ = 0;
-  awaited_spine_ = {};
-  rejection_.reset();
-  arrivals_ = ArrivalLog(now);
-  recorder_.record({.kind = EventKind::kAttached, .relay = parent_, .session = session});
-  if (left == SessionId{}) {
-    listener_.on_attached(now);
-  } else {
-    listener_.on_moved(now);
-    recorder_.record({.kind = EventKind::kDetached, .session = left});
-  }
-}
-
-void Uplink::on_beacon(Instant now, const wire::Beacon& beacon) {
-  arrivals_.add(now, beacon.sequence);
-  receipt_timer_.request(now + kBeaconInterval);
-  if (beacon.stamp < parent_stamp_ || beacon.echo > stamp(now)) return;
-  parent_stamp_ = beacon.stamp;
-  echoed_at_ = std::max(echoed_at_, began_at_ + beacon.echo);
+void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
+  place_ = beacon.place;
+  stream_.lag_limit = std::clamp(place_.lag_limit, kLeastLagLimit, kRootLagLimit - kLagMarginPerHop);
   // Beacons may get through a link that frames do not.
   if (stream_.cache.newest_spine() >= awaited_spine_) {
     awaited_spine_ = beacon.bulletin.newest_spine;
     awaited_since_ = now;
   }
-  if (now - awaited_since_ < kRelayLagLimit) stream_.fresh_until = began_at_ + beacon.echo + kCutOffAfter;
-
-  const Load known = stream_.bulletin.fleet;
-  stream_.bulletin = beacon.bulletin;
-  if (now - attached_at_ < kFleetSettles && beacon.bulletin.fleet.relays < known.relays) {
-    stream_.bulletin.fleet = known;
+  if (place_.cut_off) {
+    stream_.fresh_until = kLongAgo;
+  } else {
+    counted_at_ = now;
+    if (now - awaited_since_ < stream_.lag_limit) stream_.fresh_until = counted_->echoed_at() + kCutOffAfter;
   }
-  if (stream_.is_cut_off(now)) return;
-  // It was sent after the stamp that it returns. If it seems older, the encoder's machine was suspended.
-  if (stream_.clock.at(now) - beacon.bulletin.source_now > stamp(now) - beacon.echo + kClockStep)
-    stream_.clock = {};
-  stream_.clock.observe(now, beacon.bulletin.source_now);
+  if (!is_fresh(now, *counted_)) return;
   for (const wire::Offer& offer : beacon.offers) directory_.add(now, offer);
 }
 
-void Uplink::on_piece(Instant now, const wire::Piece& piece) {
-  arrivals_.add(now, piece.sequence);
-  if (stream_.cache.has(piece.frame)) {
-    receipt_timer_.request(now + FeedbackTimer::kLongestWait);
-    return;
+void Uplink::begin_epoch(Epoch epoch) {
+  if (stream_.cache.newest() != FrameId{}) stream_.earlier_epoch = stream_.cache.epoch();
+  stream_.cache = FrameCache(epoch);
+  stream_.clock = {};
+  // Only what is known of the fleet outlasts an epoch. The rest would mislead this relay's children.
+  stream_.bulletin = {.max_kbps = stream_.bulletin.max_kbps, .fleet = stream_.bulletin.fleet};
+  assembler_ = {};
+  awaited_spine_ = {};
+  newest_sound_ = {};
+  listener_.on_new_epoch();
+}
+
+// The fence: frames of an old term are taken only from a parent that knows of the new one.
+void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
+  const Term known_to_parent = link.beacon() ? link.beacon()->bulletin.term : Term{};
+  if (std::max(term_of(piece.frame.id), known_to_parent) < stream_.term()) return;
+  const SharedFrame frame = link.on_piece(now, piece, assembler_, stream_.cache);
+  if (!frame) return;
+  const FrameHeader& header = frame->header();
+  if (is_key(header.kind)) {
+    recorder_.record(
+        {.kind = EventKind::kKeyAccepted, .epoch = header.epoch, .frame = header.id, .frame_kind = header.kind});
+  } else {
+    stream_.received_bytes += frame->bytes();
   }
-  receipt_timer_.on_piece(now);
-  const std::optional<Frame> frame = assembler_.add(piece);
-  if (!frame || frame->header().epoch != stream_.cache.epoch()) return;
-  receipt_timer_.request(now);
-  const SharedFrame cut = std::make_shared<CutFrame>(*frame);
-  stream_.cache.add(cut);
-  if (!is_key(piece.frame.kind)) stream_.received_bytes += cut->bytes();
-  listener_.on_frame(now, cut);
+  if (header.id == stream_.cache.newest()) stream_.heard_at = now;
+  listener_.on_frame(now, frame);
 }
 
 Instant Uplink::lease_end() const {
-  return std::min(std::max(attached_at_, stream_.heard_at) + kSessionSilence, echoed_at_ + kChildLease);
+  return std::min(counted_->lease_end(), counted_at_ + kChildLease);
 }
 
 void Uplink::check_lease(Instant now) {
-  if (is_attached() && now >= lease_end()) detach(now);
+  if (counted_ && now >= lease_end()) detach(now);
 }
 
-void Uplink::seek_parent(Instant now) {
-  if (attach_due_ != kNever) return;
-  attach_.nonce = random_.next();
-  asked_ = root_;
-  attach_due_ = now;
+void Uplink::poll(Instant now) {
+  if (now < deadline_) return;
+  check_lease(now);
+  for (Slot* slot : slots()) {
+    if (slot != &counted_ && *slot && now >= (*slot)->lease_end()) close(now, *slot);
+  }
+  follow_the_leader(now);
+  find_successor(now);
+  keep_spare(now);
+  keep_standby(now);
+
+  const wire::Progress told = progress(now);
+  const Instant starves_at = stream_.heard_at + kStarvedAfter;
+  for (Slot* slot : slots()) {
+    if (*slot) (*slot)->poll(now, requests_, told);
+  }
+  for (Slot& slot : encoders_) {
+    if (slot && starves_at > now) slot->request_receipt(starves_at);
+  }
+  deadline_ = counted_ ? lease_end() : kNever;
+  for (const Slot* slot : slots()) {
+    if (*slot) deadline_ = std::min({deadline_, (*slot)->deadline(), (*slot)->lease_end()});
+  }
+}
+
+void Uplink::follow_the_leader(Instant now) {
+  for (Slot& slot : encoders_) {
+    if (!slot || !slot->beacon() || slot->beacon()->bulletin.epoch == Epoch{} || !is_fresh(now, *slot)) continue;
+    if (counted_ && (!counted_->beacon() || rank(counted_->beacon()->bulletin) >= rank(slot->beacon()->bulletin)))
+      continue;
+    count_through(now, slot);
+    const wire::Beacon beacon = *counted_->beacon();
+    on_beacon(now, *counted_, beacon);
+  }
+}
+
+// When the whole fleet is starved, the fault is the encoder's and no other parent is any better.
+void Uplink::find_successor(Instant now) {
+  const bool is_parent_failing = counted_ && parent_ != kRoot && now - attached_at_ > kCutOffAfter &&
+                                 stream_.is_cut_off(now) && !(stream_.is_starved(now) && is_fresh(now, *counted_));
+  if (counted_ && !must_move_ && !is_parent_failing) {
+    successor_.reset();
+  } else if (!successor_) {
+    dial(now, successor_, config_.encoders, wire::ChildRole::kCounted);
+  }
+}
+
+// A spare is no deeper than the counted parent, or else is a sibling at the top. So each relay has two paths
+// from the encoder that share no relay.
+void Uplink::keep_spare(Instant now) {
+  if (!counted_ || stream_.is_cut_off(now)) return;
+  if (spare_ && spare_->beacon()) {
+    const wire::Place& its = spare_->beacon()->place;
+    const bool is_failing = its.cut_off && !stream_.is_starved(now) && now - attached_at_ > kCutOffAfter;
+    if (is_failing || spare_->parent() == parent_ || its.depth > std::max<std::uint8_t>(place_.depth, 1))
+      close(now, spare_);
+  }
+  if (!spare_ && place_.spare.port != 0)
+    dial(now, spare_, {std::exchange(place_.spare, {})}, wire::ChildRole::kSpare);
+}
+
+void Uplink::keep_standby(Instant now) {
+  const bool is_at_top = parent_ == kRoot && attached_at_ != kLongAgo;
+  stream_.cache.keep_replay(is_at_top);
+  for (std::size_t index = 0; index < config_.encoders.size(); ++index) {
+    const Address& encoder = config_.encoders[index];
+    if (!is_at_top || config_.encoders.size() == 1 || (counted_ && counted_->address() == encoder)) {
+      close(now, encoders_[index]);
+    } else if (!encoders_[index]) {
+      dial(now, encoders_[index], {encoder}, wire::ChildRole::kSpare);
+    }
+  }
+}
+
+void Uplink::on_encoders_moved() {
+  successor_.reset();
+  for (Slot& slot : encoders_) {
+    if (slot && !slot->is_granted()) slot.reset();
+  }
+  deadline_ = kLongAgo;
+}
+
+void Uplink::count_through(Instant now, Slot& slot) {
+  if (counted_ && now - counted_->echoed_at() >= kSessionSilence) detach(now);
+  const bool is_move = counted_.has_value();
+  if (is_move) {
+    recorder_.record({.kind = EventKind::kDetached, .session = stream_.session});
+    close(now, counted_);
+    upward_.charge(now, slot->address());  // for the report that comes early
+  } else {
+    counted_at_ = now;
+  }
+  counted_ = std::exchange(slot, std::nullopt);
+  stream_.session = counted_->session();
+  parent_ = counted_->parent();
+  attached_at_ = now;
+  settling_until_ = now + kFleetSettles;
+  must_move_ = false;
+  reports_ = 0;
+  awaited_spine_ = {};
+  recorder_.record({.kind = EventKind::kAttached, .relay = parent_, .session = stream_.session});
+  record_feed(*counted_, true);
+  if (is_move) {
+    listener_.on_moved(now);
+  } else {
+    listener_.on_attached(now);
+  }
 }
 
 void Uplink::detach(Instant now) {
   recorder_.record({.kind = EventKind::kDetached, .session = stream_.session});
+  close(now, counted_);
   stream_.session = {};
   stream_.fresh_until = kLongAgo;
-  seek_parent(now);
+  deadline_ = now;
   listener_.on_detached();
 }
 
-void Uplink::poll(Instant now) {
-  if (now < deadline()) return;
-  check_lease(now);
-  if (now >= attach_due_ && allowance_.try_spend(now, 1)) {
-    if (unanswered_attaches_++ >= kAttachesPerReferral) asked_ = root_;
-    attach_due_ = now + kAttachInterval;
-    send_up(asked_, {}, wire::write(attach_).view());
-  }
-  if (is_attached() && now >= receipt_timer_.due() && allowance_.try_spend(now, 1)) {
-    receipt_timer_.on_sent();
-    const wire::Receipt receipt{.stamp = stamp(now),
-                                .echo = parent_stamp_,
-                                .requests = requests_,
-                                .arrivals = arrivals_.describe(now)};
-    send_up(parent_address_, stream_.session, wire::write(receipt).view());
-  }
+void Uplink::dial(Instant now, Slot& slot, std::vector<Address> servers, wire::ChildRole role) {
+  const wire::Attach attach{
+      .nonce = random_.next(), .stream = config_.stream, .relay = config_.id, .site = config_.site, .role = role};
+  slot.emplace(now, std::move(servers), attach, upward_);
 }
 
-Instant Uplink::deadline() const {
-  const Instant allowed_at = allowance_.ready_at(1);
-  if (!is_attached()) return std::max(attach_due_, allowed_at);
-  return std::min(std::max(std::min(attach_due_, receipt_timer_.due()), allowed_at), lease_end());
+void Uplink::close(Instant now, Slot& slot) {
+  if (!slot) return;
+  if (slot->is_granted() && (&slot == &counted_ || &slot == &spare_)) record_feed(*slot, false);
+  slot->close(now);
+  slot.reset();
+}
+
+void Uplink::record_feed(const ParentLink& link, bool feeds) {
+  recorder_.record({.kind = EventKind::kFedBy, .relay = link.parent(), .count = feeds ? 1U : 0U});
+}
+
+wire::Place Uplink::place(Instant now) const {
+  return {.depth = static_cast<std::uint8_t>(std::min(place_.depth + 1, UINT8_MAX)),
+          .cut_off = stream_.is_cut_off(now),
+          .lag_limit = stream_.lag_limit,
+          .spare = place_.sibling};
+}
+
+wire::Progress Uplink::progress(Instant now) const {
+  const FrameCache& cache = stream_.cache;
+  return {.epoch = cache.epoch(),
+          .term = stream_.term(),
+          .newest_key = cache.newest_key_id(),
+          .newest_spine = cache.newest_spine(),
+          .chain_from = cache.chain_from(),
+          .source_now = stream_.clock.at(now),
+          .starved = stream_.is_starved(now),
+          .has_input = stream_.bulletin.has_input,
+          .relays = subtree_,
+          .fleet_relays = stream_.bulletin.fleet.relays,
+          .recent_audience = stream_.bulletin.recent_audience};
 }
 
 void Uplink::set_requests(Instant now, const wire::Requests& requests) {
-  if (requests.key && !requests_.key) receipt_timer_.request(now);
+  if (counted_ && requests.key && !requests_.key) {
+    counted_->request_receipt(now);
+    deadline_ = now;
+  }
   requests_ = requests;
 }
 
 wire::Writer Uplink::seal_report(Instant now, wire::Report& report, std::uint32_t view,
                                  std::size_t citations) {
   report.number = ++reports_;
-  report.stamp = stamp(now);
-  report.echo = parent_stamp_;
+  report.stamp = counted_->stamp(now);
+  report.echo = counted_->parent_stamp();
   const wire::Writer message = wire::write(report);
   recorder_.record({.kind = EventKind::kReportSent,
                     .session = stream_.session,
                     .report = report.number,
                     .view = view,
                     .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size()),
-                    .count = static_cast<std::uint32_t>(citations)});
+                    .count = static_cast<std::uint32_t>(citations),
+                    .peer = peer_label(counted_->address())});
   return message;
 }
 
 void Uplink::send_vacancy(wire::Offer offer) {
-  send_up(parent_address_, stream_.session, wire::write(wire::Vacancy{std::move(offer)}).view());
-}
-
-void Uplink::send_up(const Address& to, SessionId session, ByteView message) {
-  recorder_.record({.kind = EventKind::kSentUpward,
-                    .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.size())});
-  send_in_session(port_, to, session, message);
+  upward_.send_uncharged(counted_->address(), stream_.session, wire::Vacancy{std::move(offer)});
 }
 
 }  // namespace holdfast

@@ -1,99 +1,115 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/random.h"
-#include "base/token_bucket.h"
 #include "fleet/directory.h"
-#include "fleet/envelope.h"
+#include "fleet/parent_link.h"
 #include "relay/relay.h"
 #include "relay/stream.h"
-#include "repair/arrival_log.h"
-#include "repair/assembler.h"
-#include "repair/feedback_timer.h"
 
 namespace holdfast {
 
-// A relay's side of its session: finds a parent, fills the Stream from it, and sends everything that goes up.
-// It never sends more than 60 messages in a second.
+// A relay's parents. All of them fill the Stream at once, so that losing one loses no frame. Only one counts
+// the relay, and when that fails another is found before the members have to be dropped.
 class Uplink {
  public:
   class Listener {
    public:
     virtual ~Listener() = default;
     virtual void on_attached(Instant now) = 0;
-    // The session has changed and nothing failed, so its members are still members.
+    // The counted session has changed in time, so its members are still members.
     virtual void on_moved(Instant now) = 0;
     virtual void on_detached() = 0;
+    virtual void on_new_epoch() = 0;
     virtual void on_frame(Instant now, const SharedFrame& frame) = 0;
     virtual void on_sound(Instant now, ByteView message) = 0;
   };
 
-  Uplink(Instant now, const RelayConfig& config, Stream& stream, Directory& directory, Listener& listener,
+  Uplink(const RelayConfig& config, Stream& stream, Directory& directory, Listener& listener, Upward& upward,
          ServerPort& port, Recorder& recorder);
 
   // Returns false if the message is not from a parent.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
-  // Ends a session whose lease has run out. Comes before any other use of the Stream at a new instant.
+  void on_encoders_moved();
+  // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new instant.
   void check_lease(Instant now);
   void poll(Instant now);
-  [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] Instant deadline() const { return deadline_; }
 
   void set_requests(Instant now, const wire::Requests& requests);
+  void set_subtree(std::uint32_t relays) { subtree_ = relays; }
   // Numbers the report and records it; `cite` then records what it counts, and the report is sent.
   template <typename Cite>
   void send_report(Instant now, wire::Report report, std::uint32_t view, std::size_t citations, Cite cite) {
     const wire::Writer message = seal_report(now, report, view, citations);
     cite();
-    send_in_session(port_, parent_address_, stream_.session, message.view());
+    send_in_session(port_, counted_->address(), stream_.session, message.view());
   }
   void send_vacancy(wire::Offer offer);
 
-  [[nodiscard]] bool is_attached() const { return stream_.session != SessionId{}; }
-  [[nodiscard]] double loss() const { return arrivals_.loss(); }
+  [[nodiscard]] bool is_attached() const { return counted_.has_value(); }
+  [[nodiscard]] bool has_spare() const { return spare_ && spare_->beacon(); }
   [[nodiscard]] RelayId parent() const { return parent_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
+  [[nodiscard]] double loss() const { return counted_ ? counted_->loss() : 0; }
+  // This relay's place, as its children need to know it.
+  [[nodiscard]] wire::Place place(Instant now) const;
 
  private:
-  void on_grant(Instant now, const Address& from, SessionId session, const wire::Grant& grant);
-  void on_beacon(Instant now, const wire::Beacon& beacon);
-  void on_piece(Instant now, const wire::Piece& piece);
-  bool on_answer_to_attach(Instant now, const Address& from, const Envelope& envelope);
-  void seek_parent(Instant now);
-  void detach(Instant now);
-  wire::Writer seal_report(Instant now, wire::Report& report, std::uint32_t view, std::size_t citations);
-  void send_up(const Address& to, SessionId session, ByteView message);
-  [[nodiscard]] Instant lease_end() const;
-  [[nodiscard]] Duration stamp(Instant now) const { return now - began_at_; }
+  using Slot = std::optional<ParentLink>;
 
+  [[nodiscard]] std::array<Slot*, 5> slots();
+  void on_session_message(Instant now, Slot& slot, ByteView message);
+  void on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon);
+  void on_counted_beacon(Instant now, const wire::Beacon& beacon);
+  void on_piece(Instant now, ParentLink& link, const wire::Piece& piece);
+  void begin_epoch(Epoch epoch);
+
+  void follow_the_leader(Instant now);
+  void find_successor(Instant now);
+  void keep_spare(Instant now);
+  void keep_standby(Instant now);
+  void count_through(Instant now, Slot& slot);
+  void detach(Instant now);
+  void dial(Instant now, Slot& slot, std::vector<Address> servers, wire::ChildRole role);
+  void close(Instant now, Slot& slot);
+  void record_feed(const ParentLink& link, bool feeds);
+
+  [[nodiscard]] Instant lease_end() const;
+  [[nodiscard]] wire::Progress progress(Instant now) const;
+  wire::Writer seal_report(Instant now, wire::Report& report, std::uint32_t view, std::size_t citations);
+
+  const RelayConfig& config_;
   Stream& stream_;
   Directory& directory_;
   Listener& listener_;
+  Upward& upward_;
   ServerPort& port_;
   Recorder& recorder_;
   Random random_;
-  Instant began_at_;
-  Address root_;
 
-  wire::Attach attach_;
-  Address asked_;
-  int unanswered_attaches_ = 0;
-  Instant attach_due_;  // never, while it has a parent that it may keep
-  std::optional<RefusalReason> rejection_;
+  Slot counted_;
+  Slot successor_;  // asks to be counted
+  Slot spare_;
+  std::array<Slot, 2> encoders_;  // of a relay at the top of the tree: to each encoder that does not count it
 
   RelayId parent_ = kRoot;
-  Address parent_address_;
+  wire::Place place_;
+  bool must_move_ = false;
   Instant attached_at_ = kLongAgo;
-  Instant echoed_at_ = kLongAgo;  // when the newest of our stamps that the parent has returned was sent
-  Duration parent_stamp_{};
+  Instant counted_at_ = kLongAgo;  // when a parent last said that it was being counted itself
+  Instant settling_until_ = kLongAgo;
   FrameId awaited_spine_{};
   Instant awaited_since_ = kLongAgo;
+  std::optional<RefusalReason> rejection_;
   std::uint32_t reports_ = 0;
+  std::uint32_t subtree_ = 1;
   wire::Requests requests_;
-  ArrivalLog arrivals_;
+  SourceTime newest_sound_{};
   Assembler assembler_;
-  FeedbackTimer receipt_timer_;
-  TokenBucket allowance_;  // for receipts and attaches
+  Instant deadline_ = kLongAgo;
 };
 
 }  // namespace holdfast

@@ -18,6 +18,7 @@ class CutFrame {
     return {wire::epoch_tag(header_.epoch), header_.id, header_.kind};
   }
   [[nodiscard]] std::uint32_t bytes() const { return bytes_; }
+  [[nodiscard]] ByteView sealed() const { return ByteView(padded_).first(bytes_); }
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] ByteView piece(std::size_t block, std::size_t index) const;
 

@@ -7,6 +7,12 @@
 // Between a relay and its parent. Each datagram is a SessionId (zero before there is one), then a message.
 namespace holdfast::wire {
 
+enum class ChildRole : std::uint8_t {
+  kCounted,   // a relay that reports its holdings here
+  kSpare,     // a relay that is only fed. Its first report makes it counted.
+  kFollower,  // an encoder that does not lead, and is fed the spine
+};
+
 // Its type, version and nonce are the same in every version.
 struct Attach {
   static constexpr std::uint8_t kType = 16;
@@ -15,6 +21,7 @@ struct Attach {
   std::string stream;
   RelayId relay{};
   std::string site;
+  ChildRole role{};
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.version);
@@ -22,6 +29,7 @@ struct Attach {
     io.text(self.stream, kMaxNameBytes);
     io.number(self.relay);
     io.text(self.site, kMaxNameBytes);
+    io.number(self.role, ChildRole::kFollower);
   }
 };
 
@@ -41,18 +49,21 @@ struct Grant {
   static constexpr std::uint8_t kType = 18;
   std::uint64_t nonce = 0;
   RelayId parent{};
-  Epoch epoch{};
   Duration stamp{};
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.nonce);
     io.number(self.parent);
-    io.fixed(self.epoch);
     io.duration(self.stamp);
   }
 };
 
-// Ask that relay instead.
+void address_fields(auto& io, auto& address) {
+  io.fixed(address.ip);
+  io.fixed(address.port);
+}
+
+// Ask that server instead.
 struct Referral {
   static constexpr std::uint8_t kType = 19;
   std::uint64_t nonce = 0;
@@ -60,8 +71,7 @@ struct Referral {
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.nonce);
-    io.fixed(self.to.ip);
-    io.fixed(self.to.port);
+    address_fields(io, self.to);
   }
 };
 
@@ -89,8 +99,12 @@ void load_fields(auto& io, auto& load) {
   io.number(load.overloaded);
 }
 
-// What the root tells the whole fleet.
+// What the leading encoder tells the whole fleet.
 struct Bulletin {
+  Epoch epoch{};  // zero from an encoder that does not lead
+  Term term{};
+  SourceTime beat{};  // when the leader said this. Relays pass it on unchanged.
+  bool has_input = false;  // its source is live, though it may have made no picture yet
   SourceState source{};
   SourceTime source_now{};
   FrameId common{};
@@ -99,9 +113,12 @@ struct Bulletin {
   std::uint32_t max_kbps = 0;
   Load fleet;
   std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
-  bool cut_off = false;               // the sender has not heard the root lately
 
   static void fields(auto& io, auto& self) {
+    io.fixed(self.epoch);
+    io.number(self.term);
+    io.duration(self.beat);
+    io.flags(self.has_input);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
     io.number(self.common);
@@ -110,7 +127,23 @@ struct Bulletin {
     io.number(self.max_kbps);
     load_fields(io, self.fleet);
     io.number(self.recent_audience);
+  }
+};
+
+// A child's place in the tree, as its parent sees it. An address with port 0 is "none".
+struct Place {
+  std::uint8_t depth = 0;  // of the parent; an encoder's is 0
+  bool cut_off = false;    // the parent is not being counted itself
+  Duration lag_limit{};    // how far behind anyone whom the child counts may be
+  Address spare;           // who could be the child's spare parent
+  Address sibling;         // who could be that for the child's own children
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.depth);
     io.flags(self.cut_off);
+    io.duration(self.lag_limit);
+    address_fields(io, self.spare);
+    address_fields(io, self.sibling);
   }
 };
 
@@ -122,6 +155,7 @@ struct Beacon {
   Duration stamp{};
   Duration echo{};
   Bulletin bulletin;
+  Place place;
   std::vector<Offer> offers;
 
   static void fields(auto& io, auto& self) {
@@ -129,6 +163,7 @@ struct Beacon {
     io.duration(self.stamp);
     io.duration(self.echo);
     Bulletin::fields(io, self.bulletin);
+    Place::fields(io, self.place);
     offer_list(io, self.offers);
   }
 };
@@ -147,6 +182,7 @@ struct Report {
   std::uint32_t number = 0;
   Duration stamp{};
   Duration echo{};
+  Epoch epoch{};
   Holdings holdings;
   Load load;
   Duration longest_round_trip{};
@@ -156,6 +192,7 @@ struct Report {
     io.number(self.number);
     io.duration(self.stamp);
     io.duration(self.echo);
+    io.fixed(self.epoch);
     io.flags(self.holdings.abstains, self.takes_children);
     io.list(self.holdings.frames, Holdings::kMaxFrames, [&](auto& id) { io.number(id); });
     io.number(self.holdings.slowest);
@@ -168,7 +205,35 @@ struct Report {
 struct Requests {
   bool key = false;
   bool anchor = false;
-  FrameId newest_key{};  // the one it has, which is too old
+};
+
+// What a child has of the stream. Parents feed it from there, and encoders judge by it who should lead.
+struct Progress {
+  Epoch epoch{};
+  Term term{};
+  FrameId newest_key{};
+  FrameId newest_spine{};
+  FrameId chain_from{};  // it has the spine that leads from this frame to the newest
+  SourceTime source_now{};
+  bool starved = false;  // it hears nothing of a leader
+  bool has_input = false;  // as the leader last said
+  std::uint32_t relays = 0;  // in its subtree
+  // As the leader last told them.
+  std::uint32_t fleet_relays = 0;
+  std::uint32_t recent_audience = 0;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.epoch);
+    io.number(self.term);
+    io.number(self.newest_key);
+    io.number(self.newest_spine);
+    io.number(self.chain_from);
+    io.duration(self.source_now);
+    io.flags(self.starved, self.has_input);
+    io.number(self.relays);
+    io.number(self.fleet_relays);
+    io.number(self.recent_audience);
+  }
 };
 
 struct Receipt {
@@ -176,16 +241,35 @@ struct Receipt {
   Duration stamp{};
   Duration echo{};
   Requests requests;
+  Progress progress;
   Arrivals arrivals;
 
   static void fields(auto& io, auto& self) {
     io.duration(self.stamp);
     io.duration(self.echo);
     io.flags(self.requests.key, self.requests.anchor);
-    io.number(self.requests.newest_key);
+    Progress::fields(io, self.progress);
     Arrivals::fields(io, self.arrivals);
   }
 };
+
+// One of two encoders asks to publish a key, and a voter consents by returning the same fields.
+// Neither belongs to a session.
+template <std::uint8_t Type>
+struct KeyBallot {
+  static constexpr std::uint8_t kType = Type;
+  std::uint64_t run = 0;  // drawn at random when the encoder starts
+  Duration stamp{};
+  RelayId voter = kRoot;  // in a consent; kRoot is the other encoder
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.run);
+    io.duration(self.stamp);
+    io.number(self.voter);
+  }
+};
+using KeyClaim = KeyBallot<25>;
+using KeyConsent = KeyBallot<26>;
 
 // One relay of the sender's subtree, itself included, that others may send viewers to.
 struct Vacancy {

@@ -1,0 +1,242 @@
+#include "encoder/producer.h"
+
+#include <cmath>
+#include <utility>
+
+#include "fleet/timing.h"
+
+namespace holdfast {
+namespace {
+
+// Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
+constexpr Duration kLongestSkip = 400ms;
+constexpr Duration kStaleKey = 3s;
+// The share of the stream's bytes that requested anchors may add.
+constexpr double kAnchorShare = 0.03;
+
+}  // namespace
+
+Producer::Producer(const Parts& parts, double max_mbps, const Inheritance& inheritance, Instant origin,
+                   std::optional<Capture> capture)
+    : source_(parts.source),
+      cache_(parts.cache),
+      children_(parts.children),
+      fence_(parts.fence),
+      recorder_(parts.recorder),
+      counts_(parts.counts),
+      inheritance_(inheritance),
+      origin_(origin),
+      max_bytes_per_second_(max_mbps * 1e6 / 8),
+      planner_(tree_shape(source_.format().fps, {}, {})),
+      byte_budget_(max_bytes_per_second_, max_bytes_per_second_),
+      first_capture_(capture) {}
+
+void Producer::poll(Instant now) {
+  while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
+    const std::optional<FrameHeader>& header = encoded->is_join_key ? keying_ : encoding_;
+    invariant(header && header->id == encoded->id, "the source finishes what it was asked for");
+    if (is_key(header->kind)) {
+      held_key_ = std::move(encoded);
+    } else {
+      publish(now, *encoded);
+    }
+  }
+  if (held_key_) release_key(now);
+  while (std::optional<AudioPacket> packet = source_.take_audio()) publish(std::move(*packet));
+  if (std::exchange(holdings_changed_, false)) declare_common(now);
+  if (!encoding_) take_captures(now);
+  if (now >= fence_.limiter().opens_at() && children_.requests(now, {}).key) start_join_key(now);
+}
+
+Instant Producer::deadline() const {
+  return held_key_ ? fence_.deadline() : kNever;
+}
+
+bool Producer::wind_down(Instant now) {
+  if (held_key_) (std::exchange(held_key_, {})->is_join_key ? keying_ : encoding_).reset();
+  while (const std::optional<Encoded> encoded = source_.take_encoded(now))
+    (encoded->is_join_key ? keying_ : encoding_).reset();
+  while (!encoding_ && source_.take_capture(now)) continue;
+  return !encoding_ && !keying_;
+}
+
+Duration Producer::spine_period() const {
+  return from_seconds(static_cast<double>(planner_.period()) / source_.format().fps);
+}
+
+bool Producer::is_making_key() const {
+  return keying_ || (encoding_ && is_key(encoding_->kind));
+}
+
+void Producer::take_captures(Instant now) {
+  std::optional<Capture> newest = std::exchange(first_capture_, {});
+  while (const std::optional<Capture> capture = source_.take_capture(now)) {
+    newest = capture;
+    if (has_begun_) note_capture(now, *capture);
+  }
+  if (!newest) return;
+  if (!has_begun_) begin_term(now, *newest);
+  if (needs_shared_key_) {
+    if (is_making_key() || now + kSharedKeyLead < fence_.limiter().opens_at()) return;
+    needs_shared_key_ = false;
+    start_frame(now, *newest, planner_.plan_shared_key(*newest));
+  } else if (byte_budget_.tokens(now) > 0 || source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
+    planner_.set_shape(tree_shape(source_.format().fps, children_.longest_round_trip(), children_.load(now)));
+    const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
+    start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
+  }
+}
+
+// Capture numbers run on in step with time, as if one encoder had made them all.
+void Producer::begin_term(Instant now, Capture& capture) {
+  has_begun_ = true;
+  const std::optional<FrameHeader>& picture = inheritance_.picture;
+  std::uint32_t number = std::max(capture_of(capture.id), capture_of(inheritance_.newest_known) + 1);
+  if (picture) {
+    const double elapsed = to_seconds(source_time(capture.at) - picture->captured) * source_.format().fps;
+    number = capture_of(picture->id) + static_cast<std::uint32_t>(std::max(1.0, std::round(elapsed)));
+  }
+  capture.id = frame_id(inheritance_.term, number);
+  capture.needs_key = false;
+  source_.renumber(capture.id);
+  note_capture(now, capture);
+  if (!picture) return;
+  const std::uint8_t slot = is_key(picture->kind) ? 0 : picture->refresh_slot;
+  if (!source_.resume(now, picture->id, slot)) return;
+  needs_shared_key_ = false;
+  serial_ = picture->serial;
+  slot_checksums_[slot] = inheritance_.picture_checksum;
+  planner_.resume(picture->id, slot);
+}
+
+void Producer::note_capture(Instant now, const Capture& capture) {
+  recorder_.record({.kind = EventKind::kCaptured,
+                    .epoch = cache_.epoch(),
+                    .frame = capture.id,
+                    .bytes = capture.chain_bytes,
+                    .count = static_cast<std::uint32_t>((now - capture.at).count())});
+  planner_.on_capture(capture);
+  needs_shared_key_ = needs_shared_key_ || capture.needs_key;
+  if (newest_made_ != FrameId{}) ++counts_.skipped_captures;
+}
+
+void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan) {
+  const EncodeRequest& request = plan.request;
+  if (newest_made_ != FrameId{}) --counts_.skipped_captures;
+  encoding_ = {.epoch = cache_.epoch(),
+               .id = capture.id,
+               .serial = ++serial_,
+               .captured = source_time(capture.at),
+               .codec = source_.format().codec,
+               .kind = request.kind,
+               .level = plan.level,
+               .reference = request.reference,
+               .read_slot = request.read_slot,
+               .refresh_slot = request.refresh_slot,
+               .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot]};
+  source_.encode(now, request);
+}
+
+// Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
+void Producer::start_join_key(Instant now) {
+  if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() || (encoding_ && encoding_->on_spine()) ||
+      source_.state() != SourceState::kLive) {
+    return;
+  }
+  const FrameHeader& spine = cache_.spine().back()->header();
+  keying_ = {.epoch = spine.epoch,
+             .id = spine.id,
+             .serial = spine.serial,
+             .captured = spine.captured,
+             .codec = spine.codec,
+             .kind = FrameKind::kJoinKey,
+             .reference_checksum = slot_checksums_[is_key(spine.kind) ? 0 : spine.refresh_slot]};
+  planner_.on_join_key(spine.id);
+  source_.encode_join_key(now, spine.id);
+}
+
+void Producer::release_key(Instant now) {
+  // After a long pause no relay would use it, and it must not hold up the one that they need.
+  if (held_key_->is_join_key && source_time(now) - keying_->captured > kStaleKey) {
+    held_key_.reset();
+    keying_.reset();
+  } else if (fence_.may_publish(now)) {
+    publish(now, *std::exchange(held_key_, {}));
+  }
+}
+
+void Producer::publish(Instant now, const Encoded& encoded) {
+  const FrameHeader header = *std::exchange(encoded.is_join_key ? keying_ : encoding_, {});
+  const Frame frame = Frame::seal(header, encoded.payload);
+  invariant(frame.sealed().size() <= kMaxFrameBytes, "a frame is within the wire's limit");
+  recorder_.record({.kind = EventKind::kMade,
+                    .epoch = header.epoch,
+                    .frame = header.id,
+                    .frame_kind = header.kind,
+                    .reference = header.reference,
+                    .read_slot = header.read_slot,
+                    .refresh_slot = header.refresh_slot,
+                    .checksum = frame.picture_checksum(),
+                    .bytes = static_cast<std::uint32_t>(encoded.payload.size()),
+                    .count = planner_.references_kept()});
+  if (is_key(header.kind)) {
+    fence_.limiter().on_published();
+    ++counts_.keys;
+  }
+  if (!encoded.is_join_key) account(now, frame);
+  const SharedFrame cut = std::make_shared<CutFrame>(frame);
+  cache_.add(cut);
+  children_.on_frame(cut);
+}
+
+void Producer::account(Instant now, const Frame& frame) {
+  const FrameHeader& header = frame.header();
+  newest_made_ = header.id;
+  if (header.kind == FrameKind::kSharedKey) slot_checksums_.fill(frame.picture_checksum());
+  if (header.refresh_slot != kNoSlot) slot_checksums_[header.refresh_slot] = frame.picture_checksum();
+  if (header.on_spine()) {
+    planner_.on_spine_made(frame.payload().size());
+    holdings_changed_ = true;
+  }
+
+  const auto bytes = static_cast<double>(frame.payload().size());
+  ++counts_.frames;
+  counts_.frame_bytes += frame.payload().size();
+  byte_budget_.spend(now, std::min(bytes, byte_budget_.tokens(now) + max_bytes_per_second_));
+  anchor_debt_ = std::max(0.0, anchor_debt_ - kAnchorShare * bytes);
+  if (header.kind == FrameKind::kAnchor) {
+    ++counts_.anchors;
+    anchor_debt_ += std::max(0.0, bytes - cache_.spine().back()->bytes());
+  }
+}
+
+void Producer::publish(AudioPacket packet) {
+  if (sound_.packets.size() == wire::Sound::kMaxPackets) sound_.packets.erase(sound_.packets.begin());
+  sound_.epoch = wire::epoch_tag(cache_.epoch());
+  sound_.packets.push_back({source_time(packet.at), std::move(packet.opus)});
+  children_.broadcast(wire::write(sound_).view());
+}
+
+// With no member to ask, the newest spine frame is common, or the first viewers could never become members.
+// But an encoder that hears no relay at all may have been replaced.
+void Producer::declare_common(Instant now) {
+  const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit);
+  if (tally.holdings.abstains && tally.skipped_some) return;
+  if (tally.cited.empty() && fence_.has_peer()) return;
+  const std::vector<FrameId>& held = tally.holdings.frames;
+  FrameId common{};
+  for (const FrameId id : planner_.candidates()) {
+    const bool is_held = tally.holdings.abstains || std::find(held.begin(), held.end(), id) != held.end();
+    if (is_held && id <= newest_made_ && term_of(id) == term()) common = id;
+  }
+  if (common == FrameId{}) return;
+  recorder_.record({.kind = EventKind::kCommonDeclared,
+                    .epoch = cache_.epoch(),
+                    .frame = common,
+                    .count = static_cast<std::uint32_t>(tally.cited.size())});
+  children_.record_citations(tally);
+  planner_.pin(common);
+  newest_common_ = common;
+}
+
+}  // namespace holdfast

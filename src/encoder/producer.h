@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/token_bucket.h"
+#include "encoder/key_fence.h"
+#include "encoder/reference_planner.h"
+#include "encoder/standby.h"
+
+namespace holdfast {
+
+// Makes the frames of one term, and declares which of them are common.
+class Producer {
+ public:
+  // Everyone waits for a shared key, so it is begun in time to be ready when it may go out.
+  static constexpr Duration kSharedKeyLead = 400ms;
+
+  struct Parts {
+    Source& source;
+    FrameCache& cache;
+    Children& children;
+    KeyFence& fence;
+    Recorder& recorder;
+    EncoderStatus& counts;
+  };
+
+  // `origin` is when the source's clock began. `capture` was taken last, and has not been encoded.
+  Producer(const Parts& parts, double max_mbps, const Inheritance& inheritance, Instant origin,
+           std::optional<Capture> capture);
+
+  void on_report() { holdings_changed_ = true; }
+  // Publishes what is ready, and begins what is due.
+  void poll(Instant now);
+  [[nodiscard]] Instant deadline() const;
+  // In place of poll(), once it is deposed. True when the source has finished all that it was asked for.
+  bool wind_down(Instant now);
+
+  [[nodiscard]] Term term() const { return inheritance_.term; }
+  [[nodiscard]] FrameId common() const { return newest_common_; }
+  [[nodiscard]] Duration spine_period() const;
+  [[nodiscard]] SourceTime source_time(Instant at) const { return std::max(at - origin_, SourceTime{}); }
+
+ private:
+  void take_captures(Instant now);
+  void begin_term(Instant now, Capture& capture);
+  void note_capture(Instant now, const Capture& capture);
+  void start_frame(Instant now, const Capture& capture, const Plan& plan);
+  void start_join_key(Instant now);
+  void release_key(Instant now);
+  void publish(Instant now, const Encoded& encoded);
+  void account(Instant now, const Frame& frame);
+  void publish(AudioPacket packet);
+  void declare_common(Instant now);
+  [[nodiscard]] bool is_making_key() const;
+
+  Source& source_;
+  FrameCache& cache_;
+  Children& children_;
+  KeyFence& fence_;
+  Recorder& recorder_;
+  EncoderStatus& counts_;
+  Inheritance inheritance_;
+  Instant origin_;
+  double max_bytes_per_second_;
+  ReferencePlanner planner_;
+  TokenBucket byte_budget_;
+  std::optional<Capture> first_capture_;
+  bool has_begun_ = false;
+  FrameId newest_made_{};
+  FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key
+  std::uint64_t serial_ = 0;
+  double anchor_debt_ = 0;
+  bool needs_shared_key_ = true;
+  bool holdings_changed_ = false;
+  std::optional<FrameHeader> encoding_;
+  std::optional<FrameHeader> keying_;
+  std::optional<Encoded> held_key_;  // until the fence lets it out
+  std::array<std::uint64_t, kSlotCount> slot_checksums_{};
+  wire::Sound sound_;
+};
+
+}  // namespace holdfast

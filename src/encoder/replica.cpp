@@ -1,0 +1,69 @@
+#include "encoder/replica.h"
+
+#include "base/invariant.h"
+
+namespace holdfast {
+
+void Replica::poll(Instant now) {
+  if (decoding_) {
+    const Following state = source_.following(now);
+    if (state == Following::kBusy) return;
+    if (state == Following::kIdle) {
+      recorder_.record(*decoding_);
+    } else {
+      undecodable_ = position_;
+      position_ = {};
+    }
+    decoding_.reset();
+  }
+  if (epoch_ != cache_.epoch()) {
+    epoch_ = cache_.epoch();
+    position_ = undecodable_ = {};
+  }
+  if (const SharedFrame frame = next_frame()) decode(now, *frame);
+}
+
+// The newest frame that can be decoded, as an anchor or a new term may bypass others.
+SharedFrame Replica::next_frame() {
+  const auto& spine = cache_.spine();
+  bool has_passed_reference = false;
+  for (auto frame = spine.rbegin(); position_ != FrameId{} && frame != spine.rend(); ++frame) {
+    const FrameHeader& header = (*frame)->header();
+    if (header.id <= position_) break;
+    if (is_key(header.kind)) return *frame;
+    const Slot& slot = slots_[header.read_slot];
+    if (slot.id == header.reference && slot.checksum == header.reference_checksum) return *frame;
+    has_passed_reference = has_passed_reference || header.reference <= position_;
+  }
+  // It followed a line that was abandoned, too far to leave it.
+  if (has_passed_reference) position_ = {};
+  return cache_.newest_key_id() > std::max(position_, undecodable_) ? cache_.newest_key() : nullptr;
+}
+
+void Replica::decode(Instant now, const CutFrame& cut) {
+  const std::optional<Frame> frame = Frame::verify({cut.sealed().begin(), cut.sealed().end()});
+  invariant(frame.has_value(), "a cached frame verifies");
+  const FrameHeader& header = frame->header();
+  const Slot picture{header.id, frame->picture_checksum()};
+  if (is_key(header.kind)) {
+    slots_.fill(picture);
+  } else if (header.refresh_slot < kSlotCount) {
+    slots_[header.refresh_slot] = picture;
+  }
+  position_ = header.id;
+  checksum_ = picture.checksum;
+  decoding_ = {.kind = EventKind::kVerified,
+               .epoch = header.epoch,
+               .frame = header.id,
+               .frame_kind = header.kind,
+               .reference = header.reference,
+               .checksum = picture.checksum};
+  source_.follow(now, {.kind = header.kind, .payload = frame->payload()});
+}
+
+std::optional<FrameHeader> Replica::picture() const {
+  const SharedFrame frame = decoding_ ? nullptr : cache_.find_spine(position());
+  return frame ? std::optional(frame->header()) : std::nullopt;
+}
+
+}  // namespace holdfast

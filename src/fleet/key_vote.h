@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace holdfast {
+
+inline constexpr Duration kKeySpacing = 2030ms;  // clocks drift
+// A key may go out only this soon after the claim that was consented to.
+inline constexpr Duration kConsentLife = 400ms;
+
+// One voter's part in keeping two encoders' keys apart. Having consented to one run's key, it consents to no
+// other run's until that key is 2 s old.
+class KeyVote {
+ public:
+  // It may have consented just before it restarted.
+  explicit KeyVote(Instant now) : bound_until_(now + kConsentLife + kKeySpacing) {}
+
+  bool consent(Instant now, std::uint64_t run) {
+    if (run == 0 || (run != run_ && now < bound_until_)) return false;
+    run_ = run;
+    bound_until_ = now + kConsentLife + kKeySpacing;
+    return true;
+  }
+
+ private:
+  std::uint64_t run_ = 0;
+  Instant bound_until_;
+};
+
+}  // namespace holdfast
