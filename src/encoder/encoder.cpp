@@ -113,8 +113,8 @@ class Encoder::Core {
     if (newest_capture_ && now - newest_capture_->at > kFreshCapture) newest_capture_.reset();
     // A source may offer a capture from just before.
     const Instant origin = now - inheritance.source_now.value_or(1s);
-    producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, recorder_, counts_}, config_.max_mbps,
-                      inheritance, origin, std::exchange(newest_capture_, {}));
+    producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, recorder_, counts_},
+                      config_.max_mbps, inheritance, origin, std::exchange(newest_capture_, {}));
     recent_audience_.update(now, {.members = inheritance.recent_audience});
     record_term(EventKind::kLed);
     children_.set_welcome({});
@@ -122,8 +122,10 @@ class Encoder::Core {
   }
 
   void record_term(EventKind kind) {
-    recorder_.record(
-        {.kind = kind, .epoch = cache_.epoch(), .frame = frame_id(producer_->term(), 0), .count = config_.index});
+    recorder_.record({.kind = kind,
+                      .epoch = cache_.epoch(),
+                      .frame = frame_id(producer_->term(), 0),
+                      .count = config_.index});
   }
 
   [[nodiscard]] wire::Bulletin bulletin(Instant now) {
@@ -136,7 +138,8 @@ class Encoder::Core {
     bulletin.term = producer_->term();
     bulletin.beat = bulletin.source_now = producer_->source_time(now);
     bulletin.has_input = source_.state() == SourceState::kLive;
-    bulletin.source = bulletin.has_input && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source_.state();
+    bulletin.source =
+        bulletin.has_input && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source_.state();
     bulletin.common = producer_->common();
     bulletin.newest_spine = cache_.newest_spine();
     bulletin.spine_period = producer_->spine_period();

@@ -44,7 +44,7 @@ void Producer::poll(Instant now) {
   if (held_key_) release_key(now);
   while (std::optional<AudioPacket> packet = source_.take_audio()) publish(std::move(*packet));
   if (std::exchange(holdings_changed_, false)) declare_common(now);
-  if (!encoding_) take_captures(now);
+  if (!encoding_ || (held_key_ && !held_key_->is_join_key)) take_captures(now);
   if (now >= fence_.limiter().opens_at() && children_.requests(now, {}).key) start_join_key(now);
 }
 
@@ -74,13 +74,14 @@ void Producer::take_captures(Instant now) {
     newest = capture;
     if (has_begun_) note_capture(now, *capture);
   }
-  if (!newest) return;
+  if (!newest || encoding_) return;
   if (!has_begun_) begin_term(now, *newest);
   if (needs_shared_key_) {
     if (is_making_key() || now + kSharedKeyLead < fence_.limiter().opens_at()) return;
     needs_shared_key_ = false;
     start_frame(now, *newest, planner_.plan_shared_key(*newest));
-  } else if (byte_budget_.tokens(now) > 0 || source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
+  } else if (byte_budget_.tokens(now) > 0 ||
+             source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
     planner_.set_shape(tree_shape(source_.format().fps, children_.longest_round_trip(), children_.load(now)));
     const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
     start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
@@ -139,8 +140,8 @@ void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan
 
 // Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
 void Producer::start_join_key(Instant now) {
-  if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() || (encoding_ && encoding_->on_spine()) ||
-      source_.state() != SourceState::kLive) {
+  if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() ||
+      (encoding_ && encoding_->on_spine()) || source_.state() != SourceState::kLive) {
     return;
   }
   const FrameHeader& spine = cache_.spine().back()->header();

@@ -89,7 +89,8 @@ void Standby::take_survey(Instant now, bool has_input) {
     highest_term_ = std::max(highest_term_, its.term);
     clock_.observe(child->progress_at(), its.source_now);
     if (its.newest_spine > replica_.position()) survey_.ahead += its.relays;
-    if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor)) survey_.donor = child.get();
+    if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor))
+      survey_.donor = child.get();
   }
 }
 
@@ -106,21 +107,25 @@ std::tuple<bool, FrameId, Duration> Standby::donor_rank(const Child& child) cons
 void Standby::fetch(Instant now) {
   const Child* donor = survey_.donor;
   if (donor == nullptr || donor->progress()->newest_spine <= replica_.position()) progressed_at_ = now;
-  const bool is_stalled = donor != nullptr && now - progressed_at_ > kStalledFetch + 2 * donor->path().round_trip();
+  const bool is_stalled =
+      donor != nullptr && now - progressed_at_ > kStalledFetch + 2 * donor->path().round_trip();
   const bool is_hopeless = donor != nullptr && !leads_on(*donor);
   if (feed_ && (now >= feed_->lease_end() || (is_stalled && !is_hopeless && !replica_.is_busy()))) {
     feed_->close(now);
     feed_.reset();
   }
   if (!feed_ && donor != nullptr) {
-    const wire::Attach attach{
-        .nonce = random_.next(), .stream = config_.stream, .relay = kRoot, .role = wire::ChildRole::kFollower};
+    const wire::Attach attach{.nonce = random_.next(),
+                              .stream = config_.stream,
+                              .relay = kRoot,
+                              .role = wire::ChildRole::kFollower};
     feed_.emplace(now, std::vector{donor->address()}, attach, upward_);
     progressed_at_ = now;
   }
   if (!feed_) return;
-  feed_->poll(now, {.key = is_stalled && is_hopeless},
-              {.epoch = cache_.epoch(), .newest_key = cache_.newest_key_id(), .newest_spine = replica_.position()});
+  feed_->poll(
+      now, {.key = is_stalled && is_hopeless},
+      {.epoch = cache_.epoch(), .newest_key = cache_.newest_key_id(), .newest_spine = replica_.position()});
 }
 
 // A few relays may be a frame ahead. Their viewers still hold the one before it.

@@ -21,12 +21,12 @@ struct Inheritance {
 };
 
 // An encoder that does not lead: a standby, or a lone one that has just started. It fetches the spine from a
-// relay, and judges by what the relays say whether to take over. It never judges by its own view of the leader,
-// since it may be the one that is cut off.
+// relay, and judges by what the relays say whether to take over. It never judges by its own view of the
+// leader, since it may be the one that is cut off.
 class Standby {
  public:
-  Standby(Instant now, const EncoderConfig& config, Random random, const Children& children, FrameCache& cache,
-          const Replica& replica, ServerPort& port);
+  Standby(Instant now, const EncoderConfig& config, Random random, const Children& children,
+          FrameCache& cache, const Replica& replica, ServerPort& port);
 
   // Returns false if the message is not from the relay that feeds it.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);

@@ -42,7 +42,8 @@ wire::Grant Child::grant(Instant now, RelayId parent) const {
 }
 
 bool Child::on_report(Instant now, const wire::Report& report) {
-  if (is_follower() || (report_ && report.number <= report_->number) || report.echo > stamp(now)) return false;
+  if (is_follower() || (report_ && report.number <= report_->number) || report.echo > stamp(now))
+    return false;
   on_stamps(now, report.stamp, report.echo);
   attach_.role = wire::ChildRole::kCounted;
   report_ = report;
@@ -83,7 +84,8 @@ bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) con
   const wire::Progress has = progress_->epoch == header.epoch ? *progress_ : wire::Progress{};
   if (&frame == cache.newest_key().get() && header.id > has.newest_key) return true;
   if (header.kind == FrameKind::kJoinKey) return false;
-  if (is_follower()) return header.on_spine() && has.newest_spine != FrameId{} && header.id >= has.newest_spine;
+  if (is_follower())
+    return header.on_spine() && has.newest_spine != FrameId{} && header.id >= has.newest_spine;
   const Duration age = cache.newest_captured() - header.captured;
   if (!header.on_spine()) return age <= kInnerBackfill;
   return age <= kSpineBackfill && (header.id > has.newest_spine || header.id <= has.chain_from);
@@ -92,7 +94,8 @@ bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) con
 void Child::on_frame(const SharedFrame& frame, const FrameCache& cache) {
   if (!is_fed_) return;
   sender_.cancel_if([&](const Transfer& transfer) { return !is_worth_sending(transfer.frame(), cache); });
-  if (is_worth_sending(*frame, cache) && sender_.find(frame->tag()) == nullptr) sender_.start(Clearance(frame));
+  if (is_worth_sending(*frame, cache) && sender_.find(frame->tag()) == nullptr)
+    sender_.start(Clearance(frame));
 }
 
 void Child::backfill(const FrameCache& cache) {

@@ -29,7 +29,8 @@ class Child final : private PieceSink {
   void ask_to_move() { is_leaving_ = true; }
 
   [[nodiscard]] bool is_beacon_due(Instant now) const { return now >= next_beacon_at_; }
-  void send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place, Directory& directory);
+  void send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place,
+                   Directory& directory);
   void send_pieces(Instant now);
   [[nodiscard]] Instant deadline() const;
   void send(ByteView head, ByteView body) override;
@@ -75,7 +76,8 @@ class Child final : private PieceSink {
   Instant heard_at_;
   Instant echoed_at_;  // when the newest of our stamps that it has returned was sent
   std::optional<wire::Report> report_;
-  std::optional<wire::Progress> progress_;  // shows that the grant was asked for, and not by a replayed request
+  std::optional<wire::Progress>
+      progress_;  // shows that the grant was asked for, and not by a replayed request
   Instant progress_at_ = kLongAgo;
   bool is_fed_ = false;
   wire::Requests requests_;

@@ -55,7 +55,8 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   return is_new_report;
 }
 
-// The session may be one that this server had just before it restarted, and then its members need not be lost.
+// The session may be one that this server had just before it restarted, and then its members need not be
+// lost.
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
   const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
   wire::dispatch<wire::Report, wire::Receipt>(envelope.message, [&](const auto& /*message*/) {
@@ -139,8 +140,8 @@ void Children::set_feeding(Instant now, bool feeding) {
 }
 
 void Children::send_beacon(Instant now, Child& child, const wire::Bulletin& bulletin, wire::Place place) {
-  place.lag_limit =
-      std::max<Duration>(place.lag_limit - kLagMarginPerHop - child.path().least_round_trip(), kLeastLagLimit);
+  place.lag_limit = std::max<Duration>(place.lag_limit - kLagMarginPerHop - child.path().least_round_trip(),
+                                       kLeastLagLimit);
   if (child.is_counted()) {
     if (self_ == kRoot) place.spare = pick_sibling(now, children_, child, false, random_);
     if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);

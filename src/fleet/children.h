@@ -18,8 +18,8 @@ struct Tally {
 // The parent's part, for the root and for any relay: grants sessions, feeds them and merges their reports.
 class Children {
  public:
-  Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache, Directory& directory,
-           ServerPort& port, Recorder& recorder);
+  Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
+           Directory& directory, ServerPort& port, Recorder& recorder);
 
   // Returns true if it was a new report.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);

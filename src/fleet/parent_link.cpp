@@ -60,7 +60,8 @@ bool ParentLink::on_beacon(Instant now, const wire::Beacon& beacon) {
   return true;
 }
 
-SharedFrame ParentLink::on_piece(Instant now, const wire::Piece& piece, Assembler& assembler, FrameCache& cache) {
+SharedFrame ParentLink::on_piece(Instant now, const wire::Piece& piece, Assembler& assembler,
+                                 FrameCache& cache) {
   heard_at_ = now;
   // It will be sent again, by when a beacon may have named its epoch.
   if (piece.frame.epoch != wire::epoch_tag(cache.epoch())) return nullptr;

@@ -30,7 +30,9 @@ class ParentLink {
   void close(Instant now);
 
   [[nodiscard]] bool is_granted() const { return session_ != SessionId{}; }
-  [[nodiscard]] bool owns(const Envelope& envelope) const { return is_granted() && envelope.session == session_; }
+  [[nodiscard]] bool owns(const Envelope& envelope) const {
+    return is_granted() && envelope.session == session_;
+  }
   [[nodiscard]] SessionId session() const { return session_; }
   [[nodiscard]] RelayId parent() const { return parent_; }
   // The address that it was asked at, which its packets need not come from.

@@ -61,7 +61,8 @@ Child* smallest_subtree(Instant now, const ChildList& children, const wire::Atta
 bool outgrows_flat(Instant now, const ChildList& children, std::size_t more) {
   std::size_t relays = more;
   for (const auto& child : children) {
-    if (child->is_counted() && (!child->report() || child->is_responsive(now))) relays += child->subtree_size();
+    if (child->is_counted() && (!child->report() || child->is_responsive(now)))
+      relays += child->subtree_size();
   }
   return relays > kMaxChildren;
 }
@@ -89,8 +90,9 @@ Child* misplaced_child(Instant now, const ChildList& children, std::span<const R
                                  [](const auto& each) { return each->report() && !each->is_leaving(); });
   if (static_cast<std::size_t>(fed) <= kSmallHub || !outgrows_flat(now, children, 0)) return nullptr;
   for (auto child = children.rbegin(); child != children.rend(); ++child) {
-    if (!(*child)->report() || is_hub(child->get()) || (*child)->is_leaving() || !(*child)->is_responsive(now) ||
-        (*child)->report()->load.members > 0 || std::ranges::count(voters, (*child)->attach().relay) > 0)
+    if (!(*child)->report() || is_hub(child->get()) || (*child)->is_leaving() ||
+        !(*child)->is_responsive(now) || (*child)->report()->load.members > 0 ||
+        std::ranges::count(voters, (*child)->attach().relay) > 0)
       continue;
     const SiteHubs others = site_hubs(now, children, (*child)->attach());
     if (others.hubs.size() == others.wanted) return child->get();

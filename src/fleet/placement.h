@@ -27,6 +27,7 @@ Child* misplaced_child(Instant now, const ChildList& children, std::span<const R
 
 // A sibling of `child` that could feed it or its children, drawn from those that are not much farther away.
 // With `same_site`, one of another site only if there is no other.
-Address pick_sibling(Instant now, const ChildList& children, const Child& child, bool same_site, Random& random);
+Address pick_sibling(Instant now, const ChildList& children, const Child& child, bool same_site,
+                     Random& random);
 
 }  // namespace holdfast

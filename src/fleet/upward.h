@@ -28,7 +28,8 @@ class Upward {
 
   [[nodiscard]] Instant ready_at(const Address& to, double balance = kUsual) const {
     const auto found = each_.find(to);
-    return std::max(all_.ready_at(balance), found == each_.end() ? kLongAgo : found->second.ready_at(balance));
+    return std::max(all_.ready_at(balance),
+                    found == each_.end() ? kLongAgo : found->second.ready_at(balance));
   }
 
   // For a message that goes out whether or not there is room.

@@ -36,10 +36,10 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
     }
     // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at
     // once.
-    const bool may_join =
-        !seat->is_member() && seat->feed().is_keyed() && !stream_.is_cut_off(now) &&
-        !lagged_at_.contains(seat->viewer()) &&
-        stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <= stream_.lag_limit - kPromotionMargin;
+    const bool may_join = !seat->is_member() && seat->feed().is_keyed() && !stream_.is_cut_off(now) &&
+                          !lagged_at_.contains(seat->viewer()) &&
+                          stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <=
+                              stream_.lag_limit - kPromotionMargin;
     if (may_join && holds_all_in_use(*seat, live, source_now)) change(*seat, true);
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
@@ -77,7 +77,8 @@ bool Membership::keeps_up(const Seat& seat, const Spine& live, SourceTime now) c
   const bool is_live = stream_.bulletin.source == SourceState::kLive && !live.empty();
   if (is_live && now - live.front()->captured > kOldestCommonForMembers) return false;
   return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) {
-    return now - frame->captured > stream_.lag_limit && !is_reported(frame->id) && !gate.holds(epoch, frame->id);
+    return now - frame->captured > stream_.lag_limit && !is_reported(frame->id) &&
+           !gate.holds(epoch, frame->id);
   });
 }
 

@@ -28,8 +28,8 @@ class Relay::Core final : private Uplink::Listener {
         membership_(stream_, recorder),
         audience_(config_, hall_, admission_, membership_),
         upward_(host, recorder),
-        children_(now, config_.id, config_.stream, Random(config_.seed).fork(2), stream_.cache, directory_, host,
-                  recorder),
+        children_(now, config_.id, config_.stream, Random(config_.seed).fork(2), stream_.cache, directory_,
+                  host, recorder),
         uplink_(config_, stream_, directory_, *this, upward_, host, recorder),
         vote_(now) {
     update_welcome();
@@ -142,9 +142,10 @@ class Relay::Core final : private Uplink::Listener {
   void on_new_epoch() override { membership_.end_epoch(audience_.seats()); }
 
   void update_welcome() {
-    children_.set_welcome({.counted = !hall_.draining && uplink_.is_attached(),
-                           .spares = !hall_.draining && admission_.has_room_for_child(audience_.seats().size()),
-                           .followers = !hall_.draining});
+    children_.set_welcome(
+        {.counted = !hall_.draining && uplink_.is_attached(),
+         .spares = !hall_.draining && admission_.has_room_for_child(audience_.seats().size()),
+         .followers = !hall_.draining});
   }
 
   void on_frame(Instant /*now*/, const SharedFrame& frame) override {
@@ -179,7 +180,7 @@ class Relay::Core final : private Uplink::Listener {
     const Tally tally = children_.tally(now, stream_.clock.at(now),
                                         membership_.review(now, audience_.seats()), stream_.lag_limit);
     wire::Report report{.epoch = stream_.cache.epoch(),
-.holdings = tally.holdings,
+                        .holdings = tally.holdings,
                         .load = children_.load(now),
                         .longest_round_trip = longest_round_trip(),
                         .takes_children = admission_.has_room_for_child(audience_.seats().size())};

@@ -31,7 +31,7 @@ struct CpuBudget {
 
 struct RelayStatus {
   bool attached = false;  // has a session, and has heard its parent lately
-  bool starved = false;  // nothing of the leading encoder reaches it by any path
+  bool starved = false;   // nothing of the leading encoder reaches it by any path
   bool has_spare_parent = false;
   bool draining = false;
   std::optional<RefusalReason> rejection;  // why the root will not have it

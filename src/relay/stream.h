@@ -12,8 +12,8 @@ struct Stream {
   FrameCache cache;
   Epoch earlier_epoch{};  // the last before the cache's that had a picture
   SourceClock clock;
-  wire::Bulletin bulletin;  // the newest
-  SessionId session{};  // the counted one
+  wire::Bulletin bulletin;      // the newest
+  SessionId session{};          // the counted one
   Instant heard_at = kLongAgo;  // the last new frame or beat, by any path
   Instant fresh_until = kLongAgo;
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be

@@ -90,7 +90,8 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
     if (is_counted) bulletin = news;
     return;
   }
-  if (news.term < stream_.term() || std::pair(news.term, news.beat) <= std::pair(bulletin.term, bulletin.beat))
+  if (news.term < stream_.term() ||
+      std::pair(news.term, news.beat) <= std::pair(bulletin.term, bulletin.beat))
     return;
 
   if (news.term != bulletin.term) settling_until_ = now + kFleetSettles;
@@ -100,7 +101,8 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
   if (!is_fresh(now, link)) return;
   stream_.heard_at = now;
   // It was sent after the stamp that it returns. If it seems older, the encoder's machine was suspended.
-  if (stream_.clock.at(now) - news.source_now > link.stamp(now) - beacon.echo + kClockStep) stream_.clock = {};
+  if (stream_.clock.at(now) - news.source_now > link.stamp(now) - beacon.echo + kClockStep)
+    stream_.clock = {};
   stream_.clock.observe(now, news.source_now);
 }
 
@@ -142,8 +144,10 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
   if (!frame) return;
   const FrameHeader& header = frame->header();
   if (is_key(header.kind)) {
-    recorder_.record(
-        {.kind = EventKind::kKeyAccepted, .epoch = header.epoch, .frame = header.id, .frame_kind = header.kind});
+    recorder_.record({.kind = EventKind::kKeyAccepted,
+                      .epoch = header.epoch,
+                      .frame = header.id,
+                      .frame_kind = header.kind});
   } else {
     stream_.received_bytes += frame->bytes();
   }
@@ -186,8 +190,10 @@ void Uplink::poll(Instant now) {
 
 void Uplink::follow_the_leader(Instant now) {
   for (Slot& slot : encoders_) {
-    if (!slot || !slot->beacon() || slot->beacon()->bulletin.epoch == Epoch{} || !is_fresh(now, *slot)) continue;
-    if (counted_ && (!counted_->beacon() || rank(counted_->beacon()->bulletin) >= rank(slot->beacon()->bulletin)))
+    if (!slot || !slot->beacon() || slot->beacon()->bulletin.epoch == Epoch{} || !is_fresh(now, *slot))
+      continue;
+    if (counted_ &&
+        (!counted_->beacon() || rank(counted_->beacon()->bulletin) >= rank(slot->beacon()->bulletin)))
       continue;
     count_through(now, slot);
     const wire::Beacon beacon = *counted_->beacon();
@@ -198,7 +204,8 @@ void Uplink::follow_the_leader(Instant now) {
 // When the whole fleet is starved, the fault is the encoder's and no other parent is any better.
 void Uplink::find_successor(Instant now) {
   const bool is_parent_failing = counted_ && parent_ != kRoot && now - attached_at_ > kCutOffAfter &&
-                                 stream_.is_cut_off(now) && !(stream_.is_starved(now) && is_fresh(now, *counted_));
+                                 stream_.is_cut_off(now) &&
+                                 !(stream_.is_starved(now) && is_fresh(now, *counted_));
   if (counted_ && !must_move_ && !is_parent_failing) {
     successor_.reset();
   } else if (!successor_) {
@@ -278,8 +285,11 @@ void Uplink::detach(Instant now) {
 }
 
 void Uplink::dial(Instant now, Slot& slot, std::vector<Address> servers, wire::ChildRole role) {
-  const wire::Attach attach{
-      .nonce = random_.next(), .stream = config_.stream, .relay = config_.id, .site = config_.site, .role = role};
+  const wire::Attach attach{.nonce = random_.next(),
+                            .stream = config_.stream,
+                            .relay = config_.id,
+                            .site = config_.site,
+                            .role = role};
   slot.emplace(now, std::move(servers), attach, upward_);
 }
 

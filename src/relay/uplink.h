@@ -33,7 +33,8 @@ class Uplink {
   // Returns false if the message is not from a parent.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   void on_encoders_moved();
-  // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new instant.
+  // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new
+  // instant.
   void check_lease(Instant now);
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const { return deadline_; }

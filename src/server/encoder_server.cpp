@@ -56,7 +56,8 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, EncoderExtras extr
                  encoder_.on_server_message(basics_.clock().now(), from, message);
              }),
       source_(open_source(settings, basics_.loop())),
-      peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce, [this] {}),
+      peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
+            [this] { encoder_.set_peer(peer_.addresses().front()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
       roll_(monotonic_now(), draw_seed(), fleet_),
       admin_(settings.server,

@@ -103,7 +103,7 @@ void load_fields(auto& io, auto& load) {
 struct Bulletin {
   Epoch epoch{};  // zero from an encoder that does not lead
   Term term{};
-  SourceTime beat{};  // when the leader said this. Relays pass it on unchanged.
+  SourceTime beat{};       // when the leader said this. Relays pass it on unchanged.
   bool has_input = false;  // its source is live, though it may have made no picture yet
   SourceState source{};
   SourceTime source_now{};
@@ -215,8 +215,8 @@ struct Progress {
   FrameId newest_spine{};
   FrameId chain_from{};  // it has the spine that leads from this frame to the newest
   SourceTime source_now{};
-  bool starved = false;  // it hears nothing of a leader
-  bool has_input = false;  // as the leader last said
+  bool starved = false;      // it hears nothing of a leader
+  bool has_input = false;    // as the leader last said
   std::uint32_t relays = 0;  // in its subtree
   // As the leader last told them.
   std::uint32_t fleet_relays = 0;

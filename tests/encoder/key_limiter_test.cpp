@@ -9,16 +9,15 @@ TEST(KeyLimiter, ANewEncoderWaitsAsIfItsPredecessorHadJustMadeAKey) {
   EXPECT_GT(KeyLimiter(Instant{5s}).opens_at(), Instant{7s});
 }
 
-TEST(KeyLimiter, StaysShutWhileAKeyIsBeingMade) {
+TEST(KeyLimiter, StaysShutFromAKeyUntilTheClockIsRead) {
   KeyLimiter limiter(Instant{});
-  limiter.on_started();
   limiter.on_clock_read(Instant{60s});
+  limiter.on_published();
   EXPECT_EQ(limiter.opens_at(), kNever);
 }
 
 TEST(KeyLimiter, CountsFromTheFirstReadingOfTheClockAfterAKeyWentOut) {
   KeyLimiter limiter(Instant{});
-  limiter.on_started();
   limiter.on_clock_read(Instant{3s});
   limiter.on_published();
   limiter.on_clock_read(Instant{9s});

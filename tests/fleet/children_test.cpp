@@ -27,10 +27,16 @@ class Root : public testing::Test, private ServerPort {
 
   bool report(SessionId session, std::uint32_t number, const std::vector<FrameId>& frames) {
     const wire::Report message{.number = number,
+                               .epoch = kEpoch,
                                .holdings = {.abstains = frames.empty(),
                                             .frames = frames,
                                             .slowest = frames.empty() ? FrameId{} : frames.back()}};
     return children.on_message(now, {}, {session, bytes_of(message)});
+  }
+
+  void receipt(SessionId session, const wire::Progress& progress) {
+    children.on_message(now, {}, {session, bytes_of(wire::Receipt{.progress = progress})});
+    children.poll(now, {}, {});
   }
 
   [[nodiscard]] Tally tally() const { return children.tally(now, capture_time(60), {}, kRootLagLimit); }
@@ -45,7 +51,7 @@ class Root : public testing::Test, private ServerPort {
   FrameCache cache{kEpoch};
   Directory directory{Random(1)};
   NullRecorder recorder;
-  Children children{kRoot, "lecture", Random(2), cache, directory, *this, recorder};
+  Children children{now, kRoot, "lecture", Random(2), cache, directory, *this, recorder};
   std::vector<SessionId> dismissed;
   std::vector<FrameId> fed;
 };
@@ -70,7 +76,7 @@ TEST_F(Root, SkipsASessionWhoseSlowestMemberTrailsWithoutEndingIt) {
   const SessionId slow = attach(1);
   report(slow, 1, ids(1));
   report(attach(2), 1, ids(49, 57));
-  children.poll(now, {});
+  children.poll(now, {}, {});
   EXPECT_EQ(tally().holdings.frames, ids(49, 57));
   EXPECT_TRUE(tally().skipped_some);
   report(slow, 2, ids(49));
@@ -96,13 +102,27 @@ TEST_F(Root, GrantsARepeatedRequestOneSession) {
   EXPECT_EQ(children.list().size(), 1U);
 }
 
-TEST_F(Root, FeedsANewChildTheRecentSpineOnceItHasReported) {
+TEST_F(Root, FeedsANewChildTheRecentSpineOnceItHasAnswered) {
   const SessionId session = attach(1);
-  children.poll(now, {});
+  children.poll(now, {}, {});
   EXPECT_TRUE(fed.empty());
-  report(session, 1, {});
-  children.poll(now, {});
+  receipt(session, {});
   EXPECT_EQ(fed, ids(1, 9, 17, 25, 33, 41, 49, 57));
+}
+
+TEST_F(Root, FeedsANewChildOnlyWhatItLacks) {
+  receipt(
+      attach(1),
+      {.epoch = kEpoch, .newest_key = FrameId{1}, .newest_spine = FrameId{41}, .chain_from = FrameId{17}});
+  EXPECT_EQ(fed, ids(1, 9, 17, 49, 57));
+}
+
+TEST_F(Root, DoesNotCountAReportOfAnotherEpoch) {
+  const wire::Report message{
+      .number = 1, .epoch = Epoch{raw(kEpoch) + 1}, .holdings = {.abstains = false, .frames = ids(57)}};
+  children.on_message(now, {}, {attach(1), bytes_of(message)});
+  EXPECT_TRUE(tally().cited.empty());
+  EXPECT_TRUE(tally().skipped_some);
 }
 
 }  // namespace
