@@ -131,3 +131,22 @@ scopedTest("Firefox on Linux gets sound without being asked for its latency", as
   await tab.until("a second of sound", () => tab.page.evaluate(() => window.packets > 50));
   assert.deepEqual(await tab.seen("errors"), []);
 });
+
+/** Runs in the page and in its Worker. */
+function setWallClockBack() {
+  const { now } = Date;
+  Date.now = () => now() - 5 * 3600_000;
+}
+
+scopedTest("a wall clock that is set back 5 h changes nothing", async (scope) => {
+  const { tab, claps, hear } = await listen(scope);
+  await hear(2);
+  // The Worker's step comes later, so that sound timed before the step surely arrives after it.
+  await tab.page.evaluate(setWallClockBack);
+  await tab.watch(6);
+  await tab.inWorker(setWallClockBack);
+  await hear(6);
+  const { seen, heard } = await claps();
+  assert.ok(heard.length >= seen.length - 2, `${heard.length} of ${seen.length} claps were heard`);
+  assert.ok(Math.abs(percentile(clapOffsets({ seen: seen.slice(-6), heard }), 0.5)) <= 80);
+});

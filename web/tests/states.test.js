@@ -40,6 +40,13 @@ scopedTest("no picture is left once the lecture has ended", async (scope) => {
   const late = await Tab.open(browser, fleet.url);
   await late.untilState("ended");
   assert.deepEqual(await late.pictures(), []);
+
+  await fleet.relays[0].stop("SIGKILL");
+  await sleep(12_000);
+  for (const each of [tab, late]) {
+    const states = await each.seen("states");
+    assert.equal(states.indexOf("ended"), states.length - 1, states.join());
+  }
 });
 
 scopedTest("it outlasts a restart of its encoder, and of its only relay", async (scope) => {
@@ -47,13 +54,13 @@ scopedTest("it outlasts a restart of its encoder, and of its only relay", async 
   const tab = await Tab.open(await launch(scope), fleet.url);
   await tab.watch();
   await fleet.encoder.stop("SIGKILL");
-  await tab.until("a grey picture", async () => (await tab.look()).picture === "stale");
+  await expectState(tab, "encoderLost", /lecture's side/, "stale");
   await startEncoder(scope, [], fleet.encoder.fleet_port);
   await tab.watch();
   assert.equal(new Set((await tab.pictures()).map(({ epoch }) => epoch)).size, 2);
 
   await fleet.relays[0].stop("SIGKILL");
-  await expectState(tab, "reconnecting", /Reconnecting/, "stale");
+  await expectState(tab, "relaysDown", /servers are down/, "stale");
   // It comes back with a new certificate, which only the join endpoint can tell.
   await startRelay(scope, fleet.encoder.fleet_port, 0, { port: fleet.relays[0].viewer_port });
   await tab.watch();
@@ -69,6 +76,41 @@ scopedTest("a full lecture says so, and lets the viewer in when a seat is free",
   assert.match(await second.text("aside"), /Trying again in \d+ s/);
   await first.page.close();
   await second.watch();
+});
+
+scopedTest("a network that dies is called that, in mid-lecture and on the full card", async (scope) => {
+  const fleet = await startFleet(scope, { link: cleanLink, relayArgs: ["--max-viewers", 1] });
+  const watching = await Tab.open(await launch(scope), fleet.url);
+  await watching.watch();
+  const refused = await Tab.open(await launch(scope), fleet.url);
+  await refused.untilState("full");
+  await sleep(8000);
+  assert.deepEqual(await refused.seen("states"), ["joining", "full"]);
+
+  const { pid } = fleet.relays[0].linkProcess;
+  process.kill(pid, "SIGSTOP");
+  await expectState(watching, "unreachable", /Nothing is getting through/, "stale");
+  await expectState(refused, "unreachable", /Nothing is getting through/, "none");
+  await watching.page.setOfflineMode(true);
+  await expectState(watching, "offline", /offline/, "stale");
+  await refused.page.close();
+  await watching.page.setOfflineMode(false);
+  process.kill(pid, "SIGCONT");
+  await watching.watch();
+  assert.ok(!(await watching.seen("states")).includes("encoderLost"));
+});
+
+scopedTest("a background tab is live while frames come, and only then", async (scope) => {
+  const fleet = await startFleet(scope);
+  const browser = await launch(scope);
+  const tab = await Tab.open(browser, fleet.url);
+  await tab.watch();
+  await browser.newPage();
+  await tab.until("the tab to be hidden", () => tab.page.evaluate(() => document.hidden));
+  await sleep(4000);
+  assert.match(await tab.page.title(), /^Live/);
+  await fleet.encoder.stop("SIGKILL");
+  await tab.untilState("encoderLost");
 });
 
 scopedTest("a link that cannot carry the lecture is called too slow", async (scope) => {
@@ -157,6 +199,7 @@ scopedTest("words from a server stay text, and a server that does not answer is 
   const slow = () => (window.fetch = () => new Promise((_, fail) => (window.fail = fail)));
   const waiting = await Tab.open(browser, fleet.url, { inPage: [slow] });
   await expectState(waiting, "joining", /Joining/, "none");
-  await waiting.page.evaluate(() => window.fail(new TypeError("offline")));
-  await expectState(waiting, "unreachable", /does not answer/, "none");
+  await sleep(3000);
+  await waiting.page.evaluate(() => window.fail(new TypeError("timed out")));
+  await expectState(waiting, "unreachable", /Nothing is getting through/, "none");
 });

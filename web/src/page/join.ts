@@ -6,9 +6,12 @@ export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticket
 export type JoinAnswer =
   | { outcome: "invited"; invitation: Invitation }
   | { outcome: "denied"; denial: Denial; reason: string }
-  | { outcome: "unreachable" };
+  /** A server that turns a request away shows that the network works, and silence shows nothing. */
+  | { outcome: "unreachable"; wasTurnedAway: boolean };
 
 const timeoutMs = 4000;
+// A closed port or a proxy's error comes back within this. A missing router takes 3 s to give up on.
+const promptMs = 2500;
 const maxReasonLength = 200;
 const maxContacts = 16;
 
@@ -39,6 +42,7 @@ function denialOf(status: number, code: unknown, ticket: string | null): Denial 
 }
 
 async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer> {
+  const askedAt = performance.now();
   try {
     const query = ticket === null ? "" : `?ticket=${encodeURIComponent(ticket)}`;
     const response = await fetch(endpoint + query, {
@@ -60,7 +64,7 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
   } catch (error) {
     console.warn("The join endpoint gave no answer", error);
   }
-  return { outcome: "unreachable" };
+  return { outcome: "unreachable", wasTurnedAway: performance.now() - askedAt < promptMs };
 }
 
 export class Joiner {

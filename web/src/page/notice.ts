@@ -9,7 +9,10 @@ export type PlayerState =
   | "full"
   | "unavailable"
   | "unknownStream"
+  | "offline"
   | "unreachable"
+  | "relaysDown"
+  | "encoderLost"
   | "updating"
   | "unsupported"
   | "insecure";
@@ -61,11 +64,29 @@ const wordings: Record<PlayerState, Wording> = {
     "The lecture cannot be reached right now",
     `${keepOpen} it keeps trying.`,
   ],
+  offline: [
+    "trouble",
+    "Offline",
+    "Your device is offline",
+    "Connect to a network. The lecture will come back by itself.",
+  ],
   unreachable: [
     "trouble",
     "No connection",
-    "The server does not answer",
-    "Check your network. This page keeps trying.",
+    "Nothing is getting through to you",
+    "Check your network. If other sites work, the fault is on the lecture's side. This page keeps trying.",
+  ],
+  relaysDown: [
+    "warn",
+    "Servers down",
+    "The lecture's servers are down",
+    `If other sites work, there is nothing for you to fix. ${keepOpen} it keeps trying.`,
+  ],
+  encoderLost: [
+    "warn",
+    "Interrupted",
+    "The broadcast has stopped on the lecture's side",
+    `Your connection is fine, but the servers get nothing from the encoder. ${keepOpen} it will go on by itself.`,
   ],
   unknownStream: [
     "stop",

@@ -5,10 +5,11 @@ import { sleep } from "./dom";
 import { Joiner, recall, remember } from "./join";
 import type { JoinAnswer } from "./join";
 import { Notice } from "./notice";
-import type { PlayerState, Situation } from "./notice";
+import type { PlayerState } from "./notice";
 import { Screen } from "./screen";
 import { Speaker } from "./speaker";
 import { Statistics } from "./statistics";
+import { Witness } from "./witness";
 import { WorkerClock } from "./worker_clock";
 
 const renderMs = 250;
@@ -17,14 +18,6 @@ const rejoinSeatlessMs = 3000;
 const rejoinDeniedMs = 15_000;
 const rejoinSeatedMs = 600_000;
 const restartMs = 2000;
-const refusalStates = {
-  version: "outdated",
-  unknownStream: "unknownStream",
-  seats: "full",
-  egress: "full",
-  cpu: "full",
-  unavailable: "unavailable",
-} as const;
 
 /** Thousands of pages meet the same event at once, and must not answer it at once. */
 function spread(ms: number): number {
@@ -43,10 +36,9 @@ export class Player {
   private readonly speaker = new Speaker(this.render.bind(this));
   private readonly controls = new Controls(this.speaker);
   private readonly joiner = new Joiner();
+  private readonly witness = new Witness(this.screen);
   private worker: Worker | undefined;
   private invitation: Invitation | undefined;
-  private answer: JoinAnswer | undefined;
-  private status: ViewerStatus | undefined;
   /** A state that nothing but a reload ends. */
   private final: PlayerState | undefined;
   private soundUnsupported = false;
@@ -64,8 +56,8 @@ export class Player {
 
     let joinedAt = -Infinity;
     while (!this.final) {
-      const whenLostMs = this.answer?.outcome === "denied" ? rejoinDeniedMs : rejoinSeatlessMs;
-      if (performance.now() - joinedAt > (this.isLost() ? whenLostMs : rejoinSeatedMs)) {
+      const whenLostMs = this.witness.answer?.outcome === "denied" ? rejoinDeniedMs : rejoinSeatlessMs;
+      if (performance.now() - joinedAt > (this.witness.isLost() ? whenLostMs : rejoinSeatedMs)) {
         this.accept(await this.joiner.join());
         joinedAt = performance.now();
       }
@@ -73,12 +65,8 @@ export class Player {
     }
   }
 
-  private isLost(): boolean {
-    return !this.status || (!this.status.seated && ["joining", "reconnecting"].includes(this.status.state));
-  }
-
   private accept(answer: JoinAnswer): void {
-    this.answer = answer;
+    this.witness.answer = answer;
     if (answer.outcome === "invited") {
       this.invitation = answer.invitation;
       if (this.worker) this.tell({ type: "renew", invitation: answer.invitation });
@@ -103,7 +91,7 @@ export class Player {
 
   private stopWorker(): void {
     this.worker?.terminate();
-    this.worker = this.status = undefined;
+    this.worker = this.witness.status = undefined;
   }
 
   private tell(order: ToWorker): void {
@@ -135,17 +123,16 @@ export class Player {
 
   private onPicture(picture: Picture, heldMs: number): void {
     const wasFresh = this.screen.isFresh();
-    if (this.screen.paint(picture, heldMs, this.status)) announce("picture", picture);
+    if (this.screen.paint(picture, heldMs, this.witness.status)) announce("picture", picture);
     picture.image?.close();
     if (!wasFresh) this.render();
   }
 
   private onStatus(status: ViewerStatus): void {
-    this.status = status;
-    if (status.seated) this.answer = undefined;
+    this.witness.onStatus(status);
     if (status.seated && recall().reloadedToUpdate) remember({ reloadedToUpdate: false });
     if (status.state === "ended" || status.state === "notStarted") this.screen.clear();
-    if (this.situation().state === "outdated") this.update();
+    if (this.witness.situation().state === "outdated") this.update();
     this.statistics.update(status, {
       picture: this.screen.description,
       pictureLagMs: this.screen.lagMs + this.speaker.pictureHoldMs(),
@@ -180,28 +167,9 @@ export class Player {
     return this.speaker.isMuted() || this.speaker.needsGesture() ? "Opus, off" : "Opus";
   }
 
-  private situation(): Situation {
-    const { status, answer } = this;
-    if (this.final) return { state: this.final };
-    if (this.isLost() && answer?.outcome === "denied") {
-      return { state: answer.denial, aside: answer.denial === "ticketInvalid" ? answer.reason : "" };
-    }
-    const waiting = this.screen.hasPicture() ? "reconnecting" : "joining";
-    if (this.isLost() && waiting === "joining" && answer?.outcome === "unreachable")
-      return { state: "unreachable" };
-    if (!status) return { state: waiting };
-    if (status.state === "refused") {
-      const seconds = Math.max(1, Math.ceil(status.retryInMs / 1000));
-      return { state: refusalStates[status.refusal], aside: `Trying again in ${seconds} s` };
-    }
-    // The core cannot see a decoder or a Worker that has stopped. The page goes by what it has painted.
-    if (status.state === "live" && !document.hidden && !this.screen.isFresh()) return { state: waiting };
-    return { state: status.state };
-  }
-
   private render(): void {
-    const situation = this.situation();
-    this.notice.show(situation, this.invitation?.stream ?? "", this.status?.supportCode ?? "");
+    const situation = this.final ? { state: this.final } : this.witness.situation();
+    this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
     this.screen.mark(situation.state === "live" || situation.state === "tooSlow");
     this.controls.update(situation.state === "live", this.screen.hasPicture());
   }

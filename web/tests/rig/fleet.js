@@ -37,6 +37,7 @@ export async function startRelay(
     const ends = ["--listen", `127.0.0.1:${front}`, "--to", `127.0.0.1:${relay.viewer_port}`];
     const proxy = start(scope, holdfast, ["lossy-link", ...ends, "--seed", seed + id, ...link]);
     await proxy.firstLine;
+    relay.linkProcess = proxy;
     relay.link = (command) => proxy.stdin.write(`${command}\n`);
   }
   return relay;
