@@ -35,7 +35,7 @@ HttpResponse plain(int status, const std::string& line) {
 class EncoderAdmin {
  public:
   EncoderAdmin(std::string stream, EncoderHooks hooks)
-      : stream_(std::move(stream)), hooks_(std::move(hooks)) {}
+      : stream_(std::move(stream)), hooks_(std::move(hooks)), watch_(monotonic_now(), hooks_.relays) {}
 
   HttpResponse handle(const HttpRequest& request) {
     const std::string route = request.method + ' ' + std::string(request.path());
@@ -61,7 +61,7 @@ class EncoderAdmin {
     std::condition_variable_any sleep;
     std::unique_lock lock(mutex_);
     while (!stop.stop_requested()) {
-      watch_.observe(monotonic_now(), hooks_.status());
+      watch_.observe(monotonic_now(), hooks_.status(), hooks_.news());
       sleep.wait_for(lock, stop, kWatchPeriod, [] { return false; });
     }
   }

@@ -1,25 +1,20 @@
 #pragma once
 
 #include <array>
-#include <string>
+#include <vector>
 
-#include "admin/fleet_watch.h"
+#include "admin/relay_verdict.h"
 
 namespace holdfast {
 
-enum class Level : std::uint8_t { kGood, kWarning, kBad };
-
-struct Finding {
-  const char* area = "";  // "source", "relays", "links" or "capacity"
-  Level level{};
-  std::string text;
+// Where a lecture's trouble lies. It refers to the FleetWatch that it was made from.
+struct Diagnosis {
+  std::array<Finding, 5> findings;   // source, encoder, relays, links, capacity
+  std::vector<RelayVerdict> relays;  // those in trouble first, and of these the newest fault first
+  bool is_well = false;              // no area is bad, and every server that the fleet should have serves
 };
 
-// Where a lecture's trouble lies. A fault upstream makes everything below it look bad, so each symptom is
-// blamed on the first area that explains it.
-std::array<Finding, 4> diagnose(const FleetWatch& watch);
-
-// What is wrong with one relay ("relays"), or else with its viewers' own links ("links").
-Finding diagnose(const FleetWatch& watch, const WatchedRelay& relay);
+// A fault makes everything downstream of it look bad, so an area is blamed only on evidence of its own.
+Diagnosis diagnose(const FleetWatch& watch);
 
 }  // namespace holdfast

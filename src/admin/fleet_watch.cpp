@@ -1,63 +1,198 @@
 #include "admin/fleet_watch.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kHistorySamples = 300;
-constexpr std::size_t kForgetAfterSamples = 60;
+constexpr Duration kPeerSilence = 2s;
+// Relays that the config does not list.
+constexpr Duration kForgetDrainedAfter = 60s;
+constexpr Duration kForgetDeadAfter = 3600s;
+// How far apart a stop and the starvation that it causes may be told to be.
+constexpr Duration kCauseSlack = 2s;
 
-// A sum over relays falls when one of them restarts or leaves.
-std::uint32_t rise(std::uint32_t before, std::uint32_t after) {
-  return after > before ? after - before : 0;
+Duration silence_limit(const wire::RelayCall& call) {
+  return 4 * call.interval + kRollTick;
+}
+
+bool overlap(const Outage& one, const Outage& other) {
+  return one.ended_at - one.length <= other.ended_at + kCauseSlack &&
+         other.ended_at - other.length <= one.ended_at + kCauseSlack;
+}
+
+// Returns whether the call is from the same process as the last one.
+template <typename Call>
+bool take_call(WatchedServer<Call>& server, const Heard<Call>& heard) {
+  const bool is_same_life = server.heard_at && server.call.stamp.life == heard.call.stamp.life;
+  if (server.heard_at && !is_same_life) server.restart = {heard.at - *server.heard_at, heard.at};
+  server.call = heard.call;
+  server.heard_at = heard.at;
+  server.is_silent = false;
+  server.pause = Outage::from(heard.call.pause, heard.at);
+  return is_same_life;
+}
+
+template <typename Call>
+void add_stops(const WatchedServer<Call>& server, std::vector<Outage>& stops) {
+  if (server.is_silent) stops.push_back({.ended_at = server.heard_at.value_or(kLongAgo)});
+  for (const Outage& stop : {server.pause, server.restart}) {
+    if (stop.length > Duration{}) stops.push_back(stop);
+  }
 }
 
 }  // namespace
 
-void FleetWatch::observe(Instant now, EncoderStatus status) {
+FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed)
+    : now_(now), own_{.started_at = now, .awake_at = now}, disturbed_at_(now) {
+  for (const ListedRelay& entry : listed) {
+    WatchedRelay& relay = relays_[RelayId{entry.id}];
+    relay.call = {.relay = RelayId{entry.id}, .site = entry.site, .address = entry.advertise};
+    relay.is_listed = true;
+  }
+}
+
+void FleetWatch::observe(Instant now, EncoderStatus status, const RollNews& news) {
   FleetSample sample{.common_age = status.common_age,
-                     .members = status.fleet.members,
-                     .guests = status.fleet.guests,
-                     .lossy = status.fleet.lossy,
                      .frames = status.frames - status_.frames,
                      .skipped = status.skipped_captures - status_.skipped_captures,
                      .anchors = status.anchors - status_.anchors,
                      .keys = status.keys - status_.keys};
-  const double seconds = to_seconds(std::max(now - observed_at_, Duration{1}));
+  const double seconds = to_seconds(std::max(now - now_, kRollTick));
   sample.fps = static_cast<double>(sample.frames) / seconds;
   sample.mbps = static_cast<double>(status.frame_bytes - status_.frame_bytes) * 8 / 1e6 / seconds;
-  observe_relays(status.children, sample);
+  now_ = now;
+  observe_encoders(status, news);
+  status_ = std::move(status);
+
+  for (auto& [id, relay] : relays_) {
+    relay.recent_freezes.push_back(0);
+    if (relay.recent_freezes.size() > kRecentSamples) relay.recent_freezes.pop_front();
+  }
+  for (const auto& [id, heard] : news.relays) hear(heard, sample);
+  census_ = {};
+  attached_relays_ = 0;
+  free_seats_ = 0;
+  for (auto& [id, relay] : relays_) review(relay);
+  std::erase_if(relays_, [&](const auto& entry) {
+    const WatchedRelay& relay = entry.second;
+    return !relay.is_listed &&
+           now - *relay.heard_at > (relay.call.draining ? kForgetDrainedAfter : kForgetDeadAfter);
+  });
+  for (const ChildStatus& child : status_.children) {
+    if (relays_.contains(child.relay)) relays_.at(child.relay).round_trip = child.round_trip;
+  }
+  judge_starvations();
+  if (status_.leads && sample.frames == 0) disturbed_at_ = now;
+
+  sample.census = census_;
   freezes_ += sample.freezes;
   refusals_ += sample.refusals;
   history_.push_back(sample);
   if (history_.size() > kHistorySamples) history_.pop_front();
-  status_ = std::move(status);
-  observed_at_ = now;
 }
 
-void FleetWatch::observe_relays(const std::vector<ChildStatus>& children, FleetSample& sample) {
-  for (auto& [id, relay] : relays_) {
-    ++relay.absent_for;
-    if (++relay.lost_ago > kForgetAfterSamples) relay.lost_viewers = 0;
+void FleetWatch::observe_encoders(const EncoderStatus& status, const RollNews& news) {
+  own_.awake_at = news.awake_at;
+  own_.pause = news.pause;
+  if (!news.has_peer) return;
+  if (!peer_) {
+    peer_.emplace();
+  } else if (status.leads != status_.leads) {
+    own_.changed_role_at = now_;
   }
-  for (const ChildStatus& child : children) {
-    WatchedRelay& relay = relays_.try_emplace(child.relay, WatchedRelay{.status = child}).first->second;
-    const std::uint32_t freezes = rise(relay.status.load.freezes, child.load.freezes);
+  if (news.peer) take_call(*peer_, *news.peer);
+  if (peer_->heard_at && silence(*peer_->heard_at) > kPeerSilence) peer_->is_silent = true;
+  const wire::EncoderCall& other = peer_->call;
+  no_single_leader_.note(now_, status.leads == (peer_->is_present() && other.leads));
+  // Until there is a picture, a standby has nothing to be ready with.
+  standby_unready_.note(now_, status.leads ? !other.ready && status.source == SourceState::kLive
+                                           : !status.ready && other.source == SourceState::kLive);
+}
+
+void FleetWatch::hear(const Heard<wire::RelayCall>& heard, FleetSample& sample) {
+  const wire::RelayCall& call = heard.call;
+  if (!relays_.contains(call.relay)) {
+    // A relay that was given no id draws a new one at each start, and is known again by its address.
+    const auto former = std::ranges::find_if(relays_, [&](const auto& entry) {
+      const WatchedRelay& relay = entry.second;
+      return !relay.is_listed && relay.call.address == call.address &&
+             *relay.heard_at + call.stamp.uptime <= heard.at;
+    });
+    if (former != relays_.end()) relays_.emplace(call.relay, std::move(relays_.extract(former).mapped()));
+  }
+  WatchedRelay& relay = relays_[call.relay];
+  const wire::RelayCall before = relay.call;
+  if (take_call<wire::RelayCall>(relay, heard)) {
+    const std::uint32_t freezes = call.freezes - std::min(before.freezes, call.freezes);
+    if (!relay.recent_freezes.empty()) relay.recent_freezes.back() = freezes;
     sample.freezes += freezes;
-    sample.refusals += rise(relay.status.load.refusals, child.load.refusals);
-    relay.recent_freezes.push_back(freezes);
-    if (relay.recent_freezes.size() > kRecentSamples) relay.recent_freezes.pop_front();
-    if (viewers(relay.status.load) > 0 && (relay.absent_for > 1 || viewers(child.load) == 0)) {
-      relay.lost_viewers = viewers(relay.status.load);
-      relay.lost_ago = relay.absent_for;
-    }
-    relay.absent_for = 0;
-    relay.uncounted_for = child.load.members > 0 && !child.counted ? relay.uncounted_for + 1 : 0;
-    relay.mostly_guests_for = child.load.guests > child.load.members ? relay.mostly_guests_for + 1 : 0;
-    relay.status = child;
+    sample.refusals += call.refusals - std::min(before.refusals, call.refusals);
+  } else if (before.draining) {
+    relay.restart = {};
   }
-  std::erase_if(relays_, [](const auto& entry) { return entry.second.absent_for > kForgetAfterSamples; });
+
+  const Outage starved = Outage::from(call.starved, heard.at);
+  if (starved.ended_at > relay.told_starved.ended_at + kRollTick / 2) {
+    const bool goes_on = relay.unjudged && starved.ended_at - starved.length <= relay.unjudged->ended_at;
+    if (!relay.unjudged || goes_on) relay.unjudged = starved;
+    disturbed_at_ = std::max(disturbed_at_, starved.ended_at);
+  }
+  relay.told_starved = starved;
+}
+
+void FleetWatch::review(WatchedRelay& relay) {
+  relay.round_trip.reset();
+  if (!relay.heard_at) return;
+  const wire::RelayCall& call = relay.call;
+  if (silence(*relay.heard_at) > silence_limit(call)) relay.is_silent = true;
+  const bool is_present = relay.is_present();
+  relay.draining.note(now_, is_present && call.draining);
+  relay.unattached.note(now_, is_present && !call.attached);
+  relay.lossy.note(now_, is_present && call.uplink_loss_percent > 100 * kLossyServerLink);
+  relay.overloaded.note(now_, is_present && call.overloaded);
+  relay.trailing.note(now_, is_present && call.census.guests() > call.census.members);
+  relay.freezing.note(now_, is_present && call.census.frozen * 2 > call.census.viewers);
+  if (!is_present) return;
+  if (call.attached) ++attached_relays_;
+  free_seats_ += call.free_seats;
+  // Its viewers may be counted elsewhere before it is known to be down.
+  if (silence(*relay.heard_at) < 3 * call.interval) census_ += call.census;
+}
+
+// A relay that gets nothing is at fault only if no server above it stopped at about that time.
+void FleetWatch::judge_starvations() {
+  const std::vector<Outage> causes = stops();
+  for (const Outage& cause : causes) disturbed_at_ = std::max(disturbed_at_, cause.ended_at);
+  for (auto& [id, relay] : relays_) {
+    if (!relay.unjudged || now_ - relay.unjudged->ended_at <= silence_limit(relay.call)) continue;
+    const Outage starved = *std::exchange(relay.unjudged, std::nullopt);
+    if (std::ranges::any_of(causes, [&](const Outage& cause) { return overlap(cause, starved); })) continue;
+    const auto alike = std::ranges::count_if(
+        relays_, [&](const auto& entry) { return overlap(entry.second.told_starved, starved); });
+    const bool is_general = alike > 1 && alike * 2 > attached_relays_;
+    (is_general ? own_.unheard : relay.starved) = starved;
+  }
+}
+
+std::vector<Outage> FleetWatch::stops() const {
+  std::vector<Outage> all{
+      {own_.started_at - kLongAgo, own_.started_at}, own_.pause, {.ended_at = own_.changed_role_at}};
+  if (is_hung()) all.push_back({now_ - own_.awake_at, now_});
+  if (peer_) add_stops(*peer_, all);
+  for (const auto& [id, relay] : relays_) add_stops<wire::RelayCall>(relay, all);
+  return all;
+}
+
+// An encoder that stands still hears nobody, so that time does not count.
+Duration FleetWatch::silence(Instant heard_at) const {
+  return own_.awake_at - std::max(heard_at, own_.pause.ended_at);
+}
+
+Instant FleetWatch::steady_since() const {
+  return is_hung() ? now_ : std::max({own_.started_at, own_.pause.ended_at, own_.changed_role_at});
 }
 
 std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::* count, std::size_t samples) const {

@@ -3,22 +3,22 @@
 #include <deque>
 #include <map>
 
-#include "encoder/encoder.h"
+#include "admin/roll_call.h"
+#include "settings/settings.h"
 
 namespace holdfast {
 
 inline constexpr Duration kWatchPeriod = 1s;
 // What counts as "lately" in a diagnosis.
 inline constexpr std::size_t kRecentSamples = 10;
+inline constexpr double kLossyServerLink = 0.05;
 
 // One period of the fleet's life. Counts are of what happened within it.
 struct FleetSample {
   double fps = 0;
   double mbps = 0;
   Duration common_age{};
-  std::uint32_t members = 0;
-  std::uint32_t guests = 0;
-  std::uint32_t lossy = 0;
+  Census census;
   std::uint64_t frames = 0;
   std::uint64_t skipped = 0;
   std::uint64_t anchors = 0;
@@ -27,49 +27,110 @@ struct FleetSample {
   std::uint64_t refusals = 0;
 };
 
-// A child of the root, with all its descendants.
-struct WatchedRelay {
-  ChildStatus status;                 // as last seen
-  std::size_t absent_for = 0;         // in samples, as are the next two
-  std::size_t uncounted_for = 0;      // it has members, yet the root skips its holdings
-  std::size_t mostly_guests_for = 0;  // over half of its viewers trail
-  std::deque<std::uint32_t> recent_freezes;
-  // The last time that all its viewers went at once. A crashed relay may be back by the next sample.
-  std::uint32_t lost_viewers = 0;
-  std::size_t lost_ago = 0;
+// Since when something has been true at every sample.
+class Streak {
+ public:
+  void note(Instant now, bool holds) { since_ = holds ? std::min(since_, now) : kNever; }
+  [[nodiscard]] Instant since() const { return since_; }
+  [[nodiscard]] bool has_lasted(Instant now, Duration span) const { return since_ <= now - span; }
+
+ private:
+  Instant since_ = kNever;
 };
 
-// The encoder's status over time: rates, a short history, and the relays that went missing.
+template <typename Call>
+struct WatchedServer {
+  Call call;  // the newest
+  std::optional<Instant> heard_at;
+  bool is_silent = false;  // it was heard, and its calls have stopped
+  Outage pause;
+  Outage restart;  // from the last call of one process to the first of the next
+
+  [[nodiscard]] bool is_present() const { return heard_at && !is_silent; }
+};
+
+// Before its first call, `call` holds what the config says of it.
+struct WatchedRelay : WatchedServer<wire::RelayCall> {
+  bool is_listed = false;
+  std::optional<Duration> round_trip;  // known if this encoder feeds it
+  std::deque<std::uint32_t> recent_freezes;
+  Outage told_starved;
+  std::optional<Outage> unjudged;  // a starvation that news of another server may yet explain
+  Outage starved;                  // one that nothing explained
+  Streak draining;
+  Streak unattached;
+  Streak lossy;
+  Streak overloaded;
+  Streak trailing;  // most of its viewers are guests
+  Streak freezing;  // most of its viewers have frozen
+};
+
+// The evidence on a fleet over time: rates, a short history, and every server that it should have.
 class FleetWatch {
  public:
-  // Call it once each kWatchPeriod.
-  void observe(Instant now, EncoderStatus status);
+  FleetWatch(Instant now, const std::vector<ListedRelay>& listed);
 
+  // Call it once each kWatchPeriod.
+  void observe(Instant now, EncoderStatus status, const RollNews& news);
+
+  [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] const EncoderStatus& status() const { return status_; }
   [[nodiscard]] const std::map<RelayId, WatchedRelay>& relays() const { return relays_; }
+  // Of the relays that are present.
+  [[nodiscard]] const Census& census() const { return census_; }
+  [[nodiscard]] std::uint32_t attached_relays() const { return attached_relays_; }
+  [[nodiscard]] std::uint64_t free_seats() const { return free_seats_; }
   // Oldest first.
   [[nodiscard]] const std::deque<FleetSample>& history() const { return history_; }
   // The sum of a count over the last `samples`.
   [[nodiscard]] std::uint64_t recent(std::uint64_t FleetSample::* count,
                                      std::size_t samples = kRecentSamples) const;
-
-  // Unlike the sums in status(), these do not fall when a relay restarts.
+  // These do not fall when a relay restarts.
   [[nodiscard]] std::uint64_t freezes() const { return freezes_; }
   [[nodiscard]] std::uint64_t refusals() const { return refusals_; }
 
- private:
-  void observe_relays(const std::vector<ChildStatus>& children, FleetSample& sample);
+  // This encoder.
+  struct Own {
+    Instant started_at;
+    Instant awake_at;  // its loop's last turn
+    Outage pause;
+    Outage unheard;  // most relays were starved at once, and no server had stopped
+    Instant changed_role_at = kLongAgo;
+  };
+  [[nodiscard]] const Own& own() const { return own_; }
+  [[nodiscard]] bool is_hung() const { return now_ - own_.awake_at > kPauseGap; }
+  // The last start, pause or change of leader. Relays take a few seconds to find an encoder again.
+  [[nodiscard]] Instant steady_since() const;
+  // The last time that a fault of the source or of a server gave viewers cause to freeze.
+  [[nodiscard]] Instant disturbed_at() const { return disturbed_at_; }
 
-  Instant observed_at_ = kLongAgo;
+  // Nothing if the fleet has one encoder.
+  [[nodiscard]] const std::optional<WatchedServer<wire::EncoderCall>>& peer() const { return peer_; }
+  [[nodiscard]] const Streak& standby_unready() const { return standby_unready_; }
+  [[nodiscard]] const Streak& no_single_leader() const { return no_single_leader_; }
+
+ private:
+  void observe_encoders(const EncoderStatus& status, const RollNews& news);
+  void hear(const Heard<wire::RelayCall>& heard, FleetSample& sample);
+  void review(WatchedRelay& relay);
+  void judge_starvations();
+  [[nodiscard]] std::vector<Outage> stops() const;
+  [[nodiscard]] Duration silence(Instant heard_at) const;
+
+  Instant now_;
   EncoderStatus status_;
+  Own own_;
+  std::optional<WatchedServer<wire::EncoderCall>> peer_;
+  Streak standby_unready_;
+  Streak no_single_leader_;
   std::map<RelayId, WatchedRelay> relays_;
+  Census census_;
+  std::uint32_t attached_relays_ = 0;
+  std::uint64_t free_seats_ = 0;
   std::deque<FleetSample> history_;
+  Instant disturbed_at_;
   std::uint64_t freezes_ = 0;
   std::uint64_t refusals_ = 0;
 };
-
-constexpr std::uint32_t viewers(const Load& load) {
-  return load.members + load.guests;
-}
 
 }  // namespace holdfast

@@ -28,9 +28,12 @@ std::optional<HttpResponse> refusal(const std::string& admin_token, const HttpRe
       return HttpResponse{.status = 403, .body = "With no fleet.admin_token, use a loopback address.\n"};
     }
   } else if (!same_secret(shown_token(request.header("authorization")), admin_token)) {
-    return HttpResponse{.status = 401,
-                        .body = "This needs fleet.admin_token, as a bearer token or a password.\n",
-                        .headers = {{"WWW-Authenticate", R"(Basic realm="Holdfast admin token")"}}};
+    HttpResponse refused{.status = 401,
+                         .body = "This needs fleet.admin_token, as a bearer token or a password.\n"};
+    // A browser holds a script's request at a challenge, so the fleet page could not say what is wrong.
+    if (request.header("x-holdfast-command").empty())
+      refused.headers = {{"WWW-Authenticate", R"(Basic realm="Holdfast admin token")"}};
+    return refused;
   }
   // Another site's page can post a form here with the browser's saved password, but cannot add a header.
   if (request.method != "GET" && request.header("x-holdfast-command").empty()) {

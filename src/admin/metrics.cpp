@@ -54,11 +54,45 @@ class Sheet {
     add(prefix + "_free_seats", "How many more viewers fit", load.free_seats, labels);
   }
 
+  void add_transports(const std::string& prefix, const Census& census) {
+    const std::string help = "Viewers who are watching, each counted once";
+    add(prefix + "_viewers", help, census.viewers - census.on_websocket, {{"transport", "webtransport"}});
+    add(prefix + "_viewers", help, census.on_websocket, {{"transport", "websocket"}});
+  }
+
+  void add_capacity(const std::string& name, const Capacity& capacity, Labels labels = {}) {
+    labels.push_back({"limit", std::string(limit_name(capacity.limit))});
+    add(name, "How many viewers the relay can carry, and the limit in force", capacity.seats, labels);
+  }
+
   [[nodiscard]] std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
   std::vector<prometheus::MetricFamily> families_;
 };
+
+void add_encoders(Sheet& sheet, const FleetWatch& watch) {
+  const EncoderStatus& status = watch.status();
+  sheet.add("encoder_leads", "1 for the leader, and 0 for the standby", status.leads);
+  sheet.add("encoder_term", "Rises whenever an encoder takes the stream over", raw(status.term));
+  const auto& peer = watch.peer();
+  sheet.add("fleet_encoders", "Encoders in the config", peer ? 2 : 1);
+  sheet.add("standby_ready", "1 while a standby could take over",
+            status.leads ? peer && peer->is_present() && peer->call.ready : status.ready);
+}
+
+void add_relays(Sheet& sheet, const Diagnosis& diagnosis) {
+  for (const RelayVerdict& verdict : diagnosis.relays) {
+    const wire::RelayCall& call = verdict.relay->call;
+    const Labels labels{{"relay", std::to_string(raw(call.relay))}, {"site", as_utf8(call.site)}};
+    sheet.add("fleet_relay_missing", "1 if the fleet should have the relay, and it does not serve",
+              verdict.is_missing, labels);
+    if (!verdict.relay->is_present()) continue;
+    sheet.add("fleet_relay_viewers", "Viewers who are watching through the relay", call.census.viewers,
+              labels);
+    sheet.add_capacity("fleet_relay_seats", call.capacity, labels);
+  }
+}
 
 }  // namespace
 
@@ -73,13 +107,21 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
   sheet.add("anchors_total", "Anchors made", status.anchors);
   sheet.add("key_frames_total", "Key frames made, shared and join keys alike", status.keys);
   sheet.add("reports_total", "Reports heard from relays", status.reports);
-  sheet.add("fleet_relays", "Relays attached", status.fleet.relays);
-  sheet.add_load("fleet", status.fleet);
+  sheet.add("fleet_relays", "Relays attached", watch.attached_relays());
+  const Census& census = watch.census();
+  sheet.add_load("fleet", {.members = census.members,
+                           .guests = census.guests(),
+                           .free_seats = static_cast<std::uint32_t>(watch.free_seats()),
+                           .lossy = census.on_poor_links});
+  sheet.add_transports("fleet", census);
   sheet.add("fleet_freezes_total", "Freezes that viewers told of", watch.freezes());
   sheet.add("fleet_refusals_total", "Joins refused", watch.refusals());
-  for (const Finding& finding : diagnose(watch)) {
+  const Diagnosis diagnosis = diagnose(watch);
+  add_encoders(sheet, watch);
+  add_relays(sheet, diagnosis);
+  for (const Finding& finding : diagnosis.findings) {
     sheet.add("trouble", "The fleet page's verdict: 0 good, 1 warning, 2 bad", raw(finding.level),
-              {{"area", finding.area}});
+              {{"area", std::string(finding.area)}});
   }
   for (const ChildStatus& child : status.children) {
     const Labels labels{{"relay", std::to_string(raw(child.relay))}, {"site", as_utf8(child.site)}};
@@ -99,6 +141,9 @@ std::string relay_metrics(const std::string& stream, const RelayHooks& hooks) {
   sheet.add("relay_children", "Relays that it feeds", status.children);
   sheet.add("relay_connections", "Viewers' connections, standbys included", status.connections);
   sheet.add_load("relay", status.own);
+  sheet.add_transports("relay", status.census);
+  sheet.add_capacity("relay_seats", status.capacity);
+  sheet.add("relay_overloaded", "1 while it leaves frames out to keep up", status.own.overloaded);
   sheet.add("relay_freezes_total", "Freezes that its viewers told of", status.own.freezes);
   sheet.add("relay_refusals_total", "Joins refused", status.own.refusals);
   sheet.add("relay_redirects_total", "Joins sent to another relay", status.redirects);

@@ -96,7 +96,9 @@ bool RollKeeper::on_datagram(Instant now, ByteView datagram) {
   const std::optional<Envelope> envelope = Envelope::open(datagram);
   if (!envelope || envelope->session != SessionId{}) return false;
   const auto on_relay = [&](const wire::RelayCall& call) {
-    if (call.census.members > call.census.viewers || !relays_[call.relay].accepts(call.stamp)) return;
+    if (std::max(call.census.members, call.census.on_websocket) > call.census.viewers ||
+        !relays_[call.relay].accepts(call.stamp))
+      return;
     const std::scoped_lock lock(mutex_);
     news_.relays.insert_or_assign(call.relay, Heard<wire::RelayCall>{call, now});
   };

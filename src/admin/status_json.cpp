@@ -29,17 +29,51 @@ json describe(const Load& load) {
           {"free_seats", load.free_seats}};
 }
 
-json describe(const FleetWatch& watch, const WatchedRelay& relay) {
-  const ChildStatus& status = relay.status;
-  return {{"id", raw(status.relay)},
-          {"site", status.site},
-          {"address", status.contact.substr(0, status.contact.find('#'))},
-          {"present", relay.absent_for == 0},
-          {"load", describe(status.load)},
-          {"round_trip_ms", to_tenths(to_seconds(status.round_trip) * 1000)},
-          {"loss_pct", to_tenths(status.loss * 100)},
-          {"recent_freezes", std::reduce(relay.recent_freezes.begin(), relay.recent_freezes.end())},
-          {"finding", describe(diagnose(watch, relay))}};
+json describe(const Census& census, std::uint32_t relays, std::uint64_t free_seats) {
+  return {{"relays", relays},          {"viewers", census.viewers},     {"members", census.members},
+          {"guests", census.guests()}, {"lossy", census.on_poor_links}, {"on_websocket", census.on_websocket},
+          {"free_seats", free_seats}};
+}
+
+json describe(const Capacity& capacity) {
+  return {{"seats", capacity.seats},
+          {"limit", limit_name(capacity.limit)},
+          {"how_to_raise", how_to_raise(capacity.limit)}};
+}
+
+json describe(const RelayVerdict& verdict) {
+  const WatchedRelay& relay = *verdict.relay;
+  const wire::RelayCall& call = relay.call;
+  const bool is_present = relay.is_present();
+  const bool has_parent = is_present && call.attached;
+  return {
+      {"id", raw(call.relay)},
+      {"site", call.site},
+      {"address", call.address},
+      {"listed", relay.is_listed},
+      {"present", has_parent},
+      {"state", verdict.state},
+      {"parent", !has_parent            ? json()
+                 : call.parent == kRoot ? json("encoder")
+                                        : json(raw(call.parent))},
+      {"load", is_present ? describe(call.census, 1, call.free_seats) : describe({}, 1, 0)},
+      {"capacity", is_present ? describe(call.capacity) : json()},
+      {"round_trip_ms", relay.round_trip ? json(to_tenths(to_seconds(*relay.round_trip) * 1000)) : json()},
+      {"loss_pct", has_parent ? json(call.uplink_loss_percent) : json()},
+      {"recent_freezes", std::reduce(relay.recent_freezes.begin(), relay.recent_freezes.end())},
+      {"finding", describe(verdict.finding)}};
+}
+
+json describe_encoders(const FleetWatch& watch) {
+  const EncoderStatus& status = watch.status();
+  json own{{"leads", status.leads}, {"ready", status.ready}, {"term", raw(status.term)}, {"other", nullptr}};
+  if (const auto& peer = watch.peer()) {
+    const bool is_present = peer->is_present();
+    own["other"] = {{"present", is_present},
+                    {"leads", is_present && peer->call.leads},
+                    {"ready", is_present && peer->call.ready}};
+  }
+  return own;
 }
 
 json describe(const std::deque<FleetSample>& history) {
@@ -48,9 +82,9 @@ json describe(const std::deque<FleetSample>& history) {
     columns["fps"].push_back(to_tenths(sample.fps));
     columns["mbps"].push_back(std::round(sample.mbps * 100) / 100);
     columns["common_age_ms"].push_back(sample.common_age / 1ms);
-    columns["members"].push_back(sample.members);
-    columns["guests"].push_back(sample.guests);
-    columns["lossy"].push_back(sample.lossy);
+    columns["members"].push_back(sample.census.members);
+    columns["guests"].push_back(sample.census.guests());
+    columns["lossy"].push_back(sample.census.on_poor_links);
     columns["anchors"].push_back(sample.anchors);
     columns["keys"].push_back(sample.keys);
     columns["freezes"].push_back(sample.freezes);
@@ -73,8 +107,12 @@ std::string finish(json status, const std::string& stream, SourceState source, D
 std::string encoder_status_json(const std::string& stream, const FleetWatch& watch,
                                 const std::vector<DemoControl>& controls) {
   const EncoderStatus& status = watch.status();
+  const Diagnosis diagnosis = diagnose(watch);
   json all{{"role", "encoder"},
-           {"fleet", describe(status.fleet)},
+           {"well", diagnosis.is_well},
+           {"age_ms", std::max(watch.now() - watch.own().awake_at, Duration{}) / 1ms},
+           {"encoder", describe_encoders(watch)},
+           {"fleet", describe(watch.census(), watch.attached_relays(), watch.free_seats())},
            {"anchors", status.anchors},
            {"keys", status.keys},
            {"freezes", watch.freezes()},
@@ -83,8 +121,8 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
            {"findings", json::array()},
            {"relays", json::array()},
            {"controls", json::array()}};
-  for (const Finding& finding : diagnose(watch)) all["findings"].push_back(describe(finding));
-  for (const auto& entry : watch.relays()) all["relays"].push_back(describe(watch, entry.second));
+  for (const Finding& finding : diagnosis.findings) all["findings"].push_back(describe(finding));
+  for (const RelayVerdict& verdict : diagnosis.relays) all["relays"].push_back(describe(verdict));
   for (const DemoControl& control : controls)
     all["controls"].push_back({{"name", control.name}, {"label", control.label}});
   return finish(std::move(all), stream, status.source, status.common_age);
@@ -114,6 +152,8 @@ std::string relay_status_json(const std::string& stream, const RelayHooks& relay
                  {"freezes", status.own.freezes},
                  {"refusals", status.own.refusals},
                  {"load", describe(status.own)},
+                 {"watching", describe(status.census, 1, status.own.free_seats)},
+                 {"capacity", describe(status.capacity)},
                  {"fleet", describe(status.fleet)}},
                 stream, status.source, status.common_age);
 }

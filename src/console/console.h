@@ -22,8 +22,8 @@ struct StatusOptions {
   double wait_s = 0;  // for the server to answer and be well
 };
 
-// Of the relay that the settings select, or else of the whole fleet.
-bool show_status(const Settings& settings, const StatusOptions& options, std::ostream& out);
+// Of the relay that the settings select, or else of the whole fleet as its leading encoder sees it.
+bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out);
 
 // Returns once the relay has handed its viewers over and stopped.
 bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out);

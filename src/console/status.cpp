@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -16,7 +17,7 @@ using nlohmann::json;
 
 // A control character in a server's text must not reach the terminal.
 std::string text(const json& value) {
-  std::string shown = value.is_string() ? value.get<std::string>() : value.dump();
+  std::string shown = value.is_string() ? value.get<std::string>() : value.is_null() ? "-" : value.dump();
   std::ranges::replace_if(shown, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
   return shown;
 }
@@ -36,8 +37,28 @@ std::string fill(std::string_view pattern, const json& object) {
 
 bool is_well(const json& status) {
   if (status.at("role") == "relay") return status.value("why_unready", "").empty();
-  return std::ranges::none_of(status.at("findings"),
-                              [](const json& finding) { return finding.at("level") == "bad"; });
+  return status.value("well", false);
+}
+
+void print_relay_table(const json& relays, std::ostream& out) {
+  out << "\n     relay  site          state       viewers  guests  poor  websocket   seats  limit       "
+         "    parent  loss %  address\n";
+  std::map<std::string, std::string> remedies;
+  for (json relay : relays) {
+    if (relay.at("capacity").is_null()) {
+      relay["capacity"] = {{"seats", nullptr}, {"limit", nullptr}};
+    } else {
+      remedies.emplace(text(relay["capacity"]["limit"]), text(relay["capacity"]["how_to_raise"]));
+    }
+    out << fill(
+        "{id:>10}  {site:<12}  {state:<10}  {load_viewers:>7}  {load_guests:>6}  {load_lossy:>4}  "
+        "{load_on_websocket:>9}  {capacity_seats:>6}  {capacity_limit:<10}  {parent:>10}  {loss_pct:>6}  "
+        "{address}  {finding_text}\n",
+        relay);
+  }
+  for (const auto& [limit, remedy] : remedies)
+    out << fmt::format("\nFor more seats past the {}, {}.", limit, remedy);
+  if (!remedies.empty()) out << '\n';
 }
 
 void print_fleet(const json& status, std::ostream& out) {
@@ -48,44 +69,72 @@ void print_fleet(const json& status, std::ostream& out) {
       "refusals.\n\n",
       status);
   for (const json& finding : status.at("findings")) out << fill("{area:<9} {level:<8} {text}\n", finding);
-  if (status.at("relays").empty()) return;
-  out << "\n     relay  site          members  guests  lossy    free  rtt ms  loss %  address\n";
-  for (const json& relay : status.at("relays")) {
-    out << fill(
-        "{id:>10}  {site:<12}  {load_members:>7}  {load_guests:>6}  {load_lossy:>5}  {load_free_seats:>6}  "
-        "{round_trip_ms:>6}  {loss_pct:>6}  {address}  {finding_text}\n",
-        relay);
-  }
+  if (!status.at("relays").empty()) print_relay_table(status.at("relays"), out);
 }
 
 void print_relay(json status, std::ostream& out) {
   status["state"] = is_well(status) ? json("ready") : status.at("why_unready");
   out << fill(
       "Relay {id} of stream {stream}, version {version}: {state}\n"
-      "{load_members} members, {load_guests} guests, {load_lossy} on lossy links, {load_free_seats} free "
-      "seats.\n"
+      "{watching_members} members, {watching_guests} guests, {watching_lossy} on poor links, "
+      "{watching_on_websocket} on WebSocket.\n"
+      "{load_free_seats} free seats of {capacity_seats}. For more past the {capacity_limit}, "
+      "{capacity_how_to_raise}.\n"
       "Since it started: {freezes} freezes, {refusals} refusals. It feeds {children} relays.\n",
       status);
 }
 
-json await_status(const AdminClient& server, Instant deadline) {
+std::vector<AdminClient> choose_servers(const Sources& sources, const std::string& admin) {
+  Settings settings = load_settings(sources);
+  if (settings.relay.id || !admin.empty()) return {AdminClient(settings, admin)};
+  std::vector<AdminClient> encoders;
+  for (const EncoderSettings& encoder : load_listed_encoders(sources)) {
+    settings.encoder = encoder;
+    encoders.emplace_back(settings, "");
+  }
+  return encoders;
+}
+
+// The leader's status, or else that of whichever server answers.
+json ask_leader(const std::vector<AdminClient>& servers) {
+  const auto rank = [](const json& status) {
+    return std::pair(status.value("/encoder/leads"_json_pointer, false),
+                     status.value("/encoder/term"_json_pointer, 0U));
+  };
+  std::vector<json> answers;
+  std::string failures;
+  for (const AdminClient& server : servers) {
+    try {
+      answers.push_back(server.status());
+    } catch (const ServerError& error) {
+      failures += (failures.empty() ? "" : "; ") + std::string(error.what());
+    }
+  }
+  if (answers.empty()) throw ServerError(failures);
+  return *std::ranges::max_element(answers, {}, rank);
+}
+
+json await_status(const std::vector<AdminClient>& servers, Instant deadline) {
   for (; monotonic_now() < deadline; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
     try {
-      if (json status = server.status(); is_well(status)) return status;
+      if (json status = ask_leader(servers); is_well(status)) return status;
     } catch (const ServerError&) {
       continue;
     }
   }
-  return server.status();
+  return ask_leader(servers);
 }
 
 }  // namespace
 
-bool show_status(const Settings& settings, const StatusOptions& options, std::ostream& out) {
+bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out) {
   const json status =
-      await_status(AdminClient(settings, options.admin), monotonic_now() + from_seconds(options.wait_s));
+      await_status(choose_servers(sources, options.admin), monotonic_now() + from_seconds(options.wait_s));
   if (options.as_json) {
     out << status << '\n';
+  } else if (status.at("protocol") != kProtocolVersion) {
+    // Its figures have other names.
+    out << fill("That server runs version {version}; use its own `holdfast status`, or --json.\n", status);
   } else if (status.at("role") == "relay") {
     print_relay(status, out);
   } else {

@@ -5,7 +5,7 @@
 #include "base/census.h"
 #include "base/ids.h"
 #include "base/load.h"
-#include "wire/serial.h"
+#include "wire/link_messages.h"
 
 // What each server tells the encoders about itself, for the operator's pages alone. It goes straight to them
 // with a SessionId of zero, so it arrives whatever has become of the tree.

@@ -31,7 +31,8 @@ class AdminTest : public testing::Test {
 };
 
 TEST_F(AdminTest, OnlyHealthIsOpenWithoutTheToken) {
-  const HttpHandler encoder = encoder_admin(settings, {.status = [] { return EncoderStatus(); }});
+  const HttpHandler encoder =
+      encoder_admin(settings, {.status = [] { return EncoderStatus(); }, .news = [] { return RollNews(); }});
   for (const char* shown :
        {"", "Bearer ", "Bearer tokem", "Bearer token2", "token", "Basic !", "Basic dG9rZW46"}) {
     headers["authorization"] = shown;
@@ -50,6 +51,7 @@ TEST_F(AdminTest, WithoutATokenOtherSitesStillCannotReadOrAct) {
   int presses = 0;
   const HttpHandler encoder =
       encoder_admin(settings, {.status = [] { return EncoderStatus(); },
+                               .news = [] { return RollNews(); },
                                .controls = {{"x", "X", [&] { return std::to_string(++presses); }}}});
   EXPECT_EQ(ask(encoder, "GET", "/control/x").status, 404);
   EXPECT_EQ(ask(encoder, "POST", "/control/x").status, 403);
@@ -80,8 +82,9 @@ TEST_F(AdminTest, ADetachedRelayIsHealthyButNotReady) {
 }
 
 TEST_F(AdminTest, ASitesNameStaysText) {
-  FleetWatch watch;
-  watch.observe({}, {.children = {{.site = "a\"} 1\n\\\xff"}}});
+  const std::string site = "a\"} 1\n\\\xff";
+  FleetWatch watch({}, {{.site = site}});
+  watch.observe({}, {.children = {{.site = site}}}, {});
   EXPECT_THAT(encoder_metrics("lecture", watch, {}), HasSubstr("site=\"a\\\"} 1\\n\\\\\uFFFD\"} 0\n"));
   EXPECT_EQ(nlohmann::json::parse(encoder_status_json("lecture", watch, {}))["relays"][0]["site"],
             "a\"} 1\n\\\uFFFD");

@@ -55,7 +55,7 @@ class RefusalsTest(SecuredFleetTest):
         for server in (self.encoder, stranger):
             until("the cause in the log", lambda: "wrong fleet secret" in server.log.read_text())
         self.assertEqual(get(stranger.ports["admin_port"], "/readyz")[0], 503)
-        self.assertEqual([relay["id"] for relay in self.status()["relays"]], [11, 12])
+        self.assertEqual([relay["id"] for relay in self.status()["relays"] if relay["capacity"]], [11, 12])
         self.assertIn("another fleet.secret", self.doctor(env=wrong, code=1))
 
     def test_a_relay_of_another_stream_is_refused_by_name(self):

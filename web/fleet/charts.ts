@@ -18,7 +18,7 @@ interface Chart {
 const CHARTS: Chart[] = [
   { title: "Frame rate", leastTop: 30, lines: [{ series: "fps", label: "a second" }] },
   { title: "Common frame’s age", leastTop: 2000, lines: [{ series: "common_age_ms", label: "ms" }] },
-  { title: "On lossy links", leastTop: 5, lines: [{ series: "lossy", label: "viewers" }] },
+  { title: "On poor links", leastTop: 5, lines: [{ series: "lossy", label: "viewers" }] },
   {
     title: "Viewers",
     leastTop: 5,

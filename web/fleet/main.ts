@@ -1,17 +1,30 @@
 import { drawCharts, spanOf } from "./charts";
 import { byId, element } from "./elements";
-import { drawRelays } from "./relays";
+import { drawRelays, drawRemedies, drawTiles } from "./relays";
 import type { Control, Finding, Status } from "./status";
 
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 5000;
-const AREAS = { source: "Source", relays: "Relays", links: "Students’ links", capacity: "Capacity" };
+const STALE_MS = 2000;
+const AREAS = { source: "Source", encoder: "Encoder", relays: "Relays", links: "Students’ links", capacity: "Capacity" };
 const VERDICTS = { good: "● Good", warning: "▲ Watch", bad: "■ Fault" };
+
+/** The admin token was not taken. */
+class SignedOut extends Error {}
+
+let shown: { status: Status; heardAt: number } | undefined;
+let isSignedOut = false;
 
 async function ask(path: string, options: RequestInit = {}): Promise<Response> {
   // Against location, since fetch refuses a base URL that carries a password.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(url, {
+    ...options,
+    // The header also asks for a refusal with no challenge, at which a browser would wait for a password.
+    headers: { "X-Holdfast-Command": "page" },
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  if (response.status === 401) throw new SignedOut("the admin token has changed");
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
@@ -25,10 +38,7 @@ function drawFinding({ area, level, text }: Finding): HTMLElement {
 
 async function press(control: Control): Promise<void> {
   try {
-    const response = await ask(`control/${control.name}`, {
-      method: "POST",
-      headers: { "X-Holdfast-Command": "page" },
-    });
+    const response = await ask(`control/${control.name}`, { method: "POST" });
     byId("outcome").textContent = await response.text();
   } catch (error) {
     byId("outcome").textContent = `${control.label} failed: ${String(error)}`;
@@ -43,6 +53,11 @@ function drawControl(control: Control): HTMLElement {
 
 function draw(status: Status): void {
   byId("stream").textContent = status.stream;
+  const { leads, other } = status.encoder;
+  byId("role").hidden = other === null;
+  byId("role").textContent = leads ? "Leader" : "Standby";
+  byId("tiles").replaceChildren(...drawTiles(status.relays));
+  byId("remedies").replaceChildren(...drawRemedies(status.relays));
   byId("findings").replaceChildren(...status.findings.map(drawFinding));
   byId("charts").replaceChildren(...drawCharts(status));
   byId("relays").replaceChildren(...drawRelays(status.relays));
@@ -51,22 +66,36 @@ function draw(status: Status): void {
   if (!byId("controls").hasChildNodes()) byId("controls").append(...status.controls.map(drawControl));
 }
 
+/** On a timer of its own, since a request to an encoder that hangs does not fail for a long while. */
+function showFreshness(): void {
+  if (!shown && !isSignedOut) return;
+  const ageMs = shown ? performance.now() - shown.heardAt + shown.status.age_ms : 0;
+  const age = `These figures are ${(ageMs / 1000).toFixed(0)} s old.`;
+  const isStale = isSignedOut || ageMs > STALE_MS;
+  document.body.classList.toggle("stale", isStale);
+  byId("sign-in").hidden = !isSignedOut;
+  let text = `The encoder does not answer. ${age}`;
+  if (isSignedOut) text = `The admin token has changed: sign in again. ${age}`;
+  else if (shown && !isStale)
+    text = `Live · charts show ${String(spanOf(shown.status))} s · version ${shown.status.version}`;
+  if (byId("freshness").textContent !== text) byId("freshness").textContent = text;
+}
+
 async function refresh(): Promise<void> {
+  const askedAt = performance.now();
   try {
     const status = (await (await ask("status")).json()) as Status;
     draw(status);
-    const facts = [
-      `Live at ${new Date().toLocaleTimeString()}`,
-      `charts show ${spanOf(status)} s`,
-      `version ${status.version}`,
-    ];
-    byId("freshness").textContent = facts.join(" · ");
-    document.body.classList.remove("stale");
-  } catch {
-    byId("freshness").textContent = "The encoder does not answer. These figures are old.";
-    document.body.classList.add("stale");
+    shown = { status, heardAt: performance.now() };
+    isSignedOut = false;
+  } catch (error) {
+    isSignedOut = error instanceof SignedOut;
   }
-  setTimeout(() => void refresh(), REFRESH_MS);
+  showFreshness();
+  setTimeout(() => void refresh(), askedAt + REFRESH_MS - performance.now());
 }
 
+// Without the old password, if the address had it.
+byId("sign-in").setAttribute("href", location.origin + location.pathname);
+setInterval(showFreshness, REFRESH_MS / 4);
 void refresh();

@@ -1,7 +1,8 @@
 import { element, figure } from "./elements";
 import type { Load, Relay } from "./status";
 
-const URGENCY = { good: 0, warning: 1, bad: 2 };
+// Fewer relays than this fit on a screen as rows.
+const LEAST_TILES = 13;
 
 function drawBar(load: Load, most: number): HTMLElement {
   const parts = [load.members, load.guests].map((count, i) => {
@@ -12,25 +13,62 @@ function drawBar(load: Load, most: number): HTMLElement {
   return element("div", "bar", ...parts);
 }
 
+function stateOf({ state }: Relay): string {
+  return state.charAt(0).toUpperCase() + state.slice(1);
+}
+
+function classesOf({ state, finding, capacity }: Relay): string {
+  const isNeutral = finding.level === "good" && state !== "good";
+  return `${isNeutral ? "neutral" : finding.level}${capacity ? "" : " gone"}`;
+}
+
+function describeFeed({ parent, round_trip_ms, loss_pct }: Relay): string {
+  if (parent === null) return "";
+  const facts = [parent === "encoder" ? parent : `relay ${String(parent)}`];
+  if (round_trip_ms !== null) facts.push(`${figure(round_trip_ms)} ms`);
+  if (loss_pct) facts.push(`${figure(loss_pct)}% loss`);
+  return facts.join(", ");
+}
+
 function drawRelay(relay: Relay, most: number): HTMLElement {
-  const { load, finding } = relay;
-  const counts = [load.members, load.guests, load.lossy, load.free_seats, relay.recent_freezes];
-  const behind = load.relays > 1 ? ` and ${figure(load.relays - 1)} behind it` : "";
-  return element(
+  const { load, capacity } = relay;
+  const counts = [load.viewers, load.guests, load.lossy, load.on_websocket, relay.recent_freezes];
+  const row = element(
     "tr",
-    relay.present ? finding.level : `${finding.level} gone`,
-    ...[String(relay.id) + behind, relay.site, relay.address, drawBar(load, most)].map((cell) =>
+    classesOf(relay),
+    ...[String(relay.id), relay.site, relay.address, describeFeed(relay), drawBar(load, most)].map((cell) =>
       element("td", "", cell),
     ),
-    ...counts.map((count) => element("td", "number", figure(count))),
-    element("td", "number", `${figure(relay.round_trip_ms)} ms, ${figure(relay.loss_pct)}%`),
-    element("td", "", finding.text || "Good"),
+    ...counts.map((count) => element("td", "number", capacity ? figure(count) : "")),
+    element("td", "number", capacity ? figure(capacity.seats) : ""),
+    element("td", "", capacity?.limit ?? ""),
+    element("td", "", element("strong", "", stateOf(relay)), " ", relay.finding.text),
   );
+  row.id = `relay-${String(relay.id)}`;
+  return row;
 }
 
 export function drawRelays(relays: Relay[]): HTMLElement[] {
-  const most = Math.max(1, ...relays.map(({ load }) => load.members + load.guests));
+  const most = Math.max(1, ...relays.map(({ load }) => load.viewers));
+  return relays.map((relay) => drawRelay(relay, most));
+}
+
+/** A large fleet at a glance: one tile for each relay, always in the same place. */
+export function drawTiles(relays: Relay[]): HTMLElement[] {
+  if (relays.length < LEAST_TILES) return [];
   return [...relays]
-    .sort((one, other) => URGENCY[other.finding.level] - URGENCY[one.finding.level])
-    .map((relay) => drawRelay(relay, most));
+    .sort((one, other) => one.id - other.id)
+    .map((relay) => {
+      const tile = element("span", classesOf(relay));
+      tile.title = `Relay ${String(relay.id)}: ${relay.state}`;
+      return tile;
+    });
+}
+
+/** For each limit that is in force somewhere, the setting that raises it. */
+export function drawRemedies(relays: Relay[]): HTMLElement[] {
+  const remedies = relays.flatMap(({ capacity }) =>
+    capacity ? [`For more seats past the ${capacity.limit}, ${capacity.how_to_raise}.`] : [],
+  );
+  return [...new Set(remedies)].map((remedy) => element("p", "", remedy));
 }

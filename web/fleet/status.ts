@@ -2,12 +2,16 @@
 export interface Status {
   version: string;
   stream: string;
+  /** How long before the answer the encoder's loop last ran. */
+  age_ms: number;
+  encoder: { leads: boolean; term: number; other: object | null };
   fleet: Load;
   anchors: number;
   keys: number;
   freezes: number;
   refusals: number;
   findings: Finding[];
+  /** Those in trouble first, and of these the newest fault first. */
   relays: Relay[];
   controls: Control[];
   /** One value a second, oldest first. */
@@ -28,14 +32,16 @@ export type Series =
 
 export interface Load {
   relays: number;
+  viewers: number;
   members: number;
   guests: number;
   lossy: number;
+  on_websocket: number;
   free_seats: number;
 }
 
 export interface Finding {
-  area: "source" | "relays" | "links" | "capacity";
+  area: "source" | "encoder" | "relays" | "links" | "capacity";
   level: "good" | "warning" | "bad";
   text: string;
 }
@@ -44,10 +50,13 @@ export interface Relay {
   id: number;
   site: string;
   address: string;
-  present: boolean;
+  state: string;
+  parent: "encoder" | number | null;
   load: Load;
-  round_trip_ms: number;
-  loss_pct: number;
+  /** None while the relay is not heard. */
+  capacity: { seats: number; limit: string; how_to_raise: string } | null;
+  round_trip_ms: number | null;
+  loss_pct: number | null;
   recent_freezes: number;
   finding: Finding;
 }

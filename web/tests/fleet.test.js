@@ -3,45 +3,35 @@ import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
 import { scopedTest } from "./rig/checks.js";
 import { lossyLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
+import { FleetPage } from "./rig/fleet_page.js";
 import { makeClapper } from "./rig/media.js";
 import { freePort, holdfast, start, until } from "./rig/processes.js";
-
-function expectFinding(tab, area, level, words) {
-  const read = () =>
-    tab.page.evaluate((id) => {
-      const card = document.getElementById(id);
-      return `${card?.className} ${card?.textContent}`;
-    }, `${area}-finding`);
-  const matches = async () => new RegExp(`finding ${level} .*${words}`).test(await read());
-  return until(`${area} to be ${level}: ${words}`, matches, read);
-}
 
 scopedTest("it tells bad Wi-Fi from a bad relay from a bad source", async (scope) => {
   const input = `srt://127.0.0.1:${await freePort()}`;
   const encoder = await startEncoder(scope, ["--input", `${input}?mode=listener`]);
-  const browser = await launch(scope);
-  const tab = await Tab.open(browser, `http://127.0.0.1:${encoder.admin_port}/`);
-  await expectFinding(tab, "source", "warning", "Waiting");
-  await expectFinding(tab, "relays", "bad", "No relay");
+  const tab = await FleetPage.show(scope, `127.0.0.1:${encoder.admin_port}`);
+  await tab.expectFinding("source", "warning", "Waiting");
+  await tab.expectFinding("relays", "bad", "No relay");
 
   const clip = ["-re", "-stream_loop", -1, "-i", await makeClapper(scope, 12)];
   const presenter = start(scope, "ffmpeg", [...clip, "-c:v", "copy", "-f", "mpegts", input]);
   const site = "<img src=x><b>north</b>";
   const link = ["--loss-pct", 12, ...lossyLink.slice(2)];
   const relay = await startRelay(scope, encoder.fleet_port, 7, { link, relayArgs: ["--site", site] });
-  await expectFinding(tab, "source", "(good|warning)", "(Live|skips)");
+  await tab.expectFinding("source", "(good|warning)", "(Live|skips)");
   await Tab.open(await launch(scope), relay.url);
-  await expectFinding(tab, "links", "(warning|bad)", "1 of 1 viewer lose");
-  await expectFinding(tab, "relays", "good", "1 relay attached");
+  await tab.expectFinding("links", "(warning|bad)", "1 of 1 viewer on poor");
+  await tab.expectFinding("relays", "good", "1 relay attached");
   assert.ok((await tab.text("relays")).includes(site));
   assert.equal(await tab.page.$("#relays img, #relays b"), null);
 
   await startRelay(scope, encoder.fleet_port, 8);
-  await expectFinding(tab, "relays", "good", "2 relays attached");
+  await tab.expectFinding("relays", "good", "2 relays attached");
   await relay.stop("SIGKILL");
-  await expectFinding(tab, "relays", "warning", "Relay 7: Gone");
+  await tab.expectFinding("relays", "warning", "Relay 7 .down");
   await presenter.stop();
-  await expectFinding(tab, "source", "bad", "disconnected");
+  await tab.expectFinding("source", "bad", "disconnected");
   await tab.screenshot("fleet-faults");
 
   await encoder.stop();
@@ -55,8 +45,8 @@ scopedTest("it opens with the admin token as the password, and not without", asy
   const encoder = start(scope, holdfast, args, { env: { HOLDFAST_FLEET_ADMIN_TOKEN: token } });
   const place = `127.0.0.1:${JSON.parse(await encoder.firstLine).admin_port}`;
   assert.equal((await fetch(`http://${place}/`)).status, 401);
-  const tab = await Tab.open(await launch(scope), `http://admin:${token}@${place}/`);
-  await expectFinding(tab, "source", "good", "Live");
+  const tab = await FleetPage.show(scope, `admin:${token}@${place}`);
+  await tab.expectFinding("source", "good", "Live");
   assert.ok(await tab.page.$("#demo[hidden]"));
 });
 
@@ -65,20 +55,20 @@ scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
   let url;
   demo.lines.on("line", (line) => (url ??= /Fleet page +(\S+)/.exec(line)?.[1]));
   await until("the demo", () => url);
-  const tab = await Tab.open(await launch(scope), url, { viewport: { width: 1360, height: 800 } });
+  const tab = await FleetPage.show(scope, new URL(url).host);
   const press = async (label, outcome) => {
     await tab.page.click(`button::-p-text(${label})`);
     const read = () => tab.text("outcome");
     await until(`the outcome of ${label}`, async () => outcome.test(await read()), read);
   };
-  await expectFinding(tab, "links", "\\w+", "of 12 viewers");
+  await tab.expectFinding("links", "\\w+", "of 12 viewers");
   await press("Stall a viewer", /runs no code/);
   await press("Add loss", /loses/);
-  await expectFinding(tab, "links", "(warning|bad)", "([7-9]|1[0-2]) of 12 viewers lose");
+  await tab.expectFinding("links", "(warning|bad)", "([7-9]|1[0-2]) of 12 viewers on poor");
   await press("join storm", /join/);
-  await expectFinding(tab, "links", "\\w+", "of ([2-9]\\d|1\\d\\d) viewers");
+  await tab.expectFinding("links", "\\w+", "of ([2-9]\\d|1\\d\\d) viewers");
   await press("Kill a relay", /killed/);
-  await expectFinding(tab, "relays", "(warning|bad)", "Relay \\d: (Gone|It dropped)");
+  await tab.expectFinding("relays", "(warning|bad)", "Relay \\d .(down|restarted)");
   assert.deepEqual(await tab.seen("errors"), []);
 });
 

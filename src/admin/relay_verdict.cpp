@@ -1,0 +1,131 @@
+#include "admin/relay_verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace holdfast {
+namespace {
+
+using enum Level;
+
+// Joiners are guests for a few seconds, so a crowd of them is no fault until it lasts.
+constexpr Duration kLastingGuests = 8s;
+
+RelayVerdict fault(std::string_view state, Level level, Instant since, std::string text) {
+  return {.state = state, .finding = {"relays", level, std::move(text)}, .since = since};
+}
+
+RelayVerdict missing(RelayVerdict verdict) {
+  verdict.is_missing = true;
+  return verdict;
+}
+
+RelayVerdict judge_absence(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Instant started_at = watch.own().started_at;
+  if (!relay.heard_at) {
+    if (watch.own().awake_at - started_at < kSettling)
+      return missing(fault("awaited", kGood, started_at, "The encoder has just started."));
+    return missing(fault(
+        "down", kWarning, started_at,
+        fmt::format("Not heard since the encoder started, {} ago.", in_words(watch.now() - started_at))));
+  }
+  const std::string span = in_words(watch.now() - *relay.heard_at);
+  if (relay.call.draining) {
+    const RelayVerdict stopped = fault("stopped", relay.is_listed ? kWarning : kGood, *relay.heard_at,
+                                       fmt::format("It drained and stopped {} ago.", span));
+    return relay.is_listed ? missing(stopped) : stopped;
+  }
+  return missing(fault("down", kWarning, *relay.heard_at,
+                       fmt::format("Not heard for {}, and last seen with {}.", span,
+                                   count_of(relay.call.census.viewers, "viewer"))));
+}
+
+std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Instant now = watch.now();
+  const wire::RelayCall& call = relay.call;
+  if (call.draining) {
+    return fault("draining", kGood, relay.draining.since(),
+                 fmt::format("It is draining, with {} left.", count_of(call.census.viewers, "viewer")));
+  }
+  if (call.rejected) {
+    return missing(fault("rejected", kBad, relay.unattached.since(),
+                         "It has another fleet.stream or protocol version than the encoder."));
+  }
+  const bool is_settled = now - watch.steady_since() >= kSettling;
+  if (is_settled && relay.unattached.has_lasted(now, kSettling)) {
+    return missing(fault(
+        "detached", kBad, relay.unattached.since(),
+        fmt::format("It runs, but has had no parent for {}.", in_words(now - relay.unattached.since()))));
+  }
+  if (is_settled && relay.lossy.has_lasted(now, kLasting)) {
+    return fault("lossy", call.uplink_loss_percent > 300 * kLossyServerLink ? kBad : kWarning,
+                 relay.lossy.since(),
+                 fmt::format("Its link from {} loses {}% of packets.",
+                             call.parent == kRoot ? "the encoder" : fmt::format("relay {}", raw(call.parent)),
+                             call.uplink_loss_percent));
+  }
+  if (call.overloaded) {
+    return RelayVerdict{.state = "overloaded",
+                        .finding = {"capacity", kWarning, "It cannot keep up, and leaves frames out."},
+                        .since = relay.overloaded.since()};
+  }
+  return std::nullopt;
+}
+
+std::optional<RelayVerdict> judge_past_fault(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Outage* newest = std::max({&relay.restart, &relay.pause, &relay.starved},
+                                  [](auto* one, auto* other) { return one->ended_at < other->ended_at; });
+  if (watch.now() - newest->ended_at > kFaultMemory) return std::nullopt;
+  const auto over = [&](std::string_view state, std::string_view what) {
+    return fault(state, kWarning, newest->ended_at,
+                 fmt::format("{} for {}, {} ago.", what, in_words(newest->length),
+                             in_words(watch.now() - newest->ended_at)));
+  };
+  if (newest == &relay.restart) return over("restarted", "It restarted without draining, and was away");
+  if (newest == &relay.pause) return over("paused", "Its process stood still");
+  return over("starved", "Nothing reached it from its parents");
+}
+
+// Only a relay's own viewers, many of them and on links that look clean, are evidence against it.
+std::optional<RelayVerdict> judge_by_viewers(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Census& own = relay.call.census;
+  if (own.on_poor_links * 2 > own.viewers) {
+    return RelayVerdict{.state = "good", .finding = {"links", kGood, "Most of its viewers have poor links."}};
+  }
+  if (own.viewers < kTellingViewers || are_freezes_explained(watch)) return std::nullopt;
+  if (relay.trailing.has_lasted(watch.now(), kLastingGuests))
+    return fault("slow", kBad, relay.trailing.since(), "Most of its viewers trail, on links that are clean.");
+  const Census& all = watch.census();
+  const std::uint64_t others = all.viewers - std::min(own.viewers, all.viewers);
+  const std::uint64_t others_frozen = all.frozen - std::min(own.frozen, all.frozen);
+  const std::uint64_t frozen = own.frozen - std::min(own.on_poor_links, own.frozen);
+  if (relay.freezing.has_lasted(watch.now(), kLasting) && frozen >= kTellingViewers &&
+      frozen * others > 4 * others_frozen * own.viewers) {
+    return fault("slow", kWarning, relay.freezing.since(),
+                 "Its viewers freeze far more than other relays', on links that are clean.");
+  }
+  return std::nullopt;
+}
+
+RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) {
+  if (!relay.is_present()) return judge_absence(watch, relay);
+  for (const auto judge : {judge_present_fault, judge_past_fault, judge_by_viewers}) {
+    if (std::optional<RelayVerdict> verdict = judge(watch, relay)) return std::move(*verdict);
+  }
+  return {.state = relay.call.attached ? "good" : "attaching", .finding = {.area = "relays"}};
+}
+
+}  // namespace
+
+RelayVerdict judge_relay(const FleetWatch& watch, const WatchedRelay& relay) {
+  RelayVerdict verdict = choose_verdict(watch, relay);
+  verdict.relay = &relay;
+  return verdict;
+}
+
+bool are_freezes_explained(const FleetWatch& watch) {
+  return watch.now() - watch.disturbed_at() < Census::kLately + kSettling;
+}
+
+}  // namespace holdfast
