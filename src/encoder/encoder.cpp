@@ -54,7 +54,7 @@ class Encoder::Core {
     if (standby_) poll_standby(now);
     if (!standby_) {
       producer_->poll(now);
-      replica_.poll(now);
+      replica_.poll(now, true);
     }
     if (now >= children_.deadline()) {
       children_.poll(now, bulletin(now), {.cut_off = standby_.has_value(), .lag_limit = kRootLagLimit});
@@ -100,7 +100,7 @@ class Encoder::Core {
     while (const std::optional<Capture> capture = producer_ ? std::nullopt : source_.take_capture(now))
       newest_capture_ = capture;
     while (source_.take_audio()) continue;
-    replica_.poll(now);
+    replica_.poll(now, false);
     const std::optional<Inheritance> inheritance =
         standby_->poll(now, source_.state() == SourceState::kLive, !producer_);
     children_.set_welcome({.leader = standby_->hears_of_leader() ? config_.peer : std::nullopt});

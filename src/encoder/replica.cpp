@@ -4,12 +4,12 @@
 
 namespace holdfast {
 
-void Replica::poll(Instant now) {
+void Replica::poll(Instant now, bool leads) {
   if (decoding_) {
     const Following state = source_.following(now);
     if (state == Following::kBusy) return;
     if (state == Following::kIdle) {
-      recorder_.record(*decoding_);
+      if (!leads) recorder_.record(*decoding_);
     } else {
       undecodable_ = position_;
       position_ = {};

@@ -15,7 +15,7 @@ class Replica {
       : source_(source), cache_(cache), recorder_(recorder) {}
 
   // Call it after the cache has changed, and by the source's deadline.
-  void poll(Instant now);
+  void poll(Instant now, bool leads);
 
   // The newest frame that is decoded or being decoded; zero without a picture.
   [[nodiscard]] FrameId position() const { return epoch_ == cache_.epoch() ? position_ : FrameId{}; }

@@ -97,7 +97,7 @@ TEST(Simulation, ADeadOrPausedServerRecordsNothing) {
   for (const StampedEvent& frame : made) {
     EXPECT_FALSE((frame.at >= 6s && frame.at < 7s) || (frame.at >= 9s && frame.at < 10s));
   }
-  EXPECT_NE(made.at(0).event.epoch, made.back().event.epoch);
+  EXPECT_LT(term_of(made.at(0).event.frame), term_of(made.back().event.frame));
   EXPECT_EQ(run.failures(), "");
 }
 
