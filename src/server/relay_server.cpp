@@ -48,7 +48,8 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
       basics_(settings.server, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.clock().wall()),
       entrance_(settings, basics_.clock()),
-      encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound, [this] {}),
+      encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
+                [this] { relay_->set_encoders(encoders_.addresses()); }),
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
                relay_->on_server_message(basics_.clock().now(), from, message);
