@@ -74,6 +74,9 @@ enum class EventKind : std::uint8_t {
   // Relays.
   kKeyAccepted,  // epoch, frame, frame_kind: it took a key into its cache
   kFedBy,        // relay (a parent, or kRoot), count (1: it starts to feed this relay; 0: that ends)
+
+  // A recorder itself.
+  kClockSet,  // session (the host), checksum (ClockSetting::offset in us), count (ClockSetting::step in ms)
 };
 
 struct Event {

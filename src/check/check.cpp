@@ -30,6 +30,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
   TrueTime last_event{};
   for (const check::ScannedLog& log : logs) {
     report.events += log.events;
+    report.clock_step_ms = std::max(report.clock_step_ms, log.clock_step / 1ms);
     last_event = std::max(last_event, log.written.until);
   }
   if (world.is_described()) {

@@ -102,6 +102,7 @@ struct Report {
   std::uint64_t seed = 0;
   double duration_s = 0;
   double clock_error_ms = 0;
+  std::int64_t clock_step_ms = 0;  // the largest step of a host's wall clock, which the times leave out
   std::uint64_t events = 0;
   std::uint32_t relays = 0;
   ViewerCounts viewers;

@@ -75,6 +75,7 @@ Json to_json(const Report& report) {
           {"seed", report.is_described ? Json(report.seed) : Json(nullptr)},
           {"duration_s", report.duration_s},
           {"clock_error_ms", report.clock_error_ms},
+          {"clock_step_ms", report.clock_step_ms},
           {"events", report.events},
           {"relays", report.relays},
           {"viewers",

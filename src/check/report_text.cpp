@@ -129,6 +129,13 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
              "{} key frames ({} bytes to members), {} anchors, {:.0f} reports a second at the encoder{}.\n",
              report.key_frames, report.key_bytes_to_members, report.anchors, report.encoder_reports_per_s,
              report.relay_cpu_s ? fmt::format(", {:.1f} s of relay CPU", *report.relay_cpu_s) : "");
+  if (report.clock_step_ms > 0) {
+    fmt::print(
+        out,
+        "A host's wall clock was stepped by {} ms. Its times are kept as they ran before that, so if the "
+        "step put a wrong clock right, a run on several hosts cannot be judged.\n",
+        report.clock_step_ms);
+  }
   if (report.clock_error_ms > 0) {
     fmt::print(out, "Times from different hosts are given the benefit of {} ms.\n", report.clock_error_ms);
   }

@@ -262,7 +262,10 @@ void scan_log(const ScanContext& context, const StoredLog& log, ScannedLog& out,
   EventReader reader(log);
   for (StampedEvent stamped; reader.next(stamped); ++out.events) {
     out.written = {std::min(out.written.from, stamped.at), stamped.at};
-    if (log.owner.role == NodeRole::kRelay) {
+    if (stamped.event.kind == EventKind::kClockSet) {
+      out.clock_step =
+          std::max<Duration>({out.clock_step, stamped.event.count * 1ms, std::chrono::abs(log.shift)});
+    } else if (log.owner.role == NodeRole::kRelay) {
       scan.take_from_relay(stamped.at, stamped.event);
     } else if (log.owner.role == NodeRole::kEncoder) {
       scan.take_from_parent(stamped.at, stamped.event);

@@ -108,6 +108,7 @@ struct ScannedLog {
   LogOwner owner;
   TimeSpan written{kForever, TrueTime{}};
   std::uint64_t events = 0;
+  Duration clock_step{};  // the largest
   std::unordered_map<ViewerId, Trace> traces;
   std::vector<std::pair<ViewerId, TrueTime>> sent_away;  // redirected or refused
   std::multimap<SessionId, Session> sessions;            // a spare session can be counted more than once

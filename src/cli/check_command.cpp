@@ -22,7 +22,7 @@ int run(const Flags& flags) {
       check_records(read_records(flags.folder), {.clock_error = from_seconds(flags.clock_error_ms / 1000)});
   if (!report.is_described && !flags.safety_only) {
     throw std::runtime_error(flags.folder +
-                             " lacks the lab's notes (lab.hfnotes), which checks 5 to 8 need; "
+                             " lacks the lab's notes (lab.hfnotes), which checks 5 to 8, 11 and 12 need; "
                              "--safety-only judges the other six");
   }
   print_report(report, std::cout, flags.verbose);

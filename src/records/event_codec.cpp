@@ -160,7 +160,7 @@ bool EventReader::next(StampedEvent& out) {
     const int field = std::countr_zero(changed);
     fields[field] = is_identifier(field) ? take_identifier() : fields[field] + unzigzag(take_varint());
   }
-  out = {.at = context_.time, .event = to_event(static_cast<EventKind>(kind), fields)};
+  out = {.at = context_.time + log_->shift, .event = to_event(static_cast<EventKind>(kind), fields)};
   return true;
 }
 

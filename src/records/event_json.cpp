@@ -66,6 +66,7 @@ Shape shape_of(EventKind kind) {
     case EventKind::kVerified:        return {"verified", kFrame | kFrameKind | kReference | kChecksum};
     case EventKind::kKeyAccepted:     return {"key_accepted", kFrame | kFrameKind};
     case EventKind::kFedBy:           return {"fed_by", kRelay | kCount};
+    case EventKind::kClockSet:        return {"clock_set", kSession | kChecksum | kCount};
       // clang-format on
   }
   return {"unknown", ~0};

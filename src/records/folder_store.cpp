@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <stdexcept>
 
 #include "records/block_recorder.h"
@@ -125,6 +126,30 @@ void read_notes(const fs::path& path, std::vector<LabNote>& notes) {
   }
 }
 
+// The logs of one host are all put on the clock of the first that was opened there.
+void undo_clock_steps(std::vector<StoredLog>& logs) {
+  struct Opening {
+    Duration steady{};
+    Duration offset{};
+    StoredLog* log = nullptr;
+  };
+  std::map<SessionId, std::vector<Opening>> by_host;
+  for (StoredLog& log : logs) {
+    if (StampedEvent first; EventReader(log).next(first) && first.event.kind == EventKind::kClockSet &&
+                            first.event.session != SessionId{}) {
+      const Duration offset =
+          std::clamp(Duration{static_cast<std::int64_t>(first.event.checksum)}, -kLatestTime, kLatestTime);
+      by_host[first.event.session].push_back({first.at - offset, offset, &log});
+    }
+  }
+  for (const auto& [host, openings] : by_host) {
+    const Duration offset = std::ranges::min(openings, {}, &Opening::steady).offset;
+    for (const Opening& opening : openings) {
+      opening.log->shift = offset - opening.offset;
+    }
+  }
+}
+
 Records read_files(const std::vector<fs::path>& files) {
   const auto mappings = std::make_shared<std::vector<File::Mapping>>();
   Records records{.storage = mappings};
@@ -137,6 +162,7 @@ Records read_files(const std::vector<fs::path>& files) {
       records.logs.push_back(split_log(path, {mappings->back().get(), size}));
     }
   }
+  undo_clock_steps(records.logs);
   return records;
 }
 

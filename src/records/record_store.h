@@ -29,6 +29,7 @@ struct StoredLog {
   LogOwner owner;
   std::vector<ByteView> blocks;
   std::uint32_t version = kRecordVersion;
+  Duration shift{};  // added to its times, to undo a step of its host's clock before it was opened
 };
 
 // All the records of a run.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -11,17 +13,25 @@ using TrueTime = Duration;
 
 inline constexpr TrueTime kForever{std::int64_t{1} << 60};
 
+// How a real clock's times relate to its host's.
+struct ClockSetting {
+  std::uint64_t host = 0;  // one boot of one machine
+  Duration offset{};       // what it adds to the host's steady clock
+  Duration step{};         // how far the wall clock has been set away from it since
+};
+
 class TrueClock {
  public:
   virtual ~TrueClock() = default;
   [[nodiscard]] virtual TrueTime now() const = 0;
+  [[nodiscard]] virtual std::optional<ClockSetting> setting() const { return std::nullopt; }
 };
 
+// The wall clock as this process first read it, carried on by the steady clock, so that no step moves it.
 class WallClock final : public TrueClock {
  public:
-  [[nodiscard]] TrueTime now() const override {
-    return std::chrono::duration_cast<TrueTime>(std::chrono::system_clock::now().time_since_epoch());
-  }
+  [[nodiscard]] TrueTime now() const override;
+  [[nodiscard]] std::optional<ClockSetting> setting() const override;
 };
 
 }  // namespace holdfast

@@ -22,6 +22,10 @@ constexpr std::array<LogOwner, kLogCount> kOwners{{{NodeRole::kEncoder},
 
 }  // namespace
 
+LogOwner owner_of(Log log) {
+  return kOwners.at(log);
+}
+
 Match is(EventKind kind, ViewerId viewer, std::uint64_t first, std::uint64_t last) {
   return [=](const Line& line) {
     const std::uint64_t frame = raw(line.event.frame);
@@ -183,7 +187,7 @@ Records Script::records() const {
   for (const Line& line : sorted) {
     std::unique_ptr<Recorder>& log = logs.at(line.log);
     if (!log) {
-      log = store->open_log(kOwners.at(line.log), clock);
+      log = store->open_log(owner_of(line.log), clock);
     }
     clock.time = line.at;
     log->record(line.event);

@@ -28,6 +28,8 @@ enum Log : std::uint8_t {
   kLogCount
 };
 
+LogOwner owner_of(Log log);
+
 struct Line {
   Log log{};
   TrueTime at{};
