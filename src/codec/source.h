@@ -21,10 +21,6 @@ struct Capture {
   bool needs_key = false;         // no earlier picture can be its reference (the size changed)
 };
 
-// A capture may be coded several times over, from different references. Only inner frames have versions
-// other than 0.
-inline constexpr std::uint8_t kMaxVersions = 4;
-
 struct EncodeRequest {
   FrameId id{};      // the capture taken last
   FrameKind kind{};  // never kJoinKey. A shared key fills every slot.

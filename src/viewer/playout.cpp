@@ -39,8 +39,8 @@ void Playout::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
 }
 
 bool Playout::wants(const wire::FrameTag& tag) const {
-  return is_key(tag.kind) || (tag.epoch == wire::epoch_tag(confirmed_.epoch) && newest_spine_ != FrameId{} &&
-                              is_awaited(tag.id));
+  return is_key(tag.kind) ||
+         (tag.epoch == wire::epoch_tag(confirmed_.epoch) && newest_spine_ != FrameId{} && is_awaited(tag.id));
 }
 
 // The confirmations forget an earlier term, so they could not tell a copy of one of its frames.
@@ -114,13 +114,15 @@ void Playout::record_confirmation(const Frame& frame) {
                     .frame = header.id,
                     .frame_kind = header.kind,
                     .reference = header.reference,
-                    .checksum = frame.picture_checksum()});
+                    .checksum = frame.picture_checksum(),
+                    .version = header.version,
+                    .reference_version = header.reference_version});
 }
 
 void Playout::enqueue(Frame frame, RelayId from) {
   const FrameId id = frame.header().id;
   record_confirmation(frame);
-  confirmed_.add(id);
+  confirmed_.add(id, frame.header().version);
   if (frame.header().on_spine()) newest_spine_ = id;
   const auto later = std::find_if(queue_.begin(), queue_.end(),
                                   [&](const Queued& each) { return each.frame.header().id > id; });
@@ -262,7 +264,8 @@ void Playout::note_display(Instant now, const Queued& shown, std::uint64_t check
                     .relay = shown.from,
                     .epoch = header.epoch,
                     .frame = header.id,
-                    .checksum = checksum});
+                    .checksum = checksum,
+                    .version = header.version});
   if (gap_counts_) {
     counts_.longest_gap = std::max(counts_.longest_gap, now - displayed_at_);
     if (now - displayed_at_ > kFreeze) ++counts_.freezes;

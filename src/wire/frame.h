@@ -23,6 +23,8 @@ struct FrameHeader {
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
   std::uint64_t reference_checksum = 0;  // for a join key, that of the frame whose picture it holds
+  std::uint8_t version = 0;
+  std::uint8_t reference_version = 0;
 
   [[nodiscard]] bool on_spine() const { return kind != FrameKind::kInner; }
   [[nodiscard]] bool is_leaf() const { return kind == FrameKind::kInner && refresh_slot == kNoSlot; }
