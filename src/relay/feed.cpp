@@ -167,7 +167,7 @@ void Feed::earn_membership(const View& view) {
 // A viewer that does not answer may be gone, and must cause nothing. Nor is a key of use with no stream.
 bool Feed::is_present(const View& view) {
   return view.now - view.sender.reached_at() < 400ms + 2 * view.sender.path().round_trip() &&
-         !view.stream.is_cut_off(view.now) && view.stream.bulletin.source == SourceState::kLive;
+         !view.stream.is_starved(view.now) && view.stream.bulletin.source == SourceState::kLive;
 }
 
 Duration Feed::inner_life(const View& view) {
