@@ -54,7 +54,7 @@ void Audience::judge_server_faults(const Watch& watch) {
   const Watch own = watch.with_own_blocks_only();
   seats_.judge(own);
   if (world.start->masked) {
-    judge_masked(own, findings_);
+    judge_masked(watch, own, findings_);
   }
 }
 

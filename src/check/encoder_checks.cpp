@@ -28,7 +28,10 @@ class EncoderJudge {
     if (event.kind == EventKind::kVerified) {
       take_verified(at, event);
     } else if (event.kind == EventKind::kMade) {
+      leads_ = true;
       take_made(at, event);
+    } else if (event.kind == EventKind::kSteppedDown) {
+      leads_ = false;
     } else if (event.kind == EventKind::kCommonDeclared && stream_.find(event) != kNoFrame) {
       common_from_[stream_.find(event)] = -kForever;
     }
@@ -43,7 +46,7 @@ class EncoderJudge {
     } else if (!is_key(event.frame_kind) && !holds(stream_.frames[index].reference)) {
       findings_.add(Check::kChecksums, at,
                     "an encoder verified frame {} with no unbroken chain to a key frame", event.frame);
-    } else {
+    } else if (!leads_ || !holds(index)) {  // a leader that checks its own frames keeps its slots
       hold(index, event.frame_kind);
     }
   }
@@ -115,6 +118,7 @@ class EncoderJudge {
   std::vector<TrueTime> common_from_;
   std::array<FrameIndex, kMaxReferences> slots_{};
   FrameId newest_spine_{};
+  bool leads_ = false;
 };
 
 }  // namespace

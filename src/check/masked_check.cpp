@@ -35,11 +35,11 @@ void judge_descent(const Watch& own, const Life& life, const SpanSet& entitled, 
 
 }  // namespace
 
-void judge_masked(const Watch& own, Findings& findings) {
+void judge_masked(const Watch& watch, const Watch& own, Findings& findings) {
   for (std::size_t index = 0; index < own.gaps.size(); ++index) {
     if (const Gap& gap = own.gaps[index]; !gap.is_return() && gap.net > kMaxNetGap) {
       findings.add(Check::kMasked, gap.span.from, "a gap of {} ms, its own blocks aside: {}",
-                   whole_ms(gap.net), own.describe_gap(index));
+                   whole_ms(gap.net), watch.describe_gap(index));
     }
   }
   judge_pace(own, measure_pace(own), Check::kMasked, findings);

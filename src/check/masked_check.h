@@ -5,8 +5,8 @@
 // Check 12.
 namespace holdfast::check {
 
-// `own` is a watch with the viewer's own blocks only.
-void judge_masked(const Watch& own, Findings& findings);
+// `own` is `watch` with the viewer's own blocks only.
+void judge_masked(const Watch& watch, const Watch& own, Findings& findings);
 void judge_shared_keys(const Stream& stream, Findings& findings);
 
 }  // namespace holdfast::check

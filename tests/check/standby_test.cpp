@@ -72,6 +72,13 @@ TEST_F(Standby, VerifiesTheEncodersChecksum) {
   EXPECT_THAT(failing(), fails("checksums"));
 }
 
+TEST_F(Standby, ALeaderMayVerifyItsOwnFrames) {
+  add(kEncoder, captured(20), about(kVerified, {}, 1));
+  EXPECT_THAT(failing(), fails());
+  add(kEncoder, captured(19) + 5ms, {.kind = kSteppedDown, .epoch = kEpoch});
+  EXPECT_THAT(failing(), Contains("checksums")) << "now the key has refilled its slots";
+}
+
 TEST_F(Standby, CannotCallAFrameAKeyToStartItsChain) {
   erase([](const Line& line) { return line.event.kind == kVerified && raw(line.event.frame) < 297; });
   edit(is(kVerified), [](Line& line) { line.event.frame_kind = FrameKind::kJoinKey; });
