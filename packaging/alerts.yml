@@ -19,6 +19,24 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A relay or a link between servers is failing. The fleet page says which.
+      - alert: HoldfastEncoderTrouble
+        expr: holdfast_trouble{area="encoder"} == 2
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: An encoder hangs, no single one leads, or the leader's link is failing. The fleet page says which.
+      - alert: HoldfastRelayMissing
+        expr: max by (relay) (holdfast_fleet_relay_missing and on (instance) holdfast_encoder_leads == 1) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Relay {{ $labels.relay }} should be in the fleet, and does not serve."
+      - alert: HoldfastNoStandby
+        expr: holdfast_standby_ready == 0 and holdfast_fleet_encoders == 2 and holdfast_encoder_leads == 1 and holdfast_source_live == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "No standby is ready to take over from {{ $labels.instance }}."
       - alert: HoldfastRelayCutOff
         expr: holdfast_relay_attached == 0 and holdfast_relay_draining == 0
         for: 30s
@@ -30,7 +48,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: Students are being turned away. Add a relay.
+          summary: Students are being turned away. The fleet page names the limit.
       - alert: HoldfastManyFreezes
         expr: increase(holdfast_fleet_freezes_total[5m]) > holdfast_fleet_members + holdfast_fleet_guests + 10
         for: 2m

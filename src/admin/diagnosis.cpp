@@ -122,7 +122,7 @@ void judge_encoder_stops(const FleetWatch& watch, Finding& finding) {
     recall(watch.own().pause, "This encoder stood still");
   }
   if (watch.peer()) recall(watch.peer()->pause, "The other encoder stood still");
-  recall(watch.own().unheard, "Suspect the leader's link: nothing reached most relays");
+  recall(watch.own().unheard, "Suspect the leader or its link: nothing reached most relays");
 }
 
 // What is wrong with all the relays that an encoder feeds is the encoder's fault.
@@ -200,11 +200,11 @@ std::optional<std::string> worst_site(const FleetWatch& watch) {
   return std::nullopt;
 }
 
-// Viewers tell of a freeze before the relay that caused it is known to be down, so only what lasts counts.
-std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count) {
+// The least that a count has been in the last `samples`.
+std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count, std::size_t samples) {
   const auto& history = watch.history();
   std::uint32_t least = watch.census().*count;
-  for (std::size_t back = 1; back <= std::min(kLastingSamples + 1, history.size()); ++back)
+  for (std::size_t back = 1; back <= std::min(samples, history.size()); ++back)
     least = std::min(least, history[history.size() - back].census.*count);
   return least;
 }
@@ -212,21 +212,25 @@ std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count) {
 Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   const Census& census = watch.census();
   if (census.viewers == 0) return {"links", kGood, "Nobody is watching."};
-  const std::uint32_t poor = lasting(watch, &Census::on_poor_links);
+  const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
   Finding finding{"links", poor * 2 > census.viewers ? kWarning : kGood,
                   fmt::format("{} of {} on poor links, and {} on WebSocket.", census.on_poor_links,
                               count_of(census.viewers, "viewer"), census.on_websocket)};
   if (const auto site = worst_site(watch)) add(finding, kGood, fmt::format("Most are at {}.", *site));
 
-  const std::uint32_t frozen = lasting(watch, &Census::frozen);
+  // Viewers tell of a freeze before the relay that caused it is known to be down.
+  const std::uint32_t frozen = lasting(watch, &Census::frozen, kLastingSamples + 1);
   const bool has_sick_relay = std::ranges::any_of(relays, [](const RelayVerdict& verdict) {
     return verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded";
   });
   if (frozen == 0 || has_sick_relay || are_freezes_explained(watch)) return finding;
-  const bool do_links_account = poor * 2 >= frozen;
-  Level level =
-      frozen * 50 >= census.viewers && (do_links_account || frozen >= kTellingViewers) ? kWarning : kGood;
-  if (do_links_account && frozen >= std::max(census.viewers / 4, kTellingViewers)) level = kBad;
+  // One freeze on links that look clean is no evidence against them, and freezes that go on are.
+  const std::uint32_t repeated =
+      lasting(watch, &Census::frozen, (Census::kLately + kSettling) / kWatchPeriod);
+  const bool are_links_poor = poor * 2 >= frozen;
+  const std::uint32_t blamed = are_links_poor ? frozen : repeated >= kTellingViewers ? repeated : 0;
+  Level level = blamed * 50 >= census.viewers ? kWarning : kGood;
+  if (are_links_poor && blamed >= std::max(census.viewers / 4, kTellingViewers)) level = kBad;
   add(finding, level, fmt::format("{} froze in 10 s, while no server had a fault.", frozen));
   return finding;
 }

@@ -11,7 +11,8 @@ std::string count_of(std::uint64_t count, std::string_view noun) {
 }
 
 std::string in_words(Duration span) {
-  const double seconds = std::max(to_seconds(span), 1.0);
+  const double seconds = to_seconds(std::max(span, Duration{}));
+  if (seconds < 0.95) return fmt::format("{:.1f} s", seconds);
   if (seconds < 120) return fmt::format("{:.0f} s", seconds);
   return seconds < 7200 ? fmt::format("{:.0f} min", seconds / 60) : fmt::format("{:.0f} h", seconds / 3600);
 }

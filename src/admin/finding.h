@@ -27,7 +27,7 @@ inline constexpr std::uint32_t kTellingViewers = 3;
 
 // "1 relay", "2 relays".
 std::string count_of(std::uint64_t count, std::string_view noun);
-// "4 s", "3 min", "2 h".
+// "0.4 s", "4 s", "3 min", "2 h".
 std::string in_words(Duration span);
 
 }  // namespace holdfast

@@ -98,7 +98,7 @@ class FleetWatch {
     Instant changed_role_at = kLongAgo;
   };
   [[nodiscard]] const Own& own() const { return own_; }
-  [[nodiscard]] bool is_hung() const { return now_ - own_.awake_at > kPauseGap; }
+  [[nodiscard]] bool is_hung() const { return now_ - own_.awake_at > kRollTick + kPauseGap; }
   // The last start, pause or change of leader. Relays take a few seconds to find an encoder again.
   [[nodiscard]] Instant steady_since() const;
   // The last time that a fault of the source or of a server gave viewers cause to freeze.

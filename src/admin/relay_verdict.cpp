@@ -54,9 +54,9 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
   }
   const bool is_settled = now - watch.steady_since() >= kSettling;
   if (is_settled && relay.unattached.has_lasted(now, kSettling)) {
-    return missing(fault(
-        "detached", kBad, relay.unattached.since(),
-        fmt::format("It runs, but has had no parent for {}.", in_words(now - relay.unattached.since()))));
+    return missing(fault("detached", kBad, relay.unattached.since(),
+                         fmt::format("It runs, but no parent has counted it for {}.",
+                                     in_words(now - relay.unattached.since()))));
   }
   if (is_settled && relay.lossy.has_lasted(now, kLasting)) {
     return fault("lossy", call.uplink_loss_percent > 300 * kLossyServerLink ? kBad : kWarning,

@@ -24,10 +24,10 @@ Outage Outage::from(const wire::Spell& spell, Instant heard_at) {
   return spell.length == Duration{} ? Outage{} : Outage{spell.length, heard_at - spell.ended_ago};
 }
 
-void PauseGauge::on_turn(Instant now) {
-  // The pause began anywhere between two turns.
-  if (awake_at_ && now - *awake_at_ > kPauseGap) last_pause_ = {now - *awake_at_ - kRollTick / 2, now};
+Instant PauseGauge::on_wake(Instant now) {
+  if (awake_at_ && now - *awake_at_ > kPauseGap) last_pause_ = {now - *awake_at_, now};
   awake_at_ = now;
+  return now + kPauseGap / 4;
 }
 
 RollCaller::RollCaller(Instant now, std::uint64_t life, RelayId relay, std::string site,
@@ -42,7 +42,6 @@ RollCaller::RollCaller(Instant now, std::uint64_t life, RelayId relay, std::stri
             .address = contact.substr(0, std::min(contact.find('#'), wire::RelayCall::kMaxAddressBytes))} {}
 
 void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
-  pauses_.on_turn(now);
   watch_uplink(now, status);
   // A relay that drains may stop at any turn.
   const bool is_news = status.draining || status.attached != call_.attached;
@@ -54,6 +53,7 @@ void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const
   call_.parent = status.parent;
   call_.attached = status.attached;
   call_.rejected = status.rejection.has_value() && !status.attached;
+  call_.has_spare_parent = status.has_spare_parent;
   call_.draining = status.draining;
   call_.overloaded = status.own.overloaded > 0;
   call_.pause = pauses_.last_pause().as_told(now);
@@ -74,7 +74,7 @@ void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const
 }
 
 void RollCaller::watch_uplink(Instant now, const RelayStatus& status) {
-  if (status.attached || pauses_.last_pause().ended_at == now) {
+  if (!status.starved || pauses_.last_pause().ended_at == now) {
     fed_at_ = now;
   } else if (fed_at_ && now - *fed_at_ >= 2 * kRollTick) {
     starved_ = {now - *fed_at_, now};
@@ -112,7 +112,6 @@ bool RollKeeper::on_datagram(Instant now, ByteView datagram) {
 }
 
 void RollKeeper::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer) {
-  pauses_.on_turn(now);
   if (peer) {
     const wire::EncoderCall call{.stamp = {life_, now - began_at_},
                                  .leads = status.leads,

@@ -13,8 +13,8 @@ namespace holdfast {
 
 // How often each server's loop must give its part here a turn.
 inline constexpr Duration kRollTick = 250ms;
-// A longer wait between two turns is a pause that students may have seen.
-inline constexpr Duration kPauseGap = kRollTick + 350ms;
+// A loop that has not run for this long has made a pause that students may have seen.
+inline constexpr Duration kPauseGap = 300ms;
 
 struct Outage {
   Duration length{};
@@ -27,7 +27,8 @@ struct Outage {
 // A process's own evidence that it stood still.
 class PauseGauge {
  public:
-  void on_turn(Instant now);
+  // At every wake of the loop. Returns the latest that the next may come.
+  Instant on_wake(Instant now);
   [[nodiscard]] const Outage& last_pause() const { return last_pause_; }
 
  private:
@@ -41,6 +42,7 @@ class RollCaller {
   RollCaller(Instant now, std::uint64_t life, RelayId relay, std::string site, const std::string& contact,
              ServerPort& port, Recorder& recorder);
 
+  Instant on_wake(Instant now) { return pauses_.on_wake(now); }
   void on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders);
 
  private:
@@ -78,6 +80,7 @@ class RollKeeper {
 
   // False if the datagram is not a call.
   bool on_datagram(Instant now, ByteView datagram);
+  Instant on_wake(Instant now) { return pauses_.on_wake(now); }
   void on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer);
   RollNews take_news();
 

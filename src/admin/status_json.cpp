@@ -53,6 +53,7 @@ json describe(const RelayVerdict& verdict) {
       {"listed", relay.is_listed},
       {"present", has_parent},
       {"state", verdict.state},
+      {"has_spare_parent", is_present && call.has_spare_parent},
       {"parent", !has_parent            ? json()
                  : call.parent == kRoot ? json("encoder")
                                         : json(raw(call.parent))},

@@ -77,13 +77,14 @@ void EncoderServer::run() {
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);
+    const Instant next_wake = roll_.on_wake(machine_now);
     const Instant due = encoder_.poll(now);
     fleet_.flush();
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
     }
-    return clock.to_machine(std::min(due, housekeeping));
+    return std::min(next_wake, clock.to_machine(std::min(due, housekeeping)));
   });
   log_event(LogLevel::kInfo, "encoder stopped");
 }

@@ -94,11 +94,12 @@ void RelayServer::run() {
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);
+    const Instant next_wake = roll_->on_wake(now);
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
     }
-    const Instant due = clock.to_machine(std::min(relay_->poll(now), housekeeping));
+    const Instant due = clock.to_machine(std::min({relay_->poll(now), housekeeping, next_wake}));
     fleet_.flush();
     return std::min(due, ports_.flush(machine_now));
   });

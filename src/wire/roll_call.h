@@ -43,6 +43,7 @@ struct RelayCall {
   std::string site;
   std::string address;
   bool attached = false;
+  bool has_spare_parent = false;
   bool rejected = false;
   bool draining = false;
   bool overloaded = false;
@@ -62,7 +63,7 @@ struct RelayCall {
     io.number(self.parent);
     io.text(self.site, kMaxNameBytes);
     io.text(self.address, kMaxAddressBytes);
-    io.flags(self.attached, self.rejected, self.draining, self.overloaded);
+    io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded);
     Spell::fields(io, self.pause);
     Spell::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);

@@ -62,11 +62,14 @@ class DiagnosisTest : public testing::Test, private ServerPort {
     for (const Instant end = now + span; now < end;) {
       now += kRollTick;
       for (StagedRelay& relay : relays) {
-        if (relay.runs) relay.caller->on_turn(now, relay.status, std::array{Address{}});
+        if (!relay.runs) continue;
+        relay.caller->on_wake(now);
+        relay.caller->on_turn(now, relay.status, std::array{Address{}});
       }
       if (peer) peer->on_turn(now, peer_status, Address{});
       if (encoder_runs) {
         status.frames += fps / 4;
+        keeper->on_wake(now);
         keeper->on_turn(now, status, has_peer ? std::optional(Address{}) : std::nullopt);
       }
       if (now - watch->now() < kWatchPeriod) continue;
@@ -118,7 +121,7 @@ class DiagnosisTest : public testing::Test, private ServerPort {
   std::uint64_t lives = 0;
   std::vector<ListedRelay> listed;
   std::vector<StagedRelay> relays;
-  EncoderStatus status{.source = SourceState::kLive};
+  EncoderStatus status{.leads = true, .source = SourceState::kLive};
   std::uint64_t fps = 32;
   bool encoder_runs = true;
   bool has_peer = false;
@@ -169,13 +172,19 @@ TEST_F(DiagnosisTest, BlamesAnEncoderThatCannotKeepUp) {
 
 TEST_F(DiagnosisTest, BlamesOnlyTheEncoderForItsPause) {
   encoder_runs = false;
-  for_all([](RelayStatus& relay) { relay.attached = false; });
+  for_all([](RelayStatus& relay) {
+    relay.starved = true;
+    relay.attached = false;
+  });
   pass(9s);
   EXPECT_THAT(blamed(), only("encoder bad: This encoder has stood still for 9 s"));
   encoder_runs = true;
   status.skipped_captures += 270;
   pass(2s);
-  for_all([](RelayStatus& relay) { relay.attached = true; });
+  for_all([](RelayStatus& relay) {
+    relay.starved = false;
+    relay.attached = true;
+  });
   freeze_everyone();
   thaw();
   EXPECT_THAT(blamed(), only("encoder warning: This encoder stood still for 9 s"));
@@ -220,6 +229,15 @@ TEST_F(DiagnosisTest, BlamesTheWiFiWhenTheSameViewersLosePackets) {
   EXPECT_THAT(blamed(), only("Most are at south"));
 }
 
+TEST_F(DiagnosisTest, BlamesLinksThatLookCleanOnlyForFreezesThatGoOn) {
+  freeze_everyone();
+  thaw();
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  freeze_everyone();
+  pass(20s);
+  EXPECT_THAT(ever_blamed, always("links warning"));
+}
+
 TEST_F(DiagnosisTest, OneViewerWhoKeepsFreezingIsNoEvidenceAgainstItsRelay) {
   for_all([](RelayStatus& relay) { relay.census = {.viewers = 4, .members = 4}; });
   relays[1].status.census = {.viewers = 4, .members = 4, .on_websocket = 1, .on_poor_links = 1, .frozen = 1};
@@ -241,9 +259,9 @@ TEST_F(DiagnosisTest, TellsOneRelaysLinkFromTheEncoders) {
 
 TEST_F(DiagnosisTest, BlamesARelayWhoseUplinkFlaps) {
   for (int round = 0; round < 5; ++round) {
-    relays[1].status.attached = false;
+    relays[1].status.starved = true;
     pass(1s);
-    relays[1].status.attached = true;
+    relays[1].status.starved = false;
     relays[1].status.census.frozen = 50;
     pass(2s);
   }
@@ -252,9 +270,9 @@ TEST_F(DiagnosisTest, BlamesARelayWhoseUplinkFlaps) {
 
 TEST_F(DiagnosisTest, BlamesADeadHubAndNotTheRelaysThatItStarved) {
   relays[0].runs = false;
-  relays[1].status.attached = false;
+  relays[1].status.starved = true;
   pass(2s);
-  relays[1].status.attached = true;
+  relays[1].status.starved = false;
   pass(20s);
   start_relay(0);
   pass(10s);
@@ -316,12 +334,18 @@ TEST_F(DiagnosisTest, AThousandRelaysCallSlowlyAndARestartOfTheEncoderRaisesNoAl
   pass(10s);
   EXPECT_LE(calls.size(), 5000);
   encoder_runs = false;
-  for_all([](RelayStatus& relay) { relay.attached = false; });
+  for_all([](RelayStatus& relay) {
+    relay.starved = true;
+    relay.attached = false;
+  });
   pass(500ms);
   start_encoder();
   encoder_runs = true;
   pass(3s);
-  for_all([](RelayStatus& relay) { relay.attached = true; });
+  for_all([](RelayStatus& relay) {
+    relay.starved = false;
+    relay.attached = true;
+  });
   freeze_everyone();
   thaw();
   EXPECT_THAT(ever_blamed, IsEmpty());

@@ -57,7 +57,7 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: { instance: a, severity: page }
-            exp_annotations: { summary: "Students are being turned away. Add a relay." }
+            exp_annotations: { summary: "Students are being turned away. The fleet page names the limit." }
   - interval: 15s
     input_series:
       - { series: 'holdfast_fleet_freezes_total{instance="a"}', values: 0+9x40 }
@@ -95,3 +95,43 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "The certificate of a ends within 6 days." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_trouble{area="encoder",instance="a"}', values: 2x40 }
+      - { series: 'holdfast_trouble{area="encoder",instance="b"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: HoldfastEncoderTrouble
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { area: encoder, instance: a, severity: page }
+            exp_annotations:
+              summary: An encoder hangs, no single one leads, or the leader's link is failing. The fleet page says which.
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_encoder_leads{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_encoder_leads{instance="b"}', values: 0x40 }
+      - { series: 'holdfast_fleet_relay_missing{instance="a",relay="1"}', values: 1x40 }
+      - { series: 'holdfast_fleet_relay_missing{instance="a",relay="2"}', values: 0x40 }
+      - { series: 'holdfast_fleet_relay_missing{instance="b",relay="2"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: HoldfastRelayMissing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { relay: "1", severity: warning }
+            exp_annotations: { summary: "Relay 1 should be in the fleet, and does not serve." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_standby_ready{instance="a"}', values: 0x40 }
+      - { series: 'holdfast_fleet_encoders{instance="a"}', values: 2x40 }
+      - { series: 'holdfast_encoder_leads{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_source_live{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_standby_ready{instance="alone"}', values: 0x40 }
+      - { series: 'holdfast_fleet_encoders{instance="alone"}', values: 1x40 }
+      - { series: 'holdfast_encoder_leads{instance="alone"}', values: 1x40 }
+      - { series: 'holdfast_source_live{instance="alone"}', values: 1x40 }
+    alert_rule_test:
+      - alertname: HoldfastNoStandby
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "No standby is ready to take over from a." }

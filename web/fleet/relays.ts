@@ -22,9 +22,10 @@ function classesOf({ state, finding, capacity }: Relay): string {
   return `${isNeutral ? "neutral" : finding.level}${capacity ? "" : " gone"}`;
 }
 
-function describeFeed({ parent, round_trip_ms, loss_pct }: Relay): string {
+function describeFeed({ parent, has_spare_parent, round_trip_ms, loss_pct }: Relay): string {
   if (parent === null) return "";
   const facts = [parent === "encoder" ? parent : `relay ${String(parent)}`];
+  if (has_spare_parent) facts.push("a spare");
   if (round_trip_ms !== null) facts.push(`${figure(round_trip_ms)} ms`);
   if (loss_pct) facts.push(`${figure(loss_pct)}% loss`);
   return facts.join(", ");

@@ -52,6 +52,7 @@ export interface Relay {
   address: string;
   state: string;
   parent: "encoder" | number | null;
+  has_spare_parent: boolean;
   load: Load;
   /** None while the relay is not heard. */
   capacity: { seats: number; limit: string; how_to_raise: string } | null;
