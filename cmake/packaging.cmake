@@ -1,7 +1,14 @@
 include(GNUInstallDirs)
 
 install(TARGETS holdfast)
-install(FILES packaging/holdfast-encoder.service packaging/holdfast-relay@.service DESTINATION lib/systemd/system)
+# For one of two encoders: the same unit, with its number.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS packaging/holdfast-encoder.service)
+file(READ packaging/holdfast-encoder.service unit)
+string(REPLACE "holdfast.toml" "holdfast.toml --id %i" unit "${unit}")
+string(REPLACE "Holdfast encoder" "Holdfast encoder %i" unit "${unit}")
+file(WRITE ${PROJECT_BINARY_DIR}/holdfast-encoder@.service "${unit}")
+install(FILES packaging/holdfast-encoder.service ${PROJECT_BINARY_DIR}/holdfast-encoder@.service
+              packaging/holdfast-relay@.service DESTINATION lib/systemd/system)
 install(FILES packaging/30-holdfast.conf DESTINATION lib/sysctl.d)
 install(FILES packaging/holdfast.conf DESTINATION lib/modules-load.d)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)

@@ -47,11 +47,8 @@ class EncoderAdmin {
       return hooks_.status().source == SourceState::kLive ? plain(200, "ready")
                                                           : plain(503, "the source is not live");
     }
-    for (const DemoControl& control : hooks_.controls) {
-      if (route == "POST /control/" + control.name) return plain(200, control.act());
-    }
     const std::lock_guard lock(mutex_);
-    if (route == "GET /status") return answer(kJson, encoder_status_json(stream_, watch_, hooks_.controls));
+    if (route == "GET /status") return answer(kJson, encoder_status_json(stream_, watch_, hooks_.id));
     if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(stream_, watch_, hooks_));
     return plain(404, "no such page");
   }

@@ -22,20 +22,13 @@ struct Figure {
   std::string label_value;
 };
 
-// One button on the fleet page. It returns a sentence that says what it did.
-struct DemoControl {
-  std::string name;   // in the URL, such as "kill-relay"
-  std::string label;  // on the button
-  std::function<std::string()> act;
-};
-
 // Hooks are called on other threads, from the making of the handler until its end.
 struct EncoderHooks {
   std::function<EncoderStatus()> status;
   std::function<RollNews()> news;
   std::vector<ListedRelay> relays;
   std::function<std::vector<Figure>()> figures;  // optional
-  std::vector<DemoControl> controls;
+  std::uint32_t id = 1;                          // which of the encoders it is
 };
 
 struct RelayHooks {

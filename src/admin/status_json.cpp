@@ -105,8 +105,7 @@ std::string finish(json status, const std::string& stream, SourceState source, D
 
 }  // namespace
 
-std::string encoder_status_json(const std::string& stream, const FleetWatch& watch,
-                                const std::vector<DemoControl>& controls) {
+std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, std::uint32_t id) {
   const EncoderStatus& status = watch.status();
   const Diagnosis diagnosis = diagnose(watch);
   json all{{"role", "encoder"},
@@ -124,8 +123,7 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
            {"controls", json::array()}};
   for (const Finding& finding : diagnosis.findings) all["findings"].push_back(describe(finding));
   for (const RelayVerdict& verdict : diagnosis.relays) all["relays"].push_back(describe(verdict));
-  for (const DemoControl& control : controls)
-    all["controls"].push_back({{"name", control.name}, {"label", control.label}});
+  all["encoder"]["id"] = id;
   return finish(std::move(all), stream, status.source, status.common_age);
 }
 

@@ -15,7 +15,7 @@ std::function<int()> declare(CLI::App& app) {
       ->group("Testing");
   app.add_option("--seed", lab->seed, "The synthetic stream's seed")->group("Testing");
   app.add_option("--screen-started-us", lab->screen_started_us,
-                 "When the synthetic screen began, in microseconds since 1970")
+                 "When the synthetic or drawn screen began, in microseconds since 1970")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX))
       ->group("Testing");
   app.add_option("--save-stream", lab->save_stream, "An IVF file to write the AV1 stream to")

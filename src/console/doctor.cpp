@@ -182,17 +182,34 @@ Checkup check_students_address(const Settings& settings, const std::string& ca_f
   return checkup;
 }
 
+void check_pair(Checkup& checkup, const json& status) {
+  const json& own = status.at("encoder");
+  const bool hears_other = own.at("other").is_object() && own["other"]["present"] == true;
+  checkup.judge(
+      hears_other, "standby",
+      hears_other
+          ? "it hears the other encoder"
+          : "it does not hear the other encoder; check that it runs, and that UDP passes between the two");
+  if (own.at("leads") == true) return checkup.ok("standby", "it leads");
+  if (status["source"] != "live")
+    return checkup.warn("standby", "it stands by, and cannot take over until a source reaches it");
+  checkup.judge(own["ready"] == true, "standby",
+                own["ready"] == true ? "it stands by, and is ready to take over"
+                                     : "it stands by, but does not have the newest picture");
+}
+
 void check_roster(Checkup& checkup, const Settings& settings, const std::vector<RelaySettings>& relays) {
   const json status = AdminClient(settings, "").status();
   checkup.judge(status["protocol"] == kProtocolVersion, "version",
                 fmt::format("{} there, {} here", status.value("version", ""), HOLDFAST_VERSION));
-  const json& attached = status.at("relays");
-  // Relays deeper in a tree are counted, but not named.
-  const bool names_all =
-      std::ranges::none_of(attached, [](const json& relay) { return relay["load"]["relays"] > 1; });
+  // Both hosts have the same loopback address, so the other encoder may answer.
+  if (status.at("encoder").at("id") != settings.encoder.index() + 1) {
+    return checkup.skip("fleet", "needs its admin listener; run `holdfast doctor` on its host too");
+  }
+  if (settings.encoder.encoders.size() == 2) check_pair(checkup, status);
   for (const RelaySettings& relay : relays) {
     const auto is_it = [&](const json& seen) { return seen["id"] == *relay.id && seen["present"] == true; };
-    if (names_all && relay.id && std::ranges::none_of(attached, is_it)) {
+    if (relay.id && std::ranges::none_of(status.at("relays"), is_it)) {
       checkup.fail(
           "fleet",
           fmt::format("relay {0} is not attached; run `holdfast doctor --id {0}` on its host", *relay.id));

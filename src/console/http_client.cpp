@@ -65,6 +65,9 @@ tl::expected<Reply, std::string> fetch(const Call& call) {
     return tl::unexpected<std::string>(cause[0] != '\0' ? cause.data() : curl_easy_strerror(result));
   }
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status);
+  const char* type = nullptr;
+  curl_easy_getinfo(curl, CURLINFO_CONTENT_TYPE, &type);
+  if (type != nullptr) reply.content_type = type;
   return reply;
 }
 

@@ -16,6 +16,7 @@ struct Call {
 struct Reply {
   long status = 0;
   std::string body;
+  std::string content_type;
 };
 
 // Blocks for at most 5 s, and never goes through a proxy. An error names the cause, and never the query.

@@ -1,1 +1,3 @@
-holdfast_library(holdfast_input PRIVATE holdfast_server holdfast_trial)
+find_package(nlohmann_json REQUIRED)
+holdfast_library(holdfast_input PRIVATE holdfast_access holdfast_admin holdfast_console holdfast_http holdfast_trial
+                 nlohmann_json::nlohmann_json)

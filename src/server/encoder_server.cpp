@@ -43,10 +43,10 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
 
 }  // namespace
 
-EncoderServer::EncoderServer(const EncoderSettings& settings, EncoderExtras extras)
+EncoderServer::EncoderServer(const EncoderSettings& settings)
     : basics_(settings.server, {.role = NodeRole::kEncoder, .encoder = settings.index()},
-              [this, stops_on_hangup = extras.stops_on_hangup](int signal) {
-                if (signal == SIGTERM || stops_on_hangup) {
+              [this](int signal) {
+                if (signal == SIGTERM) {
                   stop();
                 }
               }),
@@ -69,7 +69,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, EncoderExtras extr
                                                    return std::vector{refused_datagrams_figure(
                                                        published_.get().refused_datagrams)};
                                                  },
-                                             .controls = std::move(extras.controls)})) {}
+                                             .id = settings.index() + 1})) {}
 
 void EncoderServer::run() {
   log_event(LogLevel::kInfo, "encoder started", {{"fleet_port", fleet_port()}, {"admin_port", admin_port()}});

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <vector>
 
 #include "admin/admin.h"
 #include "encoder/encoder.h"
@@ -14,16 +12,11 @@
 
 namespace holdfast {
 
-struct EncoderExtras {
-  std::vector<DemoControl> controls;
-  bool stops_on_hangup = false;  // a service has SIGHUP for "reload", and a program in a terminal for "end"
-};
-
 // The encoder core on real sockets. It takes over the process's signals.
 class EncoderServer {
  public:
   // Listens at once, or throws with one line that names the cause.
-  explicit EncoderServer(const EncoderSettings& settings, EncoderExtras extras = {});
+  explicit EncoderServer(const EncoderSettings& settings);
 
   [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
   [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }

@@ -16,6 +16,11 @@ namespace {
 // The screen counts its captures in 32 bits.
 constexpr Duration kLongestShowing = std::chrono::years{1};
 
+Duration shown_for(const EncoderSettings& settings) {
+  if (!settings.screen_started_us) return {};
+  return std::clamp<Duration>(WallClock().now() - TrueTime{*settings.screen_started_us}, 0s, kLongestShowing);
+}
+
 std::unique_ptr<Source> open_real_input(const EncoderSettings& settings, EventLoop& loop) {
   auto source = open_input(
       {.url = settings.input,
@@ -43,16 +48,13 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
   }
   refuse_if(!settings.audio_input.empty(), "encoder.audio_input needs encoder.input too");
   refuse_if(!settings.save_stream.empty(), "--save-stream needs an input: the synthetic stream is not AV1");
-  const TrueTime now = WallClock().now();
-  const Duration shown_for = std::clamp<Duration>(
-      now - TrueTime{settings.screen_started_us.value_or(now.count())}, 0s, kLongestShowing);
   if (settings.scenario.empty()) {
     return std::make_unique<SyntheticSource>(lecture_screen(), settings.seed.value_or(1), monotonic_now(),
-                                             shown_for);
+                                             shown_for(settings));
   }
   const Scenario scenario = load_scenario(settings.scenario);
   return std::make_unique<SyntheticSource>(scenario.stream, settings.seed.value_or(scenario.seeds.front()),
-                                           monotonic_now(), shown_for);
+                                           monotonic_now(), shown_for(settings));
 }
 
 }  // namespace holdfast

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <fstream>
 #include <limits>
-#include <nlohmann/json.hpp>
 
 #include "access/secrets.h"
 #include "net/addresses.h"
@@ -16,13 +15,8 @@
 namespace holdfast {
 namespace {
 
-constexpr std::string_view kConfigName = "holdfast.toml";
 constexpr Duration kStartTime = 30s;
 constexpr std::size_t kDescriptorsPerServer = 8;
-
-std::string loopback(const PortClaim& claim) {
-  return format_address(loopback_address(claim.port()));
-}
 
 void append(std::vector<std::string>& list, const std::vector<std::string>& more) {
   list.insert(list.end(), more.begin(), more.end());
@@ -48,7 +42,6 @@ std::string LocalFleet::name_of(Party server) const {
 LocalFleet::LocalFleet(const World& world, FleetOptions options)
     : world_(world), options_(std::move(options)), servers_(plan(world)), switch_(world, fleet_addresses()) {
   options_.environment.push_back("HOLDFAST_FLEET_SECRET=" + make_secret());
-  write_config();
   for (const auto& [party, server] : servers_) start(party);
   const Instant deadline = monotonic_now() + kStartTime;
   for (const auto& [party, server] : servers_) await(party, deadline);
@@ -75,18 +68,15 @@ std::vector<std::string> LocalFleet::relay_addresses() const {
   return addresses;
 }
 
-// A JSON string or list of strings is good TOML too.
-void LocalFleet::write_config() const {
-  nlohmann::json encoders;
-  for (std::uint32_t encoder = 0; encoder < world_.encoder_count(); ++encoder) {
-    encoders.push_back(format_address(switch_.public_address(Party::encoder(encoder))));
-  }
-  std::ofstream config(config_folder_.path() / kConfigName);
-  config << "[fleet]\nencoder = " << encoders << '\n';
-  for (const RelayPlan& relay : world_.relays()) {
-    config << "[relays." << raw(relay.id)
-           << "]\nsite = " << nlohmann::json(world_.scenario().sites[relay.site].name) << '\n';
-  }
+FleetConfig LocalFleet::write_config() const {
+  std::vector<Address> encoders(world_.encoder_count());
+  for (std::uint32_t index = 0; index < encoders.size(); ++index)
+    encoders[index] = switch_.public_address(Party::encoder(index));
+  std::vector<ListedRelay> relays;
+  relays.reserve(world_.relays().size());
+  for (const RelayPlan& relay : world_.relays())
+    relays.push_back({raw(relay.id), world_.scenario().sites[relay.site].name});
+  return {encoders, relays};
 }
 
 void LocalFleet::start(Party party) {
@@ -108,8 +98,7 @@ void LocalFleet::start(Party party) {
                         fmt::format("--egress-mbps={}", relay.egress_mbps)};
     append(launch.arguments, options_.relay_arguments);
   }
-  append(launch.arguments,
-         {"--config", config_folder_.path() / kConfigName, "--admin-listen", loopback(server.admin_port)});
+  append(launch.arguments, {config_.flag(), "--admin-listen", loopback(server.admin_port)});
   if (!options_.records.empty()) append(launch.arguments, {"--records", options_.records});
   if (!options_.logs.empty()) launch.log = options_.logs / (name_of(party) + ".log");
   server.process = std::make_unique<Process>(launch);

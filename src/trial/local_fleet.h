@@ -5,10 +5,10 @@
 
 #include "net/addresses.h"
 #include "records/record_store.h"
+#include "trial/fleet_config.h"
 #include "trial/fleet_switch.h"
 #include "trial/port_claim.h"
 #include "trial/process.h"
-#include "trial/scratch_folder.h"
 
 namespace holdfast {
 
@@ -82,7 +82,7 @@ class LocalFleet {
 
   static std::map<Party, Server> plan(const World& world);
   [[nodiscard]] std::map<Party, Address> fleet_addresses() const;
-  void write_config() const;
+  [[nodiscard]] FleetConfig write_config() const;
   void start(Party party);
   void await(Party party, Instant deadline);
   void read_news(Party party, Duration timeout);
@@ -91,10 +91,10 @@ class LocalFleet {
 
   const World& world_;
   FleetOptions options_;
-  ScratchFolder config_folder_;
   TrueTime screen_started_ = WallClock().now();
   std::map<Party, Server> servers_;
   FleetSwitch switch_;
+  FleetConfig config_ = write_config();
   std::vector<std::string> crashes_;
 };
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "net/addresses.h"
 #include "net/descriptor.h"
 
 namespace holdfast {
@@ -20,5 +21,10 @@ class PortClaim {
   std::uint16_t port_ = 0;
   std::optional<Descriptor> token_;
 };
+
+// 127.0.0.1:PORT.
+inline std::string loopback(const PortClaim& claim) {
+  return format_address(loopback_address(claim.port()));
+}
 
 }  // namespace holdfast

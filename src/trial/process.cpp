@@ -64,7 +64,8 @@ pid_t spawn(const Launch& launch, int input, int output) {
       "cannot write " + launch.log.string()));
   const pid_t parent = getpid();
   const pid_t child = check_system(fork(), "cannot start a process");
-  if (child == 0) become(argv.data(), envp.data(), parent, input, output, log.get());
+  if (child == 0)
+    become(argv.data(), envp.data(), parent, launch.shares_stdin ? STDIN_FILENO : input, output, log.get());
   return child;
 }
 

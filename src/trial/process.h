@@ -21,6 +21,7 @@ struct Launch {
   // NAME=VALUE. The child inherits the rest of this process's environment, except Holdfast's own settings.
   std::vector<std::string> environment;
   std::filesystem::path log;  // its stderr is added to this file; if empty, it shares this process's
+  bool shares_stdin = false;  // otherwise it reads what write_line() gives
 };
 
 struct Ending {

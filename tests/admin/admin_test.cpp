@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "access/secrets.h"
+#include "admin/guard.h"
 #include "admin/metrics.h"
 #include "admin/status_json.h"
 
@@ -49,11 +50,9 @@ TEST_F(AdminTest, OnlyHealthIsOpenWithoutTheToken) {
 TEST_F(AdminTest, WithoutATokenOtherSitesStillCannotReadOrAct) {
   settings.admin_token = "";
   int presses = 0;
-  const HttpHandler encoder =
-      encoder_admin(settings, {.status = [] { return EncoderStatus(); },
-                               .news = [] { return RollNews(); },
-                               .controls = {{"x", "X", [&] { return std::to_string(++presses); }}}});
-  EXPECT_EQ(ask(encoder, "GET", "/control/x").status, 404);
+  const HttpHandler encoder = guarded(settings.admin_token, [&](const HttpRequest& /*request*/) {
+    return HttpResponse{.body = std::to_string(++presses) + '\n'};
+  });
   EXPECT_EQ(ask(encoder, "POST", "/control/x").status, 403);
   headers["x-holdfast-command"] = "page";
   EXPECT_EQ(ask(encoder, "POST", "/control/x").body, "1\n");

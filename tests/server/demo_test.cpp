@@ -53,7 +53,7 @@ TEST_P(Demo, ServesThePageAndLeavesNoProcessBehind) {
   for (const fs::path& process : fs::directory_iterator("/proc")) {
     if (state_and_parent(process).second == demo.id()) children.push_back(process);
   }
-  ASSERT_EQ(children.size(), 2);
+  ASSERT_EQ(children.size(), 4);
   demo.signal(GetParam());
   const Ending ending = demo.wait(kPatience).value();
   EXPECT_EQ(ending.describe(), GetParam() == SIGKILL ? "was ended by SIGKILL" : "exited with code 0");
@@ -63,6 +63,13 @@ TEST_P(Demo, ServesThePageAndLeavesNoProcessBehind) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Signals, Demo, testing::Values(SIGINT, SIGTERM, SIGHUP, SIGKILL));
+
+TEST_F(Demo, OnlyItsOwnPageCanPressAButton) {
+  EXPECT_EQ(fetch({.url = fleet_page + "control/kill-relay"}).value().status, 404);
+  EXPECT_EQ(fetch({.url = fleet_page + "control/kill-relay", .post = true}).value().status, 403);
+  EXPECT_EQ(fetch({.url = fleet_page + "status", .headers = {"Host: rebound.example.edu"}}).value().status,
+            403);
+}
 
 TEST_F(Demo, ItsControlsAct) {
   ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
@@ -78,6 +85,21 @@ TEST_F(Demo, ItsControlsAct) {
 
   EXPECT_THAT(press("join-storm"), testing::HasSubstr("100 viewers"));
   EXPECT_TRUE(eventually([&] { return fleet("members").get<int>() + fleet("guests").get<int>() > 10; }));
+}
+
+TEST_F(Demo, ItsPageAndItsViewersOutliveEachEncoderInTurn) {
+  const auto encoder = [&] { return json::parse(get(fleet_page + "status"), nullptr, false)["encoder"]; };
+  for (const int leader : {1, 2}) {
+    ASSERT_TRUE(eventually([&] { return encoder()["other"]["ready"] == true && fleet("members") == 3; }));
+    EXPECT_THAT(press("kill-encoder"),
+                testing::HasSubstr("Encoder " + std::to_string(leader) + " is killed"));
+    EXPECT_TRUE(eventually([&] {
+      const auto reply = fetch({.url = fleet_page + "status"}).value();
+      return reply.status == 200 && json::parse(reply.body)["encoder"]["id"] == 3 - leader;
+    }));
+    EXPECT_TRUE(eventually([&] { return encoder()["other"]["present"] == true; }));
+  }
+  EXPECT_THAT(press("kill-standby"), testing::HasSubstr("Encoder 2"));
 }
 
 }  // namespace

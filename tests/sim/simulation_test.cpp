@@ -127,8 +127,7 @@ class SearchSeeds : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SearchSeeds, BreakNoSafetyCheck) {
   std::ostringstream out;
-  EXPECT_EQ(
-      search_for_faults({.first_seed = GetParam(), .seeds = 10, .safety_only = true, .encoders = 1}, out), 0)
+  EXPECT_EQ(search_for_faults({.first_seed = GetParam(), .seeds = 10, .safety_only = true}, out), 0)
       << out.str();
 }
 

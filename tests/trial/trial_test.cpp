@@ -123,6 +123,30 @@ TEST_F(RealProcesses, OutliveEveryEventOnServers) {
   EXPECT_GT(result.report.relay_cpu_s.value(), 0);
 }
 
+TEST_F(RealProcesses, FindTheLeaderTheStandbyAndTheHubWhenEachEventFires) {
+  nlohmann::json scenario = small_scenario(24, R"([
+    {"at_s": 6, "kind": "partition", "who": {"role": "hub"}, "peer": {"role": "its_viewers"}, "for_s": 1,
+     "effect": "drop"},
+    {"at_s": 8, "kind": "kill", "who": {"role": "encoder"}, "for_s": 2},
+    {"at_s": 14, "kind": "pause", "who": {"role": "standby"}, "for_s": 1},
+    {"at_s": 18, "kind": "kill", "who": {"role": "encoder"}, "for_s": null}])");
+  scenario["encoders"] = 2;
+  scenario["cohorts"][0]["relays"] = {2, 2};
+  const Records records = run(scenario);
+  std::map<TrueTime, std::pair<FaultTarget, std::uint32_t>> by_time;
+  for (const LabNote& note : records.notes) {
+    if (const auto* fault = std::get_if<FaultNote>(&note);
+        fault != nullptr && fault->kind != FaultKind::kBreak)
+      by_time[fault->from] = {fault->target, fault->id};
+  }
+  using testing::_;
+  using testing::Pair;
+  using enum FaultTarget;
+  EXPECT_THAT(by_time, testing::ElementsAre(Pair(_, Pair(kRelay, 2)), Pair(_, Pair(kEncoder, 0)),
+                                            Pair(_, Pair(kEncoder, 0)), Pair(_, Pair(kEncoder, 1))));
+  EXPECT_EQ(starts_of(records, NodeRole::kEncoder), 3);
+}
+
 TEST_F(RealProcesses, OutliveEveryEventOnViewers) {
   const Records records = run(small_scenario(24, R"([
     {"at_s": 8, "kind": "reload", "who": {"cohort": "campus", "pick": 1}},

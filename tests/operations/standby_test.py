@@ -1,0 +1,67 @@
+"""Two encoders, from the file that `init --standby` writes."""
+
+import json
+import subprocess
+import tomllib
+import unittest
+from typing import Any
+
+from rig import HOLDFAST, ProcessTest, free_port, get, until
+
+
+class StandbyTest(ProcessTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.config = self.folder / "fleet.toml"
+        first, second, *relays = (f"127.0.0.1:{free_port()}" for _ in range(5))
+        self.holdfast("init", "--encoder", first, "--standby", second, "--relay", *relays)
+        text = self.config.read_text()
+        for admin_port in (7399, 7401, 7402, 7404, 7406):
+            text = text.replace(f':{admin_port}"', f':{free_port()}"')
+        self.config.write_text(text)
+        self.admin_ports: dict[int, int] = {}
+
+    def holdfast(self, *arguments: str, code: int = 0) -> str:
+        return str(self.run_to_end(HOLDFAST, *arguments, "--config", self.config, code=code))
+
+    def start_encoder(self, number: int) -> "subprocess.Popen[str]":
+        encoder: subprocess.Popen[str] = self.start(HOLDFAST, "encoder", "--config", self.config, "--id", number)
+        assert encoder.stdout
+        self.admin_ports[number] = json.loads(encoder.stdout.readline())["admin_port"]
+        return encoder
+
+    def standing(self, number: int) -> Any:
+        token = tomllib.loads(self.config.read_text())["fleet"]["admin_token"]
+        return json.loads(get(self.admin_ports[number], "/status", {"Authorization": f"Bearer {token}"})[1])
+
+    def await_pair(self, leader: int) -> None:
+        until("a leader with three relays",
+              lambda: (status := self.standing(leader))["encoder"]["leads"] and status["fleet"]["relays"] == 3)
+        until("a ready standby that hears them all",
+              lambda: (status := self.standing(3 - leader))["encoder"]["ready"] and status["fleet"]["relays"] == 3)
+
+    def test_an_encoder_must_be_told_which_it_is(self) -> None:
+        self.assertIn("--id 1 or --id 2", self.holdfast("encoder", code=2))
+
+    def test_doctor_follows_a_takeover(self) -> None:
+        first = self.start_encoder(1)
+        self.start_encoder(2)
+        for number in (1, 2, 3):
+            self.start(HOLDFAST, "relay", "--config", self.config, "--id", number)
+        self.await_pair(leader=1)
+        self.assertRegex(self.holdfast("doctor"), r"ok +encoder 2 +standby +it stands by, and is ready")
+
+        first.kill()
+        until("the loss to be seen", lambda: not self.standing(2)["encoder"]["other"]["present"])
+        report = self.holdfast("doctor", code=1)
+        self.assertRegex(report, r"FAIL +encoder 1 +fleet port")
+        self.assertRegex(report, r"FAIL +encoder 2 +standby +it does not hear the other")
+        self.assertRegex(report, r"ok +encoder 2 +standby +it leads")
+
+        self.start_encoder(1)
+        self.await_pair(leader=2)
+        self.assertRegex(self.holdfast("doctor"), r"ok +encoder 1 +standby +it stands by, and is ready")
+
+
+if __name__ == "__main__":
+    unittest.main()
