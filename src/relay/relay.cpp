@@ -91,27 +91,30 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   [[nodiscard]] RelayStatus status(Instant now) const {
-    RelayStatus status{.attached = uplink_.is_attached() && !stream_.is_cut_off(now),
-                       .starved = stream_.is_starved(now),
-                       .has_spare_parent = uplink_.has_spare(),
-                       .draining = hall_.draining,
-                       .rejection = uplink_.rejection(),
-                       .parent = uplink_.parent(),
-                       .source = stream_.bulletin.source,
-                       .common_age = stream_.cache.spine_age(stream_.bulletin.common, stream_.clock.at(now)),
-                       .capacity = admission_.capacity(),
-                       .own = own_load(now),
-                       .fleet = stream_.bulletin.fleet,
-                       .census = take_census(now, audience_.seats()),
-                       .uplink_loss = uplink_.loss(),
-                       .children = static_cast<std::uint32_t>(children_.list().size()),
-                       .connections = static_cast<std::uint32_t>(audience_.connections()),
-                       .stream_cap_mbps = stream_.bulletin.max_kbps / 1000.0,
-                       .stream_bytes = stream_.received_bytes,
-                       .redirects = audience_.redirects(),
-                       .sent_bytes = hall_.sent_bytes,
-                       .repair_bytes = hall_.repair_bytes,
-                       .dropped_connections = audience_.dropped_connections()};
+    RelayStatus status{
+        .attached = uplink_.is_attached() && !stream_.is_cut_off(now),
+        .starved = stream_.is_starved(now),
+        .has_spare_parent = uplink_.has_spare(),
+        .draining = hall_.draining,
+        .rejection = uplink_.rejection(),
+        .parent = uplink_.parent(),
+        .source = stream_.bulletin.source,
+        .common_age = stream_.cache.spine_age(stream_.bulletin.common, stream_.clock.at(now)),
+        .capacity = admission_.capacity(),
+        .own = own_load(now),
+        .fleet = stream_.bulletin.fleet,
+        .census = take_census(now, audience_.seats()),
+        .uplink_loss = uplink_.loss(),
+        .children = static_cast<std::uint32_t>(std::ranges::count_if(
+            children_.list(),
+            [](const auto& child) { return child->attach().role != wire::ChildRole::kFollower; })),
+        .connections = static_cast<std::uint32_t>(audience_.connections()),
+        .stream_cap_mbps = stream_.bulletin.max_kbps / 1000.0,
+        .stream_bytes = stream_.received_bytes,
+        .redirects = audience_.redirects(),
+        .sent_bytes = hall_.sent_bytes,
+        .repair_bytes = hall_.repair_bytes,
+        .dropped_connections = audience_.dropped_connections()};
     // A copy, so that looking does not change the relay's own draws.
     for (wire::Offer& offer : Directory(directory_).pick(3, config_.id)) {
       status.other_relays.push_back(std::move(offer.contact));

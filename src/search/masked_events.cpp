@@ -31,14 +31,14 @@ class MaskedPlan {
 
  private:
   double add_relay_fault(double at_s, bool may_be_for_good) {
-    const Json who = dice_.chance(0.5) ? role("hub") : one_relay(dice_.whole(0, relay_count(scenario_) - 1));
+    const Json relay = one_relay(dice_.whole(0, relay_count(scenario_) - 1));
     if (dice_.chance(0.3)) {
       const double for_s = dice_.between(4, 10);
-      // A repeat would find a new hub each time.
-      add_event(dice_, scenario_, at_s,
-                sickness(dice_, one_relay(dice_.whole(0, relay_count(scenario_) - 1)), at_s, for_s));
+      // Never the hub, which each repeat would find anew.
+      add_event(dice_, scenario_, at_s, sickness(dice_, relay, at_s, for_s));
       return at_s + for_s;
     }
+    const Json who = dice_.chance(0.5) ? role("hub") : relay;
     Json event = server_event(
         dice_, who, role(dice_.one_of({"other_servers", "other_servers", "its_viewers", "encoder"})));
     if (event["kind"] == "kill" && may_be_for_good && dice_.chance(0.25)) {

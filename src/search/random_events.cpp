@@ -73,8 +73,9 @@ std::map<EventKind, std::vector<Moment>> find_moments(const Records& records, Tr
       if (stamped.at < 3s || stamped.at > last || !is_worth_aiming_at(event)) continue;
       Moment moment{stamped.at};
       if (log.owner.role == NodeRole::kRelay) moment.relay = log.owner.relay;
-      if (event.kind == EventKind::kSessionGranted || event.kind == EventKind::kSessionEnded)
-        moment.relay = event.relay;
+      const bool names_child =
+          event.kind == EventKind::kSessionGranted || event.kind == EventKind::kSessionEnded;
+      if (names_child && event.relay != kRoot) moment.relay = event.relay;
       moments[event.kind].push_back(moment);
     }
   }

@@ -123,28 +123,45 @@ TEST_F(RealProcesses, OutliveEveryEventOnServers) {
   EXPECT_GT(result.report.relay_cpu_s.value(), 0);
 }
 
+// How many relays `parent` fed at that time, by their own records.
+int relays_fed(const Records& records, RelayId parent, TrueTime at) {
+  int fed = 0;
+  for (const StoredLog& log : records.logs) {
+    EventReader reader(log);
+    for (StampedEvent each; log.owner.role == NodeRole::kRelay && reader.next(each) && each.at < at;) {
+      if (each.event.kind == EventKind::kFedBy && each.event.relay == parent)
+        fed += each.event.count == 1 ? 1 : -1;
+    }
+  }
+  return fed;
+}
+
 TEST_F(RealProcesses, FindTheLeaderTheStandbyAndTheHubWhenEachEventFires) {
   nlohmann::json scenario = small_scenario(24, R"([
     {"at_s": 6, "kind": "partition", "who": {"role": "hub"}, "peer": {"role": "its_viewers"}, "for_s": 1,
      "effect": "drop"},
+    {"at_s": 6, "kind": "clock", "who": {"role": "hub"}, "step_ms": 1},
     {"at_s": 8, "kind": "kill", "who": {"role": "encoder"}, "for_s": 2},
     {"at_s": 14, "kind": "pause", "who": {"role": "standby"}, "for_s": 1},
     {"at_s": 18, "kind": "kill", "who": {"role": "encoder"}, "for_s": null}])");
   scenario["encoders"] = 2;
-  scenario["cohorts"][0]["relays"] = {2, 2};
   const Records records = run(scenario);
-  std::map<TrueTime, std::pair<FaultTarget, std::uint32_t>> by_time;
+  std::vector<FaultNote> on_relays;
+  std::vector<std::uint32_t> encoders;
   for (const LabNote& note : records.notes) {
-    if (const auto* fault = std::get_if<FaultNote>(&note);
-        fault != nullptr && fault->kind != FaultKind::kBreak)
-      by_time[fault->from] = {fault->target, fault->id};
+    const auto* fault = std::get_if<FaultNote>(&note);
+    if (fault != nullptr && fault->target == FaultTarget::kRelay) on_relays.push_back(*fault);
+    if (fault != nullptr && fault->target == FaultTarget::kEncoder) encoders.push_back(fault->id);
   }
-  using testing::_;
-  using testing::Pair;
-  using enum FaultTarget;
-  EXPECT_THAT(by_time, testing::ElementsAre(Pair(_, Pair(kRelay, 2)), Pair(_, Pair(kEncoder, 0)),
-                                            Pair(_, Pair(kEncoder, 0)), Pair(_, Pair(kEncoder, 1))));
+  EXPECT_THAT(encoders, testing::ElementsAre(0, 0, 1));
   EXPECT_EQ(starts_of(records, NodeRole::kEncoder), 3);
+  // The swarm produces one of these, and the trial the other.
+  ASSERT_EQ(on_relays.size(), 2);
+  EXPECT_EQ(on_relays[0].id, on_relays[1].id);
+  for (std::uint32_t other = 0; other < 4; ++other) {
+    EXPECT_GE(relays_fed(records, RelayId{on_relays[0].id}, on_relays[0].from),
+              relays_fed(records, RelayId{other}, on_relays[0].from));
+  }
 }
 
 TEST_F(RealProcesses, OutliveEveryEventOnViewers) {
