@@ -1,6 +1,6 @@
 # Reading the promises strictly, without false alarms
 
-The ten checks are a page of prose. Turning them into code met a dozen places where the words allow two readings. The rule was to take the one that
+The twelve checks are a page of prose. Turning them into code met a dozen places where the words allow two readings. The rule was to take the one that
 a sceptic would, unless no system could pass it. `docs/promises.md` states the result. This is why.
 
 ## Where the stricter reading won
@@ -28,12 +28,39 @@ a sceptic would, unless no system could pass it. `docs/promises.md` states the r
   a picture captured before it, and check 6 wants a fresh one.
 - **J starts again when a killed encoder is back.** A joiner that has waited 2 s when the encoder is killed must wait 2 s more for the first key of the
   next run, whatever the system does. At first any severe block gave a join the bound of check 6, and that hid a real fault after a pause of the encoder.
-- **A viewer that loses its own relay while a second one feeds it** sees no gap, so check 5 would forbid the key that check 4 demands. A severe block on any
-  relay where it has a seat earns it one. That block takes no time off its gaps.
+- **A viewer that loses its own relay while a second one feeds it** sees no gap, so check 5 would forbid the key that check 4 demands. At first a severe block on any
+  relay where it had a seat earned it any number. The promise now settles this: one key, and only for the relay that counted it.
 - **A viewer that is stalled or offline for good** can be shown nothing, and counts as having left.
 
 Tightening the readings on interrupted joins and on idle seats failed no test, and none of the scenarios with server faults. It failed 3 more of the search's first 600 seeds,
 each a join across a fault of its relay, and their timelines show real waits of 53 ms to 4 s over J.
+
+## Passing while frozen
+
+Release 0.2.0 held ten checks in `full-pause` while viewers saw nothing for 34.9 s. Each excuse was sound alone: a block excused the first 2.5 s, and a refusal
+ended the wait. Check 11 takes the refusal away as an answer, and check 12 and the raw gaps take away the servers' blocks. Both reuse one timeline for each viewer,
+judged a second time with only its own blocks, so check 8 is not written twice. On the records of 0.2.0, check 11 finds 5 viewers in `full-pause` (seed 1). The
+new checker finds nothing in that release's records of `faults.json` or of the search's kept scenarios, all of which the old one passed.
+
+| question | lenient | chosen | why |
+|---|---|---|---|
+| Is a relay lost for good a fault for check 11? | no, it is "ignored" | one that ends as it begins | A newcomer could otherwise take the last seat from a viewer whose relay died. |
+| Does a dead parent block a relay that its spare feeds? | yes, it carried the stream | only while every path is blocked | The lenient reading excuses exactly the faults that a spare is there to hide. |
+| How long does a killed leader block? | until it is back | until the next run's first frame | It would excuse every gap for the rest of the run. |
+| When does a picture "go on from a key"? | when a gap ends in a key | when a displayed frame descends from a later key | A key can replace the chain with no gap at all. One that repeats a held picture starts no new descent. |
+| Whose seat is a viewer that is sent pieces but never admitted? | nobody's | that relay's, by its bytes | A spare could serve any number for free. |
+
+The second row paid at once. In search seed 139 a viewer on a relay that only its spare parent fed confirmed every frame and displayed none for 1.3 s. The lenient
+reading calls that time blocked.
+
+Adding up each viewer's share of a whole second, as the promise reads, was rejected on paper: one viewer leaves at 0.1 s, another takes its seat at 0.5 s, and a
+relay with one seat has two. The shares are taken by the second and added up at each moment.
+
+The age is weighted by time. Sampling it would cost about 300 histogram buckets for each picture, so the histogram counts only where each stretch of ageing starts and
+ends, and is exact at the edges of its buckets.
+
+Frames used to be ordered by one encoder's log. With a deposed leader that goes on making frames, "the next frame" and "a later picture" both need capture times
+across runs, and the captures that two leaders share must be paid for once, or `bytes_ratio` would fall for free.
 
 ## Against the second checker
 
@@ -57,6 +84,8 @@ The hand-built records passed almost at once. Every real bug in the checker was 
 | "took the seat of viewer 3" | The seat was that of its life before a reload. |
 | "3 of 77 frames late", for a joiner whose home relay was dead | The rule on pictures in flight cut its catching up short, and no new window was opened. |
 | a gap of 2.4 s "with no block", for joiners | The first cure for that went too far: a joiner can be given a picture from an encoder that has just been killed. |
+| gaps of 1,171 to 1,527 ms under check 5 | The viewer had been handed to a relay whose hub had just died. That relay had sent it nothing, so it was not taken to carry the stream. |
+| "reads slot 5, which does not hold its reference", in 3 of 300 seeds | A leader also verifies its own frames, and the checker refilled its slots from the key. |
 
 The first two are two nodes' views of one moment. The wrong guess was that exact simulated time would make such boundaries exact.
 

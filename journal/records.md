@@ -40,6 +40,23 @@ On 32 vCPUs of AMD EPYC with Debian 12, while other builds kept the machine busy
 The checker reads each log once, in parallel, into 16-byte steps filed by viewer. It then judges the viewers in parallel, each with its own
 steps and its relays' side by side. No global sort is needed, which also lets the simulator write one viewer ahead of another.
 
+## Version 2, and a clock that is stepped
+
+Version 2 only adds kinds and fields. The mask of changed fields is a varint, so three more fields cost nothing while they stay the same, and one reader serves both
+versions. The term went into the high half of the frame's number rather than a field of its own, as it does in the cores.
+
+Stepping a host's wall clock during a run gave 56,918 false violations, because every stamp was the wall clock's.
+
+| option | verdict |
+|---|---|
+| look for times that run backward, and refuse the run | misses every forward step, which looks like a pause |
+| stamp by the steady clock alone | logs of different hosts cannot be compared |
+| read the wall clock once in each process, and carry it on by the steady clock | right until a server restarts after the step |
+| **the same, and each log says its host and its offset, so that the reader can put one host's logs on one clock** | built |
+
+The reader cannot know whether a step spoiled a right clock or mended a wrong one. It keeps the earlier clock, and the report says so. The step is tested through a
+fake clock; no real clock was stepped.
+
 ## What it does not do
 
 A mapped file is safe from the death of its process, not of its host: nothing is synced. A log that ends early makes the checks fail rather

@@ -28,6 +28,16 @@ TEST(Version1, OpensWholeAndGivesTheSameFigures) {
               HasSubstr(R"("event":"made","term":0,"frame":50,"version":0,"frame_kind":"shared_key")"));
 }
 
+// Release 0.2.0 gave a paused relay's seat to a newcomer, and its own ten checks passed.
+TEST(Version1, ASeatLostInAFullFleetFailsCheck11Alone) {
+  const Report report = check_records(read_records(HOLDFAST_SOURCE_DIR "/tests/check/version-1-full-pause"));
+  for (std::size_t index = 0; index < kCheckCount; ++index) {
+    EXPECT_EQ(report.verdicts.at(index).violations, static_cast<Check>(index) == Check::kSeats ? 1U : 0U)
+        << kCheckNames.at(index);
+  }
+  EXPECT_GT(report.all.raw_gap_ms.max, 11'000);
+}
+
 TEST(Version1, EveryKeyMadeCountsAsAccepted) {
   Script script;
   script.make_join_key(9);

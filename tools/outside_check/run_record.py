@@ -182,19 +182,21 @@ class Run:
 
     def _read(self, line: Line) -> None:
         event = line["event"]
+        if event == "clock_set":
+            return
         if line["node"] == "viewers":
             self._own_steps[line["viewer"]].append(self._step(line, line.get("relay", -1)))
         elif event == "cited":
             self._citing[line["log"]].append((line["session"], line["report"]))
         elif event == "session_ended":
             self._session_ends.setdefault(line["session"], line["at_us"])
-        elif line["node"] == "encoder":
+        elif line["node"].startswith("encoder"):
             self._read_encoder(line)
         else:
             self._read_relay(line)
 
     def _read_encoder(self, line: Line) -> None:
-        if "frame" not in line:
+        if line["event"] not in ("captured", "made", "common_declared"):
             return
         at, frame = line["at_us"], self.frame_id(line["epoch"], line["frame"])
         if line["event"] == "captured":
