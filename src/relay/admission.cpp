@@ -1,7 +1,6 @@
 #include "relay/admission.h"
 
 #include "base/saturating.h"
-#include "wire/chase.h"
 
 namespace holdfast {
 namespace {
@@ -20,10 +19,11 @@ Admission::Admission(const RelayConfig& config, const Stream& stream, Directory&
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, std::size_t seated) {
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   claims_.on_viewer_heard(now);
-  const Applicant applicant{
-      .was_watching = was_watching(hello),
-      .may_search = !wire::is_chase_futile(hello.redirects, stream_.bulletin.fleet, seated)};
-  if ((hello.has_seat && stream_.is_cut_off(now)) || (!applicant.was_watching && claims_.is_blind()))
+  // The last few seats are gone before a viewer gets there.
+  const Load& fleet = stream_.bulletin.fleet;
+  const bool is_nearly_full = fleet.free_seats < (fleet.members + fleet.guests) / 50;
+  const Applicant applicant{.was_watching = was_watching(hello), .may_search = hello.redirects < 2 || !is_nearly_full};
+  if (!applicant.was_watching && claims_.is_blind())
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
 
   const Decision decision = decide(room(seated), applicant);

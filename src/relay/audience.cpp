@@ -12,7 +12,9 @@ constexpr Duration kSeatSilence = 10s;
 constexpr Duration kDrainingSeatSilence = 2s;
 constexpr Duration kStandbySilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
-constexpr Duration kRefusalLife = 700ms;
+// Beyond a round trip: the time to code a large frame.
+constexpr Duration kOverdue = 60ms;
+constexpr std::uint32_t kFullerThanMost = 4;
 constexpr double kMessagesPerSecond = 500;
 constexpr double kMessagesBurst = 2000;
 constexpr std::uint64_t kPacketOverheadBytes = 60;
@@ -49,7 +51,7 @@ void Audience::on_message(Instant now, ConnectionId id, ByteView message) {
     return;
   }
   if (message.size() >= 2 && message[0] == wire::Hello::kType && message[1] != kProtocolVersion) {
-    hall_.host.send_to_viewer(id, wire::write(wire::Refusal{.reason = RefusalReason::kVersion}).view(), {});
+    send(connection, wire::Refusal{RefusalReason::kVersion});
     return;
   }
   const bool is_well_formed =
@@ -67,50 +69,98 @@ void Audience::on_closed(Instant now, ConnectionId id) {
 }
 
 void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& hello) {
-  if (hello.standby) return;
-  if (connection.seat) {
-    connection.seat->on_hello_again();
-    queue(now, connection);
+  if (hello.report.number < connection.newest_hello) return;
+  connection.newest_hello = hello.report.number;
+  if (hello.standby) {
+    stand_by(now, connection, hello);
     return;
   }
-  // A copy of a refused hello must not take a seat that its viewer no longer waits for.
-  if (now - connection.refused_at < kRefusalLife) {
-    hall_.host.send_to_viewer(connection.id, wire::write(connection.refusal).view(), {});
+  if (connection.answered_request == hello.sequence_base) {
+    if (connection.seat) {
+      connection.seat->on_hello_again();
+      queue(now, connection);
+    } else {
+      send(connection, connection.refusal);
+    }
     return;
   }
-  // A viewer that comes back on a new connection takes its own seat over, even in a full house.
-  const auto own = std::find_if(seated_.begin(), seated_.end(),
-                                [&](const Connection* each) { return each->seat->viewer() == hello.viewer; });
-  if (own != seated_.end()) {
-    if (hello.report.number <= (*own)->seat->gate().report().number) return;
-    drop(now, **own, VisitEnd::kReplaced);
+  if (connection.seat && connection.seat->viewer() != hello.viewer) return;
+  // A viewer that comes back takes its own seat over, even in a full house.
+  if (const auto former = by_viewer_.find(hello.viewer); former != by_viewer_.end()) {
+    take_over(now, connection, *former->second, hello);
+  } else if (!is_of_use(now, hello)) {
+    refuse(now, connection, hello, {RefusalReason::kUnavailable});
   } else if (const std::optional<wire::Refusal> refusal = admission_.judge(now, hello, seats_.size())) {
     refuse(now, connection, hello, *refusal);
-    return;
+  } else {
+    hall_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
+    connection.answered_request = hello.sequence_base;
+    connection.seat.emplace(now, connection.id, connection.carrier, hello, hall_);
+    by_viewer_[hello.viewer] = &connection;
+    seated_.push_back(&connection);
+    seats_.push_back(&*connection.seat);
+    after_plan(now, connection);
   }
-  hall_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
-  connection.seat.emplace(now, connection.id, connection.carrier, hello, hall_);
-  seated_.push_back(&connection);
-  seats_.push_back(&*connection.seat);
+}
+
+void Audience::stand_by(Instant now, Connection& connection, const wire::Hello& hello) {
+  release(now, connection, VisitEnd::kLeft);
+  admission_.on_waiting(now, hello);
+  // When the whole fleet is nearly full, no other spare would be better.
+  const Load& fleet = hall_.stream.bulletin.fleet;
+  const bool is_among_fullest =
+      (admission_.free_seats(seats_.size()) + 1) * kFullerThanMost * std::max(fleet.relays, 1U) <=
+      fleet.free_seats;
+  wire::Standby standby{.hello = hello.report.number,
+                        .ready = !hall_.draining && !hall_.stream.is_cut_off(now) && !is_among_fullest};
+  static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
+  if (hello.padded) standby.padding = ByteView(kZeros).subspan(wire::write(standby).view().size());
+  send(connection, standby);
+}
+
+void Audience::take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello) {
+  const wire::ViewerReport& heard = former.seat->gate().report();
+  if (hello.report.number <= heard.number) return;
+  const bool withdrew = hello.report.confirmed.withdrawals != heard.confirmed.withdrawals;
+  if (&former != &connection) {
+    const auto at = std::ranges::find(seated_, &former) - seated_.begin();
+    seats_[at] = &connection.seat.emplace(std::move(*former.seat));
+    by_viewer_[hello.viewer] = seated_[at] = &connection;
+    vacate(former);
+  }
+  connection.answered_request = hello.sequence_base;
+  connection.seat->relink(now, connection.id, connection.carrier, hello);
+  if (withdrew || !connection.seat->feed().is_keyed()) membership_.demote(*connection.seat);
   after_plan(now, connection);
+}
+
+// A viewer with a seat elsewhere needs a relay that would count it, or one with a frame that it should have
+// had by now. That tells a failing relay from a pause of the stream itself.
+bool Audience::is_of_use(Instant now, const wire::Hello& hello) const {
+  const Stream& stream = hall_.stream;
+  const Confirmations& confirmed = hello.report.confirmed;
+  if (!hello.has_seat) return true;
+  if (!hello.stalled || confirmed.epoch != stream.cache.epoch() || confirmed.newest == FrameId{})
+    return !stream.is_cut_off(now) && !stream.is_starved(now);
+  return !stream.is_starved(now) &&
+         stream.cache.trail(confirmed.newest, stream.clock.at(now)) > hello.round_trip + kOverdue;
 }
 
 void Audience::refuse(Instant now, Connection& connection, const wire::Hello& hello,
                       const wire::Refusal& refusal) {
-  // Being cut off may end at any moment, so that answer is never repeated from memory.
-  if (refusal.reason != RefusalReason::kUnavailable) {
-    connection.refused_at = now;
-    connection.refusal = refusal;
-    if (refusal.offers.empty()) {
-      admission_.on_turned_away(now, hello);
-      hall_.recorder.record(
-          {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
-    } else {
-      ++redirects_;
-      hall_.recorder.record({.kind = EventKind::kRedirected, .viewer = hello.viewer});
-    }
+  send(connection, refusal);
+  // This one may change at any moment, so each repeat of the request is judged afresh.
+  if (refusal.reason == RefusalReason::kUnavailable) return;
+  connection.answered_request = hello.sequence_base;
+  connection.refusal = refusal;
+  if (refusal.offers.empty()) {
+    admission_.on_turned_away(now, hello);
+    hall_.recorder.record(
+        {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
+  } else {
+    ++redirects_;
+    hall_.recorder.record({.kind = EventKind::kRedirected, .viewer = hello.viewer});
   }
-  hall_.host.send_to_viewer(connection.id, wire::write(refusal).view(), {});
 }
 
 void Audience::on_feedback(Instant now, Connection& connection, const wire::Feedback& feedback) {
@@ -119,7 +169,6 @@ void Audience::on_feedback(Instant now, Connection& connection, const wire::Feed
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
   seat.on_feedback(now, feedback);
   if (seat.gate().report().confirmed.withdrawals != withdrawals) membership_.demote(seat);
-  if (seat.gate().report().handed_over && !seat.feed().is_keyed()) seat.set_keyed(true);
   after_plan(now, connection);
 }
 
@@ -148,7 +197,7 @@ void Audience::queue(Instant now, Connection& connection) {
 }
 
 void Audience::poll(Instant now) {
-  if (now >= next_sweep_at_) drop_silent(now);
+  if (now >= next_sweep_at_) sweep(now);
   while (!turns_.empty() && turns_.top().first <= now && egress_.tokens(now) > 0) {
     const auto [due, id] = turns_.top();
     turns_.pop();
@@ -171,9 +220,12 @@ Instant Audience::deadline() const {
                         : std::min(next_sweep_at_, std::max(turns_.top().first, egress_.ready_at(1)));
 }
 
-void Audience::drop_silent(Instant now) {
+void Audience::sweep(Instant now) {
   next_sweep_at_ = now + 500ms;
   const Duration seat_silence = hall_.draining ? kDrainingSeatSilence : kSeatSilence;
+  // The newest are the first to be asked to move.
+  const std::size_t staying = seats_.size() - admission_.to_move(seats_.size());
+  for (std::size_t at = 0; at < seats_.size(); ++at) seats_[at]->ask_to_leave(at >= staying);
   std::vector<ConnectionId> silent;
   for (const auto& [id, connection] : connections_) {
     if (now - connection->heard_at > (connection->seat ? seat_silence : kStandbySilence))
@@ -183,15 +235,27 @@ void Audience::drop_silent(Instant now) {
   for (const ConnectionId id : silent) drop(now, *connections_.at(id), VisitEnd::kSilent);
 }
 
+void Audience::release(Instant now, Connection& connection, VisitEnd end) {
+  if (!connection.seat) return;
+  Seat& seat = *connection.seat;
+  membership_.demote(seat);
+  hall_.recorder.record({.kind = EventKind::kReleased, .viewer = seat.viewer(), .count = raw(end)});
+  hall_.host.visit_ended(seat.visit(now, end));
+  admission_.on_released(now, seat.viewer(), end);
+  by_viewer_.erase(seat.viewer());
+  std::erase(seated_, &connection);
+  std::erase(seats_, &seat);
+  vacate(connection);
+}
+
+void Audience::vacate(Connection& connection) {
+  connection.seat.reset();
+  connection.queued_for = kNever;
+  connection.refusal = {RefusalReason::kUnavailable};
+}
+
 void Audience::drop(Instant now, Connection& connection, VisitEnd end) {
-  if (connection.seat) {
-    membership_.demote(*connection.seat);
-    hall_.recorder.record(
-        {.kind = EventKind::kReleased, .viewer = connection.seat->viewer(), .count = raw(end)});
-    hall_.host.visit_ended(connection.seat->visit(now, end));
-    std::erase(seated_, &connection);
-    std::erase(seats_, &*connection.seat);
-  }
+  release(now, connection, end);
   if (end == VisitEnd::kMalformed || end == VisitEnd::kFlooded) ++dropped_;
   const ConnectionId id = connection.id;
   connections_.erase(id);

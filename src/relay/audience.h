@@ -41,7 +41,8 @@ class Audience {
     Carrier carrier;
     Instant heard_at;
     TokenBucket allowance;
-    Instant refused_at = kLongAgo;
+    std::uint64_t newest_hello = 0;
+    std::optional<std::uint64_t> answered_request;  // by its sequence base, with the seat or the refusal
     wire::Refusal refusal;
     Instant queued_for = kNever;
     std::optional<Seat> seat;
@@ -49,12 +50,24 @@ class Audience {
   using Turn = std::pair<Instant, ConnectionId>;
 
   void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
+  void stand_by(Instant now, Connection& connection, const wire::Hello& hello);
+  void take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello);
+  [[nodiscard]] bool is_of_use(Instant now, const wire::Hello& hello) const;
   void on_feedback(Instant now, Connection& connection, const wire::Feedback& feedback);
   void refuse(Instant now, Connection& connection, const wire::Hello& hello, const wire::Refusal& refusal);
   void after_plan(Instant now, Connection& connection);
   void queue(Instant now, Connection& connection);
+  void release(Instant now, Connection& connection, VisitEnd end);
   void drop(Instant now, Connection& connection, VisitEnd end);
-  void drop_silent(Instant now);
+  void sweep(Instant now);
+  static void vacate(Connection& connection);
+
+  // To a connection with no seat.
+  void send(const Connection& connection, const auto& message) {
+    const wire::Writer writer = wire::write(message);
+    hall_.sent_bytes += writer.view().size();
+    hall_.host.send_to_viewer(connection.id, writer.view(), {});
+  }
 
   Hall& hall_;
   Admission& admission_;
@@ -62,6 +75,7 @@ class Audience {
 
   TokenBucket egress_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;
+  boost::unordered_flat_map<ViewerId, Connection*> by_viewer_;
   std::vector<Connection*> seated_;
   std::vector<Seat*> seats_;                                            // in the same order
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date

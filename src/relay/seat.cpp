@@ -1,6 +1,7 @@
 #include "relay/seat.h"
 
 #include <tuple>
+#include <utility>
 
 #include "repair/feedback_timer.h"
 
@@ -8,23 +9,29 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kNoticeInterval = 500ms;
-constexpr Duration kQuietAfter = 110ms;
 constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kOffersInterval = 4s;
-// A viewer takes 300 ms of silence for its relay's death.
-constexpr Duration kKeepAlive = 60ms;
+// After 100 ms of silence a viewer turns to its spare, which one lost packet must not cause.
+constexpr Duration kKeepAlive = 40ms;
+constexpr double kBytesPerKbit = 1000.0 / 8;
 
-LinkProfile viewer_link(Carrier carrier, Duration round_trip) {
-  return {.rate = {.floor = 0.1e6 / 8, .initial = 20 * 1e6 / 8, .ceiling = 64 * 1e6 / 8},
-          .round_trip = std::clamp<Duration>(round_trip, 1ms, 300ms),
+LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello) {
+  const double kbps = hello.kbps == 0 ? 20'000 : std::clamp<double>(hello.kbps, 100, 20'000);
+  return {.rate = {.floor = 0.1e6 / 8, .initial = kbps * kBytesPerKbit, .ceiling = 64 * 1e6 / 8},
+          .round_trip = std::clamp<Duration>(hello.round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
           .answers_leaves = false,
-          .reliable = carrier == Carrier::kWebSocket};
+          .reliable = carrier == Carrier::kWebSocket,
+          .sequence_base = hello.sequence_base};
+}
+
+bool was_keyed_in(const wire::Hello& hello, const Stream& stream) {
+  return hello.keyed_in != SessionId{} && hello.keyed_in == stream.session;
 }
 
 auto standing(const wire::Notice& notice) {
-  return std::tuple(notice.keyed_in, notice.epoch, notice.source, notice.quiet, notice.cut_off,
-                    notice.draining, notice.too_slow);
+  return std::tuple(notice.keyed_in, notice.epoch, notice.source, notice.starved, notice.cut_off,
+                    notice.leave, notice.too_slow, notice.member);
 }
 
 }  // namespace
@@ -37,19 +44,43 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       admitted_at_(now),
       freezes_before_(hello.report.freezes),
       gate_(hello.viewer, hall.recorder),
-      sender_(viewer_link(carrier, hello.round_trip)) {
-  feed_.set_keyed(hello.handed_over ||
-                  (hello.keyed_in != SessionId{} && hello.keyed_in == hall.stream.session));
-  gate_.hear(hello.report);
-  // Twice, because the viewer ignores pieces until it has been welcomed.
+      sender_(viewer_link(carrier, hello)) {
+  feed_.set_keyed(was_keyed_in(hello, hall.stream));
+  hear(hello.report);
+  welcome(now);
+}
+
+void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello) {
+  connection_ = connection;
+  carrier_ = carrier;
+  sender_ = Sender(viewer_link(carrier, hello));
+  // A seat that the viewer gave up, in a goodbye that was lost, has earned it nothing.
+  const bool is_primary = hello.has_seat && hello.report.settled;
+  const bool has_key = feed_.is_keyed() || hello.report.keys_verified > gate_.report().keys_verified;
+  feed_.set_keyed(was_keyed_in(hello, hall_.stream) || (is_primary && has_key));
+  has_taken_voucher_ = false;
+  hear(hello.report);
+  welcome(now);
+}
+
+// Twice, because the viewer ignores pieces until it has been welcomed.
+void Seat::welcome(Instant now) {
+  next_notice_at_ = offered_at_ = kLongAgo;
   notify(now);
   on_hello_again();
   replan(now);
 }
 
+// A voucher is taken once, since it earns nothing in a later session.
+bool Seat::hear(const wire::ViewerReport& report) {
+  if (!gate_.hear(report)) return false;
+  if (report.handed_over && !std::exchange(has_taken_voucher_, true)) feed_.set_keyed(true);
+  return true;
+}
+
 void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   const std::uint32_t freezes = gate_.report().freezes;
-  if (!gate_.hear(feedback.report)) return;
+  if (!hear(feedback.report)) return;
   if (feedback.report.settled) watched_at_ = now;
   if (feedback.report.freezes > freezes) {
     ++hall_.freezes;
@@ -74,15 +105,19 @@ Instant Seat::deadline() const {
 
 void Seat::notify(Instant now) {
   const Stream& stream = hall_.stream;
+  const bool starved = stream.is_starved(now);
+  // A relay that may be about to lose its members cannot vouch for them, unless it has no choice.
+  const bool lets_go = (is_asked_to_leave_ || gate_.report().leaving) && !starved && !stream.is_cut_off(now);
   wire::Notice notice{.relay = hall_.relay,
                       .keyed_in = feed_.is_keyed() ? stream.session : SessionId{},
                       .epoch = stream.cache.epoch(),
                       .source = stream.bulletin.source,
                       .source_now = stream.clock.at(now),
                       .round_trip = path().round_trip(),
-                      .quiet = now - stream.heard_at > kQuietAfter || stream.session == SessionId{},
+                      .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
+                      .starved = starved,
                       .cut_off = stream.is_cut_off(now),
-                      .draining = hall_.draining,
+                      .leave = hall_.draining || lets_go,
                       .too_slow = feed_.is_too_slow(),
                       .member = member_};
   const bool is_news = standing(notice) != standing(told_);
@@ -91,8 +126,11 @@ void Seat::notify(Instant now) {
   told_ = notice;
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
-  if (now >= next_offers_at_ || notice.draining) {
-    next_offers_at_ = now + kOffersInterval;
+  if (is_news && notice.leave && feed_.is_keyed())
+    hall_.recorder.record({.kind = EventKind::kHandedOver, .viewer = viewer_});
+  const bool is_looking = notice.leave || gate_.report().wants_offers;
+  if (now >= offered_at_ + (is_looking ? kNoticeInterval : kOffersInterval)) {
+    offered_at_ = now;
     notice.offers = hall_.directory.pick(3, hall_.relay);
   }
   notice.sequence = sender_.number_message(now);

@@ -25,6 +25,8 @@ class Seat final : private PieceSink {
  public:
   Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello, Hall& hall);
 
+  // The viewer has come by another connection. It stays a member if it is one.
+  void relink(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello);
   // Its welcome was lost.
   void on_hello_again() { next_notice_at_ = kLongAgo; }
   void on_feedback(Instant now, const wire::Feedback& feedback);
@@ -47,11 +49,15 @@ class Seat final : private PieceSink {
   [[nodiscard]] bool is_member() const { return member_; }
   void set_member(bool member) { member_ = member; }
   void set_keyed(bool keyed) { feed_.set_keyed(keyed); }
+  // The viewer moves through its spare with no key, and keeps this seat until it counts there.
+  void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;
 
  private:
   void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
   void send(ByteView head, ByteView body) override;
+  void welcome(Instant now);
+  bool hear(const wire::ViewerReport& report);
   void notify(Instant now);
 
   Hall& hall_;
@@ -66,10 +72,12 @@ class Seat final : private PieceSink {
   Sender sender_;
   Feed feed_;
   bool member_ = false;
+  bool is_asked_to_leave_ = false;
+  bool has_taken_voucher_ = false;
   wire::Notice told_;
   Instant next_notice_at_ = kLongAgo;
   Instant news_until_ = kLongAgo;
-  Instant next_offers_at_ = kLongAgo;
+  Instant offered_at_ = kLongAgo;
 };
 
 }  // namespace holdfast

@@ -1,57 +1,60 @@
 #include "viewer/contact_book.h"
 
 #include <algorithm>
-#include <string_view>
+#include <ranges>
+
+#include "base/ids.h"
 
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxContacts = 10;
 
+std::string_view address_of(std::string_view contact) {
+  return contact.substr(0, contact.find('#'));
+}
+
+std::string_view host_of(std::string_view contact) {
+  return contact.substr(0, address_of(contact).rfind(':'));
+}
+
 }  // namespace
 
-bool is_same_relay(const std::string& left, const std::string& right) {
-  return std::string_view(left).substr(0, left.find('#')) ==
-         std::string_view(right).substr(0, right.find('#'));
+bool is_same_relay(std::string_view left, std::string_view right) {
+  return address_of(left) == address_of(right);
+}
+
+bool is_same_host(std::string_view left, std::string_view right) {
+  return host_of(left) == host_of(right);
 }
 
 ContactBook::ContactBook(const std::vector<std::string>& contacts)
     : home_(contacts.empty() ? "" : contacts.front()) {
-  std::for_each(contacts.rbegin(), contacts.rend(), [&](const std::string& contact) { add(contact); });
+  for (const std::string& contact : std::views::reverse(contacts)) add(kLongAgo, contact);
 }
 
-void ContactBook::add(const std::string& contact) {
+void ContactBook::add(Instant now, const std::string& contact) {
   if (contact.empty()) return;
   if (is_same_relay(contact, home_)) home_ = contact;
-  Entry entry{contact};
-  const auto known = std::find_if(entries_.begin(), entries_.end(),
-                                  [&](const Entry& each) { return is_same_relay(each.contact, contact); });
-  if (known != entries_.end()) {
-    entry.refused_at = known->refused_at;
-    entries_.erase(known);
-  } else if (entries_.size() == kMaxContacts) {
+  std::erase_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
+  if (entries_.size() == kMaxContacts)
     entries_.erase(entries_.end() - (entries_.back().contact == home_ ? 2 : 1));
-  }
-  entries_.insert(entries_.begin(), std::move(entry));
+  entries_.insert(entries_.begin(), {contact, now});
 }
 
-void ContactBook::start_from_home() {
-  add(std::string(home_));
+void ContactBook::start_from_home(Instant now) {
+  add(now, std::string(home_));
 }
 
-void ContactBook::note_refusal(Instant now, const std::string& contact) {
+std::string ContactBook::take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits) {
+  const std::size_t by = raw(carrier);
+  Entry* best = nullptr;
   for (Entry& entry : entries_) {
-    if (is_same_relay(entry.contact, contact)) entry.refused_at = now;
+    if (suits(entry) && (best == nullptr || entry.dialed_at.at(by) < best->dialed_at.at(by))) best = &entry;
   }
-}
-
-std::string ContactBook::take(Instant now, const std::function<bool(const std::string&)>& is_avoided) {
-  const auto next = std::find_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-    return now - entry.refused_at >= kRefusalMemory && !is_avoided(entry.contact);
-  });
-  if (next == entries_.end()) return {};
-  std::rotate(next, next + 1, entries_.end());
-  return entries_.back().contact;
+  if (best == nullptr) return {};
+  best->dialed_at.at(by) = now;
+  return best->contact;
 }
 
 }  // namespace holdfast

@@ -1,40 +1,39 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <string>
 #include <vector>
 
+#include "base/terms.h"
 #include "base/time.h"
 
 namespace holdfast {
 
-// The relays that a viewer knows of, in the order in which it will try them.
+// The relays that a viewer knows of, the most lately offered first.
 class ContactBook {
  public:
-  // A relay that has turned the viewer away would say the same for this long.
-  static constexpr Duration kRefusalMemory = 750ms;
+  struct Entry {
+    std::string contact;
+    Instant offered_at = kLongAgo;
+    std::array<Instant, 2> dialed_at{kLongAgo, kLongAgo};  // by carrier, since it was offered
+  };
 
   // The first is its home, which is never forgotten.
   explicit ContactBook(const std::vector<std::string>& contacts);
 
-  // Puts it next in line.
-  void add(const std::string& contact);
-  void start_from_home();
-  void note_refusal(Instant now, const std::string& contact);
-  // The next in line that is not avoided, which then goes to the back. Empty if there is none.
-  std::string take(Instant now, const std::function<bool(const std::string&)>& is_avoided);
+  void add(Instant now, const std::string& contact);
+  void start_from_home(Instant now);
+  // Of those that suit, the one that this carrier has left alone for longest. Empty if none suits.
+  std::string take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits);
 
  private:
-  struct Entry {
-    std::string contact;
-    Instant refused_at = kLongAgo;
-  };
-
   std::string home_;
   std::vector<Entry> entries_;
 };
 
-// Whether two contacts name one relay; the part after '#' changes as certificates rotate.
-bool is_same_relay(const std::string& left, const std::string& right);
+// A contact is HOST:PORT#PINS, and its pins change as certificates rotate.
+bool is_same_relay(std::string_view left, std::string_view right);
+bool is_same_host(std::string_view left, std::string_view right);
 
 }  // namespace holdfast

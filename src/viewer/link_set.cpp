@@ -2,64 +2,88 @@
 
 #include <utility>
 
+#include "viewer/contact_book.h"
+
 namespace holdfast {
 namespace {
 
-using Phase = Link::Phase;
+using State = Link::State;
 
-// On a very long link the oldest handshake is about to finish, and must not be cut short.
-constexpr Duration kSlowestHandshake = 1500ms;
+// More than a seat can send to a viewer that does not answer.
+constexpr std::uint64_t kSequenceGap = 16384;
 
 }  // namespace
 
+bool LinkSet::is_at_primary(const Link& link) const {
+  return primary_ != nullptr && is_same_relay(link.contact, primary_->contact);
+}
+
 Link* LinkSet::find(ConnectionId id) {
-  const auto found =
-      std::find_if(links_.begin(), links_.end(), [&](const Link& link) { return link.id == id; });
+  const auto found = std::ranges::find(links_, id, &Link::id);
   return found == links_.end() ? nullptr : &*found;
 }
 
-bool LinkSet::can_dial(Instant now) const {
-  return links_.size() < kMaxLinks || any([&](const Link& link) {
-           return link.phase == Phase::kDialing && now - link.phase_began_at >= kSlowestHandshake;
-         });
-}
-
 void LinkSet::dial(Instant now, const std::string& contact, Carrier carrier) {
-  if (!can_dial(now)) return;
-  if (links_.size() >= kMaxLinks) {
-    close(*std::find_if(links_.begin(), links_.end(),
-                        [](const Link& link) { return link.phase == Phase::kDialing; }));
-  }
   const Link& link = links_.emplace_back(now, ConnectionId{++dialed_}, contact, carrier);
-  alarm_.set(now + kAnswerTimeout);
   host_.connect(link.id, link.contact, carrier);
 }
 
+void LinkSet::wait(Instant now, Link& link) {
+  enter(now, link, State::kWaiting);
+}
+
+// The new base tells this seat's packets from the late ones of the last.
+void LinkSet::ask(Instant now, Link& link) {
+  enter(now, link, State::kAsking);
+  if (link.hello != 0) link.sequence_base += link.seat.arrivals.newest() + kSequenceGap;
+  link.seat = Seating(now);
+}
+
 void LinkSet::seat(Instant now, Link& link) {
-  // Two contacts may name one relay.
-  close_if([&](const Link& each) {
-    return each.phase == Phase::kSeated && each.notice.relay == link.notice.relay;
-  });
-  if (stand_in_ != nullptr) close(*stand_in_);
-  link.enter(now, Phase::kSeated);
-  link.feedback.request(now);
-  (own_ == nullptr ? own_ : stand_in_) = &link;
-  recorder_.record({.kind = EventKind::kWelcomed, .viewer = viewer_, .relay = link.notice.relay});
+  // A relay has one seat for each viewer, so this link has taken over any other's there.
+  const auto is_here = [&](const Link* other) {
+    return other != nullptr && other->seat.notice.relay == link.seat.notice.relay;
+  };
+  if (is_here(primary_)) {
+    Link* const helper = std::exchange(helper_, nullptr);
+    close(*primary_);
+    helper_ = helper;
+  } else if (helper_ != nullptr) {
+    leave(*helper_);
+  }
+  enter(now, link, State::kSeated);
+  link.seat.fed_at = link.seat.passed_at = now;
+  link.seat.feedback.request(now);
+  (primary_ == nullptr ? primary_ : helper_) = &link;
+  recorder_.record({.kind = EventKind::kWelcomed, .viewer = viewer_, .relay = link.seat.notice.relay});
+}
+
+void LinkSet::leave(Link& link) {
+  if (link.state != State::kDialing) host_.send(link.id, wire::write(wire::Goodbye{}).view());
+  close(link);
 }
 
 void LinkSet::close(Link& link) {
-  if (link.phase >= Phase::kAsking) host_.send(link.id, wire::write(wire::Goodbye{}).view());
   host_.close(link.id);
   forget(link);
 }
 
 void LinkSet::forget(Link& link) {
-  if (link.phase == Phase::kSeated) {
-    recorder_.record({.kind = EventKind::kParted, .viewer = viewer_, .relay = link.notice.relay});
-  }
-  if (&link == stand_in_) stand_in_ = nullptr;
-  if (&link == own_) own_ = std::exchange(stand_in_, nullptr);
+  unseat(link);
   links_.remove_if([&](const Link& each) { return &each == &link; });
+}
+
+void LinkSet::enter(Instant now, Link& link, State state) {
+  unseat(link);
+  link.state = state;
+  link.since = link.next_hello_at = now;
+}
+
+void LinkSet::unseat(const Link& link) {
+  if (link.state != State::kSeated) return;
+  recorder_.record({.kind = EventKind::kParted, .viewer = viewer_, .relay = link.seat.notice.relay});
+  if (&link == helper_) helper_ = nullptr;
+  if (&link == primary_) primary_ = std::exchange(helper_, nullptr);
 }
 
 }  // namespace holdfast

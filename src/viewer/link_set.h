@@ -2,33 +2,31 @@
 
 #include <list>
 
-#include "viewer/alarm.h"
 #include "viewer/link.h"
 #include "viewer/viewer_host.h"
 
 namespace holdfast {
 
-// A viewer's connections. At most two are seated: its own, and a stand-in that takes over when that closes.
+// A viewer's connections, and their changes of state. At most two are seated: the primary, which counts the
+// viewer, and a helper, which only sends frames and becomes the primary when that one goes.
 class LinkSet {
  public:
-  static constexpr std::size_t kMaxLinks = 6;
-  // For a handshake, and then for the answer to a hello.
-  static constexpr Duration kAnswerTimeout = 4s;
-
-  LinkSet(ViewerId viewer, ViewerHost& host, Recorder& recorder, Alarm& alarm)
-      : viewer_(viewer), host_(host), recorder_(recorder), alarm_(alarm) {}
+  LinkSet(ViewerId viewer, ViewerHost& host, Recorder& recorder)
+      : viewer_(viewer), host_(host), recorder_(recorder) {}
 
   [[nodiscard]] std::list<Link>& all() { return links_; }
-  [[nodiscard]] Link* own() const { return own_; }
-  [[nodiscard]] Link* stand_in() const { return stand_in_; }
+  [[nodiscard]] Link* primary() const { return primary_; }
+  [[nodiscard]] Link* helper() const { return helper_; }
+  [[nodiscard]] bool is_at_primary(const Link& link) const;
   Link* find(ConnectionId id);
-  bool is_silent(Instant now, const Link& link) { return alarm_.reached(now, link.silent_from()); }
 
-  // Not if it has kMaxLinks and none can make way. Then `dial` does nothing.
-  [[nodiscard]] bool can_dial(Instant now) const;
   void dial(Instant now, const std::string& contact, Carrier carrier);
+  void wait(Instant now, Link& link);
+  void ask(Instant now, Link& link);
   // Its relay has welcomed the viewer.
   void seat(Instant now, Link& link);
+  // Gives up its seat too.
+  void leave(Link& link);
   void close(Link& link);
   // For one that is closed already.
   void forget(Link& link);
@@ -47,13 +45,15 @@ class LinkSet {
   }
 
  private:
+  void enter(Instant now, Link& link, Link::State state);
+  void unseat(const Link& link);
+
   ViewerId viewer_;
   ViewerHost& host_;
   Recorder& recorder_;
-  Alarm& alarm_;
   std::list<Link> links_;
-  Link* own_ = nullptr;
-  Link* stand_in_ = nullptr;
+  Link* primary_ = nullptr;
+  Link* helper_ = nullptr;
   std::uint64_t dialed_ = 0;
 };
 

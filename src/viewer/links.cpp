@@ -1,71 +1,401 @@
 #include "viewer/links.h"
 
+#include <ranges>
+#include <utility>
+
 namespace holdfast {
+namespace {
+
+using State = Link::State;
+
+// A helper that has sent frames for this long while the primary sent none shows whose fault it is.
+constexpr Duration kProof = 200ms;
+constexpr Duration kPing = 1s;
+// A relay that has turned the viewer away would say the same for this long.
+constexpr Duration kRefusalMemory = 750ms;
+// Longer than any break that must cost nothing, and well within the time in which an answer is promised.
+constexpr Duration kFreezeBeforeRefusal = 2s;
+// When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
+constexpr Duration kLongestChase = 3s;
+constexpr std::uint32_t kFewSeats = 8;
+// By then a relay has freed the seat, and a browser has given up the handshake.
+constexpr Duration kGiveUp = 10s;
+
+bool is_keyed(const Link& link) {
+  return link.seat.notice.keyed_in != SessionId{};
+}
+
+// It counts the viewer no more, or soon will not.
+bool wants_rid_of_viewer(const Link& link) {
+  const wire::Notice& notice = link.seat.notice;
+  if (notice.source == SourceState::kEnded && notice.cut_off) return false;
+  return notice.leave || link.seat.has_vouched || (notice.cut_off && !is_keyed(link));
+}
+
+}  // namespace
 
 Links::Links(const ViewerConfig& config, const Playout& playout, ViewerHost& host, Recorder& recorder)
-    : set_(config.id, host, recorder, alarm_),
-      greeter_(config, set_, playout, host),
-      search_(config, set_, greeter_, alarm_, recorder),
-      choice_(set_, search_, playout, alarm_) {}
+    : config_(config),
+      playout_(playout),
+      host_(host),
+      recorder_(recorder),
+      random_(config.seed),
+      set_(config.id, host, recorder),
+      dialer_(config, set_, alarm_) {}
 
 void Links::on_opened(Instant now, Link& link) {
-  if (link.phase != Link::Phase::kDialing) return;
-  link.handshake = now - link.phase_began_at;
-  link.enter(now, Link::Phase::kOpen);
+  if (link.state != State::kDialing) return;
+  const Link* primary = set_.primary();
+  const Duration guess = (now - link.since) / (link.carrier == Carrier::kWebTransport ? 2 : 3);
+  link.round_trip = std::min({guess, Link::kSilence, primary != nullptr ? primary->round_trip : guess});
+  link.heard_at = now;
+  set_.wait(now, link);
+  dialer_.on_opened(link);
   alarm_.set(now);
-  search_.on_opened(now, link);
 }
 
 void Links::on_closed(Instant now, Link& link) {
-  search_.on_closed(now, link);
   set_.forget(link);
   alarm_.set(now);
 }
 
-void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
-  if (link.phase < Link::Phase::kAsking || notice.sequence < link.notice.sequence) return;
-  link.cut_off_since = notice.cut_off ? std::min(link.cut_off_since, now) : kNever;
-  if (link.phase == Link::Phase::kAsking || notice.source != SourceState::kLive) link.unfed_since = now;
-  link.notice = notice;
+void Links::on_standby(Instant now, Link& link, const wire::Standby& standby) {
+  if (link.state != State::kWaiting || standby.hello != link.hello || link.unanswered_since == kNever) return;
+  const Duration sample = std::min(now - link.hello_at, Link::kSilence);
+  link.round_trip = link.is_probed ? std::min(sample, link.round_trip + 5ms) : sample;
+  link.on_answer(now);
+  link.is_ready = standby.ready;
+  link.is_probed = true;
+  link.next_hello_at = now + kPing;
   alarm_.set(now);
-  search_.add_offers(notice.offers);
-  if (link.phase == Link::Phase::kAsking) {
-    set_.seat(now, link);
-    search_.on_seated(link);
-  }
-  greeter_.on_notice(link);
 }
 
+void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
+  if (notice.sequence < link.seat.notice.sequence) return;
+  link.seat.notice = notice;
+  link.unanswered_since = kNever;
+  link.round_trip = notice.round_trip;
+  if (notice.source != SourceState::kLive) link.seat.fed_at = now;
+  if (notice.source != SourceState::kLive || notice.starved) link.seat.passed_at = now;
+  for (const wire::Offer& offer : std::views::reverse(notice.offers))
+    dialer_.contacts().add(now, offer.contact);
+  if (link.state == State::kAsking) {
+    set_.seat(now, link);
+    refused_.reset();
+    answer_.reset();
+    must_record_asking_ = false;
+    retry_at_ = kLongAgo;
+  }
+  if (&link == set_.primary() && !link.seat.has_vouched) has_voucher_ = notice.leave && is_keyed(link);
+  alarm_.set(now);
+}
+
+void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
+  if (link.state != State::kAsking) return;
+  link.on_answer(now);
+  // It has nothing to give just now, which may change at any moment.
+  if (refusal.reason == RefusalReason::kUnavailable) return;
+  // It may ask again on the same connection, since nothing costs a full relay more than handshakes.
+  set_.close_if([&](const Link& other) {
+    return &other != &link && other.state == State::kWaiting &&
+           (other.refused_at != kLongAgo || is_same_relay(other.contact, link.contact));
+  });
+  set_.wait(now, link);
+  link.refused_at = now;
+  link.next_hello_at = now + kPing;
+  alarm_.set(now);
+  // The last seats may be gone before the viewer gets there, or be at a relay that it cannot reach.
+  const bool is_final = refusal.offers.empty();
+  const bool is_room_scarce =
+      refusal.offers.size() < 3 ||
+      std::ranges::all_of(refusal.offers, [](const auto& offer) { return offer.free_seats < kFewSeats; });
+  const Instant first_at = refused_ ? refused_->at : now;
+  if (is_final || (is_room_scarce && redirects_ > 0))
+    refused_ = {refusal.reason, first_at, is_final ? now : chase_until_, refusal.retry_after};
+  if (is_final) {
+    dialer_.begin_search(now + kRefusalMemory + kPing);
+    return;
+  }
+  for (const wire::Offer& offer : std::views::reverse(refusal.offers))
+    dialer_.contacts().add(now, offer.contact);
+  if (redirects_++ == 0 && need_ != Need::kFrames) chase_until_ = now + Link::kPatience;
+  dialer_.begin_search(now);
+}
+
+// Only once in each silence, since a background tab oversleeps every timer.
 void Links::on_woken(Instant now, Instant slept_from) {
-  choice_.on_woken(now, slept_from);
-  search_.on_woken();
+  for (Link& link : set_.all()) {
+    Seating& seat = link.seat;
+    if (link.silent_from() >= slept_from && seat.woken_at < seat.arrivals.answered_at())
+      seat.woken_at = now + link.round_trip;
+  }
 }
 
 void Links::leave() {
   left_ = true;
-  set_.close_if([](const Link& /*link*/) { return true; });
+  while (!set_.all().empty()) set_.leave(set_.all().front());
 }
 
 void Links::poll(Instant now) {
-  // While it searches, any packet from its own relay may end the search.
-  if (now < alarm_.at() && !search_.is_under_way() && set_.stand_in() == nullptr) return;
+  // While anything is amiss, any packet may mend it.
+  if (now < alarm_.at() && need_ == Need::kNothing && set_.helper() == nullptr) return;
   alarm_.clear();
   if (left_) return;
-  choice_.poll(now);
-  search_.close_unanswered(now);
-  search_.poll(now, !choice_.has_working_seat(now));
+  settle_seats(now);
+  if (const Link* primary = set_.primary()) {
+    keyed_in_ = primary->seat.notice.keyed_in;
+    kbps_ = primary->seat.notice.kbps;
+  }
+  if (refused_) hold_refusal(now);
+  set_.close_if([&](const Link& link) {
+    return alarm_.reached(now, std::max(link.heard_at, link.seat.woken_at) + kGiveUp);
+  });
+
+  const Need before = std::exchange(need_, find_need(now));
+  if (need_ == Need::kNothing) {
+    refused_.reset();
+    keep_one_spare(now);
+    keep_webtransport(now);
+  } else if (alarm_.reached(now, retry_at_)) {
+    if (before == Need::kNothing || must_record_asking_ || (need_ == Need::kSeat && before != need_))
+      begin_search(now);
+    ask_next(now);
+    dialer_.search(now);
+  }
+  for (Link& link : set_.all()) {
+    const bool speaks = link.state == State::kWaiting || link.state == State::kAsking;
+    if (speaks && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
+  }
+}
+
+// Ends a time with two seats: the helper goes back to waiting, or becomes the primary.
+void Links::settle_seats(Instant now) {
+  Link* primary = set_.primary();
+  Link* helper = set_.helper();
+  for (Link* link : {primary, helper}) {
+    if (link == nullptr) continue;
+    link->seat.answering_since = is_silent(now, *link) ? kNever : std::min(link->seat.answering_since, now);
+  }
+  // A primary's word is good for one seat, since the relay that takes it may be lost in its turn.
+  Link* next = primary != nullptr && primary->seat.notice.leave ? helper : primary;
+  if (has_voucher_ && next != nullptr) {
+    has_voucher_ = false;
+    next->seat.is_vouched_for = true;
+    next->seat.feedback.request(now);
+    if (next != primary) primary->seat.has_vouched = true;
+  }
+
+  // A welcome may have waited long in a jammed uplink, so only an echo shows that the helper hears the
+  // viewer.
+  const bool is_covered = helper != nullptr &&
+                          helper->seat.arrivals.answered_at() >= helper->since - wire::kEchoTick &&
+                          is_stalled(now, *primary) && !is_stalled(now, *helper);
+  covered_since_ = is_covered ? std::min(covered_since_, now) : kNever;
+  is_leaving_ =
+      helper != nullptr && (is_leaving_ || (is_covered && alarm_.reached(now, covered_since_ + kProof)));
+  if (helper == nullptr) return;
+  if (is_primary_given_up(now, *primary, *helper)) {
+    set_.leave(*primary);
+  } else if (is_stalled(now, *primary) || wants_rid_of_viewer(*primary) ||
+             (is_leaving_ && !is_stalled(now, *helper))) {
+    return;
+  } else {
+    set_.wait(now, *helper);
+  }
+  is_leaving_ = false;
+  covered_since_ = kNever;
+}
+
+bool Links::is_primary_given_up(Instant now, const Link& primary, const Link& helper) {
+  if (is_silent(now, helper)) return false;
+  // A member stays until it counts at the next.
+  if (helper.seat.is_vouched_for && is_keyed(helper) &&
+      (helper.seat.notice.member || !primary.seat.notice.member))
+    return true;
+  // Only while another relay answers is it known that the silence is not the viewer's own link.
+  if (is_silent(now, primary) && has_picture_of(helper)) {
+    return alarm_.reached(
+        now, std::max({primary.answers_until(), helper.seat.answering_since, helper.seat.woken_at}) +
+                 Link::kPatience);
+  }
+  // Waiting saves only a key.
+  const bool needs_key_anyway = !is_keyed(primary) || !has_picture_of(helper);
+  return needs_key_anyway && !helper.seat.notice.cut_off && (is_leaving_ || wants_rid_of_viewer(primary));
+}
+
+// A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the
+// relay that had it, which gives the seat back if it wakes.
+void Links::hold_refusal(Instant now) {
+  const auto may_yet_welcome = [&](const Link& link) {
+    return link.state == State::kAsking &&
+           !alarm_.reached(now, link.since + link.round_trip + Link::kSilence);
+  };
+  if (!alarm_.reached(now, refused_->final_at) || set_.any(may_yet_welcome)) return;
+  if (Link* primary = set_.primary()) {
+    const Instant hopeless_at =
+        std::max(playout_.last_displayed_at() + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence);
+    if (need_ != Need::kFrames || !is_stalled(now, *primary) || !alarm_.reached(now, hopeless_at)) return;
+    while (set_.primary() != nullptr) set_.ask(now, *set_.primary());
+  }
+  const bool takes_advice = config_.retry_max == Duration{};
+  const Duration least =
+      takes_advice ? std::clamp<Duration>(refused_->advised_wait * 2 / 3, 1s, 60s) : config_.retry_min;
+  const Duration most = takes_advice ? 2 * least : config_.retry_max;
+  retry_at_ = now + least + from_seconds(to_seconds(most - least) * random_.unit());
+  must_record_asking_ = true;
+  answer_ = std::exchange(refused_, std::nullopt)->reason;
+  recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(*answer_)});
+}
+
+Links::Need Links::find_need(Instant now) {
+  const Link* primary = set_.primary();
+  const Link* helper = set_.helper();
+  if (primary == nullptr) return Need::kSeat;
+  if (is_stalled(now, *primary) && (helper == nullptr || is_stalled(now, *helper))) return Need::kFrames;
+  const bool has_next = helper != nullptr && !is_silent(now, *helper) && !helper->seat.notice.cut_off;
+  return wants_rid_of_viewer(*primary) && !has_next ? Need::kMove : Need::kNothing;
+}
+
+void Links::begin_search(Instant now) {
+  if (std::exchange(must_record_asking_, false)) {
+    recorder_.record({.kind = EventKind::kAsked, .viewer = config_.id});
+    dialer_.contacts().start_from_home(now);
+  }
+  redirects_ = 0;
+  chase_until_ = now + kLongestChase;
+  const bool has_other = set_.any([&](const Link& link) {
+    return link.state != State::kDialing && !set_.is_at_primary(link) && is_fit_spare(now, link);
+  });
+  // If a second relay does no better, the fault is likely the viewer's own link or the encoder, and brief.
+  const bool has_key_to_save = need_ != Need::kSeat && playout_.counts().displayed > 0;
+  const Instant patient_until = now + (has_key_to_save ? Link::kPatience - Link::kStall : Link::kSilence);
+  const Instant unaided_at = now + (need_ == Need::kFrames ? Link::kSilence - Link::kStall : Duration{});
+  dialer_.begin_search(has_other ? patient_until + (answer_ ? Link::kSilence : Duration{}) : unaided_at);
+  dialer_.spare_primary_until(patient_until);
+}
+
+// It asks one relay at a time, unless that one is slow to answer, so as not to take two seats.
+void Links::ask_next(Instant now) {
+  for (Link& link : set_.all()) {
+    if (link.state != State::kWaiting || !alarm_.reached(now, link.refused_at + kRefusalMemory)) continue;
+    const auto is_in_the_way = [&](const Link& other) {
+      const bool is_there = is_same_relay(other.contact, link.contact);
+      if (other.state == State::kSeated)
+        return is_there && !is_silent(now, other) && !other.drops_large_packets();
+      if (other.state != State::kAsking) return false;
+      return !alarm_.reached(now, is_there ? std::max(other.since, other.heard_at) + kPing
+                                           : other.since + other.round_trip + Link::kStall);
+    };
+    if (!set_.any(is_in_the_way)) set_.ask(now, link);
+  }
+}
+
+void Links::keep_one_spare(Instant now) {
+  const Link& primary = *set_.primary();
+  const auto rank = [&](const Link& link) {
+    return std::tuple(is_fit_spare(now, link), link.carrier == primary.carrier,
+                      !is_same_host(link.contact, primary.contact), link.heard_at + 2 * kPing > now);
+  };
+  const Link* spare = nullptr;
+  for (Link& link : set_.all()) {
+    if (link.state == State::kDialing || link.state == State::kSeated || set_.is_at_primary(link)) continue;
+    if (link.state == State::kAsking) set_.wait(now, link);
+    if (spare == nullptr || rank(link) > rank(*spare)) spare = &link;
+  }
+  const bool is_fit = spare != nullptr && is_fit_spare(now, *spare);
+  set_.close_if([&](const Link& link) {
+    const bool is_websocket = link.carrier == Carrier::kWebSocket;
+    if (link.state == State::kDialing) return is_websocket && (is_fit || set_.is_at_primary(link));
+    const bool is_upgrade = set_.is_at_primary(link) && !is_websocket && primary.carrier != link.carrier;
+    return link.state == State::kWaiting && &link != spare && !is_upgrade;
+  });
+  // A helper is the spare, unless it is about to be the primary.
+  has_spare_ = is_fit || (set_.helper() != nullptr && !is_leaving_);
+  if (is_fit && (spare->carrier == primary.carrier || spare->carrier == Carrier::kWebTransport)) {
+    if (spare->is_probed) dialer_.on_spare_found();
+  } else if (is_fit || !has_spare_) {
+    has_spare_ = false;
+    dialer_.find_spare(now, is_fit);
+  }
+}
+
+// The new connection takes the seat over once it has carried a message of full size.
+void Links::keep_webtransport(Instant now) {
+  if (set_.primary()->carrier == Carrier::kWebTransport) {
+    dialer_.on_webtransport_seated();
+    return;
+  }
+  dialer_.try_webtransport(now);
+  for (Link& link : set_.all()) {
+    if (link.state == State::kWaiting && link.is_probed && set_.is_at_primary(link)) set_.ask(now, link);
+  }
+}
+
+void Links::say_hello(Instant now, Link& link) {
+  const bool waits = link.state == State::kWaiting;
+  const wire::Hello hello{.stream = config_.stream,
+                          .viewer = config_.id,
+                          .sequence_base = link.sequence_base,
+                          .redirects = redirects_,
+                          .round_trip = link.round_trip,
+                          .kbps = kbps_,
+                          .keyed_in = keyed_in_,
+                          .standby = waits,
+                          .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
+                          .watching = playout_.counts().displayed > 0,
+                          .has_seat = set_.primary() != nullptr,
+                          .stalled = need_ == Need::kFrames,
+                          .report = next_report(link)};
+  host_.send(link.id, wire::write(hello).view());
+  // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be
+  // waiting at a full relay, and must not ask faster when it slows down.
+  link.unanswered_since = std::min(link.unanswered_since, now);
+  const Duration unanswered = now - (waits ? link.unanswered_since : link.since);
+  const Duration least = answer_ ? Link::kSilence : waits ? link.round_trip + Link::kStall : 30ms;
+  const Duration longest = unanswered > Link::kPatience ? Link::kSilence : Link::kSilence / 2;
+  const bool is_first = !waits && !answer_ && unanswered == Duration{};
+  link.next_hello_at = now + (is_first ? 8ms : std::max(least, std::min(unanswered / 4, longest)));
+  link.hello = hello.report.number;
+  link.hello_at = now;
+  alarm_.set(link.next_hello_at);
+}
+
+wire::ViewerReport Links::next_report(const Link& link) {
+  const bool is_primary = set_.primary() == nullptr ? !has_voucher_ : set_.is_at_primary(link);
+  wire::ViewerReport report{.number = ++reports_,
+                            .settled = is_primary,
+                            .handed_over = link.state == State::kSeated && link.seat.is_vouched_for,
+                            .leaving = is_primary && is_leaving_,
+                            .wants_offers = is_primary ? !has_spare_ : is_leaving_ && !has_spare_};
+  playout_.describe(report);
+  return report;
 }
 
 const Link* Links::serving() const {
-  const Link* own = set_.own();
-  if (set_.stand_in() == nullptr) return own;
-  const bool own_serves = own->answering_since != kNever && !own->notice.quiet && !own->notice.draining;
-  return own_serves ? own : set_.stand_in();
+  return covered_since_ != kNever && set_.helper() != nullptr ? set_.helper() : set_.primary();
 }
 
-std::optional<RefusalReason> Links::refusal() const {
-  const std::optional<SeatSearch::Refused>& refused = search_.refused();
-  return refused ? std::optional(refused->reason) : std::nullopt;
+bool Links::is_stalled(Instant now, const Link& link) {
+  return link.drops_large_packets() || alarm_.reached(now, link.stalls_at(has_picture_of(link)));
+}
+
+bool Links::is_silent(Instant now, const Link& link) {
+  return alarm_.reached(now, link.silent_from());
+}
+
+// A spare's silence counts only while the primary is heard.
+bool Links::is_fit_spare(Instant now, const Link& link) const {
+  const Link* primary = set_.primary();
+  const Instant judged_until = primary != nullptr ? primary->heard_at : now;
+  const Instant judged_from = primary != nullptr ? primary->seat.answering_since : kLongAgo;
+  return link.is_ready &&
+         judged_until - std::min(judged_until, std::max(link.heard_at, judged_from)) < 2 * kPing;
+}
+
+bool Links::has_picture_of(const Link& link) const {
+  wire::ViewerReport held;
+  playout_.describe(held);
+  return held.confirmed.epoch == link.seat.notice.epoch && held.newest_spine != FrameId{};
 }
 
 }  // namespace holdfast

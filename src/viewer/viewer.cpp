@@ -7,7 +7,6 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kLongPause = 120ms;
-constexpr std::uint64_t kAbandonedKey = 900;  // captures
 constexpr Duration kIdleFeedback = 75ms;
 constexpr Duration kWaitingFeedback = 20ms;  // while a frame lacks pieces
 constexpr Duration kFirstRepeat = 4ms;
@@ -15,26 +14,41 @@ constexpr Duration kProbeSpacing = 10ms;
 constexpr Duration kOverslept = 200ms;
 constexpr Duration kLongSleep = 1500ms;
 constexpr Duration kStalePicture = 1s;
+constexpr std::size_t kLargePieceBytes = wire::kMaxPieceBytes - 48;
 
 // Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended. So the
 // longer the relay has not answered, the less often it is told, at a pace that lasts for 1.4 s.
 Instant feedback_due(const Link& link) {
-  const Duration overdue = link.told_at - std::max(link.answer_due_at(), link.woken_at);
-  if (overdue < 80ms || link.told_at < link.resumed_at + kProbeSpacing) return link.feedback.due();
-  return link.told_at +
-         (overdue > 1500ms ? 300ms : std::min<Duration>((overdue + link.notice.round_trip) / 4, 150ms));
+  const Duration overdue = link.seat.told_at - std::max(link.answer_due_at(), link.seat.woken_at);
+  if (overdue < 80ms || link.seat.told_at < link.seat.resumed_at + kProbeSpacing)
+    return link.seat.feedback.due();
+  return link.seat.told_at +
+         (overdue > 1500ms ? 300ms : std::min<Duration>((overdue + link.round_trip) / 4, 150ms));
+}
+
+// Makes a sequence number the seat's own. False if the packet is an earlier seat's.
+bool rebase(const Link& link, std::uint64_t& sequence) {
+  if (link.state < Link::State::kAsking || sequence <= link.sequence_base) return false;
+  sequence -= link.sequence_base;
+  return true;
+}
+
+void note_passage(Instant now, Seating& seat) {
+  seat.passed_at = now;
+  seat.lost_since = 0;
 }
 
 // Only a packet newer than all before it shows that the relay lives.
 void note_packet(Instant now, Link& link, std::uint64_t sequence, wire::Echo echo) {
-  if (sequence <= link.arrivals.newest()) return;
-  link.arrivals.on_echo(now, echo);
+  if (sequence <= link.seat.arrivals.newest()) return;
+  link.seat.arrivals.on_echo(now, echo);
+  link.seat.lost_since += sequence - link.seat.arrivals.newest() - 1;
   if (now - link.heard_at > kLongPause) {
     // The relay has waited a long time for this, so it is said twice.
-    link.resumed_at = now;
-    link.feedback.request(now);
-    link.repeats = 1;
-    link.repeat_wait = kFirstRepeat;
+    link.seat.resumed_at = now;
+    link.seat.feedback.request(now);
+    link.seat.repeats = 1;
+    link.seat.repeat_wait = kFirstRepeat;
   }
   link.heard_at = now;
 }
@@ -63,8 +77,14 @@ class Viewer::Core {
     Link* link = links_.find(connection);
     if (link == nullptr) return;
     received_bytes_ += message.size();
-    wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, *link, piece); });
-    wire::dispatch<wire::Notice>(message, [&](const wire::Notice& notice) { on_notice(now, *link, notice); });
+    wire::dispatch<wire::Piece>(message, [&](wire::Piece& piece) {
+      if (rebase(*link, piece.sequence)) on_piece(now, *link, piece);
+    });
+    wire::dispatch<wire::Notice>(message, [&](wire::Notice& notice) {
+      if (rebase(*link, notice.sequence)) on_notice(now, *link, notice);
+    });
+    wire::dispatch<wire::Standby>(message,
+                                  [&](const auto& standby) { links_.on_standby(now, *link, standby); });
     wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) { playout_.on_sound(now, sound); });
     wire::dispatch<wire::Refusal>(message,
                                   [&](const auto& refusal) { links_.on_refusal(now, *link, refusal); });
@@ -76,7 +96,7 @@ class Viewer::Core {
     // To a joiner an old picture is better than none.
     if (overslept > kLongSleep && playout_.counts().displayed > 0) playout_.on_woken(now);
     const Link* serving = links_.serving();
-    playout_.set_source_lost(serving != nullptr && serving->notice.quiet);
+    playout_.set_source_lost(serving != nullptr && serving->seat.notice.starved);
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
       told_withdrawals_ = playout_.withdrawals();
@@ -85,7 +105,7 @@ class Viewer::Core {
     links_.poll(now);
     expected_at_ = std::min(playout_.deadline(now), links_.deadline());
     for (Link& link : links_.all()) {
-      if (link.phase != Link::Phase::kSeated) continue;
+      if (link.state != Link::State::kSeated) continue;
       if (feedback_due(link) <= now) send_feedback(now, link);
       expected_at_ = std::min(expected_at_, feedback_due(link));
     }
@@ -110,79 +130,83 @@ class Viewer::Core {
                         .longest_gap = counts.longest_gap};
     if (const Link* link = links_.serving()) {
       status.seated = true;
-      status.member = link->notice.member;
-      status.starved = link->notice.quiet || link->notice.cut_off;
-      status.relay = link->notice.relay;
+      status.has_spare = links_.has_spare();
+      status.member = link->seat.notice.member;
+      status.starved = link->seat.notice.starved || link->seat.notice.cut_off;
+      status.relay = link->seat.notice.relay;
       status.carrier = link->carrier;
-      status.round_trip = link->notice.round_trip;
-      status.loss = link->arrivals.loss();
+      status.round_trip = link->seat.notice.round_trip;
+      status.loss = link->seat.arrivals.loss();
     }
     return status;
   }
 
  private:
   void on_notice(Instant now, Link& link, const wire::Notice& notice) {
-    const bool is_newest = notice.sequence >= link.notice.sequence;
+    const bool is_newest = notice.sequence >= link.seat.notice.sequence;
     note_packet(now, link, notice.sequence, notice.echo);
-    if (notice.sequence > link.notice.sequence && notice.source_now + kClockStep < link.notice.source_now)
+    if (notice.sequence > link.seat.notice.sequence &&
+        notice.source_now + kClockStep < link.seat.notice.source_now)
       playout_.on_clock_step(now, notice.epoch, notice.source_now);
     links_.on_notice(now, link, notice);
-    if (link.phase != Link::Phase::kSeated) return;
-    link.arrivals.add(now, notice.sequence);
+    if (link.state != Link::State::kSeated) return;
+    link.seat.arrivals.add(now, notice.sequence);
 
     if (is_newest && !notice.cut_off)
       playout_.on_source_clock(now, notice.epoch, notice.source_now, notice.round_trip);
   }
 
   void on_piece(Instant now, Link& link, const wire::Piece& piece) {
-    if (link.phase != Link::Phase::kSeated) return;
+    if (link.state != Link::State::kSeated) return;
     note_packet(now, link, piece.sequence, piece.echo);
-    link.arrivals.add(now, piece.sequence);
-    link.unfed_since = now;
+    link.seat.arrivals.add(now, piece.sequence);
+    if (piece.data.size() > kLargePieceBytes) note_passage(now, link.seat);
     record_first_piece(link, piece.frame);
 
-    const bool is_spare_key_piece = piece.frame == link.finished_key &&
-                                    link.arrivals.answered_at() < link.finished_key_at + 2 * wire::kEchoTick;
+    const bool is_spare_key_piece =
+        piece.frame == link.seat.finished_key &&
+        link.seat.arrivals.answered_at() < link.seat.finished_key_at + 2 * wire::kEchoTick;
     if (is_spare_key_piece || !playout_.wants(piece.frame)) {
       // Parity trails a frame closely. Anything later is a probe, so the last feedback was lost.
-      if (now - link.told_at > kProbeSpacing) link.feedback.request(now + kProbeSpacing);
+      if (now - link.seat.told_at > kProbeSpacing) link.seat.feedback.request(now + kProbeSpacing);
       return;
     }
 
-    link.feedback.on_piece(now);
+    link.seat.fed_at = now;
+    link.seat.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
     if (!frame) return;
     if (is_key(piece.frame.kind)) {
-      playout_.expect_loss(link.arrivals.loss());
-      link.finished_key = piece.frame;
-      link.finished_key_at = now;
+      playout_.expect_loss(link.seat.arrivals.loss());
+      link.seat.finished_key = piece.frame;
+      link.seat.finished_key_at = now;
     }
+    if (frame->header().on_spine()) note_passage(now, link.seat);
     const bool is_leaf = frame->header().is_leaf();
-    playout_.accept(now, std::move(*frame), link.notice.relay);
+    playout_.accept(now, std::move(*frame), link.seat.notice.relay);
     assembler_.drop_if([&](const wire::FrameTag& tag) {
-      return is_key(tag.kind) ? is_key(piece.frame.kind) || raw(tag.id) + kAbandonedKey < raw(piece.frame.id)
-                              : !playout_.wants(tag);
+      return is_key(tag.kind) ? is_key(piece.frame.kind) : !playout_.wants(tag);
     });
     // Nothing waits for a leaf, so it is confirmed with the next frame.
     if (!is_leaf) {
       announce(now);
-    } else if (assembler_.empty() && link.repeats == 0) {
-      link.feedback.on_sent();
-      link.feedback.request(std::max(link.told_at + kIdleFeedback, now + kProbeSpacing));
+    } else if (assembler_.empty() && link.seat.repeats == 0) {
+      link.seat.feedback.on_sent();
+      link.seat.feedback.request(std::max(link.seat.told_at + kIdleFeedback, now + kProbeSpacing));
     }
   }
 
   void record_first_piece(Link& link, const wire::FrameTag& tag) {
-    if (std::find(link.begun.begin(), link.begun.end(), tag) != link.begun.end()) return;
-    link.begun[link.begun_count++ % link.begun.size()] = tag;
+    if (std::find(link.seat.begun.begin(), link.seat.begun.end(), tag) != link.seat.begun.end()) return;
+    link.seat.begun[link.seat.begun_count++ % link.seat.begun.size()] = tag;
     // A piece names only half of its epoch. The rest is known, unless the notice of a new one was lost.
     wire::ViewerReport held;
     playout_.describe(held);
-    for (const Epoch epoch : {link.notice.epoch, held.confirmed.epoch}) {
+    for (const Epoch epoch : {link.seat.notice.epoch, held.confirmed.epoch}) {
       if (wire::epoch_tag(epoch) != tag.epoch) continue;
       recorder_.record({.kind = EventKind::kReceived,
                         .viewer = config_.id,
-                        .relay = link.notice.relay,
+                        .relay = link.seat.notice.relay,
                         .epoch = epoch,
                         .frame = tag.id,
                         .frame_kind = tag.kind});
@@ -193,25 +217,26 @@ class Viewer::Core {
   // Frames wait at the gate for a confirmation, so it is repeated where a loss is likely or slow to mend.
   void announce(Instant now) {
     for (Link& link : links_.all()) {
-      const double stall = link.arrivals.loss() * to_seconds(link.notice.round_trip + 30ms);
-      link.feedback.request(now);
-      link.repeats = link.carrier != Carrier::kWebTransport || stall < 1.5e-3 ? 0 : stall < 3e-3 ? 1 : 2;
-      link.repeat_wait = kFirstRepeat;
+      const double stall = link.seat.arrivals.loss() * to_seconds(link.round_trip + 30ms);
+      link.seat.feedback.request(now);
+      link.seat.repeats = link.carrier != Carrier::kWebTransport || stall < 1.5e-3 ? 0 : stall < 3e-3 ? 1 : 2;
+      link.seat.repeat_wait = kFirstRepeat;
     }
   }
 
   void send_feedback(Instant now, Link& link) {
-    host_.send(link.id,
-               wire::write(wire::Feedback{links_.next_report(link), link.arrivals.describe(now)}).view());
-    link.feedback.on_sent();
-    link.told_at = now;
-    if (link.repeats > 0) {
-      --link.repeats;
-      link.feedback.request(now + link.repeat_wait);
-      link.repeat_wait *= 3;
+    host_.send(
+        link.id,
+        wire::write(wire::Feedback{links_.next_report(link), link.seat.arrivals.describe(now)}).view());
+    link.seat.feedback.on_sent();
+    link.seat.told_at = now;
+    if (link.seat.repeats > 0) {
+      --link.seat.repeats;
+      link.seat.feedback.request(now + link.seat.repeat_wait);
+      link.seat.repeat_wait *= 3;
     } else {
       const bool is_waiting = !assembler_.empty() && link.carrier == Carrier::kWebTransport;
-      link.feedback.request(now + (is_waiting ? kWaitingFeedback : kIdleFeedback));
+      link.seat.feedback.request(now + (is_waiting ? kWaitingFeedback : kIdleFeedback));
     }
   }
 
@@ -223,13 +248,13 @@ class Viewer::Core {
     }
     const bool is_fresh = now - playout_.last_displayed_at() < kStalePicture;
     if (link != nullptr) {
-      const SourceState source = link->notice.source;
+      const SourceState source = link->seat.notice.source;
       if (source == SourceState::kEnded) return ViewerState::kEnded;
       if (source == SourceState::kDisconnected) return ViewerState::kSourceDisconnected;
       if (source == SourceState::kNotStarted) {
         return has_watched ? ViewerState::kSourceDisconnected : ViewerState::kNotStarted;
       }
-      if (link->notice.too_slow && now - link->heard_at < kStalePicture) return ViewerState::kTooSlow;
+      if (link->seat.notice.too_slow && now - link->heard_at < kStalePicture) return ViewerState::kTooSlow;
     }
     if (is_fresh && playout_.counts().delay < 2 * kStalePicture) return ViewerState::kLive;
     return has_watched && !is_fresh ? ViewerState::kReconnecting : ViewerState::kJoining;

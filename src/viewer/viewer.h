@@ -38,7 +38,8 @@ struct ViewerStatus {
   Duration retry_in{};
   bool seated = false;
   bool member = false;
-  bool starved = false;  // its relay says that nothing reaches it from the encoder
+  bool has_spare = false;  // a second relay is ready to send it frames
+  bool starved = false;    // its relay says that nothing reaches it from the encoder
   RelayId relay{};
   Carrier carrier{};
   Duration round_trip{};

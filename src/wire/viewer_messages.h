@@ -14,8 +14,10 @@ struct ViewerReport {
   FrameId decoded{};  // nothing up to this frame is of use any more
   std::uint32_t keys_verified = 0;
   std::uint32_t freezes = 0;
-  bool settled = false;      // this is its own relay, and not a stand-in while that one is silent
-  bool handed_over = false;  // as in the hello, for a seat that it took before its relay began to drain
+  bool settled = false;      // this is its primary, the relay that counts it and may send it a key
+  bool handed_over = false;  // its last primary let it go, so it is counted here with no key
+  bool leaving = false;      // it asks its primary to let it go
+  bool wants_offers = false;
 
   static void fields(auto& io, auto& self) {
     io.number(self.number);
@@ -27,34 +29,54 @@ struct ViewerReport {
     io.number(self.decoded);
     io.number(self.keys_verified);
     io.number(self.freezes);
-    io.flags(self.settled, self.handed_over);
+    io.flags(self.settled, self.handed_over, self.leaving, self.wants_offers);
   }
 };
 
-// Asks for a seat. Its type and version bytes are the same in every version.
+// Asks for a seat, or waits without one. Its type and version bytes are the same in every version.
 struct Hello {
   static constexpr std::uint8_t kType = 1;
   std::uint8_t version = kProtocolVersion;
   std::string stream;
   ViewerId viewer{};
-  std::uint32_t redirects = 0;  // its chase_stage()
-  Duration round_trip{};        // a guess from the handshake
-  SessionId keyed_in{};         // the session in which it last earned membership
-  bool standby = false;         // only keeps the connection open
-  bool watching = false;        // has been watching, and so comes before newcomers
-  bool has_seat = false;        // elsewhere, so a relay that is cut off is of no use to it
-  bool handed_over = false;
+  // The seat numbers its packets from here on. Each new request has a higher base, and its repeats the same.
+  std::uint64_t sequence_base = 0;
+  std::uint32_t redirects = 0;  // in this search
+  Duration round_trip{};
+  std::uint32_t kbps = 0;  // what its last relay found that its link carries; zero if it had none
+  SessionId keyed_in{};    // the session in which it last earned membership
+  bool standby = false;    // it only waits, and gives up any seat that this connection has
+  bool padded = false;     // the answer is to be as large as a message can be
+  bool watching = false;   // has been watching, and so comes before newcomers
+  bool has_seat = false;   // elsewhere, so this relay is of use only if it does better
+  bool stalled = false;    // it asks because frames have stopped, and not in order to move
   ViewerReport report;
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.version);
     io.text(self.stream, kMaxNameBytes);
     io.fixed(self.viewer);
+    io.number(self.sequence_base, std::uint64_t{1} << 48);
     io.number(self.redirects);
     io.duration(self.round_trip);
+    io.number(self.kbps);
     io.fixed(self.keyed_in);
-    io.flags(self.standby, self.watching, self.has_seat, self.handed_over);
+    io.flags(self.standby, self.padded, self.watching, self.has_seat, self.stalled);
     ViewerReport::fields(io, self.report);
+  }
+};
+
+// Answers a hello that only waits.
+struct Standby {
+  static constexpr std::uint8_t kType = 8;
+  std::uint64_t hello = 0;  // the number of its report
+  bool ready = false;       // the relay is worth keeping as a spare
+  ByteView padding;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.hello);
+    io.flags(self.ready);
+    io.rest(self.padding);
   }
 };
 
@@ -83,9 +105,10 @@ struct Notice {
   SourceState source{};
   SourceTime source_now{};
   Duration round_trip{};
-  bool quiet = false;  // nothing is coming from the encoder just now
-  bool cut_off = false;
-  bool draining = false;
+  std::uint32_t kbps = 0;  // what the viewer's link carries
+  bool starved = false;    // nothing is coming from the encoder just now
+  bool cut_off = false;    // the relay is not being counted
+  bool leave = false;      // the viewer is to move, and needs no key at its next relay if `keyed_in` is set
   bool too_slow = false;
   bool member = false;
   std::vector<Offer> offers;
@@ -99,7 +122,8 @@ struct Notice {
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
     io.duration(self.round_trip);
-    io.flags(self.quiet, self.cut_off, self.draining, self.too_slow, self.member);
+    io.number(self.kbps);
+    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.member);
     offer_list(io, self.offers);
   }
 };

@@ -12,8 +12,8 @@ namespace holdfast {
 template <template <typename...> typename Use>
 using EveryMessage =
     Use<wire::Hello, wire::Refusal, wire::Piece, wire::Sound, wire::Notice, wire::Feedback, wire::Goodbye,
-        wire::Attach, wire::Rejection, wire::Grant, wire::Referral, wire::Dismissal, wire::Beacon,
-        wire::Report, wire::Receipt, wire::Vacancy, wire::KeyClaim, wire::KeyConsent>;
+        wire::Standby, wire::Attach, wire::Rejection, wire::Grant, wire::Referral, wire::Dismissal,
+        wire::Beacon, wire::Report, wire::Receipt, wire::Vacancy, wire::KeyClaim, wire::KeyConsent>;
 
 // Walks a message as a Writer does, and sets each field to what `change` makes of it, within its limit.
 class FieldSetter {

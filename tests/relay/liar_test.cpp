@@ -2,7 +2,6 @@
 
 #include "core_kit/field_setter.h"
 #include "core_kit/mini_fleet.h"
-#include "wire/chase.h"
 
 namespace holdfast {
 namespace {
@@ -39,9 +38,9 @@ class BadViewer : public testing::Test {
 
   void lie(const std::function<void(wire::Feedback&)>& edit) {
     fleet.tamper = [this, edit](Packet& packet) {
-      if (packet.hop == Hop::kViewerToRelay && packet.viewer == bad)
-        rewrite<wire::Feedback>(packet.bytes, edit);
-      return true;
+      if (packet.hop != Hop::kViewerToRelay || packet.viewer != bad) return true;
+      // Its honest core would turn to a spare, whose bytes are no part of what the lie gets it.
+      return rewrite<wire::Feedback>(packet.bytes, edit);
     };
   }
 
@@ -255,15 +254,17 @@ TEST(BadViewers, ThatNeverWatchedCannotReserveSeatsAsIfTheyHad) {
     fleet.open(bad, ConnectionId{id}, full, Carrier::kWebTransport);
   fleet.run(50ms);
   for (std::uint64_t id = 100; id < 200; ++id) {
-    const wire::Hello hello{
-        .stream = "lecture", .viewer = ViewerId{id}, .redirects = wire::kOverdueChase, .watching = true};
-    fleet.send({.hop = Hop::kViewerToRelay,
-                .viewer = bad,
-                .connection = ConnectionId{id},
-                .bytes = bytes_of(hello)});
+    for (const bool waits : {false, true}) {
+      const wire::Hello hello{
+          .stream = "lecture", .viewer = ViewerId{id}, .standby = waits, .watching = true};
+      fleet.send({.hop = Hop::kViewerToRelay,
+                  .viewer = bad,
+                  .connection = ConnectionId{id},
+                  .bytes = bytes_of(hello)});
+    }
   }
   fleet.run(1s);
-  ASSERT_EQ(fleet.events(EventKind::kTurnedAway).size(), 100U);
+  ASSERT_EQ(fleet.events(EventKind::kRedirected).size(), 100U);
   const std::size_t newcomer = fleet.add_viewer(roomy);
   fleet.run(500ms);
   EXPECT_TRUE(fleet.viewer(newcomer).status(fleet.now()).seated);

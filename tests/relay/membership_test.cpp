@@ -28,7 +28,8 @@ class Members : public testing::Test, private RelayHost {
   }
 
   Seat& seat(const std::vector<FrameId>& held, bool is_keyed = true) {
-    const wire::Hello hello{.handed_over = is_keyed, .report = report_of(held)};
+    wire::Hello hello{.report = report_of(held)};
+    hello.report.handed_over = is_keyed;
     return *seats.emplace_back(&owned.emplace_back(now, ConnectionId{}, Carrier{}, hello, hall));
   }
 

@@ -59,7 +59,8 @@ TYPED_TEST(AnyMessage, IsRefusedWithTrailingBytesUnlessTheyAreItsData) {
   expect_always([](std::uint8_t extra) {
     Bytes bytes = bytes_of(any_message<TypeParam>());
     bytes.push_back(extra);
-    RC_ASSERT(is_read<TypeParam>(bytes) == (TypeParam::kType == wire::Piece::kType));
+    constexpr bool kEndsInData = TypeParam::kType == wire::Piece::kType || TypeParam::kType == wire::Standby::kType;
+RC_ASSERT(is_read<TypeParam>(bytes) == kEndsInData);
   });
 }
 
