@@ -33,7 +33,7 @@ struct ChildStatus {
 };
 
 struct EncoderStatus {
-  bool leads = false;
+  bool leads = true;
   bool ready = false;  // as a standby, it has the newest picture and could go on from it
   Term term{};
   Epoch epoch{};

@@ -56,8 +56,10 @@ bool Standby::on_message(Instant now, const Address& from, const Envelope& envel
 
 std::optional<Inheritance> Standby::poll(Instant now, bool has_input, bool may_lead) {
   take_survey(now, has_input);
-  const bool is_leaderless = survey_.heard == 0 ? !config_.peer : 2 * survey_.leaderless > survey_.heard;
-  leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
+  if (survey_.witnesses > 0 || !config_.peer) {
+    const bool is_leaderless = survey_.witnesses == 0 || 2 * survey_.leaderless > survey_.witnesses;
+    leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
+  }
   if (may_lead && should_lead(now)) {
     if (feed_) feed_->close(now);
     return inheritance(now);
@@ -82,7 +84,11 @@ void Standby::take_survey(Instant now, bool has_input) {
     if (!is_heard(now, *child)) continue;
     const wire::Progress& its = *child->progress();
     survey_.heard += its.relays;
-    if (its.starved || (has_input && !its.has_input)) survey_.leaderless += its.relays;
+    // One that has just come back may not have found the other encoder yet.
+    if (!config_.peer || child->age(now) >= kRollCall) {
+      survey_.witnesses += its.relays;
+      if (its.starved || its.cut_off || (has_input && !its.has_input)) survey_.leaderless += its.relays;
+    }
     survey_.fleet = std::max<std::uint64_t>(survey_.fleet, its.fleet_relays);
     survey_.recent_audience = std::max(survey_.recent_audience, its.recent_audience);
     if (its.epoch != cache_.epoch() || its.epoch == Epoch{}) continue;
@@ -134,7 +140,7 @@ bool Standby::is_ready() const {
 }
 
 bool Standby::should_lead(Instant now) const {
-  if (leaderless_since_ == kNever) return false;
+  if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
   const Duration waited = now - leaderless_since_ - config_.index * kDeference;
   const bool is_first = survey_.heard > 0 && survey_.newest.newest_spine == FrameId{} && waited >= kRollCall;
   return (2 * survey_.leaderless > survey_.fleet && (is_ready() || is_first)) || waited >= kLongestCatchUp;

@@ -34,13 +34,14 @@ class Standby {
   std::optional<Inheritance> poll(Instant now, bool has_input, bool may_lead);
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
-  [[nodiscard]] bool hears_of_leader() const { return survey_.heard > 0 && leaderless_since_ == kNever; }
+  [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
   [[nodiscard]] bool is_ready() const;
 
  private:
   // The counts are of relays, with each child standing for its subtree.
   struct Survey {
     std::uint64_t heard = 0;
+    std::uint64_t witnesses = 0;  // heard for long enough to tell whether there is a leader
     std::uint64_t leaderless = 0;
     std::uint64_t ahead = 0;  // of this encoder's picture
     std::uint64_t fleet = 0;

@@ -22,6 +22,7 @@ constexpr LinkProfile kServerLink{.rate = {.floor = 12e6 / 8, .initial = 48e6 / 
 constexpr LinkProfile kFollowerLink{.rate = {.floor = 48e6 / 8, .initial = 200e6 / 8, .ceiling = 400e6 / 8},
                                     .round_trip = 10ms,
                                     .feedback_delay = 25ms};
+constexpr std::size_t kReplayWindow = 48;
 // These count as messages to an encoder, which are limited.
 constexpr Duration kFollowerBeaconInterval = 250ms;
 
@@ -56,10 +57,8 @@ void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
   if (receipt.echo > stamp(now) || !on_stamps(now, receipt.stamp, receipt.echo)) return;
   const wire::Progress& progress = receipt.progress;
   if (!progress_) next_beacon_at_ = now;
-  // A follower is sent the key alone, and the spine once it has that. It may have to begin again.
-  const FrameId had = progress_ ? progress_->newest_spine : FrameId{};
-  if (is_follower() && progress.newest_spine != had && (had == FrameId{} || progress.newest_spine < had))
-    is_fed_ = false;
+  // A follower may have to begin again.
+  if (is_follower() && progress_ && progress.newest_spine < progress_->newest_spine) stop_feeding();
   progress_ = progress;
   progress_at_ = now;
   requests_ = receipt.requests;
@@ -84,8 +83,7 @@ bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) con
   const wire::Progress has = progress_->epoch == header.epoch ? *progress_ : wire::Progress{};
   if (&frame == cache.newest_key().get() && header.id > has.newest_key) return true;
   if (header.kind == FrameKind::kJoinKey) return false;
-  if (is_follower())
-    return header.on_spine() && has.newest_spine != FrameId{} && header.id >= has.newest_spine;
+  if (is_follower()) return header.on_spine() && header.id >= has.newest_spine && header.id <= replayed_to_;
   const Duration age = cache.newest_captured() - header.captured;
   if (!header.on_spine()) return age <= kInnerBackfill;
   return age <= kSpineBackfill && (header.id > has.newest_spine || header.id <= has.chain_from);
@@ -93,20 +91,38 @@ bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) con
 
 void Child::on_frame(const SharedFrame& frame, const FrameCache& cache) {
   if (!is_fed_) return;
+  if (is_follower()) extend_replay(cache);
   sender_.cancel_if([&](const Transfer& transfer) { return !is_worth_sending(transfer.frame(), cache); });
   if (is_worth_sending(*frame, cache) && sender_.find(frame->tag()) == nullptr)
     sender_.start(Clearance(frame));
 }
 
+// A follower is sent the key alone, and then the spine as fast as it decodes it.
+void Child::extend_replay(const FrameCache& cache) {
+  if (progress_->epoch != cache.epoch() || progress_->newest_spine == FrameId{}) return;
+  const auto& spine = cache.spine();
+  auto frame = std::ranges::lower_bound(spine, progress_->newest_spine, {},
+                                        [](const auto& each) { return each->header().id; });
+  for (std::size_t ahead = 0; frame != spine.end() && ahead < kReplayWindow; ++frame, ++ahead) {
+    if ((*frame)->header().id <= replayed_to_) continue;
+    replayed_to_ = (*frame)->header().id;
+    sender_.start(Clearance(*frame));
+  }
+}
+
 void Child::backfill(const FrameCache& cache) {
+  if (is_follower() && progress_) extend_replay(cache);
   if (!progress_ || std::exchange(is_fed_, true)) return;
-  for (const SharedFrame& frame : cache.spine()) on_frame(frame, cache);
+  for (const SharedFrame& frame : cache.spine()) {
+    if (is_worth_sending(*frame, cache)) on_frame(frame, cache);
+  }
   for (const SharedFrame& frame : cache.inner()) on_frame(frame, cache);
   if (cache.newest_key()) on_frame(cache.newest_key(), cache);
 }
 
 void Child::stop_feeding() {
   is_fed_ = false;
+  replayed_to_ = {};
   sender_.cancel_if([](const Transfer& /*transfer*/) { return true; });
 }
 

@@ -40,6 +40,7 @@ class Child final : private PieceSink {
   [[nodiscard]] const wire::Attach& attach() const { return attach_; }
   [[nodiscard]] const std::optional<wire::Report>& report() const { return report_; }
   [[nodiscard]] const std::optional<wire::Progress>& progress() const { return progress_; }
+  [[nodiscard]] Duration age(Instant now) const { return now - granted_at_; }
   [[nodiscard]] Instant progress_at() const { return progress_at_; }
   [[nodiscard]] bool is_counted() const { return attach_.role == wire::ChildRole::kCounted; }
   [[nodiscard]] bool is_follower() const { return attach_.role == wire::ChildRole::kFollower; }
@@ -62,6 +63,7 @@ class Child final : private PieceSink {
  private:
   void on_burst(const CutFrame& /*frame*/, std::size_t /*bytes*/, bool /*is_repair*/) override {}
   [[nodiscard]] bool is_worth_sending(const CutFrame& frame, const FrameCache& cache) const;
+  void extend_replay(const FrameCache& cache);
   // False if a later message has been heard.
   bool on_stamps(Instant now, Duration stamp, Duration echo);
   [[nodiscard]] Duration stamp(Instant now) const { return now - granted_at_; }
@@ -79,6 +81,7 @@ class Child final : private PieceSink {
   std::optional<wire::Progress>
       progress_;  // shows that the grant was asked for, and not by a replayed request
   Instant progress_at_ = kLongAgo;
+  FrameId replayed_to_{};
   bool is_fed_ = false;
   wire::Requests requests_;
   Instant requests_at_ = kLongAgo;

@@ -53,8 +53,7 @@ void FrameCache::add(const SharedFrame& frame) {
 }
 
 void FrameCache::evict() {
-  const bool replays =
-      keeps_replay_ && newest_key_ && newest_key_->header().captured > newest_captured_ - kReplayKept;
+  const bool replays = keeps_replay_ && newest_key_ && spine_.front()->header().id <= newest_key_id();
   const SourceTime oldest =
       std::min(newest_captured_ - kSpineKept, replays ? newest_key_->header().captured : SourceTime::max());
   while (spine_.size() > 1 && (spine_.front()->header().captured < oldest || spine_bytes_ > kMaxSpineBytes)) {

@@ -11,15 +11,13 @@ namespace holdfast {
 class FrameCache {
  public:
   static constexpr Duration kSpineKept = 30s;
-  // An encoder that starts gets the picture by replaying the spine since the newest key. Further back than
-  // this, a new key is quicker.
-  static constexpr Duration kReplayKept = 120s;
   static constexpr Duration kInnerKept = 2500ms;
   static constexpr std::size_t kMaxSpineBytes = std::size_t{64} << 20;
 
   explicit FrameCache(Epoch epoch = {}) : epoch_(epoch) {}
 
   void add(const SharedFrame& frame);
+  // Keeps the spine back to the newest key, within the cap on bytes, so that an encoder can replay it.
   void keep_replay(bool keeps) { keeps_replay_ = keeps; }
   [[nodiscard]] bool has(const wire::FrameTag& tag) const;
 

@@ -5,8 +5,8 @@
 namespace holdfast {
 namespace {
 
-constexpr Duration kAttachInterval = 100ms;
-constexpr int kAttachesPerReferral = 3;
+constexpr Duration kAttachInterval = 50ms;
+constexpr int kAttachesPerReferral = 6;
 // What is left of a receipt's 256 bytes holds this many.
 constexpr std::size_t kMaxRuns = 24;
 

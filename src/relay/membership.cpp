@@ -16,7 +16,11 @@ constexpr Duration kOldestCommonForJoining = 3s;
 wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
   const Epoch epoch = stream_.cache.epoch();
   const SourceTime source_now = stream_.clock.at(now);
-  const Spine live = stream_.cache.live_spine(stream_.bulletin.common);
+  Spine live = stream_.cache.live_spine(stream_.bulletin.common);
+  common_age_ = live.empty() ? Duration{} : source_now - live.front()->captured;
+  // A viewer forgets its confirmations of an earlier term, whose frames can no longer become common.
+  std::erase_if(
+      live, [&](const FrameHeader* frame) { return term_of(frame->id) < term_of(stream_.cache.newest()); });
   std::erase_if(reported_, [&](FrameId id) {
     return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) { return frame->id == id; });
   });
@@ -40,7 +44,7 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
                           !lagged_at_.contains(seat->viewer()) &&
                           stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <=
                               stream_.lag_limit - kPromotionMargin;
-    if (may_join && holds_all_in_use(*seat, live, source_now)) change(*seat, true);
+    if (may_join && holds_all_in_use(*seat, live)) change(*seat, true);
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
     // reported.
@@ -74,21 +78,22 @@ bool Membership::keeps_up(const Seat& seat, const Spine& live, SourceTime now) c
     return false;
   }
   if (!seat.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= stream_.lag_limit;
-  const bool is_live = stream_.bulletin.source == SourceState::kLive && !live.empty();
-  if (is_live && now - live.front()->captured > kOldestCommonForMembers) return false;
+  if (stream_.bulletin.source == SourceState::kLive && common_age_ > kOldestCommonForMembers) return false;
   return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) {
     return now - frame->captured > stream_.lag_limit && !is_reported(frame->id) &&
            !gate.holds(epoch, frame->id);
   });
 }
 
-bool Membership::holds_all_in_use(const Seat& seat, const Spine& live, SourceTime now) const {
+bool Membership::holds_all_in_use(const Seat& seat, const Spine& live) const {
   const auto holds = [&](FrameId id) { return seat.gate().holds(stream_.cache.epoch(), id); };
   const FrameId common = stream_.bulletin.common;
   if (live.empty() || !holds(live.front()->id)) return false;
-  if (now - live.front()->captured > kOldestCommonForJoining) return false;
-  // Only a shared key takes the common frame off the live spine; otherwise it has not reached this relay yet.
-  const bool holds_common = common == FrameId{} || is_key(live.front()->kind) || holds(common);
+  if (common_age_ > kOldestCommonForJoining) return false;
+  // Only a shared key or a new term takes the common frame off the live spine; otherwise it has not reached
+  // this relay yet.
+  const bool holds_common = common == FrameId{} || is_key(live.front()->kind) ||
+                            term_of(common) < term_of(live.front()->id) || holds(common);
   return holds_common && std::all_of(reported_.begin(), reported_.end(), holds);
 }
 

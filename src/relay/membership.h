@@ -31,12 +31,13 @@ class Membership {
 
   [[nodiscard]] bool is_reported(FrameId id) const;
   [[nodiscard]] bool keeps_up(const Seat& seat, const Spine& live, SourceTime now) const;
-  [[nodiscard]] bool holds_all_in_use(const Seat& seat, const Spine& live, SourceTime now) const;
+  [[nodiscard]] bool holds_all_in_use(const Seat& seat, const Spine& live) const;
   void change(Seat& seat, bool member);
 
   const Stream& stream_;
   Recorder& recorder_;
   std::uint32_t view_ = 0;
+  Duration common_age_{};  // at the last review
   std::vector<FrameId> reported_;
   std::map<ViewerId, Instant> lagged_at_;  // those demoted for trailing, lately
 };

@@ -320,6 +320,7 @@ wire::Progress Uplink::progress(Instant now) const {
           .chain_from = cache.chain_from(),
           .source_now = stream_.clock.at(now),
           .starved = stream_.is_starved(now),
+          .cut_off = stream_.is_cut_off(now),
           .has_input = stream_.bulletin.has_input,
           .relays = subtree_,
           .fleet_relays = stream_.bulletin.fleet.relays,

@@ -216,6 +216,7 @@ struct Progress {
   FrameId chain_from{};  // it has the spine that leads from this frame to the newest
   SourceTime source_now{};
   bool starved = false;      // it hears nothing of a leader
+  bool cut_off = false;      // no leader hears it
   bool has_input = false;    // as the leader last said
   std::uint32_t relays = 0;  // in its subtree
   // As the leader last told them.
@@ -229,7 +230,7 @@ struct Progress {
     io.number(self.newest_spine);
     io.number(self.chain_from);
     io.duration(self.source_now);
-    io.flags(self.starved, self.has_input);
+    io.flags(self.starved, self.cut_off, self.has_input);
     io.number(self.relays);
     io.number(self.fleet_relays);
     io.number(self.recent_audience);
