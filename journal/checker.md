@@ -86,6 +86,8 @@ The hand-built records passed almost at once. Every real bug in the checker was 
 | a gap of 2.4 s "with no block", for joiners | The first cure for that went too far: a joiner can be given a picture from an encoder that has just been killed. |
 | gaps of 1,171 to 1,527 ms under check 5 | The viewer had been handed to a relay whose hub had just died. That relay had sent it nothing, so it was not taken to carry the stream. |
 | "reads slot 5, which does not hold its reference", in 3 of 300 seeds | A leader also verifies its own frames, and the checker refilled its slots from the key. |
+| gaps of 1.3 to 1.9 s "with no block", while the encoder was cut from every relay | The relays had given the encoder up, and named only each other as parents. A path that ends in such a loop now hangs from the counted parent. |
+| a gap of 716 ms "with no block", behind a partition | A relay that the viewer had left went on sending, and was taken to feed it. |
 
 The first two are two nodes' views of one moment. The wrong guess was that exact simulated time would make such boundaries exact.
 

@@ -58,6 +58,27 @@ std::vector<Feed> feeding_parents(const RelayHistory& relay) {
   return feeds;
 }
 
+// Its feeds in `span` that do not lead back to a relay `below`. With none, it hangs from its counted parent.
+std::vector<Feed> ways_up(const RelayHistory& relay, TimeSpan span, const std::vector<RelayId>& below) {
+  std::vector<Feed> ways;
+  std::vector<TimeSpan> fed;
+  for (const Feed& feed : relay.feeds) {
+    if (const TimeSpan during = clip(span, feed.span);
+        during.from < during.until && std::ranges::count(below, feed.parent) == 0) {
+      ways.push_back({feed.parent, during});
+      fed.push_back(during);
+    }
+  }
+  for (const TimeSpan& unfed : SpanSet(std::move(fed)).holes(span)) {
+    for (const auto& [parent, counted] : counted_parents(relay)) {
+      if (const TimeSpan during = clip(unfed, counted); during.from < during.until) {
+        ways.push_back({std::ranges::count(below, parent) == 0 ? parent : kRoot, during});
+      }
+    }
+  }
+  return ways;
+}
+
 class Tracer {
  public:
   Tracer(const World& world, const Relays& relays, std::vector<Feed> leaders)
@@ -105,12 +126,8 @@ class Tracer {
     add_own(relay, span, out);
     std::vector<Block> on_any;
     std::vector<TimeSpan> open;
-    for (const Feed& feed : history->second.feeds) {
-      const TimeSpan during = clip(span, feed.span);
-      if (during.from >= during.until || std::ranges::count(below, feed.parent) != 0) {
-        continue;
-      }
-      std::vector<Block> on_this = blocks_through(feed.parent, during, below);
+    for (const auto& [parent, during] : ways_up(history->second, span, below)) {
+      const std::vector<Block> on_this = blocks_through(parent, during, below);
       const std::vector<TimeSpan> holes = spans_of(on_this).holes(during);
       open.insert(open.end(), holes.begin(), holes.end());
       on_any.insert(on_any.end(), on_this.begin(), on_this.end());

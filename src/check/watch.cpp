@@ -189,7 +189,20 @@ std::vector<Block> Watch::blocks_via(RelayId relay) const {
   return found;
 }
 
-// A relay feeds a viewer between two sends that come close together, unless it is blocked itself.
+// While it is blocked, and after the viewer has left it, which it may not have heard.
+SpanSet Watch::unable_to_feed(RelayId relay) const {
+  std::vector<TimeSpan> spans = spans_of(blocks_via(relay)).spans();
+  TrueTime left = kForever;
+  for (const Seat& seat : seats) {
+    if (seat.relay == relay) {
+      spans.push_back({std::exchange(left, seat.span.until), seat.span.from});
+    }
+  }
+  spans.push_back({left, kForever});
+  return SpanSet(std::move(spans));
+}
+
+// A relay feeds a viewer between two sends that come close together.
 SpanSet Watch::fed_by_others(RelayId relay, TimeSpan span) const {
   std::vector<TimeSpan> fed;
   for (const Life& life : subject.lives) {
@@ -197,7 +210,7 @@ SpanSet Watch::fed_by_others(RelayId relay, TimeSpan span) const {
       if (trace->relay == relay) {
         continue;
       }
-      const SpanSet cut = spans_of(blocks_via(trace->relay));
+      const SpanSet cut = unable_to_feed(trace->relay);
       TrueTime last = -kForever;
       for (auto step = std::ranges::lower_bound(trace->steps, span.from - kFeedingPause, {}, &Step::at);
            step != trace->steps.end() && step->at < span.until + kFeedingPause; ++step) {

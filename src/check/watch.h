@@ -104,6 +104,7 @@ class Watch {
   [[nodiscard]] TrueTime first_answer(TrueTime asked) const;
   [[nodiscard]] std::vector<Seat> carriers() const;
   void add_only_seats(const Picture& opening, TimeSpan gap, std::vector<Seat>& found) const;
+  [[nodiscard]] SpanSet unable_to_feed(RelayId relay) const;
   [[nodiscard]] SpanSet fed_by_others(RelayId relay, TimeSpan span) const;
   void find_blocks();
   void index_blocks();

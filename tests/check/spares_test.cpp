@@ -68,6 +68,16 @@ TEST_F(Spares, AViewerThatTwoRelaysFeedIsBlockedOnlyWhileBothAre) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
+TEST_F(Spares, ARelayThatTheViewerHasLeftFeedsItNothing) {
+  freeze(150, 600ms);
+  fault(kPause, kRelay, 0, 5100ms, 5200ms);
+  feed_ann(5s, 5600ms);
+  add(kViewers, 4s, {.kind = kWelcomed, .viewer = kAnn, .relay = RelayId{1}});
+  EXPECT_THAT(failing(), fails("recovery"));
+  add(kViewers, 5s, {.kind = kParted, .viewer = kAnn, .relay = RelayId{1}});
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(Spares, ASecondSeatBlocksNobodyWhileTheFirstRelayFeeds) {
   freeze(150, 600ms);
   add(kViewers, 4s, {.kind = kWelcomed, .viewer = kAnn, .relay = RelayId{1}});
@@ -127,6 +137,10 @@ TEST_F(Spares, SiblingsThatFeedEachOtherAreNoWayAroundACut) {
   EXPECT_THAT(failing(), fails("recovery"));
   faults[0].peer_servers.push_back(RelayId{1});
   EXPECT_THAT(failing(), fails());
+  for (const Log relay : {kRelay0, kRelay1}) {
+    add(relay, 5s, {.kind = kFedBy, .relay = kRoot});
+  }
+  EXPECT_THAT(failing(), fails()) << "now they have only each other";
 }
 
 TEST_F(Spares, LosingTheRelayThatCountsItEarnsOneKey) {
