@@ -122,7 +122,7 @@ void judge_encoder_stops(const FleetWatch& watch, Finding& finding) {
     recall(watch.own().pause, "This encoder stood still");
   }
   if (watch.peer()) recall(watch.peer()->pause, "The other encoder stood still");
-  recall(watch.own().unheard, "Suspect the leader or its link: nothing reached most relays");
+  recall(watch.own().unheard, "Suspect the leader or its link: most relays were cut off");
 }
 
 // What is wrong with all the relays that an encoder feeds is the encoder's fault.
@@ -245,8 +245,8 @@ std::string name_limit(Verdicts relays) {
   if (bound.empty()) return "Add a relay.";
   const auto [limit, count] =
       *std::ranges::max_element(bound, {}, [](const auto& each) { return each.second; });
-  return fmt::format("The {} bounds {}: {}; or add a relay.", limit_name(limit), count_of(count, "relay"),
-                     how_to_raise(limit));
+  return fmt::format("The limit on {} is \"{}\": {}; or add a relay.", count_of(count, "relay"),
+                     limit_name(limit), how_to_raise(limit));
 }
 
 Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {

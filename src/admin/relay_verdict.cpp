@@ -84,7 +84,7 @@ std::optional<RelayVerdict> judge_past_fault(const FleetWatch& watch, const Watc
   };
   if (newest == &relay.restart) return over("restarted", "It restarted without draining, and was away");
   if (newest == &relay.pause) return over("paused", "Its process stood still");
-  return over("starved", "Nothing reached it from its parents");
+  return over("interrupted", "It was cut off from its parent");
 }
 
 // Only a relay's own viewers, many of them and on links that look clean, are evidence against it.

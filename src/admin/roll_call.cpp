@@ -74,20 +74,20 @@ void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const
 }
 
 void RollCaller::watch_uplink(Instant now, const RelayStatus& status) {
-  if (!status.starved || pauses_.last_pause().ended_at == now) {
-    fed_at_ = now;
-  } else if (fed_at_ && now - *fed_at_ >= 2 * kRollTick) {
-    starved_ = {now - *fed_at_, now};
-  }
+  if (status.attached && !status.starved) fed_at_ = now;
+  if (!fed_at_) return;
+  const Duration span = now - std::max(*fed_at_, pauses_.last_pause().ended_at);
+  if (span >= 2 * kRollTick) starved_ = {span, now};
 }
 
 RollKeeper::RollKeeper(Instant now, std::uint64_t life, ServerPort& port)
     : port_(port), began_at_(now), life_(life), news_{.awake_at = now} {}
 
 bool RollKeeper::Freshness::accepts(const wire::CallStamp& stamp) {
-  if (stamp.life == earlier_life || (stamp.life == newest.life && stamp.uptime <= newest.uptime))
-    return false;
-  if (stamp.life != newest.life) earlier_life = newest.life;
+  for (const wire::CallStamp& seen : {newest, earlier}) {
+    if (stamp.life == seen.life && stamp.uptime <= seen.uptime) return false;
+  }
+  if (stamp.life != newest.life) earlier = newest;
   newest = stamp;
   return true;
 }

@@ -88,7 +88,7 @@ class RollKeeper {
   // Tells a sender's newest call from one that is late or played again.
   struct Freshness {
     wire::CallStamp newest;
-    std::uint64_t earlier_life = 0;
+    wire::CallStamp earlier;  // the last of the process before
 
     bool accepts(const wire::CallStamp& stamp);
   };

@@ -57,7 +57,7 @@ void print_relay_table(const json& relays, std::ostream& out) {
         relay);
   }
   for (const auto& [limit, remedy] : remedies)
-    out << fmt::format("\nFor more seats past the {}, {}.", limit, remedy);
+    out << fmt::format("\nTo lift the limit \"{}\", {}.", limit, remedy);
   if (!remedies.empty()) out << '\n';
 }
 
@@ -78,7 +78,7 @@ void print_relay(json status, std::ostream& out) {
       "Relay {id} of stream {stream}, version {version}: {state}\n"
       "{watching_members} members, {watching_guests} guests, {watching_lossy} on poor links, "
       "{watching_on_websocket} on WebSocket.\n"
-      "{load_free_seats} free seats of {capacity_seats}. For more past the {capacity_limit}, "
+      "{load_free_seats} free seats of {capacity_seats}. To lift the limit \"{capacity_limit}\", "
       "{capacity_how_to_raise}.\n"
       "Since it started: {freezes} freezes, {refusals} refusals. It feeds {children} relays.\n",
       status);

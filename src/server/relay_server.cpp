@@ -74,7 +74,7 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
                              .egress_mbps = egress_mbps_},
                  static_cast<RelayHost&>(*this), basics_.recorder());
-  roll_.emplace(now, draw_seed(), id_, settings.site, contact(), fleet_, basics_.recorder());
+  roll_.emplace(monotonic_now(), draw_seed(), id_, settings.site, contact(), fleet_, basics_.recorder());
   relay_->set_cpu_budget({.seats = gauge_.seats()});
   publish(relay_->status(now));
 }
@@ -94,14 +94,14 @@ void RelayServer::run() {
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);
-    const Instant next_wake = roll_->on_wake(now);
+    const Instant next_wake = roll_->on_wake(machine_now);
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
     }
-    const Instant due = clock.to_machine(std::min({relay_->poll(now), housekeeping, next_wake}));
+    const Instant due = clock.to_machine(std::min(relay_->poll(now), housekeeping));
     fleet_.flush();
-    return std::min(due, ports_.flush(machine_now));
+    return std::min({due, next_wake, ports_.flush(machine_now)});
   });
   log_event(LogLevel::kInfo, "relay stopped", {{"relay", raw(id_)}});
 }
@@ -216,7 +216,7 @@ void RelayServer::keep_house(Instant now) {
   measure_cpu(now, status);
   refresh_certificate(false);
   log_.observe(now, status);
-  roll_->on_turn(now, status, encoders_.addresses());
+  roll_->on_turn(monotonic_now(), status, encoders_.addresses());
   stop_if_drained(now, status);
   publish(std::move(status));
 }

@@ -48,7 +48,7 @@ struct RelayCall {
   bool draining = false;
   bool overloaded = false;
   Spell pause;    // the process stood still
-  Spell starved;  // nothing reached it from its parents
+  Spell starved;  // no parent fed it, or none counted it
   std::uint8_t uplink_loss_percent = 0;
   Census census;
   Capacity capacity;

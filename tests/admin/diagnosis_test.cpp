@@ -265,7 +265,7 @@ TEST_F(DiagnosisTest, BlamesARelayWhoseUplinkFlaps) {
     relays[1].status.census.frozen = 50;
     pass(2s);
   }
-  EXPECT_THAT(ever_blamed, always("Relay 1 (starved): Nothing reached it"));
+  EXPECT_THAT(ever_blamed, always("Relay 1 (interrupted): It was cut off"));
 }
 
 TEST_F(DiagnosisTest, BlamesADeadHubAndNotTheRelaysThatItStarved) {
@@ -362,6 +362,15 @@ TEST_F(DiagnosisTest, CallsThatArePlayedAgainBringNoRelayBackToLife) {
   for (const Bytes& call : calls) keeper->on_datagram(now, call);
   pass(1s);
   EXPECT_EQ(state_of(3), "down");
+}
+
+TEST_F(DiagnosisTest, ARelayIsHeardAgainWhenAnotherWithItsIdHasGone) {
+  relays.emplace_back();
+  start_relay(4, 3);
+  pass(2s);
+  relays.pop_back();
+  pass(kFaultMemory + 5s);
+  EXPECT_EQ(state_of(3), "good");
 }
 
 TEST_F(DiagnosisTest, TheLargestCallIsWithinTheLimitOnUpwardMessages) {

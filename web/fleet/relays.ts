@@ -24,8 +24,8 @@ function classesOf({ state, finding, capacity }: Relay): string {
 
 function describeFeed({ parent, has_spare_parent, round_trip_ms, loss_pct }: Relay): string {
   if (parent === null) return "";
-  const facts = [parent === "encoder" ? parent : `relay ${String(parent)}`];
-  if (has_spare_parent) facts.push("a spare");
+  const name = parent === "encoder" ? parent : `relay ${String(parent)}`;
+ const facts = [has_spare_parent ? `${name} + spare` : name];
   if (round_trip_ms !== null) facts.push(`${figure(round_trip_ms)} ms`);
   if (loss_pct) facts.push(`${figure(loss_pct)}% loss`);
   return facts.join(", ");
@@ -69,7 +69,7 @@ export function drawTiles(relays: Relay[]): HTMLElement[] {
 /** For each limit that is in force somewhere, the setting that raises it. */
 export function drawRemedies(relays: Relay[]): HTMLElement[] {
   const remedies = relays.flatMap(({ capacity }) =>
-    capacity ? [`For more seats past the ${capacity.limit}, ${capacity.how_to_raise}.`] : [],
+    capacity ? [`To lift the limit “${capacity.limit}”, ${capacity.how_to_raise}.`] : [],
   );
   return [...new Set(remedies)].map((remedy) => element("p", "", remedy));
 }

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { scopedTest } from "./rig/checks.js";
 import { startViewers } from "./rig/crowd.js";
-import { startFleet } from "./rig/fleet.js";
+import { startFleet, startRelay } from "./rig/fleet.js";
 import { FleetPage, runStatus } from "./rig/fleet_page.js";
 import { freePort, holdfast, sleep, start } from "./rig/processes.js";
 
@@ -59,6 +59,29 @@ scopedTest("viewers who leave a paused relay are not counted twice", async (scop
   const counts = history.members.map((members, second) => members + history.guests[second]);
   assert.equal(Math.max(...counts), 20, counts.join());
 });
+
+scopedTest(
+  "a relay whose uplink flaps or loses packets is named, though a spare parent hides it",
+  async (scope) => {
+    const { encoder, page } = await watchFleet(scope, 3, 4);
+    const relayBehind = async (id, ...impairment) => {
+      const port = await freePort();
+      const ends = ["--listen", `127.0.0.1:${port}`, "--to", `127.0.0.1:${encoder.fleet_port}`];
+      const link = start(scope, holdfast, ["lossy-link", ...ends, "--rtt-ms", 2, ...impairment]);
+      await link.firstLine;
+      await startRelay(scope, port, id);
+      return link;
+    };
+    const flapping = await relayBehind(3, "--loss-pct", 0);
+    await page.expect("relay-3", "Good");
+    const flaps = setInterval(() => flapping.stdin.write("outage 1200\n"), 3000);
+    scope.defer(() => clearInterval(flaps));
+    await page.expect("relay-3", "^(warning|bad) .*(cut off|loses)");
+    await relayBehind(4, "--loss-pct", 12);
+    await page.expect("relay-4", "loses \\d+% of packets");
+    assert.deepEqual(await page.blamedBeside("relays-finding", "relay-3", "relay-4"), []);
+  },
+);
 
 scopedTest("an encoder that hangs ages the figures, and is then the only one blamed", async (scope) => {
   const { encoder, page } = await watchFleet(scope, 3, 10);

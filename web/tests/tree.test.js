@@ -16,29 +16,23 @@ scopedTest(
     const ids = Array.from({ length: size }, (_, id) => id);
     const config = join(makeFolder(scope), "fleet.toml");
     writeFileSync(config, ids.map((id) => `[relays.${id}]\n`).join(""));
-    const relays = [];
-    for (const id of ids) relays.push(await startRelay(scope, port, id));
-    const startListingEncoder = () =>
-      start(scope, holdfast, [
-        "encoder",
-        "--config",
-        config,
-        "--listen",
-        `127.0.0.1:${port}`,
-        "--admin-listen",
-        admin,
-      ]);
+    const listen = ["--listen", `127.0.0.1:${port}`, "--admin-listen", admin];
     const status = (...args) => runStatus(scope, "--config", config, "--admin", admin, ...args);
     const behindHubs = async () =>
       JSON.parse((await status("--json")).text).relays.filter(({ parent }) => typeof parent === "number");
 
-    const encoder = startListingEncoder();
+    // The first encoder lists no relay, and sees the fleet grow until it regroups as a tree.
+    const encoder = start(scope, holdfast, ["encoder", ...listen]);
     await encoder.firstLine;
+    const relays = [await startRelay(scope, port, 0)];
     const page = await FleetPage.show(scope, admin);
+    await sleep(5000);
+    for (const id of ids.slice(1)) relays.push(await startRelay(scope, port, id));
+    await sleep(8000);
     await page.expectFinding("relays", "good", ` ${size} relays attached`);
     await encoder.stop("SIGKILL");
     await page.expect("freshness", "does not answer");
-    await startListingEncoder().firstLine;
+    await start(scope, holdfast, ["encoder", "--config", config, ...listen]).firstLine;
     await page.expect("freshness", "Live");
     await page.expectFinding("relays", "good", ` ${size} relays attached`);
     await sleep(12_000);

@@ -86,7 +86,7 @@ const wordings: Record<PlayerState, Wording> = {
     "warn",
     "Interrupted",
     "The broadcast has stopped on the lecture's side",
-    `Your connection is fine, but the servers get nothing from the encoder. ${keepOpen} it will go on by itself.`,
+    `Your connection is fine, but nothing reaches your server from the encoder. ${keepOpen} it will go on by itself.`,
   ],
   unknownStream: [
     "stop",
