@@ -88,6 +88,7 @@ The hand-built records passed almost at once. Every real bug in the checker was 
 | "reads slot 5, which does not hold its reference", in 3 of 300 seeds | A leader also verifies its own frames, and the checker refilled its slots from the key. |
 | gaps of 1.3 to 1.9 s "with no block", while the encoder was cut from every relay | The relays had given the encoder up, and named only each other as parents. A path that ends in such a loop now hangs from the counted parent. |
 | a gap of 716 ms "with no block", behind a partition | A relay that the viewer had left went on sending, and was taken to feed it. |
+| a key for a viewer that "had a picture", and had never had one | It was seated after a refusal without asking again, so no wait was open. |
 
 The first two are two nodes' views of one moment. The wrong guess was that exact simulated time would make such boundaries exact.
 

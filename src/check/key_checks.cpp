@@ -67,6 +67,18 @@ SpanSet key_entitlement(const Watch& watch) {
   for (const Wait& wait : watch.waits) {
     spans.push_back({wait.span.from - error, wait.span.until + error + 1us});
   }
+  // A relay can take up a request after the viewer has given it up as refused.
+  for (const TrueTime refused : watch.refusals) {
+    const auto next = std::ranges::lower_bound(watch.pictures, refused, {}, &Picture::at);
+    for (const Seat& seat : watch.seats) {
+      if (seat.span.from >= refused) {
+        spans.push_back(
+            clip({refused, seat.span.until},
+                 {seat.span.from - watch.evidence.world.round_trip(watch.subject.note(), seat.relay) - error,
+                  next == watch.pictures.end() ? watch.until : next->at + error}));
+      }
+    }
+  }
   for (const Gap& gap : watch.gaps) {
     if (gap.is_return()) {
       spans.push_back(until_settled(watch, gap.span));

@@ -283,6 +283,14 @@ TEST_F(Timing, ARefusalEndsAWaitAndAskingAgainStartsOne) {
   EXPECT_THAT(failing(), fails("join"));
 }
 
+TEST_F(Timing, ASeatThatComesAfterARefusalEarnsAKey) {
+  join_late(0s, 193);
+  refuse(1s);
+  EXPECT_THAT(failing(), fails());
+  erase(is(kWelcomed, kAnn));
+  EXPECT_THAT(failing(), fails("recovery"));
+}
+
 TEST_F(Timing, RefusalsFollowTheScenario) {
   start.refusals_required = true;
   EXPECT_THAT(failing(), fails("join"));
