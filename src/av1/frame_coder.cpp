@@ -52,7 +52,7 @@ std::vector<FrameCoder::Job> FrameCoder::plan(Instant now, const Picture& pictur
     }
     job.coder = *chosen;
     idle.erase(chosen);
-    job.quantizer = quantizer_.choose(now, request.kind, job.guessed_bytes);
+    job.quality = quantizer_.choose(now, request, job.guessed_bytes);
   }
   return jobs;
 }
@@ -61,10 +61,10 @@ void FrameCoder::run(Job& job, const SharedPicture& picture, const Deliver& deli
   const EncodeRequest& request = job.request;
   CodedFrame frame;
   if (is_key(request.kind)) {
-    frame = job.coder->encode_key(picture, job.quantizer);
+    frame = job.coder->encode_key(picture, job.quality.quantizer);
     slots_.fill({picture, frame.decoded});
   } else {
-    frame = job.coder->predict(picture, request, job.reference, job.quantizer,
+    frame = job.coder->predict(picture, request, job.reference, job.quality,
                                job.guessed_bytes >= kLargeFrameBytes);
     if (frame.decoded) slots_[request.refresh_slot] = {picture, frame.decoded};
   }

@@ -38,7 +38,7 @@ class FrameCoder {
     VersionCoder* coder = nullptr;
     Reference reference;
     std::uint32_t guessed_bytes = 0;
-    int quantizer = 0;
+    Quality quality;
     std::size_t bytes = 0;
   };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "av1/aom_encoder.h"
 
@@ -13,29 +14,64 @@ constexpr double kSustainedShare = 0.7;
 // Backlogs: up to the first the quantizer is the usual one, and at the second it is the coarsest.
 constexpr double kEasyBacklog = 0.15;
 constexpr double kFullBacklog = 0.55;
-// Sharpening is wasted on a picture that is about to move, and goes in steps so that no frame is large.
+// Sharpening is wasted on a picture that is about to move. It takes one step, since small steps
+// cost more bytes and end less sharp.
 constexpr std::uint32_t kStillBytes = 1500;
 constexpr Duration kStillTime = 500ms;
-constexpr int kSharpeningStep = 6;
+// From here on small text loses strokes and colours, which no correction restores.
+constexpr int kCoarse = 52;
+// A new page is at rest once the changes are this many times smaller, though a film or a camera plays on it.
+constexpr std::uint32_t kRestRatio = 8;
+constexpr std::uint32_t kPageBytes = 100000;
+
+// The fewer frames inherit an inner frame's picture, the less its bytes are worth.
+int inner_offset(const EncodeRequest& request) {
+  if (request.refresh_slot == kNoSlot) return 12;
+  return capture_of(request.id) - capture_of(request.reference) < 4 ? 8 : 4;
+}
 
 }  // namespace
 
-int Quantizer::choose(Instant now, FrameKind kind, std::uint32_t guessed_bytes) {
+Quality Quantizer::choose(Instant now, const EncodeRequest& request, std::uint32_t guessed_bytes) {
   backlog_ = std::max(0.0, backlog_ - (kSustainedShare * to_seconds(now - drained_)));
   drained_ = now;
-  if (guessed_bytes > kStillBytes || is_key(kind)) moved_ = now;
+  if (is_key(request.kind)) {
+    moved_ = now;
+    largest_bytes_ = kPageBytes;
+    of_spine_ = affordable(0);
+    is_coarse_ = of_spine_ >= kCoarse;
+    return {of_spine_};
+  }
 
+  const bool is_moving = guessed_bytes > std::max(kStillBytes, largest_bytes_ / kRestRatio);
+  if (is_moving) moved_ = now;
+  if (request.kind != FrameKind::kInner) return choose_for_spine(now, guessed_bytes, is_moving);
+  // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
+  return {
+      std::min(kCoarsestQuantizer, std::max(affordable(guessed_bytes), of_spine_) + inner_offset(request))};
+}
+
+int Quantizer::affordable(std::uint32_t guessed_bytes) const {
   // Half the guess counts, since a frame that is too large will be made smaller than was guessed.
   const double expected = backlog_ + (guessed_bytes / bytes_per_second_ / 2);
   const double pressure = std::clamp((expected - kEasyBacklog) / (kFullBacklog - kEasyBacklog), 0.0, 1.0);
-  const int affordable = kUsual + static_cast<int>(std::lround(pressure * (kCoarsestQuantizer - kUsual)));
-  // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
-  if (kind == FrameKind::kInner) return std::max(affordable, of_spine_);
-  // An anchor too goes on from the last spine frame's sharpness, or a still picture would flicker.
+  return kUsual + static_cast<int>(std::lround(pressure * (kCoarsestQuantizer - kUsual)));
+}
+
+Quality Quantizer::choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving) {
   const bool sharpen = now - moved_ >= kStillTime && backlog_ < kEasyBacklog / 2;
-  of_spine_ =
-      is_key(kind) ? affordable : std::max(sharpen ? kSharpest : affordable, of_spine_ - kSharpeningStep);
-  return of_spine_;
+  const int before = std::exchange(of_spine_, sharpen ? kSharpest : affordable(guessed_bytes));
+  if (is_moving) {
+    largest_bytes_ = std::max(largest_bytes_, guessed_bytes);
+    is_coarse_ = is_coarse_ || of_spine_ >= kCoarse;
+  }
+  const bool is_sharper = !is_moving && of_spine_ < before;
+  const Quality quality{of_spine_, is_sharper, is_sharper && is_coarse_};
+  if (of_spine_ == kSharpest) {
+    largest_bytes_ = 0;
+    is_coarse_ = false;
+  }
+  return quality;
 }
 
 void Quantizer::spend(std::size_t bytes) {

@@ -16,9 +16,12 @@ constexpr EncodeRequest kKey{.kind = FrameKind::kSharedKey};
 }  // namespace
 
 VersionCoder::VersionCoder(PictureSize size) : encoder_(size) {
-  const Bytes key = encode(std::make_shared<Picture>(size), kKey, kCoarsestQuantizer, kUsualSpeed);
+  const auto blank = std::make_shared<Picture>(size);
+  const Bytes key = encode(blank, kKey, kCoarsestQuantizer, kUsualSpeed);
   const ByteView header = sequence_header(key);
   header_.assign(header.begin(), header.end());
+  // The first frame of its upper layer finds no motion, and would code a scrolling page anew.
+  encode(blank, {.kind = FrameKind::kInner, .read_slot = 0}, kCoarsestQuantizer, kUsualSpeed);
 }
 
 bool VersionCoder::holds(std::uint8_t slot, const Reference& reference) const {
@@ -33,15 +36,20 @@ CodedFrame VersionCoder::encode_key(const SharedPicture& picture, int quantizer)
 }
 
 CodedFrame VersionCoder::predict(const SharedPicture& picture, const EncodeRequest& request,
-                                 const Reference& reference, int quantizer, bool is_large) {
-  if (!holds(request.read_slot, reference)) {
-    load(request.read_slot, reference);
-    show_original(request.read_slot, reference);
+                                 const Reference& reference, Quality quality, bool is_large) {
+  const bool is_foreign = !holds(request.read_slot, reference);
+  if (is_foreign) load(request.read_slot, reference);
+  if (quality.is_afresh) {
+    // libaom tries a palette, which suits text, only on blocks that it believes have changed.
+    compare_with(std::make_shared<Picture>(size()), request.read_slot);
+  } else if (is_foreign) {
+    compare_with(reference.original, request.read_slot);
   }
   // In a hurry libaom skips blocks that match the input that it compares with, which leaves them stale unless
   // the reference was made from that.
-  const int fastest = compared_input(request.read_slot) == reference.original ? kHurriedSpeed : kBriskSpeed;
-  CodedFrame frame{.payload = encode(picture, request, quantizer, is_large ? fastest : kUsualSpeed)};
+  const bool may_hurry = compared_input(request.read_slot) == reference.original && !quality.is_sharper;
+  const int fastest = may_hurry ? kHurriedSpeed : kBriskSpeed;
+  CodedFrame frame{.payload = encode(picture, request, quality.quantizer, is_large ? fastest : kUsualSpeed)};
   if (request.refresh_slot != kNoSlot) {
     frame.decoded = held_[request.refresh_slot] =
         std::make_shared<Picture>(encoder_.decoded(request.refresh_slot));
@@ -57,9 +65,8 @@ void VersionCoder::load(std::uint8_t slot, const Reference& reference) {
 }
 
 // libaom has no call that sets the input to compare with, so this encodes it and drops the frame.
-void VersionCoder::show_original(std::uint8_t slot, const Reference& reference) {
-  encode(reference.original, {.kind = FrameKind::kSpine, .read_slot = slot}, kCoarsestQuantizer,
-         kFastestSpeed);
+void VersionCoder::compare_with(const SharedPicture& input, std::uint8_t slot) {
+  encode(input, {.kind = FrameKind::kSpine, .read_slot = slot}, kCoarsestQuantizer, kFastestSpeed);
 }
 
 const SharedPicture& VersionCoder::compared_input(std::uint8_t slot) const {

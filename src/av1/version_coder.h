@@ -4,6 +4,7 @@
 
 #include "av1/aom_encoder.h"
 #include "av1/picture.h"
+#include "av1/quantizer.h"
 #include "codec/source.h"
 
 namespace holdfast {
@@ -31,11 +32,11 @@ class VersionCoder {
 
   CodedFrame encode_key(const SharedPicture& picture, int quantizer);
   CodedFrame predict(const SharedPicture& picture, const EncodeRequest& request, const Reference& reference,
-                     int quantizer, bool is_large);
+                     Quality quality, bool is_large);
 
  private:
   void load(std::uint8_t slot, const Reference& reference);
-  void show_original(std::uint8_t slot, const Reference& reference);
+  void compare_with(const SharedPicture& input, std::uint8_t slot);
   Bytes encode(const SharedPicture& picture, const EncodeRequest& request, int quantizer, int speed);
   [[nodiscard]] const SharedPicture& compared_input(std::uint8_t slot) const;
 

@@ -216,6 +216,56 @@ TEST_P(OfSize, VersionsMayReadEachOthersSlots) {
   }
 }
 
+TEST(Av1, SmallTextThatCameAtTheCoarsestQuantizerEndsNearlyAsSharpAsAny) {
+  constexpr PictureSize kSize{1280, 720};
+  const SharedPicture page = small_text(kSize);
+  const auto flip = [&](int busy_frames) {
+    Stream stream(2);
+    for (int step = 0; step < 8; ++step) stream.add(noise(kSize, step, step < busy_frames ? 120 : 1));
+    const double at_first = compare(*page, stream.add(page).shown).whole;
+    for (int step = 0; step < 120; ++step) stream.add(page);
+    return std::pair(at_first, compare(*page, stream.frames.back().shown).whole);
+  };
+  const auto [easy_first, easy_last] = flip(0);
+  const auto [coarse_first, coarse_last] = flip(8);
+  ASSERT_LT(coarse_first, easy_first - 8);
+  EXPECT_GT(coarse_last, easy_last - 1.5);
+}
+
+TEST(Av1, TextSharpensWhileAFilmPlaysBesideIt) {
+  const SharedPicture page = small_text({1280, 720});
+  const auto text_of = [](const Picture& picture) { return part_of(picture, 0, 128, {1280, 592}); };
+  Stream stream;
+  for (unsigned step = 0; step < 40; ++step) {
+    auto picture = std::make_shared<Picture>(*page);
+    const SharedPicture film = noise({256, 96}, step, 60);
+    for (int y = 0; y < film->height(0); ++y)
+      std::copy_n(film->row(0, y), film->width(0), picture->row(0, y));
+    stream.add(picture);
+  }
+  const auto fidelity = [&](const Stream::Frame& frame) {
+    return compare(*text_of(*page), *text_of(frame.shown)).whole;
+  };
+  EXPECT_GT(fidelity(stream.frames.back()), fidelity(stream.frames[8]) + 2);
+}
+
+TEST(Av1, TheFirstScrollAfterTheFirstKeyIsFollowed) {
+  const SharedPicture page = small_text({2560, 1500});
+  Stream stream;
+  for (const int top : {0, 24}) stream.add(part_of(*page, 0, top, {2560, 1440}));
+  EXPECT_LT(stream.bytes(1, 1), stream.bytes(0, 1) / 4);
+}
+
+TEST(Av1, ATakeoverInMidScrollCostsAboutWhatTheLeaderWouldHavePaid) {
+  const auto pictures = varied_pictures({1280, 720});
+  Stream stream;
+  for (std::size_t index = 0; index <= 16; ++index) stream.add(pictures[index]);
+  const auto& own = stream.frames[16];
+  FrameCoder standby(8);
+  standby.resume(own.request.read_slot, stream.frames[8].coded.decoded);
+  EXPECT_LT(standby.encode({}, pictures[16], own.request).payload.size(), own.coded.payload.size() * 3 / 2);
+}
+
 TEST(Av1, TheInstalledLibrariesPassTheSelfTest) {
   EXPECT_TRUE(encoder_and_decoder_agree());
 }

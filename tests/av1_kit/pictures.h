@@ -13,6 +13,8 @@ inline void PrintTo(PictureSize size, std::ostream* out) {
 }
 
 SharedPicture desktop_at(Duration elapsed);
+// Coloured code in letters 13 pixels high, on a dark ground.
+SharedPicture small_text(PictureSize size);
 SharedPicture part_of(const Picture& whole, int left, int top, PictureSize size);
 SharedPicture noise(PictureSize size, std::uint64_t seed, unsigned strength);
 // A window that scrolls over a desktop, stops, jumps, and turns to noise that passes the cap.
