@@ -5,6 +5,7 @@
 
 #include "av1/wait.h"
 #include "base/invariant.h"
+#include "base/usable_cores.h"
 #include "net/clock.h"
 
 namespace holdfast {
@@ -16,12 +17,19 @@ constexpr std::size_t kMaxUntakenAudio = 50;
 constexpr Duration kMaxFrameTime = 1s;
 constexpr Duration kMaxKeyTime = 3s;
 
+// Each takes most of a core while the screen moves, and needs two to be on time.
+int affordable_versions() {
+  const unsigned cores = usable_cores();
+  if (cores < 4) return 1;
+  return cores < 8 ? 2 : 3;
+}
+
 }  // namespace
 
-Av1Source::Av1Source(double max_mbps, std::function<void()> wake, int max_versions)
+Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
     : wake_(std::move(wake)),
-      max_versions_(max_versions),
-      frames_(max_mbps, max_versions),
+      max_versions_(affordable_versions()),
+      frames_(max_mbps, max_versions_),
       capturer_(wake_),
       follower_(wake_) {}
 

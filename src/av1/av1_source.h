@@ -19,7 +19,7 @@ namespace holdfast {
 class Av1Source : public Source {
  public:
   // `wake` is called on any thread, whenever a take_ call, following() or state() has something new.
-  Av1Source(double max_mbps, std::function<void()> wake, int max_versions = 1);
+  Av1Source(double max_mbps, std::function<void()> wake);
 
   // For whatever feeds it, on any thread. A picture makes it live.
   void show(SharedPicture picture, Instant at);

@@ -76,11 +76,13 @@ void SyntheticSource::start(const Job& job) {
 
 void SyntheticSource::encode_versions(Instant now, std::span<const EncodeRequest> requests) {
   invariant(!is_encoding(), "one frame is encoded at a time");
+  Duration shared = kModelledVersionTime * (std::ssize(requests) - 1);
+  if (std::exchange(is_resuming_, false)) shared += kModelledResumeTime;
   for (const EncodeRequest& request : requests) {
     invariant(request.id == taken_, "the capture encoded is the one taken last");
     const std::uint32_t bytes = price(request);
     const Duration time = is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes);
-    start({now + time, request.id, bytes, request.kind, request.version});
+    start({now + shared + time, request.id, bytes, request.kind, request.version});
   }
   slots_.apply(requests);
 }
@@ -126,6 +128,7 @@ bool SyntheticSource::resume(Instant now, FrameId reference, std::uint8_t slot) 
   if (!has_followed_key_ || following(now) != Following::kIdle) return false;
   slots_.keep_only(reference, slot);
   newest_spine_ = reference;
+  is_resuming_ = true;
   return true;
 }
 

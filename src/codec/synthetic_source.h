@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -17,9 +18,13 @@ constexpr Duration modelled_encode_time(std::size_t bytes) {
   return 8ms + Duration{static_cast<std::int64_t>(bytes / 2)};
 }
 inline constexpr Duration kModelledKeyTime = 300ms;
+// What each further version of a capture adds to the time of all, and a takeover to its first frame's.
+inline constexpr Duration kModelledVersionTime = 3ms;
+inline constexpr Duration kModelledResumeTime = 15ms;
 // How long dav1d takes over a frame or a key of that size, on one thread.
 constexpr Duration modelled_decode_time(std::size_t bytes) {
-  return 6ms + Duration{static_cast<std::int64_t>(bytes / 8)};
+  const auto size = static_cast<std::int64_t>(bytes);
+  return std::min(8ms + Duration{size / 6}, 25ms + Duration{size / 14});
 }
 
 // A screen whose frames are random bytes, as many as a ScreenModel says, and which take time to make.
@@ -69,6 +74,7 @@ class SyntheticSource final : public Source {
   std::optional<Instant> decoded_at_;  // while a followed frame is being decoded
   bool has_followed_key_ = false;
   bool follow_failed_ = false;
+  bool is_resuming_ = false;
 };
 
 }  // namespace holdfast

@@ -120,7 +120,7 @@ TEST_F(Synthetic, ResumesFromAFrameOlderThanItsFirstCaptureAndPaysForTheDistance
   source.renumber(taken);
   const FrameId reference = frame_id(Term{1}, 402);
   EXPECT_FALSE(source.resume(now, reference, 3)) << "it is still decoding";
-  ASSERT_TRUE(source.resume(now += 20ms, reference, 3));
+  ASSERT_TRUE(source.resume(now += 30ms, reference, 3));
 
   EXPECT_DEATH(start({taken, FrameKind::kSpine, reference, 2, 0}), "holds the reference");
   EXPECT_EQ(make({taken, FrameKind::kSpine, reference, 3, 0}).size(), 100 + 1000 + 500 + 50000);
@@ -143,7 +143,7 @@ TEST_F(Synthetic, VersionsReadTheOldSlotsAndComeOutEachWhenDone) {
       "one slot");
   source.encode_versions(now, std::to_array({far, near}));
   for (const auto& [version, bytes] : {std::pair{1, 1100}, std::pair{0, 1600}}) {
-    EXPECT_EQ(source.deadline(), now + modelled_encode_time(bytes));
+    EXPECT_EQ(source.deadline(), now + kModelledVersionTime + modelled_encode_time(bytes));
     const Encoded encoded = source.take_encoded(source.deadline()).value();
     EXPECT_EQ(encoded.version, version);
     EXPECT_EQ(encoded.payload.size(), bytes);
