@@ -59,9 +59,12 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
 // lost.
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
   const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
-  wire::dispatch<wire::Report, wire::Receipt>(envelope.message, [&](const auto& /*message*/) {
+  const auto answer = [&](const auto& /*message*/) {
     send_in_session(port_, from, envelope.session, wire::write(dismissal).view());
-  });
+  };
+  wire::dispatch<wire::Report>(envelope.message, answer);
+  // A relay's receipt may be from an encoder, to which it may send only so much.
+  if (self_ == kRoot) wire::dispatch<wire::Receipt>(envelope.message, answer);
 }
 
 Placement Children::placement_of(Instant now, const wire::Attach& attach) const {
@@ -78,6 +81,7 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     reject(from, attach.nonce, RefusalReason::kUnknownStream);
     return;
   }
+  if (attach.role == wire::ChildRole::kFollower && !follower_grants_.try_spend(now, 1)) return;
   const auto refer = [&](const Address& to) {
     send_in_session(port_, from, {}, wire::write(wire::Referral{.nonce = attach.nonce, .to = to}).view());
   };

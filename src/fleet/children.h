@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/event.h"
+#include "base/token_bucket.h"
 #include "fleet/key_pace.h"
 
 namespace holdfast {
@@ -79,6 +80,7 @@ class Children {
   KeyPace key_pace_;
   Welcome welcome_;
   std::vector<RelayId> voters_;
+  TokenBucket follower_grants_{3, 1};  // they count as messages to an encoder
   bool feeding_ = true;
   Instant deadline_ = kNever;
   Instant next_tidy_at_ = kLongAgo;
