@@ -18,6 +18,10 @@ bool LinkSet::is_at_primary(const Link& link) const {
   return primary_ != nullptr && is_same_relay(link.contact, primary_->contact);
 }
 
+bool LinkSet::is_at_seat(const Link& link) const {
+  return is_at_primary(link) || (helper_ != nullptr && is_same_relay(link.contact, helper_->contact));
+}
+
 Link* LinkSet::find(ConnectionId id) {
   const auto found = std::ranges::find(links_, id, &Link::id);
   return found == links_.end() ? nullptr : &*found;
@@ -34,9 +38,11 @@ void LinkSet::wait(Instant now, Link& link) {
 
 // The new base tells this seat's packets from the late ones of the last.
 void LinkSet::ask(Instant now, Link& link) {
+  const bool has_vouched = link.state == State::kSeated && link.seat.has_vouched;
   enter(now, link, State::kAsking);
   if (link.hello != 0) link.sequence_base += link.seat.arrivals.newest() + kSequenceGap;
   link.seat = Seating(now);
+  link.seat.has_vouched = has_vouched;
 }
 
 void LinkSet::seat(Instant now, Link& link) {
@@ -45,6 +51,7 @@ void LinkSet::seat(Instant now, Link& link) {
     return other != nullptr && other->seat.notice.relay == link.seat.notice.relay;
   };
   if (is_here(primary_)) {
+    link.seat.has_vouched = primary_->seat.has_vouched;
     Link* const helper = std::exchange(helper_, nullptr);
     close(*primary_);
     helper_ = helper;

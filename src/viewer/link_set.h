@@ -18,6 +18,7 @@ class LinkSet {
   [[nodiscard]] Link* primary() const { return primary_; }
   [[nodiscard]] Link* helper() const { return helper_; }
   [[nodiscard]] bool is_at_primary(const Link& link) const;
+  [[nodiscard]] bool is_at_seat(const Link& link) const;
   Link* find(ConnectionId id);
 
   void dial(Instant now, const std::string& contact, Carrier carrier);

@@ -83,7 +83,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     set_.seat(now, link);
     refused_.reset();
     answer_.reset();
-    must_record_asking_ = false;
+    record_asking();
     retry_at_ = kLongAgo;
   }
   if (&link == set_.primary() && !link.seat.has_vouched) has_voucher_ = notice.leave && is_keyed(link);
@@ -94,7 +94,12 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   if (link.state != State::kAsking) return;
   link.on_answer(now);
   // It has nothing to give just now, which may change at any moment.
-  if (refusal.reason == RefusalReason::kUnavailable) return;
+  if (refusal.reason == RefusalReason::kUnavailable) {
+    set_.close_if([&](const Link& other) {
+      return other.state == State::kAsking && other.id < link.id && other.heard_at > other.since;
+    });
+    return;
+  }
   // It may ask again on the same connection, since nothing costs a full relay more than handshakes.
   set_.close_if([&](const Link& other) {
     return &other != &link && other.state == State::kWaiting &&
@@ -233,9 +238,16 @@ void Links::hold_refusal(Instant now) {
   if (!alarm_.reached(now, refused_->final_at) || set_.any(may_yet_welcome)) return;
   if (Link* primary = set_.primary()) {
     const Instant hopeless_at =
-        std::max(playout_.last_displayed_at() + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence);
+        std::max(std::max(playout_.last_displayed_at(), primary->since) + kFreezeBeforeRefusal,
+                 refused_->at + 2 * Link::kSilence);
     if (need_ != Need::kFrames || !is_stalled(now, *primary) || !alarm_.reached(now, hopeless_at)) return;
-    while (set_.primary() != nullptr) set_.ask(now, *set_.primary());
+    while (set_.primary() != nullptr) {
+      if (playout_.counts().displayed > 0) {
+        set_.ask(now, *set_.primary());
+      } else {
+        set_.leave(*set_.primary());
+      }
+    }
   }
   const bool takes_advice = config_.retry_max == Duration{};
   const Duration least =
@@ -256,11 +268,14 @@ Links::Need Links::find_need(Instant now) {
   return wants_rid_of_viewer(*primary) && !has_next ? Need::kMove : Need::kNothing;
 }
 
-void Links::begin_search(Instant now) {
-  if (std::exchange(must_record_asking_, false)) {
+void Links::record_asking() {
+  if (std::exchange(must_record_asking_, false))
     recorder_.record({.kind = EventKind::kAsked, .viewer = config_.id});
-    dialer_.contacts().start_from_home(now);
-  }
+}
+
+void Links::begin_search(Instant now) {
+  if (must_record_asking_) dialer_.contacts().start_from_home(now);
+  record_asking();
   redirects_ = 0;
   chase_until_ = now + kLongestChase;
   const bool has_other = set_.any([&](const Link& link) {
@@ -298,15 +313,19 @@ void Links::keep_one_spare(Instant now) {
   };
   const Link* spare = nullptr;
   for (Link& link : set_.all()) {
-    if (link.state == State::kDialing || link.state == State::kSeated || set_.is_at_primary(link)) continue;
+    // One that asks where the viewer has a seat may have taken that seat over already.
+    if (link.state == State::kDialing || set_.is_at_seat(link)) continue;
     if (link.state == State::kAsking) set_.wait(now, link);
     if (spare == nullptr || rank(link) > rank(*spare)) spare = &link;
   }
   const bool is_fit = spare != nullptr && is_fit_spare(now, *spare);
   set_.close_if([&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
-    if (link.state == State::kDialing) return is_websocket && (is_fit || set_.is_at_primary(link));
-    const bool is_upgrade = set_.is_at_primary(link) && !is_websocket && primary.carrier != link.carrier;
+    if (link.state == State::kDialing) return is_websocket && (is_fit || set_.is_at_seat(link));
+    const bool is_upgrade = !is_websocket && set_.any([&](const Link& seated) {
+      return seated.state == State::kSeated && seated.carrier != link.carrier &&
+             is_same_relay(seated.contact, link.contact);
+    });
     return link.state == State::kWaiting && &link != spare && !is_upgrade;
   });
   // A helper is the spare, unless it is about to be the primary.

@@ -55,6 +55,7 @@ class Links {
   bool is_primary_given_up(Instant now, const Link& primary, const Link& helper);
   void hold_refusal(Instant now);
   Need find_need(Instant now);
+  void record_asking();
   void begin_search(Instant now);
   void ask_next(Instant now);
   void keep_one_spare(Instant now);

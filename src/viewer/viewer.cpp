@@ -152,7 +152,7 @@ class Viewer::Core {
     if (link.state != Link::State::kSeated) return;
     link.seat.arrivals.add(now, notice.sequence);
 
-    if (is_newest && !notice.cut_off)
+    if (is_newest && !notice.starved)
       playout_.on_source_clock(now, notice.epoch, notice.source_now, notice.round_trip);
   }
 
