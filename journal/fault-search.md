@@ -12,6 +12,10 @@ Written scenarios hold the faults that someone thought of. The search is for the
 - **A process for each seed.** A broken invariant aborts. In a thread it would end the search and not say which seed it was.
 - **Small fleets, and event lengths near the limits.** A quarter of all events last 1.2 to 1.9 s, around the 1.3 s and 1.5 s of the promises, and half start
   within 2 s of the one before. Every event starts 12 s or more before the end, or a little less if it is aimed or waits for a key, so that the fleet is seen to heal.
+- **Masked seeds are drawn by their own plan.** Marking a random seed as masked whenever its faults happen to have spares would give almost none,
+  since half of all events overlap. The plan keeps the 5 s of rest that `rough-day.json` gives, and lets only a relay and an encoder fail together.
+- **Shrinking is greedy, and asked for.** It drops one event or cohort at a time while the same check fails first. Dropping one changes the draws of
+  the later ones, so the result is small but not the least. It takes ten to twenty runs, too many to pay for every failure while failures are common.
 
 ## What it found
 

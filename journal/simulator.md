@@ -102,6 +102,40 @@ The model follows. With one answer for each challenge it gave 140 freezes and no
 So the model now errs on the harsh side for `rebind`, with up to twice the freezes, and is close for `sleep`. The misses are the product's: about 1 rebind in 700 on that far link is followed, half a second later, by a gap of over 500 ms.
 Keeping the answers without counting them twice changed little, and without the padding the model had under a third of the real misses.
 
+## A browser's penalty on dials
+
+**Problem.** In Chromium, a relay's death froze the picture of 0.2.0 for 0.37 s, but for up to 2.7 s if the viewer had been through outages
+before. The simulator said 0.32 s for both. Chromium delays each new WebTransport handshake by how many failed or were given up lately, and a
+viewer in an outage gave up many. The rules are read from Chromium's `web_transport_throttle_context.cc` and `websocket_throttler.cc`.
+
+| option | verdict |
+|---|---|
+| In the model of QUIC, and again in the swarm's connections | not built: two copies, and none under `--quic` |
+| **In `Spectator`, between the viewer core and either driver** | chosen |
+| Chromium's newer rule, which forgives a first failure at each address | not built: it is behind a switch, and a scenario has no addresses or subnets |
+| **The older rule: every failure counts for 5 minutes** | chosen, since no version is harsher |
+
+The raw gap in ms when the relay of 0.2.0's viewer is killed. The simulated figures are the median of 20 wired viewers:
+
+| earlier outages | Chromium | simulated, no penalty | simulated |
+|---|---|---|---|
+| none | 368 | 325 | 325 |
+| two of 3 s | 715 | 324 | 2,646 |
+| one of 5 s | 905 | 325 | 2,646 |
+| three of 5 s | 2,654 | 324 | 2,662 |
+| one of 15 s | on WebSocket by then | 326 | 338 |
+
+So the model meets the browser's worst case, where the viewer gives up and turns to WebSocket, and gets there after fewer outages. It was not
+fitted to be closer: a viewer that stays within the harshest rule is safe in every version. It at once failed a scenario that the fault search had
+found and 0.2.0 passed, in which a joiner is sent to relays that it cannot reach.
+
+## Running out of memory
+
+With 10,000 relays in 2 GB the program aborted without a word. The first guess was an exception lost on a worker thread, and the first fix was
+`std::set_new_handler`, which changed nothing: Debian's mimalloc supplies `new`, and aborts without calling the handler. Its own error hook would also
+end a server whose FFmpeg asks for too much and can recover. So the program has its own `new` on top of `mi_malloc`. The small lecture took 1.6 s
+before and 1.5 s after.
+
 ## Against real processes
 
 `journal/trial.md` has the comparison. Bytes agree. Median delay agrees within 10% for about 100 viewers, and **not** for the lecture, where the simulator is lower: a real relay serves its viewers one after another, and here that takes no time.
@@ -118,6 +152,10 @@ A cost for each packet would close the gap, and was left out. A scenario says no
 | Does a viewer at another site meet the core's loss? | yes, at both sites |
 | Do `bloat`'s ramps lie inside `for_s`? | yes. Over 2,000 ms of it cannot drain in time, and delays packets past its end |
 | Is a drawn `at_s`, `after_key_ms` or `repeat` drawn for each target? | yes, and each target is picked at its own time, never twice in one round |
+| Which encoder "made the newest frame", if both are making some? | the one that made one last, in true time; join keys do not count |
+| Does a spare parent feed a relay, for `hub`? | yes. A dead or paused relay feeds none, and a standby encoder is no relay |
+| Is a partition with a missing standby still a block? | no; it is skipped, so that it excuses nothing |
+| Do two encoders number captures alike? | no. They see the same content at the same time, and each counts from 1, as real sources do |
 | Does a stalled viewer's transport go on acknowledging? | no |
 
 ## Open-day

@@ -22,7 +22,31 @@ a rebind is then simply a new socket. The swarm and the simulator each had a cop
 for a few minutes; it is now `Spectator`, so that they cannot drift apart.
 
 The swarm and the trial each run the scenario's schedule from the same seed, and act on their own part. Nothing passes between them but
-the start time, so a swarm on a remote host is the same program as one in a trial.
+the start time and which relay is the hub, so a swarm on a remote host is the same program as one in a trial.
+
+## Roles that are found when an event fires
+
+Which encoder leads matters only to the trial, which reads it from the encoders' records. The hub matters to both processes: the trial stops it, and
+the swarm cuts it off from its viewers. If they chose differently, the run would hold a fault that nobody noted.
+
+| option | verdict |
+|---|---|
+| Each reads the relays' records up to the same moment | not built: a lecture leaves 260 MB, and the fault would start late |
+| Each asks the relays | not built: with two hubs of nearly equal size, they could get different answers |
+| The switch counts who feeds whom | not built: it sees no viewers, so it cannot find the fullest |
+| **The trial asks the relays' metrics in the 200 ms before, and writes the answer to the swarm's input** | chosen; on many hosts an operator's script can do the same |
+
+The metrics are up to 250 ms old, so a trial can miss a change in the last half second.
+
+An encoder's start counts in a restart's freeze. From `fork` to listening it takes 67 ms with the synthetic stream and 96 ms with AV1, at the median of
+9 starts under a load average of 16. About 55 ms of that passes before any command starts, with over 200 shared libraries to load, most of them FFmpeg's.
+It was left so, since the packaged service waits 1 s before it restarts. The other encoder's name is looked up in the background, so a slow name server adds nothing.
+
+## The demo's standby
+
+The demo's encoder used to run inside the demo, so that its fleet page could have buttons. It could not then be killed. Freezing its loop would have been a
+pause and not a death, and making it the standby would have shown the wrong page. Both encoders are now child processes, and the demo forwards the
+leader's page and adds the buttons. That took the last hook for the demo out of the servers.
 
 ## Making the swarm cheap
 
