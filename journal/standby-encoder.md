@@ -41,7 +41,7 @@ The first plan was a leader's lease from a majority of voters. But frames must n
 by themselves. A declaration cites its reports, so it is true whoever makes it. Only the 2 s between keys needs agreement.
 
 So votes are for keys alone. An encoder holds a finished key until it has its own vote, and either the other encoder's or most
-voters'. A vote binds its giver for 2.43 s, and a voter that starts is bound for as long. This costs each key one round trip to the
+voters'. A vote binds its giver for 2.28 s, and a voter that starts is bound for as long. This costs each key one round trip to the
 other encoder. With a lease, every takeover would have been followed by 2 s with no key; here the wait runs from the last key.
 The other encoder's vote is there so that a fleet which loses most of its voters can still seat joiners.
 

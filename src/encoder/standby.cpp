@@ -39,6 +39,7 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
       cache_(cache),
       replica_(replica),
       upward_(port, unrecorded_),
+      began_at_(now),
       progressed_at_(now),
       deadline_(now) {}
 
@@ -84,8 +85,7 @@ void Standby::take_survey(Instant now, bool has_input) {
     if (!is_heard(now, *child)) continue;
     const wire::Progress& its = *child->progress();
     survey_.heard += its.relays;
-    // One that has just come back may not have found the other encoder yet.
-    if (!config_.peer || child->age(now) >= kRollCall) {
+    if (is_witness(now, *child)) {
       survey_.witnesses += its.relays;
       if (its.starved || its.cut_off || (has_input && !its.has_input)) survey_.leaderless += its.relays;
     }
@@ -98,6 +98,14 @@ void Standby::take_survey(Instant now, bool has_input) {
     if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor))
       survey_.donor = child.get();
   }
+}
+
+// A relay that has just come back, or this encoder's successor, has had no time to be heard of. And a relay
+// that does not hear this encoder either says nothing about the other.
+bool Standby::is_witness(Instant now, const Child& child) const {
+  if (!config_.peer) return true;
+  return std::min(child.age(now), now - began_at_) >= kRollCall &&
+         child.progress_at() - child.echoed_at() < child.path().least_round_trip() + kStarvedAfter;
 }
 
 bool Standby::leads_on(const Child& child) const {

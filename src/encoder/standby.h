@@ -51,6 +51,7 @@ class Standby {
   };
 
   void take_survey(Instant now, bool has_input);
+  [[nodiscard]] bool is_witness(Instant now, const Child& child) const;
   // Whether that relay's cache can bring this encoder to its newest frame.
   [[nodiscard]] bool leads_on(const Child& child) const;
   [[nodiscard]] std::tuple<bool, FrameId, Duration> donor_rank(const Child& child) const;
@@ -71,6 +72,7 @@ class Standby {
   Survey survey_;
   Term highest_term_{};
   Instant leaderless_since_ = kNever;
+  Instant began_at_;
   Instant progressed_at_;
   Instant deadline_;
 };

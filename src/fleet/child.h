@@ -41,6 +41,7 @@ class Child final : private PieceSink {
   [[nodiscard]] const std::optional<wire::Report>& report() const { return report_; }
   [[nodiscard]] const std::optional<wire::Progress>& progress() const { return progress_; }
   [[nodiscard]] Duration age(Instant now) const { return now - granted_at_; }
+  [[nodiscard]] Instant echoed_at() const { return echoed_at_; }
   [[nodiscard]] Instant progress_at() const { return progress_at_; }
   [[nodiscard]] bool is_counted() const { return attach_.role == wire::ChildRole::kCounted; }
   [[nodiscard]] bool is_follower() const { return attach_.role == wire::ChildRole::kFollower; }

@@ -8,7 +8,7 @@ namespace holdfast {
 
 inline constexpr Duration kKeySpacing = 2030ms;  // clocks drift
 // A key may go out only this soon after the claim that was consented to.
-inline constexpr Duration kConsentLife = 400ms;
+inline constexpr Duration kConsentLife = 250ms;
 
 // One voter's part in keeping two encoders' keys apart. Having consented to one run's key, it consents to no
 // other run's until that key is 2 s old.

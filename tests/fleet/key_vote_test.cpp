@@ -9,7 +9,7 @@ namespace {
 
 TEST(KeyVote, SitsOutAfterAStartAsIfItHadJustConsented) {
   KeyVote vote(Instant{10s});
-  EXPECT_FALSE(vote.consent(Instant{12'400ms}, 1));
+  EXPECT_FALSE(vote.consent(Instant{12s} + kConsentLife, 1));
   EXPECT_TRUE(vote.consent(Instant{12'500ms}, 1));
 }
 

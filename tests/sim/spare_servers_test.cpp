@@ -74,6 +74,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         R"("kind": "partition", "who": {"role": "encoder"}, "for_s": 5, "peer": {"role": "standby"}, "direction": "both", "effect": "drop")",
         R"("kind": "partition", "who": {"role": "standby"}, "for_s": 5, "peer": {"role": "other_servers"}, "direction": "both", "effect": "hold")",
+        R"("kind": "partition", "who": {"relay_ids": [0, 1, 2]}, "for_s": 0.4, "peer": {"role": "other_servers"}, "direction": "in", "effect": "drop")",
         R"("kind": "pause", "who": {"role": "standby"}, "for_s": 3)",
         R"("kind": "kill", "who": {"relay_ids": [0, 1, 2]}, "for_s": 2, "state": "wiped")"));
 
