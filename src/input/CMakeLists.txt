@@ -1,4 +1,5 @@
 find_package(fmt REQUIRED)
 pkg_check_modules(media REQUIRED IMPORTED_TARGET GLOBAL
   libavcodec libavdevice libavfilter libavformat libavutil libswresample libswscale opus cairo)
-holdfast_library(holdfast_av1 PkgConfig::media PRIVATE fmt::fmt)
+pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)
+holdfast_library(holdfast_av1 PkgConfig::media PRIVATE fmt::fmt PkgConfig::srt)

@@ -22,6 +22,10 @@ namespace holdfast {
 
 struct FfmpegFree {
   void operator()(AVFormatContext* demuxer) const { avformat_close_input(&demuxer); }
+  void operator()(AVIOContext* io) const {
+    av_freep(static_cast<void*>(&io->buffer));
+    avio_context_free(&io);
+  }
   void operator()(AVCodecContext* decoder) const { avcodec_free_context(&decoder); }
   void operator()(AVFilterGraph* graph) const { avfilter_graph_free(&graph); }
   void operator()(AVPacket* packet) const { av_packet_free(&packet); }

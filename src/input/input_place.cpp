@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "input/ffmpeg.h"
-#include "net/addresses.h"
 
 namespace holdfast {
 namespace {
@@ -72,15 +71,22 @@ bool is_loopback_host(const std::string& host) {
   return address && is_loopback(*address);
 }
 
-tl::expected<InputPlace, std::string> secure_srt(InputPlace place, const std::string& host,
-                                                 const std::string& passphrase) {
-  const auto address = resolve_address(HostPort{host, 1});
+tl::expected<InputPlace, std::string> srt_place(InputPlace place, const HostPort& at,
+                                                const std::string& passphrase) {
+  const std::string& host = at.host;
+  const auto address = resolve_address(at);
   const auto mode = option_of(place.url, "mode");
   place.listens = mode ? *mode == "listener" : host.empty() || (address && is_wildcard(*address));
-  if (place.listens) place.options.emplace_back("mode", "listener");
+  if (place.listens) place.srt_listens_at = {host.empty() ? "0.0.0.0" : host, at.port};
+  // SRT would wait 120 ms for every packet, and then give up on a lost one, which spoils all pictures up to
+  // the next key. This way it waits only for what is lost, and the timeline finds the delay that the link
+  // needs.
+  place.options.emplace_back("tlpktdrop", "0");
+  if (!place.option("tsbpddelay") && !place.option("latency"))
+    place.options.emplace_back("rcvlatency", "20000");
   if (!passphrase.empty()) place.options.emplace_back("passphrase", passphrase);
 
-  const std::size_t length = option_of(place.url, "passphrase").value_or(passphrase).size();
+  const std::size_t length = place.option("passphrase").value_or("").size();
   if (length == 0 && place.listens && !is_loopback_host(host)) {
     return tl::unexpected(place.label + ": anyone could present here; set a passphrase");
   }
@@ -104,7 +110,7 @@ tl::expected<InputPlace, std::string> url_place(const std::string& scheme, const
   if (port >= 0) place.label.append(":").append(std::to_string(port));
   if (scheme == "srt") {
     if (port < 1 || port > UINT16_MAX) return tl::unexpected(place.label + ": the port must be 1 to 65535");
-    return secure_srt(std::move(place), host.data(), passphrase);
+    return srt_place(std::move(place), {host.data(), static_cast<std::uint16_t>(port)}, passphrase);
   }
   // FFmpeg cannot be made to check these, so anyone on the path could take the password, or present.
   const bool is_secure_dash = scheme == "https" && without_options(url).ends_with(".mpd");
@@ -123,18 +129,21 @@ tl::expected<InputPlace, std::string> url_place(const std::string& scheme, const
 
 }  // namespace
 
+std::optional<std::string> InputPlace::option(const char* name) const {
+  if (auto in_url = option_of(url, name)) return in_url;
+  const auto set = std::ranges::find(options, name, [](const auto& entry) { return entry.first; });
+  return set == options.end() ? std::nullopt : std::optional(set->second);
+}
+
 tl::expected<InputPlace, std::string> parse_input(const std::string& text, const std::string& passphrase) {
   if (text.empty()) return tl::unexpected<std::string>("the input is empty");
-  if (!passphrase.empty() && !text.starts_with("srt://")) {
-    return tl::unexpected<std::string>("a passphrase is for srt:// inputs only");
-  }
   avdevice_register_all();
   if (text.starts_with("/dev/video")) return device_place("v4l2", text);
   if (text.starts_with(':')) return device_place("x11grab", text);
 
   std::error_code ignored;
-  const std::string path = text == "-" || text == "pipe:" || text == "pipe:0" ? "/dev/stdin" : text;
-  if (std::filesystem::is_fifo(path, ignored)) {
+  const std::string path = text == "-" || text == "pipe:" || text == "pipe:0" ? kStandardInput : text;
+  if (path != text || std::filesystem::is_fifo(path, ignored)) {
     return InputPlace{
         .kind = InputKind::kRecording, .url = path, .is_pipe = true, .listens = true, .label = text};
   }

@@ -1,12 +1,17 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
 #include <utility>
 #include <vector>
 
+#include "net/addresses.h"
+
 namespace holdfast {
+
+inline constexpr const char* kStandardInput = "/dev/stdin";
 
 enum class InputKind : std::uint8_t {
   kRecording,  // can be read faster than real time, and ends
@@ -23,10 +28,14 @@ struct InputPlace {
   bool is_file = false;  // one that exists
   bool is_pipe = false;  // `url` is its path
   bool listens = false;  // it waits for a sender
-  std::string label;     // names it with no password, passphrase or stream key
+  std::optional<HostPort> srt_listens_at;
+  std::string label;  // names it with no password, passphrase or stream key
+
+  // From the URL, or else from `options`.
+  [[nodiscard]] std::optional<std::string> option(const char* name) const;
 };
 
-// `text` is a path, a URL, or DEVICE:NAME[?OPTION=VALUE&...]. `passphrase` may be empty.
+// `text` is a path, a URL, or DEVICE:NAME[?OPTION=VALUE&...]. Only SRT uses `passphrase`, which may be empty.
 tl::expected<InputPlace, std::string> parse_input(const std::string& text, const std::string& passphrase);
 
 }  // namespace holdfast

@@ -3,9 +3,32 @@
 #include "av1/capturer.h"
 
 namespace holdfast {
+namespace {
 
-IvfWriter::IvfWriter(const std::filesystem::path& path) : file_(path, std::ios::binary) {
-  constexpr int kHeaderBytes = 32;
+constexpr int kHeaderBytes = 32;
+
+// A pipe or a device has nothing to lose, nor has what a run left that never got to its first frame.
+bool may_write_to(const std::filesystem::path& path) {
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(path, ignored)) return true;
+  std::string start(4, ' ');
+  std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
+  const std::uintmax_t bytes = std::filesystem::file_size(path, ignored);
+  return bytes == 0 || (bytes == kHeaderBytes && start == "DKIF");
+}
+
+std::filesystem::path first_free(const std::filesystem::path& wanted) {
+  std::filesystem::path path = wanted;
+  for (int part = 2; !may_write_to(path); ++part) {
+    path.replace_filename(wanted.stem().string() + "-" + std::to_string(part) + wanted.extension().string());
+  }
+  return path;
+}
+
+}  // namespace
+
+IvfWriter::IvfWriter(const std::filesystem::path& wanted)
+    : path_(first_free(wanted)), file_(path_, std::ios::binary) {
   file_ << "DKIF";
   put(0, 2);  // the version
   put(kHeaderBytes, 2);

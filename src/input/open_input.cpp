@@ -26,7 +26,7 @@ class InputSource final : public Av1Source {
   explicit InputSource(const InputOptions& options)
       : Av1Source(options.max_mbps, options.wake), notice_(options.notice) {}
 
-  Outcome feed(const std::string& url, const std::string& passphrase, Reader::Wanted wanted) {
+  Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {
     if (url == kDemoInput) {
       const Instant start = monotonic_now();
       if (wanted.pictures) demo_.emplace_back(feed_demo_pictures, start, std::ref(*this));
@@ -41,9 +41,14 @@ class InputSource final : public Av1Source {
   }
 
   Outcome save_to(const std::filesystem::path& path) {
-    if (saved_.emplace(path).good()) return {};
-    return tl::unexpected("cannot save the stream to " + path.string() + ": " +
-                          std::generic_category().message(errno));
+    if (!saved_.emplace(path).good()) {
+      return tl::unexpected("cannot save the stream to " + saved_->path().string() + ": " +
+                            std::generic_category().message(errno));
+    }
+    if (saved_->path() != path) {
+      notice_(path.string() + " exists and is kept, so the stream is saved to " + saved_->path().string());
+    }
+    return {};
   }
 
   std::optional<Encoded> take_encoded(Instant now) override {

@@ -25,13 +25,20 @@ Owned<SwrContext> open_resampler(const AVFrame& frame, Mix mix) {
   av_opt_set_chlayout(resampler.get(), "in_chlayout", mix == Mix::kByPlace ? &frame.ch_layout : &unplaced, 0);
   av_opt_set_int(resampler.get(), "in_sample_fmt", frame.format, 0);
   av_opt_set_int(resampler.get(), "in_sample_rate", frame.sample_rate, 0);
-  av_opt_set(resampler.get(), "out_chlayout", "mono", 0);
+  av_opt_set(resampler.get(), "out_chlayout", "stereo", 0);
   av_opt_set_int(resampler.get(), "out_sample_fmt", AV_SAMPLE_FMT_FLT, 0);
   av_opt_set_int(resampler.get(), "out_sample_rate", kSampleRate, 0);
   av_opt_set_double(resampler.get(), "rematrix_maxval", 1, 0);  // or loud stereo would clip
   if (mix == Mix::kEvenly) {
     if (channels < 1 || channels > kMaxChannels) return nullptr;
-    const std::vector<double> weights(static_cast<std::size_t>(channels), 1.0 / channels);
+    // Channels go to the left and the right in turn, and a single one to both.
+    std::vector<double> weights;
+    for (int side = 0; side < 2; ++side) {
+      const int on_side = std::max(1, (channels + 1 - side) / 2);
+      for (int channel = 0; channel < channels; ++channel) {
+        weights.push_back(channels == 1 || channel % 2 == side ? 1.0 / on_side : 0);
+      }
+    }
     swr_set_matrix(resampler.get(), weights.data(), channels);
   }
   return swr_init(resampler.get()) < 0 ? nullptr : std::move(resampler);
@@ -48,18 +55,18 @@ OpusPacker::OpusPacker()
 std::vector<AudioPacket> OpusPacker::pack(const AVFrame& frame, Instant at) {
   const auto layout = std::tuple{frame.sample_rate, frame.format, frame.ch_layout.nb_channels};
   if (std::exchange(layout_, layout) != layout) {
-    resampler_ = open_resampler(frame, Mix::kByPlace);
+    resampler_ = frame.ch_layout.nb_channels > 2 ? open_resampler(frame, Mix::kByPlace) : nullptr;
     if (!resampler_) resampler_ = open_resampler(frame, Mix::kEvenly);
   }
   if (!resampler_) return {};
 
   const int room = swr_get_out_samples(resampler_.get(), frame.nb_samples);
-  std::vector<float> samples(static_cast<std::size_t>(std::max(room, 0)));
+  std::vector<float> samples(2 * static_cast<std::size_t>(std::max(room, 0)));
   auto* output = reinterpret_cast<std::uint8_t*>(samples.data());
   const int count = swr_convert(resampler_.get(), &output, room,
                                 const_cast<const std::uint8_t**>(frame.extended_data), frame.nb_samples);
-  samples.resize(static_cast<std::size_t>(std::max(count, 0)));
-  return pack(samples, at);
+  samples.resize(2 * static_cast<std::size_t>(std::max(count, 0)));
+  return pack(mixer_.mix(samples), at);
 }
 
 std::vector<AudioPacket> OpusPacker::pack(std::span<const float> samples, Instant at) {

@@ -7,6 +7,7 @@
 
 #include "codec/source.h"
 #include "input/ffmpeg.h"
+#include "input/mono_mixer.h"
 
 struct OpusEncoder;
 
@@ -29,7 +30,8 @@ class OpusPacker {
  private:
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;
   std::tuple<int, int, int> layout_{};
-  Owned<SwrContext> resampler_;
+  Owned<SwrContext> resampler_;  // to stereo
+  MonoMixer mixer_;
   std::vector<float> waiting_;  // less than a packet
   Instant waiting_at_ = kLongAgo;
   Instant packed_until_ = kLongAgo;

@@ -26,19 +26,41 @@ std::string turn_for(const std::uint8_t* display_matrix, std::size_t bytes) {
   return filters;
 }
 
-// It is shrunk first, since this is dear for each pixel. 203 cd/m² is the white of paper in HDR (BT.2408).
-std::string tone_map_for(const AVFrame& frame) {
-  if (frame.color_trc != AVCOL_TRC_ARIB_STD_B67 && frame.color_trc != AVCOL_TRC_SMPTE2084) return "";
-  const PictureSize size = streamed_size({frame.width, frame.height});
-  return fmt::format(
-      ",scale={}:{},zscale=min=2020_ncl:pin=2020:t=linear:npl=203:p=709,format=gbrpf32le"
-      ",tonemap=mobius:param=0.6:peak=5:desat=0,zscale=t=709:m=709:r=tv,format=yuv420p",
-      size.width, size.height);
-}
-
 bool is_yuv(const AVFrame& frame) {
   const AVPixFmtDescriptor& format = *av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame.format));
   return format.nb_components >= 3 && (format.flags & AV_PIX_FMT_FLAG_RGB) == 0;
+}
+
+// The primaries of standard definition are so near BT.709's that players leave them, and converting is dear.
+bool is_wide_gamut(AVColorPrimaries primaries) {
+  return primaries == AVCOL_PRI_BT2020 || primaries == AVCOL_PRI_SMPTE431 ||
+         primaries == AVCOL_PRI_SMPTE432 || primaries == AVCOL_PRI_FILM;
+}
+
+// zscale refuses a frame that leaves part of its colour unsaid, so this fills in what is usual.
+void complete_colour(AVFrame& frame, bool is_hdr) {
+  if (frame.color_primaries == AVCOL_PRI_UNSPECIFIED) frame.color_primaries = AVCOL_PRI_BT2020;
+  if (frame.color_trc == AVCOL_TRC_UNSPECIFIED) frame.color_trc = AVCOL_TRC_BT709;
+  if (!is_yuv(frame)) {
+    frame.colorspace = AVCOL_SPC_RGB;
+  } else if (frame.colorspace == AVCOL_SPC_UNSPECIFIED) {
+    frame.colorspace =
+        is_hdr || frame.color_primaries == AVCOL_PRI_BT2020 ? AVCOL_SPC_BT2020_NCL : AVCOL_SPC_BT709;
+  }
+}
+
+// It is shrunk first, since this is dear for each pixel. 203 cd/m² is the white of paper in HDR (BT.2408).
+std::string to_bt709_for(AVFrame& frame) {
+  const bool is_hdr = frame.color_trc == AVCOL_TRC_ARIB_STD_B67 || frame.color_trc == AVCOL_TRC_SMPTE2084;
+  if (!is_hdr && !is_wide_gamut(frame.color_primaries)) return "";
+  complete_colour(frame, is_hdr);
+  const PictureSize size = streamed_size({frame.width, frame.height});
+  // An odd row or column is cropped, since scaling it away would blur all the text.
+  const std::string fit = fmt::format(",crop={}:{}:0:0,scale={}:{}", std::max(1, frame.width & ~1),
+                                      std::max(1, frame.height & ~1), size.width, size.height);
+  return fit + (is_hdr ? ",zscale=t=linear:npl=203:p=709,format=gbrpf32le"
+                         ",tonemap=mobius:param=0.6:peak=5:desat=0,zscale=t=709:m=709:r=tv,format=yuv420p"
+                       : ",zscale=p=709:m=709:r=tv,format=yuv420p");
 }
 
 }  // namespace
@@ -66,7 +88,7 @@ bool PictureCorrector::correct(AVFrame& frame) {
   }
   // A PNG that calls itself interlaced has no fields. Better filters than this one wait for the next frame.
   std::string filters = is_yuv(frame) && frame.interlaced_frame != 0 ? ",kerndeint" : "";
-  if (is_yuv(frame)) filters += tone_map_for(frame);
+  filters += to_bt709_for(frame);
   filters += turn_;
   if (filters.empty()) return true;
 

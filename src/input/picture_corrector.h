@@ -9,7 +9,7 @@
 namespace holdfast {
 
 // Makes a decoded frame look as a player would show it: upright, in its true shape, without the combs of
-// interlacing, and in standard dynamic range. Most frames need none of this, and are not copied.
+// interlacing, and in the range and the colours of BT.709. Most frames need none of this, and are not copied.
 class PictureCorrector {
  public:
   explicit PictureCorrector(const AVStream& stream);

@@ -10,20 +10,16 @@
 
 #include "av1/av1_source.h"
 #include "input/input_place.h"
+#include "input/playback.h"
+#include "input/srt_listener.h"
 
 namespace holdfast {
-
-class Demuxer;
 
 // Feeds a source from an input, on threads of its own. It opens a live input again whenever it drops.
 class Reader {
  public:
-  struct Wanted {
-    bool pictures = true;  // whoever brings the pictures sets the source's state
-    bool sound = true;
-  };
-
-  Reader(InputPlace place, Wanted wanted, Av1Source& output, std::function<void(const std::string&)> notice);
+  Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
+         std::function<void(const std::string&)> notice);
 
   // Waits until the input is open or listening. After an error the reader does nothing more. Call it once.
   tl::expected<void, std::string> wait_until_open() { return opened_.get_future().get(); }
@@ -31,17 +27,19 @@ class Reader {
  private:
   void run(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> open(const std::stop_token& stop);
+  tl::expected<std::unique_ptr<Demuxer>, std::string> answer_srt(const std::stop_token& stop);
   // Returns false if the first opening was reported before.
   bool report_opened(const tl::expected<void, std::string>& result);
   void tell(const std::string& news);
 
   const InputPlace place_;
-  const Wanted wanted_;
+  const WantedTracks wanted_;
   Av1Source& output_;
   std::function<void(const std::string&)> notice_;
   std::string last_news_;
   std::atomic<bool> reported_ = false;
   std::promise<tl::expected<void, std::string>> opened_;
+  std::unique_ptr<SrtListener> listener_;
   std::jthread thread_;
 };
 

@@ -8,15 +8,13 @@
 namespace holdfast {
 namespace {
 
-// Room for a file whose tracks are interleaved seconds apart. The reader waits when it is used up.
-constexpr std::size_t kMaxQueuedPackets = 512;
-constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
+// The reader waits when a queue is full. Sound has no limit in packets, since a still screen's next pictures
+// may lie minutes ahead in a file, and the demuxer and the decoder give up a picture only for those.
+constexpr std::size_t kMaxQueuedPictures = 2048;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
+constexpr std::size_t kPacketOverheadBytes = 512;
 // A live picture that waited this long for the decoder is dropped, with all up to the next key frame.
 constexpr Duration kMaxBacklog = 1500ms;
-constexpr Duration kMaxStepBack = 500ms;
-// In a format whose timestamps may leap, such as MPEG-TS, a longer hole in all tracks is not waited out.
-constexpr Duration kMaxStepForward = 10s;
-constexpr Duration kUnknownDuration = kCapturePeriod;
 // A tenth more, since timestamps are rounded.
 constexpr Duration kSameCapture = kCapturePeriod * 11 / 10;
 // However far behind the decoder is, the picture still moves this often.
@@ -25,12 +23,11 @@ constexpr Duration kMaxHurry = 100ms;
 constexpr Duration kMaxStartWait = 5s;
 constexpr int kDecoderThreads = 4;
 constexpr std::int64_t kMaxDecodedPixels = std::int64_t{8192} * 8192;
-// Real timestamps are far smaller, and sums of these cannot overflow.
-constexpr std::int64_t kMaxStamp = std::int64_t{1} << 56;
 
 }  // namespace
 
-tl::expected<Owned<AVCodecContext>, std::string> Track::open_decoder(const AVStream& stream, InputKind kind) {
+tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(const AVStream& stream,
+                                                                               const InputPlace& place) {
   if (std::int64_t{stream.codecpar->width} * stream.codecpar->height > kMaxDecodedPixels) {
     return tl::unexpected<std::string>("its picture has more pixels than 8192x8192");
   }
@@ -42,63 +39,46 @@ tl::expected<Owned<AVCodecContext>, std::string> Track::open_decoder(const AVStr
   decoder->pkt_timebase = {1, AV_TIME_BASE};
   decoder->max_pixels = kMaxDecodedPixels;
   decoder->thread_count = kDecoderThreads;
-  if (kind != InputKind::kRecording) decoder->thread_type = FF_THREAD_SLICE;  // frame threads add delay
+  // Frame threads add delay.
+  if (place.kind != InputKind::kRecording || place.is_pipe) {
+    decoder->thread_type = FF_THREAD_SLICE;
+    if (codec->id == AV_CODEC_ID_AV1) decoder->flags |= AV_CODEC_FLAG_LOW_DELAY;
+  }
   if (avcodec_open2(decoder.get(), codec, nullptr) < 0) return refusal;
-  return decoder;
+  return std::make_unique<Decoder>(Decoder{std::move(decoder), PictureCorrector(stream)});
 }
 
-Track::Track(const AVFormatContext& input, const AVStream& stream, Owned<AVCodecContext> decoder,
-             InputKind kind, Timeline& timeline, Av1Source& output)
-    : stream_index_(stream.index),
-      is_video_(stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO),
-      time_base_(stream.time_base),
-      stamps_may_leap_((input.iformat->flags & AVFMT_TS_DISCONT) != 0),
+Track::Track(AVMediaType type, InputKind kind, Timeline& timeline, Av1Source& output)
+    : is_video_(type == AVMEDIA_TYPE_VIDEO),
       kind_(kind),
       timeline_(timeline),
       output_(output),
-      decoder_(std::move(decoder)),
-      corrector_(stream),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-// Gives every packet timestamps, in microseconds, that run on where two recordings were joined.
-void Track::restamp(AVPacket& packet) {
-  av_packet_rescale_ts(&packet, time_base_, {1, AV_TIME_BASE});
-  const auto usable = [](std::int64_t stamp) { return stamp > -kMaxStamp && stamp < kMaxStamp; };
-  if (!usable(packet.dts)) packet.dts = usable(packet.pts) ? packet.pts : next_stamp_ - splice_;
-  if (!usable(packet.pts)) packet.pts = packet.dts;
-  if (packet.duration <= 0 || !usable(packet.duration)) packet.duration = kUnknownDuration.count();
-  const Duration stamp{packet.dts + splice_};
-  if (packets_ > 0 && (stamp < Duration{last_stamp_} - kMaxStepBack ||
-                       (stamps_may_leap_ && stamp > timeline_.furthest() + kMaxStepForward))) {
-    splice_ = next_stamp_ - packet.dts;
-  }
-  packet.dts += splice_;
-  packet.pts += splice_;
-  last_stamp_ = packet.dts;
-  next_stamp_ = packet.dts + packet.duration;
+std::size_t Track::Queued::bytes() const {
+  return kPacketOverheadBytes + (packet ? static_cast<std::size_t>(packet->size) : 0);
 }
 
-void Track::push(const std::stop_token& stop, Owned<AVPacket> packet) {
-  const Instant now = monotonic_now();
-  // MPEG-TS stamps only the first frame of each bunch of sound. The decoder finds how long the others are.
-  const bool follows_on = !is_video_ && packets_ > 0 && packet->pts == AV_NOPTS_VALUE;
-  if (!follows_on) {
-    restamp(*packet);
-    timeline_.on_read(Duration{packet->dts}, now);
-  }
+void Track::push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder) {
   ++packets_;
-  enqueue(stop, {std::move(packet), now});
+  enqueue(stop, {std::move(packet), monotonic_now(), std::move(decoder)});
+}
+
+void Track::show_again() {
+  const std::scoped_lock lock(mutex_);
+  if (shown_) output_.show(shown_, monotonic_now());
 }
 
 bool Track::has_room() const {
   if (kind_ == InputKind::kDevice) return queue_.empty();
-  return queue_.size() < kMaxQueuedPackets && queued_bytes_ < kMaxQueuedBytes;
+  return queued_bytes_ < kMaxQueuedBytes && (!is_video_ || queue_.size() < kMaxQueuedPictures);
 }
 
 void Track::enqueue(const std::stop_token& stop, Queued queued) {
   std::unique_lock lock(mutex_);
+  if (!has_room()) timeline_.on_blocked();
   if (!changed_.wait(lock, stop, [this] { return has_room(); })) return;
-  if (queued.packet) queued_bytes_ += static_cast<std::size_t>(queued.packet->size);
+  queued_bytes_ += queued.bytes();
   queue_.push_back(std::move(queued));
   changed_.notify_all();
 }
@@ -120,31 +100,36 @@ void Track::run(const std::stop_token& stop) {
       lock.lock();
     }
     if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
-    const auto [packet, read] = std::move(queue_.front());
+    queued_bytes_ -= queue_.front().bytes();
+    auto [packet, read, decoder] = std::move(queue_.front());
     queue_.pop_front();
-    if (packet) queued_bytes_ -= static_cast<std::size_t>(packet->size);
     changed_.notify_all();
     lock.unlock();
 
-    if (packet && kind_ == InputKind::kNetwork) {
+    if (decoder) {
+      if (decoder_) decode(stop, nullptr, read);
+      show_held_picture(stop);
+      decoder_ = std::move(decoder);
+    }
+    if (packet && is_video_ && kind_ == InputKind::kNetwork) {
       skipping = monotonic_now() - read > kMaxBacklog || (skipping && (packet->flags & AV_PKT_FLAG_KEY) == 0);
       if (skipping) continue;
     }
-    decode(stop, packet.get(), read);
+    if (decoder_) decode(stop, packet.get(), read);
     if (!packet) return show_held_picture(stop);
   }
 }
 
 void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant read) {
-  avcodec_send_packet(decoder_.get(), packet);  // a damaged packet costs only its own frame
+  avcodec_send_packet(decoder_->codec.get(), packet);  // a damaged packet costs only its own frame
   while (true) {
     Owned<AVFrame> frame(av_frame_alloc());
-    if (avcodec_receive_frame(decoder_.get(), frame.get()) != 0) return;
+    if (avcodec_receive_frame(decoder_->codec.get(), frame.get()) != 0) return;
     if (frame->best_effort_timestamp != AV_NOPTS_VALUE) frame_stamp_ = Duration{frame->best_effort_timestamp};
     if (kind_ == InputKind::kRecording && !timeline_.has_started()) cue(stop, *frame);
     const Instant at = timeline_.due(frame_stamp_, read, monotonic_now());
     if (is_video_) {
-      frame_stamp_ += kUnknownDuration;
+      frame_stamp_ += kCapturePeriod;
       hold_picture(stop, std::move(frame), at);
     } else if (frame->sample_rate > 0) {
       play(stop, *frame, at);
@@ -176,8 +161,10 @@ void Track::hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Inst
 
 void Track::show_held_picture(const std::stop_token& stop) {
   const Owned<AVFrame> frame = std::move(held_);
-  SharedPicture picture = frame && corrector_.correct(*frame) ? converter_.convert(*frame) : nullptr;
+  SharedPicture picture = frame && decoder_->corrector.correct(*frame) ? converter_.convert(*frame) : nullptr;
   if (!picture || !sleep_until(stop, held_at_)) return;
+  const std::scoped_lock lock(mutex_);
+  shown_ = picture;
   output_.show(std::move(picture), held_at_);
   shown_at_ = held_at_;
   shown_really_ = monotonic_now();

@@ -21,18 +21,23 @@ namespace holdfast {
 // Decodes an input's pictures, or its sound, on a thread of its own, and passes each frame on when it is due.
 class Track {
  public:
-  static tl::expected<Owned<AVCodecContext>, std::string> open_decoder(const AVStream& stream,
-                                                                       InputKind kind);
+  // What turns one stream's packets into frames.
+  struct Decoder {
+    Owned<AVCodecContext> codec;
+    PictureCorrector corrector;
+  };
+  static tl::expected<std::unique_ptr<Decoder>, std::string> open_decoder(const AVStream& stream,
+                                                                          const InputPlace& place);
 
-  Track(const AVFormatContext& input, const AVStream& stream, Owned<AVCodecContext> decoder, InputKind kind,
-        Timeline& timeline, Av1Source& output);
+  Track(AVMediaType type, InputKind kind, Timeline& timeline, Av1Source& output);
 
-  [[nodiscard]] int stream_index() const { return stream_index_; }
   [[nodiscard]] std::uint64_t packets() const { return packets_; }
   [[nodiscard]] bool has_shown_a_picture() const { return has_shown_; }
 
-  // Waits while the queue is full.
-  void push(const std::stop_token& stop, Owned<AVPacket> packet);
+  // Waits while the queue is full. The first packet brings a decoder, and so does the first of another codec.
+  void push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder);
+  // Makes the source live again, even if the screen is still.
+  void show_again();
   // Waits until all that was pushed has been played.
   void finish(const std::stop_token& stop);
 
@@ -40,9 +45,11 @@ class Track {
   struct Queued {
     Owned<AVPacket> packet;  // null at the end
     Instant read;
+    std::unique_ptr<Decoder> decoder;
+
+    [[nodiscard]] std::size_t bytes() const;
   };
 
-  void restamp(AVPacket& packet);
   void enqueue(const std::stop_token& stop, Queued queued);
   [[nodiscard]] bool has_room() const;
   void run(const std::stop_token& stop);
@@ -52,34 +59,27 @@ class Track {
   void show_held_picture(const std::stop_token& stop);
   void play(const std::stop_token& stop, const AVFrame& frame, Instant at);
 
-  const int stream_index_;
   const bool is_video_;
-  const AVRational time_base_;
-  const bool stamps_may_leap_;
   const InputKind kind_;
   Timeline& timeline_;
   Av1Source& output_;
 
-  // The pushing thread's.
-  std::uint64_t packets_ = 0;
-  std::int64_t last_stamp_ = 0;
-  std::int64_t next_stamp_ = 0;
-  std::int64_t splice_ = 0;
+  std::uint64_t packets_ = 0;  // the pushing thread's
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::deque<Queued> queue_;
   std::size_t queued_bytes_ = 0;
+  SharedPicture shown_;
 
   // The decoding thread's.
-  Owned<AVCodecContext> decoder_;
+  std::unique_ptr<Decoder> decoder_;
   Duration frame_stamp_{};
   Owned<AVFrame> held_;  // until the next picture tells whether this one would be seen
   Instant held_at_;
   Instant shown_at_ = kLongAgo;  // when the last one was due
   Instant shown_really_ = kLongAgo;
   std::atomic<bool> has_shown_ = false;
-  PictureCorrector corrector_;
   PictureConverter converter_;
   OpusPacker packer_;
   std::jthread thread_;

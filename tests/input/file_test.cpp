@@ -123,6 +123,17 @@ TEST_F(File, TheSavedStreamHasEveryFrameUnderItsId) {
   EXPECT_TRUE(std::ranges::equal(Bytes(std::istreambuf_iterator<char>(last), {}), shown().bytes()));
 }
 
+TEST_F(File, ARestartedEncoderKeepsWhatItSavedBefore) {
+  std::ofstream(path("saved-2.ivf")) << "notes";
+  std::ofstream(path("saved.ivf")) << "an earlier part";
+  ASSERT_EQ(driver.open({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}), "");
+  ASSERT_TRUE(run_for_frames(5));
+  EXPECT_EQ(std::filesystem::file_size(path("saved.ivf")), 15);
+  EXPECT_EQ(std::filesystem::file_size(path("saved-2.ivf")), 5);
+  EXPECT_THAT(driver.notices(), HasSubstr("saved to " + path("saved-3.ivf")));
+  make("first.yuv", "-i " + path("saved-3.ivf") + " -frames:v 1");
+}
+
 TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {
   std::ofstream(path("notes.mp4")) << "not a film";
   const std::string voice = make("voice.wav", "-f lavfi -i sine -t 1");

@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
-#include <unistd.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <cstring>
@@ -9,6 +7,7 @@
 
 #include "input/input_place.h"
 #include "tools.h"
+#include "ts_sender.h"
 
 namespace holdfast {
 namespace {
@@ -17,23 +16,6 @@ using testing::HasSubstr;
 using testing::Not;
 
 const std::string kPassphrase = "correct-horse-battery";
-
-// Holds a port of loopback.
-struct HeldPort {
-  explicit HeldPort(int type = SOCK_DGRAM) : descriptor(socket(AF_INET, type | SOCK_CLOEXEC, 0)) {
-    sockaddr_in bound{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof bound;
-    EXPECT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&bound), size), 0);
-    getsockname(descriptor, reinterpret_cast<sockaddr*>(&bound), &size);
-    address = "127.0.0.1:" + std::to_string(ntohs(bound.sin_port));
-    url = "srt://" + address;
-  }
-  ~HeldPort() { close(descriptor); }
-
-  int descriptor;
-  std::string address;
-  std::string url;
-};
 
 class Srt : public InputTest {
  protected:
@@ -86,6 +68,53 @@ TEST_F(Srt, TurnsAwayAWrongPassphraseAndKeepsSoundInStepForTheRightOne) {
   EXPECT_THAT(beep_delays(), testing::Contains(testing::AllOf(testing::Gt(-40ms), testing::Lt(40ms))));
 }
 
+TEST_F(Srt, TurnsAwayASecondPresenterAndSaysWhy) {
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+  const ToolCommand first(presenter("320x180"));
+  ASSERT_TRUE(run_until_size({320, 180}));
+  EXPECT_FALSE(ToolCommand(presenter("640x360")).succeeds());
+  EXPECT_THAT(driver.notices(), HasSubstr("turned away a second presenter, at 127.0.0.1"));
+  ASSERT_TRUE(run_for_frames(10));
+  EXPECT_EQ(shown().size(), (PictureSize{320, 180}));
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("has dropped")));
+}
+
+TEST_F(Srt, TakesAPresenterWhoIsBackBeforeTheOldCallIsKnownToBeDead) {
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+  ToolCommand crashed(presenter("320x180"));
+  ASSERT_TRUE(run_until_size({320, 180}));
+  ASSERT_TRUE(driver.run_until([&] { return !driver.audio.empty(); }));
+  crashed.signal(SIGKILL);
+  const ToolCommand restarted(presenter("640x360"));
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("has dropped"))) << "the state does not wait for the hang-up";
+  EXPECT_TRUE(run_until_size({640, 360}));
+}
+
+TEST_F(Srt, FromFarAwayWithLossShowsOnlyCleanPicturesAndNamesTheLatencyThatFits) {
+  // Lossless noise in the lower half costs about 8 Mbit/s. Nothing else changes, and there is only one key.
+  const std::string file =
+      make("noise.ts",
+           "-f lavfi -i \"color=s=160x176:r=30,geq=lum='random(1)*255':cb=128:cr=128,pad=160:352:0:176\" "
+           "-t 9 -c:v libx264 -preset ultrafast -qp 0 -g 1000");
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+  const std::string far = HeldPort().address;
+  ASSERT_EQ(mkfifo(path("commands").c_str(), S_IRWXU), 0) << "the link lasts as long as its standard input";
+  ToolCommand link("<>" + path("commands") +
+                   " " HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 5 --listen " + far + " --to " +
+                   url.substr(std::strlen("srt://")));
+  ASSERT_TRUE(link.read_line(60s).has_value());
+  const std::jthread sender = send_transport_stream({file, "srt://" + far + "?passphrase=" + kPassphrase});
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  EXPECT_THAT(driver.notices(), testing::ContainsRegex("% packet loss .* add &latency=[4-9][0-9]0000 "));
+
+  Picture last({160, 352});
+  std::ifstream(make("last.yuv", "-i " + file + " -vf 'select=eq(n\\,269)' -fps_mode passthrough"))
+      .read(reinterpret_cast<char*>(last.row(0, 0)), std::ssize(last.bytes()));
+  ASSERT_TRUE(run_for_frames(30));
+  EXPECT_GT(compare(last, shown()).worst_block, 25);
+}
+
 TEST_F(Srt, NamesABusyPortButNotThePassphrase) {
   const HeldPort held;
   const std::string error = driver.open({.url = held.url + "?mode=listener&passphrase=" + kPassphrase});
@@ -103,7 +132,7 @@ TEST(InputPlace, AListenerBeyondLoopbackNeedsAPassphraseOfTheRightLength) {
   EXPECT_THAT(parse_input("srt://:9000?passphrase=", kPassphrase).error(), HasSubstr("set a passphrase"));
   EXPECT_THAT(parse_input("srt://[::]:9000?passphrase=short", "").error(), HasSubstr("10 to 79"));
   EXPECT_THAT(parse_input("srt://0.0.0.0", kPassphrase).error(), HasSubstr("port"));
-  EXPECT_THAT(parse_input("talk.mp4", kPassphrase).error(), HasSubstr("srt:// inputs only"));
+  EXPECT_THAT(parse_input("udp://0.0.0.0:5000", kPassphrase).error(), HasSubstr("anyone could present"));
   EXPECT_TRUE(parse_input("srt://0.0.0.0:9000", kPassphrase).value().listens);
   EXPECT_FALSE(parse_input("srt://127.0.0.1:9000", "").value().listens);
 }
@@ -185,8 +214,9 @@ class X11 : public InputTest {};
 TEST_F(X11, FollowsADisplayThatChangesColourShrinksAndGrows) {
   ToolCommand server("Xvfb -displayfd 1 -noreset -nolisten tcp -wr -screen 0 640x480x24");
   const std::string display = server.read_line(60s).value().insert(0, 1, ':');
-  EXPECT_THAT(driver.open({.url = display + "?colour=1"}), HasSubstr("no option colour"));
-  ASSERT_EQ(driver.open({.url = "x11grab:" + display}), "");
+  EXPECT_THAT(driver.open({.url = "x11grab:" + display + "?colour=1"}), HasSubstr("no option colour"));
+  ASSERT_EQ(driver.open({.url = display, .passphrase = kPassphrase}), "")
+      << "a passphrase left in the config";
   ASSERT_TRUE(run_until_size({640, 480}));
   EXPECT_NEAR(*shown().row(0, 0), 235, 2);
 

@@ -22,11 +22,6 @@ class RealFile : public InputTest {
     EXPECT_TRUE(error.empty() && driver.run_until(SourceState::kEnded)) << error;
     return shown();
   }
-
-  std::string joined(const std::string& first, const std::string& second) {
-    std::ofstream(path("joined.ts")) << std::ifstream(first).rdbuf() << std::ifstream(second).rdbuf();
-    return path("joined.ts");
-  }
 };
 
 class Turned : public RealFile, public testing::WithParamInterface<int> {};
@@ -63,18 +58,33 @@ void PrintTo(const Coding& coding, std::ostream* out) {
 class Coded : public RealFile, public testing::WithParamInterface<Coding> {};
 INSTANTIATE_TEST_SUITE_P(
     As, Coded,
-    testing::Values(Coding{"TenBit444", "p=709:t=709:m=709,format=yuv444p10le -colorspace bt709", 2},
-                    Coding{"FullRange",
-                           "p=709:t=709:m=709:r=pc,format=yuv420p -colorspace bt709 -color_range pc", 2},
-                    Coding{"Bt601", "p=709:t=709:m=170m,format=yuv420p -colorspace smpte170m", 3},
-                    Coding{"Hlg",
-                           "m=2020_ncl:p=2020:t=arib-std-b67:npl=203,format=yuv420p10le -colorspace bt2020nc "
-                           "-color_trc arib-std-b67",
-                           8},
-                    Coding{"Pq",
-                           "m=2020_ncl:p=2020:t=smpte2084:npl=203,format=yuv420p10le -colorspace bt2020nc "
-                           "-color_trc smpte2084",
-                           8}),
+    testing::Values(
+        Coding{"TenBit444", "p=709:t=709:m=709,format=yuv444p10le -colorspace bt709", 2},
+        Coding{"FullRange", "p=709:t=709:m=709:r=pc,format=yuv420p -colorspace bt709 -color_range pc", 2},
+        Coding{"Bt601", "p=709:t=709:m=170m,format=yuv420p -colorspace smpte170m", 3},
+        Coding{"DisplayP3",
+               "p=smpte432:t=709:m=709,format=yuv420p10le -colorspace bt709 -color_primaries smpte432 "
+               "-color_trc bt709",
+               2},
+        Coding{"DisplayP3WithNoOtherTag", "p=smpte432:t=709:m=709,format=yuv420p -color_primaries smpte432",
+               2},
+        Coding{"DisplayP3AsRgb", "p=smpte432:t=709,format=gbrp -c:v ffv1 -color_primaries smpte432", 2},
+        Coding{"Bt2020FullRange",
+               "p=2020:t=709:m=2020_ncl:r=pc,format=yuv420p10le -colorspace bt2020nc -color_primaries bt2020 "
+               "-color_trc bt2020-10 -color_range pc",
+               2},
+        Coding{"PqInP3",
+               "m=2020_ncl:p=smpte432:t=smpte2084:npl=203,format=yuv420p10le -colorspace bt2020nc "
+               "-color_primaries smpte432 -color_trc smpte2084",
+               8},
+        Coding{"Hlg",
+               "m=2020_ncl:p=2020:t=arib-std-b67:npl=203,format=yuv420p10le -colorspace bt2020nc "
+               "-color_trc arib-std-b67",
+               8},
+        Coding{"Pq",
+               "m=2020_ncl:p=2020:t=smpte2084:npl=203,format=yuv420p10le -colorspace bt2020nc "
+               "-color_trc smpte2084",
+               8}),
     testing::PrintToStringParamName());
 
 TEST_P(Coded, AColourComesOutAsItWentIn) {
@@ -116,7 +126,7 @@ TEST_F(RealFile, PicturesThatNoCaptureWouldTakeDoNotSlowItDown) {
 
 TEST_F(RealFile, AnHourThatIsMissingFromABroadcastIsNotWaitedOut) {
   const std::string late = make("late.ts", flashes_and_beeps("480x360", 1) + "-output_ts_offset 3600");
-  EXPECT_EQ(last_picture_of(joined(make("early.ts", flashes_and_beeps("320x180", 1)), late)).size(),
+  EXPECT_EQ(last_picture_of(join({make("early.ts", flashes_and_beeps("320x180", 1)), late})).size(),
             (PictureSize{480, 360}));
 }
 
@@ -126,6 +136,16 @@ TEST_F(RealFile, ChannelsWithNoKnownPlacesAreAllHeard) {
       "pcm_s16le";
   last_picture_of(make("mixer.mkv", mixer));
   EXPECT_GE(driver.audio.size(), 45);
+}
+
+class Wired : public RealFile, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(As, Wired,
+                         testing::Values("stereo|c0=c0|c1=-1*c0", "stereo|c0=-0.8*c0|c1=c0",
+                                         "quad|c0=c0|c1=-1*c0|c2=c0|c3=-1*c0", "mono|c0=c0"));
+
+TEST_P(Wired, SoundIsHeardEvenIfItsChannelsOpposeEachOther) {
+  last_picture_of(make("talk.mkv", flashes_and_beeps("64x64", 4) + "-c:a flac -af 'pan=" + GetParam() + "'"));
+  EXPECT_EQ(beep_delays().size(), 3);
 }
 
 TEST_F(RealFile, APercentSignInAnImagesNameIsOnlyItsName) {

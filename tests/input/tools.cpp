@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 
 #include "input/opus_packer.h"
 
@@ -50,6 +51,30 @@ InputTest::~InputTest() {
 std::string InputTest::make(const std::string& name, const std::string& arguments) {
   EXPECT_TRUE(ToolCommand(kFfmpeg + arguments + " '" + path(name) + "'").succeeds()) << arguments;
   return path(name);
+}
+
+std::string InputTest::join(const std::vector<std::string>& files) {
+  std::ofstream joined(path("joined.ts"));
+  for (const std::string& file : files) joined << std::ifstream(file).rdbuf();
+  return path("joined.ts");
+}
+
+std::vector<Instant> InputTest::flash_times() {
+  shown();
+  std::vector<Instant> times;
+  for (std::size_t frame = 0; frame < brightness.size(); ++frame) {
+    const bool was_dark = frame == 0 || brightness[frame - 1] < 128;
+    if (was_dark && brightness[frame] > 128) times.push_back(driver.frames[frame].begun);
+  }
+  return times;
+}
+
+Duration InputTest::longest_silence() const {
+  Duration longest{};
+  for (std::size_t index = 1; index < driver.audio.size(); ++index) {
+    longest = std::max(longest, driver.audio[index].at - driver.audio[index - 1].at - kAudioPacketTime);
+  }
+  return longest;
 }
 
 const Picture& InputTest::shown() {
