@@ -21,12 +21,13 @@ namespace {
 
 std::vector<SharedPicture> read_clip(const std::string& path) {
   std::vector<SharedPicture> pictures;
-  const auto demuxer = Demuxer::open(parse_input(path, "").value(), {}).value();
-  const auto decoder = Track::open_decoder(*demuxer->context().streams[0], InputKind::kRecording).value();
+  const InputPlace place = parse_input(path, "").value();
+  const auto demuxer = Demuxer::open(place, {}).value();
+  const auto decoder = std::move(Track::open_decoder(*demuxer->context().streams[0], place).value()->codec);
   const Owned<AVFrame> frame(av_frame_alloc());
   PictureConverter converter;
   for (bool more = true; more;) {
-    const Owned<AVPacket> packet = demuxer->read().value();
+    const Owned<AVPacket> packet = demuxer->read(30s).value();
     more = packet != nullptr;
     if (more && packet->stream_index != 0) continue;
     avcodec_send_packet(decoder.get(), packet.get());

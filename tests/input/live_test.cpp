@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <sys/stat.h>
 
 #include <csignal>
 #include <cstring>
@@ -99,13 +98,11 @@ TEST_F(Srt, FromFarAwayWithLossShowsOnlyCleanPicturesAndNamesTheLatencyThatFits)
            "-t 9 -c:v libx264 -preset ultrafast -qp 0 -g 1000");
   ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
   const std::string far = HeldPort().address;
-  ASSERT_EQ(mkfifo(path("commands").c_str(), S_IRWXU), 0) << "the link lasts as long as its standard input";
-  ToolCommand link("<>" + path("commands") +
-                   " " HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 5 --listen " + far + " --to " +
+  ToolCommand link(HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 5 --listen " + far + " --to " +
                    url.substr(std::strlen("srt://")));
   ASSERT_TRUE(link.read_line(60s).has_value());
   const std::jthread sender = send_transport_stream({file, "srt://" + far + "?passphrase=" + kPassphrase});
-  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected)) << driver.notices();
   EXPECT_THAT(driver.notices(), testing::ContainsRegex("% packet loss .* add &latency=[4-9][0-9]0000 "));
 
   Picture last({160, 352});
