@@ -78,12 +78,6 @@ tl::expected<InputPlace, std::string> srt_place(InputPlace place, const HostPort
   const auto mode = option_of(place.url, "mode");
   place.listens = mode ? *mode == "listener" : host.empty() || (address && is_wildcard(*address));
   if (place.listens) place.srt_listens_at = {host.empty() ? "0.0.0.0" : host, at.port};
-  // SRT would wait 120 ms for every packet, and then give up on a lost one, which spoils all pictures up to
-  // the next key. This way it waits only for what is lost, and the timeline finds the delay that the link
-  // needs.
-  place.options.emplace_back("tlpktdrop", "0");
-  if (!place.option("tsbpddelay") && !place.option("latency"))
-    place.options.emplace_back("rcvlatency", "20000");
   if (!passphrase.empty()) place.options.emplace_back("passphrase", passphrase);
 
   const std::size_t length = place.option("passphrase").value_or("").size();

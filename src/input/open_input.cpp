@@ -24,11 +24,11 @@ using Outcome = tl::expected<void, std::string>;
 class InputSource final : public Av1Source {
  public:
   explicit InputSource(const InputOptions& options)
-      : Av1Source(options.max_mbps, options.wake), notice_(options.notice) {}
+      : Av1Source(options.max_mbps, options.wake), notice_(options.notice), shown_for_(options.shown_for) {}
 
   Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {
     if (url == kDemoInput) {
-      const Instant start = monotonic_now();
+      const Instant start = monotonic_now() - shown_for_;
       if (wanted.pictures) demo_.emplace_back(feed_demo_pictures, start, std::ref(*this));
       if (wanted.sound) demo_.emplace_back(feed_demo_sound, start, std::ref(*this));
       return {};
@@ -53,7 +53,7 @@ class InputSource final : public Av1Source {
 
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = Av1Source::take_encoded(now);
-    if (saved_ && encoded && !encoded->is_join_key) {
+    if (saved_ && encoded && !encoded->is_join_key && encoded->version == 0) {
       saved_->write(encoded->id, encoded->payload);
       if (!saved_->good()) {
         notice_("the stream is no longer being saved: " + std::generic_category().message(errno));
@@ -65,6 +65,7 @@ class InputSource final : public Av1Source {
 
  private:
   std::function<void(const std::string&)> notice_;
+  Duration shown_for_;
   std::optional<IvfWriter> saved_;
   std::list<Reader> readers_;
   std::vector<std::jthread> demo_;

@@ -16,10 +16,11 @@
 namespace holdfast {
 namespace {
 
-constexpr Duration kLossPeriod = 5s;
+constexpr Duration kLossPeriod = 2s;
 constexpr double kNotableLossPercent = 0.5;
 // Enough to send a lost packet again three times.
 constexpr double kRoundTripsOfLatency = 4;
+constexpr double kRoundTripsToComplain = 3;
 
 // The options of FFmpeg's srt:// URLs that matter to a receiver. FFmpeg gives latencies in microseconds.
 struct NumberOption {
@@ -123,11 +124,13 @@ class SrtListener::Call final : public ByteFeed {
     if (srt_bstats(socket_->id(), &link, /*clear=*/1) != 0 || link.pktRecv == 0) return;
     const double percent = 100.0 * link.pktRcvLoss / static_cast<double>(link.pktRecv);
     const double fitting_ms = std::ceil(kRoundTripsOfLatency * link.msRTT / 20) * 20;
-    if (link.pktRcvDrop == 0 && (percent < kNotableLossPercent || link.msRcvTsbPdDelay >= fitting_ms)) return;
+    const bool is_too_short =
+        percent >= kNotableLossPercent && link.msRcvTsbPdDelay < kRoundTripsToComplain * link.msRTT;
+    if (link.pktRcvDrop == 0 && !is_too_short) return;
     listener_.tell_(fmt::format(
-        "has {:.1f}% packet loss at a round trip of {:.0f} ms, too much for SRT's latency of {} ms, so it "
-        "may "
-        "stutter: add &latency={:.0f}000 to the presenter's URL, or lower the bit rate",
+        "has {:.1f}% packet loss at a round trip of {:.0f} ms, too much for SRT's latency of {} ms, so "
+        "pictures "
+        "may be damaged: add &latency={:.0f}000 to the presenter's URL, or lower the bit rate",
         percent, link.msRTT, link.msRcvTsbPdDelay, std::max(fitting_ms, 2.0 * link.msRcvTsbPdDelay)));
     next_loss_check_ = kNever;  // the latency is fixed for the whole call
   }

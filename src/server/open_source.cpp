@@ -28,6 +28,7 @@ std::unique_ptr<Source> open_real_input(const EncoderSettings& settings, EventLo
        .passphrase = settings.input_passphrase,
        .save_stream = settings.save_stream,
        .max_mbps = settings.max_mbps,
+       .shown_for = shown_for(settings),
        .wake = [&loop] { loop.wake(); },
        .notice = [](const std::string& text) { log_event(LogLevel::kInfo, "input", {{"notice", text}}); }});
   if (!source) throw std::runtime_error(source.error());

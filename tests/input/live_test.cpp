@@ -90,26 +90,34 @@ TEST_F(Srt, TakesAPresenterWhoIsBackBeforeTheOldCallIsKnownToBeDead) {
   EXPECT_TRUE(run_until_size({640, 360}));
 }
 
-TEST_F(Srt, FromFarAwayWithLossShowsOnlyCleanPicturesAndNamesTheLatencyThatFits) {
-  // Lossless noise in the lower half costs about 8 Mbit/s. Nothing else changes, and there is only one key.
-  const std::string file =
-      make("noise.ts",
-           "-f lavfi -i \"color=s=160x176:r=30,geq=lum='random(1)*255':cb=128:cr=128,pad=160:352:0:176\" "
-           "-t 9 -c:v libx264 -preset ultrafast -qp 0 -g 1000");
-  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
-  const std::string far = HeldPort().address;
-  ToolCommand link(HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 5 --listen " + far + " --to " +
-                   url.substr(std::strlen("srt://")));
-  ASSERT_TRUE(link.read_line(60s).has_value());
-  const std::jthread sender = send_transport_stream({file, "srt://" + far + "?passphrase=" + kPassphrase});
-  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected)) << driver.notices();
-  EXPECT_THAT(driver.notices(), testing::ContainsRegex("% packet loss .* add &latency=[4-9][0-9]0000 "));
+class FarSrt : public Srt {
+ protected:
+  // 100 ms away, at 2% loss. The noise costs about 10 Mbit/s.
+  void present(const std::string& options) {
+    const std::string file =
+        make("noise.ts",
+             "-f lavfi -i \"color=s=160x176:r=30,geq=lum='random(1)*255':cb=128:cr=128\" "
+             "-t 7 -c:v libx264 -preset ultrafast -qp 0 -g 30");
+    ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+    const std::string far = HeldPort().address;
+    ToolCommand link(HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 2 --listen " + far + " --to " +
+                     url.substr(std::strlen("srt://")));
+    ASSERT_TRUE(link.read_line(60s).has_value());
+    const std::jthread sender =
+        send_transport_stream({file, "srt://" + far + "?passphrase=" + kPassphrase + options});
+    ASSERT_TRUE(driver.run_until(SourceState::kDisconnected)) << driver.notices();
+    EXPECT_EQ(shown().size(), (PictureSize{160, 176}));
+  }
+};
 
-  Picture last({160, 352});
-  std::ifstream(make("last.yuv", "-i " + file + " -vf 'select=eq(n\\,269)' -fps_mode passthrough"))
-      .read(reinterpret_cast<char*>(last.row(0, 0)), std::ssize(last.bytes()));
-  ASSERT_TRUE(run_for_frames(30));
-  EXPECT_GT(compare(last, shown()).worst_block, 25);
+TEST_F(FarSrt, NamesTheLossAndTheLatencyThatFits) {
+  present("");
+  EXPECT_THAT(driver.notices(), testing::ContainsRegex("% packet loss .* add &latency=[4-9][0-9]0000 "));
+}
+
+TEST_F(FarSrt, LosesNothingWithALongEnoughLatency) {
+  present("&latency=1000000");
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("packet loss")));
 }
 
 TEST_F(Srt, NamesABusyPortButNotThePassphrase) {
