@@ -159,9 +159,10 @@ class ConfigFile {
   }
 
   static const Key& find_key(const std::vector<Key>& keys, std::string_view section, std::string_view name) {
-    if (name == "id")
+    if (name == "id") {
       throw std::invalid_argument(
           fmt::format("the fleet shares this file, so give each {} its --id", section));
+    }
     std::vector<std::string_view> known;
     for (const Key& key : keys) {
       if (key.section != section || key.name == "id") continue;
@@ -175,9 +176,7 @@ class ConfigFile {
     if (key.is_number()) {
       if (value.is_string()) throw std::invalid_argument("must be a number, with no quotes");
       key.set_number(value.is_number() ? value.value_or<double>(NAN) : NAN);
-    } else if (key.form == Form::kPeer && !value.is_array()) {
-      key.set(text_of(key, value));
-    } else if (key.is_list()) {
+    } else if (key.is_list() && (value.is_array() || key.form != Form::kPeer)) {
       if (!value.is_array()) throw std::invalid_argument(R"(must be a list, as in ["one", "two"])");
       std::vector<std::string> texts;
       for (const toml::node& item : *value.as_array()) texts.push_back(text_of(key, item));

@@ -6,7 +6,7 @@ namespace holdfast::search {
 namespace {
 
 bool is_named(const Json& scenario, const Json& cohort) {
-  const auto names = [&](const Json& side) { return side.value("cohort", "") == cohort["name"]; };
+  const auto names = [&](const Json& side) { return side.value("cohort", Json()) == cohort["name"]; };
   return std::ranges::any_of(scenario["events"], [&](const Json& event) {
     return names(event["who"]) || names(event.value("peer", Json::object()));
   });

@@ -1,8 +1,8 @@
 #include "swarm/swarm.h"
 
 #include "base/usable_cores.h"
+#include "swarm/viewer_thread.h"
 #include "swarm/warm_up.h"
-#include "swarm/worker.h"
 
 namespace holdfast {
 namespace {
@@ -41,7 +41,7 @@ struct Swarm::State {
         standings(world.viewers().size()),
         worker_of(world.viewers().size()) {}
 
-  [[nodiscard]] Worker* worker_for(Party party) const {
+  [[nodiscard]] ViewerThread* worker_for(Party party) const {
     if (party.is_server()) return nullptr;
     return worker_of[party.role == Party::Role::kGroup ? commons.world.groups()[party.index].first_viewer
                                                        : party.index];
@@ -50,8 +50,8 @@ struct Swarm::State {
   SwarmDirectory directory;
   SwarmCommons commons;
   std::vector<std::atomic<Standing>> standings;
-  std::vector<Worker*> worker_of;  // null for a viewer of another share
-  std::deque<Worker> workers;
+  std::vector<ViewerThread*> worker_of;  // null for a viewer of another share
+  std::deque<ViewerThread> workers;
 };
 
 Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store) {
@@ -69,13 +69,13 @@ Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store
     std::size_t last = std::max(first + 1, viewers.size() * thread / threads);
     while (last < viewers.size() && leader(world, viewers[last]) != viewers[last]) ++last;
     const std::vector<std::uint32_t> own(viewers.begin() + first, viewers.begin() + last);
-    Worker& worker = state_->workers.emplace_back(state_->commons, own, store, state_->standings);
+    ViewerThread& worker = state_->workers.emplace_back(state_->commons, own, store, state_->standings);
     for (const std::uint32_t viewer : own) state_->worker_of[viewer] = &worker;
     first = last;
   }
-  for (Worker& worker : state_->workers) worker.await_ready();
+  for (ViewerThread& worker : state_->workers) worker.await_ready();
   state_->commons.clock = options.start ? RunClock(*options.start) : RunClock();
-  for (Worker& worker : state_->workers) worker.start();
+  for (ViewerThread& worker : state_->workers) worker.start();
 }
 
 Swarm::~Swarm() = default;
@@ -98,7 +98,7 @@ bool Swarm::is_admitted(std::uint32_t viewer) const {
 void Swarm::apply(const Fault& fault) {
   if (fault.target.role == Party::Role::kRelay) {
     state_->commons.gates[state_->commons.world.position(RelayId{fault.target.index})].apply(fault);
-  } else if (Worker* worker = state_->worker_for(fault.target)) {
+  } else if (ViewerThread* worker = state_->worker_for(fault.target)) {
     worker->apply(fault);
   }
 }
@@ -117,7 +117,7 @@ SwarmStatus Swarm::status() const {
     status.watching += standing == Standing::kWatching ? 1 : 0;
     status.refused += standing == Standing::kRefused ? 1 : 0;
   }
-  for (const Worker& worker : state_->workers) {
+  for (const ViewerThread& worker : state_->workers) {
     worker.check();
     const Lateness own = worker.lateness();
     const Duration noticeable = std::max(status.lateness.noticeable, own.noticeable);
@@ -128,8 +128,8 @@ SwarmStatus Swarm::status() const {
 }
 
 void Swarm::finish() {
-  for (Worker& worker : state_->workers) worker.stop();
-  for (const Worker& worker : state_->workers) worker.note_bytes();
+  for (ViewerThread& worker : state_->workers) worker.stop();
+  for (const ViewerThread& worker : state_->workers) worker.note_bytes();
 }
 
 }  // namespace holdfast

@@ -8,12 +8,12 @@
 namespace holdfast {
 
 // One thread and its viewers. It works in ticks, so that one wake-up serves many packets.
-class Worker {
+class ViewerThread {
  public:
   // `standings` is indexed as World::viewers(). A group's viewers must all be given to one worker.
-  Worker(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, RecordStore* store,
-         std::span<std::atomic<Standing>> standings);
-  ~Worker() { stop(); }
+  ViewerThread(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, RecordStore* store,
+               std::span<std::atomic<Standing>> standings);
+  ~ViewerThread() { stop(); }
 
   void await_ready() { ready_.wait(false); }
   // The swarm's clock may be set until this is called.

@@ -1,4 +1,4 @@
-#include "swarm/worker.h"
+#include "swarm/viewer_thread.h"
 
 #include "swarm/warm_up.h"
 
@@ -11,8 +11,8 @@ constexpr std::size_t kBusyRound = 128;
 
 }  // namespace
 
-Worker::Worker(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, RecordStore* store,
-               std::span<std::atomic<Standing>> standings)
+ViewerThread::ViewerThread(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, RecordStore* store,
+                           std::span<std::atomic<Standing>> standings)
     : commons_(swarm),
       recorder_(store != nullptr ? store->open_log({NodeRole::kViewers}, wall_)
                                  : std::make_unique<NullRecorder>()),
@@ -39,7 +39,7 @@ Worker::Worker(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, R
   });
 }
 
-Instant Worker::turn() {
+Instant ViewerThread::turn() {
   const TrueTime now = commons_.swarm.clock.now();
   if (now - expected_ > kTick && now > 0s) {
     const Duration late = now - expected_;
@@ -57,7 +57,7 @@ Instant Worker::turn() {
 }
 
 // In order of time, so that no viewer is always first at a queue that it shares.
-void Worker::run_due_viewers(TrueTime now) {
+void ViewerThread::run_due_viewers(TrueTime now) {
   due_.clear();
   for (std::size_t position = 0; position < wake_at_.size(); ++position) {
     if (wake_at_[position] <= now) due_.emplace_back(wake_at_[position], position);
@@ -69,12 +69,12 @@ void Worker::run_due_viewers(TrueTime now) {
 }
 
 // Sleeping outside the loop's wait spares the relays the cost of waking this thread for each packet.
-void Worker::wait_for_tick(TrueTime began) {
+void ViewerThread::wait_for_tick(TrueTime began) {
   expected_ = began + kTick;
   if (std::exchange(commons_.sockets_read, 0) < kBusyRound) commons_.swarm.clock.sleep_until(expected_);
 }
 
-void Worker::apply(const Fault& fault) {
+void ViewerThread::apply(const Fault& fault) {
   const bool posted = commons_.loop.post([this, fault] {
     if (fault.target.role == Party::Role::kGroup) {
       groups_.at(fault.target.index).apply(fault);
@@ -85,24 +85,24 @@ void Worker::apply(const Fault& fault) {
   if (!posted) throw std::runtime_error("the swarm is too far behind to apply an event");
 }
 
-Lateness Worker::lateness() const {
+Lateness ViewerThread::lateness() const {
   const std::scoped_lock lock(mutex_);
   return lateness_;
 }
 
-void Worker::check() const {
+void ViewerThread::check() const {
   const std::scoped_lock lock(mutex_);
   if (failure_) std::rethrow_exception(failure_);
 }
 
-void Worker::stop() {
+void ViewerThread::stop() {
   commons_.loop.stop();
   if (!thread_.joinable()) return;
   start();
   thread_.join();
 }
 
-void Worker::note_bytes() const {
+void ViewerThread::note_bytes() const {
   for (const SimulatedViewer& viewer : viewers_) viewer.note_bytes();
 }
 
