@@ -42,6 +42,7 @@ struct Encoded {
 struct FollowedFrame {
   FrameKind kind{};
   ByteView payload;  // valid during the call
+  FrameId id{};
 };
 
 // How the last follow() stands. After a failure only a key can be followed.

@@ -58,7 +58,7 @@ void Replica::decode(Instant now, const CutFrame& cut) {
                .frame_kind = header.kind,
                .reference = header.reference,
                .checksum = picture.checksum};
-  source_.follow(now, {.kind = header.kind, .payload = frame->payload()});
+  source_.follow(now, {.kind = header.kind, .payload = frame->payload(), .id = header.id});
 }
 
 std::optional<FrameHeader> Replica::picture() const {

@@ -107,6 +107,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
     feed_ = adopt_feed(context->pb, place_.kind == InputKind::kNetwork ? &interrupts_at_ : nullptr);
     return open_context(context->iformat, nullptr);
   }
+  if (result >= 0 && !is_transport_stream()) gate_.open_wide();
   // On a live input this would hold back the first seconds, and the decoders find out all that it does.
   if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream())) {
     result = avformat_find_stream_info(context, nullptr);

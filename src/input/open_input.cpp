@@ -53,17 +53,25 @@ class InputSource final : public Av1Source {
 
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = Av1Source::take_encoded(now);
-    if (saved_ && encoded && !encoded->is_join_key && encoded->version == 0) {
-      saved_->write(encoded->id, encoded->payload);
-      if (!saved_->good()) {
-        notice_("the stream is no longer being saved: " + std::generic_category().message(errno));
-        saved_.reset();
-      }
-    }
+    if (encoded && !encoded->is_join_key && encoded->version == 0) save(encoded->id, encoded->payload);
     return encoded;
   }
 
+  // A run that continues a stream makes no key, so its file needs the frames that it starts from.
+  void follow(Instant now, const FollowedFrame& frame) override {
+    Av1Source::follow(now, frame);
+    save(frame.id, frame.payload);
+  }
+
  private:
+  void save(FrameId id, ByteView frame) {
+    if (!saved_) return;
+    saved_->write(id, frame);
+    if (saved_->good()) return;
+    notice_("the stream is no longer being saved: " + std::generic_category().message(errno));
+    saved_.reset();
+  }
+
   std::function<void(const std::string&)> notice_;
   Duration shown_for_;
   std::optional<IvfWriter> saved_;

@@ -43,7 +43,11 @@ void TsGate::put(ByteView bytes, Duration waited) {
 }
 
 std::size_t TsGate::take(std::span<std::uint8_t> into) {
-  if (scanned_ == 0 && stop_ == Stop::kNone) scan();
+  if (is_wide_open_) {
+    scanned_ = bytes_.size();
+  } else if (scanned_ == 0 && stop_ == Stop::kNone) {
+    scan();
+  }
   const auto count = static_cast<std::ptrdiff_t>(std::min(scanned_, into.size()));
   std::copy_n(bytes_.begin(), count, into.begin());
   bytes_.erase(bytes_.begin(), bytes_.begin() + count);

@@ -11,7 +11,7 @@
 namespace holdfast {
 
 // Passes an input's bytes on unchanged, and stops at two places in MPEG-TS where FFmpeg must be told that the
-// input has ended. Other formats pass straight through.
+// input has ended.
 class TsGate {
  public:
   enum class Stop : std::uint8_t {
@@ -31,6 +31,8 @@ class TsGate {
   void go_on();
   // Goes on from kStill with null packets, for a demuxer that needs more bytes before it will open.
   void pad();
+  // The input has proved to be something else, so it need not be looked at.
+  void open_wide() { is_wide_open_ = true; }
 
  private:
   // A PES packet: a picture, or a bunch of sound.
@@ -51,6 +53,7 @@ class TsGate {
   std::size_t scanned_ = 0;
   int packets_in_step_ = 0;
   bool is_ts_ = false;
+  bool is_wide_open_ = false;
   Stop stop_ = Stop::kNone;
 
   std::map<std::pair<int, int>, Bytes> tables_;  // by PID and program

@@ -134,6 +134,16 @@ TEST_F(File, ARestartedEncoderKeepsWhatItSavedBefore) {
   make("first.yuv", "-i " + path("saved-3.ivf") + " -frames:v 1");
 }
 
+TEST_F(File, TheSavedStreamOfARunThatTakesOverStartsWithTheFramesThatItFollowed) {
+  ASSERT_EQ(driver.open({.url = "lavfi:testsrc2=s=320x180"}), "");
+  ASSERT_TRUE(run_for_frames(1));
+  const auto standby =
+      open_input({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}).value();
+  const SourceDriver::Frame& key = driver.frames.front();
+  standby->follow(monotonic_now(), {.kind = key.request.kind, .payload = key.payload, .id = key.request.id});
+  EXPECT_EQ(std::filesystem::file_size(make("first.yuv", "-i " + path("saved.ivf"))), 320 * 180 * 3 / 2);
+}
+
 TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {
   std::ofstream(path("notes.mp4")) << "not a film";
   const std::string voice = make("voice.wav", "-f lavfi -i sine -t 1");
