@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -14,10 +15,14 @@ class Thinner {
   // `use` is the share of its CPU or of its link that the relay takes, whichever is larger. A relay that is
   // within its capacity has only met a burst, which passes.
   void update(Instant now, double use, bool is_over_capacity) {
-    if (use > kRoomForNextLevel && is_over_capacity) tight_at_ = now;
-    if (use > kNearlyFull && is_over_capacity && level_ > kShallowest) {
+    const bool is_full = is_over_capacity && use > kNearlyFull;
+    if (!is_full) not_full_at_ = now;
+    if (is_over_capacity && std::min(use, last_use_) > kRoomForNextLevel) tight_at_ = now;
+    last_use_ = use;
+    if (now - not_full_at_ >= kBurst && level_ > kShallowest) {
       --level_;
-    } else if (now - tight_at_ > kCalm && level_ < kDeepestLevel) {
+      not_full_at_ = tight_at_ = now;
+    } else if (now - tight_at_ >= kCalm && level_ < kDeepestLevel) {
       ++level_;
       tight_at_ = now;
     }
@@ -26,13 +31,16 @@ class Thinner {
   [[nodiscard]] std::uint8_t deepest_level() const { return level_; }
 
  private:
-  static constexpr double kNearlyFull = 0.9;
-  static constexpr double kRoomForNextLevel = 0.6;
-  static constexpr Duration kCalm = 1s;
+  static constexpr double kNearlyFull = 0.95;
+  static constexpr double kRoomForNextLevel = 0.7;
+  static constexpr Duration kBurst = 400ms;
+  static constexpr Duration kCalm = 2s;
   // The spine alone leaves gaps of up to half a second.
   static constexpr std::uint8_t kShallowest = 1;
 
   std::uint8_t level_ = kDeepestLevel;
+  double last_use_ = 0;
+  Instant not_full_at_ = kLongAgo;
   Instant tight_at_ = kLongAgo;
 };
 

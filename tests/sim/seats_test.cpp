@@ -1,0 +1,87 @@
+// Those who are watching keep their seats, and what they get in them.
+#include <fmt/format.h>
+
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+Scenario known_case(const std::string& name) {
+  return load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/" + name + ".json");
+}
+
+TEST(Seats, APausedRelaysViewersGetThemBack) {
+  const SimulatedRun run(known_case("full-pause"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.report.all.join_ms.samples, 40);
+}
+
+TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
+  const SimulatedRun run(known_case("egress-full"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_GE(*run.report.all.fps_min, 28);
+  EXPECT_LE(*run.report.all.delay_ms.p50, 224);
+  EXPECT_GE(run.report.all.join_ms.samples, 30);
+}
+
+// Twelve watchers fill the fleet. They are slow to ask again, and the twelve who wait for a seat are quick.
+SimulatedRun full_fleet(int relays, std::string_view events, std::string_view watchers_leave = "",
+                        std::string_view checks = R"({"refusals": "required"})") {
+  return SimulatedRun(small_scenario(fmt::format(
+      R"({{"duration_s": 65,
+      "sites": [{{"name": "near", "relays": [0, {0}], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": {1},
+                  "egress_mbps": 2000}}],
+      "cohorts": [
+        {{"name": "class", "link": "plain", "count": 12, "relays": [0, {0}], "retry_ms": [7000, 9000],
+          "joins": [{{"from_s": 3, "to_s": 5, "count": 12}}], "leaves": [{3}]}},
+        {{"name": "late", "link": "plain", "count": 12, "relays": [0, {0}], "retry_ms": [200, 400],
+          "joins": [{{"from_s": 8, "to_s": 9, "count": 12}}]}}],
+      "events": [{2}], "checks": {4}}})",
+      relays - 1, 12 / relays, events, watchers_leave, checks)));
+}
+
+class SeatsOfRelays : public testing::TestWithParam<int> {};
+
+TEST_P(SeatsOfRelays, GoToNoNewcomerThroughAnyFaultOfOne) {
+  for (const std::string_view fault :
+       {R"("kind": "pause")", R"("kind": "kill", "state": "wiped")",
+        R"("kind": "partition", "peer": {"role": "its_viewers"}, "direction": "both", "effect": "drop")"}) {
+    for (const double seconds : {0.2, 2.5, 12.0, 29.0}) {
+      const std::string event =
+          fmt::format(R"({{"at_s": 12, "who": {{"relay_ids": [0]}}, "for_s": {}, {}}})", seconds, fault);
+      const SimulatedRun run = full_fleet(GetParam(), event);
+      EXPECT_EQ(run.failures(), "") << event;
+      EXPECT_EQ(run.report.all.join_ms.samples, 12) << event;
+    }
+  }
+}
+
+TEST_P(SeatsOfRelays, GoToNoNewcomerThoughTheEncoderIsDownWhenOneRestarts) {
+  const SimulatedRun run = full_fleet(GetParam(), R"(
+      {"at_s": 12, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 4, "state": "wiped"},
+      {"at_s": 14, "kind": "kill", "who": {"role": "encoder"}, "for_s": 8, "state": "wiped"})");
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.report.all.join_ms.samples, 12);
+}
+
+TEST_P(SeatsOfRelays, AreNotHeldForThoseWhoNeverComeBack) {
+  const SimulatedRun run = full_fleet(
+      GetParam(), R"({"at_s": 12, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 8, "state": "wiped"})",
+      R"({"from_s": 14, "to_s": 15, "count": 12, "silent_pct": 100})",
+      R"({"refusals": "required", "min_admitted": [{"at_s": 33, "count": 12}]})");
+  EXPECT_EQ(run.failures(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Fleets, SeatsOfRelays, testing::Values(1, 3));
+
+TEST(Seats, ARestartedRelayHoldsOnlyThoseThatItOwes) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 25,
+      "sites": [{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 20, "egress_mbps": 2000}],
+      "cohorts": [{"name": "class", "link": "plain", "count": 20, "relays": [0, 0],
+                   "joins": [{"from_s": 3, "to_s": 4, "count": 10}, {"from_s": 11, "to_s": 15, "count": 10}]}],
+      "events": [{"at_s": 10, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 3, "state": "wiped"}]})"));
+  EXPECT_EQ(run.failures(), "");
+}
+
+}  // namespace
+}  // namespace holdfast
