@@ -9,10 +9,12 @@ import argparse
 import json
 import math
 import os
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -21,6 +23,7 @@ ROOT = Path(__file__).resolve().parents[2]
 VIEWERS_PER_SWARM = 3000
 STORM_S = (35, 40)
 TROUBLE_S = 30
+SETTLING_S = 10
 TIMELINE_STEP_S = 5
 SAMPLES_PER_S = 4
 
@@ -92,6 +95,26 @@ def print_timeline(log: Path) -> None:
         print(f"{log.stem} {field:>13}:", *(f"{round(sample.get(field, 0), 2):>5}" for sample in shown))
 
 
+def print_aftermath(options: argparse.Namespace, folder: Path) -> None:
+    """What viewers saw once the relays had had time to react, which the report mixes with the calm before."""
+    begin, end = TROUBLE_S + SETTLING_S, options.seconds - 1
+    dump = subprocess.run([options.program, "dump", folder, "--event=captured,displayed", f"--from={begin - 3}",
+                           f"--to={end}"], capture_output=True, text=True, check=True)
+    captured_at: dict[int, float] = {}
+    delays: list[float] = []
+    shown: Counter[str] = Counter()
+    for line in map(json.loads, dump.stdout.splitlines()):
+        if line.get("event") == "captured":
+            captured_at[line["frame"]] = line["t"]
+        elif line.get("event") == "displayed" and line["t"] >= begin:
+            delays.append(line["t"] - captured_at.get(line["frame"], begin - 3))
+            shown[line["viewer"]] += 1
+    if delays:
+        percentiles = statistics.quantiles(delays, n=100)
+        print(f"From {begin} s: {statistics.median(shown.values()) / (end - begin):.1f} frames a second at the "
+              f"median, and delays of {1000 * percentiles[49]:.0f} ms (p50) and {1000 * percentiles[98]:.0f} ms (p99)")
+
+
 def run(options: argparse.Namespace, folder: Path) -> int:
     scenario = folder / "scenario.json"
     write_scenario(options, scenario)
@@ -119,6 +142,7 @@ def run(options: argparse.Namespace, folder: Path) -> int:
     print(f"Each {TIMELINE_STEP_S} s:")
     for index in range(options.relays):
         print_timeline(folder / f"relay-{index}.log")
+    print_aftermath(options, folder)
     sys.stdout.flush()
     return subprocess.call([options.program, "check", folder, "--report", folder / "report.json"])
 
