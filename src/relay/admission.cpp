@@ -23,11 +23,13 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const Load& fleet = stream_.bulletin.fleet;
   const bool is_nearly_full = fleet.free_seats < (fleet.members + fleet.guests) / 50;
   const Applicant applicant{.was_watching = was_watching(hello), .may_search = hello.redirects < 2 || !is_nearly_full};
-  if (!applicant.was_watching && claims_.is_blind())
-    return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
-
   const Decision decision = decide(room(seated), applicant);
   if (decision == Decision::kAdmit) {
+    // Out of touch with the fleet, it gives newcomers only the seats that it knew were owed to nobody.
+    const bool is_blind = claims_.is_blind() || (stream_.is_cut_off(now) && now - reviewed_at_ > kCutOffAfter);
+    if (!applicant.was_watching && is_blind && open_seats_ == 0)
+      return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
+    open_seats_ = minus_or_zero(open_seats_, 1);
     claims_.on_admitted(hello.viewer, applicant.was_watching);
     return std::nullopt;
   }
@@ -60,6 +62,8 @@ void Admission::review(Instant now, std::size_t seated, std::size_t children) {
   if (seated > 0) claims_.on_viewer_heard(now);
   claims_.review(now, stream_.is_cut_off(now) ? nullptr : &stream_.bulletin);
   recent_free_seats_.push_back(free_seats(seated));
+  reviewed_at_ = now;
+  if (const Room here = room(seated); !claims_.is_blind()) open_seats_ = minus_or_zero(here.free_here, here.held_here);
   const bool is_eager = is_shedding_ || deepest_level() < kDeepestLevel;
   is_shedding_ = static_cast<double>(seated) > capacity().seats * (is_eager ? 1 : kToleratedExcess);
 }

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kClaimLife = 5s;
 constexpr std::size_t kMaxClaims = 32'768;
 constexpr Duration kDeafAfter = 1s;
-// An encoder that has been away needs this long to hear from all the relays.
-constexpr Duration kFleetGathers = 1s;
+// The root needs this long to hear from all the relays, and to miss one that has gone.
+constexpr Duration kFleetGathers = 500ms;
 
 }  // namespace
 
@@ -26,13 +26,9 @@ void Claims::on_admitted(ViewerId viewer, bool was_watching) {
 }
 
 void Claims::review(Instant now, const wire::Bulletin* bulletin) {
-  if (!started_at_) started_at_ = heard_at_ = now;
+  if (!started_at_) started_at_ = heard_at_ = informed_at_ = now;
   is_young_ = now - *started_at_ < kLongestFault;
-  if (bulletin != nullptr && !first_bulletin_at_) first_bulletin_at_ = now;
-  if (bulletin != nullptr && !is_informed_) {
-    expected_ = bulletin->recent_audience;
-    is_informed_ = now - *started_at_ < kFleetGathers || now - *first_bulletin_at_ >= kFleetGathers;
-  }
+  watch_fleet(now, bulletin);
 
   // While it hears no viewer at all the fault may be its own, and claims do not age.
   if (now - heard_at_ > kDeafAfter && now - heard_at_ < kLongestFault) deaf_at_ = now;
@@ -40,7 +36,22 @@ void Claims::review(Instant now, const wire::Bulletin* bulletin) {
     return now - std::max(renewed_at, deaf_at_) > kClaimLife;
   };
   boost::unordered::erase_if(named_, [&](const auto& claim) { return has_lapsed(claim.second); });
-  if (first_bulletin_at_ && has_lapsed(*first_bulletin_at_)) expected_ = 0;
+  if (bulletin != nullptr && has_lapsed(back_since_)) expected_ = 0;
+}
+
+void Claims::watch_fleet(Instant now, const wire::Bulletin* bulletin) {
+  if (bulletin == nullptr) {
+    is_blind_ = now - informed_at_ < kLongestFault;
+    back_since_ = kNever;
+    watchers_admitted_ = newcomers_admitted_ = 0;
+    return;
+  }
+  informed_at_ = now;
+  back_since_ = std::min(back_since_, now);
+  const bool is_gathering = now - back_since_ < kFleetGathers;
+  if (is_gathering) expected_ = bulletin->recent_audience;
+  const bool is_empty_house = expected_ == 0 && now - *started_at_ < 2 * kFleetGathers;
+  is_blind_ = is_gathering && !is_empty_house && (is_blind_ || back_since_ == now);
 }
 
 // The fleet's count is a moment old, and so may lack those that were just admitted here.

@@ -10,7 +10,7 @@
 namespace holdfast {
 
 // The viewers that a relay knows to have lost their seats. Those that wait at it or that vanished from it are
-// known by name. After a restart it knows only how many the fleet is missing.
+// known by name. After an absence of its own it knows only how many the fleet is missing.
 class Claims {
  public:
   // The longest fault after which viewers are promised their seats, and their wait to ask again.
@@ -29,19 +29,23 @@ class Claims {
   [[nodiscard]] std::uint32_t missing(const Load& fleet) const;
   // It has just started, so viewers may come from a run of the encoder that it never saw.
   [[nodiscard]] bool is_young() const { return is_young_; }
-  // It has just started, and has yet to learn whether seats are owed.
-  [[nodiscard]] bool is_blind() const { return is_young_ && !is_informed_; }
+  // It has been out of touch with the fleet, and has yet to learn whether seats are owed.
+  [[nodiscard]] bool is_blind() const { return is_blind_; }
 
  private:
+  void watch_fleet(Instant now, const wire::Bulletin* bulletin);
+
   boost::unordered_flat_map<ViewerId, Instant> named_;  // when each was last renewed
   Instant heard_at_ = kLongAgo;
   Instant deaf_at_ = kLongAgo;
 
   std::optional<Instant> started_at_;
-  std::optional<Instant> first_bulletin_at_;
+  Instant informed_at_ = kLongAgo;
+  Instant back_since_ = kNever;
   bool is_young_ = true;
-  bool is_informed_ = false;
-  std::uint32_t expected_ = 0;  // the fleet's audience before this relay started
+  bool is_blind_ = true;
+  std::uint32_t expected_ = 0;  // the fleet's audience before the absence
+  // Since the absence.
   std::uint32_t watchers_admitted_ = 0;
   std::uint32_t newcomers_admitted_ = 0;
 };
