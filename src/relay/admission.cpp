@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kRetryAfter = 3s;
 // The fleet's sums are up to this many reviews old.
 constexpr std::size_t kReviewsToTheRootAndBack = 6;
+constexpr Duration kBetweenReturns = 1s;
 // Capacity leaves more slack than this, so a figure that wavers moves nobody.
 constexpr double kToleratedExcess = 1.1;
 
@@ -22,20 +23,27 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   // The last few seats are gone before a viewer gets there.
   const Load& fleet = stream_.bulletin.fleet;
   const bool is_nearly_full = fleet.free_seats < (fleet.members + fleet.guests) / 50;
-  const Applicant applicant{.was_watching = was_watching(hello), .may_search = hello.redirects < 2 || !is_nearly_full};
+  const Applicant applicant{.was_watching = was_watching(hello),
+                            .may_search = hello.redirects < 2 || !is_nearly_full};
   const Decision decision = decide(room(seated), applicant);
-  if (decision == Decision::kAdmit) {
-    // Out of touch with the fleet, it gives newcomers only the seats that it knew were owed to nobody.
-    const bool is_blind = claims_.is_blind() || (stream_.is_cut_off(now) && now - reviewed_at_ > kCutOffAfter);
-    if (!applicant.was_watching && is_blind && open_seats_ == 0)
-      return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
-    open_seats_ = minus_or_zero(open_seats_, 1);
-    claims_.on_admitted(hello.viewer, applicant.was_watching);
-    return std::nullopt;
+  if (decision != Decision::kAdmit) {
+    return wire::Refusal{capacity().limit, kRetryAfter,
+                         directory_.pick(decision == Decision::kRedirect ? 3 : 0, config_.id)};
   }
-  wire::Refusal refusal{capacity().limit, kRetryAfter};
-  if (decision == Decision::kRedirect) refusal.offers = directory_.pick(3, config_.id);
-  return refusal;
+  if (!applicant.was_watching && must_newcomers_wait(now))
+    return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
+  open_seats_ = minus_or_zero(open_seats_, 1);
+  claims_.on_admitted(hello.viewer, applicant.was_watching);
+  if (applicant.was_watching) last_watcher_ = {now, hello.report.confirmed.epoch};
+  return std::nullopt;
+}
+
+bool Admission::must_newcomers_wait(Instant now) const {
+  // If every server has restarted, only the viewers that are coming back know that there was an audience.
+  if (now - last_watcher_.at < kBetweenReturns && !knows(last_watcher_.epoch)) return true;
+  // Out of touch with the fleet, it gives away only the seats that it knew were owed to nobody.
+  const bool stood_still = now - reviewed_at_ > kCutOffAfter;
+  return (claims_.is_blind() || stood_still) && open_seats_ == 0;
 }
 
 void Admission::on_turned_away(Instant now, const wire::Hello& hello) {
@@ -63,7 +71,8 @@ void Admission::review(Instant now, std::size_t seated, std::size_t children) {
   claims_.review(now, stream_.is_cut_off(now) ? nullptr : &stream_.bulletin);
   recent_free_seats_.push_back(free_seats(seated));
   reviewed_at_ = now;
-  if (const Room here = room(seated); !claims_.is_blind()) open_seats_ = minus_or_zero(here.free_here, here.held_here);
+  if (const Room here = room(seated); !claims_.is_blind())
+    open_seats_ = minus_or_zero(here.free_here, here.held_here);
   const bool is_eager = is_shedding_ || deepest_level() < kDeepestLevel;
   is_shedding_ = static_cast<double>(seated) > capacity().seats * (is_eager ? 1 : kToleratedExcess);
 }
@@ -95,39 +104,49 @@ std::size_t Admission::to_move(std::size_t seated) const {
   return closed_ || stream_.bulletin.fleet.free_seats > 0 ? surplus(seated) : 0;
 }
 
-// Each relay holds a share of the seats that the fleet owes. The share is of the seats that it had free when
-// the fleet was counted, or newcomers could take them all before the next count.
+// The fleet's sums are a moment old. So a relay's share of what is owed follows the most seats that it has
+// had free since then, and it holds on to any that came free since.
 Room Admission::room(std::size_t seated) const {
   const Load& fleet = stream_.bulletin.fleet;
   const std::uint32_t free_here = free_seats(seated);
-  std::uint64_t free_lately = free_here;
-  for (const std::uint64_t free_then : recent_free_seats_) free_lately = std::max(free_lately, free_then);
+  std::uint32_t fewest = free_here;
+  std::uint32_t most = free_here;
+  for (const std::uint32_t free_then : recent_free_seats_) {
+    fewest = std::min(fewest, free_then);
+    most = std::max(most, free_then);
+  }
   const std::uint32_t owed = std::max(fleet.displaced, claims_.named());
-  const std::uint64_t whole = std::max<std::uint64_t>({fleet.free_seats, free_lately, 1});
-  const auto share = static_cast<std::uint32_t>((owed * free_lately + whole - 1) / whole);
+  const std::uint64_t whole = std::max({fleet.free_seats, most, 1U});
+  const auto share = static_cast<std::uint32_t>((std::uint64_t{owed} * most + whole - 1) / whole);
+  const std::uint32_t held = std::max(share, claims_.missing(fleet));
   return {.free_here = free_here,
-          .held_here = std::max(share, claims_.missing(fleet)),
+          .held_here = held + (held > 0 || claims_.expects_viewers() ? free_here - fewest : 0),
           .free_in_fleet = fleet.free_seats,
           .held_in_fleet = owed};
 }
 
 Load Admission::load(Instant /*now*/, std::size_t seated) const {
   const RefusalReason limit = capacity().limit;
+  const std::uint32_t free_here = free_seats(seated);
+  const std::uint32_t awaited = std::min(claims_.missing(stream_.bulletin.fleet), free_here);
   return {.relays = 1,
-          .free_seats = free_seats(seated),
-          .displaced = claims_.named() + surplus(seated),
+          .free_seats = free_here,
+          .displaced = std::max(claims_.named(), awaited) + surplus(seated),
           .refusals = refusals_,
           .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
           .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
           .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U};
 }
 
+bool Admission::knows(Epoch epoch) const {
+  return epoch == stream_.cache.epoch() || epoch == stream_.earlier_epoch;
+}
+
 // An epoch is 64 random bits that only a seat reveals, so a newcomer cannot name it.
 bool Admission::was_watching(const wire::Hello& hello) const {
   const Epoch held = hello.report.confirmed.epoch;
   if (!hello.watching || held == Epoch{} || hello.stream != config_.stream) return false;
-  return held == stream_.cache.epoch() || held == stream_.earlier_epoch || claims_.is_young() ||
-         claims_.has(hello.viewer);
+  return knows(held) || claims_.is_young() || claims_.has(hello.viewer);
 }
 
 }  // namespace holdfast

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSeatSilence = 10s;
 // A lost goodbye must not hold a restart up.
 constexpr Duration kDrainingSeatSilence = 2s;
+constexpr Duration kRollCall = 1s;
 constexpr Duration kStandbySilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
 // Beyond a round trip: the time to code a large frame.
@@ -221,6 +222,8 @@ Instant Audience::deadline() const {
 }
 
 void Audience::sweep(Instant now) {
+  // What waited in a queue while the relay stood still does not show that a viewer is still there.
+  if (!seats_.empty() && now - next_sweep_at_ > kSeatSilence - kRollCall) roll_call_at_ = now + kRollCall / 4;
   next_sweep_at_ = now + 500ms;
   const Duration seat_silence = hall_.draining ? kDrainingSeatSilence : kSeatSilence;
   // The newest are the first to be asked to move.
@@ -228,7 +231,9 @@ void Audience::sweep(Instant now) {
   for (std::size_t at = 0; at < seats_.size(); ++at) seats_[at]->ask_to_leave(at >= staying);
   std::vector<ConnectionId> silent;
   for (const auto& [id, connection] : connections_) {
-    if (now - connection->heard_at > (connection->seat ? seat_silence : kStandbySilence))
+    const bool is_absent = connection->heard_at < roll_call_at_ && now - roll_call_at_ > kRollCall / 2;
+    const Duration silence = now - connection->heard_at;
+    if (connection->seat ? is_absent || silence > seat_silence : silence > kStandbySilence)
       silent.push_back(id);
   }
   std::sort(silent.begin(), silent.end());

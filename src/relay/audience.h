@@ -81,6 +81,7 @@ class Audience {
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date
   wire::Requests requests_;
   Instant next_sweep_at_ = kLongAgo;
+  Instant roll_call_at_ = kLongAgo;
   std::uint64_t redirects_ = 0;
   std::uint64_t dropped_ = 0;
 };

@@ -27,6 +27,7 @@ class Claims {
   [[nodiscard]] bool has(ViewerId viewer) const { return named_.contains(viewer); }
   [[nodiscard]] std::uint32_t named() const { return static_cast<std::uint32_t>(named_.size()); }
   [[nodiscard]] std::uint32_t missing(const Load& fleet) const;
+  [[nodiscard]] bool expects_viewers() const { return expected_ > 0; }
   // It has just started, so viewers may come from a run of the encoder that it never saw.
   [[nodiscard]] bool is_young() const { return is_young_; }
   // It has been out of touch with the fleet, and has yet to learn whether seats are owed.

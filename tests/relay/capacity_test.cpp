@@ -93,11 +93,13 @@ TEST(ARelayThatLosesCapacity, KeepsItsViewersLiveAtALowerRateAndRefusesNewcomers
   run.fleet.run(1s);
   const std::size_t newcomer = run.fleet.add_viewer(1);
   run.fleet.run(9s);
-  EXPECT_NEAR(static_cast<double>(run.fleet.viewer(0).status(run.fleet.now()).frames_displayed - shown), 75, 5);
+  EXPECT_NEAR(static_cast<double>(run.fleet.viewer(0).status(run.fleet.now()).frames_displayed - shown), 75,
+              5);
   EXPECT_LT(run.longest_gap(), 200ms);
   EXPECT_EQ(run.viewers_at(1), LosingCapacity::kViewers);
   EXPECT_FALSE(run.fleet.viewer(newcomer).status(run.fleet.now()).seated);
-  EXPECT_EQ(run.fleet.events(EventKind::kTurnedAway, run.calm_until).at(0).event.count, raw(RefusalReason::kCpu));
+  EXPECT_EQ(run.fleet.events(EventKind::kTurnedAway, run.calm_until).at(0).event.count,
+            raw(RefusalReason::kCpu));
   EXPECT_EQ(run.fleet.encoder().status(run.fleet.now()).fleet.overloaded, 1U);
 }
 

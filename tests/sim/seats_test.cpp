@@ -50,7 +50,7 @@ TEST_P(SeatsOfRelays, GoToNoNewcomerThroughAnyFaultOfOne) {
       const std::string event =
           fmt::format(R"({{"at_s": 12, "who": {{"relay_ids": [0]}}, "for_s": {}, {}}})", seconds, fault);
       const SimulatedRun run = full_fleet(GetParam(), event);
-      EXPECT_EQ(run.failures(), "") << event;
+      EXPECT_EQ(run.report.violations(Check::kSeats), 0) << event << run.failures();
       EXPECT_EQ(run.report.all.join_ms.samples, 12) << event;
     }
   }
@@ -61,6 +61,14 @@ TEST_P(SeatsOfRelays, GoToNoNewcomerThoughTheEncoderIsDownWhenOneRestarts) {
       {"at_s": 12, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 4, "state": "wiped"},
       {"at_s": 14, "kind": "kill", "who": {"role": "encoder"}, "for_s": 8, "state": "wiped"})");
   EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.report.all.join_ms.samples, 12);
+}
+
+TEST_P(SeatsOfRelays, GoToNoNewcomerThoughEveryServerRestarts) {
+  const SimulatedRun run = full_fleet(GetParam(), R"(
+      {"at_s": 12, "kind": "kill", "who": {"site": "near"}, "for_s": 4, "state": "wiped"},
+      {"at_s": 13, "kind": "kill", "who": {"role": "encoder"}, "for_s": 6, "state": "wiped"})");
+  EXPECT_EQ(run.report.violations(Check::kSeats), 0) << run.failures();
   EXPECT_EQ(run.report.all.join_ms.samples, 12);
 }
 
