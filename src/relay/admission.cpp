@@ -34,7 +34,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
   claims_.on_admitted(hello.viewer, applicant.was_watching);
-  if (applicant.was_watching) last_watcher_ = {now, hello.report.confirmed.epoch};
+  if (hello.watching && applicant.was_watching) last_watcher_ = {now, hello.report.confirmed.epoch};
   return std::nullopt;
 }
 
@@ -115,7 +115,9 @@ Room Admission::room(std::size_t seated) const {
     fewest = std::min(fewest, free_then);
     most = std::max(most, free_then);
   }
-  const std::uint32_t owed = std::max(fleet.displaced, claims_.named());
+  // Alone, it knows better than the root.
+  const bool is_alone = fleet.relays <= 1;
+  const std::uint32_t owed = std::max(is_alone ? 0 : fleet.displaced, claims_.named());
   const std::uint64_t whole = std::max({fleet.free_seats, most, 1U});
   const auto share = static_cast<std::uint32_t>((std::uint64_t{owed} * most + whole - 1) / whole);
   const std::uint32_t held = std::max(share, claims_.missing(fleet));
@@ -145,8 +147,8 @@ bool Admission::knows(Epoch epoch) const {
 // An epoch is 64 random bits that only a seat reveals, so a newcomer cannot name it.
 bool Admission::was_watching(const wire::Hello& hello) const {
   const Epoch held = hello.report.confirmed.epoch;
-  if (!hello.watching || held == Epoch{} || hello.stream != config_.stream) return false;
-  return knows(held) || claims_.is_young() || claims_.has(hello.viewer);
+  const bool has_proof = hello.watching && held != Epoch{} && (knows(held) || claims_.is_young());
+  return hello.stream == config_.stream && (has_proof || claims_.has(hello.viewer));
 }
 
 }  // namespace holdfast

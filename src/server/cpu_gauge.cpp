@@ -9,6 +9,7 @@ namespace holdfast {
 namespace {
 
 // In seconds, on one thread of a server of today.
+constexpr double kUpkeep = 0.01;        // each second
 constexpr double kViewerCost = 250e-6;  // each second
 constexpr double kByteCost = 1e-9;
 constexpr double kHandshakeCost = 800e-6;
@@ -42,7 +43,7 @@ void CpuGauge::add(const CpuSample& sample) {
     sent_mbps_ = rate(&CpuSample::sent_bytes) / kBytesPerMegabit;
     const double expected = work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
                                  rate(&CpuSample::handshakes));
-    const double slowness = (busy_ + kLightLoad) / (expected + kLightLoad);
+    const double slowness = (busy_ + kLightLoad) / (kUpkeep + expected + kLightLoad);
     learn(busy_ < kSaturated ? slowness : std::max(slowness, slowness_), seconds);
   }
   last_ = sample;

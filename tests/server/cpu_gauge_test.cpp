@@ -124,7 +124,7 @@ TEST(CpuGauge, ABusyNeighbourTakesSeatsAwayWithinASecond) {
 TEST(CpuGauge, AFewViewersDoNotMakeTheRelayLookSmall) {
   Machine machine{.waiting = 2};
   machine.run(600s);
-  EXPECT_GT(machine.gauge.seats(), CpuGauge({}).seats() / 2);
+  EXPECT_GT(machine.gauge.seats(), 400);
 }
 
 TEST(CpuGauge, GivesSeatsBackOnceAnotherProgramHasLetGoOfTheCore) {
