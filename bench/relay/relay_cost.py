@@ -24,6 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--viewers", type=int, default=1000)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--source-mbps", type=float, help="a steady stream, in place of the lecture's phases")
+    parser.add_argument("--max-mbps", type=float, default=3.2, help="the stream's cap, which seats are counted for")
     parser.add_argument("--join-seconds", type=float, default=7)
     parser.add_argument("--seconds", type=float, default=70)
     parser.add_argument("--seed", type=int, default=1)
@@ -37,6 +38,7 @@ def write_scenario(options: argparse.Namespace, file: Path) -> None:
     scenario["sites"][0].update(max_viewers=options.viewers, egress_mbps=1_000_000)
     scenario["checks"]["refusals"] = options.refusals
     stream = scenario["stream"]
+    stream["max_mbps"] = options.max_mbps
     if options.source_mbps:
         frame_bytes = round(options.source_mbps * 1e6 / 8 / stream["fps"])
         stream["kinds"]["steady"]["change_bytes"] = frame_bytes - stream["floor_bytes"]

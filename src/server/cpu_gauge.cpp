@@ -44,18 +44,22 @@ void CpuGauge::add(const CpuSample& sample) {
     const double expected = work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
                                  rate(&CpuSample::handshakes));
     const double slowness = (busy_ + kLightLoad) / (kUpkeep + expected + kLightLoad);
-    learn(busy_ < kSaturated ? slowness : std::max(slowness, slowness_), seconds);
+    learn({busy_ < kSaturated ? slowness : std::max(slowness, slowness_), kUpkeep + expected}, seconds);
   }
   last_ = sample;
 }
 
-// By the median, so that one stall of the host takes no seats away.
-void CpuGauge::learn(double slowness, double seconds) {
-  std::shift_left(recent_slowness_.begin(), recent_slowness_.end(), 1);
-  recent_slowness_.back() = slowness;
-  auto sorted = recent_slowness_;
-  std::ranges::sort(sorted);
-  const double median = sorted[sorted.size() / 2];
+// By the median, so that one stall of the host takes no seats away. Each reading weighs as much as its work,
+// so that the idle ones before a rush do not hold it back.
+void CpuGauge::learn(Reading reading, double seconds) {
+  std::shift_left(readings_.begin(), readings_.end(), 1);
+  readings_.back() = reading;
+  auto sorted = readings_;
+  std::ranges::sort(sorted, {}, &Reading::slowness);
+  double half = 0;
+  for (const Reading& each : sorted) half += each.work / 2;
+  const double median =
+      std::ranges::find_if(sorted, [&](const Reading& each) { return (half -= each.work) <= 0; })->slowness;
   const double step = seconds / (seconds + kRecoverySeconds * busy_);
   slowness_ = std::max(median, slowness_ * std::pow(median / slowness_, step));
 }

@@ -36,14 +36,19 @@ class CpuGauge {
   [[nodiscard]] double sent_mbps() const { return sent_mbps_; }
 
  private:
+  struct Reading {
+    double slowness = 1;
+    double work = 0.01;
+  };
+
   [[nodiscard]] double work(double viewers, double bytes_per_s, double handshakes_per_s) const;
-  void learn(double slowness, double seconds);
+  void learn(Reading reading, double seconds);
 
   std::uint32_t threads_;
   CpuSample last_;
   double busy_ = 0;
   double sent_mbps_ = 0;
-  std::array<double, 5> recent_slowness_{1, 1, 1, 1, 1};  // oldest first
+  std::array<Reading, 5> readings_{};  // oldest first
   double slowness_ = 1;
 };
 
