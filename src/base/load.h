@@ -37,7 +37,6 @@ struct Load {
   std::uint32_t displaced = 0;  // were watching, were refused a new seat lately, and come before newcomers
   std::uint32_t refusals = 0;   // since each relay started
   std::uint32_t freezes = 0;    // as told by viewers, since each relay started
-  std::uint32_t far = 0;        // viewers over 70 ms away
   std::uint32_t lossy = 0;      // viewers whose link now loses over 5%
   // Relays whose limit is their egress, or their CPU. That of the rest is max_viewers.
   std::uint32_t egress_bound = 0;

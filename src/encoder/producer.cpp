@@ -11,6 +11,9 @@ namespace {
 // Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
 constexpr Duration kLongestSkip = 400ms;
 constexpr Duration kStaleKey = 3s;
+// All versions count toward the cap, since servers pass them all on. A step has a version only if it starts
+// with this much of a second's budget in hand.
+constexpr std::array<double, kMaxVersions> kRoomForVersion{0, 0.75, 0.8, 0.95};
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -27,15 +30,13 @@ Producer::Producer(const Parts& parts, double max_mbps, const Inheritance& inher
       inheritance_(inheritance),
       origin_(origin),
       max_bytes_per_second_(max_mbps * 1e6 / 8),
-      planner_(tree_shape(source_.format().fps, {}, {})),
+      planner_(tree_shape(source_.format().fps)),
       byte_budget_(max_bytes_per_second_, max_bytes_per_second_),
       first_capture_(capture) {}
 
 void Producer::poll(Instant now) {
   while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
-    const std::optional<FrameHeader>& header = encoded->is_join_key ? keying_ : encoding_;
-    invariant(header && header->id == encoded->id, "the source finishes what it was asked for");
-    if (is_key(header->kind)) {
+    if (encoded->is_join_key || (!encoding_.empty() && is_key(encoding_.front().kind))) {
       held_key_ = std::move(encoded);
     } else {
       publish(now, *encoded);
@@ -44,7 +45,7 @@ void Producer::poll(Instant now) {
   if (held_key_) release_key(now);
   while (std::optional<AudioPacket> packet = source_.take_audio()) publish(std::move(*packet));
   if (std::exchange(holdings_changed_, false)) declare_common(now);
-  if (!encoding_ || (held_key_ && !held_key_->is_join_key)) take_captures(now);
+  if (encoding_.empty() || (held_key_ && !held_key_->is_join_key)) take_captures(now);
   if (now >= fence_.limiter().opens_at() && children_.requests(now, {}).key) start_join_key(now);
 }
 
@@ -53,11 +54,10 @@ Instant Producer::deadline() const {
 }
 
 bool Producer::wind_down(Instant now) {
-  if (held_key_) (std::exchange(held_key_, {})->is_join_key ? keying_ : encoding_).reset();
-  while (const std::optional<Encoded> encoded = source_.take_encoded(now))
-    (encoded->is_join_key ? keying_ : encoding_).reset();
-  while (!encoding_ && source_.take_capture(now)) continue;
-  return !encoding_ && !keying_;
+  if (held_key_) take_header(*std::exchange(held_key_, {}));
+  while (const std::optional<Encoded> encoded = source_.take_encoded(now)) take_header(*encoded);
+  while (encoding_.empty() && source_.take_capture(now)) continue;
+  return encoding_.empty() && !keying_;
 }
 
 Duration Producer::spine_period() const {
@@ -65,7 +65,7 @@ Duration Producer::spine_period() const {
 }
 
 bool Producer::is_making_key() const {
-  return keying_ || (encoding_ && is_key(encoding_->kind));
+  return keying_ || (!encoding_.empty() && is_key(encoding_.front().kind));
 }
 
 void Producer::take_captures(Instant now) {
@@ -74,18 +74,24 @@ void Producer::take_captures(Instant now) {
     newest = capture;
     if (has_begun_) note_capture(now, *capture);
   }
-  if (!newest || encoding_) return;
+  if (!newest || !encoding_.empty()) return;
   if (!has_begun_) begin_term(now, *newest);
   if (needs_shared_key_) {
     if (is_making_key() || now + kSharedKeyLead < fence_.limiter().opens_at()) return;
     needs_shared_key_ = false;
-    start_frame(now, *newest, planner_.plan_shared_key(*newest));
+    start_frame(now, *newest, {planner_.plan_shared_key(*newest)});
   } else if (byte_budget_.tokens(now) > 0 ||
              source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
-    planner_.set_shape(tree_shape(source_.format().fps, children_.longest_round_trip(), children_.load(now)));
+    planner_.set_versions(affordable_versions(now));
     const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
     start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
   }
+}
+
+std::size_t Producer::affordable_versions(Instant now) const {
+  const double room = byte_budget_.tokens(now) / max_bytes_per_second_;
+  const auto fitting = std::ranges::upper_bound(kRoomForVersion, room) - kRoomForVersion.begin();
+  return static_cast<std::size_t>(std::clamp<std::ptrdiff_t>(fitting, 1, source_.format().max_versions));
 }
 
 // Capture numbers run on in step with time, as if one encoder had made them all.
@@ -121,27 +127,34 @@ void Producer::note_capture(Instant now, const Capture& capture) {
   if (newest_made_ != FrameId{}) ++counts_.skipped_captures;
 }
 
-void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan) {
-  const EncodeRequest& request = plan.request;
+void Producer::start_frame(Instant now, const Capture& capture, const std::vector<Plan>& plans) {
   if (newest_made_ != FrameId{}) --counts_.skipped_captures;
-  encoding_ = {.epoch = cache_.epoch(),
-               .id = capture.id,
-               .serial = ++serial_,
-               .captured = source_time(capture.at),
-               .codec = source_.format().codec,
-               .kind = request.kind,
-               .level = plan.level,
-               .reference = request.reference,
-               .read_slot = request.read_slot,
-               .refresh_slot = request.refresh_slot,
-               .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot]};
-  source_.encode(now, request);
+  ++serial_;
+  std::vector<EncodeRequest> requests;
+  for (const auto& [request, level, branches] : plans) {
+    requests.push_back(request);
+    encoding_.push_back({.epoch = cache_.epoch(),
+                         .id = capture.id,
+                         .serial = serial_,
+                         .captured = source_time(capture.at),
+                         .codec = source_.format().codec,
+                         .kind = request.kind,
+                         .level = level,
+                         .reference = request.reference,
+                         .read_slot = request.read_slot,
+                         .refresh_slot = request.refresh_slot,
+                         .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot],
+                         .version = request.version,
+                         .reference_version = request.reference_version,
+                         .branches = branches});
+  }
+  source_.encode_versions(now, requests);
 }
 
 // Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
 void Producer::start_join_key(Instant now) {
   if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() ||
-      (encoding_ && encoding_->on_spine()) || source_.state() != SourceState::kLive) {
+      (!encoding_.empty() && encoding_.front().on_spine()) || source_.state() != SourceState::kLive) {
     return;
   }
   const FrameHeader& spine = cache_.spine().back()->header();
@@ -166,8 +179,21 @@ void Producer::release_key(Instant now) {
   }
 }
 
+FrameHeader Producer::take_header(const Encoded& encoded) {
+  std::optional<FrameHeader> header;
+  const auto version = std::ranges::find(encoding_, encoded.version, &FrameHeader::version);
+  if (encoded.is_join_key) {
+    header = std::exchange(keying_, {});
+  } else if (version != encoding_.end()) {
+    header = *version;
+    encoding_.erase(version);
+  }
+  invariant(header && header->id == encoded.id, "the source finishes what it was asked for");
+  return *header;
+}
+
 void Producer::publish(Instant now, const Encoded& encoded) {
-  const FrameHeader header = *std::exchange(encoded.is_join_key ? keying_ : encoding_, {});
+  const FrameHeader header = take_header(encoded);
   const Frame frame = Frame::seal(header, encoded.payload);
   invariant(frame.sealed().size() <= kMaxFrameBytes, "a frame is within the wire's limit");
   recorder_.record({.kind = EventKind::kMade,
@@ -179,7 +205,9 @@ void Producer::publish(Instant now, const Encoded& encoded) {
                     .refresh_slot = header.refresh_slot,
                     .checksum = frame.picture_checksum(),
                     .bytes = static_cast<std::uint32_t>(encoded.payload.size()),
-                    .count = planner_.references_kept()});
+                    .count = planner_.references_kept(),
+                    .version = header.version,
+                    .reference_version = header.reference_version});
   if (is_key(header.kind)) {
     fence_.limiter().on_published();
     ++counts_.keys;
@@ -201,7 +229,7 @@ void Producer::account(Instant now, const Frame& frame) {
   }
 
   const auto bytes = static_cast<double>(frame.payload().size());
-  ++counts_.frames;
+  if (header.version == kTreeVersion) ++counts_.frames;
   counts_.frame_bytes += frame.payload().size();
   byte_budget_.spend(now, std::min(bytes, byte_budget_.tokens(now) + max_bytes_per_second_));
   anchor_debt_ = std::max(0.0, anchor_debt_ - kAnchorShare * bytes);

@@ -43,12 +43,14 @@ class Producer {
 
  private:
   void take_captures(Instant now);
+  [[nodiscard]] std::size_t affordable_versions(Instant now) const;
   void begin_term(Instant now, Capture& capture);
   void note_capture(Instant now, const Capture& capture);
-  void start_frame(Instant now, const Capture& capture, const Plan& plan);
+  void start_frame(Instant now, const Capture& capture, const std::vector<Plan>& plans);
   void start_join_key(Instant now);
   void release_key(Instant now);
   void publish(Instant now, const Encoded& encoded);
+  FrameHeader take_header(const Encoded& encoded);
   void account(Instant now, const Frame& frame);
   void publish(AudioPacket packet);
   void declare_common(Instant now);
@@ -73,7 +75,7 @@ class Producer {
   double anchor_debt_ = 0;
   bool needs_shared_key_ = true;
   bool holdings_changed_ = false;
-  std::optional<FrameHeader> encoding_;
+  std::vector<FrameHeader> encoding_;  // the versions of one capture that are not published yet
   std::optional<FrameHeader> keying_;
   std::optional<Encoded> held_key_;  // until the fence lets it out
   std::array<std::uint64_t, kSlotCount> slot_checksums_{};

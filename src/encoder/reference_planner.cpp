@@ -3,23 +3,22 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
+
 namespace holdfast {
 namespace {
 
 constexpr std::uint64_t kOldestAnchorReference = 56;  // captures; the promise is under 60
 constexpr double kLargeChangeBytes = 20'000;
-constexpr std::uint64_t kFreeInnerBytes = 200;
+// A larger spine frame takes so long to make that a capture is missed.
+constexpr std::size_t kHeavySpineBytes = 100'000;
 constexpr std::size_t kFreeAnchorBytes = 1000;
 // Everyone fetches an anchor, and a larger one would be a freeze on a slow link.
 constexpr std::size_t kLargestAnchorBytes = 80'000;
 
 }  // namespace
 
-ReferencePlanner::ReferencePlanner(Strides strides) : strides_(std::move(strides)) {}
-
-void ReferencePlanner::set_shape(Strides strides) {
-  strides_ = std::move(strides);
-}
+ReferencePlanner::ReferencePlanner(TreeShape shape) : shape_(std::move(shape)) {}
 
 void ReferencePlanner::on_capture(const Capture& capture) {
   const double large = std::max(kLargeChangeBytes, 4 * usual_change_);
@@ -32,7 +31,8 @@ void ReferencePlanner::on_capture(const Capture& capture) {
 
 void ReferencePlanner::resume(FrameId spine, std::uint8_t slot) {
   spine_ = {{.id = spine, .slot = slot, .change_before = total_change_}};
-  newest_.fill(spine_.back());
+  whole_step_ = 0;
+  begin_step();
   pinned_ = newest_anchor_ = {};
   large_change_ = false;
 }
@@ -42,20 +42,25 @@ Plan ReferencePlanner::plan_shared_key(const Capture& capture) {
   return {.request = {.id = capture.id, .kind = FrameKind::kSharedKey}};
 }
 
-Plan ReferencePlanner::plan(const Capture& capture, bool anchor_wanted) {
-  const std::size_t level = level_for(capture);
-  return level == 0 ? plan_spine(capture, anchor_wanted) : plan_inner(capture, level);
+// A large change starts a step, so that it is paid for once.
+std::vector<Plan> ReferencePlanner::plan(const Capture& capture, bool anchor_wanted) {
+  const bool is_large = std::exchange(large_change_, false);
+  const std::uint64_t span = raw(capture.id) - raw(spine_.back().id);
+  if (span < period() && !(is_large && spare_steps_ >= 1)) return plan_inner(capture, is_large);
+  whole_step_ = is_large ? 0 : span;
+  return {plan_spine(capture, anchor_wanted)};
 }
 
-// Each frame whose reference is older than a large change pays for it again, so such a change goes as near
-// the spine as it can.
-std::size_t ReferencePlanner::level_for(const Capture& capture) {
-  const bool is_large = std::exchange(large_change_, false);
-  if (is_large && spare_steps_ >= 1) return 0;
-  for (std::size_t level = 0; level < strides_.size(); ++level) {
-    if (raw(capture.id) - raw(newest_[level].id) >= strides_[level] || (is_large && level == 1)) return level;
-  }
-  return strides_.size();
+void ReferencePlanner::on_spine_made(std::size_t bytes) {
+  spine_.back().bytes = bytes;
+  if (whole_step_ > 0)
+    is_heavy_ = bytes * shape_.period > kHeavySpineBytes * std::min(whole_step_, shape_.period);
+}
+
+void ReferencePlanner::begin_step() {
+  branches_.clear();
+  for (std::size_t version = 0; version < std::min(versions_, shape_.branches.size()); ++version)
+    branches_.emplace_back(shape_.branches[version], spine_.back());
 }
 
 Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
@@ -78,7 +83,7 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
     spine_.back().bytes += reference.bytes;
   }
   spine_.push_back({.id = capture.id, .slot = free_spine_slot(), .change_before = total_change_});
-  newest_.fill(spine_.back());
+  begin_step();
   return {.request = {.id = capture.id,
                       .kind = is_anchor ? FrameKind::kAnchor : FrameKind::kSpine,
                       .reference = reference.id,
@@ -86,24 +91,62 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
                       .refresh_slot = spine_.back().slot}};
 }
 
-Plan ReferencePlanner::plan_inner(const Capture& capture, std::size_t level) {
-  const bool is_leaf = level == strides_.size();
-  const Reference& usual = newest_[is_leaf ? level - 1 : level];
-  // On a nearly still screen a reference nearer the spine costs nothing, and more viewers have confirmed it.
-  const Reference reference = *std::find_if(newest_.begin(), newest_.end(), [&](const Reference& each) {
-    return usual.change_before - each.change_before <= kFreeInnerBytes;
-  });
-  const auto slot = static_cast<std::uint8_t>(is_leaf ? kNoSlot : kSpineSlots + level - 1);
-  if (!is_leaf) {
-    std::fill(newest_.begin() + static_cast<std::ptrdiff_t>(level), newest_.end(),
-              Reference{.id = capture.id, .slot = slot, .change_before = total_change_});
+std::vector<Plan> ReferencePlanner::plan_inner(const Capture& capture, bool is_large) {
+  std::vector<Plan> plans;
+  std::vector<std::pair<std::size_t, std::size_t>> choices;  // each branch's level, and its place in `plans`
+  for (Branch& branch : branches_) {
+    const std::size_t level = branch.level_for(capture.id, is_large);
+    const Reference& reference = branch.reference_for(level);
+    auto same =
+        std::ranges::find(plans, reference.slot, [](const Plan& plan) { return plan.request.read_slot; });
+    if (same == plans.end()) {
+      // A leaf of any branch ranks with the tree's frame of the same capture.
+      const std::size_t rank = level == branch.leaf_level() && !plans.empty() ? plans.front().level : level;
+      same = plans.insert(same, {.request = {.id = capture.id,
+                                             .kind = FrameKind::kInner,
+                                             .reference = reference.id,
+                                             .read_slot = reference.slot,
+                                             .version = static_cast<std::uint8_t>(choices.size()),
+                                             .reference_version = reference.version},
+                                 .level = static_cast<std::uint8_t>(rank)});
+    }
+    same->branches |= 1U << choices.size();
+    choices.emplace_back(level, same - plans.begin());
+    branch.keep(level, spine_.back());  // so that what it replaces gives up its slot
   }
-  return {.request = {.id = capture.id,
-                      .kind = FrameKind::kInner,
-                      .reference = reference.id,
-                      .read_slot = reference.slot,
-                      .refresh_slot = slot},
-          .level = static_cast<std::uint8_t>(level)};
+  plans.front().branches |= 0xffU << choices.size();  // the tree stands in for those that are not made
+  if (raw(capture.id) + 1 - raw(spine_.back().id) >= period()) return plans;
+  for (std::size_t at = 0; at < branches_.size(); ++at) {
+    const auto [level, place] = choices[at];
+    if (level == branches_[at].leaf_level()) continue;
+    EncodeRequest& request = plans[place].request;
+    if (request.refresh_slot == kNoSlot) request.refresh_slot = free_inner_slot(request, plans);
+    branches_[at].keep(level, {.id = capture.id,
+                               .version = request.version,
+                               .slot = request.refresh_slot,
+                               .change_before = total_change_});
+  }
+  return plans;
+}
+
+// No version writes a slot that another reads, so they may be made in any order.
+std::uint8_t ReferencePlanner::free_inner_slot(const EncodeRequest& request,
+                                               const std::vector<Plan>& plans) const {
+  std::bitset<kSlotCount> taken = branch_slots();
+  if (request.read_slot >= kSpineSlots && !taken.test(request.read_slot)) return request.read_slot;
+  for (const Plan& plan : plans) taken.set(plan.request.read_slot);
+  std::uint8_t slot = kSpineSlots;
+  while (slot < kSlotCount && taken.test(slot)) ++slot;
+  invariant(slot < kSlotCount, "the branches keep three pictures at most");
+  return slot;
+}
+
+std::bitset<kSlotCount> ReferencePlanner::branch_slots() const {
+  std::bitset<kSlotCount> slots;
+  for (const Branch& branch : branches_) {
+    for (const Reference& each : branch.kept()) slots.set(each.slot);
+  }
+  return slots;
 }
 
 // A second anchor before the first is common would bypass it, and so on for ever.
@@ -133,11 +176,7 @@ void ReferencePlanner::pin(FrameId common) {
 }
 
 std::uint32_t ReferencePlanner::references_kept() const {
-  std::size_t kept = spine_.size();
-  for (std::size_t level = 1; level < newest_.size(); ++level) {
-    if (newest_[level].id != newest_[level - 1].id) ++kept;
-  }
-  return static_cast<std::uint32_t>(kept);
+  return static_cast<std::uint32_t>(spine_.size() + (branch_slots() >> kSpineSlots).count());
 }
 
 }  // namespace holdfast

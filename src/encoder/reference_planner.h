@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
+#include <bitset>
 #include <vector>
 
 #include "codec/source.h"
-#include "encoder/tree_shape.h"
+#include "encoder/branch.h"
 #include "wire/frame.h"
 
 namespace holdfast {
@@ -12,52 +12,52 @@ namespace holdfast {
 struct Plan {
   EncodeRequest request;
   std::uint8_t level = 0;
+  std::uint8_t branches = 0;
 };
 
 // Chooses each frame's reference and slot. Its choices bear on cost and smoothness; safety is the gate's.
 class ReferencePlanner {
  public:
-  explicit ReferencePlanner(Strides strides);
+  explicit ReferencePlanner(TreeShape shape);
 
-  void set_shape(Strides strides);
+  // How many of the shape's branches are made, from the next spine step on.
+  void set_versions(std::size_t versions) { versions_ = versions; }
   // Every capture, encoded or not.
   void on_capture(const Capture& capture);
   Plan plan_shared_key(const Capture& capture);
   // Goes on from a spine frame of an earlier term, which viewers hold in `slot`.
   void resume(FrameId spine, std::uint8_t slot);
-  Plan plan(const Capture& capture, bool anchor_wanted);
+  // One for each version that differs from the others.
+  std::vector<Plan> plan(const Capture& capture, bool anchor_wanted);
 
-  void on_spine_made(std::size_t bytes) { spine_.back().bytes = bytes; }
+  void on_spine_made(std::size_t bytes);
   // Joiners hold nothing older than this, so no anchor may reach behind it.
   void on_join_key(FrameId spine) { newest_join_key_ = spine; }
   // The spine frames in the slots that could become the common frame, oldest first.
   [[nodiscard]] std::vector<FrameId> candidates() const;
   void pin(FrameId common);
 
-  [[nodiscard]] std::uint64_t period() const { return strides_.front(); }
+  [[nodiscard]] std::uint64_t period() const { return is_heavy_ ? shape_.short_period : shape_.period; }
   [[nodiscard]] std::uint32_t references_kept() const;
 
  private:
-  static constexpr std::uint8_t kSpineSlots = kSlotCount - (kDeepestLevel - 1);
+  // A tree keeps two inner frames, and a chain one.
+  static constexpr std::uint8_t kSpineSlots = kSlotCount - 3;
 
-  struct Reference {
-    FrameId id{};
-    std::uint8_t slot = 0;
-    std::size_t bytes = 0;  // of a spine frame, once it is made
-    // The running total, so that a difference bounds the cost of reaching back.
-    std::uint64_t change_before = 0;
-  };
-
-  std::size_t level_for(const Capture& capture);
   Plan plan_spine(const Capture& capture, bool anchor_wanted);
-  Plan plan_inner(const Capture& capture, std::size_t level);
+  std::vector<Plan> plan_inner(const Capture& capture, bool is_large);
+  void begin_step();
   [[nodiscard]] bool can_anchor(FrameId id) const;
   [[nodiscard]] std::uint8_t free_spine_slot() const;
+  [[nodiscard]] std::uint8_t free_inner_slot(const EncodeRequest& request,
+                                             const std::vector<Plan>& plans) const;
+  // One bit for each slot that a branch still needs.
+  [[nodiscard]] std::bitset<kSlotCount> branch_slots() const;
 
-  Strides strides_;
+  TreeShape shape_;
+  std::size_t versions_ = 1;
   std::vector<Reference> spine_;  // the pinned frame, if any, then the candidates
-  // For each level, the newest frame at it or nearer the spine.
-  std::array<Reference, kDeepestLevel> newest_{};
+  std::vector<Branch> branches_;
   FrameId pinned_{};
   FrameId newest_anchor_{};
   FrameId newest_join_key_{};
@@ -65,6 +65,8 @@ class ReferencePlanner {
   double usual_change_ = 0;
   bool large_change_ = false;
   double spare_steps_ = 0;
+  std::uint64_t whole_step_ = 0;  // the captures that the newest spine frame spans, unless it came early
+  bool is_heavy_ = false;
 };
 
 }  // namespace holdfast

@@ -3,15 +3,19 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/load.h"
-#include "base/time.h"
-
 namespace holdfast {
 
-// For each level, the spine first, how many captures apart its frames are. The rest are leaves.
+// One way to code the captures between two spine frames. For each level, from the spine outward, it says how
+// many captures apart the frames are that others predict from. The rest are leaves.
 using Strides = std::vector<std::uint64_t>;
 
-// The shape for a fleet whose farthest viewer is `round_trip` away.
-Strides tree_shape(int fps, Duration round_trip, const Load& fleet);
+// It depends on the frame rate alone, so no viewer's link changes what another gets.
+struct TreeShape {
+  std::uint64_t period = 0;        // captures in a spine step
+  std::uint64_t short_period = 0;  // the same, while spine frames are large
+  std::vector<Strides> branches;   // by version
+};
+
+TreeShape tree_shape(int fps);
 
 }  // namespace holdfast

@@ -234,14 +234,6 @@ Load Children::load(Instant now) const {
   return sum;
 }
 
-Duration Children::longest_round_trip() const {
-  Duration longest{};
-  for (const auto& child : children_) {
-    if (child->report()) longest = std::max(longest, child->report()->longest_round_trip);
-  }
-  return longest;
-}
-
 wire::Requests Children::requests(Instant now, wire::Requests own) const {
   for (const auto& child : children_) {
     // Spares may feed each other in a ring, around which a request would go for ever.

@@ -50,7 +50,6 @@ class Children {
   void record_citations(const Tally& tally) const;
 
   [[nodiscard]] Load load(Instant now) const;
-  [[nodiscard]] Duration longest_round_trip() const;
   // Adds the children's requests to `own`, except those for a key that is already on its way to them.
   [[nodiscard]] wire::Requests requests(Instant now, wire::Requests own) const;
   // `own` or a child's offer, drawn in proportion to the free seats.

@@ -31,7 +31,6 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.displaced += more.displaced;
   sum.refusals += more.refusals;
   sum.freezes += more.freezes;
-  sum.far += more.far;
   sum.lossy += more.lossy;
   sum.egress_bound += more.egress_bound;
   sum.cpu_bound += more.cpu_bound;

@@ -76,13 +76,25 @@ bool Feed::continue_spine(const View& view) const {
   return false;
 }
 
+// A viewer follows one branch for a whole spine step.
+std::uint8_t Feed::branch_for(const View& view) {
+  const Duration round_trip = view.sender.path().round_trip();
+  if (round_trip > 100ms) return kFlatVersion;
+  if (round_trip > 70ms) return kWideVersion;
+  const double sending =
+      static_cast<double>(view.stream.cache.mean_spine_bytes()) / 3 / view.sender.bytes_per_second();
+  const bool has_room = view.sender.path().loss() < 0.04 && view.stream.deepest_level == kDeepestLevel;
+  return has_room && round_trip + from_seconds(sending) < 28ms ? kChainVersion : kTreeVersion;
+}
+
 void Feed::add_inner_frames(const View& view) {
+  if (std::exchange(step_, view.position) != view.position) branch_ = branch_for(view);
   const auto& inner = view.stream.cache.inner();
   const SourceTime oldest = view.source_now - inner_life(view) - view.stream.bulletin.spine_period;
   for (auto frame = inner.rbegin(); frame != inner.rend(); ++frame) {
     const FrameHeader& header = (*frame)->header();
     if (header.id <= view.decoded || header.captured < oldest) break;
-    if (header.level > view.stream.deepest_level) continue;
+    if ((header.branches >> branch_ & 1U) == 0 || header.level > view.stream.deepest_level) continue;
     if (view.gate.holds(header.epoch, header.id) || is_expired(view, header) ||
         view.sender.find((*frame)->tag()) != nullptr)
       continue;
@@ -109,6 +121,9 @@ void Feed::recover(const View& view, bool can_replay) {
   too_slow_ = behind > 1500ms && replay_load(known) >= 1;
   // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
   wants_new_key_ = has_just_begun_key && known.cached_key.age > kAgingKey;
+  // A link that can never keep up would ask for keys without end, so it makes do with those that others
+  // cause.
+  if (can_replay && replay_load(known) >= 1) known.may_use_next_key = false;
   // Nobody waits for two keys in a row.
   if (passed_over && cache.newest_key_id() > *passed_over && known.may_use_cached_key)
     known.may_use_next_key = false;
@@ -166,6 +181,8 @@ void Feed::earn_membership(const View& view) {
 
 // A viewer that does not answer may be gone, and must cause nothing. Nor is a key of use with no stream.
 bool Feed::is_present(const View& view) {
+  // The hello to a spare may have waited for seconds in the jammed uplink that made the viewer send it.
+  if (!view.gate.report().settled && !view.sender.path().is_measured()) return false;
   return view.now - view.sender.reached_at() < 400ms + 2 * view.sender.path().round_trip() &&
          !view.stream.is_starved(view.now) && view.stream.bulletin.source == SourceState::kLive;
 }

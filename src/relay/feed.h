@@ -34,7 +34,8 @@ class Feed {
 
   void cancel_useless(const View& view);
   bool continue_spine(const View& view) const;
-  static void add_inner_frames(const View& view);
+  static std::uint8_t branch_for(const View& view);
+  void add_inner_frames(const View& view);
   void recover(const View& view, bool can_replay);
   [[nodiscard]] RecoveryCase recovery_case(const View& view, Duration behind, bool can_replay) const;
   void earn_membership(const View& view);
@@ -42,6 +43,8 @@ class Feed {
   static Duration inner_life(const View& view);
   static bool is_expired(const View& view, const FrameHeader& inner);
 
+  FrameId step_{};
+  std::uint8_t branch_ = kTreeVersion;
   KeyDelivery keys_;
   std::optional<FrameId> passed_over_key_;  // it is waiting for a newer one
   FrameId picture_key_{};                   // one that it is to go on from, and has not reached

@@ -13,8 +13,6 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kVacancyInterval = 520ms;
-// No spine period could serve a viewer farther than this, so it has no say in the period.
-constexpr Duration kFarthestServed = 400ms;
 
 }  // namespace
 
@@ -185,7 +183,6 @@ class Relay::Core final : private Uplink::Listener {
     wire::Report report{.epoch = stream_.cache.epoch(),
                         .holdings = tally.holdings,
                         .load = children_.load(now),
-                        .longest_round_trip = longest_round_trip(),
                         .takes_children = admission_.has_room_for_child(audience_.seats().size())};
     report.load += own_load(now);
     last_report_at_ = now;
@@ -198,20 +195,9 @@ class Relay::Core final : private Uplink::Listener {
     load.freezes = hall_.freezes;
     for (const Seat* seat : audience_.seats()) {
       ++(seat->is_member() ? load.members : load.guests);
-      if (seat->path().least_round_trip() > 70ms) ++load.far;
       if (seat->path().loss() > 0.05) ++load.lossy;
     }
     return load;
-  }
-
-  [[nodiscard]] Duration longest_round_trip() const {
-    Duration longest = children_.longest_round_trip();
-    for (const Seat* seat : audience_.seats()) {
-      const Duration round_trip = seat->path().least_round_trip();
-      if (seat->path().is_measured() && round_trip <= kFarthestServed)
-        longest = std::max(longest, round_trip);
-    }
-    return longest;
   }
 
   RelayConfig config_;

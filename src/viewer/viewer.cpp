@@ -209,7 +209,8 @@ class Viewer::Core {
                         .relay = link.seat.notice.relay,
                         .epoch = epoch,
                         .frame = tag.id,
-                        .frame_kind = tag.kind});
+                        .frame_kind = tag.kind,
+                        .version = tag.version});
       return;
     }
   }

@@ -11,6 +11,13 @@ namespace holdfast {
 
 inline constexpr std::uint8_t kDeepestLevel = 4;
 
+// The ways in which the captures between two spine frames are coded. Where two agree there is one frame,
+// which has the lower version.
+inline constexpr std::uint8_t kTreeVersion = 0;   // always made
+inline constexpr std::uint8_t kChainVersion = 1;  // each from the one before: the fewest bytes
+inline constexpr std::uint8_t kWideVersion = 2;   // each from the head of its group: fewer waits at the gate
+inline constexpr std::uint8_t kFlatVersion = 3;   // each from the spine: one wait
+
 struct FrameHeader {
   Epoch epoch{};
   FrameId id{};
@@ -25,6 +32,7 @@ struct FrameHeader {
   std::uint64_t reference_checksum = 0;  // for a join key, that of the frame whose picture it holds
   std::uint8_t version = 0;
   std::uint8_t reference_version = 0;
+  std::uint8_t branches = 0xff;  // a bit for each version that it stands for
 
   [[nodiscard]] bool on_spine() const { return kind != FrameKind::kInner; }
   [[nodiscard]] bool is_leaf() const { return kind == FrameKind::kInner && refresh_slot == kNoSlot; }

@@ -92,7 +92,6 @@ void load_fields(auto& io, auto& load) {
   io.number(load.displaced);
   io.number(load.refusals);
   io.number(load.freezes);
-  io.number(load.far);
   io.number(load.lossy);
   io.number(load.egress_bound);
   io.number(load.cpu_bound);
@@ -185,7 +184,6 @@ struct Report {
   Epoch epoch{};
   Holdings holdings;
   Load load;
-  Duration longest_round_trip{};
   bool takes_children = false;
 
   static void fields(auto& io, auto& self) {
@@ -198,7 +196,6 @@ struct Report {
     io.number(self.holdings.slowest);
     io.duration(self.holdings.staleness);
     load_fields(io, self.load);
-    io.duration(self.longest_round_trip);
   }
 };
 

@@ -12,7 +12,10 @@ constexpr std::uint32_t kChange = 3000;
 // A planner after a shared key of capture 1. Its slot table aborts if a slot read does not hold the
 // reference.
 struct Planning {
-  Planning() { key(); }
+  explicit Planning(const TreeShape& shape = {8, 8, {{4, 2}}}) : planner(shape) {
+    planner.set_versions(kMaxVersions);
+    key();
+  }
 
   Capture capture(std::uint32_t change) {
     const Capture next{.id = FrameId{++captures}, .change_bytes = change};
@@ -23,8 +26,10 @@ struct Planning {
   void key() { slots.apply(planner.plan_shared_key(capture(kChange)).request); }
 
   EncodeRequest frame(std::uint32_t change = kChange, bool anchor_wanted = false) {
-    const EncodeRequest request = planner.plan(capture(change), anchor_wanted).request;
-    slots.apply(request);
+    versions.clear();
+    for (const Plan& plan : planner.plan(capture(change), anchor_wanted)) versions.push_back(plan.request);
+    slots.apply(versions);
+    const EncodeRequest request = versions.front();
     if (request.kind != FrameKind::kInner) planner.on_spine_made(change);
     return request;
   }
@@ -39,7 +44,8 @@ struct Planning {
     return request;
   }
 
-  ReferencePlanner planner{{8, 4, 2}};
+  ReferencePlanner planner;
+  std::vector<EncodeRequest> versions;  // of the newest capture
   SlotTable slots;
   std::uint64_t captures = 0;
 };
@@ -49,6 +55,28 @@ TEST(ReferencePlanner, BuildsAShallowTree) {
   std::vector<FrameId> references;
   for (int count = 0; count < 8; ++count) references.push_back(planning.frame().reference);
   EXPECT_EQ(references, ids(1, 1, 3, 1, 5, 5, 7, 1));
+}
+
+TEST(ReferencePlanner, CodesACaptureOnceForEachDifferentReference) {
+  Planning planning(tree_shape(30));
+  std::vector<std::vector<FrameId>> references;
+  for (int count = 0; count < 12; ++count) {
+    planning.frame();
+    references.emplace_back();
+    for (const EncodeRequest& version : planning.versions) references.back().push_back(version.reference);
+  }
+  const std::vector expected{ids(1),       ids(1, 2),     ids(3, 3, 1),      ids(1, 4),
+                             ids(5, 5, 1), ids(5, 6, 1),  ids(7, 7, 5, 1),   ids(5, 8, 1),
+                             ids(9, 9, 1), ids(9, 10, 1), ids(11, 11, 9, 1), ids(1)};
+  EXPECT_EQ(references, expected);
+}
+
+TEST(ReferencePlanner, ShortensTheStepWhileSpineFramesAreLarge) {
+  Planning planning(tree_shape(30));
+  planning.steps(1);
+  planning.planner.on_spine_made(150'000);
+  EXPECT_EQ(planning.steps(1).id, FrameId{1 + 12 + 8});
+  EXPECT_EQ(planning.steps(1).id, FrameId{1 + 12 + 8 + 12});
 }
 
 TEST(ReferencePlanner, OnAStillScreenPredictsFromTheSpine) {
@@ -113,9 +141,8 @@ TEST(ReferencePlanner, ASharedKeyClearsThePinAndTheCandidates) {
 }
 
 TEST(ReferencePlanner, InAnyHistoryReadsTheRightSlotAndAnchorsOnlyFromThePin) {
-  const std::vector<Strides> shapes{{1}, {8, 4, 2}, {16, 8, 4, 2}, {30, 7, 3}};
   expect_always([&] {
-    Planning planning;
+    Planning planning(tree_shape(*rc::gen::element(1, 5, 15, 24, 30, 50, 60)));
     FrameId pinned{};
     FrameId spine{1};
     for (int count = 0; count < 300; ++count) {
@@ -126,7 +153,7 @@ TEST(ReferencePlanner, InAnyHistoryReadsTheRightSlotAndAnchorsOnlyFromThePin) {
         pinned = {};
         spine = FrameId{planning.captures};
       } else if (draw < 4) {
-        planning.planner.set_shape(shapes[any_between(0, shapes.size() - 1)]);
+        planning.planner.set_versions(any_between(1, kMaxVersions));
       } else if (draw < 10 && !candidates.empty()) {
         planning.planner.pin(pinned = candidates[any_between(0, candidates.size() - 1)]);
       } else if (draw < 20) {
@@ -134,6 +161,10 @@ TEST(ReferencePlanner, InAnyHistoryReadsTheRightSlotAndAnchorsOnlyFromThePin) {
       } else {
         const EncodeRequest request = planning.frame(1U << any_between(0, 16), draw % 2 == 0);
         RC_ASSERT(planning.planner.references_kept() <= std::uint32_t{kSlotCount});
+        for (const EncodeRequest& writer : planning.versions) {
+          for (const EncodeRequest& reader : planning.versions)
+            RC_ASSERT(writer.version == reader.version || writer.refresh_slot != reader.read_slot);
+        }
         if (request.kind == FrameKind::kAnchor) {
           RC_ASSERT(request.reference == pinned && raw(request.id) - raw(pinned) < 60U);
         } else {
