@@ -13,7 +13,7 @@ constexpr Duration kLongestSkip = 400ms;
 constexpr Duration kStaleKey = 3s;
 // All versions count toward the cap, since servers pass them all on. A step has a version only if it starts
 // with this much of a second's budget in hand.
-constexpr std::array<double, kMaxVersions> kRoomForVersion{0, 0.75, 0.8, 0.95};
+constexpr std::array kRoomForVersion{0.0, 0.75, 0.9};
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -131,7 +131,7 @@ void Producer::start_frame(Instant now, const Capture& capture, const std::vecto
   if (newest_made_ != FrameId{}) --counts_.skipped_captures;
   ++serial_;
   std::vector<EncodeRequest> requests;
-  for (const auto& [request, level, branches] : plans) {
+  for (const auto& [request, level] : plans) {
     requests.push_back(request);
     encoding_.push_back({.epoch = cache_.epoch(),
                          .id = capture.id,
@@ -145,8 +145,7 @@ void Producer::start_frame(Instant now, const Capture& capture, const std::vecto
                          .refresh_slot = request.refresh_slot,
                          .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot],
                          .version = request.version,
-                         .reference_version = request.reference_version,
-                         .branches = branches});
+                         .reference_version = request.reference_version});
   }
   source_.encode_versions(now, requests);
 }

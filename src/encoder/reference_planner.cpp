@@ -110,11 +110,9 @@ std::vector<Plan> ReferencePlanner::plan_inner(const Capture& capture, bool is_l
                                              .reference_version = reference.version},
                                  .level = static_cast<std::uint8_t>(rank)});
     }
-    same->branches |= 1U << choices.size();
     choices.emplace_back(level, same - plans.begin());
     branch.keep(level, spine_.back());  // so that what it replaces gives up its slot
   }
-  plans.front().branches |= 0xffU << choices.size();  // the tree stands in for those that are not made
   if (raw(capture.id) + 1 - raw(spine_.back().id) >= period()) return plans;
   for (std::size_t at = 0; at < branches_.size(); ++at) {
     const auto [level, place] = choices[at];

@@ -12,7 +12,6 @@ namespace holdfast {
 struct Plan {
   EncodeRequest request;
   std::uint8_t level = 0;
-  std::uint8_t branches = 0;
 };
 
 // Chooses each frame's reference and slot. Its choices bear on cost and smoothness; safety is the gate's.

@@ -20,10 +20,9 @@ TreeShape tree_shape(int fps) {
   const auto group = static_cast<std::uint64_t>(std::max(1.0, std::round(to_seconds(kGroup) * fps)));
   TreeShape shape{.period = kGroupsInStep * group,
                   .short_period = kGroupsInShortStep * group,
-                  .branches = std::vector<Strides>(kMaxVersions)};
+                  .branches = std::vector<Strides>(kFlatVersion + 1)};
   shape.branches[kTreeVersion] = group >= 4 ? Strides{group, group / 2} : Strides{group};
   shape.branches[kChainVersion] = {1};
-  shape.branches[kWideVersion] = {group};
   shape.branches[kFlatVersion] = {};
   return shape;
 }

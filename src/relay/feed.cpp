@@ -15,6 +15,9 @@ constexpr Duration kSpineRetry = 250ms;
 constexpr Duration kOldestKey = 3200ms;
 constexpr Duration kAgingKey = 2200ms;
 
+// Nearer than this, waiting for the tree costs less delay than the flat version is worth in bytes.
+constexpr Duration kFarRoundTrip = 90ms;
+
 // By level: on a link that is falling behind, the frames that fewest others need are left out first.
 constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
 
@@ -76,31 +79,34 @@ bool Feed::continue_spine(const View& view) const {
   return false;
 }
 
-// A viewer follows one branch for a whole spine step.
-std::uint8_t Feed::branch_for(const View& view) {
-  const Duration round_trip = view.sender.path().round_trip();
-  if (round_trip > 100ms) return kFlatVersion;
-  if (round_trip > 70ms) return kWideVersion;
-  const double sending =
-      static_cast<double>(view.stream.cache.mean_spine_bytes()) / 3 / view.sender.bytes_per_second();
-  const bool has_room = view.sender.path().loss() < 0.04 && view.stream.deepest_level == kDeepestLevel;
-  return has_room && round_trip + from_seconds(sending) < 28ms ? kChainVersion : kTreeVersion;
-}
-
 void Feed::add_inner_frames(const View& view) {
-  if (std::exchange(step_, view.position) != view.position) branch_ = branch_for(view);
   const auto& inner = view.stream.cache.inner();
   const SourceTime oldest = view.source_now - inner_life(view) - view.stream.bulletin.spine_period;
-  for (auto frame = inner.rbegin(); frame != inner.rend(); ++frame) {
-    const FrameHeader& header = (*frame)->header();
+  for (auto first = inner.rbegin(); first != inner.rend();) {
+    const FrameHeader& header = (*first)->header();
     if (header.id <= view.decoded || header.captured < oldest) break;
-    if ((header.branches >> branch_ & 1U) == 0 || header.level > view.stream.deepest_level) continue;
-    if (view.gate.holds(header.epoch, header.id) || is_expired(view, header) ||
-        view.sender.find((*frame)->tag()) != nullptr)
-      continue;
-    const std::optional<Clearance> clearance = view.gate.clear(*frame);
-    if (clearance && view.sender.backlog() <= kBacklogLimit[header.level]) view.sender.start(*clearance);
+    const auto last = std::find_if(first, inner.rend(),
+                                   [&](const SharedFrame& each) { return each->header().id != header.id; });
+    if (!view.gate.holds(header.epoch, header.id)) add_capture(view, {first, last});
+    first = last;
   }
+}
+
+// The smallest version that the gate admits. So a viewer stays on the chain for as long as its confirmations
+// come in time, with nothing to estimate.
+void Feed::add_capture(const View& view, Versions versions) {
+  const bool is_far = view.sender.path().least_round_trip() > kFarRoundTrip;
+  const SharedFrame* best = nullptr;
+  for (const SharedFrame& frame : versions) {
+    if (view.sender.find(frame->tag()) != nullptr) return;
+    const FrameHeader& header = frame->header();
+    const bool is_usable = (is_far || header.version != kFlatVersion) &&
+                           header.level <= view.stream.deepest_level && view.gate.is_open_to(header) &&
+                           !is_expired(view, header);
+    if (is_usable && (best == nullptr || frame->bytes() < (*best)->bytes())) best = &frame;
+  }
+  if (best == nullptr || view.sender.backlog() > kBacklogLimit[(*best)->header().level]) return;
+  if (const std::optional<Clearance> clearance = view.gate.clear(*best)) view.sender.start(*clearance);
 }
 
 void Feed::recover(const View& view, bool can_replay) {
@@ -170,7 +176,8 @@ RecoveryCase Feed::recovery_case(const View& view, Duration behind, bool can_rep
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.
 void Feed::earn_membership(const View& view) {
   const FrameCache& cache = view.stream.cache;
-  if (keys_.is_keyed() || !view.gate.report().settled || view.stream.is_cut_off(view.now)) return;
+  const wire::ViewerReport& report = view.gate.report();
+  if (keys_.is_keyed() || !report.settled || report.leaving || view.stream.is_cut_off(view.now)) return;
   if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
   if (!cache.newest_key()) {
     wants_new_key_ = true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranges>
+
 #include "relay/key_delivery.h"
 #include "relay/recovery.h"
 #include "relay/stream.h"
@@ -22,6 +24,8 @@ class Feed {
   [[nodiscard]] bool is_too_slow() const { return too_slow_; }
 
  private:
+  using Versions = std::ranges::subrange<std::deque<SharedFrame>::const_reverse_iterator>;  // of one capture
+
   struct View {
     Instant now;
     SourceTime source_now;
@@ -34,8 +38,8 @@ class Feed {
 
   void cancel_useless(const View& view);
   bool continue_spine(const View& view) const;
-  static std::uint8_t branch_for(const View& view);
-  void add_inner_frames(const View& view);
+  static void add_inner_frames(const View& view);
+  static void add_capture(const View& view, Versions versions);
   void recover(const View& view, bool can_replay);
   [[nodiscard]] RecoveryCase recovery_case(const View& view, Duration behind, bool can_replay) const;
   void earn_membership(const View& view);
@@ -43,8 +47,6 @@ class Feed {
   static Duration inner_life(const View& view);
   static bool is_expired(const View& view, const FrameHeader& inner);
 
-  FrameId step_{};
-  std::uint8_t branch_ = kTreeVersion;
   KeyDelivery keys_;
   std::optional<FrameId> passed_over_key_;  // it is waiting for a newer one
   FrameId picture_key_{};                   // one that it is to go on from, and has not reached

@@ -8,6 +8,7 @@
 namespace holdfast {
 namespace {
 
+constexpr Duration kTakeover = 3s;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kOffersInterval = 4s;
@@ -81,10 +82,11 @@ bool Seat::hear(const wire::ViewerReport& report) {
 void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   const std::uint32_t freezes = gate_.report().freezes;
   if (!hear(feedback.report)) return;
-  if (feedback.report.settled) watched_at_ = now;
-  if (feedback.report.freezes > freezes) {
-    ++hall_.freezes;
-    froze_at_ = now;
+  if (feedback.report.freezes > freezes) froze_at_ = now;
+  if (feedback.report.settled) {
+    // A spare hears of each freeze too, and counts only one that came as it took over.
+    if (froze_at_ > std::max(watched_at_, now - kTakeover)) ++hall_.freezes;
+    watched_at_ = now;
   }
   sender_.on_arrivals(now, hall_.stream.clock.at(now), feedback.arrivals);
   replan(now);

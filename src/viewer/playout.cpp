@@ -9,6 +9,7 @@ constexpr Duration kReplayInterval = 130ms;  // not a fast-forward, and slow eno
 constexpr Duration kOverdue = 50ms;
 constexpr Duration kStretch = 110ms;
 constexpr Duration kLongestWait = 130ms;  // with a frame in hand
+constexpr Duration kHoleWait = 40ms;      // for a missing frame, which is lost once a later one is decoded
 constexpr Duration kNearlyLive = 900ms;
 constexpr Duration kFreeze = 250ms;
 constexpr Duration kSoundMargin = 40ms;  // for the two repeats of a lost packet
@@ -215,7 +216,8 @@ Instant Playout::next_display_at(Instant now) const {
                                                   delay_.usual_limit() + kOverdue;
   const Duration spacing = is_replay ? kReplayInterval : runs_dry ? kStretch : kRefreshInterval;
   // After a hole, the first frame in hand is shown early, for the same reason.
-  const Instant due = now + (delay_.value() - late);
+  const bool follows_hole = decoded_ != FrameId{} && front.serial != decoded_serial_ + 1;
+  const Instant due = now + (delay_.value() - late) + (follows_hole ? kHoleWait : 0ms);
   return std::max(gap_counts_ ? std::min(due, displayed_at_ + kLongestWait) : due, displayed_at_ + spacing);
 }
 
@@ -242,7 +244,6 @@ void Playout::decode_front(Instant now, bool display) {
   }
   if (is_key(header.kind)) slots_.fill(picture);
   if (header.refresh_slot < kSlotCount) slots_[header.refresh_slot] = picture;
-  if (decoded_ != FrameId{}) delay_.on_missed(now, header.serial - decoded_serial_ - 1);
   decoded_ = header.id;
   decoded_serial_ = header.serial;
   if (display) note_display(now, next, picture.checksum);

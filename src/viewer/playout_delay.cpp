@@ -5,7 +5,7 @@
 namespace holdfast {
 namespace {
 
-constexpr double kPercentile = 0.95;
+constexpr double kPercentile = 0.9;
 constexpr Duration kCatchUpTail = 600ms;
 // The point moves in small steps, so that no step is a freeze.
 constexpr Duration kRisePerFrame = 15ms;
@@ -26,11 +26,6 @@ void PlayoutDelay::expect_loss(double loss) {
 void PlayoutDelay::on_arrival(Instant now, Duration lateness) {
   if (lateness > limit()) catching_up_until_ = now + kCatchUpTail;
   if (now >= catching_up_until_) add(lateness);
-}
-
-void PlayoutDelay::on_missed(Instant now, std::uint64_t frames) {
-  if (now < catching_up_until_) return;
-  for (std::uint64_t count = 0; count < std::min<std::uint64_t>(frames, 2); ++count) add(delay_ + 25ms);
 }
 
 void PlayoutDelay::add(Duration sample) {

@@ -14,8 +14,6 @@ class PlayoutDelay {
   // Before there are samples, a lossy link is given room for a few resends.
   void expect_loss(double loss);
   void on_arrival(Instant now, Duration lateness);
-  // A frame that came too late was never sent, or never finished, so its lateness is unknown.
-  void on_missed(Instant now, std::uint64_t frames);
 
   [[nodiscard]] Duration value() const { return delay_; }
   // Most frames arrive sooner than this.

@@ -25,7 +25,6 @@ void fields(Io& io, Header& header) {
   io.number(header.reference);
   io.fixed(header.read_slot);
   io.fixed(header.refresh_slot);
-  io.fixed(header.branches);
   io.number(header.version, std::uint8_t{kMaxVersions - 1});
   io.number(header.reference_version, std::uint8_t{kMaxVersions - 1});
 }

@@ -15,8 +15,7 @@ inline constexpr std::uint8_t kDeepestLevel = 4;
 // which has the lower version.
 inline constexpr std::uint8_t kTreeVersion = 0;   // always made
 inline constexpr std::uint8_t kChainVersion = 1;  // each from the one before: the fewest bytes
-inline constexpr std::uint8_t kWideVersion = 2;   // each from the head of its group: fewer waits at the gate
-inline constexpr std::uint8_t kFlatVersion = 3;   // each from the spine: one wait
+inline constexpr std::uint8_t kFlatVersion = 2;   // each from the spine: one wait at the gate
 
 struct FrameHeader {
   Epoch epoch{};
@@ -32,7 +31,6 @@ struct FrameHeader {
   std::uint64_t reference_checksum = 0;  // for a join key, that of the frame whose picture it holds
   std::uint8_t version = 0;
   std::uint8_t reference_version = 0;
-  std::uint8_t branches = 0xff;  // a bit for each version that it stands for
 
   [[nodiscard]] bool on_spine() const { return kind != FrameKind::kInner; }
   [[nodiscard]] bool is_leaf() const { return kind == FrameKind::kInner && refresh_slot == kNoSlot; }

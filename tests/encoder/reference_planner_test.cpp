@@ -65,9 +65,9 @@ TEST(ReferencePlanner, CodesACaptureOnceForEachDifferentReference) {
     references.emplace_back();
     for (const EncodeRequest& version : planning.versions) references.back().push_back(version.reference);
   }
-  const std::vector expected{ids(1),       ids(1, 2),     ids(3, 3, 1),      ids(1, 4),
-                             ids(5, 5, 1), ids(5, 6, 1),  ids(7, 7, 5, 1),   ids(5, 8, 1),
-                             ids(9, 9, 1), ids(9, 10, 1), ids(11, 11, 9, 1), ids(1)};
+  const std::vector expected{ids(1),       ids(1, 2),     ids(3, 3, 1),   ids(1, 4),
+                             ids(5, 5, 1), ids(5, 6, 1),  ids(7, 7, 1),   ids(5, 8, 1),
+                             ids(9, 9, 1), ids(9, 10, 1), ids(11, 11, 1), ids(1)};
   EXPECT_EQ(references, expected);
 }
 
