@@ -225,6 +225,8 @@ void Producer::account(Instant now, const Frame& frame) {
   if (header.on_spine()) {
     planner_.on_spine_made(frame.payload().size());
     holdings_changed_ = true;
+  } else {
+    planner_.on_inner_made(frame.payload().size());
   }
 
   const auto bytes = static_cast<double>(frame.payload().size());

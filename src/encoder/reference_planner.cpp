@@ -12,6 +12,7 @@ constexpr std::uint64_t kOldestAnchorReference = 56;  // captures; the promise i
 constexpr double kLargeChangeBytes = 20'000;
 // A larger spine frame takes so long to make that a capture is missed.
 constexpr std::size_t kHeavySpineBytes = 100'000;
+constexpr std::size_t kLargestFlatBytes = 32'000;
 constexpr std::size_t kFreeAnchorBytes = 1000;
 // Everyone fetches an anchor, and a larger one would be a freeze on a slow link.
 constexpr std::size_t kLargestAnchorBytes = 80'000;
@@ -57,6 +58,15 @@ void ReferencePlanner::on_spine_made(std::size_t bytes) {
     is_heavy_ = bytes * shape_.period > kHeavySpineBytes * std::min(whole_step_, shape_.period);
 }
 
+// The next capture waits for every version, so one that is slow to make would cost all viewers frames.
+void ReferencePlanner::on_inner_made(std::size_t bytes) {
+  if (bytes > kLargestFlatBytes) end_flat_branch();
+}
+
+void ReferencePlanner::end_flat_branch() {
+  if (branches_.size() > kFlatVersion) branches_.pop_back();
+}
+
 void ReferencePlanner::begin_step() {
   branches_.clear();
   for (std::size_t version = 0; version < std::min(versions_, shape_.branches.size()); ++version)
@@ -92,6 +102,7 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
 }
 
 std::vector<Plan> ReferencePlanner::plan_inner(const Capture& capture, bool is_large) {
+  if (is_large) end_flat_branch();
   std::vector<Plan> plans;
   std::vector<std::pair<std::size_t, std::size_t>> choices;  // each branch's level, and its place in `plans`
   for (Branch& branch : branches_) {

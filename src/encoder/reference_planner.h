@@ -30,6 +30,7 @@ class ReferencePlanner {
   std::vector<Plan> plan(const Capture& capture, bool anchor_wanted);
 
   void on_spine_made(std::size_t bytes);
+  void on_inner_made(std::size_t bytes);
   // Joiners hold nothing older than this, so no anchor may reach behind it.
   void on_join_key(FrameId spine) { newest_join_key_ = spine; }
   // The spine frames in the slots that could become the common frame, oldest first.
@@ -46,6 +47,7 @@ class ReferencePlanner {
   Plan plan_spine(const Capture& capture, bool anchor_wanted);
   std::vector<Plan> plan_inner(const Capture& capture, bool is_large);
   void begin_step();
+  void end_flat_branch();
   [[nodiscard]] bool can_anchor(FrameId id) const;
   [[nodiscard]] std::uint8_t free_spine_slot() const;
   [[nodiscard]] std::uint8_t free_inner_slot(const EncodeRequest& request,

@@ -69,7 +69,7 @@ bool Feed::continue_spine(const View& view) const {
     const std::optional<Clearance> clearance = view.gate.clear(*frame);
     if (!clearance) continue;
     if (view.gate.holds((*frame)->header().epoch, (*frame)->header().id)) return true;
-    if (view.stream.cache.newest_captured() - (*frame)->header().captured > kFarthestReplay) return false;
+    if (!leads_to_live(view, (*frame)->header())) return false;
     const bool is_late = view.source_now - (*frame)->header().captured > 150ms;
     if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
       view.sender.start(*clearance, is_late ? Stakes::kReplay : Stakes::kUsual);
@@ -77,6 +77,12 @@ bool Feed::continue_spine(const View& view) const {
     return true;
   }
   return false;
+}
+
+// A hole in the cache may yet be filled, so it rules out only a replay that a key could replace.
+bool Feed::leads_to_live(const View& view, const FrameHeader& step) {
+  const Duration age = view.stream.cache.newest_captured() - step.captured;
+  return age <= (step.id < view.stream.cache.chain_from() ? kAlwaysReplayed : kFarthestReplay);
 }
 
 void Feed::add_inner_frames(const View& view) {

@@ -38,6 +38,7 @@ class Feed {
 
   void cancel_useless(const View& view);
   bool continue_spine(const View& view) const;
+  static bool leads_to_live(const View& view, const FrameHeader& step);
   static void add_inner_frames(const View& view);
   static void add_capture(const View& view, Versions versions);
   void recover(const View& view, bool can_replay);

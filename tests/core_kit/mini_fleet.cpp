@@ -118,7 +118,8 @@ struct MiniFleet::ViewerNode final : ViewerHost {
   void close(ConnectionId connection) override { fleet.close(number, connection); }
   bool decoder_ready() override { return true; }
   void decode(const DecodeOrder& order) override {
-    invariant(fleet.pictures_.at(order.frame) == order.checksum, "a picture is the one that was encoded");
+    invariant(fleet.pictures_.contains({order.frame, order.checksum}),
+              "a picture is the one that was encoded");
   }
   void play(ByteView /*opus*/, Instant /*play_at*/) override {}
 

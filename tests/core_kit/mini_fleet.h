@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "codec/synthetic_source.h"
 #include "encoder/encoder.h"
@@ -74,7 +75,7 @@ class MiniFleet final : private Recorder {
   std::multimap<Instant, std::function<void()>> agenda_;
   std::map<ConnectionId, std::size_t> routes_;  // to a relay, by the name that it knows
   std::vector<Stamped> events_;
-  std::map<FrameId, std::uint64_t> pictures_;
+  std::set<std::pair<FrameId, std::uint64_t>> pictures_;  // each version, by its checksum
   std::unique_ptr<EncoderNode> encoder_;
   std::vector<std::unique_ptr<RelayNode>> relays_;
   std::vector<std::unique_ptr<ViewerNode>> viewers_;
