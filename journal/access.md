@@ -11,11 +11,12 @@ new connections all through it. And a leaked link should not be an open door.
 | option | what reading or testing it showed |
 |---|---|
 | cpp-jwt 1.4, the first plan | Its source compares HMACs with `==`, which leaks timing; takes `aud` only as a string, where the standard allows a list; reads the system clock itself; and checks expiry before the signature, so a forgery is reported as expired. |
-| libjwt 1.10.2 on GnuTLS | Debian's build has the fix for the same timing leak. It checks signatures and nothing else, so time is an argument. **Chosen.** |
-| our own, on GnuTLS | Short, but JWT verifiers are where such mistakes are made. Not built. |
+| libjwt 1.10.2 on GnuTLS | Debian's build has the fix for the same timing leak. It checks signatures and nothing else, so time is an argument. Chosen first. But it has no RSA-PSS and refuses any `typ` but `JWT`, so students with a valid PS256 or `at+jwt` token read that their link was damaged. |
+| our own, on GnuTLS | JWT verifiers are where such mistakes are made, so it was put off. **Chosen** once libjwt refused valid tokens: about 140 lines split the text and look up the algorithm, and GnuTLS does all the cryptography. |
 
-libjwt takes the algorithm from the token, so a public key could be passed off as an HMAC secret. The keyring picks the
-list of keys by the algorithm's family first. The tests sign with OpenSSL, so that the two sides share no code, and
+A token names its own algorithm, so a public key could be passed off as an HMAC secret. Secrets and public keys therefore have
+separate calls, and each is false for the other's algorithms. Having the signature in hand also tells a cut link from a forged
+one: only a signature of the right length is called forged. The tests sign with OpenSSL, so that the two sides share no code, and
 include 600 ES256 signatures, since one in 128 has a leading zero byte.
 
 ## Expiry in mid-lecture
@@ -57,7 +58,7 @@ Loopback is not private either: a web page can point its own name at 127.0.0.1, 
 
 ## What it costs
 
-A ticket is checked once for each connection, never for a frame. In a loop of 20,000, CPU time was 9 µs for a connection,
+A ticket is checked once for each connection, never for a frame. In a loop of 20,000, with libjwt, CPU time was 9 µs for a connection,
 17 µs for a join that signs a pass, and 57 µs for a join on an RS256 token.
 
 `trial` always runs with tickets. To compare, a copy with the signing key taken out ran `lecture-small.json` at the same
