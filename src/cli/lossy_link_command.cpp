@@ -54,7 +54,8 @@ int run(const LinkFlags& flags) {
 
 std::function<int()> declare(CLI::App& app) {
   const auto flags = std::make_shared<LinkFlags>();
-  app.footer("Commands on stdin, one a line: outage MS, rate MBPS, udp on, udp off, rebind.");
+  app.footer(
+      "Commands on stdin, one a line: outage MS, rate MBPS, udp on, udp off, udp-limit BYTES, rebind.");
   app.add_option("--listen", flags->listen, "Where clients connect; have the relay advertise it")
       ->capture_default_str();
   app.add_option("--to", flags->to, "The relay's HOST:PORT")->required();

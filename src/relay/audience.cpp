@@ -60,8 +60,15 @@ void Audience::on_message(Instant now, ConnectionId id, ByteView message) {
                                      [&](const auto& feedback) { on_feedback(now, connection, feedback); }) ||
       wire::dispatch<wire::Hello>(message, [&](const auto& hello) { on_hello(now, connection, hello); }) ||
       wire::dispatch<wire::Goodbye>(message,
-                                    [&](auto /*goodbye*/) { drop(now, connection, VisitEnd::kLeft); });
+                                    [&](const auto& goodbye) { on_goodbye(now, connection, goodbye); });
   if (!is_well_formed) drop(now, connection, VisitEnd::kMalformed);
+}
+
+void Audience::on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye) {
+  // Its seat is then held for it, as if the connection had broken.
+  if (goodbye.may_return && connection.seat)
+    admission_.on_released(now, connection.seat->viewer(), VisitEnd::kClosed);
+  drop(now, connection, VisitEnd::kLeft);
 }
 
 void Audience::on_closed(Instant now, ConnectionId id) {

@@ -53,6 +53,7 @@ class Audience {
   void stand_by(Instant now, Connection& connection, const wire::Hello& hello);
   void take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello);
   [[nodiscard]] bool is_of_use(Instant now, const wire::Hello& hello) const;
+  void on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye);
   void on_feedback(Instant now, Connection& connection, const wire::Feedback& feedback);
   void refuse(Instant now, Connection& connection, const wire::Hello& hello, const wire::Refusal& refusal);
   void after_plan(Instant now, Connection& connection);

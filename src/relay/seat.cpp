@@ -60,6 +60,7 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
   const bool has_key = feed_.is_keyed() || hello.report.keys_verified > gate_.report().keys_verified;
   feed_.set_keyed(was_keyed_in(hello, hall_.stream) || (is_primary && has_key));
   has_taken_voucher_ = false;
+  freezes_before_ = std::min(freezes_before_, hello.report.freezes);
   hear(hello.report);
   welcome(now);
 }

@@ -45,7 +45,7 @@ LossyLink::~LossyLink() {
 }
 
 void LossyLink::take(const Label& label, ByteView packet) {
-  if (!udp_passes_) return;
+  if (!udp_passes_ || packet.size() > largest_datagram_) return;
   const PacketShape shape = PacketShape::udp(packet.size());
   const TrueTime now = clock_.now();
   under_way_.add(label.upward ? link_->up(now, shape, {}) : link_->down(now, shape, {}),
@@ -107,12 +107,15 @@ void LossyLink::command(const std::string& line) {
     disrupt({.kind = Disruption::kRate, .mbps = number}, kForever);
   } else if (verb == "udp" && words >> setting && (setting == "on" || setting == "off")) {
     loop_.post([this, on = setting == "on"] { udp_passes_ = on; });
+  } else if (verb == "udp-limit" && words >> number && number > 0 && number < 65536) {
+    loop_.post([this, number] { largest_datagram_ = static_cast<std::size_t>(number); });
   } else if (verb == "rebind") {
     loop_.post([this] {
       while (!clients_.empty()) forget(clients_.begin());
     });
   } else {
-    throw std::runtime_error("`" + line + "` is none of: outage MS, rate MBPS, udp on, udp off, rebind");
+    throw std::runtime_error("`" + line +
+                             "` is none of: outage MS, rate MBPS, udp on, udp off, udp-limit BYTES, rebind");
   }
 }
 

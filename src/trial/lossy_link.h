@@ -23,7 +23,8 @@ class LossyLink {
   ~LossyLink();
 
   [[nodiscard]] Address address() const { return address_; }
-  // `outage MS`, `rate MBPS`, `udp on`, `udp off` or `rebind`. Throws std::runtime_error for anything else.
+  // `outage MS`, `rate MBPS`, `udp on`, `udp off`, `udp-limit BYTES` or `rebind`. Throws std::runtime_error
+  // for anything else.
   void command(const std::string& line);
 
  private:
@@ -50,6 +51,7 @@ class LossyLink {
   TcpForwarder tcp_;
   RunClock clock_;
   bool udp_passes_ = true;
+  std::size_t largest_datagram_ = SIZE_MAX;
   std::map<Address, Client> clients_;
   PacketPool pool_;
   DelayLine<Label> under_way_;

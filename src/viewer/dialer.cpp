@@ -60,7 +60,10 @@ void Dialer::find_spare(Instant now, bool has_websocket_spare) {
 
 void Dialer::try_webtransport(Instant now) {
   const std::string& contact = links_.primary()->contact;
-  if (is_linked(now, contact, kWebTransport) || !alarm_.reached(now, upgrade_.at) ||
+  const bool is_under_way = links_.any([&](const Link& link) {
+    return link.carrier == kWebTransport && links_.is_at_primary(link) && link.state != State::kDialing;
+  });
+  if (is_under_way || is_linked(now, contact, kWebTransport) || !alarm_.reached(now, upgrade_.at) ||
       !may_use_webtransport(now, false)) {
     return;
   }

@@ -12,16 +12,23 @@ namespace holdfast {
 struct Seating {
   explicit Seating(Instant now) : arrivals(now) {}
 
+  void on_passage(Instant now) {
+    passed_at = now;
+    lost_since = holes_since = 0;
+  }
+
   wire::Notice notice;            // the newest
   Instant fed_at = kLongAgo;      // the last piece that was wanted, or the last word that none is to be had
   Instant resumed_at = kLongAgo;  // when packets came again after a pause
   Instant woken_at = kLongAgo;    // before this, the viewer itself was not running
   Instant answering_since = kNever;
-  Instant passed_at = kLongAgo;  // when a piece of full size or a spine frame last got through
-  std::uint64_t lost_since = 0;  // packets, since then
-  bool has_vouched = false;      // it let the viewer go, and another seat has been told so
-  bool is_vouched_for = false;   // it is that other seat
-  Instant told_at = kLongAgo;    // when feedback was last sent
+  Instant passed_at = kLongAgo;     // when a piece of full size or a spine frame last got through
+  std::uint64_t lost_since = 0;     // packets, since then
+  std::uint32_t holes_since = 0;    // runs of them
+  Instant troubled_since = kNever;  // the relay has been starved or cut off
+  bool has_vouched = false;         // it let the viewer go, and another seat has been told so
+  bool is_vouched_for = false;      // it is that other seat
+  Instant told_at = kLongAgo;       // when feedback was last sent
   ArrivalLog arrivals;
   FeedbackTimer feedback;
   int repeats = 0;  // of the newest confirmation, still to send
@@ -82,7 +89,7 @@ struct Link {
 
   // Small packets arrive and large ones do not, as in a tunnel that drops what it would have to split.
   [[nodiscard]] bool drops_large_packets() const {
-    return seat.lost_since >= 32 && heard_at - std::max(seat.passed_at, seat.resumed_at) > kPatience;
+    return seat.lost_since >= 32 && seat.holes_since >= 3 && heard_at - seat.passed_at > 1s;
   }
 
   ConnectionId id;

@@ -53,7 +53,11 @@ void LinkSet::seat(Instant now, Link& link) {
   if (is_here(primary_)) {
     link.seat.has_vouched = primary_->seat.has_vouched;
     Link* const helper = std::exchange(helper_, nullptr);
-    close(*primary_);
+    // If UDP has only paused, that connection is the way back, and costs no handshake.
+    const bool may_resume = primary_->carrier == Carrier::kWebTransport &&
+                            link.carrier == Carrier::kWebSocket && link.seat.notice.keyed_in != SessionId{};
+    primary_->is_probed = false;
+    may_resume ? wait(now, *primary_) : close(*primary_);
     helper_ = helper;
   } else if (helper_ != nullptr) {
     leave(*helper_);
@@ -65,8 +69,8 @@ void LinkSet::seat(Instant now, Link& link) {
   recorder_.record({.kind = EventKind::kWelcomed, .viewer = viewer_, .relay = link.seat.notice.relay});
 }
 
-void LinkSet::leave(Link& link) {
-  if (link.state != State::kDialing) host_.send(link.id, wire::write(wire::Goodbye{}).view());
+void LinkSet::leave(Link& link, wire::Goodbye goodbye) {
+  if (link.state != State::kDialing) host_.send(link.id, wire::write(goodbye).view());
   close(link);
 }
 

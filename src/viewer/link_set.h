@@ -27,7 +27,7 @@ class LinkSet {
   // Its relay has welcomed the viewer.
   void seat(Instant now, Link& link);
   // Gives up its seat too.
-  void leave(Link& link);
+  void leave(Link& link, wire::Goodbye goodbye = {});
   void close(Link& link);
   // For one that is closed already.
   void forget(Link& link);

@@ -25,11 +25,17 @@ bool is_keyed(const Link& link) {
   return link.seat.notice.keyed_in != SessionId{};
 }
 
+// Staying at a relay can save a key only if it may yet be back in time.
+bool may_save_key(const Link& link) {
+  return is_keyed(link) &&
+         link.heard_at - std::min(link.heard_at, link.seat.troubled_since) < Link::kPatience;
+}
+
 // It counts the viewer no more, or soon will not.
 bool wants_rid_of_viewer(const Link& link) {
   const wire::Notice& notice = link.seat.notice;
   if (notice.source == SourceState::kEnded && notice.cut_off) return false;
-  return notice.leave || link.seat.has_vouched || (notice.cut_off && !is_keyed(link));
+  return notice.leave || link.seat.has_vouched || (notice.cut_off && !may_save_key(link));
 }
 
 }  // namespace
@@ -41,7 +47,8 @@ Links::Links(const ViewerConfig& config, const Playout& playout, ViewerHost& hos
       recorder_(recorder),
       random_(config.seed),
       set_(config.id, host, recorder),
-      dialer_(config, set_, alarm_) {}
+      dialer_(config, set_, alarm_),
+      reports_(std::uint64_t{config.reloads} << 32) {}
 
 void Links::on_opened(Instant now, Link& link) {
   if (link.state != State::kDialing) return;
@@ -76,7 +83,9 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   link.unanswered_since = kNever;
   link.round_trip = notice.round_trip;
   if (notice.source != SourceState::kLive) link.seat.fed_at = now;
-  if (notice.source != SourceState::kLive || notice.starved) link.seat.passed_at = now;
+  if (notice.source != SourceState::kLive || notice.starved) link.seat.on_passage(now);
+  link.seat.troubled_since =
+      notice.starved || notice.cut_off ? std::min(link.seat.troubled_since, now) : kNever;
   for (const wire::Offer& offer : std::views::reverse(notice.offers))
     dialer_.contacts().add(now, offer.contact);
   if (link.state == State::kAsking) {
@@ -136,9 +145,9 @@ void Links::on_woken(Instant now, Instant slept_from) {
   }
 }
 
-void Links::leave() {
+void Links::leave(bool may_return) {
   left_ = true;
-  while (!set_.all().empty()) set_.leave(set_.all().front());
+  while (!set_.all().empty()) set_.leave(set_.all().front(), {may_return});
 }
 
 void Links::poll(Instant now) {
@@ -223,8 +232,7 @@ bool Links::is_primary_given_up(Instant now, const Link& primary, const Link& he
         now, std::max({primary.answers_until(), helper.seat.answering_since, helper.seat.woken_at}) +
                  Link::kPatience);
   }
-  // Waiting saves only a key.
-  const bool needs_key_anyway = !is_keyed(primary) || !has_picture_of(helper);
+  const bool needs_key_anyway = !may_save_key(primary) || !has_picture_of(helper);
   return needs_key_anyway && !helper.seat.notice.cut_off && (is_leaving_ || wants_rid_of_viewer(primary));
 }
 

@@ -24,7 +24,7 @@ class Links {
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
   void on_woken(Instant now, Instant slept_from);
   void add_contact(const std::string& contact) { dialer_.contacts().add(kLongAgo, contact); }
-  void leave();
+  void leave(bool may_return);
 
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const { return alarm_.at(); }
@@ -87,7 +87,7 @@ class Links {
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
   Instant retry_at_ = kLongAgo;
   bool must_record_asking_ = true;
-  std::uint64_t reports_ = 0;
+  std::uint64_t reports_;
   SessionId keyed_in_{};
   std::uint32_t kbps_ = 0;
   bool left_ = false;

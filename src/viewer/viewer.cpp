@@ -33,16 +33,13 @@ bool rebase(const Link& link, std::uint64_t& sequence) {
   return true;
 }
 
-void note_passage(Instant now, Seating& seat) {
-  seat.passed_at = now;
-  seat.lost_since = 0;
-}
-
 // Only a packet newer than all before it shows that the relay lives.
 void note_packet(Instant now, Link& link, std::uint64_t sequence, wire::Echo echo) {
   if (sequence <= link.seat.arrivals.newest()) return;
   link.seat.arrivals.on_echo(now, echo);
-  link.seat.lost_since += sequence - link.seat.arrivals.newest() - 1;
+  const std::uint64_t hole = sequence - link.seat.arrivals.newest() - 1;
+  link.seat.lost_since += hole;
+  if (hole > 0) ++link.seat.holes_since;
   if (now - link.heard_at > kLongPause) {
     // The relay has waited a long time for this, so it is said twice.
     link.seat.resumed_at = now;
@@ -134,6 +131,7 @@ class Viewer::Core {
       status.member = link->seat.notice.member;
       status.starved = link->seat.notice.starved || link->seat.notice.cut_off;
       status.relay = link->seat.notice.relay;
+      status.contact = link->contact;
       status.carrier = link->carrier;
       status.round_trip = link->seat.notice.round_trip;
       status.loss = link->seat.arrivals.loss();
@@ -160,7 +158,7 @@ class Viewer::Core {
     if (link.state != Link::State::kSeated) return;
     note_packet(now, link, piece.sequence, piece.echo);
     link.seat.arrivals.add(now, piece.sequence);
-    if (piece.data.size() > kLargePieceBytes) note_passage(now, link.seat);
+    if (piece.data.size() > kLargePieceBytes) link.seat.on_passage(now);
     record_first_piece(link, piece.frame);
 
     const bool is_spare_key_piece =
@@ -181,7 +179,7 @@ class Viewer::Core {
       link.seat.finished_key = piece.frame;
       link.seat.finished_key_at = now;
     }
-    if (frame->header().on_spine()) note_passage(now, link.seat);
+    if (frame->header().on_spine()) link.seat.on_passage(now);
     const bool is_leaf = frame->header().is_leaf();
     playout_.accept(now, std::move(*frame), link.seat.notice.relay);
     assembler_.drop_if([&](const wire::FrameTag& tag) {
@@ -306,8 +304,8 @@ void Viewer::add_contacts(const std::vector<std::string>& contacts) {
                 [&](const auto& contact) { core_->links().add_contact(contact); });
 }
 
-void Viewer::leave(Instant /*now*/) {
-  core_->links().leave();
+void Viewer::leave(Instant /*now*/, bool may_return) {
+  core_->links().leave(may_return);
 }
 
 ViewerStatus Viewer::status(Instant now) const {

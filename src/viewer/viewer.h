@@ -10,6 +10,7 @@ namespace holdfast {
 
 struct ViewerConfig {
   ViewerId id{};
+  std::uint32_t reloads = 0;  // a page that reloads keeps its id, and so its seat
   std::uint64_t seed = 0;
   std::string stream = "lecture";
   std::vector<std::string> contacts;  // from the join endpoint: the home relay, then a few others
@@ -41,6 +42,7 @@ struct ViewerStatus {
   bool has_spare = false;  // a second relay is ready to send it frames
   bool starved = false;    // its relay says that nothing reaches it from the encoder
   RelayId relay{};
+  std::string contact;  // of that relay
   Carrier carrier{};
   Duration round_trip{};
   Duration delay{};
@@ -72,8 +74,8 @@ class Viewer {
   void set_visible(bool visible);
   // More relays to try, from a fresh call of the join endpoint.
   void add_contacts(const std::vector<std::string>& contacts);
-  // Gives up its seat and closes everything.
-  void leave(Instant now);
+  // Gives up its seat and closes everything. If it may return, the seat is held for a few seconds.
+  void leave(Instant now, bool may_return = false);
 
   [[nodiscard]] ViewerStatus status(Instant now) const;
 

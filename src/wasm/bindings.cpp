@@ -118,9 +118,11 @@ FOR_HOST(gatherContact) void gather_contact(std::size_t size) {
 }
 
 FOR_HOST(start)
-void start(double now, std::uint64_t id, std::uint64_t seed, bool has_webtransport, bool has_websocket) {
+void start(double now, std::uint64_t id, std::uint32_t reloads, std::uint64_t seed, bool has_webtransport,
+           bool has_websocket) {
   Module& self = module();
   self.config.id = ViewerId{id};
+  self.config.reloads = reloads;
   self.config.seed = seed;
   self.config.has_webtransport = has_webtransport;
   self.config.has_websocket = has_websocket;
@@ -138,6 +140,13 @@ FOR_HOST(supportCode) std::size_t mail_support_code() {
   const std::string code = support_code(module().config.id);
   std::ranges::copy(code, module().mailbox.begin());
   return code.size();
+}
+
+// Likewise the contact of the relay that serves it.
+FOR_HOST(contact) std::size_t mail_contact(double now) {
+  const std::string contact = module().viewer().status(to_instant(now)).contact;
+  std::ranges::copy(contact, module().mailbox.begin());
+  return contact.size();
 }
 
 FOR_HOST(onOpened) void on_opened(double now, double connection) {
@@ -165,8 +174,9 @@ FOR_HOST(setVisible) void set_visible(bool visible) {
   module().viewer().set_visible(visible);
 }
 
+// A page cannot tell being closed from being reloaded.
 FOR_HOST(leave) void leave(double now) {
-  module().viewer().leave(to_instant(now));
+  module().viewer().leave(to_instant(now), true);
 }
 
 FOR_HOST(tellStatus) void tell_status(double now) {
@@ -176,6 +186,7 @@ FOR_HOST(tellStatus) void tell_status(double now) {
   tell("retryInMs", to_ms(status.retry_in));
   tell("seated", status.seated);
   tell("member", status.member);
+  tell("hasSpare", status.has_spare);
   tell("starved", status.starved);
   tell("relay", raw(status.relay));
   tell("carrier", raw(status.carrier));

@@ -141,7 +141,9 @@ struct Feedback {
 
 struct Goodbye {
   static constexpr std::uint8_t kType = 7;
-  static void fields(auto& /*io*/, auto& /*self*/) {}
+  bool may_return = false;  // its page may only be reloading
+
+  static void fields(auto& io, auto& self) { io.flags(self.may_return); }
 };
 
 }  // namespace holdfast::wire

@@ -109,7 +109,9 @@ struct MiniFleet::ViewerNode final : ViewerHost {
 
   void connect(ConnectionId connection, std::string_view contact, Carrier carrier) override {
     for (const auto& relay : fleet.relays_) {
-      if (contact == std::to_string(relay->number)) fleet.open(number, connection, relay->number, carrier);
+      if (contact != std::to_string(relay->number)) continue;
+      fleet.dials.push_back({fleet.now_, number, connection, relay->number, carrier});
+      if (fleet.answers(fleet.dials.back())) fleet.open(number, connection, relay->number, carrier);
     }
   }
   void send(ConnectionId connection, ByteView message) override {
@@ -150,6 +152,11 @@ std::size_t MiniFleet::add_viewer(std::size_t relay) {
   viewers_.push_back(std::make_unique<ViewerNode>(
       *this, ViewerConfig{.id = ViewerId{number}, .seed = number, .contacts = {std::to_string(relay)}}));
   return number;
+}
+
+void MiniFleet::reload_viewer(std::size_t number, std::size_t relay) {
+  viewers_.at(number) = std::make_unique<ViewerNode>(
+      *this, ViewerConfig{.id = ViewerId{number}, .reloads = 1, .contacts = {std::to_string(relay)}});
 }
 
 void MiniFleet::run(Duration span) {

@@ -32,12 +32,23 @@ class MiniFleet final : private Recorder {
     Event event;
   };
 
+  struct Dial {
+    Instant at;
+    std::size_t viewer = 0;
+    ConnectionId connection{};
+    std::size_t relay = 0;
+    Carrier carrier{};
+  };
+
   explicit MiniFleet(const ScreenModel& screen);
   ~MiniFleet() override;
 
   // Each returns the newcomer's number.
   std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100});
   std::size_t add_viewer(std::size_t relay);
+
+  // A new core with the same id takes its place.
+  void reload_viewer(std::size_t number, std::size_t relay);
 
   void run(Duration span);
   // Every node stands still.
@@ -58,6 +69,9 @@ class MiniFleet final : private Recorder {
   [[nodiscard]] std::uint64_t bytes_sent_to(std::size_t viewer) const;
   [[nodiscard]] std::vector<Stamped> events(EventKind kind, Instant since = kLongAgo) const;
 
+  // Every dial so far. One for which `answers` is false is never answered.
+  std::vector<Dial> dials;
+  std::function<bool(const Dial&)> answers = [](const Dial& /*dial*/) { return true; };
   // Sees each packet as it leaves, and may change it. False loses it.
   std::function<bool(Packet&)> tamper = [](Packet& /*packet*/) { return true; };
 

@@ -33,6 +33,8 @@ export interface ViewerStatus {
   retryInMs: number;
   seated: boolean;
   member: boolean;
+  /** A second relay is ready to send it frames. */
+  hasSpare: boolean;
   /** Its relay says that nothing reaches it from the encoder. */
   starved: boolean;
   relay: number;
@@ -48,6 +50,14 @@ export interface ViewerStatus {
   freezes: number;
   longestGapMs: number;
   supportCode: string;
+  seat: Seat;
+}
+
+/** What a page needs to get its seat back after a reload. */
+export interface Seat {
+  viewer: string;
+  reloads: number;
+  contact: string;
 }
 
 /** A verified frame that the core had decoded. */
@@ -89,7 +99,7 @@ export interface Invitation {
 }
 
 export type ToWorker =
-  | { type: "start"; invitation: Invitation; visible: boolean }
+  | { type: "start"; invitation: Invitation; visible: boolean; formerSeat: Seat | undefined }
   | { type: "renew"; invitation: Invitation }
   | { type: "visible"; visible: boolean }
   | { type: "taken"; what: "picture" | "sound" | "status" }

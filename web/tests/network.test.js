@@ -51,15 +51,45 @@ for (const [fault, inWorker] of Object.entries(brokenBrowsers)) {
   });
 }
 
-scopedTest("it falls back when UDP goes silent in mid-lecture, and the fallback sticks", async (scope) => {
+scopedTest("it falls back when UDP goes silent in mid-lecture, and returns when UDP does", async (scope) => {
   const fleet = await startFleet(scope, { link: cleanLink });
   const tab = await Tab.open(await launch(scope), fleet.url);
-  assert.equal((await tab.watch()).carrier, "WebTransport");
+  const before = await tab.watch();
+  assert.equal(before.carrier, "WebTransport");
   fleet.links("udp off");
-  await tab.until("WebSocket", async () => (await tab.status()).carrier === "WebSocket");
-  await tab.watch();
-  fleet.links("udp on");
   await assertStaysOnWebSocket(fleet, tab);
+  fleet.links("udp on");
+  await tab.until("WebTransport", async () => (await tab.status()).carrier === "WebTransport");
+  const after = await tab.watch(90);
+  assert.deepEqual([after.carrier, after.keys], ["WebTransport", before.keys]);
+  await assertFaithful(fleet, tab);
+});
+
+scopedTest(
+  "a viewer that joined while UDP was blocked for 2 s moves to WebTransport",
+  async (scope, note) => {
+    const fleet = await startFleet(scope, { link: cleanLink });
+    fleet.links("udp off");
+    const tab = await Tab.open(await launch(scope), fleet.url);
+    assert.equal((await tab.watch(60)).carrier, "WebSocket");
+    fleet.links("udp on");
+    const since = Date.now();
+    await tab.until("WebTransport", async () => (await tab.status()).carrier === "WebTransport");
+    note(`it moved after ${Date.now() - since} ms`);
+    assert.equal((await tab.watch(60)).keys, 1);
+    await assertFaithful(fleet, tab);
+    note(`the longest gap was ${longestGapMs(await tab.pictures(), since)} ms`);
+  },
+);
+
+scopedTest("it falls back when large datagrams start to vanish", async (scope, note) => {
+  const fleet = await startFleet(scope, { relays: 2, link: cleanLink });
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  assert.equal((await tab.watch(90)).carrier, "WebTransport");
+  const since = Date.now();
+  fleet.links("udp-limit 1100");
+  await assertStaysOnWebSocket(fleet, tab);
+  note(`the longest gap was ${longestGapMs(await tab.pictures(), since)} ms`);
 });
 
 scopedTest("it reconnects when its session closes cleanly", async (scope) => {

@@ -1,5 +1,5 @@
 // Asks the join endpoint where to watch, with the student's ticket.
-import type { Invitation } from "../terms";
+import type { Invitation, Seat } from "../terms";
 
 export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
 
@@ -24,6 +24,7 @@ function ticketInLink(): string | null {
 export interface Memory {
   pass?: string;
   reloadedToUpdate?: boolean;
+  seat?: Seat;
 }
 
 export function recall(): Memory {
@@ -32,6 +33,12 @@ export function recall(): Memory {
 
 export function remember(change: Memory): void {
   history.replaceState({ ...recall(), ...change }, "");
+}
+
+/** Only after a reload, since a duplicated tab has the same history and must not take the first one's seat. */
+export function formerSeat(): Seat | undefined {
+  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  return navigation?.type === "reload" ? recall().seat : undefined;
 }
 
 function denialOf(status: number, code: unknown, ticket: string | null): Denial {

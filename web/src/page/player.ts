@@ -2,7 +2,7 @@
 import type { FromWorker, Invitation, Picture, Stamped, ToWorker, ViewerStatus } from "../terms";
 import { Controls } from "./controls";
 import { sleep } from "./dom";
-import { Joiner, recall, remember } from "./join";
+import { formerSeat, Joiner, recall, remember } from "./join";
 import type { JoinAnswer } from "./join";
 import { Notice } from "./notice";
 import type { PlayerState } from "./notice";
@@ -86,7 +86,12 @@ export class Player {
       this.stopWorker();
       setTimeout(this.startWorker.bind(this), spread(restartMs));
     };
-    this.tell({ type: "start", invitation: this.invitation, visible: !document.hidden });
+    this.tell({
+      type: "start",
+      invitation: this.invitation,
+      visible: !document.hidden,
+      formerSeat: formerSeat(),
+    });
   }
 
   private stopWorker(): void {
@@ -130,6 +135,8 @@ export class Player {
 
   private onStatus(status: ViewerStatus): void {
     this.witness.onStatus(status);
+    if (status.seated && JSON.stringify(status.seat) !== JSON.stringify(recall().seat))
+      remember({ seat: status.seat });
     if (status.seated && recall().reloadedToUpdate) remember({ reloadedToUpdate: false });
     if (status.state === "ended" || status.state === "notStarted") this.screen.clear();
     if (this.witness.situation().state === "outdated") this.update();

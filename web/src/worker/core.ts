@@ -1,6 +1,6 @@
 // The C++ viewer core, as src/wasm/bindings.cpp exposes it.
 import { carriers, codecs, frameKinds, refusalReasons, viewerStates } from "../terms";
-import type { Carrier, FrameNote, Invitation, ViewerStatus } from "../terms";
+import type { Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
 
 /** ViewerHost in C++. No method may call the core, and bytes are valid only during the call. */
 export interface Host {
@@ -20,9 +20,17 @@ interface Exports {
   mailboxSize(): number;
   setStream(size: number): void;
   gatherContact(size: number): void;
-  start(now: number, id: bigint, seed: bigint, hasWebTransport: boolean, hasWebSocket: boolean): void;
+  start(
+    now: number,
+    id: bigint,
+    reloads: number,
+    seed: bigint,
+    hasWebTransport: boolean,
+    hasWebSocket: boolean,
+  ): void;
   addContacts(): void;
   supportCode(): number;
+  contact(now: number): number;
   onOpened(now: number, connection: number): void;
   onMessage(now: number, connection: number, size: number): void;
   onClosed(now: number, connection: number): void;
@@ -49,6 +57,7 @@ function hex(value: bigint): string {
 
 export class Core {
   private wasm!: Exports;
+  private identity = { viewer: "", reloads: 0 };
   private readonly statusFields = new Map<string, number>();
 
   static async load(host: Host): Promise<Core> {
@@ -62,12 +71,16 @@ export class Core {
     return core;
   }
 
-  start(invitation: Invitation): void {
-    const [id = 0n, seed = 0n] = crypto.getRandomValues(new BigUint64Array(2));
+  start(invitation: Invitation, former: Seat | undefined): void {
+    const [newId = 0n, seed = 0n] = crypto.getRandomValues(new BigUint64Array(2));
+    const id = former ? BigInt(`0x${former.viewer}`) : newId;
+    const reloads = former ? former.reloads + 1 : 0;
+    this.identity = { viewer: hex(id), reloads };
     const stream = utf8.encoder.encode(invitation.stream);
     if (this.mail(stream)) this.wasm.setStream(stream.length);
+    if (former) this.gather([former.contact]);
     this.gather(invitation.contacts);
-    this.wasm.start(performance.now(), id, seed, "WebTransport" in self, "WebSocket" in self);
+    this.wasm.start(performance.now(), id, reloads, seed, "WebTransport" in self, "WebSocket" in self);
   }
 
   addContacts(contacts: string[]): void {
@@ -114,8 +127,13 @@ export class Core {
       carrier: nameOf(carriers, fields.carrier),
       seated: fields.seated !== 0,
       member: fields.member !== 0,
+      hasSpare: fields.hasSpare !== 0,
       starved: fields.starved !== 0,
       supportCode: this.text(this.wasm.mailbox(), this.wasm.supportCode()),
+      seat: {
+        ...this.identity,
+        contact: this.text(this.wasm.mailbox(), this.wasm.contact(performance.now())),
+      },
     };
   }
 

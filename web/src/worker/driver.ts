@@ -53,7 +53,7 @@ export class Driver implements Host {
       switch (order.type) {
         case "start":
           this.connections.useTicket(order.invitation.ticket);
-          core.start(order.invitation);
+          core.start(order.invitation, order.formerSeat);
           core.setVisible(order.visible);
           setInterval(this.tick.bind(this), tickMs);
           break;

@@ -1,0 +1,65 @@
+#include "spare_fixture.h"
+#include "viewer/contact_book.h"
+
+namespace holdfast {
+namespace {
+
+using enum Carrier;
+using Carriers = Watching;
+
+TEST_F(Carriers, ChangeOnOneSeatWhenUdpStopsAndReturnsInAFullFleet) {
+  start(1, {.max_viewers = 1});
+  suffer(largest_datagram, std::size_t{0}, 5s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  settled_at = fleet.now();
+  const std::uint32_t freezes = status().freezes;
+  fleet.run(30s);
+  EXPECT_EQ(status().carrier, kWebTransport);
+  EXPECT_EQ(status().freezes, freezes);
+  EXPECT_EQ(count(EventKind::kDemoted), 0U);
+  EXPECT_EQ(fleet.events(EventKind::kAdmitted).size(), 1U);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(Carriers, AreWebSocketAtTheHomeRelayWithASpareWhereUdpIsBlocked) {
+  largest_datagram = 0;
+  start(3);
+  EXPECT_EQ(relay(), 1U);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_LT(fleet.events(EventKind::kWelcomed).front().at - fleet.dials.front().at, 300ms);
+  unreachable = {1};
+  fleet.run(3s);
+  EXPECT_EQ(status().freezes, 0U);
+}
+
+TEST_F(Carriers, TryWebTransportRarelyWhereUdpStaysBlocked) {
+  largest_datagram = 0;
+  start(3);
+  settled_at = kLongAgo;
+  fleet.run(290s);
+  EXPECT_LE(dials(kWebTransport), 8U);
+}
+
+TEST_F(Carriers, AreWebSocketWhileLargeDatagramsVanish) {
+  start(2);
+  // Handshakes still finish, so only the probe keeps the viewer from going back.
+  fleet.answers = [](const MiniFleet::Dial& /*dial*/) { return true; };
+  largest_datagram = 1000;
+  fleet.run(5s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  const std::uint32_t freezes = status().freezes;
+  fleet.run(30s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(status().freezes, freezes);
+}
+
+TEST(Contacts, NameOneHostWhateverTheirPortsAndPins) {
+  EXPECT_TRUE(is_same_host("a.example:443#x", "a.example:444#y:z"));
+  EXPECT_TRUE(is_same_host("[::1]:443", "[::1]:444"));
+  EXPECT_FALSE(is_same_host("[::1]:443", "[::2]:443"));
+  EXPECT_FALSE(is_same_relay("a.example:443#x", "a.example:444#x"));
+}
+
+}  // namespace
+}  // namespace holdfast

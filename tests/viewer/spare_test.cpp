@@ -1,0 +1,234 @@
+#include "spare_fixture.h"
+
+namespace holdfast {
+namespace {
+
+using Spare = Watching;
+
+TEST_F(Spare, WaitsOnAnotherRelayAndTakesNoSeat) {
+  start(3);
+  fleet.run(20s);
+  EXPECT_TRUE(status().has_spare);
+  ASSERT_EQ(fleet.dials.size(), 2U);
+  EXPECT_NE(spare(), 1U);
+  EXPECT_EQ(fleet.events(EventKind::kAdmitted).size(), 1U);
+}
+
+TEST_F(Spare, OfOneRelaysViewersIsSpreadOverTheOthers) {
+  start(5);
+  for (int count = 0; count < 40; ++count) fleet.add_viewer(1);
+  fleet.run(2s);
+  for (std::size_t other = 2; other <= 5; ++other)
+    EXPECT_GE(fleet.relay(other).status(fleet.now()).connections, 4U);
+}
+
+TEST_F(Spare, HidesALostRelayAndEarnsMembershipWithOneKey) {
+  start(3);
+  unreachable = {1};
+  fleet.run(6s);
+  EXPECT_EQ(status().freezes, 0U);
+  EXPECT_NE(relay(), 1U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 2U);
+  EXPECT_TRUE(status().has_spare);
+}
+
+TEST_F(Spare, HidesARelayThatNoLongerHearsTheViewer) {
+  start(3);
+  deaf = {1};
+  fleet.run(6s);
+  EXPECT_EQ(status().freezes, 0U);
+  EXPECT_NE(relay(), 1U);
+}
+
+TEST_F(Spare, HidesARelayThatAnswersAndSendsNoFrames) {
+  start(3);
+  edit = [](Packet& packet) { return packet.from != 1 || packet.bytes[0] != wire::Piece::kType; };
+  fleet.run(4s);
+  EXPECT_EQ(status().freezes, 0U);
+  EXPECT_NE(relay(), 1U);
+}
+
+TEST_F(Spare, TakesASickRelaysViewerWithNoKey) {
+  start(3);
+  for (int flap = 0; flap < 3; ++flap) {
+    suffer(cut_off, {1}, 1200ms);
+    fleet.run(1800ms);
+  }
+  EXPECT_EQ(status().freezes, 0U);
+  EXPECT_NE(relay(), 1U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(Spare, CostsNoKeyIfTheRelayIsBackWithin1300Milliseconds) {
+  start(3);
+  suffer(unreachable, {1}, 1300ms);
+  fleet.run(4s);
+  EXPECT_EQ(status().freezes, 0U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(Spare, GoesBackToWaitingAfterAMomentsStall) {
+  start(3);
+  for (int stall = 0; stall < 3; ++stall) {
+    suffer(unreachable, {1}, 180ms);
+    fleet.run(1s);
+  }
+  EXPECT_EQ(count(EventKind::kAdmitted), 3U);
+  EXPECT_EQ(count(EventKind::kReleased), 3U);
+  EXPECT_EQ(relay(), 1U);
+  EXPECT_EQ(dials(), 0U);
+}
+
+TEST_F(Spare, TakesACountedViewerFromARelayThatIsFedAndNoLongerCounted) {
+  start(3);
+  const auto others = fleet.tamper;
+  fleet.tamper = [&](Packet& packet) {
+    return (packet.hop != Hop::kToEncoder || packet.from != 1) && others(packet);
+  };
+  fleet.run(8s);
+  EXPECT_NE(relay(), 1U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 2U);
+}
+
+TEST_F(Spare, IsNotSeatedWhenTheStreamItselfPauses) {
+  start(3);
+  fleet.suspend_encoder(1s);
+  fleet.run(1s);
+  EXPECT_EQ(count(EventKind::kAdmitted), 0U);
+  EXPECT_EQ(dials(), 0U);
+}
+
+TEST_F(Spare, IsReplacedWhenItDies) {
+  start(3);
+  unreachable = {spare()};
+  fleet.run(10s);
+  unreachable.insert(1);
+  fleet.run(3s);
+  EXPECT_EQ(status().freezes, 0U);
+}
+
+TEST_F(Spare, IsReplacedWhenItDrains) {
+  start(3);
+  fleet.relay(spare()).drain(fleet.now());
+  fleet.run(4s);
+  settled_at = fleet.now();
+  unreachable = {1};
+  fleet.run(1s);
+  EXPECT_EQ(count(EventKind::kRedirected) + count(EventKind::kTurnedAway), 0U);
+  EXPECT_EQ(status().freezes, 0U);
+}
+
+TEST_F(Spare, IsReplacedWhenItFillsUp) {
+  start(3, {.max_viewers = 20});
+  const std::size_t full = spare();
+  for (int count = 0; count < 20; ++count) fleet.add_viewer(full);
+  fleet.run(8s);
+  settled_at = fleet.now();
+  unreachable = {1};
+  fleet.run(1s);
+  EXPECT_EQ(count(EventKind::kRedirected), 0U);
+  EXPECT_NE(relay(), 1U);
+}
+
+TEST_F(Spare, ThatIsLostTogetherWithThePrimaryIsFollowedByAThird) {
+  start(3);
+  unreachable = {1, spare()};
+  fleet.run(6s);
+  EXPECT_FALSE(unreachable.contains(relay()));
+  EXPECT_LT(status().longest_gap, 2s);
+}
+
+TEST_F(Spare, GivesNoCredentialToASeatThatTheViewerLeft) {
+  start(2);
+  suffer(unreachable, {1}, 5s);
+  fleet.run(3s);
+  ASSERT_EQ(relay(), 2U);
+  ASSERT_EQ(status().keys, 2U);
+  unreachable = {2};
+  fleet.run(6s);
+  EXPECT_EQ(relay(), 1U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 3U);
+}
+
+using OwnOutage = Watching;
+
+TEST_F(OwnOutage, Of1300MillisecondsCostsNoDialAndNoKey) {
+  start(3);
+  for (int outage = 0; outage < 3; ++outage) {
+    suffer(is_offline, true, 1300ms);
+    fleet.run(3s);
+  }
+  EXPECT_EQ(dials(), 0U);
+  EXPECT_EQ(relay(), 1U);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(OwnOutage, CostsNoDialAtALoneRelayEither) {
+  start(1);
+  suffer(is_offline, true, 1300ms);
+  fleet.run(1s);
+  EXPECT_EQ(dials(), 0U);
+}
+
+TEST_F(OwnOutage, OfAnyLengthLeavesThreeHandshakesUnfinishedAtMost) {
+  start(3);
+  std::size_t unfinished = 0;
+  fleet.answers = [&](const MiniFleet::Dial& dial) {
+    unfinished += is_offline && dial.carrier == Carrier::kWebTransport ? 1 : 0;
+    return !is_offline;
+  };
+  for (const Duration length : {5s, 5s, 5s, 40s}) {
+    suffer(is_offline, true, length);
+    fleet.run(8s);
+    EXPECT_EQ(status().state, ViewerState::kLive);
+    EXPECT_EQ(status().carrier, Carrier::kWebTransport);
+  }
+  EXPECT_LE(unfinished, 3U);
+}
+
+TEST_F(OwnOutage, AtAnyMomentOfADrainCostsNoKey) {
+  start(12);
+  for (Duration offset{}; offset <= 200ms; offset += 20ms) {
+    const std::size_t drained = relay();
+    fleet.relay(drained).drain(fleet.now());
+    fleet.run(offset);
+    suffer(is_offline, true, 1300ms);
+    fleet.run(5s);
+    ASSERT_NE(relay(), drained);
+    ASSERT_TRUE(status().member);
+    ASSERT_EQ(status().keys, 1U) << offset.count();
+  }
+}
+
+using FullFleet = Watching;
+
+TEST_F(FullFleet, GivesASeatBackToAViewerThatWasRefusedWhileItsRelayWasAway) {
+  start(2, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  suffer(unreachable, {1}, 5s);
+  ASSERT_EQ(status().state, ViewerState::kRefused);
+  fleet.run(1s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_EQ(relay(), 1U);
+}
+
+TEST_F(FullFleet, HoldsTheSeatOfAPageThatReloads) {
+  start(1, {.max_viewers = 1});
+  fleet.viewer(0).leave(fleet.now(), true);
+  fleet.run(100ms);
+  const std::size_t newcomer = fleet.add_viewer(1);
+  fleet.run(500ms);
+  fleet.reload_viewer(0, 1);
+  fleet.run(3s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_EQ(status(newcomer).state, ViewerState::kRefused);
+}
+
+}  // namespace
+}  // namespace holdfast
