@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kAlwaysReplayed = 3s;
 // From any farther back, the cache could drop the next step while the viewer fetches this one.
 constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
+constexpr Duration kOldestHello = 2s;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
 // A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
@@ -34,7 +35,7 @@ void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sen
                   .decoded = position == FrameId{} ? FrameId{} : gate.report().decoded};
   wants_new_key_ = wants_anchor_ = too_slow_ = false;
   // What it needs is decided afresh once it answers again, or once this relay has heard of its encoder.
-  if (sender.is_unanswered(now) || term_of(position) > term_of(stream.cache.newest())) {
+  if (is_out_of_touch(view) || term_of(position) > term_of(stream.cache.newest())) {
     sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
     keys_.give_up();
     return;
@@ -190,6 +191,15 @@ void Feed::earn_membership(const View& view) {
   } else if (keys_.may_start(view.now, KeyDelivery::Purpose::kMembership)) {
     keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kMembership, view.gate, view.sender);
   }
+}
+
+// A hello from far behind may itself have waited that long, in the jammed uplink that made the viewer send
+// it.
+bool Feed::is_out_of_touch(const View& view) {
+  const FrameCache& cache = view.stream.cache;
+  const bool is_doubtful = !view.sender.path().is_measured() && view.position != FrameId{} &&
+                           cache.spine_trail(view.position, cache.newest_captured()) > kOldestHello;
+  return is_doubtful || view.sender.is_unanswered(view.now);
 }
 
 // A viewer that does not answer may be gone, and must cause nothing. Nor is a key of use with no stream.

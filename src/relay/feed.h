@@ -44,6 +44,7 @@ class Feed {
   void recover(const View& view, bool can_replay);
   [[nodiscard]] RecoveryCase recovery_case(const View& view, Duration behind, bool can_replay) const;
   void earn_membership(const View& view);
+  static bool is_out_of_touch(const View& view);
   static bool is_present(const View& view);
   static Duration inner_life(const View& view);
   static bool is_expired(const View& view, const FrameHeader& inner);
