@@ -69,6 +69,8 @@ scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
   await tab.expectFinding("links", "\\w+", "of ([2-9]\\d|1\\d\\d) viewers");
   await press("Kill a relay", /killed/);
   await tab.expectFinding("relays", "(warning|bad)", "Relay \\d .(down|restarted)");
+  await press("Kill the standby", /Encoder 2 is killed/);
+  await tab.expectFinding("encoder", "(warning|bad)", "This encoder leads");
   assert.deepEqual(await tab.seen("errors"), []);
 });
 
