@@ -15,6 +15,7 @@ constexpr Duration kStandbySilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
 // Beyond a round trip: the time to code a large frame.
 constexpr Duration kOverdue = 60ms;
+constexpr Duration kStaleHello = 1200ms;
 constexpr std::uint32_t kFullerThanMost = 4;
 constexpr double kMessagesPerSecond = 500;
 constexpr double kMessagesBurst = 2000;
@@ -150,8 +151,11 @@ bool Audience::is_of_use(Instant now, const wire::Hello& hello) const {
   if (!hello.has_seat) return true;
   if (!hello.stalled || confirmed.epoch != stream.cache.epoch() || confirmed.newest == FrameId{})
     return !stream.is_cut_off(now) && !stream.is_starved(now);
-  return !stream.is_starved(now) &&
-         stream.cache.trail(confirmed.newest, stream.clock.at(now)) > hello.round_trip + kOverdue;
+  // A hello that has waited in the viewer's own uplink shows what has stalled the frames.
+  const SourceTime source_now = stream.clock.at(now);
+  const bool is_stale = hello.source_now != SourceTime{} && source_now - hello.source_now > kStaleHello;
+  return !is_stale && !stream.is_starved(now) &&
+         stream.cache.trail(confirmed.newest, source_now) > hello.round_trip + kOverdue;
 }
 
 void Audience::refuse(Instant now, Connection& connection, const wire::Hello& hello,

@@ -17,7 +17,8 @@ struct Seating {
     lost_since = holes_since = 0;
   }
 
-  wire::Notice notice;            // the newest
+  wire::Notice notice;  // the newest
+  Instant noticed_at = kLongAgo;
   Instant fed_at = kLongAgo;      // the last piece that was wanted, or the last word that none is to be had
   Instant resumed_at = kLongAgo;  // when packets came again after a pause
   Instant woken_at = kLongAgo;    // before this, the viewer itself was not running

@@ -80,6 +80,7 @@ void Links::on_standby(Instant now, Link& link, const wire::Standby& standby) {
 void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (notice.sequence < link.seat.notice.sequence) return;
   link.seat.notice = notice;
+  link.seat.noticed_at = now;
   link.unanswered_since = kNever;
   link.round_trip = notice.round_trip;
   if (notice.source != SourceState::kLive) link.seat.fed_at = now;
@@ -360,19 +361,24 @@ void Links::keep_webtransport(Instant now) {
 
 void Links::say_hello(Instant now, Link& link) {
   const bool waits = link.state == State::kWaiting;
-  const wire::Hello hello{.stream = config_.stream,
-                          .viewer = config_.id,
-                          .sequence_base = link.sequence_base,
-                          .redirects = redirects_,
-                          .round_trip = link.round_trip,
-                          .kbps = kbps_,
-                          .keyed_in = keyed_in_,
-                          .standby = waits,
-                          .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
-                          .watching = playout_.counts().displayed > 0,
-                          .has_seat = set_.primary() != nullptr,
-                          .stalled = need_ == Need::kFrames,
-                          .report = next_report(link)};
+  const Link* primary = set_.primary();
+  const bool hears_primary = primary != nullptr && now - primary->heard_at < Link::kSilence;
+  const wire::Hello hello{
+      .stream = config_.stream,
+      .viewer = config_.id,
+      .sequence_base = link.sequence_base,
+      .redirects = redirects_,
+      .round_trip = link.round_trip,
+      .kbps = kbps_,
+      .source_now =
+          hears_primary ? primary->seat.notice.source_now + (now - primary->seat.noticed_at) : SourceTime{},
+      .keyed_in = keyed_in_,
+      .standby = waits,
+      .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
+      .watching = playout_.counts().displayed > 0,
+      .has_seat = primary != nullptr,
+      .stalled = need_ == Need::kFrames,
+      .report = next_report(link)};
   host_.send(link.id, wire::write(hello).view());
   // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be
   // waiting at a full relay, and must not ask faster when it slows down.

@@ -43,13 +43,14 @@ struct Hello {
   std::uint64_t sequence_base = 0;
   std::uint32_t redirects = 0;  // in this search
   Duration round_trip{};
-  std::uint32_t kbps = 0;  // what its last relay found that its link carries; zero if it had none
-  SessionId keyed_in{};    // the session in which it last earned membership
-  bool standby = false;    // it only waits, and gives up any seat that this connection has
-  bool padded = false;     // the answer is to be as large as a message can be
-  bool watching = false;   // has been watching, and so comes before newcomers
-  bool has_seat = false;   // elsewhere, so this relay is of use only if it does better
-  bool stalled = false;    // it asks because frames have stopped, and not in order to move
+  std::uint32_t kbps = 0;   // what its last relay found that its link carries; zero if it had none
+  SourceTime source_now{};  // by its primary, if it still hears that; otherwise zero
+  SessionId keyed_in{};     // the session in which it last earned membership
+  bool standby = false;     // it only waits, and gives up any seat that this connection has
+  bool padded = false;      // the answer is to be as large as a message can be
+  bool watching = false;    // has been watching, and so comes before newcomers
+  bool has_seat = false;    // elsewhere, so this relay is of use only if it does better
+  bool stalled = false;     // it asks because frames have stopped, and not in order to move
   ViewerReport report;
 
   static void fields(auto& io, auto& self) {
@@ -60,6 +61,7 @@ struct Hello {
     io.number(self.redirects);
     io.duration(self.round_trip);
     io.number(self.kbps);
+    io.duration(self.source_now);
     io.fixed(self.keyed_in);
     io.flags(self.standby, self.padded, self.watching, self.has_seat, self.stalled);
     ViewerReport::fields(io, self.report);
