@@ -57,7 +57,8 @@ scopedTest("it outlasts a restart of its encoder, and of its only relay", async 
   await expectState(tab, "encoderLost", /lecture's side/, "stale");
   await startEncoder(scope, [], fleet.encoder.fleet_port);
   await tab.watch();
-  assert.equal(new Set((await tab.pictures()).map(({ epoch }) => epoch)).size, 2);
+  const terms = (await tab.pictures()).map(({ epoch, id }) => `${epoch}/${Math.floor(id / 2 ** 32)}`);
+  assert.equal(new Set(terms).size, 2);
 
   await fleet.relays[0].stop("SIGKILL");
   await expectState(tab, "relaysDown", /servers are down/, "stale");
