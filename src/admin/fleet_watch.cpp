@@ -8,9 +8,8 @@ namespace {
 
 constexpr std::size_t kHistorySamples = 300;
 constexpr Duration kPeerSilence = 2s;
-// Relays that the config does not list.
+// For a relay that the config does not list. One that died is missed until it is back.
 constexpr Duration kForgetDrainedAfter = 60s;
-constexpr Duration kForgetDeadAfter = 3600s;
 // How far apart a stop and the starvation that it causes may be told to be.
 constexpr Duration kCauseSlack = 2s;
 
@@ -78,8 +77,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, const RollNews& news
   for (auto& [id, relay] : relays_) review(relay);
   std::erase_if(relays_, [&](const auto& entry) {
     const WatchedRelay& relay = entry.second;
-    return !relay.is_listed &&
-           now - *relay.heard_at > (relay.call.draining ? kForgetDrainedAfter : kForgetDeadAfter);
+    return !relay.is_listed && relay.call.draining && now - *relay.heard_at > kForgetDrainedAfter;
   });
   for (const ChildStatus& child : status_.children) {
     if (relays_.contains(child.relay)) relays_.at(child.relay).round_trip = child.round_trip;

@@ -22,3 +22,15 @@ export function byId(id: string): HTMLElement {
 export function figure(value: number): string {
   return value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 2 : 0 });
 }
+
+/** Leaves alone the children that are as they were, so that a thousand rows are cheap and a selection lasts. */
+export function refill(id: string, children: Element[]): void {
+  const parent = byId(id);
+  const shown = [...parent.children];
+  children.forEach((child, place) => {
+    const old = shown[place];
+    if (!old) parent.append(child);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
+  for (const spare of shown.slice(children.length)) spare.remove();
+}

@@ -1,5 +1,5 @@
 import { drawCharts, spanOf } from "./charts";
-import { byId, element } from "./elements";
+import { byId, element, refill } from "./elements";
 import { drawRelays, drawRemedies, drawTiles } from "./relays";
 import type { Control, Finding, Status } from "./status";
 
@@ -56,11 +56,11 @@ function draw(status: Status): void {
   const { leads, other } = status.encoder;
   byId("role").hidden = other === null;
   byId("role").textContent = leads ? "Leader" : "Standby";
-  byId("tiles").replaceChildren(...drawTiles(status.relays));
-  byId("remedies").replaceChildren(...drawRemedies(status.relays));
-  byId("findings").replaceChildren(...status.findings.map(drawFinding));
-  byId("charts").replaceChildren(...drawCharts(status));
-  byId("relays").replaceChildren(...drawRelays(status.relays));
+  refill("tiles", drawTiles(status.relays));
+  refill("remedies", drawRemedies(status.relays));
+  refill("findings", status.findings.map(drawFinding));
+  refill("charts", drawCharts(status));
+  refill("relays", drawRelays(status.relays));
   byId("demo").hidden = status.controls.length === 0;
   // Drawn once, so that a button keeps its focus.
   if (!byId("controls").hasChildNodes()) byId("controls").append(...status.controls.map(drawControl));

@@ -8,7 +8,13 @@ const { wired } = lecture.links;
 const losing = (leg) => ({ ...leg, loss: { model: "bernoulli", pct: [12, 12] } });
 const links = {
   wired,
-  lossyTcp: { ...wired, udp_blocked: true, rtt_ms: [140, 140], down: losing(wired.down), up: losing(wired.up) },
+  lossyTcp: {
+    ...wired,
+    udp_blocked: true,
+    rtt_ms: [140, 140],
+    down: losing(wired.down),
+    up: losing(wired.up),
+  },
 };
 
 /** `each` viewers on clean links for each relay, and `onLossyTcp` more for the first. Relay ids start at 0. */
