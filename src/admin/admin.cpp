@@ -35,7 +35,7 @@ HttpResponse plain(int status, const std::string& line) {
 class EncoderAdmin {
  public:
   EncoderAdmin(std::string stream, EncoderHooks hooks)
-      : stream_(std::move(stream)), hooks_(std::move(hooks)), watch_(monotonic_now(), hooks_.relays) {}
+      : stream_(std::move(stream)), hooks_(std::move(hooks)), watch_(first_watch()) {}
 
   HttpResponse handle(const HttpRequest& request) {
     const std::string route = request.method + ' ' + std::string(request.path());
@@ -54,13 +54,17 @@ class EncoderAdmin {
   }
 
  private:
+  [[nodiscard]] FleetWatch first_watch() const {
+    FleetWatch watch(monotonic_now(), hooks_.relays);
+    watch.observe(monotonic_now(), hooks_.status(), hooks_.news());
+    return watch;
+  }
+
   void sample(const std::stop_token& stop) {
     std::condition_variable_any sleep;
     std::unique_lock lock(mutex_);
-    while (!stop.stop_requested()) {
+    while (!sleep.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); }))
       watch_.observe(monotonic_now(), hooks_.status(), hooks_.news());
-      sleep.wait_for(lock, stop, kWatchPeriod, [] { return false; });
-    }
   }
 
   std::string stream_;

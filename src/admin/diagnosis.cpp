@@ -53,7 +53,8 @@ Finding describe_source(SourceState source) {
 Finding diagnose_source(const FleetWatch& watch) {
   const EncoderStatus& status = watch.status();
   if (!status.leads && watch.peer()) {
-    if (!watch.peer()->is_present()) return {"source", kGood, "The standby makes no frames."};
+    if (!watch.peer()->is_present() || !watch.peer()->call.leads)
+      return {"source", kGood, "The standby makes no frames."};
     Finding finding = describe_source(watch.peer()->call.source);
     add(finding, kGood, "That is the leader's word; the standby makes no frames.");
     return finding;
@@ -256,7 +257,7 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
   if (refusals > 0)
     add(finding, is_tight ? kBad : kWarning, fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
   if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0)
-    add(finding, kWarning, fmt::format("{} kept for viewers who lost theirs.", count_of(owed, "seat")));
+    add(finding, kGood, fmt::format("{} kept for viewers who lost theirs.", count_of(owed, "seat")));
   const auto overloaded = select(relays, [](const RelayVerdict& each) { return each.state == "overloaded"; });
   if (!overloaded.empty()) add(finding, kWarning, fmt::format("Overloaded: {}.", name_relays(overloaded)));
   if (is_tight || !overloaded.empty()) add(finding, kGood, name_limit(is_tight ? relays : overloaded));
@@ -276,9 +277,10 @@ Diagnosis diagnose(const FleetWatch& watch) {
   const bool has_encoders = !watch.peer() || judge_pair(watch, encoder);
   judge_encoder_stops(watch, encoder);
   judge_encoder_link(relays, encoder);
-  if (encoder.text.empty())
+  if (encoder.text.empty()) {
     encoder.text =
         fmt::format("Running for {}, with no standby.", in_words(watch.now() - watch.own().started_at));
+  }
 
   Diagnosis diagnosis{.findings = {diagnose_source(watch), encoder, diagnose_relays(watch, relays),
                                    diagnose_links(watch, relays), diagnose_capacity(watch, relays)}};

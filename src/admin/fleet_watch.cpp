@@ -63,6 +63,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, const RollNews& news
   sample.fps = static_cast<double>(sample.frames) / seconds;
   sample.mbps = static_cast<double>(status.frame_bytes - status_.frame_bytes) * 8 / 1e6 / seconds;
   now_ = now;
+  status.ready = news.ready;
   observe_encoders(status, news);
   status_ = std::move(status);
 

@@ -82,7 +82,7 @@ std::optional<RelayVerdict> judge_past_fault(const FleetWatch& watch, const Watc
                  fmt::format("{} for {}, {} ago.", what, in_words(newest->length),
                              in_words(watch.now() - newest->ended_at)));
   };
-  if (newest == &relay.restart) return over("restarted", "It restarted without draining, and was away");
+  if (newest == &relay.restart) return over("restarted", "With no drain, it was away");
   if (newest == &relay.pause) return over("paused", "Its process stood still");
   return over("interrupted", "It was cut off from its parent");
 }

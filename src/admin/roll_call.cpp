@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kIntervalPerRelay = 2ms;
 constexpr Duration kShortestInterval = 2 * kRollTick;
 constexpr Duration kLongestInterval = 5s;
+// A standby is behind for a moment after each spine frame.
+constexpr Duration kReadyFor = 1s;
 
 }  // namespace
 
@@ -80,8 +82,8 @@ void RollCaller::watch_uplink(Instant now, const RelayStatus& status) {
   if (span >= 2 * kRollTick) starved_ = {span, now};
 }
 
-RollKeeper::RollKeeper(Instant now, std::uint64_t life, ServerPort& port)
-    : port_(port), began_at_(now), life_(life), news_{.awake_at = now} {}
+RollKeeper::RollKeeper(Instant now, std::uint64_t life, bool has_peer, ServerPort& port)
+    : port_(port), began_at_(now), life_(life), news_{.awake_at = now, .has_peer = has_peer} {}
 
 bool RollKeeper::Freshness::accepts(const wire::CallStamp& stamp) {
   for (const wire::CallStamp& seen : {newest, earlier}) {
@@ -112,10 +114,12 @@ bool RollKeeper::on_datagram(Instant now, ByteView datagram) {
 }
 
 void RollKeeper::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer) {
+  if (status.ready) ready_at_ = now;
+  const bool ready = !status.leads && now - ready_at_ < kReadyFor;
   if (peer) {
     const wire::EncoderCall call{.stamp = {life_, now - began_at_},
                                  .leads = status.leads,
-                                 .ready = status.ready,
+                                 .ready = ready,
                                  .source = status.source,
                                  .pause = pauses_.last_pause().as_told(now)};
     send_in_session(port_, *peer, SessionId{}, wire::write(call).view());
@@ -123,12 +127,15 @@ void RollKeeper::on_turn(Instant now, const EncoderStatus& status, const std::op
   const std::scoped_lock lock(mutex_);
   news_.awake_at = now;
   news_.pause = pauses_.last_pause();
-  news_.has_peer = peer.has_value();
+  news_.ready = ready;
 }
 
 RollNews RollKeeper::take_news() {
   const std::scoped_lock lock(mutex_);
-  return std::exchange(news_, {.awake_at = news_.awake_at, .pause = news_.pause, .has_peer = news_.has_peer});
+  RollNews news = news_;
+  news_.peer.reset();
+  news_.relays.clear();
+  return news;
 }
 
 }  // namespace holdfast

@@ -69,6 +69,7 @@ struct RollNews {
   Instant awake_at;
   Outage pause;
   bool has_peer = false;
+  bool ready = false;  // as a standby, at some turn lately
   std::optional<Heard<wire::EncoderCall>> peer;
   std::map<RelayId, Heard<wire::RelayCall>> relays;
 };
@@ -76,7 +77,7 @@ struct RollNews {
 // An encoder's side. Its loop feeds it, and the admin thread takes the news.
 class RollKeeper {
  public:
-  RollKeeper(Instant now, std::uint64_t life, ServerPort& port);
+  RollKeeper(Instant now, std::uint64_t life, bool has_peer, ServerPort& port);
 
   // False if the datagram is not a call.
   bool on_datagram(Instant now, ByteView datagram);
@@ -97,6 +98,7 @@ class RollKeeper {
   Instant began_at_;
   std::uint64_t life_;
   PauseGauge pauses_;
+  Instant ready_at_ = kLongAgo;
   Freshness peer_;
   std::map<RelayId, Freshness> relays_;
   std::mutex mutex_;

@@ -59,17 +59,19 @@ EncoderServer::EncoderServer(const EncoderSettings& settings)
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
             [this] { encoder_.set_peer(peer_.addresses().front()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
-      roll_(monotonic_now(), draw_seed(), fleet_),
-      admin_(settings.server,
-             encoder_admin(settings.server, {.status = [this] { return published_.get().status; },
-                                             .news = [this] { return roll_.take_news(); },
-                                             .relays = settings.relays,
-                                             .figures =
-                                                 [this] {
-                                                   return std::vector{refused_datagrams_figure(
-                                                       published_.get().refused_datagrams)};
-                                                 },
-                                             .id = settings.index() + 1})) {}
+      roll_(monotonic_now(), draw_seed(), settings.encoders.size() > 1, fleet_),
+      admin_(settings.server, encoder_admin(settings.server, admin_hooks(settings))) {}
+
+EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
+  // The first answer must be true too.
+  keep_house(basics_.clock().now());
+  return {
+      .status = [this] { return published_.get().status; },
+      .news = [this] { return roll_.take_news(); },
+      .relays = settings.relays,
+      .figures = [this] { return std::vector{refused_datagrams_figure(published_.get().refused_datagrams)}; },
+      .id = settings.index() + 1};
+}
 
 void EncoderServer::run() {
   log_event(LogLevel::kInfo, "encoder started", {{"fleet_port", fleet_port()}, {"admin_port", admin_port()}});

@@ -32,6 +32,7 @@ class EncoderServer {
     std::uint64_t refused_datagrams = 0;
   };
 
+  EncoderHooks admin_hooks(const EncoderSettings& settings);
   void keep_house(Instant now);
 
   ServerBasics basics_;

@@ -50,12 +50,12 @@ class DiagnosisTest : public testing::Test, private ServerPort {
   }
 
   void start_encoder() {
-    keeper = std::make_unique<RollKeeper>(now, ++lives, nowhere);
+    keeper = std::make_unique<RollKeeper>(now, ++lives, has_peer, nowhere);
     watch = std::make_unique<FleetWatch>(now, listed);
     status.frames = 0;
   }
 
-  void start_peer() { peer = std::make_unique<RollKeeper>(now, ++lives, port()); }
+  void start_peer() { peer = std::make_unique<RollKeeper>(now, ++lives, true, port()); }
 
   // Notes in `ever_blamed` what any sample blamed.
   void pass(Duration span) {
@@ -70,7 +70,7 @@ class DiagnosisTest : public testing::Test, private ServerPort {
       if (encoder_runs) {
         status.frames += fps / 4;
         keeper->on_wake(now);
-        keeper->on_turn(now, status, has_peer ? std::optional(Address{}) : std::nullopt);
+        keeper->on_turn(now, status, std::nullopt);
       }
       if (now - watch->now() < kWatchPeriod) continue;
       watch->observe(now, status, keeper->take_news());
@@ -404,6 +404,7 @@ TEST_F(DiagnosisTest, BlamesCapacityForRefusalsAndNamesTheSetting) {
 
 TEST_F(DiagnosisTest, AStandbyThatIsMissingOrUnreadyIsAWarning) {
   has_peer = true;
+  start_encoder();
   pass(6s);
   EXPECT_THAT(blamed(), only("encoder warning: This encoder leads. The other has not been heard"));
   EXPECT_FALSE(is_well());
@@ -412,7 +413,9 @@ TEST_F(DiagnosisTest, AStandbyThatIsMissingOrUnreadyIsAWarning) {
   EXPECT_THAT(blamed(), IsEmpty());
   EXPECT_TRUE(is_well());
   peer_status.ready = false;
-  pass(7s);
+  pass(500ms);
+  EXPECT_TRUE(watch->peer()->call.ready);
+  pass(8s);
   EXPECT_THAT(blamed(), only("encoder warning: This encoder leads. The standby is not ready"));
 }
 
