@@ -73,12 +73,14 @@ class CountingJudge {
     return session.heard_again - last_heard <= limit(membership) ? kForever : session.ended;
   }
 
-  // The start of the first fault since its promotion that kept its relay from the encoder for over `allowed`.
+  // The start of the first fault during its membership that kept its relay from the encoder for over
+  // `allowed`.
   [[nodiscard]] TrueTime cut_off_since(const Membership& membership, Duration allowed) const {
     TrueTime since = kForever;
     for (const Block& block : evidence_.fleet.report_blocks_of(membership.session->relay)) {
       if (cuts_off(block) && length(block.span) > allowed &&
-          block.span.until - allowed > membership.span.from) {
+          block.span.until - allowed > membership.span.from &&
+          block.span.from <= membership.span.until + evidence_.clock_error) {
         since = std::min(since, std::max(block.span.from, membership.span.from));
       }
     }

@@ -93,6 +93,7 @@ class Encoder::Core {
   void stand_by(Instant now) {
     standby_.emplace(now, config_, Random(random_.next()), children_, cache_, replica_, port_);
     children_.set_feeding(now, false);
+    fence_.set_leading(std::nullopt);
   }
 
   void poll_standby(Instant now) {
@@ -119,6 +120,7 @@ class Encoder::Core {
     record_term(EventKind::kLed);
     children_.set_welcome({});
     children_.set_feeding(now, true);
+    fence_.set_leading(std::pair(cache_.epoch(), inheritance.term));
   }
 
   void record_term(EventKind kind) {

@@ -22,7 +22,7 @@ KeyFence::KeyFence(Instant now, std::uint64_t run, std::optional<Address> peer, 
 
 void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
   wire::dispatch<wire::KeyClaim>(message, [&](const wire::KeyClaim& claim) {
-    if (peer_ && claim.run != run_ && own_vote_.consent(now, claim.run))
+    if (peer_ && !leading_ && claim.run != run_ && own_vote_.consent(now, claim.run))
       send_in_session(port_, from, {}, wire::write(wire::KeyConsent{claim.run, claim.stamp}).view());
   });
   wire::dispatch<wire::KeyConsent>(message, [&](const wire::KeyConsent& consent) {
@@ -42,7 +42,8 @@ bool KeyFence::may_publish(Instant now) {
 
   next_claim_at_ = now + kClaimInterval;
   if (!own_vote_.consent(now, run_)) return false;
-  const wire::Writer claim = wire::write(wire::KeyClaim{run_, now - began_at_});
+  const wire::Writer claim =
+      wire::write(wire::KeyClaim{run_, now - began_at_, leading_->first, leading_->second});
   send_in_session(port_, *peer_, {}, claim.view());
   for (const auto& child : children_.list()) {
     if (std::ranges::count(voters_, child->attach().relay) > 0 && !consents_.contains(child->attach().relay))

@@ -17,6 +17,8 @@ class KeyFence {
 
   void on_message(Instant now, const Address& from, ByteView message);
   void set_peer(const Address& peer) { peer_ = peer; }
+  // While it leads, it keeps its vote for itself.
+  void set_leading(std::optional<std::pair<Epoch, Term>> leading) { leading_ = leading; }
   // For a key that is ready. While it is false, call it again by deadline().
   bool may_publish(Instant now);
   [[nodiscard]] Instant deadline() const { return std::max(next_claim_at_, limiter_.opens_at()); }
@@ -33,6 +35,7 @@ class KeyFence {
   ServerPort& port_;
   KeyLimiter limiter_;
   KeyVote own_vote_;
+  std::optional<std::pair<Epoch, Term>> leading_;
   std::map<RelayId, Instant> consents_;  // when the claim that each answered was sent
   Instant next_claim_at_ = kLongAgo;
 };

@@ -46,7 +46,7 @@ void Producer::poll(Instant now) {
   while (std::optional<AudioPacket> packet = source_.take_audio()) publish(std::move(*packet));
   if (std::exchange(holdings_changed_, false)) declare_common(now);
   if (encoding_.empty() || (held_key_ && !held_key_->is_join_key)) take_captures(now);
-  if (now >= fence_.limiter().opens_at() && children_.requests(now, {}).key) start_join_key(now);
+  if (now + kKeyLead >= fence_.limiter().opens_at() && children_.requests(now, {}).key) start_join_key(now);
 }
 
 Instant Producer::deadline() const {
@@ -77,7 +77,7 @@ void Producer::take_captures(Instant now) {
   if (!newest || !encoding_.empty()) return;
   if (!has_begun_) begin_term(now, *newest);
   if (needs_shared_key_) {
-    if (is_making_key() || now + kSharedKeyLead < fence_.limiter().opens_at()) return;
+    if (is_making_key() || now + kKeyLead < fence_.limiter().opens_at()) return;
     needs_shared_key_ = false;
     start_frame(now, *newest, {planner_.plan_shared_key(*newest)});
   } else if (byte_budget_.tokens(now) > 0 ||

@@ -13,8 +13,8 @@ namespace holdfast {
 // Makes the frames of one term, and declares which of them are common.
 class Producer {
  public:
-  // Everyone waits for a shared key, so it is begun in time to be ready when it may go out.
-  static constexpr Duration kSharedKeyLead = 400ms;
+  // Someone waits for every key, so it is begun in time to be ready when it may go out.
+  static constexpr Duration kKeyLead = 400ms;
 
   struct Parts {
     Source& source;

@@ -12,7 +12,7 @@ constexpr Duration kReviewInterval = 10ms;
 // By then every relay that knows of a stream has found an encoder that has just started.
 constexpr Duration kRollCall = 300ms;
 // Catching up is of use only until a key could be out instead.
-constexpr Duration kLongestCatchUp = kKeySpacing - Producer::kSharedKeyLead - 2 * kReviewInterval;
+constexpr Duration kLongestCatchUp = kKeySpacing - Producer::kKeyLead - 2 * kReviewInterval;
 // So that of two that start together, the first is heard of before the second gives up on it.
 constexpr Duration kDeference = 400ms;
 constexpr Duration kStalledFetch = 150ms;

@@ -14,6 +14,8 @@ constexpr Duration kOldestHello = 2s;
 constexpr Duration kSpineRetry = 250ms;
 // A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
 constexpr Duration kOldestKey = 3200ms;
+// A change of encoder can put the next key off by 2 s more, and a first picture is promised within 2.5 s.
+constexpr Duration kLongestKeyWait = 1900ms;
 constexpr Duration kAgingKey = 2200ms;
 
 // Nearer than this, waiting for the tree costs less delay than the flat version is worth in bytes.
@@ -123,9 +125,11 @@ void Feed::recover(const View& view, bool can_replay) {
       has_picture ? cache.spine_trail(view.position, cache.newest_captured()) : Duration{};
   if (has_picture && picture_key_ != FrameId{} && view.position >= picture_key_) {
     picture_key_ = {};
-    least_behind_ = behind;
+    // One that had to make do with an old key is still owed a new one.
+    least_behind_ = is_picture_key_old_ ? Duration{} : behind;
   }
   if (has_picture) least_behind_ = std::min(least_behind_, behind);
+  blank_since_ = has_picture ? kNever : std::min(blank_since_, view.now);
   const std::optional<FrameId> passed_over = std::exchange(passed_over_key_, std::nullopt);
   const bool has_just_begun_key = view.now - keys_.started_at() < 300ms && picture_key_ != FrameId{};
   if (has_picture && behind == Duration{} && !has_just_begun_key) return;
@@ -151,6 +155,7 @@ void Feed::recover(const View& view, bool can_replay) {
     case Remedy::kCachedKey:
       keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.gate, view.sender);
       picture_key_ = cache.newest_key_id();
+      is_picture_key_old_ = known.cached_key.age >= kOldestKey;
       break;
     case Remedy::kNextKey:
       passed_over_key_ = cache.newest_key_id();
@@ -168,16 +173,18 @@ RecoveryCase Feed::recovery_case(const View& view, Duration behind, bool can_rep
   // Only lost ground counts, so one that is still catching up from a key is not sent another.
   const bool is_owed_key = view.position == FrameId{} || behind > least_behind_ + kAlwaysReplayed;
   const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
-  return {
-      .round_trip = view.sender.path().round_trip(),
-      .bytes_per_second = view.sender.bytes_per_second(),
-      .spine_period = std::max<Duration>(view.stream.bulletin.spine_period, 1ms),
-      .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
-      .cached_key = cached,
-      .behind = can_replay ? std::optional(behind) : std::nullopt,
-      .may_use_anchor = view.gate.holds(cache.epoch(), view.stream.bulletin.common),
-      .may_use_cached_key = may_use_key && cached.age < kOldestKey && cache.newest_key_id() > view.position,
-      .may_use_next_key = may_use_key};
+  const bool has_waited =
+      blank_since_ < view.now - kLongestKeyWait && key && cache.chain_from() <= key->header().id;
+  return {.round_trip = view.sender.path().round_trip(),
+          .bytes_per_second = view.sender.bytes_per_second(),
+          .spine_period = std::max<Duration>(view.stream.bulletin.spine_period, 1ms),
+          .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
+          .cached_key = cached,
+          .behind = can_replay ? std::optional(behind) : std::nullopt,
+          .may_use_anchor = view.gate.holds(cache.epoch(), view.stream.bulletin.common),
+          .may_use_cached_key =
+              may_use_key && (cached.age < kOldestKey || has_waited) && cache.newest_key_id() > view.position,
+          .may_use_next_key = may_use_key && !has_waited};
 }
 
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.

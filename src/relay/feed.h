@@ -53,7 +53,9 @@ class Feed {
   std::optional<FrameId> passed_over_key_;  // it is waiting for a newer one
   FrameId picture_key_{};                   // one that it is to go on from, and has not reached
   Duration least_behind_{};                 // since it last went on from a key
+  Instant blank_since_ = kNever;            // it has had no picture
   Instant spine_held_until_ = kLongAgo;
+  bool is_picture_key_old_ = false;
   bool wants_new_key_ = false;
   bool wants_anchor_ = false;
   bool too_slow_ = false;

@@ -44,8 +44,11 @@ class Relay::Core final : private Uplink::Listener {
     const std::optional<Envelope> envelope = Envelope::open(message);
     if (!envelope || uplink_.on_message(now, from, *envelope)) return;
     wire::dispatch<wire::KeyClaim>(envelope->message, [&](const wire::KeyClaim& claim) {
+      // A deposed leader that hears nothing would bind the votes for ever.
+      if (claim.epoch != stream_.cache.epoch() || claim.term < stream_.term()) return;
       if (now >= upward_.ready_at(from, Upward::kUrgent) && vote_.consent(now, claim.run))
-        upward_.send(now, from, {}, wire::KeyConsent{claim.run, claim.stamp, config_.id});
+        upward_.send(now, from, {},
+                     wire::KeyConsent{.run = claim.run, .stamp = claim.stamp, .voter = config_.id});
     });
     children_.on_message(now, from, *envelope);
     requests_changed_ = true;

@@ -258,11 +258,15 @@ struct KeyBallot {
   static constexpr std::uint8_t kType = Type;
   std::uint64_t run = 0;  // drawn at random when the encoder starts
   Duration stamp{};
+  Epoch epoch{};
+  Term term{};
   RelayId voter = kRoot;  // in a consent; kRoot is the other encoder
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.run);
     io.duration(self.stamp);
+    io.fixed(self.epoch);
+    io.number(self.term);
     io.number(self.voter);
   }
 };
