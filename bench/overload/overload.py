@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
                         help=f"busy processes that join the first relay's core at {TROUBLE_S} s")
     parser.add_argument("--relays", type=int, default=1, help="each on a core of its own")
     parser.add_argument("--relay-flag", action="append", default=[], help="such as --relay-flag=--max-viewers=1500")
+    parser.add_argument("--default-egress", action="store_true", help="for a run in which tc limits loopback")
     parser.add_argument("--max-mbps", type=float, default=8, help="the stream's cap")
     parser.add_argument("--seconds", type=float, default=70)
     parser.add_argument("--seed", type=int, default=1)
@@ -121,11 +122,12 @@ def run(options: argparse.Namespace, folder: Path) -> int:
     relay_cores = sorted(os.sched_getaffinity(0))[-options.relays:]
     others = os.sched_getaffinity(0) - set(relay_cores)
     records = ["--records", folder]
+    egress = [] if options.default_egress else ["--egress-mbps=1000000"]
     with ExitStack() as stack:
         encoder = start(stack, others, folder / "encoder.log",
                         [options.program, "encoder", "--listen=127.0.0.1:0", "--scenario", scenario,
                          f"--max-mbps={options.max_mbps}", *records])
-        relay = [options.program, "relay", "--listen=127.0.0.1:0", "--egress-mbps=1000000", "--log-level=debug",
+        relay = [options.program, "relay", "--listen=127.0.0.1:0", *egress, "--log-level=debug",
                  "--encoder", address(encoder, "fleet_port"), *options.relay_flag, *records]
         swarm = [options.program, "swarm", scenario, "--start-at", time.time() + 1, *records]
         for index, core in enumerate(relay_cores):

@@ -50,7 +50,7 @@ TEST_P(SeatsOfRelays, GoToNoNewcomerThroughAnyFaultOfOne) {
       const std::string event =
           fmt::format(R"({{"at_s": 12, "who": {{"relay_ids": [0]}}, "for_s": {}, {}}})", seconds, fault);
       const SimulatedRun run = full_fleet(GetParam(), event);
-      EXPECT_EQ(run.report.violations(Check::kSeats), 0) << event << run.failures();
+      EXPECT_EQ(run.failures(), "") << event;
       EXPECT_EQ(run.report.all.join_ms.samples, 12) << event;
     }
   }
