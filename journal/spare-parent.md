@@ -40,6 +40,9 @@ A relay under a hub looks for another parent when it has not been counted for 50
 answers. Then the fault is the encoder's, and moving the whole tree would gain nothing. Members are carried over if the old parent had
 returned one of the relay's stamps within 1.5 s. That one rule also covers a takeover, a drain and an encoder's quick restart.
 
+A relay at the top cannot ask the root for another parent. At first it simply lost its members after 1.5 s, and they all fetched a key although
+their picture had never stopped. Now it is counted through its spare until the root answers again.
+
 ## The distant campus
 
 With a site 170 ms away and a few stalled viewers, 781 healthy members were left out of declarations. A relay dropped a member at

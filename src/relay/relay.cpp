@@ -30,7 +30,7 @@ class Relay::Core final : private Uplink::Listener {
                   host, recorder),
         uplink_(config_, stream_, directory_, *this, upward_, host, recorder),
         vote_(now) {
-    update_welcome();
+    update_welcome(now);
   }
 
   // Every input comes through here, so that a relay that stood still past its lease acts on nothing old.
@@ -86,7 +86,7 @@ class Relay::Core final : private Uplink::Listener {
     uplink_.check_lease(now);
     hall_.draining = true;
     admission_.close();
-    update_welcome();
+    update_welcome(now);
     children_.ask_all_to_move();
     vouch_for_viewers();
   }
@@ -125,7 +125,7 @@ class Relay::Core final : private Uplink::Listener {
 
  private:
   void on_attached(Instant now) override {
-    update_welcome();
+    update_welcome(now);
     next_review_at_ = std::max(now, last_report_at_ + kReportInterval);
   }
 
@@ -137,17 +137,17 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   // Its descendants have not been counted either.
-  void on_detached() override {
-    update_welcome();
+  void on_detached(Instant now) override {
+    update_welcome(now);
     children_.dismiss_counted();
     membership_.end_session(audience_.seats());
   }
 
   void on_new_epoch() override { membership_.end_epoch(audience_.seats()); }
 
-  void update_welcome() {
+  void update_welcome(Instant now) {
     children_.set_welcome(
-        {.counted = !hall_.draining && uplink_.is_attached(),
+        {.counted = !hall_.draining && uplink_.is_attached() && !uplink_.is_failing(now),
          .spares = !hall_.draining && admission_.has_room_for_child(audience_.seats().size()),
          .followers = !hall_.draining});
   }
@@ -173,7 +173,7 @@ class Relay::Core final : private Uplink::Listener {
     next_review_at_ = now + kReportInterval;
     admission_.review(now, audience_.seats().size(), children_.list().size());
     stream_.deepest_level = admission_.deepest_level();
-    update_welcome();
+    update_welcome(now);
     uplink_.set_subtree(children_.load(now).relays + 1);
     if (!uplink_.is_attached()) return;
     if (now >= next_vacancy_at_) {

@@ -203,13 +203,17 @@ void Uplink::follow_the_leader(Instant now) {
 
 // When the whole fleet is starved, the fault is the encoder's and no other parent is any better.
 void Uplink::find_successor(Instant now) {
-  const bool is_parent_failing = counted_ && parent_ != kRoot && now - attached_at_ > kCutOffAfter &&
-                                 stream_.is_cut_off(now) &&
-                                 !(stream_.is_starved(now) && is_fresh(now, *counted_));
+  const bool is_parent_failing =
+      is_failing(now) && !(stream_.is_starved(now) && (parent_ == kRoot || is_fresh(now, *counted_)));
+  // A relay at the top cannot ask the root for another parent, so it is counted through its spare for a
+  // while.
+  const bool borrows = is_parent_failing && parent_ == kRoot && !must_move_;
+  if (borrows != std::exchange(borrows_, borrows)) successor_.reset();
   if (counted_ && !must_move_ && !is_parent_failing) {
     successor_.reset();
-  } else if (!successor_) {
-    dial(now, successor_, config_.encoders, wire::ChildRole::kCounted);
+  } else if (!successor_ && (!borrows || has_spare())) {
+    dial(now, successor_, borrows ? std::vector{spare_->address()} : config_.encoders,
+         wire::ChildRole::kCounted);
   }
 }
 
@@ -263,7 +267,7 @@ void Uplink::count_through(Instant now, Slot& slot) {
   parent_ = counted_->parent();
   attached_at_ = now;
   settling_until_ = now + kFleetSettles;
-  must_move_ = false;
+  must_move_ = borrows_ && parent_ != kRoot;
   reports_ = 0;
   awaited_spine_ = {};
   recorder_.record({.kind = EventKind::kAttached, .relay = parent_, .session = stream_.session});
@@ -281,7 +285,7 @@ void Uplink::detach(Instant now) {
   stream_.session = {};
   stream_.fresh_until = kLongAgo;
   deadline_ = now;
-  listener_.on_detached();
+  listener_.on_detached(now);
 }
 
 void Uplink::dial(Instant now, Slot& slot, std::vector<Address> servers, wire::ChildRole role) {

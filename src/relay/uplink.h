@@ -21,7 +21,7 @@ class Uplink {
     virtual void on_attached(Instant now) = 0;
     // The counted session has changed in time, so its members are still members.
     virtual void on_moved(Instant now) = 0;
-    virtual void on_detached() = 0;
+    virtual void on_detached(Instant now) = 0;
     virtual void on_new_epoch() = 0;
     virtual void on_frame(Instant now, const SharedFrame& frame) = 0;
     virtual void on_sound(Instant now, ByteView message) = 0;
@@ -51,6 +51,10 @@ class Uplink {
   void send_vacancy(wire::Offer offer);
 
   [[nodiscard]] bool is_attached() const { return counted_.has_value(); }
+  // It has had a counted session for a while, and is not being counted.
+  [[nodiscard]] bool is_failing(Instant now) const {
+    return counted_ && now - attached_at_ > kCutOffAfter && stream_.is_cut_off(now);
+  }
   [[nodiscard]] bool has_spare() const { return spare_ && spare_->beacon(); }
   [[nodiscard]] RelayId parent() const { return parent_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
@@ -99,6 +103,7 @@ class Uplink {
   RelayId parent_ = kRoot;
   wire::Place place_;
   bool must_move_ = false;
+  bool borrows_ = false;  // the successor is the spare parent
   Instant attached_at_ = kLongAgo;
   Instant counted_at_ = kLongAgo;  // when a parent last said that it was being counted itself
   Instant settling_until_ = kLongAgo;

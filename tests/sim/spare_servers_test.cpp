@@ -160,11 +160,12 @@ TEST(Standby, AsksForAJoinKeyWhenNoCacheReachesBackToTheNewest) {
   EXPECT_EQ(keys_confirmed(run), 10);
 }
 
-TEST(SpareParent, FeedsARelayThatIsCutFromTheEncoder) {
+TEST(SpareParent, FeedsAndCountsARelayThatIsCutFromTheEncoder) {
   const SimulatedRun run = run_with(R"("checks": {"masked": true})", R"({"at_s": 8, "kind": "partition",
-      "who": {"relay_ids": [1]}, "peer": {"role": "encoder"}, "for_s": 1.2, "direction": "both", "effect": "drop"})");
+      "who": {"relay_ids": [1]}, "peer": {"role": "encoder"}, "for_s": 5, "direction": "both", "effect": "drop"})");
   EXPECT_EQ(run.failures(), "");
-  EXPECT_EQ(run.events(EventKind::kAdmitted).size(), 10);
+  EXPECT_EQ(keys_confirmed(run), 10);
+  EXPECT_EQ(run.events(EventKind::kAttached).back().event.relay, kRoot);
   EXPECT_LT(worst_raw_gap_ms(run), 150);
 }
 
