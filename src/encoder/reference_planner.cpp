@@ -86,7 +86,7 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
     spine_.resize(1);  // the candidates that it bypasses must never become common
     newest_anchor_ = capture.id;
   }
-  const Reference reference = spine_.back();
+  const KeptPicture reference = spine_.back();
   // With no slot free the newest candidate makes way. The oldest stays, so that something can become common.
   if (spine_.size() == kSpineSlots) {
     spine_.pop_back();
@@ -107,7 +107,7 @@ std::vector<Plan> ReferencePlanner::plan_inner(const Capture& capture, bool is_l
   std::vector<std::pair<std::size_t, std::size_t>> choices;  // each branch's level, and its place in `plans`
   for (Branch& branch : branches_) {
     const std::size_t level = branch.level_for(capture.id, is_large);
-    const Reference& reference = branch.reference_for(level);
+    const KeptPicture& reference = branch.reference_for(level);
     auto same =
         std::ranges::find(plans, reference.slot, [](const Plan& plan) { return plan.request.read_slot; });
     if (same == plans.end()) {
@@ -153,7 +153,7 @@ std::uint8_t ReferencePlanner::free_inner_slot(const EncodeRequest& request,
 std::bitset<kSlotCount> ReferencePlanner::branch_slots() const {
   std::bitset<kSlotCount> slots;
   for (const Branch& branch : branches_) {
-    for (const Reference& each : branch.kept()) slots.set(each.slot);
+    for (const KeptPicture& each : branch.kept()) slots.set(each.slot);
   }
   return slots;
 }
@@ -166,21 +166,21 @@ bool ReferencePlanner::can_anchor(FrameId id) const {
 
 std::uint8_t ReferencePlanner::free_spine_slot() const {
   std::uint8_t slot = 0;
-  while (std::any_of(spine_.begin(), spine_.end(), [&](const Reference& each) { return each.slot == slot; }))
+  while (std::any_of(spine_.begin(), spine_.end(), [&](const KeptPicture& each) { return each.slot == slot; }))
     ++slot;
   return slot;
 }
 
 std::vector<FrameId> ReferencePlanner::candidates() const {
   std::vector<FrameId> ids;
-  for (const Reference& each : spine_) {
+  for (const KeptPicture& each : spine_) {
     if (each.id > pinned_) ids.push_back(each.id);
   }
   return ids;
 }
 
 void ReferencePlanner::pin(FrameId common) {
-  std::erase_if(spine_, [&](const Reference& each) { return each.id < common; });
+  std::erase_if(spine_, [&](const KeptPicture& each) { return each.id < common; });
   pinned_ = common;
 }
 

@@ -57,7 +57,7 @@ class ReferencePlanner {
 
   TreeShape shape_;
   std::size_t versions_ = 1;
-  std::vector<Reference> spine_;  // the pinned frame, if any, then the candidates
+  std::vector<KeptPicture> spine_;  // the pinned frame, if any, then the candidates
   std::vector<Branch> branches_;
   FrameId pinned_{};
   FrameId newest_anchor_{};

@@ -23,6 +23,7 @@ constexpr Duration kFarRoundTrip = 90ms;
 
 // By level: on a link that is falling behind, the frames that fewest others need are left out first.
 constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
+constexpr Duration kLongestSpineWait = 20ms;  // behind one inner frame
 
 }  // namespace
 
@@ -75,11 +76,19 @@ bool Feed::continue_spine(const View& view) const {
     if (!leads_to_live(view, (*frame)->header())) return false;
     const bool is_late = view.source_now - (*frame)->header().captured > 150ms;
     if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
+      view.sender.set_need(view.now, need_for(view, **frame));
       view.sender.start(*clearance, is_late ? Stakes::kReplay : Stakes::kUsual);
     }
     return true;
   }
   return false;
+}
+
+// The rate that brings this spine frame in half a step, or in a quarter if the next is waiting already.
+double Feed::need_for(const View& view, const CutFrame& spine) {
+  const FrameCache& cache = view.stream.cache;
+  const auto bytes = static_cast<double>(std::max<std::size_t>(spine.bytes(), cache.mean_spine_bytes()));
+  return (cache.newest_spine() > spine.header().id ? 4 : 2) * bytes / to_seconds(spine_period(view));
 }
 
 // A hole in the cache may yet be filled, so it rules out only a replay that a key could replace.
@@ -114,8 +123,14 @@ void Feed::add_capture(const View& view, Versions versions) {
                            !is_expired(view, header);
     if (is_usable && (best == nullptr || frame->bytes() < (*best)->bytes())) best = &frame;
   }
-  if (best == nullptr || view.sender.backlog() > kBacklogLimit[(*best)->header().level]) return;
+  if (best == nullptr || !has_time_for(view, **best)) return;
   if (const std::optional<Clearance> clearance = view.gate.clear(*best)) view.sender.start(*clearance);
+}
+
+bool Feed::has_time_for(const View& view, const CutFrame& inner) {
+  const Duration sending = from_seconds(inner.bytes() / view.sender.bytes_per_second());
+  const bool holds_up_spine = view.stream.cache.newest_spine() > view.position && sending > kLongestSpineWait;
+  return !holds_up_spine && view.sender.backlog() + sending <= kBacklogLimit[inner.header().level];
 }
 
 void Feed::recover(const View& view, bool can_replay) {
@@ -177,7 +192,7 @@ RecoveryCase Feed::recovery_case(const View& view, Duration behind, bool can_rep
       blank_since_ < view.now - kLongestKeyWait && key && cache.chain_from() <= key->header().id;
   return {.round_trip = view.sender.path().round_trip(),
           .bytes_per_second = view.sender.bytes_per_second(),
-          .spine_period = std::max<Duration>(view.stream.bulletin.spine_period, 1ms),
+          .spine_period = spine_period(view),
           .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
           .cached_key = cached,
           .behind = can_replay ? std::optional(behind) : std::nullopt,
@@ -215,6 +230,10 @@ bool Feed::is_present(const View& view) {
   if (!view.gate.report().settled && !view.sender.path().is_measured()) return false;
   return view.now - view.sender.reached_at() < 400ms + 2 * view.sender.path().round_trip() &&
          !view.stream.is_starved(view.now) && view.stream.bulletin.source == SourceState::kLive;
+}
+
+Duration Feed::spine_period(const View& view) {
+  return std::max<Duration>(view.stream.bulletin.spine_period, 1ms);
 }
 
 Duration Feed::inner_life(const View& view) {

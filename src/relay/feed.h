@@ -38,14 +38,17 @@ class Feed {
 
   void cancel_useless(const View& view);
   bool continue_spine(const View& view) const;
+  static double need_for(const View& view, const CutFrame& spine);
   static bool leads_to_live(const View& view, const FrameHeader& step);
   static void add_inner_frames(const View& view);
   static void add_capture(const View& view, Versions versions);
+  static bool has_time_for(const View& view, const CutFrame& inner);
   void recover(const View& view, bool can_replay);
   [[nodiscard]] RecoveryCase recovery_case(const View& view, Duration behind, bool can_replay) const;
   void earn_membership(const View& view);
   static bool is_out_of_touch(const View& view);
   static bool is_present(const View& view);
+  static Duration spine_period(const View& view);
   static Duration inner_life(const View& view);
   static bool is_expired(const View& view, const FrameHeader& inner);
 

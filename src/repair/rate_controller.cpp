@@ -26,6 +26,9 @@ constexpr double kHeavyLoss = 0.3;
 constexpr double kEqualStep = 100'000;  // bytes a second, each second
 constexpr double kIdleGrowth = 1.5;     // of the rate, each second
 
+// Of what the link carries. In a queue that overflows, a flow's share follows what it sends.
+constexpr double kMostPush = 3;
+
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
 constexpr Duration kLull = 200ms;
@@ -73,9 +76,16 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
     } else if (queue_evidence_ == 0 && lossy_intervals_ < 2 && !(is_congested && phase < 2 * kLull)) {
       raise(now, measure);
     }
+    if (measure.in_full_use) carried_ = measure.carried;
+    set_need(need_);
     previous_queue_ = measure.queue;
   }
   interval_ = {.sent_from = delivery.newest_sent_at, .arrived_from = delivery.newest_arrived_at};
+}
+
+void RateController::set_need(double bytes_per_second) {
+  need_ = std::min(bytes_per_second, limits_.initial);
+  rate_ = std::max(rate_, std::min(need_, kMostPush * carried_));
 }
 
 // A long burst proves more of a link's speed than jitter can hide, but only a link with a queue can take one.
@@ -144,7 +154,8 @@ void RateController::cut(Instant now, const Measure& measure) {
 }
 
 void RateController::leap(Instant now, double proven) {
-  const double target = std::min(limits_.initial, proven);
+  // Where a leap has just failed the link is probably shared, and a long one would crowd the others out.
+  const double target = std::min({limits_.initial, proven, leaps_.failed_lately(now) ? 2 * need_ : proven});
   if (target < 1.25 * rate_ || !leaps_.allow(now, proven)) return;
   leaps_.on_leap(now, std::max(rate_, resume_rate_), proven);
   rate_ = target;

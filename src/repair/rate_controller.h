@@ -33,6 +33,10 @@ class RateController {
 
   void add(Instant now, const Delivery& delivery, double random_loss);
 
+  // What it takes to stay live at all. The rate does not fall below this while the link carries a fair part
+  // of it, so those who share a link leave out frames before any of them falls behind.
+  void set_need(double bytes_per_second);
+
   [[nodiscard]] double bytes_per_second() const { return rate_; }
   // What to pace at just now: less, during a lull.
   [[nodiscard]] double pace() const {
@@ -73,6 +77,8 @@ class RateController {
   Leaps leaps_;
   Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
+  double need_ = 0;
+  double carried_ = limits_.initial;  // when the rate was last in full use
   double resume_rate_ = 0;
   double usual_offered_ = 0;
   bool in_lull_ = false;

@@ -64,6 +64,11 @@ void Sender::limit_key_rate(Instant now, double bytes_per_second) {
   key_pacer_.reshape(now, bytes_per_second, kMaxBurstPieces * kPacketBytes);
 }
 
+void Sender::set_need(Instant now, double bytes_per_second) {
+  rate_.set_need(bytes_per_second);
+  pacer_.reshape(now, rate_.pace(), burst_bytes(rate_));
+}
+
 bool Sender::owes_key() const {
   return !transfers_.empty() && is_join_key(transfers_.back()) && is_owed(transfers_.back());
 }

@@ -43,6 +43,7 @@ class Sender {
 
   // A join key goes no faster than this, whatever the link could carry.
   void limit_key_rate(Instant now, double bytes_per_second);
+  void set_need(Instant now, double bytes_per_second);
   [[nodiscard]] bool owes_key() const;
 
   void on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);

@@ -1,0 +1,65 @@
+// What each viewer is sent, by its own link and by the links of others.
+#include <fmt/format.h>
+
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+Scenario named(std::string_view name) {
+  return load_scenario(fmt::format(HOLDFAST_SOURCE_DIR "/scenarios/{}.json", name));
+}
+
+SimulatedRun at_round_trip(int milliseconds) {
+  return SimulatedRun(small_scenario(fmt::format(R"({{"links": {{"plain": {{"rtt_ms": {}}}}}}})", milliseconds)));
+}
+
+// Of the frames that viewers confirmed.
+double share_of(const SimulatedRun& run, std::uint8_t version) {
+  const std::vector<StampedEvent> confirmed = run.events(EventKind::kConfirmed);
+  const auto count = std::ranges::count(confirmed, version, [](const StampedEvent& each) { return each.event.version; });
+  return static_cast<double>(count) / static_cast<double>(confirmed.size());
+}
+
+TEST(Versions, GoToEachViewerByItsRoundTrip) {
+  const SimulatedRun near = at_round_trip(8);
+  const SimulatedRun middle = at_round_trip(60);
+  const SimulatedRun far = at_round_trip(130);
+  for (const SimulatedRun* run : {&near, &middle, &far}) EXPECT_EQ(run->failures(), "");
+  EXPECT_GT(share_of(near, kChainVersion), 0.7);
+  EXPECT_GT(share_of(middle, kTreeVersion), 0.99);
+  EXPECT_GT(share_of(far, kFlatVersion), 0.3);
+  EXPECT_LT(*near.report.all.bytes_ratio, 0.92 * *middle.report.all.bytes_ratio);
+}
+
+TEST(OneFarViewer, ChangesNothingForTheOthers) {
+  Scenario scenario = named("cases/one-far-viewer");
+  const SimulatedRun with(scenario);
+  scenario.cohorts.pop_back();
+  const Figures without = SimulatedRun(scenario).report.all;
+  const Figures& others = with.report.links.at("campus");
+  EXPECT_GT(*others.fps_mean, 29.5);
+  EXPECT_NEAR(*others.fps_mean, *without.fps_mean, 0.01 * *without.fps_mean);
+  EXPECT_NEAR(*others.delay_ms.p50, *without.delay_ms.p50, 10);
+  EXPECT_NEAR(*others.bytes_ratio, *without.bytes_ratio, 0.03 * *without.bytes_ratio);
+}
+
+TEST(ACrowdedRadio, LowersTheFrameRateAndStaysLive) {
+  const SimulatedRun run(named("cases/crowded-radio"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_LT(*run.report.all.age_ms.p90, 1000);
+  EXPECT_LT(*run.report.all.age_ms.p99, 2000);
+  EXPECT_GT(*run.report.all.fps_min, 4);
+}
+
+TEST(ASharedRadio, BringsEverySlideWithinThePromise) {
+  EXPECT_EQ(SimulatedRun(named("shared-lecture")).failures(), "");
+}
+
+TEST(ALinkThatCannotKeepUp, CausesNoKeys) {
+  const SimulatedRun run(named("satellite"));
+  EXPECT_EQ(run.failures(), "");
+}
+
+}  // namespace
+}  // namespace holdfast
