@@ -1,1 +1,1 @@
-holdfast_test(holdfast_lab_kit holdfast_search)
+holdfast_test(holdfast_lab_kit holdfast_search holdfast_wire)

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "run.h"
+#include "wire/frame.h"
 
 namespace holdfast {
 namespace {
@@ -11,13 +12,15 @@ Scenario named(std::string_view name) {
 }
 
 SimulatedRun at_round_trip(int milliseconds) {
-  return SimulatedRun(small_scenario(fmt::format(R"({{"links": {{"plain": {{"rtt_ms": {}}}}}}})", milliseconds)));
+  return SimulatedRun(
+      small_scenario(fmt::format(R"({{"links": {{"plain": {{"rtt_ms": {}}}}}}})", milliseconds)));
 }
 
 // Of the frames that viewers confirmed.
 double share_of(const SimulatedRun& run, std::uint8_t version) {
   const std::vector<StampedEvent> confirmed = run.events(EventKind::kConfirmed);
-  const auto count = std::ranges::count(confirmed, version, [](const StampedEvent& each) { return each.event.version; });
+  const auto count =
+      std::ranges::count(confirmed, version, [](const StampedEvent& each) { return each.event.version; });
   return static_cast<double>(count) / static_cast<double>(confirmed.size());
 }
 
