@@ -20,6 +20,10 @@ std::function<int()> declare(CLI::App& app) {
       ->group("Testing");
   app.add_option("--save-stream", lab->save_stream, "An IVF file to write the AV1 stream to")
       ->group("Testing");
+  app.add_flag("--save-versions", lab->save_versions,
+               "Save every version of each capture, not only the first")
+      ->needs("--save-stream")
+      ->group("Testing");
   return [load, lab] {
     EncoderSettings settings = load();
     settings.server.records = lab->server.records;
@@ -27,6 +31,7 @@ std::function<int()> declare(CLI::App& app) {
     settings.seed = lab->seed;
     settings.screen_started_us = lab->screen_started_us;
     settings.save_stream = lab->save_stream;
+    settings.save_versions = lab->save_versions;
     EncoderServer server(settings);
     announce(
         {{"ready", "encoder"}, {"fleet_port", server.fleet_port()}, {"admin_port", server.admin_port()}});

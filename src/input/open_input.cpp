@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "av1/av1_source.h"
+#include "av1/obu.h"
 #include "av1/self_test.h"
 #include "input/demo_feed.h"
 #include "input/input_place.h"
@@ -24,7 +25,10 @@ using Outcome = tl::expected<void, std::string>;
 class InputSource final : public Av1Source {
  public:
   explicit InputSource(const InputOptions& options)
-      : Av1Source(options.max_mbps, options.wake), notice_(options.notice), shown_for_(options.shown_for) {}
+      : Av1Source(options.max_mbps, options.wake),
+        notice_(options.notice),
+        shown_for_(options.shown_for),
+        saves_versions_(options.save_versions) {}
 
   Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {
     if (url == kDemoInput) {
@@ -53,19 +57,22 @@ class InputSource final : public Av1Source {
 
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = Av1Source::take_encoded(now);
-    if (encoded && !encoded->is_join_key && encoded->version == 0) save(encoded->id, encoded->payload);
+    if (encoded && !encoded->is_join_key && (encoded->version == 0 || saves_versions_))
+      save(encoded->id, encoded->payload);
     return encoded;
   }
 
   // A run that continues a stream makes no key, so its file needs the frames that it starts from.
   void follow(Instant now, const FollowedFrame& frame) override {
     Av1Source::follow(now, frame);
-    save(frame.id, frame.payload);
+    if (frame.id <= newest_saved_) return;  // a leader follows its own spine too
+    for (const ByteView unit : temporal_units(frame.payload)) save(frame.id, unit);
   }
 
  private:
   void save(FrameId id, ByteView frame) {
     if (!saved_) return;
+    newest_saved_ = id;
     saved_->write(id, frame);
     if (saved_->good()) return;
     notice_("the stream is no longer being saved: " + std::generic_category().message(errno));
@@ -74,6 +81,8 @@ class InputSource final : public Av1Source {
 
   std::function<void(const std::string&)> notice_;
   Duration shown_for_;
+  bool saves_versions_;
+  FrameId newest_saved_{};
   std::optional<IvfWriter> saved_;
   std::list<Reader> readers_;
   std::vector<std::jthread> demo_;

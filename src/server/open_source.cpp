@@ -27,6 +27,7 @@ std::unique_ptr<Source> open_real_input(const EncoderSettings& settings, EventLo
        .audio_url = settings.audio_input,
        .passphrase = settings.input_passphrase,
        .save_stream = settings.save_stream,
+       .save_versions = settings.save_versions,
        .max_mbps = settings.max_mbps,
        .shown_for = shown_for(settings),
        .wake = [&loop] { loop.wake(); },

@@ -140,8 +140,13 @@ TEST_F(File, TheSavedStreamOfARunThatTakesOverStartsWithTheFramesThatItFollowed)
   const auto standby =
       open_input({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}).value();
   const SourceDriver::Frame& key = driver.frames.front();
-  standby->follow(monotonic_now(), {.kind = key.request.kind, .payload = key.payload, .id = key.request.id});
-  EXPECT_EQ(std::filesystem::file_size(make("first.yuv", "-i " + path("saved.ivf"))), 320 * 180 * 3 / 2);
+  for (int again = 0; again < 2; ++again) {  // as a leader follows what it has saved already
+    standby->follow(monotonic_now(),
+                    {.kind = key.request.kind, .payload = key.payload, .id = key.request.id});
+  }
+  EXPECT_EQ(
+      std::filesystem::file_size(make("first.yuv", "-i " + path("saved.ivf") + " -fps_mode passthrough")),
+      320 * 180 * 3 / 2);
 }
 
 TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {

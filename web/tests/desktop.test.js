@@ -16,7 +16,7 @@ for (const name of ["chromium", "firefox"]) {
     async (scope, note) => {
       const file = join(makeFolder(scope), "stream.ivf");
       const desktop = await startDesktop(scope);
-      const encoderArgs = [...desktop.encoderArgs, "--save-stream", file];
+      const encoderArgs = [...desktop.encoderArgs, "--save-stream", file, "--save-versions"];
       const fleet = await startFleet(scope, { relays: 2, link: lossyLink, encoderArgs });
       const browser = await launch(scope, name);
       await until(

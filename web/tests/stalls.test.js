@@ -14,7 +14,7 @@ const long = process.env.LONG === "1";
 async function startSmallDesktop(scope) {
   const file = join(makeFolder(scope), "stream.ivf");
   const desktop = await startDesktop(scope, 640, 360);
-  const encoderArgs = [...desktop.encoderArgs, "--save-stream", file];
+  const encoderArgs = [...desktop.encoderArgs, "--save-stream", file, "--save-versions"];
   return { file, desktop, fleet: await startFleet(scope, { link: cleanLink, encoderArgs }) };
 }
 

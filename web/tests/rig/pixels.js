@@ -75,11 +75,13 @@ async function dav1dHashes(file) {
     .split("\n")
     .filter((line) => /^\d/.test(line))
     .map((line) => line.split(/, */));
-  return new Map(rows.map((row) => [Number(row[2]), `I420 ${row[5]}`]));
+  return rows.map((row) => [Number(row[2]), `I420 ${row[5]}`]);
 }
 
+/** `reference` lists an id and a hash for each version of each capture. */
 function differing(displayed, reference) {
-  return [...displayed].filter(([id, hash]) => reference.get(id) !== hash).map(([id]) => id);
+  const known = new Set(reference.map(String));
+  return [...displayed].filter((picture) => !known.has(String(picture))).map(([id]) => id);
 }
 
 /**
@@ -90,7 +92,7 @@ export async function assertExact(tab, displayed, file) {
   assert.ok(displayed.size > 0);
   const wanted = [...displayed.keys()];
   const frames = readIvf(file).filter(({ id }) => id <= Math.max(...wanted));
-  const lossFree = new Map(await tab.page.evaluate(decodeWholeStream, frames, wanted));
+  const lossFree = await tab.page.evaluate(decodeWholeStream, frames, wanted);
   assert.deepEqual(differing(displayed, lossFree), [], "frames that differ from a loss-free decode");
   if (![...displayed.values()].every((hash) => hash.startsWith("I420"))) return false;
   assert.deepEqual(differing(displayed, await dav1dHashes(file)), [], "frames that differ from dav1d's");
