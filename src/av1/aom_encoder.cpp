@@ -26,12 +26,6 @@ aom_image_t wrap(const Picture& picture) {
 
 }  // namespace
 
-ByteView sequence_header(ByteView key) {
-  // A temporal delimiter of two bytes, then the header's type and its length, which is under 128.
-  constexpr std::size_t kStart = 4;
-  return key.size() < kStart ? ByteView{} : key.first(std::min(key.size(), kStart + key[kStart - 1]));
-}
-
 AomEncoder::AomEncoder(PictureSize size) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
   config_.g_w = static_cast<unsigned>(size.width);
@@ -127,7 +121,9 @@ void AomEncoder::choose_slots(const EncodeRequest& request) {
 }
 
 Bytes AomEncoder::encode(const Picture& picture, const EncodeRequest& request, int quantizer, int speed) {
-  if (quantizer == kLosslessQuantizer) check(aom_codec_control(&codec_, AV1E_SET_LOSSLESS, 1));
+  const bool lossless = quantizer == kLosslessQuantizer;
+  if (std::exchange(is_lossless_, lossless) != lossless)
+    check(aom_codec_control(&codec_, AV1E_SET_LOSSLESS, lossless ? 1 : 0));
   check(aom_codec_control(&codec_, AOME_SET_CPUUSED, speed));
   declare_layers(quantizer);
   choose_slots(request);

@@ -14,9 +14,6 @@ namespace holdfast {
 inline constexpr int kLosslessQuantizer = 0;
 inline constexpr int kCoarsestQuantizer = 63;
 
-// The start of a key, up to the end of its sequence header, by which every later frame is parsed.
-ByteView sequence_header(ByteView key);
-
 // libaom in real-time screen mode, for one picture size. It decides nothing: the caller names each frame's
 // slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
 class AomEncoder {
@@ -43,6 +40,7 @@ class AomEncoder {
   aom_codec_enc_cfg_t config_{};
   aom_codec_ctx_t codec_{};
   aom_codec_pts_t frames_ = 0;
+  bool is_lossless_ = false;
 };
 
 }  // namespace holdfast

@@ -81,7 +81,7 @@ std::optional<Capture> Av1Source::take_capture(Instant /*now*/) {
   taken_ = std::move(*taken);
   if (captured_size_.exchange(taken_.picture->size()) != taken_.picture->size()) {
     has_reference_ = false;
-    frame_worker_.post([this] { frames_.prepare(captured_size_); });
+    frame_thread_.post([this] { frames_.prepare(captured_size_); });
   }
   taken_.capture.id = FrameId{raw(taken_.capture.id) + id_offset_};
   taken_.capture.needs_key = !has_reference_;
@@ -96,11 +96,11 @@ void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requ
   invariant(key || has_reference_, "a picture of a new size gets a key");
   has_reference_ = true;
   const Instant hung_at = hung_at_ = now + (key ? kMaxKeyTime : kMaxFrameTime);
-  frame_worker_.post([this, now, hung_at, requests = std::vector(requests.begin(), requests.end()),
+  frame_thread_.post([this, now, hung_at, requests = std::vector(requests.begin(), requests.end()),
                       picture = taken_.picture] {
     frames_.encode(now, picture, requests, [this](const EncodeRequest& request, CodedFrame frame) {
       finish({{.id = request.id, .payload = std::move(frame.payload), .version = request.version},
-              request.kind == FrameKind::kInner ? nullptr : std::move(frame.decoded)});
+              request.kind == FrameKind::kInner ? Spine{} : frames_.spine()});
     });
     Instant own = hung_at;  // the next encode may have been asked for already
     hung_at_.compare_exchange_strong(own, kNever);
@@ -108,9 +108,9 @@ void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requ
 }
 
 void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
-  invariant(spine_ && spine == spine_id_, "a join key is of the newest finished spine frame");
-  join_key_worker_.post([this, spine, picture = spine_] {
-    finish({{.id = spine, .is_join_key = true, .payload = join_keys_.encode(*picture)}});
+  invariant(spine != FrameId{} && spine == spine_id_, "a join key is of the newest finished spine frame");
+  join_key_thread_.post([this, spine, from = spine_] {
+    finish({{.id = spine, .is_join_key = true, .payload = join_keys_.encode(from)}});
   });
 }
 
@@ -126,8 +126,8 @@ bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
   slots_.keep_only(reference, slot);
   has_reference_ = true;
   spine_id_ = reference;
-  spine_ = followed;
-  frame_worker_.post([this, slot, followed] { frames_.resume(slot, followed); });
+  spine_ = {{slot, followed}};
+  frame_thread_.post([this, slot, followed] { frames_.resume(slot, followed); });
   return true;
 }
 
@@ -145,7 +145,7 @@ std::optional<Encoded> Av1Source::take_encoded(Instant /*now*/) {
   if (finished_.empty()) return std::nullopt;
   Finished finished = std::move(finished_.front());
   finished_.pop_front();
-  if (finished.spine) {
+  if (finished.spine.decoded.picture) {
     spine_id_ = finished.encoded.id;
     spine_ = std::move(finished.spine);
   }

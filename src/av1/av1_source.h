@@ -9,7 +9,8 @@
 #include "av1/capturer.h"
 #include "av1/follower.h"
 #include "av1/frame_coder.h"
-#include "av1/worker.h"
+#include "av1/job_thread.h"
+#include "av1/join_key_coder.h"
 #include "codec/slot_table.h"
 #include "codec/source.h"
 
@@ -50,7 +51,7 @@ class Av1Source : public Source {
  private:
   struct Finished {
     Encoded encoded;
-    SharedPicture spine;
+    Spine spine;  // empty unless the frame is on it
   };
 
   void finish(Finished finished);
@@ -73,14 +74,14 @@ class Av1Source : public Source {
   SlotTable slots_;
   bool has_reference_ = false;  // of the captured size
   FrameId spine_id_{};
-  SharedPicture spine_;
+  Spine spine_;
 
   FrameCoder frames_;
   JoinKeyCoder join_keys_;
   Capturer capturer_;
   Follower follower_;
-  Worker frame_worker_;
-  Worker join_key_worker_;
+  JobThread frame_thread_;
+  JobThread join_key_thread_;
 };
 
 }  // namespace holdfast

@@ -3,6 +3,8 @@
 #include <dav1d/dav1d.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <utility>
 
 #include "base/invariant.h"
 
@@ -53,10 +55,17 @@ std::optional<Picture> Dav1dDecoder::try_decode(ByteView frame) {
   std::ranges::copy(frame, dav1d_data_create(&data, frame.size()));
   const int sent = dav1d_send_data(context_, &data);
   dav1d_data_unref(&data);
-  Dav1dPicture output{};
-  if (sent != 0 || dav1d_get_picture(context_, &output) != 0) return std::nullopt;
-  std::optional<Picture> picture = copy_of(output);
-  dav1d_picture_unref(&output);
+  if (sent != 0) return std::nullopt;
+  Dav1dPicture last{};
+  Dav1dPicture next{};
+  int result = 0;
+  while ((result = dav1d_get_picture(context_, &next)) == 0) {
+    dav1d_picture_unref(&last);
+    last = std::exchange(next, {});
+  }
+  const bool is_whole = result == DAV1D_ERR(EAGAIN) && last.data[0] != nullptr;
+  std::optional<Picture> picture = is_whole ? copy_of(last) : std::nullopt;
+  dav1d_picture_unref(&last);
   return picture;
 }
 

@@ -17,7 +17,8 @@ class Dav1dDecoder {
   Dav1dDecoder(const Dav1dDecoder&) = delete;
   Dav1dDecoder& operator=(const Dav1dDecoder&) = delete;
 
-  // Fails on a frame that is damaged or is no Picture, and from then on until a key.
+  // Gives the last picture, if there are several. Fails on a frame that is damaged or is no Picture, and from
+  // then on until a key.
   std::optional<Picture> decode(ByteView frame);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "av1/obu.h"
 #include "av1/version_coder.h"
 
 namespace holdfast {
@@ -9,7 +10,7 @@ namespace holdfast {
 void Follower::follow(const FollowedFrame& frame) {
   const std::scoped_lock lock(mutex_);
   ++unfinished_;
-  worker_.post([this, kind = frame.kind, payload = Bytes(frame.payload.begin(), frame.payload.end())] {
+  thread_.post([this, kind = frame.kind, payload = Bytes(frame.payload.begin(), frame.payload.end())] {
     decode(kind, payload);
     wake_();
   });

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "av1/dav1d_decoder.h"
-#include "av1/worker.h"
+#include "av1/job_thread.h"
 #include "codec/source.h"
 
 namespace holdfast {
@@ -30,12 +30,12 @@ class Follower {
   bool has_failed_ = false;
   SharedPicture picture_;
 
-  // The worker alone uses these.
+  // Its thread alone uses these.
   Dav1dDecoder decoder_;
   Bytes header_;
   bool is_own_header_ = false;
 
-  Worker worker_;
+  JobThread thread_;
 };
 
 }  // namespace holdfast

@@ -10,12 +10,10 @@ namespace holdfast {
 namespace {
 
 constexpr std::uint32_t kLargeFrameBytes = 4000;
-constexpr int kJoinKeySpeed = 10;
-
-template <typename Coder>
-void fit(std::optional<Coder>& coder, PictureSize size) {
-  if (!coder || coder->size() != size) coder.emplace(size);
-}
+// A change this large is taken for a new page.
+constexpr std::uint32_t kFlipBytes = 30000;
+// Each takes a joiner some 20 ms to decode, and so does the correction before it.
+constexpr std::size_t kMaxPageFrames = 4;
 
 }  // namespace
 
@@ -30,6 +28,7 @@ void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
   prepare(decoded->size());
   slots_ = {};
   slots_[slot] = {decoded, decoded};
+  spine_ = {{slot, decoded}};
 }
 
 std::vector<FrameCoder::Job> FrameCoder::plan(Instant now, const Picture& picture,
@@ -68,9 +67,27 @@ void FrameCoder::run(Job& job, const SharedPicture& picture, const Deliver& deli
                                job.guessed_bytes >= kLargeFrameBytes);
     if (frame.decoded) slots_[request.refresh_slot] = {picture, frame.decoded};
   }
-  invariant(frame.decoded || request.kind == FrameKind::kInner, "a spine frame is kept in a slot");
+  if (request.kind != FrameKind::kInner) extend_spine(job, frame);
   job.bytes = frame.payload.size();
   deliver(request, std::move(frame));
+}
+
+void FrameCoder::extend_spine(const Job& job, const CodedFrame& frame) {
+  invariant(frame.decoded != nullptr, "a spine frame is kept in a slot");
+  const bool key = is_key(job.request.kind);
+  spine_.decoded = {key ? std::uint8_t{0} : job.request.refresh_slot, frame.decoded};
+  Page& page = spine_.page;
+  // A long scroll is guessed to be as large, but then costs far less, since it takes most from its reference.
+  const bool is_flip =
+      job.guessed_bytes >= kFlipBytes && frame.payload.size() * 5 >= job.guessed_bytes * std::size_t{2};
+  if (key || is_flip) {
+    page.clear();
+  } else if (page.empty() || !job.quality.is_sharper || frame.payload.size() < kLargeFrameBytes ||
+             page.size() == kMaxPageFrames) {
+    return;
+  }
+  page.push_back(std::make_shared<PageFrame>(SlotPicture{job.request.read_slot, job.reference.decoded},
+                                             spine_.decoded, frame.payload));
 }
 
 void FrameCoder::encode(Instant now, const SharedPicture& picture, std::span<const EncodeRequest> requests,
@@ -91,11 +108,6 @@ CodedFrame FrameCoder::encode(Instant now, const SharedPicture& picture, const E
   encode(now, picture, {&request, 1},
          [&](const EncodeRequest&, CodedFrame frame) { coded = std::move(frame); });
   return coded;
-}
-
-Bytes JoinKeyCoder::encode(const Picture& decoded) {
-  fit(encoder_, decoded.size());
-  return encoder_->encode(decoded, {.kind = FrameKind::kJoinKey}, kLosslessQuantizer, kJoinKeySpeed);
 }
 
 }  // namespace holdfast

@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "av1/aom_encoder.h"
 #include "av1/picture.h"
 #include "av1/quantizer.h"
+#include "av1/spine.h"
 #include "av1/version_coder.h"
 #include "codec/source.h"
 
@@ -32,6 +32,9 @@ class FrameCoder {
               const Deliver& deliver);
   CodedFrame encode(Instant now, const SharedPicture& picture, const EncodeRequest& request);
 
+  // The newest spine frame. It is new before that frame is delivered.
+  [[nodiscard]] const Spine& spine() const { return spine_; }
+
  private:
   struct Job {
     EncodeRequest request;
@@ -44,19 +47,12 @@ class FrameCoder {
 
   std::vector<Job> plan(Instant now, const Picture& picture, std::span<const EncodeRequest> requests);
   void run(Job& job, const SharedPicture& picture, const Deliver& deliver);
+  void extend_spine(const Job& job, const CodedFrame& frame);
 
   std::vector<std::optional<VersionCoder>> coders_;
   Quantizer quantizer_;
   std::array<Reference, kSlotCount> slots_;
-};
-
-// Makes lossless keys with the stream's own sequence header, so that the stream decodes on from them.
-class JoinKeyCoder {
- public:
-  Bytes encode(const Picture& decoded);
-
- private:
-  std::optional<AomEncoder> encoder_;
+  Spine spine_;
 };
 
 }  // namespace holdfast

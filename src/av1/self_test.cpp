@@ -2,6 +2,7 @@
 
 #include "av1/dav1d_decoder.h"
 #include "av1/frame_coder.h"
+#include "av1/join_key_coder.h"
 #include "base/terms.h"
 
 namespace holdfast {
@@ -37,7 +38,7 @@ bool encoder_and_decoder_agree() {
                            {.kind = FrameKind::kSpine, .read_slot = read, .refresh_slot = slot});
     if (viewer.decode(frame.payload) != *frame.decoded) return false;
   }
-  return viewer.decode(JoinKeyCoder().encode(*frame.decoded)) == *frame.decoded;
+  return viewer.decode(JoinKeyCoder().encode(standby.spine())) == *frame.decoded;
 }
 
 }  // namespace holdfast

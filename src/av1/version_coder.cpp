@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "av1/obu.h"
+
 namespace holdfast {
 namespace {
 
@@ -29,8 +31,8 @@ bool VersionCoder::holds(std::uint8_t slot, const Reference& reference) const {
 }
 
 CodedFrame VersionCoder::encode_key(const SharedPicture& picture, int quantizer) {
-  CodedFrame key{encode(picture, kKey, quantizer, kUsualSpeed),
-                 std::make_shared<Picture>(encoder_.decoded(0))};
+  const int speed = quantizer == kLosslessQuantizer ? kFastestSpeed : kUsualSpeed;
+  CodedFrame key{encode(picture, kKey, quantizer, speed), std::make_shared<Picture>(encoder_.decoded(0))};
   held_.fill(key.decoded);
   return key;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "av1/aom_encoder.h"
 #include "av1/picture.h"
@@ -48,5 +49,9 @@ class VersionCoder {
   SharedPicture last_spine_input_;
   std::uint8_t last_refreshed_ = kNoSlot;
 };
+
+inline void fit(std::optional<VersionCoder>& coder, PictureSize size) {
+  if (!coder || coder->size() != size) coder.emplace(size);
+}
 
 }  // namespace holdfast

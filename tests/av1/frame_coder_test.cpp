@@ -7,6 +7,8 @@
 
 #include "av1/change_guess.h"
 #include "av1/dav1d_decoder.h"
+#include "av1/join_key_coder.h"
+#include "av1/obu.h"
 #include "av1/self_test.h"
 #include "av1_kit/fidelity.h"
 #include "av1_kit/pictures.h"
@@ -26,6 +28,7 @@ struct Stream {
     EncodeRequest request;
     CodedFrame coded;
     Picture shown;
+    Spine spine;
   };
 
   explicit Stream(double max_mbps = 8) : coder(max_mbps) {}
@@ -35,7 +38,7 @@ struct Stream {
   const Frame& add(const SharedPicture& picture, const EncodeRequest& request) {
     CodedFrame coded = coder.encode(Instant{kPeriod * std::ssize(frames)}, picture, request);
     Picture shown = decoder.decode(coded.payload).value();
-    return frames.emplace_back(request, std::move(coded), std::move(shown));
+    return frames.emplace_back(request, std::move(coded), std::move(shown), coder.spine());
   }
   const Frame& add(const SharedPicture& picture) { return add(picture, tree.next(next_id())); }
 
@@ -111,7 +114,7 @@ TEST_P(OfSize, AJoinKeyOfAnySpineFrameLeadsOnExactly) {
   JoinKeyCoder join_keys;
   for (std::size_t spine = 0; spine < stream.frames.size(); spine += 8) {
     const auto& keyed = stream.frames[spine];
-    const Bytes key = join_keys.encode(*keyed.coded.decoded);
+    const Bytes key = join_keys.encode(keyed.spine);
     // A temporal delimiter, then the sequence header and its length. A browser restarts if it differs.
     EXPECT_TRUE(std::equal(key.begin(), key.begin() + 4 + key[3], stream.frames[0].coded.payload.begin()));
     Watcher joiner;
@@ -147,14 +150,51 @@ TEST(Av1, AFullSizeDesktopStaysLegibleAndCanBeJoined) {
   }
   const auto& keyed = stream.frames[24];
   Watcher joiner;
-  joiner.see(
-      {{keyed.request.id, FrameKind::kJoinKey}, {JoinKeyCoder().encode(*keyed.coded.decoded)}, keyed.shown});
+  joiner.see({{keyed.request.id, FrameKind::kJoinKey}, {JoinKeyCoder().encode(keyed.spine)}, keyed.shown});
   for (std::size_t later = 25; later < stream.frames.size(); ++later)
     EXPECT_TRUE(joiner.see(stream.frames[later]));
 }
 
+TEST(Av1, AJoinKeyIsExactAndSmallerThanALosslessKeyWhileAPageStays) {
+  constexpr PictureSize kSize{1280, 720};
+  // Debian 12's libaom mostly fails to make an exact correction, so there only the pictures are judged.
+  const bool is_old = aom_codec_version() < (3 << 16 | 14 << 8);
+  const SharedPicture code = small_text({1280, 1400});
+  const std::array pages{part_of(*desktop_at(20s), 100, 200, kSize), part_of(*code, 0, 0, kSize)};
+  Stream stream;
+  JoinKeyCoder join_keys;
+  const auto join = [&] {
+    const auto& frame = stream.frames.back();
+    const Bytes key = join_keys.encode(frame.spine);
+    EXPECT_TRUE(Dav1dDecoder().decode(key) == frame.shown);
+    return std::pair(key, JoinKeyCoder().encode({frame.spine.decoded}).size());
+  };
+  for (const SharedPicture& page : {pages[0], pages[1], pages[0]}) {
+    stream.add(page, stream.tree.next(stream.next_id(), ReferenceTree::kLargeChange));
+    for (unsigned step = 0; step < 5; ++step) {
+      const auto [key, lossless] = join();
+      EXPECT_TRUE(is_old || key.size() < lossless * 3 / 4) << "frame " << stream.frames.size();
+      Dav1dDecoder joiner;
+      for (const ByteView unit : temporal_units(key)) EXPECT_TRUE(joiner.decode(unit));
+      auto typed = std::make_shared<Picture>(*page);
+      for (int y = 700; y < 712; ++y) std::fill_n(typed->row(0, y), 8 * step, 128);
+      for (int frame = 0; frame < 8; ++frame) {
+        const auto& next = stream.add(typed);
+        EXPECT_TRUE(joiner.decode(next.coded.payload) == next.shown);
+      }
+    }
+  }
+  // A scroll leaves nothing of the page, and a jump down it is a large change that needs the picture before.
+  stream.add(pages[1], stream.tree.next(stream.next_id(), ReferenceTree::kLargeChange));
+  for (const int stride : {6, 30}) {
+    for (int step = 1; step <= 8; ++step) stream.add(part_of(*code, 0, step * stride, kSize));
+    const auto [key, lossless] = join();
+    EXPECT_TRUE(is_old || key.size() <= lossless);
+  }
+}
+
 TEST(Av1, TheJoinKeyOfTheLargestNoisiestPictureFitsAFrame) {
-  EXPECT_LT(JoinKeyCoder().encode(*noise(streamed_size({2560, 1600}), 1, 256)).size(), kMaxFrameBytes);
+  EXPECT_LT(JoinKeyCoder().encode({{0, noise(streamed_size({2560, 1600}), 1, 256)}}).size(), kMaxFrameBytes);
 }
 
 TEST(Av1, ABusyPictureIsHeldUnderTheCap) {

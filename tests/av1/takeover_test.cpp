@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "av1/av1_source.h"
+#include "av1/obu.h"
 #include "av1_kit/fidelity.h"
 #include "av1_kit/pictures.h"
 #include "av1_kit/reference_tree.h"
@@ -173,7 +174,7 @@ TEST_F(Resuming, IsRefusedAfterADamagedFrameUntilTheNextKey) {
 TEST_F(Resuming, IsRefusedUnderAnotherSequenceHeader) {
   station.capture(picture);
   Bytes key = key_of(picture);
-  key[sequence_header(key).size() - 2] ^= 0x10;  // the colour description, which no decoder minds
+  key[sequence_header(key).size()] ^= 0x10;  // near its end: the colours, which no decoder minds
   ASSERT_EQ(station.see(FrameKind::kSharedKey, key), Following::kIdle);
   EXPECT_FALSE(resume());
 }

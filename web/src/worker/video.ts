@@ -21,9 +21,28 @@ const av1: VideoDecoderConfig = {
 const maxUnfinished = 4;
 const maxSilentTicks = 20;
 
+/** Splits AV1 before each temporal delimiter. Each of the encoder's OBUs states its size. */
+function temporalUnits(payload: Uint8Array): Uint8Array[] {
+  const delimiter = 2;
+  const starts = [0];
+  for (let at = 0; at < payload.length;) {
+    const header = payload[at] ?? 0;
+    if (at > 0 && ((header >> 3) & 15) === delimiter) starts.push(at);
+    at += header & 4 ? 2 : 1;
+    let size = 0;
+    for (let weight = 1, more = true; more; weight *= 128) {
+      const byte = payload[at++] ?? 0;
+      size += (byte & 127) * weight;
+      more = byte >= 128;
+    }
+    at += size;
+  }
+  return starts.map((start, index) => payload.subarray(start, starts[index + 1]));
+}
+
 export class Video {
   private decoder: VideoDecoder | undefined;
-  private readonly unfinished = new Map<number, FrameNote>();
+  private readonly unfinished = new Map<number, FrameNote | undefined>(); // a picture without a note is not shown
   private serial = 0;
   private silentTicks = 0;
   private failing = false;
@@ -31,7 +50,7 @@ export class Video {
   constructor(private readonly listener: VideoListener) {}
 
   isReady(): boolean {
-    return !this.failing && this.unfinished.size < maxUnfinished;
+    return !this.failing && [...this.unfinished.values()].filter(Boolean).length < maxUnfinished;
   }
 
   decode(frame: FrameNote, payload: Uint8Array): void {
@@ -51,13 +70,17 @@ export class Video {
   }
 
   private submit(frame: FrameNote, payload: Uint8Array): void {
-    // Frame ids start again with each encoder run, and decoders expect rising timestamps.
-    const timestamp = ++this.serial;
-    this.unfinished.set(timestamp, frame);
+    // A join key may build its picture in steps, which are not for the eye.
+    const steps = isKey(frame.kind) ? temporalUnits(payload) : [payload];
     try {
       this.decoder ??= this.open();
-      const type = isKey(frame.kind) ? "key" : "delta";
-      this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data: payload }));
+      for (const [index, data] of steps.entries()) {
+        // Frame ids start again with each encoder run, and decoders expect rising timestamps.
+        const timestamp = ++this.serial;
+        this.unfinished.set(timestamp, index === steps.length - 1 ? frame : undefined);
+        const type = index === 0 && isKey(frame.kind) ? "key" : "delta";
+        this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data }));
+      }
     } catch (error) {
       this.fail(error);
     }
@@ -86,7 +109,8 @@ export class Video {
     }
     this.unfinished.delete(image.timestamp);
     this.silentTicks = 0;
-    this.listener.decoded(oldest[1], image);
+    if (oldest[1]) this.listener.decoded(oldest[1], image);
+    else image.close();
     this.listener.ready();
   }
 

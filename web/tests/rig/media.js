@@ -14,6 +14,19 @@ export async function makeClapper(scope, seconds, size = "320x180") {
   return file;
 }
 
+/** A clip that turns to a second page of text after a second, and then changes only a counter. */
+export async function makePageTurn(scope, seconds) {
+  const file = join(makeFolder(scope), "pages.mkv");
+  const text = "drawtext=font=DejaVu Serif:fontsize=24:line_spacing=6:x=20";
+  const page = (name, when) => `${text}:textfile=/usr/share/common-licenses/${name}:enable='${when}(n,30)'`;
+  const picture = `color=white:size=1280x720:rate=30:duration=2,${page("BSD", "lt")},${page("GPL-3", "gte")}`;
+  const held = `${picture},tpad=stop=-1:stop_mode=clone,${text}:x=1200:text='%{n}'`;
+  const codec = ["-c:v", "libx264", "-qp", "0", "-preset", "ultrafast", "-pix_fmt", "yuv420p"];
+  const input = ["-f", "lavfi", "-i", held, "-t", String(seconds)];
+  await promisify(execFile)("ffmpeg", ["-v", "error", ...input, ...codec, file]);
+  return file;
+}
+
 /** Runs in the page: notes when each clap is painted and when it is due at the loudspeaker. */
 export function watchClaps() {
   const claps = (window.claps = { seen: [], heard: [], soundMs: 0 });

@@ -10,7 +10,7 @@
 namespace holdfast {
 
 // A thread that runs jobs in the order given. Those not begun when it is destroyed are dropped.
-class Worker {
+class JobThread {
  public:
   void post(std::function<void()> job) {
     const std::scoped_lock lock(mutex_);

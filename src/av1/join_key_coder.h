@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "av1/spine.h"
+#include "av1/version_coder.h"
+
+namespace holdfast {
+
+// Makes what brings a new decoder to a spine frame's exact picture, in that frame's slot. That is a lossless
+// key, or where it is smaller, the page's own frames with lossless corrections between them. Only the last
+// picture of a join key is shown.
+class JoinKeyCoder {
+ public:
+  Bytes encode(const Spine& spine);
+
+ private:
+  struct Replay {
+    void add(const PageFrame& frame);
+
+    Bytes payload;
+    SlotPicture shown;
+  };
+
+  std::optional<Bytes> replay(const Spine& spine);
+  std::optional<Replay> begin(const PageFrame& flip);
+  bool correct(Replay& replay, const SlotPicture& target);
+
+  std::optional<VersionCoder> coder_;
+  // A page is often joined many times, so its replay is kept. It is empty if it proved too large.
+  Page replayed_;
+  std::optional<Replay> replay_;
+};
+
+}  // namespace holdfast
