@@ -37,8 +37,9 @@ std::string gunzip(std::string_view packed) {
 TEST(Entrance, JoinGivesTheStreamAndTheContacts) {
   Entrance entrance({.server = {.stream = "a \"b\""}}, kClock);
   entrance.set_contacts({"home:1", "other:2#hash"});
-  EXPECT_EQ(json::parse(entrance.answer(get("/join")).body),
-            (json{{"version", 1}, {"stream", "a \"b\""}, {"contacts", {"home:1", "other:2#hash"}}}));
+  EXPECT_EQ(
+      json::parse(entrance.answer(get("/join")).body),
+      (json{{"version", kProtocolVersion}, {"stream", "a \"b\""}, {"contacts", {"home:1", "other:2#hash"}}}));
 }
 
 TEST(Entrance, ServesThePageOnceAndThenSaysThatItIsUnchanged) {
