@@ -13,8 +13,8 @@ const names = ["chromium", "firefox", "chromium", "firefox"];
 const joinGapMs = 6000;
 
 /**
- * @param {Map<number, string>} mine
- * @param {Map<number, string>} twins
+ * @param {Map<string, string>} mine
+ * @param {Map<string, string>} twins
  * @returns {{compared: number, differing: number}}
  */
 function compare(mine, twins) {
@@ -42,7 +42,8 @@ await withScope(async (scope) => {
     await sleep(joinGapMs);
   }
   await trial.exited;
-  const hashes = await Promise.all(tabs.map(takeHashes));
+  const byVersion = (shown) => new Map(shown.map(({ checksum, hash }) => [checksum, hash]));
+  const hashes = (await Promise.all(tabs.map(takeHashes))).map(byVersion);
   const made = await readEvents(scope, records, "made");
   for (const [index, tab] of tabs.entries()) {
     await assertFaithful({ events: () => made }, tab);

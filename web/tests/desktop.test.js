@@ -1,12 +1,11 @@
 // PICTURES sets how many pictures are watched between one fault and the next.
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { launch, Tab } from "./rig/browser.js";
 import { assertFaithful, scopedTest } from "./rig/checks.js";
 import { startDesktop } from "./rig/desktop.js";
 import { lossyLink, startFleet } from "./rig/fleet.js";
-import { assertExact, hashPictures, takeHashes } from "./rig/pixels.js";
-import { makeFolder, sleep, until } from "./rig/processes.js";
+import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
+import { sleep, until } from "./rig/processes.js";
 
 const pictures = Number(process.env.PICTURES ?? 30);
 
@@ -14,9 +13,9 @@ for (const name of ["chromium", "firefox"]) {
   scopedTest(
     `${name} shows a real desktop exactly, through loss, a late join, an outage and a relay kill`,
     async (scope, note) => {
-      const file = join(makeFolder(scope), "stream.ivf");
+      const stream = keepStream(scope);
       const desktop = await startDesktop(scope);
-      const encoderArgs = [...desktop.encoderArgs, "--save-stream", file, "--save-versions"];
+      const encoderArgs = [...desktop.encoderArgs, ...stream.args()];
       const fleet = await startFleet(scope, { relays: 2, link: lossyLink, encoderArgs });
       const browser = await launch(scope, name);
       await until(
@@ -40,9 +39,11 @@ for (const name of ["chromium", "firefox"]) {
 
       const displayed = await takeHashes(tab);
       await fleet.encoder.stop("SIGINT");
-      assert.ok(new Set(displayed.values()).size > displayed.size / 4, "the desktop moves");
-      assert.equal(await assertExact(tab, displayed, file), name === "chromium");
-      note(`${displayed.size} pictures are exact, after ${after.keys} key frames`);
+      const hashes = displayed.map(({ hash }) => hash);
+      assert.ok(new Set(hashes).size > hashes.length / 4, "the desktop moves");
+      assert.equal(hashes[0].startsWith("I420"), name === "chromium");
+      assert.deepEqual(await wrongPictures(tab, displayed, stream), []);
+      note(`${hashes.length} pictures are exact, after ${after.keys} key frames`);
     },
   );
 }

@@ -1,25 +1,18 @@
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { launch, Tab } from "./rig/browser.js";
 import { scopedTest } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
 import { makePageTurn } from "./rig/media.js";
-import { assertExact, hashPictures, takeHashes } from "./rig/pixels.js";
-import { makeFolder, until } from "./rig/processes.js";
+import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
+import { until } from "./rig/processes.js";
 
 for (const name of ["chromium", "firefox"]) {
   scopedTest(
     `${name} joins a still page through its own frames, and shows only exact pictures`,
     async (scope, note) => {
-      const file = join(makeFolder(scope), "stream.ivf");
+      const stream = keepStream(scope);
       const browser = await launch(scope, name);
-      const encoderArgs = [
-        "--input",
-        await makePageTurn(scope, 60),
-        "--save-stream",
-        file,
-        "--save-versions",
-      ];
+      const encoderArgs = ["--input", await makePageTurn(scope, 60), ...stream.args()];
       const fleet = await startFleet(scope, { relays: 1, encoderArgs });
       await until("the page to be sharp", async () => (await fleet.events("made")).length > 400);
 
@@ -28,7 +21,7 @@ for (const name of ["chromium", "firefox"]) {
       const displayed = await takeHashes(tab);
       const made = await fleet.events("made");
       await fleet.encoder.stop("SIGINT");
-      await assertExact(tab, displayed, file);
+      assert.deepEqual(await wrongPictures(tab, displayed, stream), []);
 
       const key = made.find((frame) => frame.frame_kind === "join_key");
       const flip = Math.max(

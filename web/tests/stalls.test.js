@@ -1,21 +1,20 @@
 // Pages, Workers and decoders that stop. LONG=1 adds the cases that take minutes.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { launch, Tab } from "./rig/browser.js";
 import { assertFaithful, scopedTest } from "./rig/checks.js";
 import { startDesktop } from "./rig/desktop.js";
 import { cleanLink, startFleet } from "./rig/fleet.js";
-import { assertExact, hashPictures, takeHashes } from "./rig/pixels.js";
-import { makeFolder, sleep } from "./rig/processes.js";
+import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
+import { sleep } from "./rig/processes.js";
 
 const long = process.env.LONG === "1";
 
 async function startSmallDesktop(scope) {
-  const file = join(makeFolder(scope), "stream.ivf");
+  const stream = keepStream(scope);
   const desktop = await startDesktop(scope, 640, 360);
-  const encoderArgs = [...desktop.encoderArgs, "--save-stream", file, "--save-versions"];
-  return { file, desktop, fleet: await startFleet(scope, { link: cleanLink, encoderArgs }) };
+  const encoderArgs = [...desktop.encoderArgs, ...stream.args()];
+  return { stream, desktop, fleet: await startFleet(scope, { link: cleanLink, encoderArgs }) };
 }
 
 async function rendererIds(browser) {
@@ -96,7 +95,7 @@ function breakableDecoder() {
 }
 
 scopedTest("a viewer whose decoder fails or is reclaimed withdraws, and comes back exact", async (scope) => {
-  const { file, fleet } = await startSmallDesktop(scope);
+  const { stream, fleet } = await startSmallDesktop(scope);
   const browser = await launch(scope);
   const tab = await Tab.open(browser, fleet.url, { inPage: [hashPictures], inWorker: breakableDecoder });
   const withdrawn = (count) =>
@@ -116,7 +115,7 @@ scopedTest("a viewer whose decoder fails or is reclaimed withdraws, and comes ba
   await assertFaithful(fleet, tab);
   const displayed = await takeHashes(tab);
   await fleet.encoder.stop("SIGINT");
-  await assertExact(tab, displayed, file);
+  assert.deepEqual(await wrongPictures(tab, displayed, stream), []);
 });
 
 scopedTest("a Worker that crashes is replaced", async (scope) => {
@@ -133,7 +132,7 @@ scopedTest("a Worker that crashes is replaced", async (scope) => {
 scopedTest(
   "a still screen looks live, is joined, and ends on the right picture though its last change is lost",
   async (scope, note) => {
-    const { file, desktop, fleet } = await startSmallDesktop(scope);
+    const { stream, desktop, fleet } = await startSmallDesktop(scope);
     const tab = await Tab.open(await launch(scope), fleet.url, { inPage: [hashPictures] });
     const before = await tab.watch(90);
     fleet.links("outage 400");
@@ -155,6 +154,6 @@ scopedTest(
     note(`the joiner had a picture after ${(await late.pictures())[0].at - askedAt} ms`);
     const displayed = await takeHashes(tab);
     await fleet.encoder.stop("SIGINT");
-    await assertExact(tab, displayed, file);
+    assert.deepEqual(await wrongPictures(tab, displayed, stream), []);
   },
 );

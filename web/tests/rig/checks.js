@@ -10,10 +10,14 @@ export function scopedTest(name, body) {
 /** Every picture is a frame that the encoder made, by the encoder's own record, and none goes back in time. */
 export async function assertFaithful(fleet, tab) {
   const pictures = await tab.pictures();
-  const made = new Map((await fleet.events("made")).map((event) => [`${event.epoch}/${event.frame}`, event]));
+  const made = new Set(
+    (await fleet.events("made")).map(
+      ({ epoch, term, frame, checksum }) => `${epoch}/${term * 2 ** 32 + frame}/${checksum}`,
+    ),
+  );
   assert.ok(pictures.length > 0);
   pictures.forEach(({ epoch, id, checksum }, index) => {
-    assert.equal(checksum, made.get(`${epoch}/${id}`)?.checksum, `the checksum of frame ${id}`);
+    assert.ok(made.has(`${epoch}/${id}/${checksum}`), `the checksum of frame ${id}`);
     const before = pictures[index - 1];
     if (before?.epoch === epoch) assert.ok(id > before.id, `frame ${id} came after ${before.id}`);
   });

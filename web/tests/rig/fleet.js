@@ -4,7 +4,7 @@ import { freePort, holdfast, makeFolder, start, until } from "./processes.js";
 export const lossyLink = ["--loss-pct", 8, "--rtt-ms", 100];
 export const cleanLink = ["--loss-pct", 0, "--rtt-ms", 10];
 
-async function startServer(scope, args, env) {
+export async function startServer(scope, args, env) {
   const server = start(scope, holdfast, args, { env });
   return Object.assign(server, JSON.parse(await server.firstLine));
 }
@@ -12,6 +12,13 @@ async function startServer(scope, args, env) {
 export function startEncoder(scope, args = [], port = 0) {
   const listen = ["--listen", `127.0.0.1:${port}`, "--admin-listen", "127.0.0.1:0"];
   return startServer(scope, ["encoder", ...listen, ...args]);
+}
+
+export async function startLink(scope, front, port, args) {
+  const ends = ["--listen", `127.0.0.1:${front}`, "--to", `127.0.0.1:${port}`];
+  const proxy = start(scope, holdfast, ["lossy-link", ...ends, ...args]);
+  await proxy.firstLine;
+  return { linkProcess: proxy, link: (command) => proxy.stdin.write(`${command}\n`) };
 }
 
 export async function startRelay(
@@ -33,13 +40,8 @@ export async function startRelay(
   const advertise = link ? ["--advertise", `127.0.0.1:${front}`] : [];
   const relay = await startServer(scope, [...args, ...advertise, ...relayArgs], relayEnv);
   relay.url = `http://127.0.0.1:${front ?? relay.viewer_port}/`;
-  if (link) {
-    const ends = ["--listen", `127.0.0.1:${front}`, "--to", `127.0.0.1:${relay.viewer_port}`];
-    const proxy = start(scope, holdfast, ["lossy-link", ...ends, "--seed", seed + id, ...link]);
-    await proxy.firstLine;
-    relay.linkProcess = proxy;
-    relay.link = (command) => proxy.stdin.write(`${command}\n`);
-  }
+  if (link)
+    Object.assign(relay, await startLink(scope, front, relay.viewer_port, ["--seed", seed + id, ...link]));
   return relay;
 }
 

@@ -58,3 +58,19 @@ export function clapOffsets({ seen, heard }) {
 export function percentile(values, share) {
   return [...values].sort((a, b) => a - b)[Math.min(values.length - 1, Math.floor(share * values.length))];
 }
+
+/** Runs in the page: notes when each packet of sound is due and when it came, with or without a loudspeaker. */
+export function watchSound() {
+  window.sounds = [];
+  window.Worker = class extends Worker {
+    constructor(...args) {
+      super(...args);
+      this.addEventListener("message", ({ data: { sound, sentAt } }) => {
+        if (!sound) return;
+        const ms = (1000 * sound.channels[0].length) / sound.sampleRate;
+        const peak = sound.channels[0].reduce((most, sample) => Math.max(most, sample));
+        window.sounds.push({ at: Date.now() + Math.max(sound.playAt - sentAt, 0), ms, peak });
+      });
+    }
+  };
+}

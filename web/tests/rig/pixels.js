@@ -1,8 +1,20 @@
 // Compares what a browser displayed with a decode of the whole stream, with no frame lost.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { promisify } from "node:util";
+import { makeFolder } from "./processes.js";
+
+const framesPerCall = 500;
+export const termOf = (id) => Math.floor(id / 2 ** 32);
+
+/** Where encoders save what they make. Each is started with `args()`. */
+export function keepStream(scope) {
+  const folder = makeFolder(scope);
+  let runs = 0;
+  return { folder, args: () => ["--save-stream", join(folder, `${++runs}.ivf`), "--save-versions"] };
+}
 
 /** Runs in the page: hashes each picture as it is painted. */
 export function hashPictures() {
@@ -15,52 +27,73 @@ export function hashPictures() {
     return `${format} ${Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
   };
   window.hashes = [];
-  addEventListener("holdfast:picture", ({ detail: { frame, image } }) => {
-    window.hashes.push(window.hashImage(image.clone()).then((hash) => [frame.id, hash]));
+  addEventListener("holdfast:picture", ({ detail: { frame, decoded, image } }) => {
+    const passed = decoded.map(({ id }) => id);
+    window.hashes.push(window.hashImage(image.clone()).then((hash) => ({ ...frame, passed, hash })));
   });
 }
 
-/** Ends the watching, and gives a Map from frame id to hash. */
-export async function takeHashes(tab) {
-  const hashes = await tab.page.evaluate(() => {
+/** Ends the watching, and gives each picture's frame with its `hash`, and the ids `passed` on the way to it. */
+export function takeHashes(tab) {
+  return tab.page.evaluate(() => {
     dispatchEvent(new Event("pagehide"));
     return Promise.all(window.hashes);
   });
-  return new Map(hashes);
 }
 
 function readIvf(file) {
   const bytes = readFileSync(file);
   const frames = [];
-  for (let at = bytes.readUInt16LE(6); at + 12 <= bytes.length; at += 12 + bytes.readUInt32LE(at)) {
+  for (let at = 32; at + 12 <= bytes.length; at += 12 + bytes.readUInt32LE(at)) {
     const payload = bytes.subarray(at + 12, at + 12 + bytes.readUInt32LE(at));
-    frames.push({ id: Number(bytes.readBigUInt64LE(at + 4)), base64: payload.toString("base64") });
+    frames.push({ id: Number(bytes.readBigUInt64LE(at + 4)), payload });
   }
   return frames;
 }
 
-/** Runs in the page, and shares no code with the player. */
-async function decodeWholeStream(frames, wanted) {
-  const hashes = [];
-  let wake, fail;
-  let unfinished = 0;
-  const decoder = new VideoDecoder({
-    async output(image) {
-      if (wanted.includes(image.timestamp)) hashes.push([image.timestamp, await window.hashImage(image)]);
-      else image.close();
-      unfinished -= 1;
-      wake();
-    },
-    error: (error) => fail(error),
+/**
+ * Every version of every frame, from the first key and through each takeover. A term comes from the run that made
+ * it, and ends where the viewer left it, since a deposed leader goes on for a while.
+ */
+function wholeStream(folder, displayed) {
+  const runs = readdirSync(folder).map((name) => readIvf(join(folder, name)));
+  const used = displayed.flatMap(({ passed }) => passed);
+  const terms = [...new Set(runs.flat().map(({ id }) => termOf(id)))].sort((a, b) => a - b);
+  const shown = new Set(displayed.map(({ id }) => id));
+  return terms.flatMap((term) => {
+    const parts = runs.map((frames) => frames.filter(({ id }) => termOf(id) === term));
+    const [made] = parts.sort((a, b) => b.length - a.length);
+    const last = Math.max(...used.filter((id) => termOf(id) === term));
+    const frames = last > 0 ? made.filter(({ id }) => id <= last) : made;
+    return frames.map((frame) => ({ ...frame, wanted: shown.has(frame.id) }));
   });
-  decoder.configure({ codec: "av01.0.12M.08", optimizeForLatency: true });
-  const drainTo = async (count) => {
-    while (unfinished > count) await new Promise((...ends) => ([wake, fail] = ends));
+}
+
+/** Runs in the page, and shares no code with the player. Each call goes on from the last. */
+async function decodeInPage(frames) {
+  const whole = (window.whole ??= { count: 0 });
+  const hashes = [];
+  let unfinished = 0;
+  let wake = () => {};
+  const first = whole.count;
+  whole.output = async (image) => {
+    const { id, wanted } = frames[image.timestamp - first];
+    if (wanted) hashes.push(`${id} ${await window.hashImage(image)}`);
+    else image.close();
+    unfinished -= 1;
+    wake();
   };
-  wake = () => {};
-  for (const [index, { id, base64 }] of frames.entries()) {
+  if (!whole.decoder) {
+    whole.decoder = new VideoDecoder({ output: (image) => whole.output(image), error: (e) => whole.fail(e) });
+    whole.decoder.configure({ codec: "av01.0.12M.08", optimizeForLatency: true });
+  }
+  const drainTo = async (count) => {
+    while (unfinished > count) await new Promise((...ends) => ([wake, whole.fail] = ends));
+  };
+  for (const { base64 } of frames) {
     const data = Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0));
-    decoder.decode(new EncodedVideoChunk({ type: index === 0 ? "key" : "delta", timestamp: id, data }));
+    const type = whole.count === 0 ? "key" : "delta";
+    whole.decoder.decode(new EncodedVideoChunk({ type, timestamp: whole.count++, data }));
     unfinished += 1;
     await drainTo(4);
   }
@@ -68,33 +101,45 @@ async function decodeWholeStream(frames, wanted) {
   return hashes;
 }
 
-async function dav1dHashes(file) {
-  const args = `-v error -c:v libdav1d -copyts -i ${file} -fps_mode passthrough -autoscale 0 -f framehash -hash sha256 -`;
-  const { stdout } = await promisify(execFile)("ffmpeg", args.split(" "), { maxBuffer: 1 << 26 });
-  const rows = stdout
-    .split("\n")
-    .filter((line) => /^\d/.test(line))
-    .map((line) => line.split(/, */));
-  return rows.map((row) => [Number(row[2]), `I420 ${row[5]}`]);
+async function browserHashes(tab, frames) {
+  const hashes = [];
+  for (let at = 0; at < frames.length; at += framesPerCall) {
+    const some = frames.slice(at, at + framesPerCall);
+    const sent = some.map(({ payload, ...frame }) => ({ ...frame, base64: payload.toString("base64") }));
+    hashes.push(...(await tab.page.evaluate(decodeInPage, sent)));
+  }
+  return hashes;
 }
 
-/** `reference` lists an id and a hash for each version of each capture. */
-function differing(displayed, reference) {
-  const known = new Set(reference.map(String));
-  return [...displayed].filter((picture) => !known.has(String(picture))).map(([id]) => id);
+/** A frame's timestamp is twice its place, and odd if its hash is wanted. */
+async function dav1dHashes(folder, frames) {
+  const file = join(folder, "whole.ivf");
+  const header = readFileSync(join(folder, "1.ivf")).subarray(0, 32);
+  const records = frames.flatMap(({ payload, wanted }, index) => {
+    const start = Buffer.alloc(12);
+    start.writeUInt32LE(payload.length);
+    start.writeUInt32LE(2 * index + Number(wanted), 4);
+    return [start, payload];
+  });
+  writeFileSync(file, Buffer.concat([header, ...records]));
+  const decode = ["-v", "error", "-threads", "4", "-c:v", "libdav1d", "-copyts", "-i", file];
+  const list = "-vf select='mod(pts,2)' -fps_mode passthrough -enc_time_base -1 -autoscale 0 -f framehash -";
+  const { stdout } = await promisify(execFile)("ffmpeg", [...decode, ...list.split(" ")], {
+    maxBuffer: 1 << 26,
+  });
+  rmSync(file);
+  const rows = stdout.split("\n").filter((line) => /^\d/.test(line));
+  return rows.map((line) => line.split(/, */)).map((row) => `${frames[row[2] >> 1].id} I420 ${row[5]}`);
 }
 
 /**
- * `displayed` must equal the same browser's decode of `file`, and dav1d's too where the browser gives I420.
- * Firefox gives only RGB. Returns whether dav1d was compared.
+ * The ids of the pictures that equal no version of their capture in a loss-free decode. That decode is FFmpeg's
+ * dav1d where the pictures are I420. Firefox's decoder gives only RGB, so it is compared with itself.
  */
-export async function assertExact(tab, displayed, file) {
-  assert.ok(displayed.size > 0);
-  const wanted = [...displayed.keys()];
-  const frames = readIvf(file).filter(({ id }) => id <= Math.max(...wanted));
-  const lossFree = await tab.page.evaluate(decodeWholeStream, frames, wanted);
-  assert.deepEqual(differing(displayed, lossFree), [], "frames that differ from a loss-free decode");
-  if (![...displayed.values()].every((hash) => hash.startsWith("I420"))) return false;
-  assert.deepEqual(differing(displayed, await dav1dHashes(file)), [], "frames that differ from dav1d's");
-  return true;
+export async function wrongPictures(tab, displayed, { folder }) {
+  assert.ok(displayed.length > 0);
+  const frames = wholeStream(folder, displayed);
+  const isI420 = displayed.every(({ hash }) => hash.startsWith("I420"));
+  const right = new Set(await (isI420 ? dav1dHashes(folder, frames) : browserHashes(tab, frames)));
+  return displayed.filter(({ id, hash }) => !right.has(`${id} ${hash}`)).map(({ id }) => id);
 }
