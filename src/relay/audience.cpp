@@ -16,7 +16,6 @@ constexpr std::size_t kMaxUnseated = 8192;
 // Beyond a round trip: the time to code a large frame.
 constexpr Duration kOverdue = 60ms;
 constexpr Duration kStaleHello = 1200ms;
-constexpr std::uint32_t kFullerThanMost = 4;
 constexpr double kMessagesPerSecond = 500;
 constexpr double kMessagesBurst = 2000;
 constexpr std::uint64_t kPacketOverheadBytes = 60;
@@ -115,16 +114,21 @@ void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& 
 void Audience::stand_by(Instant now, Connection& connection, const wire::Hello& hello) {
   release(now, connection, VisitEnd::kLeft);
   admission_.on_waiting(now, hello);
-  // When the whole fleet is nearly full, no other spare would be better.
-  const Load& fleet = hall_.stream.bulletin.fleet;
-  const bool is_among_fullest =
-      (admission_.free_seats(seats_.size()) + 1) * kFullerThanMost * std::max(fleet.relays, 1U) <=
-      fleet.free_seats;
   wire::Standby standby{.hello = hello.report.number,
-                        .ready = !hall_.draining && !hall_.stream.is_cut_off(now) && !is_among_fullest};
+                        .ready = !hall_.draining && !hall_.stream.is_cut_off(now) && !is_overbooked()};
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
   if (hello.padded) standby.padding = ByteView(kZeros).subspan(wire::write(standby).view().size());
   send(connection, standby);
+}
+
+// It could not seat twice its share of one lost relay's viewers, and most relays could do far better. Those
+// that wait then find other spares, until the rest would fit.
+bool Audience::is_overbooked() const {
+  const Load& fleet = hall_.stream.bulletin.fleet;
+  const std::size_t others = std::max(fleet.relays, 2U) - 1;
+  const std::size_t free_seats = admission_.free_seats(seats_.size());
+  const std::size_t waiting = connections_.size() - seats_.size();
+  return free_seats * others <= 2 * waiting && (free_seats + 2) * 3 / 2 * others <= fleet.free_seats;
 }
 
 void Audience::take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello) {

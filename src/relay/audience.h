@@ -51,6 +51,7 @@ class Audience {
 
   void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
   void stand_by(Instant now, Connection& connection, const wire::Hello& hello);
+  [[nodiscard]] bool is_overbooked() const;
   void take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello);
   [[nodiscard]] bool is_of_use(Instant now, const wire::Hello& hello) const;
   void on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye);

@@ -17,6 +17,10 @@ struct Seating {
     lost_since = holes_since = 0;
   }
 
+  [[nodiscard]] bool has_begun(FrameId id) const {
+    return std::ranges::find(begun, id, &wire::FrameTag::id) != begun.end();
+  }
+
   wire::Notice notice;  // the newest
   Instant noticed_at = kLongAgo;
   Instant fed_at = kLongAgo;      // the last piece that was wanted, or the last word that none is to be had
@@ -27,9 +31,11 @@ struct Seating {
   std::uint64_t lost_since = 0;     // packets, since then
   std::uint32_t holes_since = 0;    // runs of them
   Instant troubled_since = kNever;  // the relay has been starved or cut off
-  bool has_vouched = false;         // it let the viewer go, and another seat has been told so
-  bool is_vouched_for = false;      // it is that other seat
-  Instant told_at = kLongAgo;       // when feedback was last sent
+  std::uint32_t leads = 0;          // frames that it completed before the primary had begun them
+  Instant led_at = kLongAgo;
+  bool has_vouched = false;     // it let the viewer go, and another seat has been told so
+  bool is_vouched_for = false;  // it is that other seat
+  Instant told_at = kLongAgo;   // when feedback was last sent
   ArrivalLog arrivals;
   FeedbackTimer feedback;
   int repeats = 0;  // of the newest confirmation, still to send

@@ -10,6 +10,8 @@ using State = Link::State;
 
 // A helper that has sent frames for this long while the primary sent none shows whose fault it is.
 constexpr Duration kProof = 200ms;
+// So does one that is ahead by this many frames of a primary that trickles.
+constexpr std::uint32_t kProofFrames = 8;
 constexpr Duration kPing = 1s;
 // A relay that has turned the viewer away would say the same for this long.
 constexpr Duration kRefusalMemory = 750ms;
@@ -137,6 +139,12 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   dialer_.begin_search(now);
 }
 
+void Links::on_frame(Instant now, Link& link, FrameId id) {
+  if (&link != set_.helper() || set_.primary()->seat.has_begun(id)) return;
+  ++link.seat.leads;
+  link.seat.led_at = now;
+}
+
 // Only once in each silence, since a background tab oversleeps every timer.
 void Links::on_woken(Instant now, Instant slept_from) {
   for (Link& link : set_.all()) {
@@ -174,6 +182,8 @@ void Links::poll(Instant now) {
   } else if (alarm_.reached(now, retry_at_)) {
     if (before == Need::kNothing || must_record_asking_ || (need_ == Need::kSeat && before != need_))
       begin_search(now);
+    if (need_ == Need::kFrames && now - set_.primary()->heard_at < Link::kStall)
+      doubted_until_ = now + set_.primary()->round_trip + Link::kStall / 2;
     ask_next(now);
     dialer_.search(now);
   }
@@ -206,13 +216,14 @@ void Links::settle_seats(Instant now) {
                           helper->seat.arrivals.answered_at() >= helper->since - wire::kEchoTick &&
                           is_stalled(now, *primary) && !is_stalled(now, *helper);
   covered_since_ = is_covered ? std::min(covered_since_, now) : kNever;
-  is_leaving_ =
-      helper != nullptr && (is_leaving_ || (is_covered && alarm_.reached(now, covered_since_ + kProof)));
+  is_leaving_ = helper != nullptr && (is_leaving_ || helper->seat.leads >= kProofFrames ||
+                                      (is_covered && alarm_.reached(now, covered_since_ + kProof)));
   if (helper == nullptr) return;
   if (is_primary_given_up(now, *primary, *helper)) {
     set_.leave(*primary);
   } else if (is_stalled(now, *primary) || wants_rid_of_viewer(*primary) ||
-             (is_leaving_ && !is_stalled(now, *helper))) {
+             (is_leaving_ && !is_stalled(now, *helper)) ||
+             !alarm_.reached(now, std::max(doubted_until_, helper->seat.led_at + Link::kSilence))) {
     return;
   } else {
     set_.wait(now, *helper);
@@ -283,7 +294,10 @@ void Links::record_asking() {
 }
 
 void Links::begin_search(Instant now) {
-  if (must_record_asking_) dialer_.contacts().start_from_home(now);
+  if (must_record_asking_) {
+    dialer_.contacts().start_from_home(now);
+    for (Link& link : set_.all()) link.refused_at = kLongAgo;
+  }
   record_asking();
   redirects_ = 0;
   chase_until_ = now + kLongestChase;
@@ -324,7 +338,7 @@ void Links::keep_one_spare(Instant now) {
   for (Link& link : set_.all()) {
     // One that asks where the viewer has a seat may have taken that seat over already.
     if (link.state == State::kDialing || set_.is_at_seat(link)) continue;
-    if (link.state == State::kAsking) set_.wait(now, link);
+    if (link.state == State::kAsking && alarm_.reached(now, doubted_until_)) set_.wait(now, link);
     if (spare == nullptr || rank(link) > rank(*spare)) spare = &link;
   }
   const bool is_fit = spare != nullptr && is_fit_spare(now, *spare);
@@ -377,7 +391,7 @@ void Links::say_hello(Instant now, Link& link) {
       .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
       .watching = playout_.counts().displayed > 0,
       .has_seat = primary != nullptr,
-      .stalled = need_ == Need::kFrames,
+      .stalled = need_ != Need::kMove,
       .report = next_report(link)};
   host_.send(link.id, wire::write(hello).view());
   // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be

@@ -21,6 +21,7 @@ class Links {
   void on_standby(Instant now, Link& link, const wire::Standby& standby);
   void on_notice(Instant now, Link& link, const wire::Notice& notice);
   void on_refusal(Instant now, Link& link, const wire::Refusal& refusal);
+  void on_frame(Instant now, Link& link, FrameId id);
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
   void on_woken(Instant now, Instant slept_from);
   void add_contact(const std::string& contact) { dialer_.contacts().add(kLongAgo, contact); }
@@ -77,8 +78,9 @@ class Links {
   Dialer dialer_;
 
   Need need_ = Need::kNothing;
-  Instant covered_since_ = kNever;  // the helper has been sending frames, and the primary has not
-  bool is_leaving_ = false;         // for long enough to show that the fault is the primary's
+  Instant doubted_until_ = kLongAgo;  // the primary answered and had no frames, so the spare is heard out
+  Instant covered_since_ = kNever;    // the helper has been sending frames, and the primary has not
+  bool is_leaving_ = false;           // for long enough to show that the fault is the primary's
   bool has_voucher_ = false;
   bool has_spare_ = false;
   Instant chase_until_ = kNever;

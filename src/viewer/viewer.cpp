@@ -180,6 +180,7 @@ class Viewer::Core {
       link.seat.finished_key_at = now;
     }
     if (frame->header().on_spine()) link.seat.on_passage(now);
+    links_.on_frame(now, link, piece.frame.id);
     const bool is_leaf = frame->header().is_leaf();
     playout_.accept(now, std::move(*frame), link.seat.notice.relay);
     assembler_.drop_if([&](const wire::FrameTag& tag) {
