@@ -88,7 +88,9 @@ struct Link {
   // Frames pause by themselves for a round trip at the gate, but only a relay that answers is given that
   // long.
   [[nodiscard]] Instant stalls_at(bool has_picture) const {
-    if (seat.notice.starved && seat.notice.source != SourceState::kEnded) return kLongAgo;
+    // A starved relay may still have a key to give.
+    if (seat.notice.starved && seat.notice.source != SourceState::kEnded)
+      return has_picture ? kLongAgo : seat.fed_at + kStall;
     const Duration pause = has_picture ? round_trip + 50ms : kLongestKeyWait;
     const Instant excused_until = std::clamp(answer_due_at() + 30ms, seat.fed_at, seat.fed_at + pause);
     return std::max(std::min(heard_at, excused_until), seat.woken_at) + (has_picture ? kStall : kSilence);

@@ -238,14 +238,16 @@ bool Links::is_primary_given_up(Instant now, const Link& primary, const Link& he
   if (helper.seat.is_vouched_for && is_keyed(helper) &&
       (helper.seat.notice.member || !primary.seat.notice.member))
     return true;
+  // With no picture there is nothing to go back to.
+  if (!has_picture_of(helper) && is_stalled(now, primary) && !helper.seat.notice.cut_off) return true;
   // Only while another relay answers is it known that the silence is not the viewer's own link.
-  if (is_silent(now, primary) && has_picture_of(helper)) {
+  if (is_silent(now, primary)) {
     return alarm_.reached(
         now, std::max({primary.answers_until(), helper.seat.answering_since, helper.seat.woken_at}) +
                  Link::kPatience);
   }
-  const bool needs_key_anyway = !may_save_key(primary) || !has_picture_of(helper);
-  return needs_key_anyway && !helper.seat.notice.cut_off && (is_leaving_ || wants_rid_of_viewer(primary));
+  return !may_save_key(primary) && !helper.seat.notice.cut_off &&
+         (is_leaving_ || wants_rid_of_viewer(primary));
 }
 
 // A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the

@@ -86,7 +86,8 @@ TEST_F(Spare, TakesACountedViewerFromARelayThatIsFedAndNoLongerCounted) {
   start(3);
   const auto others = fleet.tamper;
   fleet.tamper = [&](Packet& packet) {
-    return (packet.hop != Hop::kToEncoder || packet.from != 1) && others(packet);
+    const bool is_upward = packet.hop == Hop::kToEncoder || packet.hop == Hop::kServerToRelay;
+    return !(is_upward && packet.from == 1) && others(packet);
   };
   fleet.run(8s);
   EXPECT_NE(relay(), 1U);
