@@ -64,8 +64,12 @@ for a hung decoder counts ticks and not seconds, or every page that woke from sl
   first packet to fill 1,280 bytes with a 20-byte one. The test now gives them a true IPv4 path of 1,280 bytes, and a
   second test checks the fallback on a narrower one.
 - A Worker script that was rewritten through the debugging protocol could not reach loopback at all, probably because
-  Chromium then takes it for a public page. The tests now break the Worker's APIs after it has loaded. If that guess is right,
-  relays on private addresses, framed by a public course site, will need the student's permission. That is untested.
+  Chromium then takes it for a public page. The tests now break the Worker's APIs after it has loaded. The guess was right: with
+  `--ip-address-space-overrides`, a public page cannot fail over to a private relay until the permission is granted. A page cannot
+  learn an address's kind, and only a request raises the question, so the window makes one to each relay that `/join` names. Having
+  the relay resolve its peers' names and name a private one would spare public fleets those three requests, but a campus's DNS may
+  answer a relay and a student differently. The prompt itself was not seen, since the tests are headless. A grant through the
+  debugging protocol also works in a frame with no `allow`, so the need for that attribute rests on MDN's description.
 
 ## Beside WebRTC
 

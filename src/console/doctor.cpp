@@ -12,6 +12,7 @@
 #include "console/admin_client.h"
 #include "console/console.h"
 #include "console/http_client.h"
+#include "console/local_network.h"
 #include "console/probes.h"
 #include "net/certificate.h"
 #include "net/file_limit.h"
@@ -46,6 +47,9 @@ class Checkup {
     is_well ? ok(topic, text) : fail(topic, text);
   }
 
+  void saw(const Address& address) { address_ = address; }
+
+  [[nodiscard]] const std::optional<Address>& address() const { return address_; }
   [[nodiscard]] const std::string& lines() const { return lines_; }
   [[nodiscard]] int failures() const { return failures_; }
 
@@ -59,6 +63,7 @@ class Checkup {
   std::string subject_;
   std::string lines_;
   int failures_ = 0;
+  std::optional<Address> address_;  // where students find it
 };
 
 bool check_name(Checkup& checkup, const HostPort& place) {
@@ -66,6 +71,13 @@ bool check_name(Checkup& checkup, const HostPort& place) {
   checkup.judge(address.has_value(), "DNS",
                 address ? place.host + " is " + format_ip(*address) : address.error());
   return address.has_value();
+}
+
+// Of a name that students' browsers use.
+bool check_public_name(Checkup& checkup, const HostPort& place) {
+  if (!check_name(checkup, place)) return false;
+  if (const auto address = resolve_address(place)) checkup.saw(*address);
+  return true;
 }
 
 void check_udp(Checkup& checkup, std::string_view topic, const HostPort& place, const ProbeResult& result) {
@@ -136,6 +148,10 @@ void check_certificate_file(Checkup& checkup, const RelaySettings& relay) {
   const days left = std::chrono::floor<days>(certificate->expires - system_clock::now());
   const std::string text = fmt::format("{} has {} days left", relay.certificate, left.count());
   left < kRenewWithin ? checkup.warn("certificate", text) : checkup.ok("certificate", text);
+  if (certificate->is_rsa) {
+    checkup.warn("certificate",
+                 "its key is RSA, so a crowd joins several times more slowly; use ECDSA P-256");
+  }
 }
 
 void check_attachment(Checkup& checkup, const RelaySettings& relay) try {
@@ -155,7 +171,7 @@ Checkup check_relay(const RelaySettings& relay, bool is_selected, const std::str
   const HostPort listen = parse_host_port(relay.listen).value();
   const HostPort place =
       relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();
-  if (!check_name(checkup, place)) return checkup;
+  if (!check_public_name(checkup, place)) return checkup;
   if (relay.certificate.empty() && !is_loopback(place)) {
     checkup.warn("certificate", "with no certificate file it cannot serve students the page or WebSocket");
   }
@@ -178,7 +194,7 @@ Checkup check_students_address(const Settings& settings, const std::string& ca_f
     checkup.fail("page", "fleet.url must be https://, since browsers give other pages no video decoder");
   }
   const std::string origin = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
-  if (check_name(checkup, place)) check_join(checkup, origin, settings.relay, ca_file);
+  if (check_public_name(checkup, place)) check_join(checkup, origin, settings.relay, ca_file);
   return checkup;
 }
 
@@ -265,10 +281,12 @@ bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream
   const std::size_t at_once = std::min(kMaxChecksAtOnce, raise_file_limit() / kFilesForACheck);
   std::deque<std::future<Checkup>> running;
   int failures = 0;
+  std::vector<Address> addresses;
   const auto print_down_to = [&](std::size_t count) {
     for (; running.size() > count; running.pop_front()) {
       const Checkup checkup = running.front().get();
       failures += checkup.failures();
+      if (checkup.address()) addresses.push_back(*checkup.address());
       out << checkup.lines() << std::flush;
     }
   };
@@ -284,6 +302,9 @@ bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream
     std::this_thread::sleep_for(kCheckSpacing);
   }
   print_down_to(0);
+  Checkup students("students");
+  if (const auto warning = local_network_warning(addresses)) students.warn("addresses", *warning);
+  out << students.lines();
   out << (failures == 0 ? "\nNo check failed.\n" : fmt::format("\nChecks that failed: {}.\n", failures));
   return failures == 0;
 }

@@ -114,6 +114,17 @@ bool is_loopback(const Address& address) {
   return is_ipv4(address) ? address.ip[kMappedPrefixBytes] == IN_LOOPBACKNET : address.ip == kLoopbackV6.ip;
 }
 
+bool is_local(const Address& address) {
+  if (is_loopback(address)) return true;
+  const auto& ip = address.ip;
+  // fc00::/7 and fe80::/10.
+  if (!is_ipv4(address)) return (ip[0] & 0xfe) == 0xfc || (ip[0] == 0xfe && (ip[1] & 0xc0) == 0x80);
+  const int first = ip[kMappedPrefixBytes];
+  const int second = ip[kMappedPrefixBytes + 1];
+  return first == 10 || (first == 100 && second / 64 == 1) || (first == 169 && second == 254) ||
+         (first == 172 && second / 16 == 1) || (first == 192 && second == 168);
+}
+
 bool is_wildcard(const Address& address) {
   const std::size_t skipped = is_ipv4(address) ? kMappedPrefixBytes : 0;
   return std::all_of(address.ip.begin() + skipped, address.ip.end(), [](auto byte) { return byte == 0; });

@@ -40,6 +40,8 @@ constexpr Address loopback_address(std::uint16_t port) {
 
 bool is_ipv4(const Address& address);
 bool is_loopback(const Address& address);
+// Loopback, private, shared or link-local: what a browser lets a public page reach only with permission.
+bool is_local(const Address& address);
 // 0.0.0.0 or [::].
 bool is_wildcard(const Address& address);
 

@@ -40,7 +40,8 @@ Certificate from_pem(std::string chain_pem, std::string key_pem) {
   return {.chain_pem = std::move(chain_pem),
           .key_pem = std::move(key_pem),
           .hash = hash_certificate({der.data, der.size}),
-          .expires = system_clock::from_time_t(expires)};
+          .expires = system_clock::from_time_t(expires),
+          .is_rsa = gnutls_x509_crt_get_pk_algorithm(leaf.get(), nullptr) == GNUTLS_PK_RSA};
 }
 
 tl::expected<std::string, std::string> read_pem(const std::filesystem::path& path, std::string_view label) {

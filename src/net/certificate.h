@@ -23,6 +23,7 @@ struct Certificate {
   std::string key_pem;
   CertificateHash hash{};  // of the leaf
   WallTime expires;
+  bool is_rsa = false;
 };
 
 // ECDSA P-256, valid for 13 days in all, as browsers demand of a pinned certificate. It starts a day before

@@ -39,6 +39,16 @@ TEST(Addresses, Kinds) {
   EXPECT_FALSE(is_wildcard(loopback_address(0)));
 }
 
+TEST(Addresses, KnowsWhichABrowserTakesForLocal) {
+  for (const char* local : {"10.0.0.1:1", "172.31.0.1:1", "192.168.1.1:1", "100.127.0.1:1", "169.254.0.1:1",
+                            "127.0.0.2:1", "[fd00::1]:1", "[fe80::1]:1", "[::1]:1"}) {
+    EXPECT_TRUE(is_local(parse_address(local).value())) << local;
+  }
+  for (const char* other : {"172.32.0.1:1", "100.128.0.1:1", "192.0.2.1:1", "[2001:db8::1]:1"}) {
+    EXPECT_FALSE(is_local(parse_address(other).value())) << other;
+  }
+}
+
 TEST(Contact, RoundTrip) {
   CertificateHash high{};
   high.fill(0xff);

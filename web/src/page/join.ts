@@ -74,6 +74,10 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
   return { outcome: "unreachable", wasTurnedAway: performance.now() - askedAt < promptMs };
 }
 
+export function joinEndpointOf(contact: string): string {
+  return `${location.protocol}//${contact.replace(/#.*/, "")}/join`;
+}
+
 export class Joiner {
   private endpoints = ["join"];
   private failures = 0;
@@ -90,7 +94,7 @@ export class Joiner {
     if (answer.outcome === "unreachable") this.failures += 1;
     if (answer.outcome === "invited") {
       const { contacts, ticket } = answer.invitation;
-      const others = contacts.map((contact) => `${location.protocol}//${contact.replace(/#.*/, "")}/join`);
+      const others = contacts.map(joinEndpointOf);
       this.endpoints = ["join", ...others.slice(1)];
       this.failures = 0;
       if (ticket !== null) remember({ pass: ticket });

@@ -4,6 +4,7 @@ import { Controls } from "./controls";
 import { sleep } from "./dom";
 import { formerSeat, Joiner, recall, remember } from "./join";
 import type { JoinAnswer } from "./join";
+import { LocalNetwork } from "./local_network";
 import { Notice } from "./notice";
 import type { PlayerState } from "./notice";
 import { Screen } from "./screen";
@@ -36,6 +37,7 @@ export class Player {
   private readonly speaker = new Speaker(this.render.bind(this));
   private readonly controls = new Controls(this.speaker);
   private readonly joiner = new Joiner();
+  private readonly localNetwork = new LocalNetwork();
   private readonly witness = new Witness(this.screen);
   private worker: Worker | undefined;
   private invitation: Invitation | undefined;
@@ -69,6 +71,7 @@ export class Player {
     this.witness.answer = answer;
     if (answer.outcome === "invited") {
       this.invitation = answer.invitation;
+      void this.localNetwork.askFor(answer.invitation.contacts);
       if (this.worker) this.tell({ type: "renew", invitation: answer.invitation });
       else this.startWorker();
     }
