@@ -2,7 +2,7 @@
 
 A browser has to get 30 frames a second over a link that loses up to 8% of its packets, with the relay in
 charge of what is sent again and when. The result is WebTransport datagrams. ngtcp2 and GnuTLS do the server's
-handshake, and every packet after that is written by about 700 lines of our own. The simulated viewers run on
+handshake, and every packet after that is written by about 1,500 lines of our own. The simulated viewers run on
 ngtcp2 from end to end.
 
 ## Which protocol
@@ -65,8 +65,8 @@ The price is QUIC code of our own that faces the network. What keeps it honest:
   the settings that its bug reports ask for.
 - A fuzzer holds the keys and says anything.
 
-It leaves out what a datagram session can do without: more connection ids, migration by the client (a NAT's
-change of port works), stateless resets, ECN, 0-RTT, and probing a new path's MTU. The session has no
+It leaves out what a datagram session can do without: more connection ids of its own, migration by the client (a NAT's
+change of address works), ECN, 0-RTT, and packets over 1,232 bytes. The session has no
 congestion control of its own. The relay's rate controller is what RFC 9221 asks for, and nothing else may
 send through it.
 
@@ -153,15 +153,50 @@ So on the worst links it sends fewer ACKs than Chromium, which acknowledges seve
 | Packet numbers of 2 or 4 bytes are enough | RFC 9000, 17.1 | holds against ngtcp2, past a wrap and a gap of 100,000 |
 | A key lasts a whole day's session | RFC 9001, 6.6 | holds: it is replaced at 2^22 packets, and never used past 2^23 |
 | Flow control need never move | RFC 9000, 4.1; RFC 9221, 5.3 | holds: datagrams are outside it, and each window is 1 GiB |
-| A new address is sent the stream only once it answers | RFC 9000, 9.3 | holds; the challenge is not padded, so the new path's MTU is not probed |
-| One connection id is enough | RFC 9000, 5.1.2 | departs: a client's request to retire its id is ignored |
-| The client's transport parameters can be ignored | RFC 9000, 18.2; the browsers' values | departs; Chromium and Firefox take 1,232 bytes and idle for 30 s, as the server does |
-| No closing state or stateless reset is needed | RFC 9000, 10.2 | departs: the close goes twice, and a viewer notices silence by itself |
 | `SO_RCVBUF` gives 4 MiB | socket(7) | only up to `net.core.rmem_max`, which the package raises |
+
+## Where it departed from the standards
+
+Today's browsers were content with all of these, which is why no test had found them. Each now has a test in `tests/quic`.
+
+| it used to | source | now |
+|---|---|---|
+| offer draft 15, which promises RESET_STREAM_AT, and answer that draft's `webtransport-h3` with 404 | draft-ietf-webtrans-http3-15, 3.1 and 3.2 | the setting is gone, and both names are taken. Offering it again needs a newer ngtcp2 |
+| keep the stream on the old address until the new one answered | RFC 9000, 9.3 | a new port of the same host gets it at once; see below |
+| send a short challenge, and none to the old address | 8.2.1, 9.3.3 | padded, at once or as a second test; the old address is challenged; after 3 s with no answer the stream goes back |
+| ignore Retire Prior To | 5.1.2, 19.15 | it changes id, and the greeting carries the retirement until acknowledged |
+| ignore the client's packet size, datagram size and idle timeout | 18.2, 10.1; RFC 9221, 3 | all are kept to. A client that cannot take a full piece gets 400, and so turns to WebSocket at once |
+| never read the client's SETTINGS | RFC 9297, 2.1.1; RFC 9114, 6.2.1 | no datagram goes before they allow it |
+| offer four request streams and answer one | RFC 9114, 4.1 | it offers one |
+| drop the old key at an update | RFC 9001, 6.5 | it is kept for stragglers |
+| read only an ACK's first run | RFC 9000, 19.3 | it reads all |
+| ignore the capsule that closes a session | the draft | it ends the session |
+| forget a connection as it closed | RFC 9000, 10.2 and 10.3 | it repeats the close for 3 s, and then answers with a stateless reset |
+
+Three choices there are deliberate.
+
+- **A new host still waits a round trip.** Until it answers, it may be sent three times what it has sent. One feedback message earns
+  about 250 bytes, which is a challenge and an ACK but no piece. So those go to the new host, and the stream stays where it was, which
+  also defeats a forged move. A new port has no such limit here, because its host has been proved and nobody else can be flooded.
+  The simulator treats every change of address as a new host, which is the worse case.
+- **The response does not wait for the client's SETTINGS,** though the draft says that it should, so that a server can pick a version.
+  All versions are served alike here. If the SETTINGS are lost, they are sent again while the response travels.
+- **The key of stateless resets lasts as long as the process.** One that outlived a restart would have to differ between relays and stay
+  secret, and a viewer is on its spare long before a relay has restarted.
+
+## What handshakes may take
+
+The first gate let 500 handshakes a second through, on the guess that each costs half a millisecond. GnuTLS signs in 0.05 ms with
+P-256, 1.1 ms with RSA-2048 and 5.9 ms with RSA-4096, so with the last that was three cores' work on the thread that sends the picture.
+The gate now reads the thread's CPU clock around each packet of a hello, and rests for twice what it took. Counting only first packets
+would not do: the signature is made at a hello's second packet, which used to bypass the gate. The fixed limit rose to 1,000 a second,
+since every viewer also has a spare connection. A queue is now crowded when its oldest has waited a second, and not only by its length,
+which a slow key would never reach.
 
 ## The HTTPS port
 
 `bench/door/http_cost.py` finds new connections to be the limit: about 310 a second, where an open one answers
 over 25,000 requests. Spacing them by the thread's measured work, in place of a fixed 3 ms, was tried on a busy
-machine and gave 310 to 450 a second, since a handshake there cost 0.8 to 1.2 ms. It was not kept. Freeing the
+machine and gave 310 to 450 a second, since a handshake there cost 0.8 to 1.2 ms. It was not kept. A fixed gap was wrong
+for RSA, though, so the key is timed once when it is loaded, and the gap is three times a handshake with it. Freeing the
 buffer after each answer took an idle connection from 235 kB to 95.

@@ -13,11 +13,16 @@ constexpr Duration round_spacing(std::uint32_t sessions) {
   return std::clamp<Duration>(sessions * 3us, 1ms, 2ms);
 }
 
+WebTransportLimits on_real_time(WebTransportLimits limits) {
+  limits.cpu_time = [] { return thread_cpu_time(); };
+  return limits;
+}
+
 }  // namespace
 
 Lane::Lane(EventLoop& loop, UdpSocket socket, const Certificate& certificate, SessionListener& listener,
            const WebTransportLimits& limits)
-    : loop_(loop), socket_(std::move(socket)), server_(limits, certificate, *this, listener) {
+    : loop_(loop), socket_(std::move(socket)), server_(on_real_time(limits), certificate, *this, listener) {
   loop_.watch(socket_.descriptor(), [this] {
     now_ = monotonic_now();
     socket_.receive([this](const Address& from, ByteView packet) { server_.on_packet(now_, from, packet); });

@@ -12,6 +12,7 @@
 #include "base/invariant.h"
 #include "http/link.h"
 #include "http/session.h"
+#include "net/clock.h"
 
 namespace holdfast {
 namespace {
@@ -22,8 +23,9 @@ using TlsContext = asio::ssl::context;
 
 constexpr int kUnsentLowWaterBytes = 16 << 10;
 constexpr std::size_t kMaxHandedOverBytes = 16 << 20;
-// A TLS handshake costs up to a millisecond, on the thread that serves WebSocket viewers.
-constexpr auto kTlsAcceptGap = 3ms;
+// TLS handshakes get a third of the thread that serves WebSocket viewers.
+constexpr int kTimePerHandshakeWork = 3;
+constexpr Duration kHandshakeWorkBesideSigning = 900us;
 constexpr auto kAcceptErrorGap = 100ms;
 // OpenSSL 3.0 would also agree to ffdhe8192, which stops the thread for 0.1 s.
 constexpr const char* kKeyExchanges = "X25519:P-256:P-384";
@@ -69,6 +71,27 @@ std::shared_ptr<TlsContext> load_tls(const HttpServerConfig& config) {
   return context;
 }
 
+// RSA-4096 takes a hundred times as long to sign as ECDSA, so the key is timed.
+Duration accept_gap(TlsContext* tls) {
+  if (tls == nullptr) return {};
+  Duration least = Duration::max();
+  // The first signature also prepares the key.
+  for (int round = 0; round < 2; ++round) {
+    const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> signer(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+    EVP_PKEY* key = SSL_CTX_get0_privatekey(tls->native_handle());
+    Bytes signature(EVP_PKEY_get_size(key));
+    std::size_t size = signature.size();
+    const std::uint8_t text = 0;
+    const Duration before = thread_cpu_time();
+    if (EVP_DigestSignInit(signer.get(), nullptr, nullptr, nullptr, key) != 1 ||
+        EVP_DigestSign(signer.get(), signature.data(), &size, &text, 1) != 1) {
+      throw std::runtime_error("the private key cannot sign");
+    }
+    least = std::min(least, thread_cpu_time() - before);
+  }
+  return kTimePerHandshakeWork * (least + kHandshakeWorkBesideSigning);
+}
+
 }  // namespace
 
 class HttpServer::Core {
@@ -97,14 +120,14 @@ class HttpServer::Core {
 
   [[nodiscard]] bool has_bbr() const { return has_bbr_; }
 
-  [[nodiscard]] Duration cpu_time() const {
-    timespec used{};
-    clock_gettime(cpu_clock_, &used);
-    return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec / 1000);
-  }
+  [[nodiscard]] Duration cpu_time() const { return thread_cpu_time(cpu_clock_); }
 
   void reload_certificate() {
-    asio::post(io_, [this, tls = load_tls(config_)] { tls_ = tls; });
+    const std::shared_ptr<TlsContext> tls = load_tls(config_);
+    asio::post(io_, [this, tls, gap = accept_gap(tls.get())] {
+      tls_ = tls;
+      accept_gap_ = gap;
+    });
   }
 
   void send(ConnectionId connection, ByteView head, ByteView body) {
@@ -152,7 +175,7 @@ class HttpServer::Core {
         sessions_[id] = HttpSession::start(id, std::make_shared<HttpLink>(std::move(socket), tls_.get()),
                                            config_, [this, id] { sessions_.erase(id); });
       }
-      accept_timer_.expires_after(error ? kAcceptErrorGap : tls_ ? kTlsAcceptGap : 0ms);
+      accept_timer_.expires_after(error ? kAcceptErrorGap : accept_gap_);
       accept_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
     });
   }
@@ -202,6 +225,7 @@ class HttpServer::Core {
   asio::steady_timer accept_timer_{io_};
   asio::steady_timer tick_timer_{io_};
   std::shared_ptr<TlsContext> tls_;
+  Duration accept_gap_ = accept_gap(tls_.get());
   std::uint64_t accepted_ = 0;
   std::map<ConnectionId, std::shared_ptr<HttpSession>> sessions_;  // oldest first
   std::thread thread_;

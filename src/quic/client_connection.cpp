@@ -80,6 +80,8 @@ ngtcp2_cid ClientConnection::issue_id() {
 
 bool ClientConnection::owns(ByteView packet) const {
   const std::size_t id_bytes = id_prefix_.size() + 1;
+  // A stateless reset bears no id, and the library drops any other stranger with a short header.
+  if (!packet.empty() && (packet[0] & kLongHeaderBit) == 0) return true;
   ngtcp2_version_cid ids{};
   return !packet.empty() &&
          ngtcp2_pkt_decode_version_cid(&ids, packet.data(), packet.size(), id_bytes) == 0 &&

@@ -52,7 +52,7 @@ class ClientConnection : public LibraryConnection {
   ByteList* inbox_ = nullptr;  // during read()
   OutgoingStream control_;
   OutgoingStream request_;
-  HeadersReader response_;
+  SessionStreamReader response_;
 };
 
 }  // namespace holdfast::quic

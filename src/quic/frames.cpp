@@ -3,14 +3,15 @@
 #include <algorithm>
 #include <array>
 
+#include "quic/terms.h"
 #include "quic/varint.h"
 
 namespace holdfast::quic {
 namespace {
 
 constexpr std::size_t kResetTokenBytes = 16;
-// How many integers follow each type from kMaxDataFrame on: flow control, and connection ids.
-constexpr std::array<std::uint8_t, 10> kIntegerCounts = {1, 2, 1, 1, 1, 2, 1, 1, 2, 1};
+// How many integers follow each type from kMaxDataFrame on, all of which are about flow control.
+constexpr std::array<std::uint8_t, 8> kIntegerCounts = {1, 2, 1, 1, 1, 2, 1, 1};
 
 // Gives zeros and empty views past the end, and remembers that it had to.
 class Reader {
@@ -37,6 +38,7 @@ class Reader {
   ByteView counted_or_all(bool counted) { return bytes(counted ? integer() : rest_.size()); }
   void skip_zeros() { bytes(std::ranges::find_if(rest_, std::identity{}) - rest_.begin()); }
   void require(bool condition) { sound_ = sound_ && condition; }
+  [[nodiscard]] ByteView rest() const { return rest_; }
   [[nodiscard]] bool sound() const { return sound_; }
 
  private:
@@ -51,7 +53,22 @@ Frame read_ack(Reader& reader, bool counts_congestion_marks) {
   const std::uint64_t run = reader.integer();
   reader.require(run <= frame.last_acked);
   frame.first_acked = frame.last_acked - run;
-  reader.skip_integers(2 * older_runs + (counts_congestion_marks ? 3 : 0));
+  const ByteView runs = reader.rest();
+  reader.skip_integers(2 * older_runs);
+  frame.bytes = runs.first(runs.size() - reader.rest().size());
+  reader.skip_integers(counts_congestion_marks ? 3 : 0);
+  return frame;
+}
+
+Frame read_new_id(Reader& reader) {
+  // An id is at most 20 bytes, so its length reads as an integer.
+  const Frame frame{.type = kNewConnectionIdFrame,
+                    .id_number = reader.integer(),
+                    .retire_below = reader.integer(),
+                    .bytes = reader.counted_or_all(true)};
+  reader.bytes(kResetTokenBytes);
+  reader.require(frame.retire_below <= frame.id_number && !frame.bytes.empty() &&
+                 frame.bytes.size() <= kMaxIdBytes);
   return frame;
 }
 
@@ -87,6 +104,8 @@ Frame read_frame(Reader& reader) {
       reader.skip_integers(1);
       reader.counted_or_all(true);
       return {.type = kPingFrame};
+    case kNewConnectionIdFrame:
+      return read_new_id(reader);
     case kPathChallengeFrame:
     case kPathResponseFrame:
       return {.type = static_cast<FrameType>(type), .bytes = reader.bytes(kPathTokenBytes)};
@@ -99,14 +118,26 @@ Frame read_frame(Reader& reader) {
       break;
   }
   if (type >= kStreamFrame && type < kMaxDataFrame) return read_stream(reader, type);
+  // RETIRE_CONNECTION_ID is refused here too: a server issues one id, which cannot retire itself.
   reader.require(type >= kMaxDataFrame && type < kMaxDataFrame + kIntegerCounts.size());
   if (reader.sound()) reader.skip_integers(kIntegerCounts[type - kMaxDataFrame]);
-  // An id is at most 20 bytes, so its length reads as an integer.
-  if (type == kNewConnectionIdFrame) reader.bytes(reader.integer() + kResetTokenBytes);
   return {.type = kPingFrame};
 }
 
 }  // namespace
+
+bool acknowledges(const Frame& ack, std::uint64_t packet_number) {
+  std::uint64_t first = ack.first_acked;
+  std::uint64_t last = ack.last_acked;
+  for (ByteView runs = ack.bytes; packet_number < first;) {
+    const auto gap = take_varint(runs);
+    const auto run = take_varint(runs);
+    if (!gap || !run || *gap + 2 + *run > first) return false;
+    last = first - *gap - 2;
+    first = last - *run;
+  }
+  return packet_number <= last;
+}
 
 std::optional<Frame> take_frame(ByteView& payload) {
   Reader reader(payload);

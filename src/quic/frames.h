@@ -18,6 +18,7 @@ enum FrameType : std::uint8_t {
   kStreamFrame = 0x08,  // to 0x0f
   kMaxDataFrame = 0x10,
   kNewConnectionIdFrame = 0x18,
+  kRetireConnectionIdFrame = 0x19,
   kPathChallengeFrame = 0x1a,
   kPathResponseFrame = 0x1b,
   kTransportCloseFrame = 0x1c,
@@ -40,8 +41,14 @@ struct Frame {
   // The newest run of packets that an ACK names.
   std::uint64_t first_acked = 0;
   std::uint64_t last_acked = 0;
+  // Of a new connection id.
+  std::uint64_t id_number = 0;
+  std::uint64_t retire_below = 0;
+  // Data, a token, an id, or the older runs of an ACK.
   ByteView bytes;
 };
+
+bool acknowledges(const Frame& ack, std::uint64_t packet_number);
 
 // Takes one frame off the front of `payload`. Nothing if it is malformed, or not one that a client may send.
 std::optional<Frame> take_frame(ByteView& payload);

@@ -9,8 +9,10 @@
 namespace holdfast::quic {
 namespace {
 
-// So many may start at once, which delays the viewers' packets by about 2 ms.
-constexpr int kBurst = 4;
+// Work on a hello is followed by twice as long with none.
+constexpr int kTimePerWork = 3;
+// Unused time that may be spent at once. Viewers' packets then wait for 2 ms of work, or for one signature.
+constexpr Duration kBurst = kTimePerWork * 2ms;
 constexpr std::size_t kPacketsPerHello = 2;
 // By then its client has sent it again, and again.
 constexpr Duration kLongestWait = 2s;
@@ -23,8 +25,9 @@ HandshakeGate::HandshakeGate(const WebTransportLimits& limits, PacketSink& sink,
     : sink_(sink),
       counters_(counters),
       start_(std::move(start)),
+      cpu_time_(limits.cpu_time),
       spacing_(Duration(1s) / std::max(limits.handshakes_per_second, 1U)),
-      max_waiting_(kPacketsPerHello * (limits.handshakes_per_second + kBurst)),
+      max_waiting_(kPacketsPerHello * limits.handshakes_per_second),
       crowd_(limits.max_pending / 2) {
   fill_random(secret_);
 }
@@ -39,13 +42,20 @@ void HandshakeGate::on_packet(Instant now, const Address& from, ByteView packet)
   Arrival arrival{.from = from};
   if (ngtcp2_accept(&arrival.header, packet.data(), packet.size()) != 0) return;
   arrival.id_before_retry = verify_token(now, arrival);
-  const bool crowded = waiting_.size() >= max_waiting_ / 2 || counters_.pending > crowd_;
+  const bool crowded = waiting_.size() >= max_waiting_ / 2 ||
+                       (!waiting_.empty() && now - waiting_.front().since > kLongestWait / 2) ||
+                       counters_.pending > crowd_;
   if (crowded && !arrival.id_before_retry) return send_retry(now, arrival);
   if (waiting_.size() >= max_waiting_) {
     ++counters_.shed_handshakes;
     return;
   }
   waiting_.push_back({now, from, arrival.id_before_retry, Bytes(packet.begin(), packet.end())});
+}
+
+void HandshakeGate::on_rest_of_hello(Instant now, const Address& from, ByteView packet) {
+  if (rests_.size() >= max_waiting_ || packet.size() > kMaxReceivedBytes) return;
+  rests_.push_back({now, from, std::nullopt, Bytes(packet.begin(), packet.end())});
 }
 
 void HandshakeGate::send_retry(Instant now, const Arrival& arrival) {
@@ -67,18 +77,26 @@ void HandshakeGate::send_retry(Instant now, const Arrival& arrival) {
 }
 
 Instant HandshakeGate::poll(Instant now) {
-  while (!waiting_.empty() && next_start_ <= now) {
-    const Waiting first = std::move(waiting_.front());
-    waiting_.pop_front();
-    Arrival arrival{.from = first.from, .id_before_retry = first.id_before_retry};
-    if (now - first.since > kLongestWait) {
-      ++counters_.shed_handshakes;
-    } else if (ngtcp2_accept(&arrival.header, first.packet.data(), first.packet.size()) == 0 &&
-               start_(now, arrival, first.packet)) {
-      next_start_ = std::max(next_start_, now - spacing_ * (kBurst - 1)) + spacing_;
-    }
+  while (!rests_.empty() || !waiting_.empty()) {
+    if (next_start_ > now) return next_start_;
+    std::deque<Waiting>& queue = rests_.empty() ? waiting_ : rests_;
+    admit(now, queue.front());
+    queue.pop_front();
   }
-  return waiting_.empty() ? kNever : next_start_;
+  return kNever;
+}
+
+void HandshakeGate::admit(Instant now, const Waiting& first) {
+  if (now - first.since > kLongestWait) {
+    ++counters_.shed_handshakes;
+    return;
+  }
+  Arrival arrival{.from = first.from, .id_before_retry = first.id_before_retry};
+  if (ngtcp2_accept(&arrival.header, first.packet.data(), first.packet.size()) != 0) return;
+  const Duration used_before = cpu_time_();
+  const bool started = start_(now, arrival, first.packet);
+  const Duration owed = std::max(kTimePerWork * (cpu_time_() - used_before), started ? spacing_ : Duration{});
+  next_start_ = std::max(next_start_, now - kBurst) + owed;
 }
 
 void HandshakeGate::offer_versions(const Address& from, const ngtcp2_version_cid& ids) {

@@ -18,16 +18,19 @@ constexpr std::uint64_t kControlStreamType = 0x00;
 constexpr std::uint64_t kDataFrame = 0x00;
 constexpr std::uint64_t kHeadersFrame = 0x01;
 constexpr std::uint64_t kSettingsFrame = 0x04;
+constexpr std::uint64_t kCloseSessionCapsule = 0x2843;
+constexpr std::uint64_t kDatagramSetting = 0x33;
+constexpr std::uint64_t kDraftDatagramSetting = 0xffd277;
 
-// Each browser looks for the code points of another draft. All are set to 1.
-constexpr std::array<std::uint64_t, 7> kEnabledSettings = {
-    0x08,        // extended CONNECT
-    0x33,        // HTTP datagrams
-    0xffd277,    // the same, in draft 4
+// Each browser looks for the code points of another draft. All are set to 1. That of draft 15 is left out,
+// because it promises RESET_STREAM_AT, which ngtcp2 0.12 cannot offer.
+constexpr std::array<std::uint64_t, 6> kEnabledSettings = {
+    0x08,  // extended CONNECT
+    kDatagramSetting,
+    kDraftDatagramSetting,
     0x2b603742,  // WebTransport, as Chromium and Firefox know it
     0xc671706a,  // the most sessions, in drafts 7 to 12, for Safari
     0x14e9cd29,  // the same, in drafts 13 and 14
-    0x2c7cf000,  // WebTransport, from draft 15
 };
 
 using Field = std::pair<std::string_view, std::string_view>;
@@ -100,7 +103,58 @@ std::optional<Headers> decode_headers(ByteView block) {
   }
 }
 
+// Frames and capsules alike are a type, a length and a payload.
+struct Record {
+  std::uint64_t type = 0;
+  ByteView payload;
+};
+
+// Nothing, with `bytes` left as it was, until one is whole.
+std::optional<Record> take_record(ByteView& bytes) {
+  ByteView rest = bytes;
+  const auto type = take_varint(rest);
+  const auto size = type ? take_varint(rest) : std::nullopt;
+  if (!type || !size || *size > rest.size()) return std::nullopt;
+  bytes = rest.subspan(*size);
+  return Record{.type = *type, .payload = rest.first(*size)};
+}
+
+// Adds `piece` to `waiting`, and takes each whole record out of that. False if `accept` refuses one, or if
+// one is too long.
+template <typename Accept>
+bool read_records(Bytes& waiting, ByteView piece, Accept accept) {
+  waiting.insert(waiting.end(), piece.begin(), piece.end());
+  ByteView rest = waiting;
+  while (const auto record = take_record(rest)) {
+    if (record->payload.size() > kMaxHeaderBytes || !accept(*record)) return false;
+  }
+  waiting = Bytes(rest.begin(), rest.end());
+  rest = waiting;
+  take_varint(rest);
+  return take_varint(rest).value_or(0) <= kMaxHeaderBytes;
+}
+
 }  // namespace
+
+StreamOpening read_stream_opening(ByteView bytes) {
+  using enum StreamOpening;
+  std::optional<Record> frame = take_varint(bytes) == kControlStreamType ? take_record(bytes) : std::nullopt;
+  if (!frame) return kNoSettingsYet;
+  if (frame->type != kSettingsFrame) return kMalformed;
+  bool datagrams = false;
+  while (!frame->payload.empty()) {
+    const auto setting = take_varint(frame->payload);
+    const auto value = take_varint(frame->payload);
+    if (!setting || !value || (*setting == kDatagramSetting && *value > 1)) return kMalformed;
+    datagrams |= (*setting == kDatagramSetting || *setting == kDraftDatagramSetting) && *value == 1;
+  }
+  return datagrams ? kSettingsWithDatagrams : kSettingsWithoutDatagrams;
+}
+
+bool asks_for_webtransport(const Headers& request) {
+  return request.method == "CONNECT" &&
+         (request.protocol == "webtransport" || request.protocol == "webtransport-h3");
+}
 
 Bytes control_stream_opening() {
   Bytes settings;
@@ -127,28 +181,27 @@ Bytes connect_response(int status) {
   return headers_frame({{":status", std::to_string(status)}});
 }
 
-bool HeadersReader::read(ByteView piece) {
-  if (done_) return true;
-  waiting_.insert(waiting_.end(), piece.begin(), piece.end());
-  while (true) {
-    ByteView rest = waiting_;
-    const auto type = take_varint(rest);
-    const auto size = type ? take_varint(rest) : std::nullopt;
-    if (!type || !size) return true;
-    if (*size > kMaxHeaderBytes || *type == kDataFrame || *type == kSettingsFrame) return false;
-    if (rest.size() < *size) return true;
-    if (*type == kHeadersFrame) {
-      headers_ = decode_headers(rest.first(*size));
-      done_ = true;
-      waiting_ = Bytes();
-      return headers_.has_value();
-    }
-    // Browsers send reserved frames, to see that they are skipped.
-    waiting_.erase(waiting_.begin(), waiting_.end() - std::ssize(rest.subspan(*size)));
-  }
+bool SessionStreamReader::read(ByteView piece) {
+  return read_records(frames_, piece,
+                      [this](const Record& frame) { return on_frame(frame.type, frame.payload); });
 }
 
-std::optional<Headers> HeadersReader::take() {
+bool SessionStreamReader::on_frame(std::uint64_t type, ByteView payload) {
+  if (type == kHeadersFrame && !std::exchange(has_headers_, true)) {
+    headers_ = decode_headers(payload);
+    return headers_.has_value();
+  }
+  if (type == kDataFrame) {
+    return has_headers_ && read_records(capsules_, payload, [this](const Record& capsule) {
+             closed_ |= capsule.type == kCloseSessionCapsule;
+             return true;
+           });
+  }
+  // Browsers send reserved frames, to see that they are skipped.
+  return type != kSettingsFrame;
+}
+
+std::optional<Headers> SessionStreamReader::take() {
   return std::exchange(headers_, std::nullopt);
 }
 

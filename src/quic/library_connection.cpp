@@ -62,7 +62,7 @@ ngtcp2_transport_params LibraryConnection::common_parameters() {
   parameters.initial_max_stream_data_bidi_local = kWindowBytes;
   parameters.initial_max_stream_data_bidi_remote = kWindowBytes;
   parameters.initial_max_stream_data_uni = kWindowBytes;
-  parameters.initial_max_streams_uni = 8;
+  parameters.initial_max_streams_uni = kMaxOneWayStreams;
   parameters.max_idle_timeout = nanoseconds(kIdleTimeout);
   parameters.max_udp_payload_size = kMaxReceivedBytes;
   parameters.max_datagram_frame_size = 65535;

@@ -9,7 +9,6 @@
 namespace holdfast::quic {
 namespace {
 
-constexpr std::uint8_t kFixedBit = 0x40;
 constexpr std::uint8_t kKeyPhaseBit = 0x04;
 constexpr std::uint8_t kNumberSizeBits = 0x03;
 constexpr std::uint8_t kMaskedBits = 0x1f;
@@ -20,20 +19,29 @@ constexpr std::uint64_t kMostPacketsPerKey = 1 << 23;
 }  // namespace
 
 PacketCodec::PacketCodec(const Secret& own, const Secret& peer, ByteView peer_id,
-                         std::uint64_t packets_per_key)
+                         std::uint64_t packets_per_key, std::size_t packet_bytes)
     : packets_per_key_(packets_per_key),
-      peer_id_size_(peer_id.size()),
+      packet_bytes_(packet_bytes),
       own_header_key_(make_header_key(own)),
       peer_header_key_(make_header_key(peer)),
       own_key_(own),
       peer_key_(peer),
       next_peer_key_(peer_key_.next()) {
-  invariant(peer_id.size() <= peer_id_.size(), "a connection id fits");
-  std::ranges::copy(peer_id, peer_id_.begin());
+  set_peer_id(peer_id);
 }
 
-std::size_t PacketCodec::room() const {
-  return kMaxPacketBytes - 1 - peer_id_size_ - number_bytes() - kTagBytes;
+void PacketCodec::set_peer_id(ByteView id) {
+  invariant(id.size() <= peer_id_.size(), "a connection id fits");
+  peer_id_size_ = id.size();
+  std::ranges::copy(id, peer_id_.begin());
+}
+
+std::size_t PacketCodec::overhead() const {
+  return 1 + peer_id_size_ + number_bytes() + kTagBytes;
+}
+
+std::size_t PacketCodec::least_room() const {
+  return room() + number_bytes() - kMaxNumberBytes;
 }
 
 ByteView PacketCodec::seal(ByteView payload, PacketBuffer& buffer) {
@@ -72,15 +80,18 @@ std::optional<PacketCodec::Opened> PacketCodec::open(ByteView packet, const Rece
     low_bits = (low_bits << 8) | (header[kNumberStart + i] ^= mask[1 + i]);
   const std::uint64_t number = received.expand(low_bits, size);
 
-  // A straggler under the last key fails here, and is as good as lost.
-  const bool updated = ((header[0] & kKeyPhaseBit) != 0) != peer_phase_;
+  const bool other_phase = ((header[0] & kKeyPhaseBit) != 0) != peer_phase_;
+  const bool straggles = other_phase && number < peer_key_start_;
+  const bool updated = other_phase && !straggles;
   const ByteView sealed = packet.subspan(kNumberStart + size);
-  PayloadKey& key = updated ? next_peer_key_ : peer_key_;
+  PayloadKey& key = straggles ? *last_peer_key_ : updated ? next_peer_key_ : peer_key_;
   if (!key.open(number, ByteView(header).first(kNumberStart + size), sealed, buffer.data()) ||
       !received.is_new(number)) {
     return std::nullopt;
   }
   if (updated) {
+    last_peer_key_ = std::make_unique<PayloadKey>(std::move(peer_key_));
+    peer_key_start_ = number;
     peer_key_ = std::exchange(next_peer_key_, next_peer_key_.next());
     peer_phase_ = !peer_phase_;
     if (own_phase_ != peer_phase_) update_own_key();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "quic/packet_keys.h"
@@ -18,10 +19,15 @@ class PacketCodec {
   };
 
   // The peer's connection id has at most 20 bytes, and ours kServerIdBytes.
-  PacketCodec(const Secret& own, const Secret& peer, ByteView peer_id, std::uint64_t packets_per_key);
+  PacketCodec(const Secret& own, const Secret& peer, ByteView peer_id, std::uint64_t packets_per_key,
+              std::size_t packet_bytes = kMaxPacketBytes);
 
-  // The most that the next packet can carry.
-  [[nodiscard]] std::size_t room() const;
+  void set_peer_id(ByteView id);
+  // What the next packet adds to its payload, and the most that it can carry.
+  [[nodiscard]] std::size_t overhead() const;
+  [[nodiscard]] std::size_t room() const { return packet_bytes_ - overhead(); }
+  // What every packet can carry.
+  [[nodiscard]] std::size_t least_room() const;
   // `payload` must have at least 2 bytes.
   ByteView seal(ByteView payload, PacketBuffer& buffer);
   // Nothing unless the packet is authentic and new. Its payload lies in `buffer`.
@@ -46,13 +52,17 @@ class PacketCodec {
   std::uint64_t packets_per_key_;
   bool own_phase_ = false;
   bool peer_phase_ = false;
-  std::uint8_t peer_id_size_;
-  std::array<std::uint8_t, 20> peer_id_{};
+  std::uint16_t packet_bytes_;
+  std::uint8_t peer_id_size_ = 0;
+  std::array<std::uint8_t, kMaxIdBytes> peer_id_{};
   AesBlockCipher own_header_key_;
   AesBlockCipher peer_header_key_;
   PayloadKey own_key_;
   PayloadKey peer_key_;
   PayloadKey next_peer_key_;  // made beforehand, so that the time to reject a forgery tells nothing
+  // For stragglers, whose numbers are below that of the first packet opened with peer_key_.
+  std::unique_ptr<PayloadKey> last_peer_key_;
+  std::uint64_t peer_key_start_ = 0;
 };
 
 }  // namespace holdfast::quic

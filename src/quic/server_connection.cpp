@@ -25,13 +25,13 @@ bool is_addressed_to(const ngtcp2_cid& id, ByteView packet) {
 class ServerConnection::Opening final : PacketSink {
  public:
   Opening(Instant now, PacketSink& real_sink, SharedCredentials credentials, const Arrival& arrival,
-          const ngtcp2_cid& own_id, std::uint64_t key_life)
+          const OwnId& own_id, std::uint64_t key_life)
       : sink(real_sink),
         peer(arrival.from),
         peer_id(arrival.header.scid),
         packets_per_key(key_life),
         handshake(now, *this, std::move(credentials), arrival, own_id),
-        own_id_(own_id),
+        own_id_(own_id.id),
         proved_(arrival.id_before_retry.has_value()) {}
 
   void read(Instant now, ByteView packet) {
@@ -87,8 +87,7 @@ class ServerConnection::Opening final : PacketSink {
 };
 
 ServerConnection::ServerConnection(Instant now, PacketSink& sink, SharedCredentials credentials,
-                                   const Arrival& arrival, const ngtcp2_cid& own_id,
-                                   std::uint64_t packets_per_key)
+                                   const Arrival& arrival, const OwnId& own_id, std::uint64_t packets_per_key)
     : opening_(
           std::make_unique<Opening>(now, sink, std::move(credentials), arrival, own_id, packets_per_key)) {}
 
@@ -100,7 +99,8 @@ void ServerConnection::read(Instant now, const Address& from, ByteView packet, B
   opening_->read(now, packet);
   if (const auto secrets = opening_->handshake.secrets(); secrets && !session_) {
     const ByteView peer_id(opening_->peer_id.data, opening_->peer_id.datalen);
-    session_.emplace(now, opening_->sink, from, peer_id, *secrets, opening_->packets_per_key);
+    session_.emplace(now, opening_->sink, from, peer_id, *secrets, opening_->packets_per_key,
+                     opening_->handshake.peer_limits());
   }
   if (!session_ || !opening_->handshake.established() || opening_->handshake.failed()) return;
   const ByteList early = std::move(opening_->early_packets);
@@ -118,12 +118,10 @@ Instant ServerConnection::service(Instant now) {
   return session_->deadline();
 }
 
-void ServerConnection::close(Instant now) {
-  if (opening_) {
-    opening_->handshake.close(now);
-  } else {
-    session_->close();
-  }
+Bytes ServerConnection::close(Instant now) {
+  if (!opening_) return session_->close();
+  opening_->handshake.close(now);
+  return {};
 }
 
 bool ServerConnection::needs_retry() const {

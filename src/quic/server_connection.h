@@ -12,16 +12,19 @@ namespace holdfast::quic {
 class ServerConnection {
  public:
   ServerConnection(Instant now, PacketSink& sink, SharedCredentials credentials, const Arrival& arrival,
-                   const ngtcp2_cid& own_id, std::uint64_t packets_per_key);
+                   const OwnId& own_id, std::uint64_t packets_per_key);
   ~ServerConnection();
 
   void read(Instant now, const Address& from, ByteView packet, ByteList& inbox);
   // Returns when to call it again, unless a packet comes first.
   Instant service(Instant now);
-  void close(Instant now);
+  // As ServerSession::close().
+  Bytes close(Instant now);
 
   // Null until the handshake is done.
   ServerSession* session() { return opening_ ? nullptr : &*session_; }
+  // The signature, which is most of a handshake's cost, is still to be made.
+  [[nodiscard]] bool awaits_hello() const { return opening_ && !session_; }
   [[nodiscard]] bool needs_retry() const;
   [[nodiscard]] bool ended() const;
   [[nodiscard]] bool failed() const;

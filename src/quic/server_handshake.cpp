@@ -1,11 +1,15 @@
 #include "quic/server_handshake.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "quic/ngtcp2_versions.h"
 
 namespace holdfast::quic {
 namespace {
+
+// Three probe timeouts of a far peer (RFC 9000, section 10.1).
+constexpr Duration kLeastIdleTimeout = 3s;
 
 // 1-RTT packets are ServerSession's. The library has their key too, and two packets under one nonce would
 // give it away, so any that it writes (1.x offers connection ids early) go out as noise, which the client
@@ -39,7 +43,7 @@ ngtcp2_cid draw_server_id(const Arrival& arrival) {
 }
 
 ServerHandshake::ServerHandshake(Instant now, PacketSink& sink, SharedCredentials credentials,
-                                 const Arrival& arrival, const ngtcp2_cid& own_id)
+                                 const Arrival& arrival, const OwnId& own_id)
     : LibraryConnection(now, sink, arrival.from, TlsSession::for_server(std::move(credentials))) {
   const ngtcp2_pkt_hd& header = arrival.header;
   ngtcp2_callbacks callbacks = common_callbacks();
@@ -59,7 +63,9 @@ ServerHandshake::ServerHandshake(Instant now, PacketSink& sink, SharedCredential
   settings.initial_rtt = nanoseconds(50ms);
 
   ngtcp2_transport_params parameters = common_parameters();
-  parameters.initial_max_streams_bidi = 4;
+  parameters.initial_max_streams_bidi = 1;
+  std::ranges::copy(own_id.reset_token, std::begin(parameters.stateless_reset_token));
+  parameters.stateless_reset_token_present = 1;
   parameters.max_ack_delay = nanoseconds(kServerMaxAckDelay);
   // There is one connection id. A NAT's change of port needs no other.
   parameters.disable_active_migration = 1;
@@ -70,9 +76,21 @@ ServerHandshake::ServerHandshake(Instant now, PacketSink& sink, SharedCredential
     parameters.retry_scid_present = 1;
   }
   ngtcp2_conn* made = nullptr;
-  adopt(ngtcp2_conn_server_new(&made, &header.scid, &own_id, path(), header.version, &callbacks, &settings,
+  adopt(ngtcp2_conn_server_new(&made, &header.scid, &own_id.id, path(), header.version, &callbacks, &settings,
                                &parameters, nullptr, static_cast<LibraryConnection*>(this)),
         made);
+}
+
+PeerLimits ServerHandshake::peer_limits() const {
+  const ngtcp2_transport_params* stated = ngtcp2_conn_get_remote_transport_params(handle());
+  if (stated == nullptr) return {.datagram_frame_bytes = 0};
+  const ngtcp2_duration idle = stated->max_idle_timeout == 0 ? UINT64_MAX : stated->max_idle_timeout;
+  const std::chrono::nanoseconds idle_timeout(
+      std::clamp(idle, nanoseconds(kLeastIdleTimeout), nanoseconds(kIdleTimeout)));
+  return {
+      .packet_bytes = std::clamp<std::size_t>(stated->max_udp_payload_size, kMinPathBytes, kMaxPacketBytes),
+      .datagram_frame_bytes = stated->max_datagram_frame_size,
+      .idle_timeout = std::chrono::duration_cast<Duration>(idle_timeout)};
 }
 
 void ServerHandshake::service(Instant now) {

@@ -14,6 +14,12 @@ struct Arrival {
   std::optional<ngtcp2_cid> id_before_retry;
 };
 
+// How the server's side of a connection is known.
+struct OwnId {
+  ngtcp2_cid id{};
+  AesBlock reset_token{};
+};
+
 // Random, but for the first byte, which stays as the client chose it.
 ngtcp2_cid draw_server_id(const Arrival& arrival);
 
@@ -21,13 +27,15 @@ ngtcp2_cid draw_server_id(const Arrival& arrival);
 class ServerHandshake : public LibraryConnection {
  public:
   ServerHandshake(Instant now, PacketSink& sink, SharedCredentials credentials, const Arrival& arrival,
-                  const ngtcp2_cid& own_id);
+                  const OwnId& own_id);
 
   using LibraryConnection::read_packet;
   void service(Instant now);
 
   // Known once the client's hello has been read.
   [[nodiscard]] std::optional<TrafficSecrets> secrets() const { return tls().secrets(); }
+  // Known by then too.
+  [[nodiscard]] PeerLimits peer_limits() const;
   // It failed because a later packet of the client's hello came first.
   [[nodiscard]] bool needs_retry() const { return error() == NGTCP2_ERR_RETRY; }
 };

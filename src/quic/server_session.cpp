@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/terms.h"
 #include "quic/varint.h"
 
 namespace holdfast::quic {
@@ -13,7 +14,6 @@ constexpr std::uint64_t kControlStream = 3;
 constexpr Duration kAckWait = kServerMaxAckDelay - 5ms;
 // The wait grows by this much with each repeat.
 constexpr Duration kGreetingStep = 50ms;
-constexpr Duration kChallengeSpacing = 60ms;
 constexpr std::size_t kMaxAckBytes = 32;
 constexpr std::size_t kDatagramOverhead = 2;
 
@@ -38,11 +38,19 @@ void append_stream(Bytes& frames, std::uint64_t stream, ByteView bytes, bool end
 }  // namespace
 
 ServerSession::ServerSession(Instant now, PacketSink& sink, const Address& peer, ByteView peer_id,
-                             const TrafficSecrets& secrets, std::uint64_t packets_per_key)
+                             const TrafficSecrets& secrets, std::uint64_t packets_per_key,
+                             const PeerLimits& limits)
     : sink_(sink),
-      peer_(peer),
       heard_at_(now),
-      codec_(secrets.server, secrets.client, peer_id, packets_per_key) {}
+      limits_(limits),
+      path_(peer),
+      codec_(secrets.server, secrets.client, peer_id, packets_per_key, limits.packet_bytes),
+      peer_ids_(peer_id) {}
+
+bool ServerSession::can_carry_messages() const {
+  return streams_.takes_datagrams().value_or(true) &&
+         std::min(codec_.least_room(), limits_.datagram_frame_bytes) >= kDatagramOverhead + kMaxMessageBytes;
+}
 
 void ServerSession::confirm_handshake(Instant now) {
   confirmed_ = true;
@@ -55,15 +63,16 @@ void ServerSession::read(Instant now, const Address& from, ByteView packet, Byte
   ReceiveBuffer buffer;
   const auto opened = codec_.open(packet, received_, buffer);
   if (!opened) return;
-  Reading reading{.from = from, .packet_bytes = packet.size()};
+  Reading reading{.now = now, .from = from, .packet_bytes = packet.size()};
   for (ByteView rest = opened->payload; !rest.empty() && end_ != End::kMalformed;) {
     const std::optional<Frame> frame = take_frame(rest);
     if (!frame) return end(End::kMalformed);
     on_frame(*frame, reading, inbox);
   }
-  if (!reading.usable) return;
-  if (from != peer_ && !reading.only_probes && received_.is_newest(opened->number)) challenge(now, from);
+  const bool leads = !reading.only_probes && received_.is_newest(opened->number);
   received_.add(now, opened->number);
+  if (const auto challenge = leads ? path_.on_packet(now, from) : std::nullopt)
+    send_challenge(now, *challenge);
   heard_at_ = now;
   // Packets that ask for no ACK get one too, with the next datagram. After an outage they are all that a
   // browser can send, and until one is acknowledged its window stays full of what was lost.
@@ -74,7 +83,8 @@ void ServerSession::read(Instant now, const Address& from, ByteView packet, Byte
 void ServerSession::on_frame(const Frame& frame, Reading& reading, ByteList& inbox) {
   const FrameType type = frame.type;
   reading.wants_ack |= type != kAckFrame && type != kPaddingFrame;
-  reading.only_probes &= type == kPaddingFrame || type == kPathChallengeFrame || type == kPathResponseFrame;
+  reading.only_probes &= type == kPaddingFrame || type == kPathChallengeFrame || type == kPathResponseFrame ||
+                         type == kNewConnectionIdFrame;
   switch (type) {
     case kDatagramFrame:
       if (ByteView message = frame.bytes; take_varint(message) == kSessionPrefix) inbox.add(message);
@@ -83,20 +93,18 @@ void ServerSession::on_frame(const Frame& frame, Reading& reading, ByteList& inb
       on_ack(frame);
       break;
     case kStreamFrame:
-      // The others carry the client's settings and QPACK's tables, of which there are none.
-      if (frame.stream == kRequestStream) on_request_bytes(frame, reading);
-      break;
     case kResetStreamFrame:
-      if (frame.stream == kRequestStream) end(End::kSessionClosed);
+      on_stream_frame(frame);
+      break;
+    case kNewConnectionIdFrame:
+      on_new_id(frame, reading);
       break;
     case kPathChallengeFrame:
       // One answer a packet, which may come from an address that is not the peer's.
       answer_challenge(reading.from, frame.bytes, std::exchange(reading.packet_bytes, 0));
       break;
     case kPathResponseFrame:
-      if (candidate_ && std::ranges::equal(frame.bytes, candidate_token_)) {
-        peer_ = *std::exchange(candidate_, std::nullopt);
-      }
+      path_.on_response(frame.bytes);
       break;
     case kTransportCloseFrame:
       end(End::kConnectionClosed);
@@ -109,41 +117,55 @@ void ServerSession::on_frame(const Frame& frame, Reading& reading, ByteList& inb
 void ServerSession::on_ack(const Frame& frame) {
   if (frame.last_acked >= codec_.next_number()) return end(End::kMalformed);
   codec_.on_acked(frame.last_acked);
-  const auto acked = [&](std::uint64_t number) {
-    return frame.first_acked <= number && number <= frame.last_acked;
+  const auto acked = [&](std::uint64_t number) { return acknowledges(frame, number); };
+  if (greeting_due_ == kNever || std::ranges::none_of(greeting_packets_, acked)) return;
+  greeting_due_ = kNever;
+  peer_ids_.on_retirements_acked();
+}
+
+void ServerSession::on_stream_frame(const Frame& frame) {
+  const ClientStreams::Outcome outcome = streams_.on_frame(frame);
+  if (outcome == ClientStreams::Outcome::kMalformed) end(End::kMalformed);
+  if (outcome == ClientStreams::Outcome::kSessionClosed) end(End::kSessionClosed);
+  recheck_datagrams();
+}
+
+void ServerSession::on_new_id(const Frame& frame, Reading& reading) {
+  const std::uint64_t retired_before = peer_ids_.retired_below();
+  if (!peer_ids_.add(frame)) return end(End::kMalformed);
+  if (peer_ids_.retired_below() == retired_before) return;
+  codec_.set_peer_id(peer_ids_.current());
+  change_greeting(reading.now);
+  recheck_datagrams();
+}
+
+// The response does not wait for the client's SETTINGS, since their loss would cost a join a round trip.
+void ServerSession::recheck_datagrams() {
+  sends_datagrams_ = streams_.takes_datagrams().has_value() && can_carry_messages();
+  if (status_ == kStatusOk && !can_carry_messages()) end(End::kSessionClosed);
+}
+
+// The ACK empties a window that earlier answers may have filled.
+void ServerSession::send_challenge(Instant now, const PeerPath::Challenge& challenge) {
+  const auto send_to = [&](const Address& to, const PathToken& token, bool padded) {
+    Bytes& frames = start_frames();
+    frames.push_back(kPathChallengeFrame);
+    append(frames, token);
+    if (to == challenge.to) received_.append_ack(now, kMaxAckBytes, frames);
+    if (padded) pad(frames, kMinPathBytes);
+    send(to, frames);
   };
-  if (greeting_due_ != kNever && std::ranges::any_of(greeting_packets_, acked)) greeting_due_ = kNever;
+  send_to(challenge.to, challenge.token, challenge.padded);
+  if (!challenge.former) return;
+  PathToken unused{};
+  fill_random(unused);
+  send_to(*challenge.former, unused, true);
 }
 
-void ServerSession::on_request_bytes(const Frame& frame, Reading& reading) {
-  if (request_.done()) {
-    // So Chromium ends a session, leaving the connection open.
-    if (frame.ends_stream) end(End::kSessionClosed);
-  } else if (frame.offset > request_bytes_) {
-    // It is not acknowledged, so it will come again, after what it overtook.
-    reading.usable = false;
-  } else if (frame.offset + frame.bytes.size() > request_bytes_) {
-    const ByteView fresh = frame.bytes.subspan(request_bytes_ - frame.offset);
-    request_bytes_ += fresh.size();
-    if (!request_.read(fresh)) end(End::kMalformed);
-  }
-}
-
-// The stream stays on the old address until the new one answers, so that nobody can aim it at a stranger.
-// Packets from the new one are challenged, which outlasts loss with no timer. Two answers fill a browser's
-// window, so challenges are spaced, and carry the ACK that empties it.
-void ServerSession::challenge(Instant now, const Address& candidate) {
-  if (candidate_ == candidate && now < challenged_at_ + kChallengeSpacing) return;
-  challenged_at_ = now;
-  if (candidate_ != candidate) {
-    candidate_ = candidate;
-    fill_random(candidate_token_);
-  }
-  Bytes& frames = start_frames();
-  frames.push_back(kPathChallengeFrame);
-  append(frames, candidate_token_);
-  received_.append_ack(now, kMaxAckBytes, frames);
-  send(candidate, frames);
+void ServerSession::pad(Bytes& frames, std::size_t packet_bytes) const {
+  const std::size_t overhead = codec_.overhead();
+  frames.resize(std::clamp(packet_bytes, frames.size() + overhead, limits_.packet_bytes) - overhead,
+                kPaddingFrame);
 }
 
 // Pads it to about `packet_bytes`, and sends nothing if that is 0.
@@ -152,14 +174,13 @@ void ServerSession::answer_challenge(const Address& to, ByteView token, std::siz
   Bytes& frames = start_frames();
   frames.push_back(kPathResponseFrame);
   append(frames, token);
-  const std::size_t overhead = kMaxPacketBytes - codec_.room();
-  frames.resize(std::clamp(packet_bytes, frames.size() + overhead, kMaxPacketBytes) - overhead,
-                kPaddingFrame);
+  pad(frames, packet_bytes);
   send(to, frames);
 }
 
 void ServerSession::respond(Instant now, int status) {
   status_ = status;
+  recheck_datagrams();
   change_greeting(now);
 }
 
@@ -174,13 +195,14 @@ void ServerSession::send_greeting(Instant now) {
   append_stream(frames, kControlStream, control_stream_opening(), false);
   if (confirmed_) frames.push_back(kHandshakeDoneFrame);
   if (status_ != 0) append_stream(frames, kRequestStream, connect_response(status_), status_ != kStatusOk);
+  peer_ids_.append_retirements(frames);
   greeting_packets_.push_back(codec_.next_number());
-  send(peer_, frames);
+  send(path_.destination(), frames);
 }
 
 void ServerSession::send_datagram(Instant now, ByteView head, ByteView body) {
   if (now != burst_at_) codec_.prefetch_for_sealing();
-  if (ended()) return;
+  if (ended() || !sends_datagrams_) return;
   const std::size_t size = head.size() + body.size();
   const std::size_t spare = codec_.room() - kDatagramOverhead - size;
   Bytes& frames = start_frames();
@@ -196,12 +218,13 @@ void ServerSession::send_datagram(Instant now, ByteView head, ByteView body) {
   frames.push_back(kSessionPrefix);
   append(frames, head);
   append(frames, body);
-  send(peer_, frames);
+  send(path_.destination(), frames);
 }
 
 void ServerSession::service(Instant now) {
-  if (now >= heard_at_ + kIdleTimeout) end(End::kSilent);
+  if (now >= heard_at_ + limits_.idle_timeout) end(End::kSilent);
   if (ended()) return;
+  path_.expire(now);
   if (now >= greeting_due_) {
     // A join waits for it, so at first it goes twice.
     if (greeting_packets_.empty()) send_greeting(now);
@@ -211,23 +234,27 @@ void ServerSession::service(Instant now) {
   if (now >= ack_due_) {
     Bytes& frames = start_frames();
     append_ack(now, kMaxAckBytes, frames);
-    send(peer_, frames);
+    send(path_.destination(), frames);
   }
 }
 
-void ServerSession::close() {
-  if (end_ == End::kConnectionClosed || end_ == End::kSilent) return;
+Bytes ServerSession::close() {
+  if (end_ == End::kConnectionClosed || end_ == End::kSilent || codec_.exhausted()) return {};
   Bytes& frames = start_frames();
   frames.push_back(kApplicationCloseFrame);
   append_varint(frames, end_ == End::kMalformed ? kHttpProtocolError : kHttpNoError);
   append_varint(frames, 0);
-  // Nothing is kept to answer a peer that missed it, so it goes twice.
-  send(peer_, frames);
-  send(peer_, frames);
+  PacketBuffer buffer;
+  const ByteView packet = codec_.seal(frames, buffer);
+  // A peer that has nothing to say would not draw a repeat, so it goes twice.
+  sink_.send_packet(peer(), packet);
+  sink_.send_packet(path_.destination(), packet);
+  return {packet.begin(), packet.end()};
 }
 
 Instant ServerSession::deadline() const {
-  return ended() ? kLongAgo : std::min({ack_due_, greeting_due_, heard_at_ + kIdleTimeout});
+  return ended() ? kLongAgo
+                 : std::min({ack_due_, greeting_due_, path_.deadline(), heard_at_ + limits_.idle_timeout});
 }
 
 void ServerSession::append_ack(Instant now, std::size_t room, Bytes& frames) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <cstring>
 #include <map>
 #include <queue>
 #include <set>
@@ -10,6 +9,7 @@
 
 #include "base/prefetch.h"
 #include "base/terms.h"
+#include "quic/ended_connections.h"
 #include "quic/handshake_gate.h"
 #include "quic/server_connection.h"
 
@@ -18,22 +18,16 @@ namespace {
 
 using quic::kLongHeaderBit;
 using quic::kServerIdBytes;
+using quic::route_key;
 
+constexpr int kStatusBadRequest = 400;
 constexpr int kStatusNotFound = 404;
 constexpr int kStatusUnavailable = 503;
 // Firefox opens a second connection that never asks for a session.
 constexpr Duration kTimeToOpen = 10s;
 constexpr Duration kLongestTimer = 200ms;
 // What every packet touches of a Peer, beside its keys, lies at its start.
-constexpr std::size_t kBusyPeerBytes = 256;
-
-// A connection id of ours, as a number.
-std::uint64_t route_key(const std::uint8_t* id) {
-  std::uint64_t key = 0;
-  static_assert(sizeof(key) == kServerIdBytes);
-  std::memcpy(&key, id, sizeof(key));
-  return key;
-}
+constexpr std::size_t kBusyPeerBytes = 320;
 
 }  // namespace
 
@@ -43,16 +37,18 @@ class WebTransportServer::State {
       : limits_(limits),
         sink_(sink),
         listener_(listener),
-        gate_(limits, sink, counters_, std::bind_front(&State::start_handshake, this)) {}
+        gate_(limits, sink, counters_, std::bind_front(&State::on_hello, this)),
+        ended_(sink) {}
 
   void on_packet(Instant now, const Address& from, ByteView packet) {
     if (packet.size() <= kServerIdBytes) return;
-    if (Peer* peer = route(packet)) {
-      prefetch_bytes(peer, kBusyPeerBytes);
-      read(now, *peer, from, packet);
-    } else if ((packet[0] & kLongHeaderBit) != 0) {
-      gate_.on_packet(now, from, packet);
-    }
+    const bool is_long = (packet[0] & kLongHeaderBit) != 0;
+    Peer* peer = route(packet);
+    if (peer == nullptr)
+      return is_long ? gate_.on_packet(now, from, packet) : ended_.on_packet(now, from, packet);
+    prefetch_bytes(peer, kBusyPeerBytes);
+    if (is_long && peer->connection.awaits_hello()) return gate_.on_rest_of_hello(now, from, packet);
+    read(now, *peer, from, packet);
   }
 
   void send(Instant now, ConnectionId id, ByteView head, ByteView body) {
@@ -114,8 +110,9 @@ class WebTransportServer::State {
     Peer(Instant now, State& server, const quic::Arrival& arrival, const ngtcp2_cid& own_id)
         : id(ConnectionId{++server.counters_.handshakes}),
           open_by(now + kTimeToOpen),
-          connection(now, server.sink_, server.credentials_, arrival, own_id, server.limits_.packets_per_key),
-          route(route_key(own_id.data)),
+          connection(now, server.sink_, server.credentials_, arrival,
+                     {own_id, server.ended_.reset_token(own_id.data)}, server.limits_.packets_per_key),
+          server_id(own_id),
           first_id(arrival.header.dcid.data, arrival.header.dcid.data + arrival.header.dcid.datalen) {}
 
     [[nodiscard]] bool open() const { return open_by == kNever; }
@@ -124,7 +121,7 @@ class WebTransportServer::State {
     Instant timer = kNever;  // its live entry in timers_
     Instant open_by;
     quic::ServerConnection connection;
-    std::uint64_t route;
+    ngtcp2_cid server_id;
     std::string first_id;  // of the client's choosing
   };
 
@@ -150,7 +147,7 @@ class WebTransportServer::State {
     return found == first_routes_.end() ? nullptr : found->second;
   }
 
-  bool start_handshake(Instant now, const quic::Arrival& arrival, ByteView packet) {
+  bool on_hello(Instant now, const quic::Arrival& arrival, ByteView packet) {
     if (Peer* started = route(packet)) {
       read(now, *started, arrival.from, packet);
       return false;
@@ -176,7 +173,7 @@ class WebTransportServer::State {
     auto made = std::make_unique<Peer>(now, *this, arrival, own_id);
     Peer& peer = *made;
     peers_.emplace(peer.id, std::move(made));
-    routes_.emplace(peer.route, &peer);
+    routes_.emplace(route_key(own_id.data), &peer);
     first_routes_.emplace(peer.first_id, &peer);
     pending_.insert(peer.id);
     ++counters_.pending;
@@ -205,8 +202,11 @@ class WebTransportServer::State {
     if (!request || session.ended()) return;
     const ConnectionId id = peer.id;
     int status = kStatusUnavailable;
-    if (request->method != "CONNECT" || request->protocol != "webtransport") {
+    if (!quic::asks_for_webtransport(*request)) {
       status = kStatusNotFound;
+    } else if (!session.can_carry_messages()) {
+      // The viewer turns to WebSocket at once, where it would otherwise lose every full piece.
+      status = kStatusBadRequest;
     } else if (counters_.sessions < limits_.max_sessions) {
       status = listener_.authorise(id, session.peer(), request->path, request->origin);
     }
@@ -238,8 +238,11 @@ class WebTransportServer::State {
   void remove(Instant now, Peer& peer) {
     const ConnectionId id = peer.id;
     --(peer.open() ? counters_.sessions : counters_.pending);
-    peer.connection.close(now);
-    routes_.erase(peer.route);
+    Bytes closing_packet = peer.connection.close(now);
+    if (const quic::ServerSession* session = peer.connection.session()) {
+      ended_.add(now, peer.server_id.data, session->peer(), std::move(closing_packet));
+    }
+    routes_.erase(route_key(peer.server_id.data));
     first_routes_.erase(peer.first_id);
     pending_.erase(id);
     peers_.erase(id);
@@ -251,6 +254,7 @@ class WebTransportServer::State {
   WebTransportCounters counters_;
   quic::SharedCredentials credentials_;
   quic::HandshakeGate gate_;
+  quic::EndedConnections ended_;
   boost::unordered_flat_map<std::uint64_t, Peer*> routes_;
   // A tree, because clients choose these keys.
   std::map<std::string, Peer*> first_routes_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -43,8 +44,11 @@ struct WebTransportLimits {
   // Connections with no session yet. Past this the oldest is dropped.
   std::uint32_t max_pending = 1000;
   std::uint32_t max_sessions = 20000;
-  // Handshakes past this rate wait in a short queue, so that a storm takes a bounded share of the core.
-  std::uint32_t handshakes_per_second = 500;
+  // Handshakes past this rate wait in a short queue.
+  std::uint32_t handshakes_per_second = 1000;
+  // The CPU time that the thread has used. By it, handshakes are also held to a third of the thread, whatever
+  // the certificate's key costs. On virtual time they take none.
+  std::function<Duration()> cpu_time = [] { return Duration{}; };
   // A session's key is replaced after this many, well before AES-GCM's limit.
   std::uint32_t packets_per_key = 1 << 22;
 };

@@ -24,6 +24,7 @@ constexpr std::size_t kPathFrameBytes = 9;
 constexpr std::size_t kPathResponseBytes = 1231;  // two fill the smallest window
 constexpr int kKeptChallenges = 4;
 constexpr Duration kChallengeSpacing = 60ms;
+constexpr Duration kPaddedChallengeSpacing = 300ms;
 constexpr std::size_t kRememberedPackets = 1024;
 constexpr std::uint32_t kBothHelloParts = 3;
 
@@ -110,6 +111,8 @@ class QuicModel final : public Endpoint {
   }
 
  private:
+  enum class PathTest : std::uint8_t { kDone, kDue, kSent };
+
   bool is_new(std::uint32_t number) {
     if (number + kRememberedPackets <= largest_received_) return false;
     if (number <= largest_received_ && seen_[number % kRememberedPackets]) return false;
@@ -121,13 +124,23 @@ class QuicModel final : public Endpoint {
     return true;
   }
 
-  // As in quic/server_session.cpp: packets from a new address are challenged, and the stream stays on the
-  // old one until an answer comes.
+  // As quic/peer_path.cpp treats a new host: its packets are challenged, and the stream stays on the old
+  // address until an answer comes. A padded challenge then tests the path.
   void follow_address(TrueTime now, const Packet& packet) {
-    if (!open_ || packet.kind == kPathResponse) address_ = packet.address;
-    if (packet.address == address_ || now < challenge_from_) return;
-    challenge_from_ = now + kChallengeSpacing;
-    transmit(now, {.address = packet.address, .kind = kPathChallenge}, kEnvelopeBytes + kPathFrameBytes);
+    if (!open_) address_ = packet.address;
+    if (packet.kind == kPathResponse && packet.address != address_) {
+      address_ = packet.address;
+      path_test_ = PathTest::kDue;
+      challenge_from_ += kPaddedChallengeSpacing;
+    } else if (packet.kind == kPathResponse && path_test_ == PathTest::kSent) {
+      path_test_ = PathTest::kDone;
+    }
+    const bool is_proved = packet.address == address_;
+    if ((is_proved && path_test_ == PathTest::kDone) || now < challenge_from_) return;
+    if (is_proved) path_test_ = PathTest::kSent;
+    challenge_from_ = now + (is_proved ? kPaddedChallengeSpacing : kChallengeSpacing);
+    transmit(now, {.address = packet.address, .kind = kPathChallenge},
+             is_proved ? kPaddedBytes : kEnvelopeBytes + kPathFrameBytes);
   }
 
   // Those that a shut window held back go first when it opens, and fill it again.
@@ -267,6 +280,7 @@ class QuicModel final : public Endpoint {
   std::uint32_t flight_number_ = 0;
   int repeats_ = 0;
   TrueTime challenge_from_{};
+  PathTest path_test_ = PathTest::kDone;
   int challenges_ = 0;  // not yet answered
   TrueTime flight_sent_at_{};
   TrueTime repeat_at_{};

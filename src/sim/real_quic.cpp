@@ -84,7 +84,9 @@ class RealServer final : public Endpoint, PacketSink, SessionListener {
 
   void on_packet(TrueTime now, const Packet& packet) override {
     PayloadBuffer buffer;
-    const Address from{.ip = {0xfd}, .port = static_cast<std::uint16_t>(packet.address + 1)};
+    // A new host, which costs more than a new port of the same one.
+    const Address from{.ip = {0xfd, static_cast<std::uint8_t>(packet.address)},
+                       .port = static_cast<std::uint16_t>(packet.address + 1)};
     server_.on_packet(Instant{now}, from, packet.payload(buffer));
     poll_soon(now);
   }

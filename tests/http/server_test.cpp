@@ -15,6 +15,7 @@
 #include "base/time.h"
 #include "net/addresses.h"
 #include "net/certificate.h"
+#include "net/clock.h"
 
 namespace holdfast {
 namespace {
@@ -290,6 +291,18 @@ TEST_F(HttpServerTest, AgreesOnlyToCheapKeyExchanges) {
   EXPECT_TRUE(agrees("P-256"));
   EXPECT_FALSE(agrees("P-521"));
   EXPECT_FALSE(agrees("ffdhe8192"));
+}
+
+TEST_F(HttpServerTest, HandshakesWithACostlyKeyLeaveMostOfTheThreadFree) {
+  write_certificate();
+  const std::string make = "openssl req -x509 -newkey rsa:4096 -nodes -subj /CN=a -keyout " +
+                           config.private_key + " -out " + config.certificate + " 2>/dev/null";
+  ASSERT_EQ(std::system(make.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  start();
+  const Instant began = monotonic_now();
+  for (int made = 0; made < 40; ++made) connect_tls();
+  // A busy machine only makes the share smaller.
+  EXPECT_LT(server->cpu_time(), (monotonic_now() - began) / 2);
 }
 
 TEST_F(HttpServerTest, ReloadsItsCertificateAndKeepsOpenConnections) {

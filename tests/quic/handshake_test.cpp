@@ -72,6 +72,21 @@ TEST(Handshake, AStormIsSpreadOutAndAllGetIn) {
   EXPECT_EQ(network.server.counters().sessions, 301U);
 }
 
+TEST(Handshake, CostlySignaturesTakeAThirdOfTheThreadOneAtATime) {
+  // Each reading of the clock finds 3 ms more, so a hello of two packets costs as much as RSA-4096.
+  Duration used{};
+  VirtualNetwork network({}, {.cpu_time = [&] { return used += 3ms; }});
+  for (int i = 0; i < 100; ++i) network.connect();
+  for (int step = 1; step <= 400; ++step) {
+    const Duration before = used;
+    network.run_for(8ms);
+    // The gate sees every other step of the clock.
+    EXPECT_LE((used - before) / 2, 6ms);
+    EXPECT_LE(used / 2, (step * 8ms / 3) + 6ms);
+  }
+  EXPECT_EQ(network.server.counters().sessions, 100U);
+}
+
 TEST(Handshake, HellosThatAreNeverFollowedUpKeepNobodyOut) {
   VirtualNetwork network({}, {.max_pending = 20});
   network.downward = [](const Bytes&) { return false; };

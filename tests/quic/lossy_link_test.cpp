@@ -143,6 +143,13 @@ TEST(LossyLink, FollowsAViewerToANewPort) {
   EXPECT_EQ(lecture.network.server.counters().handshakes, 1U);
 }
 
+TEST(LossyLink, ANewPortGetsPiecesWithoutWaitingForItsAnswer) {
+  Lecture lecture({.round_trip = 100ms});
+  lecture.play(1s);
+  lecture.network.rebind(lecture.client);
+  EXPECT_LT(lecture.time_until(lecture.client.last_message), 100ms + 2 * kFramePeriod);
+}
+
 TEST(LossyLink, SurvivesAViewerThatMovesAndMovesBack) {
   for (Duration away = 10ms; away < 500ms; away += 30ms) {
     Lecture lecture({.round_trip = 100ms});

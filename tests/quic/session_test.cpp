@@ -81,6 +81,33 @@ TEST(Session, LastMessageOutrunsTheClose) {
   EXPECT_EQ(network.server.counters().sessions, 0U);
 }
 
+TEST(Session, AClientThatMissedTheCloseIsToldWhenItNextSpeaks) {
+  // First by the closing packet, and later by a stateless reset.
+  for (const Duration quiet : {1s, 10s}) {
+    VirtualNetwork network;
+    auto& client = network.connect();
+    const ConnectionId id = network.open(client);
+    network.run_for(1s);
+    network.link.loss = 1;
+    network.server.close(network.now, id);
+    network.link.loss = 0;
+    network.run_for(quiet);
+    EXPECT_FALSE(client.closed);
+    client.session.send(network.now, Bytes{1});
+    network.run_for(20ms);
+    EXPECT_TRUE(client.closed);
+  }
+}
+
+TEST(Session, AStrangersPacketDrawsFewerBytesThanItHas) {
+  VirtualNetwork network;
+  for (std::size_t size = 1; size < 100; ++size) {
+    const std::uint64_t before = network.bytes_down;
+    network.server.on_packet(network.now, loopback_address(1), Bytes(size, 0x40));
+    EXPECT_LT(network.bytes_down - before, size);
+  }
+}
+
 TEST(Session, ServerHearsAClientLeave) {
   VirtualNetwork network;
   auto& client = network.connect();
