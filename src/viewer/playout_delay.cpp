@@ -6,6 +6,10 @@ namespace holdfast {
 namespace {
 
 constexpr double kPercentile = 0.9;
+// Slide flips are too rare for a percentile. A frame that is this much later than its time is not yet a
+// freeze, so the point moves back until the latest frame of the last minute would have been no later.
+constexpr Duration kUnnoticedLateness = 130ms;
+constexpr Duration kMostCover = 50ms;
 constexpr Duration kCatchUpTail = 600ms;
 // The point moves in small steps, so that no step is a freeze.
 constexpr Duration kRisePerFrame = 15ms;
@@ -25,7 +29,9 @@ void PlayoutDelay::expect_loss(double loss) {
 
 void PlayoutDelay::on_arrival(Instant now, Duration lateness) {
   if (lateness > limit()) catching_up_until_ = now + kCatchUpTail;
-  if (now >= catching_up_until_) add(lateness);
+  if (now < catching_up_until_) return;
+  earliness_.add(now, -lateness);
+  add(lateness);
 }
 
 void PlayoutDelay::add(Duration sample) {
@@ -39,7 +45,9 @@ void PlayoutDelay::add(Duration sample) {
     std::nth_element(sorted.begin(), sorted.begin() + rank / 2, sorted.begin() + rank);
     usual_ = Duration{*(sorted.begin() + rank / 2)};
   }
-  delay_ = std::clamp<Duration>(target_, delay_ - kFallPerFrame, delay_ + kRisePerFrame);
+  const Duration cover = earliness_.empty() ? Duration{} : -earliness_.value() - kUnnoticedLateness;
+  const Duration wanted = std::clamp(cover, target_, target_ + kMostCover);
+  delay_ = std::clamp<Duration>(wanted, delay_ - kFallPerFrame, delay_ + kRisePerFrame);
 }
 
 }  // namespace holdfast

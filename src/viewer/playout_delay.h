@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "base/time.h"
+#include "base/recent_minimum.h"
 
 namespace holdfast {
 
@@ -25,6 +25,7 @@ class PlayoutDelay {
   void add(Duration sample);
 
   std::array<std::int32_t, 256> samples_us_{};
+  RecentMinimum earliness_{30s};
   std::size_t count_ = 0;
   Duration round_trip_{};
   Duration usual_{};

@@ -134,12 +134,45 @@ TEST_F(ThePlayout, HidesTheReplayAfterALongSleepOnlyUntilItHasShownAPicture) {
   EXPECT_EQ(displayed, ids(1, 5));
 }
 
+TEST_F(ThePlayout, ShowsNothingThatComesThroughAJammedLink) {
+  wait(2500ms);
+  accept(spine);
+  wait(200ms);
+  EXPECT_EQ(displayed, ids(1));
+  playout.on_source_clock(now, kEpoch, capture_time(1) + 2700ms, 20ms);
+  accept(after);
+  wait(200ms);
+  EXPECT_EQ(displayed, ids(1, 6));
+}
+
+TEST_F(ThePlayout, WaitsBrieflyForAMissingFrame) {
+  wait(70ms);
+  accept(inner);
+  wait(20ms);
+  accept(leaf);
+  wait(100ms);
+  EXPECT_EQ(displayed, ids(1, 2, 3));
+}
+
 TEST_F(ThePlayout, WithdrawsRatherThanQueueWithoutEndForAStuckDecoder) {
   is_ready = false;
   for (std::uint64_t id = 2; id < 200; ++id) accept(predicted(id, FrameKind::kInner, key));
   wait(1ms);
   EXPECT_EQ(playout.withdrawals(), 1U);
   EXPECT_TRUE(decoded.empty());
+}
+
+TEST(PlayoutDelay, MakesRoomForARareLateFrameAndThenForgetsIt) {
+  PlayoutDelay delay;
+  Instant now{};
+  const auto after_frames = [&](int count, Duration lateness) {
+    for (; count > 0; --count) delay.on_arrival(now += 33ms, lateness);
+    return delay.value();
+  };
+  EXPECT_EQ(after_frames(300, 20ms), 20ms);
+  after_frames(1, 180ms);
+  EXPECT_EQ(after_frames(300, 20ms), 50ms);
+  EXPECT_EQ(after_frames(2000, 20ms), 20ms);
 }
 
 TEST(AnyArrivals, AreDecodedInOrderAndEachAfterItsReference) {
