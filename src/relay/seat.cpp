@@ -91,23 +91,8 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   }
   sender_.on_arrivals(now, hall_.stream.clock.at(now), feedback.arrivals);
   replan(now);
-  const wire::Share share = feedback.report.share;
-  const bool is_shared = share == wire::Share::kEven || share == wire::Share::kOdd;
-  sender_.set_half(now, is_shared ? std::optional<std::size_t>(share == wire::Share::kOdd) : std::nullopt);
   // A viewer counts at one relay, so a key from a helper earns nothing.
   if (feed_.is_keyed() && !feedback.report.settled && !has_taken_voucher_) feed_.set_keyed(false);
-}
-
-void Seat::replan(Instant now) {
-  const Stream& stream = hall_.stream;
-  const wire::ViewerReport& report = gate_.report();
-  const bool is_behind =
-      stream.cache.trail(report.confirmed.newest, stream.clock.at(now)) > path().least_round_trip() + 100ms;
-  if (report.share == wire::Share::kReserve && !is_behind) {
-    sender_.cancel_if([](const Transfer& /*transfer*/) { return true; });
-    return;
-  }
-  feed_.plan(now, stream, gate_, sender_);
 }
 
 void Seat::send_sound(Instant now, ByteView message) {

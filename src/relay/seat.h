@@ -31,7 +31,7 @@ class Seat final : private PieceSink {
   void on_hello_again() { next_notice_at_ = kLongAgo; }
   void on_feedback(Instant now, const wire::Feedback& feedback);
   // After anything that may change what it is sent.
-  void replan(Instant now);
+  void replan(Instant now) { feed_.plan(now, hall_.stream, gate_, sender_); }
   void send_sound(Instant now, ByteView message);
 
   // Sends a notice and a burst, if they are due.

@@ -50,12 +50,7 @@ void Sender::start(const Clearance& clearance, Stakes stakes) {
     return urgency(each.frame().header()) > urgency(clearance.frame()->header());
   });
   transfers_.emplace(later, ++transfers_started_, clearance.frame(), profile_.reliable ? Path({}) : path_,
-                     stakes, is_key(clearance.frame()->header().kind) ? std::nullopt : half_);
-}
-
-void Sender::set_half(Instant now, std::optional<std::size_t> half) {
-  half_ = half;
-  for (Transfer& transfer : transfers_) transfer.review_half(now, !half, path_);
+                     stakes);
 }
 
 const Transfer* Sender::find(const wire::FrameTag& tag) const {
@@ -266,7 +261,7 @@ bool Sender::is_unanswered(Instant at) const {
 }
 
 bool Sender::awaits_answer(const Transfer& transfer) const {
-  return transfer.lacks_pieces() && (profile_.answers_leaves || !transfer.frame().header().is_leaf());
+  return !transfer.is_delivered() && (profile_.answers_leaves || !transfer.frame().header().is_leaf());
 }
 
 Instant Sender::deadline() const {

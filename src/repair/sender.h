@@ -34,8 +34,6 @@ class Sender {
   explicit Sender(const LinkProfile& profile);
 
   void start(const Clearance& clearance, Stakes stakes = Stakes::kUsual);
-  // After each feedback, once the frames that it confirms have been cancelled.
-  void set_half(Instant now, std::optional<std::size_t> half);
   [[nodiscard]] const Transfer* find(const wire::FrameTag& tag) const;
 
   template <typename Predicate>
@@ -90,7 +88,6 @@ class Sender {
   [[nodiscard]] std::uint64_t next_sequence() const { return first_logged_ + log_.size(); }
 
   LinkProfile profile_;
-  std::optional<std::size_t> half_;
   Path path_;
   RateController rate_;
   TokenBucket pacer_;

@@ -7,41 +7,16 @@ constexpr double kBurstLoss = 0.5;
 
 }  // namespace
 
-Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes,
-                   std::optional<std::size_t> half)
+Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes)
     : number_(number),
       frame_(std::move(frame)),
       blocks_(frame_->layout().blocks()),
-      missing_(frame_->layout().pieces()),
-      half_(half) {
+      missing_(frame_->layout().pieces()) {
   const double failure = tolerable_failure(frame_->header(), path, stakes);
   for (std::size_t at = 0; at < blocks_.size(); ++at) {
     blocks_[at].missing = frame_->layout().data_pieces(at);
-    Block& block = blocks_[at];
-    const std::size_t whole = pieces_to_send(block.missing, path.loss(), failure);
-    if (!half_) {
-      owe(block, whole);
-      continue;
-    }
-    block.next_index = *half_;
-    block.left_to_other = (block.missing + *half_) / 2;
-    block.missing -= block.left_to_other;
-    missing_ -= block.left_to_other;
-    owe(block, (whole + 1 - *half_) / 2);
+    owe(blocks_[at], pieces_to_send(blocks_[at].missing, path.loss(), failure));
   }
-}
-
-void Transfer::review_half(Instant now, bool must_take_all, const Path& path) {
-  if (!half_) return;
-  if (missing_ == 0) half_done_at_ = std::min(half_done_at_, now);
-  if (!must_take_all && (missing_ > 0 || now - half_done_at_ < 15ms)) return;
-  for (Block& block : blocks_) {
-    block.missing += block.left_to_other;
-    missing_ += block.left_to_other;
-    block.next_index = 1 - *half_;
-  }
-  half_.reset();
-  top_up(path);
 }
 
 PiecePlace Transfer::take_piece() {
@@ -62,7 +37,7 @@ PiecePlace Transfer::take_from(std::size_t at) {
   const std::size_t indexes = frame_->layout().indexes(at);
   std::size_t index = block.next_index;
   while (block.arrived[index]) index = (index + 1) % indexes;
-  block.next_index = (index + (half_ ? 2 : 1)) % indexes;
+  block.next_index = (index + 1) % indexes;
   ++block.in_flight;
   ++sent_;
   return {static_cast<std::uint8_t>(at), static_cast<std::uint8_t>(index)};
@@ -71,10 +46,6 @@ PiecePlace Transfer::take_from(std::size_t at) {
 void Transfer::on_arrived(PiecePlace place, bool was_in_flight) {
   Block& block = blocks_[place.block];
   if (was_in_flight) --block.in_flight;
-  if (block.missing == 0 && half_ && block.left_to_other > 0 && !block.arrived[place.index]) {
-    block.arrived[place.index] = true;
-    --block.left_to_other;
-  }
   if (block.missing == 0 || block.arrived[place.index]) return;
   block.arrived[place.index] = true;
   --missing_;

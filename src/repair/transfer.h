@@ -1,7 +1,6 @@
 #pragma once
 
 #include <bitset>
-#include <optional>
 #include <vector>
 
 #include "repair/cut_frame.h"
@@ -17,12 +16,7 @@ struct PiecePlace {
 // One frame on its way over one link. It counts pieces, since any will do in place of a lost one.
 class Transfer {
  public:
-  // With `half` (0 or 1) it sends only the even or the odd pieces, and another relay sends the rest.
-  Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes,
-           std::optional<std::size_t> half = {});
-
-  // Its own half has arrived. If the frame is still wanted a moment later, it takes on the other half too.
-  void review_half(Instant now, bool must_take_all, const Path& path);
+  Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes);
 
   // The next piece that is owed.
   PiecePlace take_piece();
@@ -37,8 +31,7 @@ class Transfer {
   [[nodiscard]] std::uint32_t number() const { return number_; }
   [[nodiscard]] const CutFrame& frame() const { return *frame_; }
   [[nodiscard]] std::size_t owed() const { return owed_; }
-  [[nodiscard]] bool is_delivered() const { return missing_ == 0 && !half_; }
-  [[nodiscard]] bool lacks_pieces() const { return missing_ > 0; }
+  [[nodiscard]] bool is_delivered() const { return missing_ == 0; }
   [[nodiscard]] bool is_repairing() const { return sent_ > frame_->layout().pieces(); }
 
  private:
@@ -48,7 +41,6 @@ class Transfer {
     std::size_t in_flight = 0;
     std::size_t owed = 0;
     std::size_t next_index = 0;
-    std::size_t left_to_other = 0;
   };
 
   PiecePlace take_from(std::size_t at);
@@ -58,8 +50,6 @@ class Transfer {
   SharedFrame frame_;
   std::vector<Block> blocks_;
   std::size_t missing_;
-  std::optional<std::size_t> half_;
-  Instant half_done_at_ = kNever;
   std::size_t owed_ = 0;
   std::size_t sent_ = 0;
 };

@@ -23,9 +23,6 @@ constexpr std::uint32_t kFewSeats = 8;
 // By then a relay has freed the seat, and a browser has given up the handshake.
 constexpr Duration kGiveUp = 10s;
 
-// The spare is seated all along. It sends half of each frame, or else nothing until the viewer falls behind.
-constexpr bool kSharesPieces = true;
-
 bool is_keyed(const Link& link) {
   return link.seat.notice.keyed_in != SessionId{};
 }
@@ -101,9 +98,6 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     record_asking();
     retry_at_ = kLongAgo;
   }
-  if (!kSharesPieces && &link == set_.helper() && !notice.starved &&
-      link.seat.fed_at + Link::kStall / 2 < now && need_ == Need::kNothing)
-    link.seat.fed_at = now - Link::kStall / 2;
   if (&link == set_.primary() && !link.seat.has_vouched) has_voucher_ = notice.leave && is_keyed(link);
   alarm_.set(now);
 }
@@ -146,7 +140,7 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
 }
 
 void Links::on_frame(Instant now, Link& link, FrameId id) {
-  if (kSharesPieces || &link != set_.helper() || set_.primary()->seat.has_begun(id)) return;
+  if (&link != set_.helper() || set_.primary()->seat.has_begun(id)) return;
   ++link.seat.leads;
   link.seat.led_at = now;
 }
@@ -227,10 +221,12 @@ void Links::settle_seats(Instant now) {
   if (helper == nullptr) return;
   if (is_primary_given_up(now, *primary, *helper)) {
     set_.leave(*primary);
-  } else if (is_silent(now, *primary) || now < helper->silent_from() + Link::kPatience) {
+  } else if (is_stalled(now, *primary) || wants_rid_of_viewer(*primary) ||
+             (is_leaving_ && !is_stalled(now, *helper)) ||
+             !alarm_.reached(now, std::max(doubted_until_, helper->seat.led_at + Link::kSilence))) {
     return;
   } else {
-    set_.leave(*helper);
+    set_.wait(now, *helper);
   }
   is_leaving_ = false;
   covered_since_ = kNever;
@@ -344,13 +340,9 @@ void Links::keep_one_spare(Instant now) {
   for (Link& link : set_.all()) {
     // One that asks where the viewer has a seat may have taken that seat over already.
     if (link.state == State::kDialing || set_.is_at_seat(link)) continue;
-    const bool is_wanted = set_.helper() == nullptr && has_picture_of(primary) && is_fit_spare(now, link);
-    if (link.state == State::kAsking && !is_wanted) set_.wait(now, link);
+    if (link.state == State::kAsking && alarm_.reached(now, doubted_until_)) set_.wait(now, link);
     if (spare == nullptr || rank(link) > rank(*spare)) spare = &link;
   }
-  if (spare != nullptr && spare->state == State::kWaiting && set_.helper() == nullptr &&
-      has_picture_of(primary) && is_fit_spare(now, *spare) && now > spare->refused_at + kRefusalMemory)
-    set_.ask(now, *set_.find(spare->id));
   const bool is_fit = spare != nullptr && is_fit_spare(now, *spare);
   set_.close_if([&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
@@ -401,7 +393,7 @@ void Links::say_hello(Instant now, Link& link) {
       .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
       .watching = playout_.counts().displayed > 0,
       .has_seat = primary != nullptr,
-      .stalled = need_ == Need::kFrames,
+      .stalled = need_ != Need::kMove,
       .report = next_report(link)};
   host_.send(link.id, wire::write(hello).view());
   // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be
@@ -424,12 +416,6 @@ wire::ViewerReport Links::next_report(const Link& link) {
                             .handed_over = link.state == State::kSeated && link.seat.is_vouched_for,
                             .leaving = is_primary && is_leaving_,
                             .wants_offers = is_primary ? !has_spare_ : is_leaving_ && !has_spare_};
-  const Link* helper = set_.helper();
-  const Link* other = is_primary ? helper : set_.primary();
-  const bool other_works = other != nullptr && need_ == Need::kNothing && !other->seat.notice.starved &&
-                           link.heard_at < other->stalls_at(true);
-  if (other_works && kSharesPieces) report.share = is_primary ? wire::Share::kEven : wire::Share::kOdd;
-  if (other_works && !kSharesPieces && !is_primary && !is_leaving_) report.share = wire::Share::kReserve;
   playout_.describe(report);
   return report;
 }

@@ -6,14 +6,6 @@
 // Between a viewer and a relay.
 namespace holdfast::wire {
 
-// Which of each frame's pieces a relay is to send.
-enum class Share : std::uint8_t {
-  kAll,
-  kEven,
-  kOdd,
-  kReserve,  // none, unless the viewer falls behind
-};
-
 // A viewer's whole state, so that any one message makes up for all the lost ones before it.
 struct ViewerReport {
   std::uint64_t number = 0;  // a relay ignores all but the highest
@@ -26,7 +18,6 @@ struct ViewerReport {
   bool handed_over = false;  // its last primary let it go, so it is counted here with no key
   bool leaving = false;      // it asks its primary to let it go
   bool wants_offers = false;
-  Share share{};
 
   static void fields(auto& io, auto& self) {
     io.number(self.number);
@@ -39,7 +30,6 @@ struct ViewerReport {
     io.number(self.keys_verified);
     io.number(self.freezes);
     io.flags(self.settled, self.handed_over, self.leaving, self.wants_offers);
-    io.number(self.share, Share::kReserve);
   }
 };
 
