@@ -1,13 +1,13 @@
 #include "check/check.h"
 
 #include <span>
-#include <utility>
 
 #include "base/usable_cores.h"
 #include "check/audience.h"
 #include "check/encoder_checks.h"
 #include "check/parallel.h"
 #include "check/server_checks.h"
+#include "check/shards.h"
 
 namespace holdfast {
 
@@ -50,9 +50,14 @@ Report check_records(const Records& records, const CheckOptions& options) {
 
   std::vector<check::Subject> subjects = check::gather_subjects(world, logs);
   std::vector<check::Audience> audiences(threads, check::Audience(evidence));
-  check::for_each_in_parallel(audiences, subjects.size(), [&](check::Audience& audience, std::size_t index) {
-    audience.judge(std::exchange(subjects[index], {}));
-  });
+  for (const std::span<check::Subject> shard : check::cut_into_shards(subjects, options.steps_in_a_shard)) {
+    check::load_shard({world, stream, numbering}, records, shard, logs, threads);
+    check::for_each_in_parallel(audiences, shard.size(), [&](check::Audience& audience, std::size_t index) {
+      check::take_own_steps(shard[index], logs);
+      audience.judge(shard[index]);
+      check::unload(shard[index]);
+    });
+  }
   for (const check::Audience& audience : std::span(audiences).subspan(1)) {
     audiences.front().merge(audience);
   }

@@ -12,6 +12,8 @@ struct CheckOptions {
   // How far apart the clocks of any two hosts may be. Zero when one clock stamped every record.
   Duration clock_error{};
   unsigned threads = 0;  // zero: one for each core
+  // How many events about viewers are in memory at once, at 16 bytes each. The report does not depend on it.
+  std::size_t steps_in_a_shard = 400'000'000;
 };
 
 // Judges a run by the twelve checks. Throws std::runtime_error if the records are missing or damaged.

@@ -3,21 +3,6 @@
 #include <stdexcept>
 
 namespace holdfast::check {
-namespace {
-
-void add_own_steps(Life& life, std::vector<Step> steps) {
-  if (life.own.empty()) {
-    life.own = std::move(steps);
-  } else {
-    life.own.insert(life.own.end(), steps.begin(), steps.end());
-    std::ranges::stable_sort(life.own, {}, &Step::at);
-  }
-  if (!life.own.empty()) {
-    life.born = std::min(life.born, life.own.front().at);
-  }
-}
-
-}  // namespace
 
 std::vector<Subject> gather_subjects(const World& world, std::vector<ScannedLog>& logs) {
   std::map<ViewerId, Life> lives;
@@ -25,8 +10,8 @@ std::vector<Subject> gather_subjects(const World& world, std::vector<ScannedLog>
   for (ScannedLog& log : logs) {
     for (auto& [id, trace] : log.traces) {
       Life& life = lives.try_emplace(id, Life{.id = id}).first->second;
+      life.sources.push_back({static_cast<std::size_t>(&log - logs.data()), &trace});
       if (log.owner.role == NodeRole::kViewers) {
-        add_own_steps(life, std::move(trace.steps));
         has_viewer_log = true;
       } else {
         life.at_relays.push_back(&trace);

@@ -17,8 +17,14 @@ struct Evidence {
   Duration clock_error{};
 };
 
+struct Source {
+  std::size_t log = 0;
+  Trace* trace = nullptr;
+};
+
 struct Life {
   ViewerId id{};
+  std::vector<Source> sources;  // every log that speaks of it
   TrueTime born = kForever;
   std::vector<Step> own;
   std::vector<const Trace*> at_relays;
@@ -37,7 +43,7 @@ struct Subject {
   [[nodiscard]] bool keeps_records() const { return described != nullptr || !lives.front().own.empty(); }
 };
 
-// Moves the viewers' own steps out of `logs`.
+// Their steps are not loaded yet: see check/shards.h.
 std::vector<Subject> gather_subjects(const World& world, std::vector<ScannedLog>& logs);
 
 }  // namespace holdfast::check

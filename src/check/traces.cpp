@@ -10,6 +10,13 @@
 namespace holdfast::check {
 namespace {
 
+void add_step(Trace& trace, const Step& step) {
+  ++trace.step_count;
+  if (trace.keeps_steps) {
+    trace.steps.push_back(step);
+  }
+}
+
 class LogScan {
  public:
   LogScan(const ScanContext& context, ScannedLog& out, Findings& findings)
@@ -17,21 +24,32 @@ class LogScan {
     out_.runs_sent.resize(context.stream.runs.size());
   }
 
+  void take(TrueTime at, const Event& event) {
+    if (out_.owner.role == NodeRole::kRelay) {
+      take_from_relay(at, event);
+    } else if (out_.owner.role == NodeRole::kEncoder) {
+      take_from_parent(at, event);
+    } else {
+      take_from_viewer(at, event);
+    }
+  }
+
+ private:
   void take_from_viewer(TrueTime at, const Event& event) {
     Step step{.at = at, .kind = event.kind, .frame_kind = event.frame_kind};
     if (event.kind != EventKind::kConfirmed) {
       step.relay = context_.relays.index_of(event.relay);
     }
-    std::vector<Step>& steps = out_.traces[event.viewer].steps;
+    Trace& trace = out_.traces[event.viewer];
     if (event.kind == EventKind::kReceived) {
       step.frame = frame_as_made(Check::kReferences, at, event);
     } else if (event.kind == EventKind::kConfirmed || event.kind == EventKind::kDisplayed) {
       step.frame = frame_as_verified(at, event);
     } else {
-      steps.push_back(step);
+      add_step(trace, step);
     }
     if (step.frame != kNoFrame) {
-      steps.push_back(step);
+      add_step(trace, step);
     }
   }
 
@@ -49,7 +67,7 @@ class LogScan {
         break;
       case EventKind::kHeardWithdrawal:
       case EventKind::kHandedOver:
-        trace_of(event).steps.push_back({.at = at, .kind = event.kind});
+        add_step(trace_of(event), {.at = at, .kind = event.kind});
         break;
       case EventKind::kRedirected:
       case EventKind::kTurnedAway:
@@ -81,7 +99,6 @@ class LogScan {
     }
   }
 
- private:
   void take_fleet_event(TrueTime at, const Event& event) {
     if (event.kind == EventKind::kAttached) {
       Session& last = session_of(at, event);
@@ -120,15 +137,17 @@ class LogScan {
       return;
     }
     Trace& trace = trace_of(event);
-    trace.steps.push_back({.at = at, .frame = frame, .kind = event.kind, .frame_kind = event.frame_kind});
+    add_step(trace, {.at = at, .frame = frame, .kind = event.kind, .frame_kind = event.frame_kind});
     out_.runs_sent[context_.stream.frames[frame].run] = true;
     if (is_key(event.frame_kind)) {
       out_.keys_accepted.emplace(frame, event.frame_kind == FrameKind::kJoinKey);
     }
-    if (trace.bytes_by_second.empty() || trace.bytes_by_second.back().first < at / 1s) {
-      trace.bytes_by_second.emplace_back(at / 1s, 0);
+    if (trace.keeps_steps) {
+      if (trace.bytes_by_second.empty() || trace.bytes_by_second.back().first < at / 1s) {
+        trace.bytes_by_second.emplace_back(at / 1s, 0);
+      }
+      trace.bytes_by_second.back().second += event.bytes;
     }
-    trace.bytes_by_second.back().second += event.bytes;
     if (at > context_.world.run.until) {
       return;
     }
@@ -144,12 +163,12 @@ class LogScan {
     ++out_.confirmations_by_second[at / 1s];
     const FrameIndex frame = context_.stream.find(event);
     if (frame != kNoFrame) {
-      trace_of(event).steps.push_back({.at = at, .frame = frame, .kind = event.kind});
+      add_step(trace_of(event), {.at = at, .frame = frame, .kind = event.kind});
     }
   }
 
   void take_seat_change(TrueTime at, const Event& event) {
-    trace_of(event).steps.push_back({.at = at, .seats_taken = seats_taken_, .kind = event.kind});
+    add_step(trace_of(event), {.at = at, .seats_taken = seats_taken_, .kind = event.kind});
     seats_taken_ += event.kind == EventKind::kAdmitted ? 1 : -1;
   }
 
@@ -265,16 +284,34 @@ void scan_log(const ScanContext& context, const StoredLog& log, ScannedLog& out,
     if (stamped.event.kind == EventKind::kClockSet) {
       out.clock_step =
           std::max<Duration>({out.clock_step, stamped.event.count * 1ms, std::chrono::abs(log.shift)});
-    } else if (log.owner.role == NodeRole::kRelay) {
-      scan.take_from_relay(stamped.at, stamped.event);
-    } else if (log.owner.role == NodeRole::kEncoder) {
-      scan.take_from_parent(stamped.at, stamped.event);
     } else {
-      scan.take_from_viewer(stamped.at, stamped.event);
+      scan.take(stamped.at, stamped.event);
     }
   }
-  for (auto& [viewer, trace] : out.traces) {
-    trace.steps.shrink_to_fit();
+}
+
+void load_steps(const ScanContext& context, const StoredLog& log, const std::vector<ViewerId>& viewers,
+                ScannedLog& scanned) {
+  ScannedLog again{.owner = log.owner};
+  for (const ViewerId viewer : viewers) {
+    again.traces[viewer].keeps_steps = true;
+    again.traces[viewer].steps.reserve(scanned.traces.at(viewer).step_count);
+  }
+  Findings found_before(context.world.run);
+  LogScan scan(context, again, found_before);
+  EventReader reader(log);
+  for (StampedEvent stamped; reader.next(stamped);) {
+    const Event& event = stamped.event;
+    // Every viewer's seat counts toward `seats_taken`.
+    if (event.kind == EventKind::kAdmitted || event.kind == EventKind::kReleased ||
+        (event.kind != EventKind::kClockSet && again.traces[event.viewer].keeps_steps)) {
+      scan.take(stamped.at, event);
+    }
+  }
+  for (const ViewerId viewer : viewers) {
+    Trace& trace = scanned.traces.at(viewer);
+    trace.steps = std::move(again.traces[viewer].steps);
+    trace.bytes_by_second = std::move(again.traces[viewer].bytes_by_second);
   }
 }
 

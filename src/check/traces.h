@@ -11,7 +11,7 @@
 // One pass over a relay's or the viewers' log, which sorts its events by what they are about.
 namespace holdfast::check {
 
-// An event about one viewer. There can be a billion, so it is kept to 16 bytes.
+// An event about one viewer. There can be billions, so it is kept to 16 bytes.
 struct Step {
   TrueTime at{};
   union {
@@ -52,8 +52,11 @@ struct Membership {
 // All that one log says about one life of a viewer.
 struct Trace {
   RelayId relay{};  // whose log, unless it is the viewer's own
-  std::vector<Step> steps;
   std::vector<Membership> memberships;
+  std::size_t step_count = 0;
+  bool keeps_steps = false;  // or only counts them, in the scan that fills it
+  // These grow with the run, so they are loaded only while the viewer is judged.
+  std::vector<Step> steps;
   std::vector<std::pair<std::int64_t, std::uint64_t>> bytes_by_second;  // rising
   TrueTime relay_died = kForever;
   std::uint64_t key_bytes = 0;
@@ -129,5 +132,9 @@ struct ScanContext {
 
 // Events that name a frame which the encoder did not make that way are violations, and leave no step.
 void scan_log(const ScanContext& context, const StoredLog& log, ScannedLog& out, Findings& findings);
+
+// Reads the log again for the steps of those viewers, which the first scan only counted.
+void load_steps(const ScanContext& context, const StoredLog& log, const std::vector<ViewerId>& viewers,
+                ScannedLog& scanned);
 
 }  // namespace holdfast::check

@@ -8,6 +8,8 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "records/mapped_file.h"
+
 namespace holdfast {
 namespace {
 
@@ -140,6 +142,9 @@ std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event,
 
 bool EventReader::next(StampedEvent& out) {
   while (rest_.empty() || rest_.front() == 0) {
+    if (next_block_ > log_->mapped_from && next_block_ <= log_->mapped_until) {
+      release_pages(log_->blocks[next_block_ - 1]);
+    }
     if (next_block_ == log_->blocks.size()) {
       return false;
     }

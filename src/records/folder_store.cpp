@@ -82,6 +82,8 @@ class FolderStore final : public RecordStore {
         .append(Bytes(line.begin(), line.end()));
   }
 
+  void require_room(double bytes) const override { require_disk_room(folder_, bytes); }
+
   [[nodiscard]] Records read() const override { return read_records(folder_); }
 
  private:
@@ -105,6 +107,7 @@ StoredLog split_log(const fs::path& path, ByteView file) {
   for (std::size_t offset = 0; offset < file.size(); offset += kLogBlockBytes) {
     log.blocks.push_back(file.subspan(offset, std::min(kLogBlockBytes, file.size() - offset)));
   }
+  log.mapped_until = log.blocks.size();
   log.blocks.front() = log.blocks.front().subspan(kLogHeaderBytes);
   return log;
 }

@@ -1,6 +1,7 @@
 #include "records/mapped_file.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -53,6 +54,18 @@ File::Mapping File::map(std::size_t offset, std::size_t size, int protection) co
 
 void File::fail(int error) const {
   throw std::system_error(error, std::generic_category(), path_.string());
+}
+
+void require_disk_room(const std::filesystem::path& folder, double bytes) {
+  if (const auto room = static_cast<double>(std::filesystem::space(folder).available); bytes > room) {
+    throw std::runtime_error(fmt::format("the records need about {:.1f} GB, and {} has room for {:.1f}",
+                                         bytes / 1e9, folder.string(), room / 1e9));
+  }
+}
+
+void release_pages(ByteView mapped) {
+  const std::size_t into_page = reinterpret_cast<std::uintptr_t>(mapped.data()) % ::getpagesize();
+  ::madvise(const_cast<std::uint8_t*>(mapped.data()) - into_page, mapped.size() + into_page, MADV_DONTNEED);
 }
 
 }  // namespace holdfast

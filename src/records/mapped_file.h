@@ -40,4 +40,9 @@ class File {
   int descriptor_;
 };
 
+void require_disk_room(const std::filesystem::path& folder, double bytes);
+
+// Takes part of a file's mapping out of this process's memory. It stays readable.
+void release_pages(ByteView mapped);
+
 }  // namespace holdfast

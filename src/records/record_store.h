@@ -30,6 +30,9 @@ struct StoredLog {
   std::vector<ByteView> blocks;
   std::uint32_t version = kRecordVersion;
   Duration shift{};  // added to its times, to undo a step of its host's clock before it was opened
+  // The blocks that are a file's pages, which a reader gives back as it goes.
+  std::size_t mapped_from = 0;
+  std::size_t mapped_until = 0;
 };
 
 // All the records of a run.
@@ -48,12 +51,15 @@ class RecordStore {
   // at any moment: what it took stays in the store.
   [[nodiscard]] virtual std::unique_ptr<Recorder> open_log(LogOwner owner, const TrueClock& clock) = 0;
   virtual void note(const LabNote& note) = 0;
+  // Throws if it could not take so many bytes more.
+  virtual void require_room(double bytes) const = 0;
   // Call once every writer has stopped.
   [[nodiscard]] virtual Records read() const = 0;
 };
 
-// Touches no disk. About 9 bytes an event.
-std::unique_ptr<RecordStore> make_memory_store();
+// Keeps nothing once it is gone. About 9 bytes an event; past `memory_bytes` they go to a nameless file in
+// $TMPDIR, or else in /var/tmp, since /tmp is often memory.
+std::unique_ptr<RecordStore> make_memory_store(std::size_t memory_bytes = std::size_t{1} << 30);
 
 // Creates the folder if need be, and adds to what is there, so that many processes can share it. Each event
 // and note outlives a SIGKILL of the process. Files are named by owner, start time and a counter, so a

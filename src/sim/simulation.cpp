@@ -16,6 +16,18 @@ namespace {
 
 constexpr std::uint32_t kViewersPerShard = 160;
 constexpr std::size_t kViewersPerThread = 250;
+constexpr double kRecordBytesPerViewerFrame = 45;
+
+// Or a long run would fail only once it had filled the disk.
+void require_room(const World& world, const RecordStore& store) try {
+  double seconds = 0;
+  for (const ViewerPlan& plan : world.viewers()) {
+    seconds += to_seconds(std::max(std::min(plan.leave_at, world.end()) - plan.join_at, Duration{}));
+  }
+  store.require_room(seconds * world.scenario().stream.fps * kRecordBytesPerViewerFrame);
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(std::string("duration_s: ") + error.what() + "; name another disk with --records");
+}
 
 class Simulation final : Onlooker {
  public:
@@ -178,13 +190,7 @@ SimulationFigures simulate(const World& world, RecordStore& store, const Simulat
     throw std::runtime_error("--quic: runs at most " + std::to_string(kMaxRealQuicViewers) +
                              " viewers, and the scenario has " + std::to_string(world.viewers().size()));
   }
-  const auto viewer_seconds =
-      static_cast<std::uint64_t>(world.scenario().duration_s * static_cast<double>(world.viewers().size()));
-  if (viewer_seconds > kMaxSimulatedViewerSeconds) {
-    throw std::runtime_error("duration_s: times the viewers it is " + std::to_string(viewer_seconds) +
-                             ", and a simulation holds at most " +
-                             std::to_string(kMaxSimulatedViewerSeconds));
-  }
+  sim::require_room(world, store);
   return sim::Simulation(world, store, options).run();
 }
 

@@ -9,8 +9,6 @@
 namespace holdfast {
 
 inline constexpr std::size_t kMaxRealQuicViewers = 1000;
-// Viewers times `duration_s`: what the records of a run leave room for in about 64 GB.
-inline constexpr std::uint64_t kMaxSimulatedViewerSeconds = 12'000'000;
 
 struct SimulationOptions {
   unsigned threads =

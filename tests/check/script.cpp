@@ -210,7 +210,8 @@ Records Script::records() const {
 }
 
 Report Script::judge(Duration clock_error) const {
-  return check_records(records(), {.clock_error = clock_error, .threads = 2});
+  // Each viewer is a shard of its own.
+  return check_records(records(), {.clock_error = clock_error, .threads = 2, .steps_in_a_shard = 1});
 }
 
 std::vector<std::string_view> Script::failing(Duration clock_error) const {

@@ -106,6 +106,16 @@ TEST_F(RecordsTest, EventsComeBackFromMemory) {
   expect_random(store->read());
 }
 
+TEST_F(RecordsTest, EventsThatOutgrowMemoryComeBackAgainAndAgain) {
+  const auto store = make_memory_store(kLogBlockBytes);
+  write_random(*store);
+  const Records records = store->read();
+  ASSERT_EQ(records.logs.front().mapped_from, 1);
+  ASSERT_GT(records.logs.front().mapped_until, 1);
+  expect_random(records);
+  expect_random(records);
+}
+
 TEST_F(RecordsTest, EventsComeBackFromASubfolder) {
   write_random(*make_folder_store(folder / "host"));
   expect_random(read_records(folder));

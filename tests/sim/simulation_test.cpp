@@ -101,10 +101,22 @@ TEST(Simulation, ADeadOrPausedServerRecordsNothing) {
   EXPECT_EQ(run.failures(), "");
 }
 
+TEST(Simulation, TheReportDoesNotDependOnTheShards) {
+  const SimulatedRun run(small_scenario(kEverything));
+  const auto text_of = [](const Report& report) {
+    std::ostringstream out;
+    print_report(report, out, true);
+    return out.str();
+  };
+  for (const std::size_t steps : {1, 10'000}) {
+    EXPECT_EQ(text_of(check_records(run.records, {.steps_in_a_shard = steps})), text_of(run.report));
+  }
+}
+
 TEST(Simulation, RefusesWhatItCannotHold) {
   const Scenario crowd =
       small_scenario(R"({"duration_s": 86400, "cohorts": [{"name": "class", "link": "plain",
-      "count": 2000, "relays": [0, 3], "joins": [{"from_s": 3, "to_s": 4, "count": 2000}]}]})");
+      "count": 1000000, "relays": [0, 3], "joins": [{"from_s": 3, "to_s": 4, "count": 1000000}]}]})");
   using testing::StartsWith;
   using testing::ThrowsMessage;
   EXPECT_THAT([&] { simulate_and_check(crowd, 1); },
