@@ -52,7 +52,8 @@ third party's site would settle it, and would tell that party about every lectur
 - **A pause can be measured by the 250 ms housekeeping.** That is sure only past 600 ms, and a viewer counts a freeze at 250. The loop now
   wakes at least every 75 ms, and a gap of 300 ms is a pause.
 - **A relay that is starved is the only kind that has a bad uplink.** With a spare parent, one whose uplink is out 1.2 s in every 3 is never
-  starved. It now also tells when it was not counted.
+  starved. It now also tells when it was not counted. Sampling that failed too, once such a relay could be counted through its spare
+  within one sample, so the core counts the parents that it has had to leave.
 - **Freezes can be judged as they come.** Viewers may tell their new relay of a freeze 2 s before the old one is known to be down. A count of frozen viewers must last
   4 samples before it blames anyone.
 - **Each freeze is told once.** A viewer tells its spare too, which doubled the count.

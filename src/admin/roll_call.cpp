@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "fleet/envelope.h"
+#include "fleet/timing.h"
 
 namespace holdfast {
 namespace {
@@ -76,6 +77,9 @@ void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const
 }
 
 void RollCaller::watch_uplink(Instant now, const RelayStatus& status) {
+  // It may have found another parent between two turns.
+  if (std::exchange(failed_parents_, status.failed_parents) != status.failed_parents)
+    starved_ = {kCutOffAfter, now};
   if (status.attached && !status.starved) fed_at_ = now;
   if (!fed_at_) return;
   const Duration span = now - std::max(*fed_at_, pauses_.last_pause().ended_at);

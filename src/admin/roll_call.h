@@ -55,6 +55,7 @@ class RollCaller {
   wire::RelayCall call_;
   PauseGauge pauses_;
   std::optional<Instant> fed_at_;
+  std::uint32_t failed_parents_ = 0;
   Outage starved_;
 };
 

@@ -106,6 +106,7 @@ class Relay::Core final : private Uplink::Listener {
         .fleet = stream_.bulletin.fleet,
         .census = take_census(now, audience_.seats()),
         .uplink_loss = uplink_.loss(),
+        .failed_parents = uplink_.failed_parents(),
         .children = static_cast<std::uint32_t>(std::ranges::count_if(
             children_.list(),
             [](const auto& child) { return child->attach().role != wire::ChildRole::kFollower; })),

@@ -42,7 +42,8 @@ struct RelayStatus {
   Load own;
   Load fleet;
   Census census;
-  double uplink_loss = 0;  // of packets from its parent
+  double uplink_loss = 0;            // of packets from its parent
+  std::uint32_t failed_parents = 0;  // times that it left a parent which had stopped counting it
   std::uint32_t children = 0;
   std::uint32_t connections = 0;
   double stream_cap_mbps = 0;      // zero until the root has told it

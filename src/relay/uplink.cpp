@@ -255,6 +255,7 @@ void Uplink::on_encoders_moved() {
 void Uplink::count_through(Instant now, Slot& slot) {
   if (counted_ && now - counted_->echoed_at() >= kSessionSilence) detach(now);
   const bool is_move = counted_.has_value();
+  if (is_failing(now)) ++failed_parents_;
   if (is_move) {
     recorder_.record({.kind = EventKind::kDetached, .session = stream_.session});
     close(now, counted_);

@@ -59,6 +59,7 @@ class Uplink {
   [[nodiscard]] RelayId parent() const { return parent_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
   [[nodiscard]] double loss() const { return counted_ ? counted_->loss() : 0; }
+  [[nodiscard]] std::uint32_t failed_parents() const { return failed_parents_; }
   // This relay's place, as its children need to know it.
   [[nodiscard]] wire::Place place(Instant now) const;
 
@@ -111,6 +112,7 @@ class Uplink {
   Instant awaited_since_ = kLongAgo;
   std::optional<RefusalReason> rejection_;
   std::uint32_t reports_ = 0;
+  std::uint32_t failed_parents_ = 0;
   std::uint32_t subtree_ = 1;
   wire::Requests requests_;
   SourceTime newest_sound_{};

@@ -268,6 +268,12 @@ TEST_F(DiagnosisTest, BlamesARelayWhoseUplinkFlaps) {
   EXPECT_THAT(ever_blamed, always("Relay 1 (interrupted): It was cut off"));
 }
 
+TEST_F(DiagnosisTest, BlamesARelayThatHadToLeaveAParentWhichRuns) {
+  ++relays[1].status.failed_parents;
+  pass(5s);
+  EXPECT_THAT(ever_blamed, always("Relay 1 (interrupted)"));
+}
+
 TEST_F(DiagnosisTest, BlamesADeadHubAndNotTheRelaysThatItStarved) {
   relays[0].runs = false;
   relays[1].status.starved = true;
