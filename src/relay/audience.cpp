@@ -184,7 +184,8 @@ void Audience::on_feedback(Instant now, Connection& connection, const wire::Feed
   Seat& seat = *connection.seat;
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
   seat.on_feedback(now, feedback);
-  if (seat.gate().report().confirmed.withdrawals != withdrawals) membership_.demote(seat);
+  if (seat.gate().report().confirmed.withdrawals != withdrawals || !seat.feed().is_keyed())
+    membership_.demote(seat);
   after_plan(now, connection);
 }
 

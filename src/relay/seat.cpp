@@ -92,7 +92,8 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   sender_.on_arrivals(now, hall_.stream.clock.at(now), feedback.arrivals);
   replan(now);
   // A viewer counts at one relay, so a key from a helper earns nothing.
-  if (feed_.is_keyed() && !feedback.report.settled && !has_taken_voucher_) feed_.set_keyed(false);
+  const bool is_helper = !feedback.report.settled && !has_taken_voucher_;
+  if (feed_.is_keyed() && (is_helper || feedback.report.dropped)) feed_.set_keyed(false);
 }
 
 void Seat::send_sound(Instant now, ByteView message) {

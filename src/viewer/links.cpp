@@ -37,7 +37,7 @@ bool may_save_key(const Link& link) {
 bool wants_rid_of_viewer(const Link& link) {
   const wire::Notice& notice = link.seat.notice;
   if (notice.source == SourceState::kEnded && notice.cut_off) return false;
-  return notice.leave || link.seat.has_vouched || (notice.cut_off && !may_save_key(link));
+  return notice.leave || (notice.cut_off && !may_save_key(link));
 }
 
 }  // namespace
@@ -98,6 +98,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     record_asking();
     retry_at_ = kLongAgo;
   }
+  link.seat.has_vouched = link.seat.has_vouched && is_keyed(link);
   if (&link == set_.primary() && !link.seat.has_vouched) has_voucher_ = notice.leave && is_keyed(link);
   alarm_.set(now);
 }
@@ -216,11 +217,16 @@ void Links::settle_seats(Instant now) {
                           helper->seat.arrivals.answered_at() >= helper->since - wire::kEchoTick &&
                           is_stalled(now, *primary) && !is_stalled(now, *helper);
   covered_since_ = is_covered ? std::min(covered_since_, now) : kNever;
-  is_leaving_ = helper != nullptr && (is_leaving_ || helper->seat.leads >= kProofFrames ||
-                                      (is_covered && alarm_.reached(now, covered_since_ + kProof)));
+  is_leaving_ = helper != nullptr && !is_silent(now, *helper) && !helper->seat.notice.cut_off &&
+                (is_leaving_ || helper->seat.leads >= kProofFrames ||
+                 (is_covered && alarm_.reached(now, covered_since_ + kProof)));
   if (helper == nullptr) return;
   if (is_primary_given_up(now, *primary, *helper)) {
     set_.leave(*primary);
+  } else if (primary->seat.has_vouched && helper->seat.is_vouched_for) {
+    // A handover cannot be taken back, so it is seen through unless the helper is lost.
+    if (!is_lost(now, *helper, *primary) && !(helper->seat.notice.cut_off && !may_save_key(*helper))) return;
+    set_.leave(*helper);
   } else if (is_stalled(now, *primary) || wants_rid_of_viewer(*primary) ||
              (is_leaving_ && !is_stalled(now, *helper)) ||
              !alarm_.reached(now, std::max(doubted_until_, helper->seat.led_at + Link::kSilence))) {
@@ -240,14 +246,17 @@ bool Links::is_primary_given_up(Instant now, const Link& primary, const Link& he
     return true;
   // With no picture there is nothing to go back to.
   if (!has_picture_of(helper) && is_stalled(now, primary) && !helper.seat.notice.cut_off) return true;
-  // Only while another relay answers is it known that the silence is not the viewer's own link.
-  if (is_silent(now, primary)) {
-    return alarm_.reached(
-        now, std::max({primary.answers_until(), helper.seat.answering_since, helper.seat.woken_at}) +
-                 Link::kPatience);
-  }
+  if (is_silent(now, primary)) return is_lost(now, primary, helper);
   return !may_save_key(primary) && !helper.seat.notice.cut_off &&
          (is_leaving_ || wants_rid_of_viewer(primary));
+}
+
+// Only while another relay answers is it known that the silence is not the viewer's own link.
+bool Links::is_lost(Instant now, const Link& link, const Link& witness) {
+  return !is_silent(now, witness) &&
+         alarm_.reached(
+             now, std::max({link.answers_until(), witness.seat.answering_since, witness.seat.woken_at}) +
+                      Link::kPatience);
 }
 
 // A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the
@@ -320,6 +329,9 @@ void Links::ask_next(Instant now) {
     if (link.state != State::kWaiting || !alarm_.reached(now, link.refused_at + kRefusalMemory)) continue;
     const auto is_in_the_way = [&](const Link& other) {
       const bool is_there = is_same_relay(other.contact, link.contact);
+      // A second helper would take the place of the one that holds the voucher.
+      if (&other == set_.helper() && other.seat.is_vouched_for)
+        return !alarm_.reached(now, other.answers_until() + Link::kPatience);
       if (other.state == State::kSeated)
         return is_there && !is_silent(now, other) && !other.drops_large_packets();
       if (other.state != State::kAsking) return false;
@@ -411,11 +423,13 @@ void Links::say_hello(Instant now, Link& link) {
 
 wire::ViewerReport Links::next_report(const Link& link) {
   const bool is_primary = set_.primary() == nullptr ? !has_voucher_ : set_.is_at_primary(link);
-  wire::ViewerReport report{.number = ++reports_,
-                            .settled = is_primary,
-                            .handed_over = link.state == State::kSeated && link.seat.is_vouched_for,
-                            .leaving = is_primary && is_leaving_,
-                            .wants_offers = is_primary ? !has_spare_ : is_leaving_ && !has_spare_};
+  wire::ViewerReport report{
+      .number = ++reports_,
+      .settled = is_primary,
+      .handed_over = link.state == State::kSeated && link.seat.is_vouched_for,
+      .leaving = is_primary && is_leaving_,
+      .dropped = link.seat.has_vouched && (set_.helper() == nullptr || !set_.helper()->seat.is_vouched_for),
+      .wants_offers = is_primary ? !has_spare_ : is_leaving_ && !has_spare_};
   playout_.describe(report);
   return report;
 }

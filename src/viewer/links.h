@@ -64,6 +64,7 @@ class Links {
   void say_hello(Instant now, Link& link);
 
   bool is_stalled(Instant now, const Link& link);
+  bool is_lost(Instant now, const Link& link, const Link& witness);
   bool is_silent(Instant now, const Link& link);
   [[nodiscard]] bool is_fit_spare(Instant now, const Link& link) const;
   [[nodiscard]] bool has_picture_of(const Link& link) const;

@@ -17,6 +17,7 @@ struct ViewerReport {
   bool settled = false;      // this is its primary, the relay that counts it and may send it a key
   bool handed_over = false;  // its last primary let it go, so it is counted here with no key
   bool leaving = false;      // it asks its primary to let it go
+  bool dropped = false;      // the relay that it was handed to is lost, so it must earn membership again
   bool wants_offers = false;
 
   static void fields(auto& io, auto& self) {
@@ -29,7 +30,7 @@ struct ViewerReport {
     io.number(self.decoded);
     io.number(self.keys_verified);
     io.number(self.freezes);
-    io.flags(self.settled, self.handed_over, self.leaving, self.wants_offers);
+    io.flags(self.settled, self.handed_over, self.leaving, self.dropped, self.wants_offers);
   }
 };
 

@@ -45,8 +45,11 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"first_key_after_a_dip", Check::kReturn}, Finding{"turns_to_dial_are_lost", Check::kReturn},
         Finding{"relay_is_briefly_unavailable", Check::kReturn},
         Finding{"relay_restarts_under_a_joiner", Check::kJoin},
-        Finding{"key_from_two_relays", Check::kMembership}, Finding{"relay_that_trickles", Check::kMasked},
-        Finding{"freed_seat", Check::kRecovery}, Finding{"deaf_leader_claims_keys", Check::kJoin},
+        Finding{"key_from_two_relays", Check::kMembership},
+        Finding{"helper_dies_in_a_handover", Check::kMembership},
+        Finding{"helper_that_is_not_counted", Check::kMembership},
+        Finding{"relay_that_trickles", Check::kMasked}, Finding{"freed_seat", Check::kRecovery},
+        Finding{"deaf_leader_claims_keys", Check::kJoin},
         Finding{"cut_just_after_a_takeover", Check::kMembership},
         Finding{"leader_dies_with_a_key", Check::kJoin},
         Finding{"joiner_across_a_lone_restart", Check::kJoin}));

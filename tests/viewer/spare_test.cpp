@@ -156,6 +156,21 @@ TEST_F(Spare, GivesNoCredentialToASeatThatTheViewerLeft) {
   EXPECT_EQ(status().keys, 3U);
 }
 
+TEST_F(Spare, ThatIsLostJustAfterAHandoverCostsAKeyAtThePrimary) {
+  start(2);
+  edit = [&](Packet& packet) {
+    if (packet.hop == Hop::kToViewer && packet.from == 2 && count(EventKind::kPromoted) > 0)
+      unreachable = {2};
+    return !unreachable.contains(packet.from);
+  };
+  suffer(unreachable, {1}, 600ms);
+  fleet.run(6s);
+  ASSERT_TRUE(unreachable.contains(2));
+  EXPECT_EQ(relay(), 1U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 2U);
+}
+
 using OwnOutage = Watching;
 
 TEST_F(OwnOutage, Of1300MillisecondsCostsNoDialAndNoKey) {
