@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kRetryAfter = 3s;
 // The fleet's sums are up to this many reviews old.
 constexpr std::size_t kReviewsToTheRootAndBack = 6;
-constexpr Duration kBetweenReturns = 1s;
 // Capacity leaves more slack than this, so a figure that wavers moves nobody.
 constexpr double kToleratedExcess = 1.1;
 
@@ -20,27 +19,20 @@ Admission::Admission(const RelayConfig& config, const Stream& stream, Directory&
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, std::size_t seated) {
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   claims_.on_viewer_heard(now);
-  // The last few seats are gone before a viewer gets there.
-  const Load& fleet = stream_.bulletin.fleet;
-  const bool is_nearly_full = fleet.free_seats < (fleet.members + fleet.guests) / 50;
-  const Applicant applicant{.was_watching = was_watching(hello),
-                            .may_search = hello.redirects < 2 || !is_nearly_full};
-  const Decision decision = decide(room(seated), applicant);
+  const bool is_watcher = was_watching(hello);
+  const Decision decision = decide(room(seated), is_watcher);
   if (decision != Decision::kAdmit) {
     return wire::Refusal{capacity().limit, kRetryAfter,
                          directory_.pick(decision == Decision::kRedirect ? 3 : 0, config_.id)};
   }
-  if (!applicant.was_watching && must_newcomers_wait(now))
-    return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
+  if (!is_watcher && must_newcomers_wait(now)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
-  claims_.on_admitted(hello.viewer, applicant.was_watching);
-  if (hello.watching && applicant.was_watching) last_watcher_ = {now, hello.report.confirmed.epoch};
+  claims_.on_admitted(now, hello.viewer, is_watcher);
   return std::nullopt;
 }
 
 bool Admission::must_newcomers_wait(Instant now) const {
-  // If every server has restarted, only the viewers that are coming back know that there was an audience.
-  if (now - last_watcher_.at < kBetweenReturns && !knows(last_watcher_.epoch)) return true;
+  if (claims_.is_counting_returns(now)) return true;
   // Out of touch with the fleet, it gives away only the seats that it knew were owed to nobody.
   const bool stood_still = now - reviewed_at_ > kCutOffAfter;
   return (claims_.is_blind() || stood_still) && open_seats_ == 0;
@@ -104,25 +96,20 @@ std::size_t Admission::to_move(std::size_t seated) const {
   return closed_ || stream_.bulletin.fleet.free_seats > 0 ? surplus(seated) : 0;
 }
 
-// The fleet's sums are a moment old. So a relay's share of what is owed follows the most seats that it has
-// had free since then, and it holds on to any that came free since.
+// The fleet's sums are a moment old, so a relay's share of what is owed follows the most seats that it has
+// had free since then. Newcomers could otherwise take them all before the next count.
 Room Admission::room(std::size_t seated) const {
   const Load& fleet = stream_.bulletin.fleet;
   const std::uint32_t free_here = free_seats(seated);
-  std::uint32_t fewest = free_here;
   std::uint32_t most = free_here;
-  for (const std::uint32_t free_then : recent_free_seats_) {
-    fewest = std::min(fewest, free_then);
-    most = std::max(most, free_then);
-  }
+  for (const std::uint32_t free_then : recent_free_seats_) most = std::max(most, free_then);
   // Alone, it knows better than the root.
   const bool is_alone = fleet.relays <= 1;
   const std::uint32_t owed = std::max(is_alone ? 0 : fleet.displaced, claims_.named());
   const std::uint64_t whole = std::max({fleet.free_seats, most, 1U});
   const auto share = static_cast<std::uint32_t>((std::uint64_t{owed} * most + whole - 1) / whole);
-  const std::uint32_t held = std::max(share, claims_.missing(fleet));
   return {.free_here = free_here,
-          .held_here = held + (held > 0 || claims_.expects_viewers() ? free_here - fewest : 0),
+          .held_here = std::max(share, claims_.missing(fleet)),
           .free_in_fleet = fleet.free_seats,
           .held_in_fleet = owed};
 }
@@ -140,14 +127,11 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
           .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U};
 }
 
-bool Admission::knows(Epoch epoch) const {
-  return epoch == stream_.cache.epoch() || epoch == stream_.earlier_epoch;
-}
-
 // An epoch is 64 random bits that only a seat reveals, so a newcomer cannot name it.
 bool Admission::was_watching(const wire::Hello& hello) const {
   const Epoch held = hello.report.confirmed.epoch;
-  const bool has_proof = hello.watching && held != Epoch{} && (knows(held) || claims_.is_young());
+  const bool is_known = held == stream_.cache.epoch() || held == stream_.earlier_epoch;
+  const bool has_proof = hello.watching && held != Epoch{} && (is_known || claims_.is_young());
   return hello.stream == config_.stream && (has_proof || claims_.has(hello.viewer));
 }
 

@@ -39,16 +39,10 @@ class Admission {
   [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
-  struct Return {
-    Instant at = kLongAgo;
-    Epoch epoch{};
-  };
-
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] Room room(std::size_t seated) const;
   [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
   [[nodiscard]] bool must_newcomers_wait(Instant now) const;
-  [[nodiscard]] bool knows(Epoch epoch) const;
   [[nodiscard]] bool was_watching(const wire::Hello& hello) const;
 
   const RelayConfig& config_;
@@ -58,7 +52,6 @@ class Admission {
   CpuBudget cpu_;
   std::size_t children_ = 0;
   boost::circular_buffer<std::uint32_t> recent_free_seats_;
-  Return last_watcher_;
   Instant reviewed_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
   bool is_shedding_ = false;

@@ -27,13 +27,8 @@ struct Room {
   std::uint32_t held_in_fleet = 0;
 };
 
-struct Applicant {
-  bool was_watching = false;
-  bool may_search = true;  // has time to be sent to another relay
-};
-
 enum class Decision : std::uint8_t { kAdmit, kRedirect, kRefuse };
 
-Decision decide(const Room& room, Applicant applicant);
+Decision decide(const Room& room, bool was_watching);
 
 }  // namespace holdfast

@@ -13,6 +13,8 @@ constexpr std::size_t kMaxClaims = 32'768;
 constexpr Duration kDeafAfter = 1s;
 // The root needs this long to hear from all the relays, and to miss one that has gone.
 constexpr Duration kFleetGathers = 500ms;
+constexpr Duration kFirstMoments = 2s;
+constexpr Duration kBetweenReturns = 1s;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ void Claims::add(Instant now, ViewerId viewer) {
   if (named_.size() < kMaxClaims || has(viewer)) named_[viewer] = now;
 }
 
-void Claims::on_admitted(ViewerId viewer, bool was_watching) {
+void Claims::on_admitted(Instant now, ViewerId viewer, bool was_watching) {
+  if (was_watching && (is_blind_ || is_counting_returns(now))) returned_at_ = now;
   remove(viewer);
   ++(was_watching ? watchers_admitted_ : newcomers_admitted_);
 }
@@ -47,11 +50,17 @@ void Claims::watch_fleet(Instant now, const wire::Bulletin* bulletin) {
     return;
   }
   informed_at_ = now;
+  if (!root_remembers_) root_remembers_ = bulletin->recent_audience > 0;
   back_since_ = std::min(back_since_, now);
   const bool is_gathering = now - back_since_ < kFleetGathers;
   if (is_gathering) expected_ = bulletin->recent_audience;
-  const bool is_empty_house = expected_ == 0 && now - *started_at_ < 2 * kFleetGathers;
+  const bool is_empty_house =
+      expected_ == 0 && std::max(now - *started_at_, bulletin->source_now) < kFirstMoments;
   is_blind_ = is_gathering && !is_empty_house && (is_blind_ || back_since_ == now);
+}
+
+bool Claims::is_counting_returns(Instant now) const {
+  return is_young_ && !root_remembers_.value_or(false) && now - returned_at_ < kBetweenReturns;
 }
 
 // The fleet's count is a moment old, and so may lack those that were just admitted here.

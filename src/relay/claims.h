@@ -19,7 +19,7 @@ class Claims {
   // A viewer that still waits renews its claim with each hello.
   void add(Instant now, ViewerId viewer);
   void remove(ViewerId viewer) { named_.erase(viewer); }
-  void on_admitted(ViewerId viewer, bool was_watching);
+  void on_admitted(Instant now, ViewerId viewer, bool was_watching);
   void on_viewer_heard(Instant now) { heard_at_ = now; }
   // Only a bulletin that is fresh says who is missing.
   void review(Instant now, const wire::Bulletin* bulletin);
@@ -27,7 +27,9 @@ class Claims {
   [[nodiscard]] bool has(ViewerId viewer) const { return named_.contains(viewer); }
   [[nodiscard]] std::uint32_t named() const { return static_cast<std::uint32_t>(named_.size()); }
   [[nodiscard]] std::uint32_t missing(const Load& fleet) const;
-  [[nodiscard]] bool expects_viewers() const { return expected_ > 0; }
+  // Every server has restarted, so only the viewers that are still coming back know that there was an
+  // audience.
+  [[nodiscard]] bool is_counting_returns(Instant now) const;
   // It has just started, so viewers may come from a run of the encoder that it never saw.
   [[nodiscard]] bool is_young() const { return is_young_; }
   // It has been out of touch with the fleet, and has yet to learn whether seats are owed.
@@ -43,6 +45,8 @@ class Claims {
   std::optional<Instant> started_at_;
   Instant informed_at_ = kLongAgo;
   Instant back_since_ = kNever;
+  Instant returned_at_ = kLongAgo;
+  std::optional<bool> root_remembers_;  // by the first bulletin
   bool is_young_ = true;
   bool is_blind_ = true;
   std::uint32_t expected_ = 0;  // the fleet's audience before the absence

@@ -21,15 +21,16 @@ TEST(Capacity, IsTheLowestLimitAndNamesIt) {
 }
 
 TEST(Decision, GivesHeldSeatsOnlyToThoseWhoWereWatching) {
+  constexpr bool kWatcher = true;
+  constexpr bool kNewcomer = false;
   Room room{.free_here = 2, .held_here = 2, .free_in_fleet = 5, .held_in_fleet = 5};
-  EXPECT_EQ(decide(room, {.was_watching = true}), Decision::kAdmit);
-  EXPECT_EQ(decide(room, {}), Decision::kRefuse);
+  EXPECT_EQ(decide(room, kWatcher), Decision::kAdmit);
+  EXPECT_EQ(decide(room, kNewcomer), Decision::kRefuse);
   room.free_in_fleet = 6;
-  EXPECT_EQ(decide(room, {}), Decision::kRedirect);
-  EXPECT_EQ(decide(room, {.may_search = false}), Decision::kRefuse);
+  EXPECT_EQ(decide(room, kNewcomer), Decision::kRedirect);
   room.free_here = 3;
-  EXPECT_EQ(decide(room, {}), Decision::kAdmit);
-  EXPECT_EQ(decide({.free_in_fleet = 1, .held_in_fleet = 9}, {.was_watching = true}), Decision::kRedirect);
+  EXPECT_EQ(decide(room, kNewcomer), Decision::kAdmit);
+  EXPECT_EQ(decide({.free_in_fleet = 1, .held_in_fleet = 9}, kWatcher), Decision::kRedirect);
 }
 
 // Ten viewers watch at the first relay. The second has `room` seats.
