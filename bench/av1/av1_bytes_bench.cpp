@@ -1,8 +1,9 @@
-// What the reference tree costs over a plain chain: for AV1 on every frame of a clip, and by the synthetic
-// codec's formula if each capture changes what it did in AV1's chain.
+// AV1's bytes, fidelity and join keys on every frame of a clip, in a plain chain and in the reference tree.
+// Also the tree's cost by the synthetic codec's formula, if each capture changes what it did in AV1's chain.
 // Usage: av1_bytes_bench CLIP CARRY
 
 #include <algorithm>
+#include <cmath>
 #include <cstdio>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "av1/change_guess.h"
 #include "av1/dav1d_decoder.h"
 #include "av1/frame_coder.h"
+#include "av1/join_key_coder.h"
 #include "av1_kit/fidelity.h"
 #include "av1_kit/reference_tree.h"
 #include "codec/screen_costs.h"
@@ -49,19 +51,29 @@ Run encode(const std::vector<SharedPicture>& pictures, unsigned period) {
   Dav1dDecoder decoder;
   Run run;
   const auto count = static_cast<double>(pictures.size());
-  Fidelity overall{.worst_block = 99};
+  JoinKeyCoder join_keys;
+  std::string joins;
+  double error = 0;  // as a share of the peak's power
+  double ssim = 0;
+  double worst_block = 99;
   for (std::size_t index = 0; index < pictures.size(); ++index) {
     const std::uint32_t change = index == 0 ? 0 : guess_change_bytes(*pictures[index - 1], *pictures[index]);
     const EncodeRequest& request = run.requests.emplace_back(tree.next(FrameId{index + 1}, change));
     const Bytes payload = coder.encode(Instant{Duration{1s} * index / 30}, pictures[index], request).payload;
     run.sizes.push_back(static_cast<double>(payload.size()));
     if (index > 0) run.mean_bytes += run.sizes.back() / (count - 1);
-    const Fidelity fidelity = compare(*pictures[index], decoder.decode(payload).value());
-    overall = {overall.whole + (fidelity.whole / count), std::min(overall.worst_block, fidelity.worst_block)};
+    const Picture shown = decoder.decode(payload).value();
+    const Fidelity fidelity = compare(*pictures[index], shown);
+    error += std::pow(10, -fidelity.whole / 10) / count;
+    ssim += similarity(*pictures[index], shown) / count;
+    worst_block = std::min(worst_block, fidelity.worst_block);
+    if (index % 60 == 59) joins += " " + std::to_string(join_keys.encode(coder.spine()).size() / 1000);
   }
-  std::printf("AV1, period %u: key %.0f B, then mean %.0f B, max %.0f B; %.1f dB, worst block %.1f dB\n",
-              period, run.sizes[0], run.mean_bytes, *std::max_element(run.sizes.begin() + 1, run.sizes.end()),
-              overall.whole, overall.worst_block);
+  std::printf("AV1, period %u: %.0f kB; key %.0f B, then mean %.0f B, max %.0f B\n", period,
+              (run.sizes[0] + (run.mean_bytes * (count - 1))) / 1000, run.sizes[0], run.mean_bytes,
+              *std::max_element(run.sizes.begin() + 1, run.sizes.end()));
+  std::printf("  %.1f dB, worst block %.1f dB, SSIM %.5f; a join every 2 s, kB:%s\n", -10 * std::log10(error),
+              worst_block, ssim, joins.c_str());
   return run;
 }
 

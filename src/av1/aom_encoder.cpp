@@ -7,11 +7,13 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "base/usable_cores.h"
 
 namespace holdfast {
 namespace {
 
 constexpr unsigned kThreads = 4;
+constexpr unsigned kMostThreads = 16;
 // Never binds, since each frame's quantizer is pinned.
 constexpr int kNominalKbps = 6000;
 
@@ -26,11 +28,11 @@ aom_image_t wrap(const Picture& picture) {
 
 }  // namespace
 
-AomEncoder::AomEncoder(PictureSize size) {
+AomEncoder::AomEncoder(PictureSize size, Spread spread) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
   config_.g_w = static_cast<unsigned>(size.width);
   config_.g_h = static_cast<unsigned>(size.height);
-  config_.g_threads = kThreads;
+  config_.g_threads = spread == Spread::kWide ? std::clamp(usable_cores(), kThreads, kMostThreads) : kThreads;
   config_.g_timebase = {1, 30};
   config_.g_lag_in_frames = 0;
   // A join key restores pixels only, so no frame may inherit its reference's probabilities.
@@ -40,7 +42,7 @@ AomEncoder::AomEncoder(PictureSize size) {
   config_.rc_target_bitrate = kNominalKbps;
   config_.rc_dropframe_thresh = 0;
   check(aom_codec_enc_init(&codec_, aom_codec_av1_cx(), &config_, 0));
-  choose_tools();
+  choose_tools(spread);
 }
 
 AomEncoder::~AomEncoder() {
@@ -56,13 +58,15 @@ void AomEncoder::check(aom_codec_err_t result) const {
             codec_.err_detail != nullptr ? codec_.err_detail : aom_codec_err_to_string(result));
 }
 
-void AomEncoder::choose_tools() {
+void AomEncoder::choose_tools(Spread spread) {
+  const bool is_wide = spread == Spread::kWide;
   const std::initializer_list<std::pair<int, int>> controls = {
       {AOME_SET_CPUUSED, 7},
       {AV1E_SET_TUNE_CONTENT, AOM_CONTENT_SCREEN},
       {AV1E_SET_ENABLE_PALETTE, 1},
       {AV1E_SET_ROW_MT, 1},
-      {AV1E_SET_TILE_COLUMNS, 1},
+      {AV1E_SET_TILE_COLUMNS, is_wide ? 2 : 1},  // logarithms
+      {AV1E_SET_TILE_ROWS, is_wide ? 1 : 0},
       {AV1E_SET_SUPERBLOCK_SIZE, AOM_SUPERBLOCK_SIZE_64X64},
       {AV1E_SET_AQ_MODE, 0},
       {AV1E_SET_DELTAQ_MODE, 0},

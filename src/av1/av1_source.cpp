@@ -114,6 +114,11 @@ void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
   });
 }
 
+void Av1Source::follow(Instant /*now*/, const FollowedFrame& frame) {
+  follower_.follow(frame);
+  note_streaming();  // so that a standby's recording starts with the leader's
+}
+
 void Av1Source::renumber(FrameId id) {
   id_offset_ += raw(id) - raw(taken_.capture.id);
   taken_.capture.id = id;
@@ -131,12 +136,17 @@ bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
   return true;
 }
 
+void Av1Source::note_streaming() {
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(is_streaming_, true)) streaming_.notify_all();
+}
+
 void Av1Source::finish(Finished finished) {
   {
     const std::scoped_lock lock(mutex_);
     finished_.push_back(std::move(finished));
-    if (!std::exchange(is_streaming_, true)) streaming_.notify_all();
   }
+  note_streaming();
   wake_();
 }
 

@@ -28,7 +28,7 @@ class Av1Source : public Source {
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
   void disconnect();
   void end();
-  // Blocks until the first frame has been encoded, but not past `latest`.
+  // Blocks until the first frame has been encoded or followed, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
   [[nodiscard]] SourceFormat format() const override {
@@ -42,7 +42,7 @@ class Av1Source : public Source {
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio() override;
-  void follow(Instant /*now*/, const FollowedFrame& frame) override { follower_.follow(frame); }
+  void follow(Instant /*now*/, const FollowedFrame& frame) override;
   Following following(Instant /*now*/) override { return follower_.state(); }
   void renumber(FrameId id) override;
   bool resume(Instant now, FrameId reference, std::uint8_t slot) override;
@@ -55,6 +55,7 @@ class Av1Source : public Source {
   };
 
   void finish(Finished finished);
+  void note_streaming();
 
   std::function<void()> wake_;
   int max_versions_;

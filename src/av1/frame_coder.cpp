@@ -22,6 +22,7 @@ FrameCoder::FrameCoder(double max_mbps, int max_versions)
 
 void FrameCoder::prepare(PictureSize size) {
   for (std::optional<VersionCoder>& coder : coders_) fit(coder, size);
+  fit(flip_coder_, size, Spread::kWide);
 }
 
 void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
@@ -49,7 +50,8 @@ std::vector<FrameCoder::Job> FrameCoder::plan(Instant now, const Picture& pictur
         return coder->holds(request.read_slot, job.reference);
       });
     }
-    job.coder = *chosen;
+    const bool is_flip = request.kind != FrameKind::kInner && job.guessed_bytes >= kFlipBytes;
+    job.coder = is_flip ? &flip_coder_.value() : *chosen;
     idle.erase(chosen);
     job.quality = quantizer_.choose(now, request, job.guessed_bytes);
   }

@@ -50,6 +50,7 @@ class FrameCoder {
   void extend_spine(const Job& job, const CodedFrame& frame);
 
   std::vector<std::optional<VersionCoder>> coders_;
+  std::optional<VersionCoder> flip_coder_;  // the picture stands still while it works
   Quantizer quantizer_;
   std::array<Reference, kSlotCount> slots_;
   Spine spine_;

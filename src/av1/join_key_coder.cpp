@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <ranges>
 #include <utility>
 
 #include "av1/dav1d_decoder.h"
@@ -59,6 +60,16 @@ bool is_much_the_same(const Picture& page, const Picture& now) {
   return changed * 4 <= detailed;
 }
 
+// Whether every correction would be small.
+bool has_stayed(const Spine& spine) {
+  const Picture* next = spine.decoded.picture.get();
+  for (const auto& frame : spine.page | std::views::reverse) {
+    if (!is_much_the_same(*frame->decoded.picture, *next)) return false;
+    next = frame->reference.picture.get();
+  }
+  return !spine.page.empty();
+}
+
 // A block of the commonest flat shade, if there is any.
 Block background_of(const Picture& picture) {
   std::array<int, 256> counts{};
@@ -110,8 +121,7 @@ Bytes JoinKeyCoder::encode(const Spine& spine) {
 
 std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {
   const Page& page = spine.page;
-  if (page.empty() || !is_much_the_same(*page.back()->decoded.picture, *spine.decoded.picture))
-    return std::nullopt;
+  if (!has_stayed(spine)) return std::nullopt;
   if (replayed_.empty() || replayed_[0] != page[0]) {
     replayed_ = {page[0]};
     replay_ = begin(*page[0]);
@@ -125,7 +135,8 @@ std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {
     }
   }
   std::optional<Replay> whole = replay_;
-  if (whole && correct(*whole, spine.decoded) && whole->payload.size() <= most_bytes(page)) return std::move(whole->payload);
+  if (whole && correct(*whole, spine.decoded) && whole->payload.size() <= most_bytes(page))
+    return std::move(whole->payload);
   replay_.reset();
   return std::nullopt;
 }

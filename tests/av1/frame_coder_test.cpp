@@ -191,6 +191,12 @@ TEST(Av1, AJoinKeyIsExactAndSmallerThanALosslessKeyWhileAPageStays) {
     const auto [key, lossless] = join();
     EXPECT_TRUE(is_old || key.size() <= lossless);
   }
+  // Nor does sharpening what a scroll brought make it the page that came before.
+  stream.add(pages[1], stream.tree.key(stream.next_id()));
+  for (int step = 1; step <= 88; ++step)
+    stream.add(part_of(*code, 0, std::min(step, 60) * 11 / 2 * 2, kSize));
+  const auto [key, lossless] = join();
+  EXPECT_LE(key.size(), lossless);
 }
 
 TEST(Av1, TheJoinKeyOfTheLargestNoisiestPictureFitsAFrame) {
