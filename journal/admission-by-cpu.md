@@ -1,5 +1,7 @@
 # Admission by CPU
 
+This is the design of version 0.2.0. [One capacity](one-capacity.md) replaced its filter and its override.
+
 ## The problem
 
 A relay that admits more than its core can carry fails everyone. With admission by CPU turned off, 3,000 viewers on one
