@@ -27,7 +27,9 @@ Audience::Audience(const RelayConfig& config, Hall& hall, Admission& admission, 
       admission_(admission),
       membership_(membership),
 
-      egress_(0.97 * config.egress_mbps * 1e6 / 8, 0.02 * config.egress_mbps * 1e6 / 8) {}
+      egress_(0.97 * config.egress_mbps * 1e6 / 8, 0.02 * config.egress_mbps * 1e6 / 8) {
+  hall.contact = &config.contact;
+}
 
 Audience::Connection::Connection(ConnectionId own_id, Carrier own_carrier, Instant now)
     : id(own_id), carrier(own_carrier), heard_at(now), allowance(kMessagesPerSecond, kMessagesBurst) {}

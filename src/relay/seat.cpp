@@ -138,6 +138,7 @@ void Seat::notify(Instant now) {
   if (now >= offered_at_ + (is_looking ? kNoticeInterval : kOffersInterval)) {
     offered_at_ = now;
     notice.offers = hall_.directory.pick(3, hall_.relay);
+    if (hall_.contact != nullptr) notice.offers.push_back({.relay = hall_.relay, .contact = *hall_.contact});
   }
   notice.sequence = sender_.number_message(now);
   notice.echo = sender_.echo();

@@ -13,6 +13,7 @@ struct Hall {
   Directory& directory;
   RelayHost& host;
   Recorder& recorder;
+  const std::string* contact = nullptr;  // its own, which changes as certificates rotate
   bool draining = false;
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_messages = 0;

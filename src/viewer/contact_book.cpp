@@ -46,6 +46,12 @@ void ContactBook::start_from_home(Instant now) {
   add(now, std::string(home_));
 }
 
+std::string ContactBook::renewed(const std::string& contact) const {
+  const auto known =
+      std::ranges::find_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
+  return known == entries_.end() ? contact : known->contact;
+}
+
 std::string ContactBook::take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits) {
   const std::size_t by = raw(carrier);
   Entry* best = nullptr;

@@ -24,6 +24,8 @@ class ContactBook {
 
   void add(Instant now, const std::string& contact);
   void start_from_home(Instant now);
+  // The same relay, with the newest pins that are known.
+  [[nodiscard]] std::string renewed(const std::string& contact) const;
   // Of those that suit, the one that this carrier has left alone for longest. Empty if none suits.
   std::string take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits);
 

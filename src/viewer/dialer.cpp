@@ -109,7 +109,7 @@ void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
       return std::tuple(link.state == State::kSeated, is_costly, link.heard_at);
     }));
   }
-  links_.dial(now, contact, carrier);
+  links_.dial(now, contacts_.renewed(contact), carrier);
   if (carrier == kWebTransport) budget_.on_dialed(now, links_.all().back().id);
 }
 

@@ -69,12 +69,12 @@ void Links::on_closed(Instant now, Link& link) {
 }
 
 void Links::on_standby(Instant now, Link& link, const wire::Standby& standby) {
-  if (link.state != State::kWaiting || standby.hello != link.hello || link.unanswered_since == kNever) return;
-  const Duration sample = std::min(now - link.hello_at, Link::kSilence);
-  link.round_trip = link.is_probed ? std::min(sample, link.round_trip + 5ms) : sample;
+  if (link.state != State::kWaiting || link.unanswered_since == kNever) return;
+  if (standby.hello == link.hello)
+    link.round_trip = std::min({now - link.hello_at, link.round_trip + 20ms, Link::kSilence});
   link.on_answer(now);
   link.is_ready = standby.ready;
-  link.is_probed = true;
+  link.is_probed = link.is_probed || !standby.padding.empty() || link.carrier == Carrier::kWebSocket;
   link.next_hello_at = now + kPing;
   alarm_.set(now);
 }
@@ -91,6 +91,8 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
       notice.starved || notice.cut_off ? std::min(link.seat.troubled_since, now) : kNever;
   for (const wire::Offer& offer : std::views::reverse(notice.offers))
     dialer_.contacts().add(now, offer.contact);
+  link.seat.has_vouched = link.seat.has_vouched && is_keyed(link);
+  if (&link == set_.primary() && !link.seat.has_vouched) has_voucher_ = notice.leave && is_keyed(link);
   if (link.state == State::kAsking) {
     set_.seat(now, link);
     refused_.reset();
@@ -98,8 +100,6 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     record_asking();
     retry_at_ = kLongAgo;
   }
-  link.seat.has_vouched = link.seat.has_vouched && is_keyed(link);
-  if (&link == set_.primary() && !link.seat.has_vouched) has_voucher_ = notice.leave && is_keyed(link);
   alarm_.set(now);
 }
 
