@@ -28,11 +28,12 @@ aom_image_t wrap(const Picture& picture) {
 
 }  // namespace
 
-AomEncoder::AomEncoder(PictureSize size, Spread spread) {
+AomEncoder::AomEncoder(PictureSize size, Parallelism parallelism) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
   config_.g_w = static_cast<unsigned>(size.width);
   config_.g_h = static_cast<unsigned>(size.height);
-  config_.g_threads = spread == Spread::kWide ? std::clamp(usable_cores(), kThreads, kMostThreads) : kThreads;
+  config_.g_threads =
+      parallelism == Parallelism::kWide ? std::clamp(usable_cores(), kThreads, kMostThreads) : kThreads;
   config_.g_timebase = {1, 30};
   config_.g_lag_in_frames = 0;
   // A join key restores pixels only, so no frame may inherit its reference's probabilities.
@@ -42,7 +43,7 @@ AomEncoder::AomEncoder(PictureSize size, Spread spread) {
   config_.rc_target_bitrate = kNominalKbps;
   config_.rc_dropframe_thresh = 0;
   check(aom_codec_enc_init(&codec_, aom_codec_av1_cx(), &config_, 0));
-  choose_tools(spread);
+  choose_tools(parallelism);
 }
 
 AomEncoder::~AomEncoder() {
@@ -58,8 +59,8 @@ void AomEncoder::check(aom_codec_err_t result) const {
             codec_.err_detail != nullptr ? codec_.err_detail : aom_codec_err_to_string(result));
 }
 
-void AomEncoder::choose_tools(Spread spread) {
-  const bool is_wide = spread == Spread::kWide;
+void AomEncoder::choose_tools(Parallelism parallelism) {
+  const bool is_wide = parallelism == Parallelism::kWide;
   const std::initializer_list<std::pair<int, int>> controls = {
       {AOME_SET_CPUUSED, 7},
       {AV1E_SET_TUNE_CONTENT, AOM_CONTENT_SCREEN},

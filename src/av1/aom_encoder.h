@@ -15,13 +15,13 @@ inline constexpr int kLosslessQuantizer = 0;
 inline constexpr int kCoarsestQuantizer = 63;
 
 // More threads and tiles finish a large frame sooner, and cost a small one CPU time and bytes.
-enum class Spread : std::uint8_t { kNarrow, kWide };
+enum class Parallelism : std::uint8_t { kNarrow, kWide };
 
 // libaom in real-time screen mode, for one picture size. It decides nothing: the caller names each frame's
 // slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
 class AomEncoder {
  public:
-  AomEncoder(PictureSize size, Spread spread);
+  AomEncoder(PictureSize size, Parallelism parallelism);
   ~AomEncoder();
   AomEncoder(const AomEncoder&) = delete;
   AomEncoder& operator=(const AomEncoder&) = delete;
@@ -35,7 +35,7 @@ class AomEncoder {
   void load(std::uint8_t slot, const Picture& picture);
 
  private:
-  void choose_tools(Spread spread);
+  void choose_tools(Parallelism parallelism);
   void declare_layers(int quantizer);
   void choose_slots(const EncodeRequest& request);
   void check(aom_codec_err_t result) const;

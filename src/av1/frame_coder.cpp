@@ -22,7 +22,7 @@ FrameCoder::FrameCoder(double max_mbps, int max_versions)
 
 void FrameCoder::prepare(PictureSize size) {
   for (std::optional<VersionCoder>& coder : coders_) fit(coder, size);
-  fit(flip_coder_, size, Spread::kWide);
+  fit(flip_coder_, size, Parallelism::kWide);
 }
 
 void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {

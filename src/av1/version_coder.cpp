@@ -17,7 +17,7 @@ constexpr EncodeRequest kKey{.kind = FrameKind::kSharedKey};
 
 }  // namespace
 
-VersionCoder::VersionCoder(PictureSize size, Spread spread) : encoder_(size, spread) {
+VersionCoder::VersionCoder(PictureSize size, Parallelism parallelism) : encoder_(size, parallelism) {
   const auto blank = std::make_shared<Picture>(size);
   const Bytes key = encode(blank, kKey, kCoarsestQuantizer, kUsualSpeed);
   const ByteView header = sequence_header(key);

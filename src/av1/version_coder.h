@@ -25,7 +25,7 @@ struct CodedFrame {
 class VersionCoder {
  public:
   // Takes some tens of milliseconds, so that no later frame waits for libaom to set itself up.
-  explicit VersionCoder(PictureSize size, Spread spread = Spread::kNarrow);
+  explicit VersionCoder(PictureSize size, Parallelism parallelism = Parallelism::kNarrow);
 
   [[nodiscard]] PictureSize size() const { return encoder_.size(); }
   [[nodiscard]] ByteView header() const { return header_; }
@@ -50,8 +50,9 @@ class VersionCoder {
   std::uint8_t last_refreshed_ = kNoSlot;
 };
 
-inline void fit(std::optional<VersionCoder>& coder, PictureSize size, Spread spread = Spread::kNarrow) {
-  if (!coder || coder->size() != size) coder.emplace(size, spread);
+inline void fit(std::optional<VersionCoder>& coder, PictureSize size,
+                Parallelism parallelism = Parallelism::kNarrow) {
+  if (!coder || coder->size() != size) coder.emplace(size, parallelism);
 }
 
 }  // namespace holdfast

@@ -245,11 +245,11 @@ TEST_P(OfSize, VersionsMayReadEachOthersSlots) {
       return static_cast<std::uint8_t>((half % 2 * 4) + place);
     };
     std::vector<EncodeRequest> requests(1 + random.below(3));
-    for (std::uint8_t version = 0; version < requests.size(); ++version) {
+    for (std::size_t version = 0; version < requests.size(); ++version) {
       requests[version] = {.kind = FrameKind::kInner,
                            .read_slot = slot(index, random.below(2)),
                            .refresh_slot = slot(index + 1, version),
-                           .version = version};
+                           .version = static_cast<std::uint8_t>(version)};
     }
     std::vector<CodedFrame> frames(requests.size());
     coder.encode(
