@@ -18,8 +18,8 @@ constexpr Duration kOldestKey = 3200ms;
 constexpr Duration kLongestKeyWait = 1900ms;
 constexpr Duration kAgingKey = 2200ms;
 
-// Nearer than this, waiting for the tree costs less delay than the flat version is worth in bytes.
-constexpr Duration kFarRoundTrip = 90ms;
+// The flat version costs half as many bytes again as the tree, whose delay stays under 250 ms up to here.
+constexpr Duration kFarRoundTrip = 110ms;
 
 // By level: on a link that is falling behind, the frames that fewest others need are left out first.
 constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
