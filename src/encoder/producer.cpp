@@ -11,9 +11,6 @@ namespace {
 // Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
 constexpr Duration kLongestSkip = 400ms;
 constexpr Duration kStaleKey = 3s;
-// All versions count toward the cap, since servers pass them all on. A step has a version only if it starts
-// with this much of a second's budget in hand.
-constexpr std::array kRoomForVersion{0.0, 0.75, 0.9};
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -82,16 +79,12 @@ void Producer::take_captures(Instant now) {
     start_frame(now, *newest, {planner_.plan_shared_key(*newest)});
   } else if (byte_budget_.tokens(now) > 0 ||
              source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
-    planner_.set_versions(affordable_versions(now));
+    version_budget_.watch(children_.list());
+    planner_.set_versions(std::min(version_budget_.versions(byte_budget_.tokens(now) / max_bytes_per_second_),
+                                   static_cast<std::size_t>(source_.format().max_versions)));
     const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
     start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
   }
-}
-
-std::size_t Producer::affordable_versions(Instant now) const {
-  const double room = byte_budget_.tokens(now) / max_bytes_per_second_;
-  const auto fitting = std::ranges::upper_bound(kRoomForVersion, room) - kRoomForVersion.begin();
-  return static_cast<std::size_t>(std::clamp<std::ptrdiff_t>(fitting, 1, source_.format().max_versions));
 }
 
 // Capture numbers run on in step with time, as if one encoder had made them all.

@@ -7,6 +7,7 @@
 #include "encoder/key_fence.h"
 #include "encoder/reference_planner.h"
 #include "encoder/standby.h"
+#include "encoder/version_budget.h"
 
 namespace holdfast {
 
@@ -43,7 +44,6 @@ class Producer {
 
  private:
   void take_captures(Instant now);
-  [[nodiscard]] std::size_t affordable_versions(Instant now) const;
   void begin_term(Instant now, Capture& capture);
   void note_capture(Instant now, const Capture& capture);
   void start_frame(Instant now, const Capture& capture, const std::vector<Plan>& plans);
@@ -67,6 +67,7 @@ class Producer {
   double max_bytes_per_second_;
   ReferencePlanner planner_;
   TokenBucket byte_budget_;
+  VersionBudget version_budget_;
   std::optional<Capture> first_capture_;
   bool has_begun_ = false;
   FrameId newest_made_{};

@@ -35,6 +35,14 @@ TEST(Versions, GoToEachViewerByItsRoundTrip) {
   EXPECT_LT(*near.report.all.bytes_ratio, 0.92 * *middle.report.all.bytes_ratio);
 }
 
+TEST(Versions, AreLeftOutWhereTheEncodersLinkFitsOnlyTheTree) {
+  const SimulatedRun run(
+      small_scenario(R"({"duration_s": 30, "encoder_link": {"mbps": 200}, "links": {"plain": {"rtt_ms": 8}},
+      "sites": [{"name": "all", "relays": [0, 39], "core_rtt_ms": 2, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 1000}]})"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_LT(share_of(run, kChainVersion), 0.3);
+}
+
 TEST(OneFarViewer, ChangesNothingForTheOthers) {
   Scenario scenario = named("cases/one-far-viewer");
   const SimulatedRun with(scenario);
