@@ -83,6 +83,9 @@ overlapping faults that often hit every relay, and eager newcomers, and took eac
 
 Each rule that stayed has a test in `tests/sim/seats_test.cpp` that failed without it.
 
+The fault search then found needless refusals. While the tree was mending, the root's sum had for a moment counted 32 viewers as 476, and
+relays held seats for them all. The root now remembers only an audience that it saw while the number of relays stood still.
+
 Two simpler designs were rejected on paper. Holding the audience's recent peak everywhere fails, because each newcomer fills the gap that it measures.
 Holding all of a restarted relay's seats refuses newcomers for whom there is room. One was tried and failed: subtracting a relay's own old
 claims from the fleet's sum doubled the failures, since the sum is often newer than the relay thinks.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/load.h"
 #include "base/time.h"
@@ -17,16 +18,22 @@ class RecentAudience {
   std::uint32_t update(Instant now, const Load& fleet) {
     if (now - lost_at_ > kMemory) before_loss_ = 0;
     const std::uint32_t viewers = fleet.members + fleet.guests;
-    if (fleet.relays < last_.relays && last_.members + last_.guests > viewers) {
-      before_loss_ = std::max(before_loss_, last_.members + last_.guests);
+    if (fleet.relays < relays_ && steady_ > viewers) {
+      before_loss_ = std::max(before_loss_, steady_);
       lost_at_ = now;
     }
-    last_ = fleet;
-    return std::max(before_loss_, viewers);
+    if (std::exchange(relays_, fleet.relays) != fleet.relays) changed_at_ = now;
+    if (now - changed_at_ > kSettled) steady_ = viewers;
+    return std::max(before_loss_, steady_);
   }
 
  private:
-  Load last_;
+  // While the tree changes, a relay may be summed many times over.
+  static constexpr Duration kSettled = 600ms;
+
+  std::uint32_t relays_ = 0;
+  Instant changed_at_ = kLongAgo;
+  std::uint32_t steady_ = 0;
   std::uint32_t before_loss_ = 0;
   Instant lost_at_ = kLongAgo;
 };
