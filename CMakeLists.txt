@@ -28,6 +28,7 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 include(cmake/embed.cmake)
 include(cmake/libaom.cmake)
+include(cmake/decoders.cmake)
 include(cmake/targets.cmake)
 
 holdfast_add_folders(src)

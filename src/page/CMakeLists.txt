@@ -5,8 +5,9 @@ set(web ${PROJECT_SOURCE_DIR}/web)
 set(built ${CMAKE_BINARY_DIR}/web)
 file(GLOB_RECURSE scripts CONFIGURE_DEPENDS ${web}/src/*.ts)
 
-add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js
+add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder.js
   COMMAND ${ESBUILD} player=${web}/src/page/main.ts worker=${web}/src/worker/main.ts
+    decoder=${web}/src/decoder/main.ts
     --bundle --minify --target=es2020 --log-level=warning --outdir=${built}
   DEPENDS ${scripts}
   COMMENT "Bundling the player"
@@ -27,3 +28,6 @@ embed_asset(player_icon ${web}/static/icon.svg)
 embed_asset(player_js ${built}/player.js)
 embed_asset(worker_js ${built}/worker.js)
 embed_asset(viewer_wasm ${built}/viewer.wasm)
+embed_asset(decoder_js ${built}/decoder.js)
+embed_asset(dav1d_wasm ${dav1d_wasm})
+embed_asset(opus_wasm ${opus_wasm})

@@ -13,6 +13,9 @@ std::string_view player_icon(), player_icon_gz();
 std::string_view player_js(), player_js_gz();
 std::string_view worker_js(), worker_js_gz();
 std::string_view viewer_wasm(), viewer_wasm_gz();
+std::string_view decoder_js(), decoder_js_gz();
+std::string_view dav1d_wasm(), dav1d_wasm_gz();
+std::string_view opus_wasm(), opus_wasm_gz();
 }  // namespace embedded
 
 namespace {
@@ -46,10 +49,18 @@ std::optional<PageAsset> find_page_asset(std::string_view path, bool gzip) {
                {embedded::worker_js()},
                {embedded::worker_js_gz()}},
       PageFile{"/viewer.wasm", "application/wasm", {embedded::viewer_wasm()}, {embedded::viewer_wasm_gz()}},
+      PageFile{"/decoder.js",
+               "text/javascript; charset=utf-8",
+               {embedded::decoder_js()},
+               {embedded::decoder_js_gz()}},
+      PageFile{"/dav1d.wasm", "application/wasm", {embedded::dav1d_wasm()}, {embedded::dav1d_wasm_gz()}},
+      PageFile{"/opus.wasm", "application/wasm", {embedded::opus_wasm()}, {embedded::opus_wasm_gz()}},
   };
   for (const PageFile& file : files) {
     const Encoding& chosen = gzip ? file.gzipped : file.plain;
-    if (file.path == path) return PageAsset{file.content_type, chosen.body, chosen.etag};
+    // A decoder that the build could not fetch is empty.
+    if (file.path == path && !file.plain.body.empty())
+      return PageAsset{file.content_type, chosen.body, chosen.etag};
   }
   return std::nullopt;
 }

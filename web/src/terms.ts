@@ -21,6 +21,7 @@ export type ViewerState = (typeof viewerStates)[number];
 export type RefusalReason = (typeof refusalReasons)[number];
 export type FrameKind = (typeof frameKinds)[number];
 export type Carrier = (typeof carriers)[number];
+export type DecoderName = "WebCodecs" | "WebAssembly";
 export type Codec = (typeof codecs)[number];
 
 export function isKey(kind: FrameKind): boolean {
@@ -74,12 +75,45 @@ export interface FrameNote {
   orderedAt: number;
 }
 
+/** A picture in I420, from a browser that has no VideoFrame. */
+export interface Planes {
+  displayWidth: number;
+  displayHeight: number;
+  bytes: Uint8Array<ArrayBuffer>;
+}
+
+/** Where Y, U and V lie in the bytes of Planes. */
+export function planeLayout(fullWidth: number, fullHeight: number) {
+  let bytes = 0;
+  const planes = [1, 2, 2].map((shrink) => {
+    const plane = {
+      offset: bytes,
+      width: Math.ceil(fullWidth / shrink),
+      height: Math.ceil(fullHeight / shrink),
+    };
+    bytes += plane.width * plane.height;
+    return plane;
+  });
+  return { planes, bytes };
+}
+
+export type Image = VideoFrame | Planes;
+
+export function release(image: Image | undefined): void {
+  if (image && "close" in image) image.close();
+}
+
+export function transferable(image: Image | undefined): Transferable[] {
+  if (!image) return [];
+  return ["bytes" in image ? image.bytes.buffer : image];
+}
+
 export interface Picture {
   frame: FrameNote;
   /** The frames decoded since the last picture, this one included. */
   decoded: FrameNote[];
   /** The synthetic codec has none. */
-  image?: VideoFrame;
+  image?: Image;
   /** When the decoder finished it. */
   readyAt: number;
 }
@@ -108,7 +142,7 @@ export type ToWorker =
 export type FromWorker =
   | { type: "picture"; picture: Picture }
   | { type: "sound"; sound: Sound }
-  | { type: "status"; status: ViewerStatus }
+  | { type: "status"; status: ViewerStatus; decoder: DecoderName }
   | { type: "unsupported"; what: "video" | "sound" };
 
 export type Stamped = FromWorker & { sentAt: number };

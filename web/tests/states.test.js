@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
 import { assertFaithful, scopedTest } from "./rig/checks.js";
+import { openAsDevice, startEngine, withoutAv1 } from "./rig/device.js";
 import { cleanLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
 import { makeClapper } from "./rig/media.js";
 import { freePort, holdfast, sleep, start } from "./rig/processes.js";
@@ -125,21 +126,13 @@ scopedTest("a link that cannot carry the lecture is called too slow", async (sco
   await tab.watch();
 });
 
-scopedTest("a browser with no AV1 decoder is told so, and gives up its seat", async (scope) => {
+scopedTest("a browser that can run no AV1 decoder is told so, and never takes a seat", async (scope) => {
   const fleet = await startFleet(scope, { encoderArgs: ["--input", await makeClapper(scope, 60)] });
-  const tab = await Tab.open(await launch(scope), fleet.url, { inWorker: () => delete self.VideoDecoder });
+  const everywhere = [withoutAv1, () => (WebAssembly.validate = () => false)];
+  const tab = await openAsDevice(scope, await startEngine(scope, "chromium"), fleet.url, { everywhere });
   await expectState(tab, "unsupported", /browser/, "none");
-  await tab.until("its seat to be free", async () => (await fleet.events("released")).length > 0);
-});
-
-scopedTest("a page that is not secure says so, and does not blame the browser", async (scope) => {
-  const fleet = await startFleet(scope, { encoderArgs: ["--input", await makeClapper(scope, 60)] });
-  // Loopback always counts as secure.
-  const tab = await Tab.open(await launch(scope), fleet.url, {
-    inPage: [() => Object.defineProperty(window, "isSecureContext", { value: false })],
-    inWorker: () => delete self.VideoDecoder,
-  });
-  await expectState(tab, "insecure", /HTTPS/, "none");
+  await sleep(500);
+  assert.deepEqual(await fleet.events("admitted"), []);
 });
 
 /** Runs in the Worker: each message claims another version of the protocol. */

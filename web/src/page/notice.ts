@@ -14,8 +14,7 @@ export type PlayerState =
   | "relaysDown"
   | "encoderLost"
   | "updating"
-  | "unsupported"
-  | "insecure";
+  | "unsupported";
 
 export interface Situation {
   state: PlayerState;
@@ -105,13 +104,7 @@ const wordings: Record<PlayerState, Wording> = {
     "stop",
     "Unsupported",
     "This browser cannot play the lecture",
-    "Open the link in a recent Chrome, Edge or Firefox.",
-  ],
-  insecure: [
-    "stop",
-    "Not secure",
-    "The lecture can only be played over HTTPS",
-    "Its link, and any page around it, must start with https://. Tell your instructor.",
+    "Open the link in a recent Chrome, Edge, Firefox or Safari.",
   ],
   ticketMissing: [
     "stop",

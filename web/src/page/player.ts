@@ -1,5 +1,6 @@
 // Joins, runs the Worker, and keeps the page telling the truth.
-import type { FromWorker, Invitation, Picture, Stamped, ToWorker, ViewerStatus } from "../terms";
+import { release } from "../terms";
+import type { DecoderName, FromWorker, Invitation, Picture, Stamped, ToWorker, ViewerStatus } from "../terms";
 import { Controls } from "./controls";
 import { sleep } from "./dom";
 import { formerSeat, Joiner, recall, remember } from "./join";
@@ -47,7 +48,8 @@ export class Player {
   private held = Promise.resolve();
 
   async run(): Promise<void> {
-    if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal)) this.final = "unsupported";
+    if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal && this.screen.canShow()))
+      this.final = "unsupported";
     document.addEventListener("visibilitychange", () => {
       this.tell({ type: "visible", visible: !document.hidden });
       this.render();
@@ -109,14 +111,13 @@ export class Player {
   private hear(message: FromWorker): void {
     if (message.type === "unsupported") {
       if (message.what === "sound") this.soundUnsupported = true;
-      // Browsers hide their decoders from a page that came over plain HTTP, or is framed by one.
-      else this.finish(isSecureContext ? "unsupported" : "insecure");
+      else this.finish("unsupported");
       return;
     }
     this.tell({ type: "taken", what: message.type });
     if (message.type === "picture") this.hold(message.picture);
     else if (message.type === "sound") this.speaker.play(message.sound, this.screen.lagMs);
-    else this.onStatus(message.status);
+    else this.onStatus(message.status, message.decoder);
   }
 
   /** The hold is capped, and so is the core's frame rate, which bounds the pictures that wait here. */
@@ -132,11 +133,11 @@ export class Player {
   private onPicture(picture: Picture, heldMs: number): void {
     const wasFresh = this.screen.isFresh();
     if (this.screen.paint(picture, heldMs, this.witness.status)) announce("picture", picture);
-    picture.image?.close();
+    release(picture.image);
     if (!wasFresh) this.render();
   }
 
-  private onStatus(status: ViewerStatus): void {
+  private onStatus(status: ViewerStatus, decoder: DecoderName): void {
     this.witness.onStatus(status);
     if (status.seated && JSON.stringify(status.seat) !== JSON.stringify(recall().seat))
       remember({ seat: status.seat });
@@ -145,6 +146,7 @@ export class Player {
     if (this.witness.situation().state === "outdated") this.update();
     this.statistics.update(status, {
       picture: this.screen.description,
+      decoder,
       pictureLagMs: this.screen.lagMs + this.speaker.pictureHoldMs(),
       painted: this.screen.painted,
       sound: this.describeSound(),

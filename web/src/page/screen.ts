@@ -19,6 +19,10 @@ export class Screen {
   painted = 0;
   description = "";
 
+  canShow(): boolean {
+    return this.surface.canShow();
+  }
+
   /** False if the picture came too late to be shown. */
   paint(picture: Picture, heldMs: number, status: ViewerStatus | undefined): boolean {
     const { frame, image } = picture;

@@ -4,6 +4,7 @@ import { element, setText } from "./dom";
 
 export interface Playback {
   picture: string;
+  decoder: string;
   pictureLagMs: number;
   painted: number;
   sound: string;
@@ -42,6 +43,7 @@ export class Statistics {
       Relay: status.seated ? `${status.relay}, as a ${status.member ? "member" : "guest"}` : "none",
       Transport: status.seated ? status.carrier : "none",
       Picture: playback.picture === "" ? "none" : playback.picture,
+      Decoder: playback.decoder,
       Sound: playback.sound,
       "Frame rate": `${perSecond("painted").toFixed(0)} a second`,
       "Bit rate": `${((8 * perSecond("bytes")) / 1e6).toFixed(2)} Mbit/s`,

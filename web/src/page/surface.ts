@@ -1,5 +1,7 @@
 // Where pictures go: a video element where the browser can feed one, and otherwise a canvas.
+import type { Image } from "../terms";
 import { element } from "./dom";
+import { PlanesPainter } from "./planes_painter";
 
 declare const MediaStreamTrackGenerator:
   (new (init: { kind: "video" }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> }) | undefined;
@@ -9,6 +11,8 @@ export class Surface {
   private readonly canvas = element("canvas", HTMLCanvasElement);
   private readonly video = element("video", HTMLVideoElement);
   private readonly context = this.canvas.getContext("2d", { alpha: false });
+  private readonly planes = element("planes", HTMLCanvasElement);
+  private readonly painter = "VideoFrame" in self ? undefined : PlanesPainter.on(this.planes);
   private feed: WritableStreamDefaultWriter<VideoFrame> | undefined;
   width = 0;
   height = 0;
@@ -17,9 +21,18 @@ export class Surface {
     addEventListener("resize", this.publishSize.bind(this));
   }
 
+  canShow(): boolean {
+    return "VideoFrame" in self || this.painter !== undefined;
+  }
+
   /** Without a GPU, Chromium spends twice as long on a picture in a canvas as on one in a video element. */
-  show(image: VideoFrame): void {
+  show(image: Image): void {
     const { displayWidth: width, displayHeight: height } = image;
+    if ("bytes" in image) {
+      this.use(this.planes, width, height);
+      this.painter?.paint(image);
+      return;
+    }
     if (typeof MediaStreamTrackGenerator === "undefined") {
       this.draw(width, height, (context) => context.drawImage(image, 0, 0));
       return;
@@ -37,15 +50,14 @@ export class Surface {
   }
 
   draw(width: number, height: number, paint: (context: CanvasRenderingContext2D) => void): void {
-    if (this.canvas.width !== width || this.canvas.height !== height)
-      Object.assign(this.canvas, { width, height });
     this.use(this.canvas, width, height);
     if (this.context) paint(this.context);
   }
 
   private use(target: HTMLElement, width: number, height: number): void {
     if (!target.hidden && width === this.width && height === this.height) return;
-    for (const each of [this.canvas, this.video]) each.hidden = each !== target;
+    for (const each of [this.canvas, this.planes, this.video]) each.hidden = each !== target;
+    if (target instanceof HTMLCanvasElement) Object.assign(target, { width, height });
     Object.assign(this, { width, height });
     this.publishSize();
   }

@@ -1,5 +1,8 @@
 // Turns the core's Opus packets into samples.
 import type { Sound } from "../terms";
+import { AbsentDecoder } from "./ogv";
+import { loadOpus } from "./opus_decoder";
+import type { DecodeOpus } from "./opus_decoder";
 
 export interface AudioListener {
   decoded(sound: Sound): void;
@@ -8,21 +11,38 @@ export interface AudioListener {
 
 const opus: AudioDecoderConfig = { codec: "opus", sampleRate: 48000, numberOfChannels: 2 };
 const maxUnfinished = 32;
+const refetchMs = 3000;
 
 export class Audio {
   private decoder: AudioDecoder | undefined;
   // Decoders make up their own timestamps across a lost packet, so the times wait here.
   private unfinished: number[] = [];
-  private supported = true;
+  private browserDecodes = "AudioDecoder" in self;
+  private hasGivenSound = false;
+  private ownDecoder: DecodeOpus | undefined;
+  private isFetching = false;
 
   constructor(private readonly listener: AudioListener) {}
 
   /** `playAt` is by performance.now(). */
   decode(packet: Uint8Array, playAt: number): void {
-    if (!("AudioDecoder" in self)) this.giveUp();
-    if (!this.supported || packet.length === 0) return;
+    if (packet.length === 0) return;
+    if (this.browserDecodes) {
+      this.submit(packet, playAt);
+    } else if (this.ownDecoder) {
+      const channels = this.ownDecoder(packet);
+      if (channels.length > 0) this.listener.decoded({ channels, sampleRate: opus.sampleRate, playAt });
+    } else if (!this.isFetching) {
+      void this.fetchOwnDecoder();
+    }
+  }
+
+  private submit(packet: Uint8Array, playAt: number): void {
     // What it holds is too late to play by now, and one that has hung would never make room.
-    if (this.unfinished.length >= maxUnfinished && this.decoder?.state === "configured") this.decoder.close();
+    if (this.unfinished.length >= maxUnfinished && this.decoder?.state === "configured") {
+      this.decoder.close();
+      this.browserDecodes = this.hasGivenSound;
+    }
     if (this.decoder?.state !== "configured") this.decoder = this.open();
     this.unfinished.push(playAt);
     const timestamp = Math.round(performance.now() * 1000);
@@ -35,9 +55,9 @@ export class Audio {
       output: (samples) => {
         this.finish(samples);
       },
-      error: (error) => {
+      error: () => {
         this.unfinished = [];
-        if (error.name === "NotSupportedError") this.giveUp();
+        this.browserDecodes = this.hasGivenSound;
       },
     });
     decoder.configure(opus);
@@ -50,13 +70,19 @@ export class Audio {
       samples.copyTo(channel, { planeIndex, format: "f32-planar" });
       return channel;
     });
+    this.hasGivenSound = true;
     const playAt = this.unfinished.shift();
     if (playAt !== undefined) this.listener.decoded({ channels, sampleRate: samples.sampleRate, playAt });
     samples.close();
   }
 
-  private giveUp(): void {
-    if (this.supported) this.listener.unsupported();
-    this.supported = false;
+  private async fetchOwnDecoder(): Promise<void> {
+    this.isFetching = true;
+    try {
+      this.ownDecoder = await loadOpus();
+    } catch (error) {
+      if (error instanceof AbsentDecoder) this.listener.unsupported();
+      else setTimeout(() => (this.isFetching = false), refetchMs);
+    }
   }
 }

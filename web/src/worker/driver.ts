@@ -40,8 +40,10 @@ export class Driver implements Host {
     });
   }
 
+  /** A browser that cannot decode gets no core, and so takes no seat. */
   async load(): Promise<void> {
-    this.core = await Core.load(this);
+    const [core, canDecode] = await Promise.all([Core.load(this), this.video.choose()]);
+    if (canDecode) this.core = core;
   }
 
   obey(order: ToWorker): void {
@@ -137,7 +139,7 @@ export class Driver implements Host {
     this.use((core) => {
       const status = core.status();
       this.toldState = status.state;
-      this.outbox.status(status);
+      this.outbox.status(status, this.video.decoderName);
     });
   }
 }

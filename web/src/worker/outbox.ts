@@ -1,5 +1,15 @@
 // Everything that the Worker tells the page. A page that is blocked takes nothing, so each kind has a cap.
-import type { FrameNote, FromWorker, Picture, Sound, Stamped, ViewerStatus } from "../terms";
+import { release, transferable } from "../terms";
+import type {
+  DecoderName,
+  FrameNote,
+  FromWorker,
+  Image,
+  Picture,
+  Sound,
+  Stamped,
+  ViewerStatus,
+} from "../terms";
 
 const maxUntaken = { picture: 1, sound: 25, status: 1 };
 const maxDecodedNotes = 64;
@@ -14,13 +24,13 @@ export class Outbox {
   private decoded: FrameNote[] = [];
 
   /** Takes over `image`. A picture that still waits for the page gives way to the newer one. */
-  frame(frame: FrameNote, image?: VideoFrame): void {
+  frame(frame: FrameNote, image?: Image): void {
     this.decoded = [...this.decoded.slice(1 - maxDecodedNotes), frame];
     if (!frame.display) {
-      image?.close();
+      release(image);
       return;
     }
-    this.waiting?.image?.close();
+    release(this.waiting?.image);
     this.waiting = { frame, image, readyAt: performance.now() };
     this.postPicture();
   }
@@ -30,8 +40,8 @@ export class Outbox {
     if (this.reserve("sound")) post({ type: "sound", sound }, buffers);
   }
 
-  status(status: ViewerStatus): void {
-    if (this.reserve("status")) post({ type: "status", status });
+  status(status: ViewerStatus, decoder: DecoderName): void {
+    if (this.reserve("status")) post({ type: "status", status, decoder });
   }
 
   unsupported(what: "video" | "sound"): void {
@@ -48,7 +58,7 @@ export class Outbox {
     const picture = { ...this.waiting, decoded: this.decoded };
     this.waiting = undefined;
     this.decoded = [];
-    post({ type: "picture", picture }, picture.image ? [picture.image] : []);
+    post({ type: "picture", picture }, transferable(picture.image));
   }
 
   private reserve(what: keyof typeof maxUntaken): boolean {

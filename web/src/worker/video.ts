@@ -1,25 +1,22 @@
 // Turns the core's decode orders into pictures.
-import { isKey } from "../terms";
-import type { FrameNote } from "../terms";
+import { isKey, release } from "../terms";
+import type { DecoderName, FrameNote, Image } from "../terms";
+import { browserDecoderWorks, canRunOwnDecoder, openBrowserDecoder, openOwnDecoder } from "./av1_decoder";
+import type { Av1Decoder, Av1Listener } from "./av1_decoder";
 
-/** Only decoded() and unsupported() may be called from inside decode(). */
+/** Only decoded() may be called from inside decode(). */
 export interface VideoListener {
-  decoded(frame: FrameNote, image?: VideoFrame): void;
+  decoded(frame: FrameNote, image?: Image): void;
   ready(): void;
   lost(): void;
   unsupported(): void;
 }
 
-const av1: VideoDecoderConfig = {
-  codec: "av01.0.12M.08",
-  optimizeForLatency: true,
-  // Software decoders are the ones known to be exact when frames are skipped.
-  hardwareAcceleration: "prefer-software",
-};
-
 // Enough to keep a pipelined decoder busy. Beyond it the core skips frames, so delay cannot build up here.
 const maxUnfinished = 4;
 const maxSilentTicks = 20;
+// The first time, it may still be on its way over a slow line.
+const maxLoadingTicks = 120;
 
 /** Splits AV1 before each temporal delimiter. Each of the encoder's OBUs states its size. */
 function temporalUnits(payload: Uint8Array): Uint8Array[] {
@@ -41,90 +38,119 @@ function temporalUnits(payload: Uint8Array): Uint8Array[] {
 }
 
 export class Video {
-  private decoder: VideoDecoder | undefined;
+  decoderName: DecoderName = "WebCodecs";
+  private decoder: Av1Decoder | undefined;
   private readonly unfinished = new Map<number, FrameNote | undefined>(); // a picture without a note is not shown
   private serial = 0;
   private silentTicks = 0;
   private failing = false;
+  private hasGivenPicture = false;
+  private hasFailed = false;
 
   constructor(private readonly listener: VideoListener) {}
+
+  /** False if neither decoder can run here. */
+  async choose(): Promise<boolean> {
+    return (await browserDecoderWorks()) || this.useOwnDecoder();
+  }
 
   isReady(): boolean {
     return !this.failing && [...this.unfinished.values()].filter(Boolean).length < maxUnfinished;
   }
 
   decode(frame: FrameNote, payload: Uint8Array): void {
-    if (frame.codec === "synthetic") {
-      this.listener.decoded(frame);
-    } else if (!("VideoDecoder" in self)) {
-      this.listener.unsupported();
-    } else {
-      this.submit(frame, payload);
-    }
+    if (frame.codec === "synthetic") this.listener.decoded(frame);
+    else this.submit(frame, payload);
   }
 
   /** Finds a decoder that has hung. Counting ticks, not time, spares one whose whole page was frozen. */
   tick(): void {
     this.silentTicks = this.unfinished.size > 0 ? this.silentTicks + 1 : 0;
-    if (this.silentTicks > maxSilentTicks) this.fail(new Error("the decoder gives no output"));
+    const mayBeLoading = this.decoderName === "WebAssembly" && !this.hasGivenPicture;
+    if (this.silentTicks > (mayBeLoading ? maxLoadingTicks : maxSilentTicks)) {
+      this.fail(new Error("the decoder gives no output"));
+    }
   }
 
   private submit(frame: FrameNote, payload: Uint8Array): void {
     // A join key may build its picture in steps, which are not for the eye.
     const steps = isKey(frame.kind) ? temporalUnits(payload) : [payload];
     try {
-      this.decoder ??= this.open();
+      this.decoder ??= this.open(openBrowserDecoder);
       for (const [index, data] of steps.entries()) {
         // Frame ids start again with each encoder run, and decoders expect rising timestamps.
         const timestamp = ++this.serial;
-        this.unfinished.set(timestamp, index === steps.length - 1 ? frame : undefined);
+        const note = index === steps.length - 1 ? frame : undefined;
+        this.unfinished.set(timestamp, note);
         const type = index === 0 && isKey(frame.kind) ? "key" : "delta";
-        this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data }));
+        this.decoder.decode({ type, timestamp, data, display: note?.display ?? false });
       }
     } catch (error) {
       this.fail(error);
     }
   }
 
-  private open(): VideoDecoder {
-    const decoder = new VideoDecoder({
-      output: (image) => {
-        this.finish(image);
-      },
+  private open(openDecoder: (listener: Av1Listener) => Av1Decoder): Av1Decoder {
+    const decoder = openDecoder({
+      output: this.finish.bind(this),
       error: (error) => {
         if (this.decoder === decoder) this.fail(error);
       },
     });
-    decoder.configure(av1);
     return decoder;
   }
 
-  private finish(image: VideoFrame): void {
+  private useOwnDecoder(): boolean {
+    const unsupported = () => this.listener.unsupported();
+    if (!canRunOwnDecoder()) {
+      unsupported();
+      return false;
+    }
+    this.decoder = this.open((listener) => openOwnDecoder(listener, unsupported));
+    this.decoderName = "WebAssembly";
+    this.hasGivenPicture = false;
+    return true;
+  }
+
+  private finish(timestamp: number, image: Image | undefined): void {
     const [oldest] = this.unfinished;
-    if (oldest?.[0] !== image.timestamp) {
+    if (oldest?.[0] !== timestamp) {
       // A frame that was swallowed may have left the wrong picture in its slot.
-      image.close();
+      release(image);
       if (oldest) this.fail(new Error("the decoder skipped a frame"));
       return;
     }
-    this.unfinished.delete(image.timestamp);
+    this.unfinished.delete(timestamp);
     this.silentTicks = 0;
-    if (oldest[1]) this.listener.decoded(oldest[1], image);
-    else image.close();
+    if (oldest[1]) {
+      this.hasGivenPicture = true;
+      this.listener.decoded(oldest[1], image);
+    } else {
+      release(image);
+    }
     this.listener.ready();
   }
 
   private fail(error: unknown): void {
     if (this.failing) return;
     console.warn("The video decoder was lost", error);
-    if (this.decoder?.state === "configured") this.decoder.close();
+    this.decoder?.close();
     this.decoder = undefined;
     this.unfinished.clear();
     this.failing = true;
+    if (this.decoderName === "WebAssembly") {
+      // Nothing is left to fall back on, so the page starts a new Worker.
+      reportError(error);
+      return;
+    }
+    // The frames are verified, so a failure is the decoder's own. One that has worked is forgiven once.
+    if (!(error instanceof DOMException && error.name === "QuotaExceededError")) {
+      if ((this.hasFailed || !this.hasGivenPicture) && !this.useOwnDecoder()) return;
+      this.hasFailed = true;
+    }
     queueMicrotask(() => {
       this.failing = false;
-      if (error instanceof DOMException && error.name === "NotSupportedError") this.listener.unsupported();
-      else this.listener.lost();
+      this.listener.lost();
     });
   }
 }

@@ -46,10 +46,10 @@ export async function launch(scope, name = "chromium", { display, args = [], env
 }
 
 /** Runs in the page, before the player. */
-function observe() {
+export function observe() {
   const seen = (window.seen = { pictures: [], status: undefined, states: [], errors: [] });
   window.pixelOf = (image, x, y) => {
-    const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+    const canvas = Object.assign(document.createElement("canvas"), { width: 1, height: 1 }).getContext("2d");
     canvas.drawImage(image, -x, -y);
     return [...canvas.getImageData(0, 0, 1, 1).data];
   };
@@ -116,12 +116,8 @@ export class Tab {
 
   /** Red, green and blue, from the element that is on the screen. */
   pixel(x, y) {
-    return this.frame.$eval(
-      "#picture > :not([hidden])",
-      (shown, ...at) => window.pixelOf(shown, ...at),
-      x,
-      y,
-    );
+    const read = (...at) => window.pixelOf(document.querySelector("#picture > :not([hidden])"), ...at);
+    return this.frame.evaluate(read, x, y);
   }
 
   text(id) {

@@ -19,17 +19,19 @@ export function keepStream(scope) {
 /** Runs in the page: hashes each picture as it is painted. */
 export function hashPictures() {
   window.hashImage = async (image) => {
-    const pixels = new Uint8Array(image.allocationSize());
-    const { format } = image;
-    await image.copyTo(pixels);
-    image.close();
+    const { format = "I420" } = image;
+    const pixels = image.bytes ?? new Uint8Array(image.allocationSize());
+    await image.copyTo?.(pixels);
+    image.close?.();
     const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", pixels));
     return `${format} ${Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
   };
   window.hashes = [];
   addEventListener("holdfast:picture", ({ detail: { frame, decoded, image } }) => {
     const passed = decoded.map(({ id }) => id);
-    window.hashes.push(window.hashImage(image.clone()).then((hash) => ({ ...frame, passed, hash })));
+    window.hashes.push(
+      window.hashImage(image.clone?.() ?? image).then((hash) => ({ ...frame, passed, hash })),
+    );
   });
 }
 

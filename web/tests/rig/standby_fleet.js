@@ -59,6 +59,7 @@ export async function startStandbyFleet(scope, { relays: count = 3, encoderArgs 
       if (encoder.leads && findings.some(({ text }) => text.includes("The standby is ready."))) return each;
     }
   }
+  const describe = () => encoders.map(({ run }) => run.log).join("\n");
   return {
     config,
     records: folder,
@@ -66,7 +67,7 @@ export async function startStandbyFleet(scope, { relays: count = 3, encoderArgs 
     relays,
     url: `http://${place(relays[0].ports.viewer)}/`,
     /** Waits until the other encoder could take over from it. */
-    leader: () => until("a leader and a standby that is ready", findReadyLeader),
+    leader: () => until("a leader and a standby that is ready", findReadyLeader, describe),
     events: (...kinds) => readEvents(scope, folder, ...kinds),
   };
 }
