@@ -30,6 +30,7 @@ export class Witness {
   private verifiedAt = -Infinity;
   private starvedSince = Infinity;
   private shownAt = -Infinity;
+  private endedAt = -Infinity;
   private hasEnded = false;
 
   constructor(private readonly screen: Pictures) {
@@ -56,8 +57,9 @@ export class Witness {
   /** Servers are stopped after a lecture, which is no news to a student. Only new pictures undo the end. */
   situation(): Situation {
     const situation = this.isLost() ? this.whyLost() : this.whileHeard();
-    if (situation.state === "ended") this.hasEnded = true;
-    if (["live", "tooSlow", "outdated"].includes(situation.state)) this.hasEnded = false;
+    if (situation.state === "ended") [this.hasEnded, this.endedAt] = [true, performance.now()];
+    const isBack = ["live", "tooSlow"].includes(situation.state) && this.verifiedAt > this.endedAt;
+    if (isBack || situation.state === "outdated") this.hasEnded = false;
     return this.hasEnded ? { state: "ended" } : situation;
   }
 
