@@ -25,6 +25,15 @@ constexpr Duration kFarRoundTrip = 110ms;
 constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
 constexpr Duration kLongestSpineWait = 20ms;  // behind one inner frame
 
+// By level, the frames a second that a decoder must manage. Leaves it can skip for itself.
+constexpr std::array<std::uint32_t, kDeepestLevel + 1> kFpsNeeded{0, 8, 15, 20, 20};
+
+// Only in the tree can frames be left out evenly.
+bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
+  return viewer.decode_fps == 0 ||
+         (inner.version == kTreeVersion && viewer.decode_fps >= kFpsNeeded[inner.level]);
+}
+
 }  // namespace
 
 void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender) {
@@ -120,7 +129,7 @@ void Feed::add_capture(const View& view, Versions versions) {
     const FrameHeader& header = frame->header();
     const bool is_usable = (is_far || header.version != kFlatVersion) &&
                            header.level <= view.stream.deepest_level && view.gate.is_open_to(header) &&
-                           !is_expired(view, header);
+                           can_decode(view.gate.report(), header) && !is_expired(view, header);
     if (is_usable && (best == nullptr || frame->bytes() < (*best)->bytes())) best = &frame;
   }
   if (best == nullptr || !has_time_for(view, **best)) return;

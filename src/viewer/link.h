@@ -36,6 +36,7 @@ struct Seating {
   bool has_vouched = false;     // it let the viewer go, and another seat has been told so
   bool is_vouched_for = false;  // it is that other seat
   Instant told_at = kLongAgo;   // when feedback was last sent
+  std::uint32_t asked_fps = 0;  // zero for every frame
   ArrivalLog arrivals;
   FeedbackTimer feedback;
   int repeats = 0;  // of the newest confirmation, still to send
@@ -91,7 +92,8 @@ struct Link {
     // A starved relay may still have a key to give.
     if (seat.notice.starved && seat.notice.source != SourceState::kEnded)
       return has_picture ? kLongAgo : seat.fed_at + kStall;
-    const Duration pause = has_picture ? round_trip + 50ms : kLongestKeyWait;
+    const Duration thinned = seat.asked_fps == 0 ? Duration{} : Duration{3s} / seat.asked_fps;
+    const Duration pause = has_picture ? round_trip + 50ms + thinned : kLongestKeyWait;
     const Instant excused_until = std::clamp(answer_due_at() + 30ms, seat.fed_at, seat.fed_at + pause);
     return std::max(std::min(heard_at, excused_until), seat.woken_at) + (has_picture ? kStall : kSilence);
   }

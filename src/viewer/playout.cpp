@@ -54,6 +54,7 @@ void Playout::poll(Instant now) {
       waits_for_decoder_ = true;
     }
   }
+  pace_.note(now, waits_for_decoder_);
 }
 
 Instant Playout::deadline(Instant now) const {
@@ -68,6 +69,7 @@ void Playout::decode_first(Instant now, bool display) {
   }
   const FrameHeader& header = next->frame.header();
   if (display) note_display(now, *next);
+  pace_.on_decode();
   host_.decode({.codec = header.codec,
                 .epoch = header.epoch,
                 .frame = header.id,
@@ -101,6 +103,7 @@ void Playout::describe(wire::ViewerReport& report) const {
   report.newest_spine = store_.newest_spine();
   report.decoded = store_.decoded();
   report.keys_verified = counts_.keys;
+  report.decode_fps = pace_.fps();
   report.freezes = counts_.freezes;
 }
 

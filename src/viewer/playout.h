@@ -1,5 +1,6 @@
 #pragma once
 
+#include "viewer/decoder_pace.h"
 #include "viewer/presenter.h"
 #include "viewer/viewer_host.h"
 
@@ -52,6 +53,7 @@ class Playout {
   Recorder& recorder_;
   ReferenceStore store_;
   Presenter presenter_;
+  DecoderPace pace_;
   bool waits_for_decoder_ = false;
   std::uint32_t sound_epoch_ = 0;
   SourceTime played_sound_{};

@@ -225,9 +225,9 @@ class Viewer::Core {
   }
 
   void send_feedback(Instant now, Link& link) {
-    host_.send(
-        link.id,
-        wire::write(wire::Feedback{links_.next_report(link), link.seat.arrivals.describe(now)}).view());
+    const wire::ViewerReport report = links_.next_report(link);
+    host_.send(link.id, wire::write(wire::Feedback{report, link.seat.arrivals.describe(now)}).view());
+    link.seat.asked_fps = report.decode_fps;
     link.seat.feedback.on_sent();
     link.seat.told_at = now;
     if (link.seat.repeats > 0) {

@@ -118,8 +118,12 @@ struct MiniFleet::ViewerNode final : ViewerHost {
     fleet.post({.hop = Hop::kViewerToRelay, .viewer = number, .connection = connection}, message, {});
   }
   void close(ConnectionId connection) override { fleet.close(number, connection); }
-  bool decoder_ready() override { return true; }
+  bool decoder_ready() override { return fleet.now_ >= decoder_free_at; }
   void decode(const DecodeOrder& order) override {
+    decoder_free_at = fleet.now_ + decode_time;
+    if (decode_time > Duration{})
+      fleet.agenda_.emplace(decoder_free_at,
+                            [&owner = fleet, at = number] { owner.viewers_[at]->due = kLongAgo; });
     invariant(fleet.pictures_.contains({order.frame, order.checksum}),
               "a picture is the one that was encoded");
   }
@@ -128,6 +132,8 @@ struct MiniFleet::ViewerNode final : ViewerHost {
   MiniFleet& fleet;
   std::size_t number;
   std::uint64_t bytes_sent_to = 0;
+  Duration decode_time{};
+  Instant decoder_free_at = kLongAgo;
   Viewer core;
   Instant due = kLongAgo;
 };
@@ -145,6 +151,10 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
                                                                    .max_viewers = limits.max_viewers,
                                                                    .egress_mbps = limits.egress_mbps}));
   return number;
+}
+
+void MiniFleet::set_decode_time(std::size_t viewer, Duration each) {
+  viewers_[viewer]->decode_time = each;
 }
 
 std::size_t MiniFleet::add_viewer(std::size_t relay) {

@@ -50,6 +50,8 @@ class MiniFleet final : private Recorder {
   // A new core with the same id takes its place.
   void reload_viewer(std::size_t number, std::size_t relay);
 
+  void set_decode_time(std::size_t viewer, Duration each);
+
   void run(Duration span);
   // Every node stands still.
   void sleep(Duration span) { now_ += span; }

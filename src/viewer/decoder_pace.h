@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace holdfast {
+
+// Finds how many frames a second a slow decoder manages, from how long frames wait for it. Decoders are
+// pipelined, so the time that one frame takes would not tell.
+class DecoderPace {
+ public:
+  void on_decode() { ++decodes_; }
+
+  // Whether a frame waits, from now until the next call.
+  void note(Instant now, bool is_waiting) {
+    if (was_waiting_) waited_ += now - noted_at_;
+    noted_at_ = now;
+    was_waiting_ = is_waiting;
+    const Duration span = now - window_from_;
+    if (span < kWindow) return;
+    if (2 * waited_ > span) slow_down(now, static_cast<std::uint32_t>(decodes_ / to_seconds(span)));
+    if (4 * waited_ > span) calm_since_ = now;
+    if (fps_ < kPlenty && now - calm_since_ >= patience_) speed_up(now);
+    window_from_ = now;
+    waited_ = {};
+    decodes_ = 0;
+  }
+
+  // Zero while it keeps up.
+  [[nodiscard]] std::uint32_t fps() const { return fps_ < kPlenty ? fps_ : 0; }
+
+ private:
+  static constexpr Duration kWindow = 1s;
+  static constexpr Duration kLeastPatience = 3s;
+  static constexpr Duration kMostPatience = 48s;
+  static constexpr std::uint32_t kPlenty = 40;
+  static constexpr std::uint32_t kLeast = 5;
+
+  // By half at most, since one key can fill a window.
+  void slow_down(Instant now, std::uint32_t managed) {
+    fps_ = std::clamp(managed, std::max(fps_ / 2, kLeast), kPlenty - 1);
+    if (now - raised_at_ > kMostPatience && now - slowed_at_ > kMostPatience) patience_ = kLeastPatience;
+    if (raised_at_ > slowed_at_) patience_ = std::min(2 * patience_, kMostPatience);
+    slowed_at_ = now;
+  }
+
+  // Only trying shows whether it could do more, and each failure puts the next try further off.
+  void speed_up(Instant now) {
+    fps_ = std::min(2 * fps_, kPlenty);
+    raised_at_ = calm_since_ = now;
+  }
+
+  std::uint32_t fps_ = kPlenty;
+  std::uint32_t decodes_ = 0;
+  bool was_waiting_ = false;
+  Duration waited_{};
+  Duration patience_ = kLeastPatience;
+  Instant noted_at_ = kLongAgo;
+  Instant window_from_ = kLongAgo;
+  Instant calm_since_ = kLongAgo;
+  Instant raised_at_ = kLongAgo;
+  Instant slowed_at_ = kLongAgo;
+};
+
+}  // namespace holdfast
