@@ -94,9 +94,10 @@ void RelayLog::observe_capacity(Instant now, const RelayStatus& status) {
     log(LogLevel::kInfo, "capacity", 0);
   }
   const bool is_overloaded = status.own.overloaded > 0;
-  if (is_overloaded != std::exchange(was_overloaded_, is_overloaded))
+  if (is_overloaded != std::exchange(was_overloaded_, is_overloaded)) {
     log(is_overloaded ? LogLevel::kWarn : LogLevel::kInfo, is_overloaded ? "overloaded" : "overload ended",
         0);
+  }
   if (status.own.refusals != logged_refusals_ && now >= next_refusal_line_) {
     next_refusal_line_ = now + kRefusalLinePeriod;
     log(LogLevel::kWarn, "joins refused",
