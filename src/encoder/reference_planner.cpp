@@ -54,8 +54,9 @@ std::vector<Plan> ReferencePlanner::plan(const Capture& capture, bool anchor_wan
 
 void ReferencePlanner::on_spine_made(std::size_t bytes) {
   spine_.back().bytes = bytes;
-  if (whole_step_ > 0)
-    is_heavy_ = bytes * shape_.period > kHeavySpineBytes * std::min(whole_step_, shape_.period);
+  if (whole_step_ == 0) return;
+  is_heavy_ = bytes * shape_.period > kHeavySpineBytes * std::min(whole_step_, shape_.period);
+  carried_share_ = std::min(1.0, static_cast<double>(bytes) / static_cast<double>(step_change_ + 1));
 }
 
 // The next capture waits for every version, so one that is slow to make would cost all viewers frames.
@@ -78,7 +79,9 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
   // An anchor costs at most what the spine frames that it bypasses did, on top of its own step.
   std::size_t bypassed = 0;
   for (std::size_t at = 1; at < spine_.size(); ++at) bypassed += spine_[at].bytes;
-  const std::uint64_t own_step = total_change_ - spine_.back().change_before;
+  step_change_ = total_change_ - spine_.back().change_before;
+  const auto own_step =
+      static_cast<std::size_t>(static_cast<double>(step_change_) * (whole_step_ > 0 ? carried_share_ : 1));
   const bool is_affordable =
       bypassed <= kFreeAnchorBytes || (anchor_wanted && bypassed + own_step <= kLargestAnchorBytes);
   const bool is_anchor = can_anchor(capture.id) && is_affordable;
@@ -166,7 +169,8 @@ bool ReferencePlanner::can_anchor(FrameId id) const {
 
 std::uint8_t ReferencePlanner::free_spine_slot() const {
   std::uint8_t slot = 0;
-  while (std::any_of(spine_.begin(), spine_.end(), [&](const KeptPicture& each) { return each.slot == slot; }))
+  while (
+      std::any_of(spine_.begin(), spine_.end(), [&](const KeptPicture& each) { return each.slot == slot; }))
     ++slot;
   return slot;
 }

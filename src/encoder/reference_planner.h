@@ -66,7 +66,9 @@ class ReferencePlanner {
   double usual_change_ = 0;
   bool large_change_ = false;
   double spare_steps_ = 0;
-  std::uint64_t whole_step_ = 0;  // the captures that the newest spine frame spans, unless it came early
+  std::uint64_t whole_step_ = 0;   // the captures that the newest spine frame spans, unless it came early
+  std::uint64_t step_change_ = 0;  // the guessed cost of those captures, one by one
+  double carried_share_ = 1;       // how much of that a spine frame has to pay
   bool is_heavy_ = false;
 };
 

@@ -5,9 +5,12 @@
 namespace holdfast {
 namespace {
 
-constexpr Duration kNearlyLive = 500ms;
-// A viewer is promised to be within 1 s of live in 4 s.
-constexpr Duration kQuickEnough = 3s;
+// An anchor costs every viewer bytes, and up to the promised round trip of 140 ms a member's replay is
+// quicker than this.
+constexpr Duration kQuickWithoutAnchor = 1s;
+// A viewer is promised to be within 1 s of live 4 s after its first picture, which a key's own time precedes.
+constexpr Duration kQuickReplay = 3s;
+constexpr Duration kQuickKey = 3800ms;
 constexpr double kMuchQuicker = 0.7;
 // Keys are made 2 s apart. Each takes about 300 ms, and more to reach the relay.
 constexpr Duration kKeyInterval = 2s;
@@ -25,7 +28,7 @@ double step_seconds(const RecoveryCase& known) {
 
 Duration replay_time(const RecoveryCase& known, Duration behind) {
   const double load = std::min(replay_load(known), kHighestLoad);
-  return from_seconds(to_seconds(std::max(behind - kNearlyLive, Duration{})) * load / (1 - load));
+  return from_seconds(to_seconds(behind) * load / (1 - load));
 }
 
 // A replay goes on beside a key, which has the link only while a step waits at the gate.
@@ -36,12 +39,11 @@ Duration key_time(const RecoveryCase& known, Duration age) {
   return sending + replay_time(known, age + sending);
 }
 
-// It is the next spine frame but one at worst, and as large as the steps that it spans.
+// It comes in place of the next spine frame, and is as large as the steps that it spans.
 Duration anchor_time(const RecoveryCase& known) {
-  const double steps = 2 + to_seconds(*known.behind) / to_seconds(known.spine_period);
-  const Duration sending =
-      known.round_trip + from_seconds(steps * known.spine_bytes / known.bytes_per_second);
-  return known.spine_period + sending + replay_time(known, sending);
+  const double steps = 1 + to_seconds(*known.behind) / to_seconds(known.spine_period);
+  const Duration sending = from_seconds(steps * known.spine_bytes / known.bytes_per_second);
+  return known.spine_period / 2 + known.round_trip + sending + replay_time(known, sending);
 }
 
 }  // namespace
@@ -76,7 +78,10 @@ Remedy choose_remedy(const RecoveryCase& known) {
   Remedy chosen = Remedy::kReplay;
   std::optional<Duration> least;
   for (const Remedy remedy : {Remedy::kReplay, Remedy::kAnchor, Remedy::kCachedKey, Remedy::kNextKey}) {
-    if (least && *least <= kQuickEnough) break;
+    const Duration quick = remedy == Remedy::kAnchor      ? kQuickWithoutAnchor
+                           : chosen == Remedy::kCachedKey ? kQuickKey
+                                                          : kQuickReplay;
+    if (least && *least <= quick) break;
     const std::optional<Duration> time = time_to_live(known, remedy);
     if (time && (!least || *time < kMuchQuicker * *least)) {
       chosen = remedy;

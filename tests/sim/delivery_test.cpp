@@ -55,6 +55,26 @@ TEST(OneFarViewer, ChangesNothingForTheOthers) {
   EXPECT_NEAR(*others.bytes_ratio, *without.bytes_ratio, 0.03 * *without.bytes_ratio);
 }
 
+// One viewer's downlink fails for 0.8 s, again and again.
+SimulatedRun outages_at(int milliseconds) {
+  return SimulatedRun(small_scenario(
+      fmt::format(R"({{"duration_s": 60, "links": {{"plain": {{"rtt_ms": {}, "covered": false}}}},
+      "cohorts": [{{"name": "class", "link": "plain", "count": 1, "relays": [0, 0], "joins": [{{"from_s": 3, "to_s": 4, "count": 1}}]}}],
+      "events": [{{"at_s": 15, "kind": "outage", "who": {{"cohort": "class", "pick": 1}}, "for_s": 0.8, "direction": "down",
+                   "repeat": {{"every_s": 5.1, "until_s": 55}}}}]}})",
+                  milliseconds)));
+}
+
+TEST(AnAnchor, IsMadeForAFarMemberThatIsBehindAndNotForANearOne) {
+  const auto anchors_confirmed = [](const SimulatedRun& run) {
+    EXPECT_EQ(run.failures(), "");
+    return std::ranges::count(run.events(EventKind::kConfirmed), FrameKind::kAnchor,
+                              [](const StampedEvent& each) { return each.event.frame_kind; });
+  };
+  EXPECT_GE(anchors_confirmed(outages_at(280)), 4);
+  EXPECT_EQ(anchors_confirmed(outages_at(120)), 0);
+}
+
 TEST(ACrowdedRadio, LowersTheFrameRateAndStaysLive) {
   const SimulatedRun run(named("cases/crowded-radio"));
   EXPECT_EQ(run.failures(), "");
