@@ -138,7 +138,8 @@ void Child::send_beacon(Instant now, const wire::Bulletin& bulletin, const wire:
                       .echo = its_stamp_,
                       .bulletin = bulletin,
                       .place = place};
-  if (is_counted() && beacons_++ % 2 == 0) beacon.offers = directory.pick(wire::kMaxOffers, attach_.relay);
+  if (is_counted() && beacons_++ % 2 == 0)
+    beacon.offers = directory.pick(wire::kMaxOffers, attach_.relay, locate(attach_.site, place.from_root));
   send(wire::write(beacon).view(), {});
   if (is_leaving_) send(wire::write(wire::Dismissal{.handover = true}).view(), {});
 }

@@ -146,6 +146,7 @@ void Children::set_feeding(Instant now, bool feeding) {
 void Children::send_beacon(Instant now, Child& child, const wire::Bulletin& bulletin, wire::Place place) {
   place.lag_limit = std::max<Duration>(place.lag_limit - kLagMarginPerHop - child.path().least_round_trip(),
                                        kLeastLagLimit);
+  place.from_root += child.path().least_round_trip();
   if (child.is_counted()) {
     if (self_ == kRoot) place.spare = pick_sibling(now, children_, child, false, random_);
     if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);

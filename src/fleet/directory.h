@@ -7,6 +7,8 @@
 
 namespace holdfast {
 
+wire::Location locate(std::string_view site, Duration from_root);
+
 // Relays that had room lately. Entries age only as others are added, so a server that is cut off keeps its
 // last knowledge.
 class Directory {
@@ -14,8 +16,13 @@ class Directory {
   explicit Directory(Random random) : random_(random) {}
 
   void add(Instant now, const wire::Offer& offer);
-  // Up to `count` relays other than `except`, each drawn in proportion to its free seats.
-  std::vector<wire::Offer> pick(std::size_t count, RelayId except);
+  void move_to(wire::Location here) { here_ = here; }
+  [[nodiscard]] wire::Location here() const { return here_; }
+
+  // Up to `count` relays other than `except`, each drawn in proportion to its free seats. Those near `asker`
+  // come first, since a viewer stays where it lands. The last is a far one, in case all that is near fails.
+  std::vector<wire::Offer> pick(std::size_t count, RelayId except, wire::Location asker);
+  std::vector<wire::Offer> pick(std::size_t count, RelayId except) { return pick(count, except, here_); }
 
  private:
   struct Entry {
@@ -24,6 +31,7 @@ class Directory {
   };
 
   Random random_;
+  wire::Location here_;
   std::vector<Entry> entries_;
 };
 

@@ -179,7 +179,8 @@ class Relay::Core final : private Uplink::Listener {
     if (!uplink_.is_attached()) return;
     if (now >= next_vacancy_at_) {
       next_vacancy_at_ = now + kVacancyInterval;
-      const wire::Offer own{config_.id, admission_.free_seats(audience_.seats().size()), config_.contact};
+      const wire::Offer own{config_.id, admission_.free_seats(audience_.seats().size()), config_.contact,
+                            directory_.here()};
       uplink_.send_vacancy(children_.pick_vacancy(now, own));
     }
     const Tally tally = children_.tally(now, stream_.clock.at(now),

@@ -108,6 +108,7 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
 
 void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
   place_ = beacon.place;
+  directory_.move_to(locate(config_.site, place_.from_root));
   stream_.lag_limit = std::clamp(place_.lag_limit, kLeastLagLimit, kRootLagLimit - kLagMarginPerHop);
   // Beacons may get through a link that frames do not.
   if (stream_.cache.newest_spine() >= awaited_spine_) {
@@ -313,7 +314,8 @@ wire::Place Uplink::place(Instant now) const {
   return {.depth = static_cast<std::uint8_t>(std::min(place_.depth + 1, UINT8_MAX)),
           .cut_off = stream_.is_cut_off(now),
           .lag_limit = stream_.lag_limit,
-          .spare = place_.sibling};
+          .spare = place_.sibling,
+          .from_root = place_.from_root};
 }
 
 wire::Progress Uplink::progress(Instant now) const {

@@ -102,10 +102,16 @@ struct Arrivals {
 };
 
 // A relay that had room a moment ago.
+struct Location {
+  std::uint16_t site = 0;  // a hash of its name
+  Duration from_root{};    // the round trip, down the tree
+};
+
 struct Offer {
   RelayId relay{};
   std::uint32_t free_seats = 0;
   std::string contact;
+  Location location;  // only servers tell it to each other
 
   static void fields(auto& io, auto& self) {
     io.number(self.relay);

@@ -129,6 +129,12 @@ struct Bulletin {
   }
 };
 
+void located_offer_fields(auto& io, auto& offer) {
+  Offer::fields(io, offer);
+  io.fixed(offer.location.site);
+  io.duration(offer.location.from_root);
+}
+
 // A child's place in the tree, as its parent sees it. An address with port 0 is "none".
 struct Place {
   std::uint8_t depth = 0;  // of the parent; an encoder's is 0
@@ -136,6 +142,7 @@ struct Place {
   Duration lag_limit{};    // how far behind anyone whom the child counts may be
   Address spare;           // who could be the child's spare parent
   Address sibling;         // who could be that for the child's own children
+  Duration from_root{};    // the child's round trip to the encoder
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.depth);
@@ -143,6 +150,7 @@ struct Place {
     io.duration(self.lag_limit);
     address_fields(io, self.spare);
     address_fields(io, self.sibling);
+    io.duration(self.from_root);
   }
 };
 
@@ -163,7 +171,7 @@ struct Beacon {
     io.duration(self.echo);
     Bulletin::fields(io, self.bulletin);
     Place::fields(io, self.place);
-    offer_list(io, self.offers);
+    io.list(self.offers, kMaxOffers, [&](auto& offer) { located_offer_fields(io, offer); });
   }
 };
 
@@ -278,7 +286,7 @@ struct Vacancy {
   static constexpr std::uint8_t kType = 24;
   Offer offer;
 
-  static void fields(auto& io, auto& self) { Offer::fields(io, self.offer); }
+  static void fields(auto& io, auto& self) { located_offer_fields(io, self.offer); }
 };
 
 }  // namespace holdfast::wire
