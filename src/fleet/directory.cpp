@@ -1,12 +1,12 @@
 #include "fleet/directory.h"
 
+#include "fleet/timing.h"
+
 namespace holdfast {
 namespace {
 
 constexpr Duration kEntryLife = 600ms;
 constexpr std::size_t kMaxEntries = 128;
-// What going through another site may add to a viewer's round trip.
-constexpr Duration kNearDetour = 30ms;
 
 bool is_near(wire::Location one, wire::Location other) {
   return one.site == other.site || one.from_root + other.from_root <= kNearDetour;

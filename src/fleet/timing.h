@@ -26,4 +26,7 @@ inline constexpr Duration kSessionSilence = 1500ms;
 inline constexpr Duration kParentLease = 1700ms;
 inline constexpr Duration kChildLease = 1800ms;
 
+// Another site is near if going through it adds no more than this to a viewer's round trip.
+inline constexpr Duration kNearDetour = 30ms;
+
 }  // namespace holdfast

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "fleet/timing.h"
 #include "fleet/voters.h"
 
 namespace holdfast {
@@ -127,11 +128,25 @@ ViewerPlan World::plan_viewer(std::uint32_t cohort, const WaveSpec& wave,
   plan.contacts.push_back(
       RelayId{spec.relays.first + static_cast<std::uint32_t>(home - home_weights.begin())});
   plan.home_site = relay(plan.contacts.front()).site;
-  while (plan.contacts.size() < std::min(kContactsEach, relays_.size())) {
-    const RelayId other = relays_[draws.below(relays_.size())].id;
-    if (std::ranges::count(plan.contacts, other) == 0) plan.contacts.push_back(other);
-  }
+  add_contacts(plan, draws);
   return plan;
+}
+
+// As a relay's `/join` lists them: near ones first.
+void World::add_contacts(ViewerPlan& plan, Random& draws) const {
+  const auto is_near = [&](std::uint32_t site) {
+    return site == plan.home_site || sites_[site].core_rtt + sites_[plan.home_site].core_rtt <= kNearDetour;
+  };
+  std::size_t near = 0;
+  for (std::uint32_t site = 0; site < sites_.size(); ++site)
+    near += is_near(site) ? scenario_.sites[site].relays.size() : 0;
+  while (plan.contacts.size() < std::min(kContactsEach, relays_.size())) {
+    const RelayPlan& other = relays_[draws.below(relays_.size())];
+    const bool wants_near = plan.contacts.size() < std::min(near, kContactsEach - 1);
+    if (std::ranges::count(plan.contacts, other.id) == 0 &&
+        (near == relays_.size() || is_near(other.site) == wants_near))
+      plan.contacts.push_back(other.id);
+  }
 }
 
 // Each departure, in the order of time, takes one of those who are present by then.

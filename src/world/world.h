@@ -125,6 +125,7 @@ class World {
  private:
   void plan_servers();
   void plan_cohort(std::uint32_t cohort);
+  void add_contacts(ViewerPlan& plan, Random& draws) const;
   void plan_leaves(std::uint32_t cohort, std::uint32_t first_viewer);
   [[nodiscard]] ViewerPlan plan_viewer(std::uint32_t cohort, const WaveSpec& wave,
                                        const std::vector<double>& home_weights) const;
