@@ -72,6 +72,7 @@ struct Figures {
   Spread recovery_gap_ms;  // only the net gaps to which check 5 applies
   Spread raw_gap_ms;       // the gaps that none of the viewer's own blocks touches, with nothing subtracted
   Figure share_raw_over_250ms;
+  Figure share_raw_over_400ms;
   Spread age_ms;  // of the picture on the screen, over those gaps, weighted by time
   Spread delay_ms;
   Spread join_ms;

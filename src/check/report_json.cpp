@@ -39,6 +39,7 @@ Json to_json(const Figures& figures) {
           {"recovery_gap_ms", to_json(figures.recovery_gap_ms)},
           {"raw_gap_ms", to_json(figures.raw_gap_ms)},
           {"share_raw_over_250ms", to_json(figures.share_raw_over_250ms)},
+          {"share_raw_over_400ms", to_json(figures.share_raw_over_400ms)},
           {"age_ms", to_json(figures.age_ms)},
           {"delay_ms", to_json(figures.delay_ms)},
           {"join_ms", to_json(figures.join_ms)},

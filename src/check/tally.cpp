@@ -11,6 +11,7 @@ constexpr std::size_t kWorstKept = 8;
 // WebRTC's freeze: a gap of 3 times the mean of the last 30, and 150 ms more than it.
 constexpr std::size_t kFreezeWindow = 30;
 constexpr Duration kFreezeExcess = 150ms;
+constexpr Duration kLongGap = 400ms;
 
 void keep(std::vector<WorstCase>& worst, WorstCase candidate) {
   const auto place = std::ranges::find_if(worst, [&](const WorstCase& kept) {
@@ -110,6 +111,7 @@ void Tally::add_raw_gaps(const Watch& watch) {
   }
   if (longest != nullptr) {
     sums_[kNoticedRaw] += length(longest->span) > kNoticeableGap ? 1 : 0;
+    sums_[kFrozenRaw] += length(longest->span) > kLongGap ? 1 : 0;
     offer(worst_raw_gaps_, watch, longest->span.from, length(longest->span),
           [&] { return watch.describe_gap(longest - watch.gaps.data()); });
   }
@@ -178,6 +180,7 @@ Figures Tally::figures() const {
           .recovery_gap_ms = samples_[kRecoveryGap].spread_ms(),
           .raw_gap_ms = samples_[kRawGap].spread_ms(),
           .share_raw_over_250ms = ratio(sums_[kNoticedRaw], sums_[kWatchers]),
+          .share_raw_over_400ms = ratio(sums_[kFrozenRaw], sums_[kWatchers]),
           .age_ms = ages_.spread_ms(),
           .delay_ms = samples_[kDelay].spread_ms(),
           .join_ms = samples_[kJoin].spread_ms(),

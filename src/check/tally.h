@@ -23,6 +23,7 @@ class Tally {
     kWatchers,
     kNoticed,
     kNoticedRaw,
+    kFrozenRaw,
     kFrames,
     kFreezes,
     kWatchedUs,
