@@ -47,6 +47,8 @@ std::function<int()> declare(CLI::App& app) {
   app.add_option("--share", flags->share, "Run only the K-th of N equal shares of the viewers")
       ->delimiter('/')
       ->option_text("K/N");
+  app.add_flag("--by-home", swarm.shares_by_home,
+               "A share is the viewers whose home is among the K-th of N equal runs of relays");
   app.add_option("--start-at", flags->start_at, "When the run starts, in seconds since 1970; default: now")
       ->check(CLI::Range(0.0, 1e11));
   app.add_option("--threads", swarm.threads, "Default: one for 125 viewers, up to one a core")

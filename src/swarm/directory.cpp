@@ -13,6 +13,8 @@ constexpr Duration kRefreshPeriod = 1s;
 constexpr Duration kAnswerTime = 2s;
 constexpr Duration kPatience = 5s;
 constexpr Duration kStep = 50ms;
+// A hundred swarms that each asked a thousand relays every second would be a load of their own.
+constexpr std::size_t kAskedAtOnce = 64;
 
 template <typename Value>
 Value or_throw(tl::expected<Value, std::string> result, std::string_view subject) {
@@ -31,8 +33,9 @@ WebTarget parse_relay(std::string_view text, std::string path) {
 
 }  // namespace
 
-SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access)
+SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, std::set<RelayId> homes)
     : world_(world),
+      homes_(std::move(homes)),
       query_(access.ticket.empty() ? "" : "?ticket=" + access.ticket),
       ca_file_(access.ca_file),
       client_(access.ca_file) {
@@ -41,14 +44,15 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access)
                                          world.relays().size(), access.relays.size()));
   }
   for (const std::string& relay : access.relays) entries_.push_back({parse_relay(relay, "/join" + query_)});
-  const Instant give_up = monotonic_now() + kPatience;
   for (Entry& entry : entries_) {
+    const Instant give_up = monotonic_now() + kPatience;
     while (entry.contact.empty()) {
       if (monotonic_now() > give_up) {
         throw std::runtime_error(
             fmt::format("relay {}: {}", format_host_port(entry.join.place), entry.trouble));
       }
-      ask_all();
+      next_asked_ = &entry - entries_.data();
+      ask_some();
       client_.run_for(kAnswerTime);
       if (entry.contact.empty()) std::this_thread::sleep_for(kStep);
     }
@@ -57,7 +61,8 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access)
     for (Instant next = monotonic_now() + kRefreshPeriod; !stop.stop_requested();) {
       if (monotonic_now() >= next) {
         next = monotonic_now() + kRefreshPeriod;
-        ask_all();
+        ask_some();
+        for (const RelayId home : homes_) ask(entries_[world_.position(home)]);
       }
       client_.run_for(kStep);
       std::this_thread::sleep_for(kStep);
@@ -65,13 +70,12 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access)
   });
 }
 
-void SwarmDirectory::ask_all() {
-  for (Entry& entry : entries_) {
-    if (!std::exchange(entry.asking, true)) ask(entry);
-  }
+void SwarmDirectory::ask_some() {
+  for (std::size_t asked = 0; asked < kAskedAtOnce; ++asked) ask(entries_[next_asked_++ % entries_.size()]);
 }
 
 void SwarmDirectory::ask(Entry& entry) {
+  if (std::exchange(entry.asking, true)) return;
   client_.get(entry.join, kAnswerTime, [this, &entry](int status, const std::string& body) {
     entry.asking = false;
     if (status != 200) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -29,7 +30,8 @@ struct Destination {
 class SwarmDirectory {
  public:
   // Throws std::runtime_error, naming the relay, unless all of them answer within a few seconds.
-  SwarmDirectory(const World& world, const FleetAccess& access);
+  // `homes` are asked every second, and the others in turn.
+  SwarmDirectory(const World& world, const FleetAccess& access, std::set<RelayId> homes = {});
 
   [[nodiscard]] std::vector<std::string> contacts(const std::vector<RelayId>& relays) const;
   // Nothing if it names no relay of the world.
@@ -47,13 +49,15 @@ class SwarmDirectory {
 
   void ask(Entry& entry);
   void learn(Entry& entry, const std::string& body);
-  void ask_all();
+  void ask_some();
 
   const World& world_;
+  std::set<RelayId> homes_;
   std::string query_;
   std::string ca_file_;
   mutable std::mutex mutex_;  // guards each entry's contact and watch
   std::vector<Entry> entries_;
+  std::size_t next_asked_ = 0;
   WebClient client_;
   std::jthread thread_;
 };

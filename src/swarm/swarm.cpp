@@ -23,7 +23,10 @@ std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptio
   std::uint32_t turn = 0;
   for (const ViewerPlan& plan : world.viewers()) {
     if (plan.index > 0 && leader(world, plan.index) == plan.index) ++turn;
-    if (turn % options.shares == options.share) viewers.push_back(plan.index);
+    const std::size_t home = world.position(world.viewers()[leader(world, plan.index)].contacts.front());
+    const std::size_t share =
+        options.shares_by_home ? home * options.shares / world.relays().size() : turn % options.shares;
+    if (share == options.share) viewers.push_back(plan.index);
   }
   // One relay's viewers mostly share a thread, and so seldom wait for its gate's lock.
   std::ranges::stable_sort(viewers, {}, [&](std::uint32_t viewer) {
@@ -32,11 +35,17 @@ std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptio
   return viewers;
 }
 
+std::set<RelayId> homes_of(const World& world, const std::vector<std::uint32_t>& viewers) {
+  std::set<RelayId> homes;
+  for (const std::uint32_t viewer : viewers) homes.insert(world.viewers()[viewer].contacts.front());
+  return homes;
+}
+
 }  // namespace
 
 struct Swarm::State {
-  State(const World& world, const SwarmOptions& options)
-      : directory(world, options.fleet),
+  State(const World& world, const SwarmOptions& options, const std::vector<std::uint32_t>& viewers)
+      : directory(world, options.fleet, homes_of(world, viewers)),
         commons{world, directory, RunClock()},
         standings(world.viewers().size()),
         worker_of(world.viewers().size()) {}
@@ -58,7 +67,7 @@ Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store
   const std::vector<std::uint32_t> viewers = viewers_of_share(world, options);
   reserve_descriptors(viewers.size() * kDescriptorsPerViewer, "divide the viewers among swarms with --share");
   keep_memory();
-  state_ = std::make_unique<State>(world, options);
+  state_ = std::make_unique<State>(world, options, viewers);
   for (const RelayPlan& relay : world.relays())
     state_->commons.gates.emplace_back(world, Party::relay(relay.id));
   const std::size_t threads =

@@ -1,0 +1,94 @@
+"""Watches a host and its network beside the fleet, so that what the rig caused can be told apart.
+
+It answers the other hosts' echoes and sends its own: to the first host, for the clocks, and to the others in turn.
+"""
+
+import asyncio
+import itertools
+import socket
+import struct
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+from layout import PROBE_PORT
+
+ECHO = struct.Struct("!Hdd")  # the host asked; when; its clock as it answered, or 0 in the request
+PERIOD_S = 0.05
+CLOCK_WINDOW_S = 10
+
+
+def read_counters() -> dict[str, float]:
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split("\n")[0].split()[1:9]]
+    cards = [line.split() for line in Path("/proc/net/dev").read_text().replace(":", " ").splitlines()[2:]]
+    cards = [card for card in cards if card[0] != "lo"]
+    udp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Udp:")]
+    return {"ticks": sum(ticks), "busy": sum(ticks) - ticks[3] - ticks[4],
+            "in": max((int(card[1]) for card in cards), default=0),
+            "out": max((int(card[9]) for card in cards), default=0),
+            "dropped": int(udp[1][udp[0].index("RcvbufErrors")]) + sum(int(card[12]) for card in cards)}
+
+
+class Probe(asyncio.DatagramProtocol):
+    def __init__(self, hosts: list[str], own: int) -> None:
+        self.addresses = [(socket.gethostbyname(host), PROBE_PORT) for host in hosts]
+        self.own = own
+        self.sent: list[tuple[int, float]] = []
+        self.answers: dict[tuple[int, float], tuple[float, float]] = {}  # the round trip, and the clock's offset
+        self.seconds: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+
+    def datagram_received(self, data: bytes, addr: tuple[Any, ...]) -> None:
+        if len(data) != ECHO.size:
+            return
+        host, asked, answered = ECHO.unpack(data)
+        now = time.time()
+        if answered == 0:
+            self.transport.sendto(ECHO.pack(host, asked, now), addr)
+        else:
+            self.answers[host, asked] = now - asked, (asked + now) / 2 - answered
+
+    async def run(self) -> None:
+        self.transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: self, local_addr=("0.0.0.0", PROBE_PORT))
+        counters, counted_at = read_counters(), time.monotonic()
+        for turn in itertools.count(self.own + 1):
+            for host in {0, turn % len(self.addresses)}:
+                self.sent.append((host, time.time()))
+                self.transport.sendto(ECHO.pack(*self.sent[-1], 0), self.addresses[host])
+            due = time.monotonic() + PERIOD_S
+            await asyncio.sleep(PERIOD_S)
+            now, second = time.monotonic(), self.seconds[int(time.time())]
+            second["late_ms"] = max(second["late_ms"], (now - due) * 1000)
+            if now >= counted_at + 1:
+                before, counters = counters, read_counters()
+                more = {name: counters[name] - before[name] for name in counters}
+                second.update(busy_pct=100 * more["busy"] / more["ticks"], dropped=more["dropped"],
+                              in_mbps=more["in"] * 8e-6 / (now - counted_at),
+                              out_mbps=more["out"] * 8e-6 / (now - counted_at))
+                counted_at = now
+
+    def offset(self, since: float, until: float) -> float | None:
+        """How far this clock was ahead of the first host's, by the quickest echo."""
+        heard = [answer for (host, asked), answer in self.answers.items() if host == 0 and since <= asked < until]
+        return min(heard)[1] if heard else None
+
+    def forget(self) -> None:
+        self.sent.clear()
+        self.answers.clear()
+        self.seconds.clear()
+
+    def sum_up(self, start: int, end: int) -> dict[str, Any]:
+        least: dict[int, float] = {}
+        for (host, _), (round_trip, _) in self.answers.items():
+            least[host] = min(least.get(host, round_trip), round_trip)
+        for host, asked in self.sent:
+            second = self.seconds[int(asked)]
+            second["echoes"] += 1
+            if answer := self.answers.get((host, asked)):
+                second["queued_ms"] = max(second["queued_ms"], (answer[0] - least[host]) * 1000)
+            else:
+                second["lost"] += 1
+        offsets = [self.offset(at, at + CLOCK_WINDOW_S) for at in range(start, end, CLOCK_WINDOW_S)]
+        return {"offsets_ms": [offset * 1000 for offset in offsets if offset is not None],
+                "seconds": [self.seconds[at] for at in range(start, end)]}
