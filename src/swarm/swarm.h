@@ -16,9 +16,9 @@ struct SwarmOptions {
   // Of `shares` swarms, on as many hosts, that divide the world's viewers. It counts from 0.
   std::uint32_t share = 0;
   std::uint32_t shares = 1;
-  bool shares_by_home = false;    // each takes the viewers of a run of relays, and not every N-th viewer
   unsigned threads = 0;           // zero: as many as its viewers need
   std::optional<TrueTime> start;  // on the wall clock; by default, once every relay has answered
+  bool shares_by_home = false;    // each takes the viewers of a run of relays, and not every N-th viewer
 };
 
 struct SwarmStatus {
