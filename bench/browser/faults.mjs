@@ -2,24 +2,22 @@
 // four relays, with the browser 100 ms away at 2% loss each way. It prints a line for each fault, then one of JSON.
 //   node bench/browser/faults.mjs chromium|firefox webtransport|websocket [--rounds 5] [--keep FOLDER]
 // A round is four faults of the relay that serves the browser just then, and one of the leading encoder.
-import { execFileSync, spawnSync } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { cpSync, writeFileSync } from "node:fs";
-import { networkInterfaces } from "node:os";
 import { join } from "node:path";
-import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { launch, Tab } from "../../web/tests/rig/browser.js";
 import { assertFaithful } from "../../web/tests/rig/checks.js";
 import { startDesktop } from "../../web/tests/rig/desktop.js";
 import { percentile, watchSound } from "../../web/tests/rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "../../web/tests/rig/pixels.js";
-import { sleep, start, withScope } from "../../web/tests/rig/processes.js";
+import { sleep, withScope } from "../../web/tests/rig/processes.js";
 import { startStandbyFleet } from "../../web/tests/rig/standby_fleet.js";
+import { enterFarNetwork, farAddress } from "./far_network.mjs";
 
 /** @typedef {{name: string, at: number}} Fault */
 /** @typedef {{at: number, ms: number}} Gap */
 
-const farAddress = "127.9.0.2";
 const faultMs = 2500;
 const restMs = 3500;
 
@@ -97,7 +95,7 @@ function longestAfterEach(faults, gaps) {
  * @returns {Promise<object>}
  */
 async function measure(scope, [browser, transport], { rounds = "5", keep }) {
-  await start(scope, fileURLToPath(new URL("far_link.py", import.meta.url)), [100, 2]).firstLine;
+  await enterFarNetwork(scope, 100, 2);
   if (transport === "websocket") {
     const chain = `chain udp_blocked { type filter hook input priority 0; iifname far ip protocol udp drop; }`;
     execFileSync("nft", [`table ip firewall { ${chain}; }`]);
@@ -144,6 +142,7 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
     const own = values.filter((_, index) => faults[index].name.startsWith(role));
     return { p50: percentile(own, 0.5), max: Math.max(...own) };
   };
+  const perSecond = (count) => Number(((1000 * count) / (end - quiet.at)).toFixed(1));
   const watched = pictures.filter(({ at }) => at > quiet.at);
   return {
     browser,
@@ -154,18 +153,18 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
       relay: spread(silences, "relay"),
       encoder: spread(silences, "encoder"),
     },
-    fps: Number(((1000 * watched.length) / (end - quiet.at)).toFixed(1)),
+    fps: perSecond(watched.length),
+    made_fps: perSecond(
+      new Set(
+        made.filter(({ at_us }) => at_us > 1000 * quiet.at && at_us < 1000 * end).map(({ frame }) => frame),
+      ).size,
+    ),
     shared_keys: made.filter(({ frame_kind }) => frame_kind === "shared_key").length - 1,
     pictures: displayed.length,
     wrong: (await wrongPictures(tab, displayed, stream)).length,
   };
 }
 
-// Its links and cuts need a network of its own, which is one with no interface up.
-if (Object.keys(networkInterfaces()).length > 0) {
-  const inside = ["--map-root-user", "--net", ...process.argv];
-  process.exit(spawnSync("unshare", inside, { stdio: "inherit" }).status ?? 1);
-}
 const { values, positionals } = parseArgs({
   allowPositionals: true,
   options: { rounds: { type: "string" }, keep: { type: "string" } },

@@ -26,8 +26,7 @@ async function watchAs(scope, engine, scripts) {
     await assertFaithful(fleet, tab);
     assert.deepEqual(await wrongPictures(tab, await takeHashes(tab), stream), []);
   }
-  const decoder = async () => /Decoder(WebCodecs|WebAssembly)/.exec(await tab.text("figures"))[1];
-  return { fleet, tab, assertExact, decoder };
+  return { fleet, tab, assertExact };
 }
 
 for (const [engine, lack, everywhere] of [
@@ -38,9 +37,9 @@ for (const [engine, lack, everywhere] of [
   ["webkit", "WebCodecs", [withoutWebCodecs]],
 ]) {
   scopedTest(`${engine} without ${lack} shows exact pictures in their colours, with sound`, async (scope) => {
-    const { tab, assertExact, decoder } = await watchAs(scope, engine, { everywhere });
+    const { tab, assertExact } = await watchAs(scope, engine, { everywhere });
     await tab.watch(45);
-    assert.equal(await decoder(), "WebAssembly");
+    assert.equal(await tab.decoder(), "WebAssembly");
     const colour = await tab.pixel(30, 30);
     // WebKit converts coarsely, and is 5 off. The wrong matrix would be 9 off.
     const isNear = [200, 100, 50].every((value, channel) => Math.abs(colour[channel] - value) <= 6);
@@ -52,9 +51,9 @@ for (const [engine, lack, everywhere] of [
 }
 
 scopedTest("a browser with decoders fetches none", async (scope) => {
-  const { tab, decoder } = await watchAs(scope, "chromium");
+  const { tab } = await watchAs(scope, "chromium");
   await tab.watch();
-  assert.equal(await decoder(), "WebCodecs");
+  assert.equal(await tab.decoder(), "WebCodecs");
   assert.deepEqual(
     tab.fetched.filter((path) => /decoder|dav1d|opus/.test(path)),
     [],
@@ -72,11 +71,11 @@ function holdPicturesBack() {
 }
 
 scopedTest("a decoder that holds pictures back is found out before it costs a key", async (scope) => {
-  const { fleet, tab, assertExact, decoder } = await watchAs(scope, "chromium", {
+  const { fleet, tab, assertExact } = await watchAs(scope, "chromium", {
     inWorker: [holdPicturesBack],
   });
   await tab.watch();
-  assert.equal(await decoder(), "WebAssembly");
+  assert.equal(await tab.decoder(), "WebAssembly");
   assert.deepEqual(await fleet.events("heard_withdrawal"), []);
   await assertExact();
 });
@@ -90,9 +89,29 @@ function failEveryTwentieth() {
 }
 
 scopedTest("a decoder that keeps failing is replaced in mid-lecture", async (scope) => {
-  const { tab, assertExact, decoder } = await watchAs(scope, "chromium", { inWorker: [failEveryTwentieth] });
+  const { tab, assertExact } = await watchAs(scope, "chromium", { inWorker: [failEveryTwentieth] });
   await tab.watch(75);
-  assert.equal(await decoder(), "WebAssembly");
+  assert.equal(await tab.decoder(), "WebAssembly");
+  await assertExact();
+});
+
+/** Runs in the decoder's Worker. */
+function takeAWhile() {
+  addEventListener("message", () => {
+    for (const end = performance.now() + 90; performance.now() < end;);
+  });
+}
+
+scopedTest("a slow device is sent fewer frames, and needs no key to keep up", async (scope) => {
+  const scripts = { everywhere: [withoutAv1], inDecoder: [takeAWhile] };
+  const { fleet, tab, assertExact } = await watchAs(scope, "chromium", scripts);
+  await tab.watch(1);
+  await tab.until("a second in which most captures are left out", async () => {
+    const sent = [...new Set((await fleet.events("sent")).map(({ frame }) => frame))].sort((a, b) => a - b);
+    return sent.length > 40 && sent.at(-1) - sent.at(-10) > 27;
+  });
+  await tab.watch(10);
+  assert.deepEqual(await fleet.events("heard_withdrawal"), []);
   await assertExact();
 });
 

@@ -124,6 +124,11 @@ export class Tab {
     return this.frame.evaluate((name) => document.getElementById(name).textContent, id);
   }
 
+  /** As the statistics name it. */
+  async decoder() {
+    return /Decoder(WebCodecs|WebAssembly)/.exec(await this.text("figures"))[1];
+  }
+
   inWorker(script, ...args) {
     return this.page.workers()[0].evaluate(script, ...args);
   }

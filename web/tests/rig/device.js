@@ -1,6 +1,7 @@
 // Plays another device in any engine: the player is served with a prelude before each of its scripts.
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { gzipSync } from "node:zlib";
 import { launch, observe, Tab } from "./browser.js";
 import { launchWebKit } from "./webkit.js";
 
@@ -46,12 +47,13 @@ async function serveWithPreludes(scope, relayUrl, preludes) {
       name,
       answer.headers.get(name) ?? "",
     ]);
-    response.writeHead(answer.status, Object.fromEntries(kept));
-    response.end(Buffer.concat([Buffer.from(scripts.join("\n")), Buffer.from(await answer.arrayBuffer())]));
+    response.writeHead(answer.status, { ...Object.fromEntries(kept), "content-encoding": "gzip" });
+    const body = [Buffer.from(scripts.join("\n")), Buffer.from(await answer.arrayBuffer())];
+    response.end(gzipSync(Buffer.concat(body)));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   scope.defer(() => server.close().closeAllConnections());
-  return { url: `http://127.0.0.1:${server.address().port}/`, fetched };
+  return { port: server.address().port, fetched };
 }
 
 /** `open(url)` gives a Tab. */
@@ -69,11 +71,11 @@ export async function startEngine(scope, engine, options) {
 }
 
 export async function openAsDevice(scope, engine, relayUrl, scripts = {}) {
-  const { everywhere = [], inPage = [], inWorker = [], inDecoder = [] } = scripts;
-  const { url, fetched } = await serveWithPreludes(scope, relayUrl, {
+  const { everywhere = [], inPage = [], inWorker = [], inDecoder = [], host = "127.0.0.1" } = scripts;
+  const { port, fetched } = await serveWithPreludes(scope, relayUrl, {
     "/player.js": [observe, ...everywhere, ...inPage],
     "/worker.js": [...everywhere, ...inWorker],
     "/decoder.js": [...everywhere, ...inDecoder],
   });
-  return Object.assign(await engine.open(url), { fetched });
+  return Object.assign(await engine.open(`http://${host}:${port}/`), { fetched });
 }

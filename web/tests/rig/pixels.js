@@ -61,13 +61,15 @@ function wholeStream(folder, displayed) {
   const runs = readdirSync(folder).map((name) => readIvf(join(folder, name)));
   const used = displayed.flatMap(({ passed }) => passed);
   const terms = [...new Set(runs.flat().map(({ id }) => termOf(id)))].sort((a, b) => a - b);
-  const shown = new Set(displayed.map(({ id }) => id));
+  // Its size tells which version a picture was. A join key stands for a spine frame, which has only one.
+  const shown = new Map(displayed.map(({ id, kind, bytes }) => [id, kind === "joinKey" ? "any" : bytes]));
+  const isWanted = ({ id, payload }) => [payload.length, "any"].includes(shown.get(id));
   return terms.flatMap((term) => {
     const parts = runs.map((frames) => frames.filter(({ id }) => termOf(id) === term));
     const [made] = parts.sort((a, b) => b.length - a.length);
     const last = Math.max(...used.filter((id) => termOf(id) === term));
     const frames = last > 0 ? made.filter(({ id }) => id <= last) : made;
-    return frames.map((frame) => ({ ...frame, wanted: shown.has(frame.id) }));
+    return frames.map((frame) => ({ ...frame, wanted: isWanted(frame) }));
   });
 }
 
@@ -135,7 +137,7 @@ async function dav1dHashes(folder, frames) {
 }
 
 /**
- * The ids of the pictures that equal no version of their capture in a loss-free decode. That decode is FFmpeg's
+ * The ids of the pictures that differ from a loss-free decode. That decode is FFmpeg's
  * dav1d where the pictures are I420. Firefox's decoder gives only RGB, so it is compared with itself.
  */
 export async function wrongPictures(tab, displayed, { folder }) {

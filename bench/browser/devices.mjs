@@ -1,0 +1,137 @@
+// The player's own AV1 decoder on a real clip, in a browser whose AV1 has been taken away. It prints a line of JSON.
+//   node bench/browser/devices.mjs pace  chromium|firefox|webkit CLIP [--slowness 4] [--core N]
+//   node bench/browser/devices.mjs join  chromium|firefox|webkit CLIP
+// `--slowness` stretches each decode. `--core` puts the whole browser on one core, drawing included.
+// `join` times first pictures with each decoder, 100 ms away and with nothing cached.
+import { execFileSync, spawnSync } from "node:child_process";
+import { basename } from "node:path";
+import { parseArgs } from "node:util";
+import { openAsDevice, slowDecoder, startEngine, withoutAv1 } from "../../web/tests/rig/device.js";
+import { startFleet } from "../../web/tests/rig/fleet.js";
+import { percentile } from "../../web/tests/rig/media.js";
+import { hashPictures, keepStream, takeHashes, wrongPictures } from "../../web/tests/rig/pixels.js";
+import { freePort, makeFolder, sleep, withScope } from "../../web/tests/rig/processes.js";
+import { enterFarNetwork, farAddress } from "./far_network.mjs";
+
+/** @typedef {{defer: (cleanup: () => unknown) => void}} Scope */
+
+const settleMs = 5000;
+const sampleMs = 20_000;
+const joins = 7;
+
+/**
+ * @param {Scope} scope
+ * @param {string} clip
+ * @param {number} seconds
+ * @returns {string[]}
+ */
+function looping(scope, clip, seconds) {
+  const file = `${makeFolder(scope)}/looped.mkv`;
+  execFileSync("ffmpeg", [
+    "-v",
+    "error",
+    "-stream_loop",
+    "-1",
+    "-i",
+    clip,
+    "-t",
+    String(seconds),
+    "-c",
+    "copy",
+    file,
+  ]);
+  return ["--input", file];
+}
+
+/**
+ * @param {number | string} pid
+ * @param {string} core
+ * @returns {void}
+ */
+function pinTree(pid, core) {
+  spawnSync("taskset", ["--all-tasks", "--pid", "--cpu-list", core, String(pid)]);
+  const children = spawnSync("pgrep", ["--parent", String(pid)], { encoding: "utf8" }).stdout;
+  for (const child of children.split("\n").filter(Boolean)) pinTree(child, core);
+}
+
+/**
+ * @param {Scope} scope
+ * @param {string} engine
+ * @param {string} clip
+ * @param {{slowness?: string, core?: string}} options
+ * @returns {Promise<object>}
+ */
+async function pace(scope, engine, clip, { slowness = "1", core }) {
+  const browser = await startEngine(scope, engine);
+  const stream = keepStream(scope);
+  const fleet = await startFleet(scope, { encoderArgs: [...looping(scope, clip, 45), ...stream.args()] });
+  const inDecoder = [`self.slowness = ${Number(slowness)};`, slowDecoder];
+  const tab = await openAsDevice(scope, browser, fleet.url, { everywhere: [withoutAv1], inDecoder });
+  await tab.watch(1);
+  if (core) pinTree(browser.pid, core);
+  await sleep(settleMs);
+  const [from, before] = [Date.now(), await tab.status()];
+  await sleep(sampleMs);
+  const after = await tab.status();
+  const shown = (await tab.pictures()).filter(({ at }) => at > from && at < from + sampleMs);
+
+  // Hashing takes the browser's time, so it comes after the sample.
+  await tab.page.evaluate(hashPictures);
+  await sleep(sampleMs / 2);
+  const displayed = await takeHashes(tab);
+  await fleet.encoder.stop("SIGINT");
+  const captures = await fleet.events("captured");
+  const capturedAt = new Map(captures.map(({ frame, at_us, count }) => [frame, (at_us - count) / 1000]));
+  const delays = shown.map(({ id, at }) => at - capturedAt.get(id % 2 ** 32));
+  const made = (await fleet.events("made")).filter(
+    ({ at_us }) => at_us > 1000 * from && at_us < 1000 * (from + sampleMs),
+  );
+  const perSecond = (count) => Number(((1000 * count) / sampleMs).toFixed(1));
+  return {
+    slowness: Number(slowness),
+    one_core: Boolean(core),
+    made_fps: perSecond(new Set(made.map(({ frame }) => frame)).size),
+    sent_fps: perSecond(after.framesVerified - before.framesVerified),
+    fps: perSecond(shown.length),
+    delay_ms: { p50: Math.round(percentile(delays, 0.5)), max: Math.round(Math.max(...delays)) },
+    keys: after.keys - before.keys,
+    compared: displayed.length,
+    wrong: (await wrongPictures(tab, displayed, stream)).length,
+  };
+}
+
+/**
+ * @param {Scope} scope
+ * @param {string} engine
+ * @param {string} clip
+ * @returns {Promise<object>}
+ */
+async function join(scope, engine, clip) {
+  await enterFarNetwork(scope, 100, 0);
+  const browser = await startEngine(scope, engine);
+  const port = await freePort();
+  const relayArgs = ["--advertise", `${farAddress}:${port}`];
+  const fleet = await startFleet(scope, { encoderArgs: looping(scope, clip, 120), port, relayArgs });
+  await sleep(settleMs);
+  const times = {};
+  for (let turn = 0; turn < 2 * joins; turn++) {
+    const everywhere = turn % 2 ? [withoutAv1] : [];
+    const tab = await openAsDevice(scope, browser, fleet.url, { everywhere, host: farAddress });
+    await tab.watch(10);
+    const ms = await tab.page.evaluate(() => window.seen.pictures[0].at - performance.timeOrigin);
+    (times[await tab.decoder()] ??= []).push(Math.round(ms));
+    await tab.page.evaluate(() => void setTimeout(() => location.assign("about:blank")));
+    // Each join meets the clip and the relay's cached key in another phase.
+    await sleep(500 + 1000 * Math.random());
+  }
+  const summary = (each) => ({ p50: percentile(each, 0.5), min: Math.min(...each), max: Math.max(...each) });
+  return Object.fromEntries(Object.entries(times).map(([decoder, each]) => [decoder, summary(each)]));
+}
+
+const { values, positionals } = parseArgs({
+  allowPositionals: true,
+  options: { slowness: { type: "string" }, core: { type: "string" } },
+});
+const [mode, engine, clip] = positionals;
+const figures = await withScope((scope) => ({ pace, join })[mode](scope, engine, clip, values));
+console.log(JSON.stringify({ engine, clip: basename(clip), ...figures }));
