@@ -17,19 +17,12 @@ constexpr std::size_t kMaxUntakenAudio = 50;
 constexpr Duration kMaxFrameTime = 1s;
 constexpr Duration kMaxKeyTime = 3s;
 
-// Each takes most of a core while the screen moves, and needs two to be on time.
-int affordable_versions() {
-  const unsigned cores = usable_cores();
-  if (cores < 4) return 1;
-  return cores < 8 ? 2 : 3;
-}
-
 }  // namespace
 
 Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
     : wake_(std::move(wake)),
-      max_versions_(affordable_versions()),
-      frames_(max_mbps, max_versions_),
+      versions_(usable_cores()),
+      frames_(max_mbps, versions_.most()),
       capturer_(wake_),
       follower_(wake_) {}
 
@@ -102,6 +95,7 @@ void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requ
       finish({{.id = request.id, .payload = std::move(frame.payload), .version = request.version},
               request.kind == FrameKind::kInner ? Spine{} : frames_.spine()});
     });
+    if (requests[0].kind == FrameKind::kInner) versions_.on_inner_capture(monotonic_now() - now);
     Instant own = hung_at;  // the next encode may have been asked for already
     hung_at_.compare_exchange_strong(own, kNever);
   });

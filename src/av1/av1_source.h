@@ -11,6 +11,7 @@
 #include "av1/frame_coder.h"
 #include "av1/job_thread.h"
 #include "av1/join_key_coder.h"
+#include "av1/version_limit.h"
 #include "codec/slot_table.h"
 #include "codec/source.h"
 
@@ -32,7 +33,7 @@ class Av1Source : public Source {
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
   [[nodiscard]] SourceFormat format() const override {
-    return {CodecId::kAv1, kCapturesPerSecond, max_versions_};
+    return {CodecId::kAv1, kCapturesPerSecond, versions_.now()};
   }
   // An encode that hangs counts as a lost input, so that a standby takes over.
   [[nodiscard]] SourceState state() const override;
@@ -58,7 +59,7 @@ class Av1Source : public Source {
   void note_streaming();
 
   std::function<void()> wake_;
-  int max_versions_;
+  VersionLimit versions_;
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
   std::atomic<PictureSize> captured_size_;

@@ -57,7 +57,7 @@ inline constexpr std::size_t kMaxOpusBytes = 250;
 struct SourceFormat {
   CodecId codec{};
   int fps = 30;
-  int max_versions = 1;  // of one capture, at the full frame rate
+  int max_versions = 1;  // of one capture, at the full frame rate; it may change as the host gets busy
 };
 
 // A screen and its codec, as the encoder core sees them. No call blocks. At most one encode() and one
