@@ -1,132 +1,133 @@
 #!/usr/bin/env python3
-"""Damages a copy of a run's events in one way for each clause, and shows that the clause then finds more misses.
-
-Give it a small run with calm spells, no refusals, and a relay with members killed for a while.
-Exits 1 if any damage goes unseen.
-"""
-
-import gc
-import json
+"""Shows that the checker can fail: it damages the records of scenarios/seedling.json, once for each clause."""
+import argparse
 import sys
-from collections.abc import Callable, Iterator
-from multiprocessing import Pool
+from collections.abc import Callable
+from pathlib import Path
 
-from judge import judge, parser
-from run_record import Line, Run, dump
+import life
+from fleet import Line
+from judge import PROGRAM, Judge, dump_command, read_dump, read_servers
 from spans import MS, SECOND
-from watches import Watch
 
-Edit = Callable[[Line], list[Line]]
-Damage = tuple[str, Edit, Line]
-
-scenario: Line = {}
-lines: list[Line] = []
-damages: list[Damage] = []
+Test = Callable[[Line], object]
+Damage = Callable[[list[Line]], list[Line]]
+# In seconds: a calm spell, the kill of relay 0, and the leader's.
+CALM, RELAY_KILL, TAKEOVER = 15, 23, 28
 
 
-def change(chosen: Callable[[Line], bool], *copies: Line) -> Edit:
-    """Each chosen line gives way to a copy for each set of changed fields. With none, it is lost."""
-    return lambda line: [line | fields for fields in copies] if chosen(line) else [line]
+def failures(lines: list[Line]) -> set[str]:
+    judge = Judge((line for line in lines if line.get("event") not in life.CODES), 0)
+    return set(judge.conclude([judge.judge_shard(line for line in lines if line.get("event") in life.CODES)]).counts)
 
 
-def repeat(chosen: Callable[[Line], bool], times: int) -> Edit:
-    return lambda line: [line] * (times if chosen(line) else 1)
+def where(event: str, start: float = 0, end: float = 1e9, **fields: object) -> Test:
+    return lambda line: (line.get("event", line.get("note")) == event and start <= line.get("t", start) <= end
+                         and all(line.get(name) == value for name, value in fields.items()))
 
 
-def shift(chosen: Callable[[Line], bool], field: str, amount: int) -> Edit:
-    return lambda line: [line | {field: line[field] + amount}] if chosen(line) else [line]
+def drop(*tests: Test) -> Damage:
+    return lambda lines: [line for line in lines if not any(test(line) for test in tests)]
 
 
-def plan(run: Run) -> Iterator[Damage]:
-    watches = [Watch(run, life) for life in run.lives.values() if life.note["covered"]]
-    (calm, _), watch = max(((span, watch) for watch in watches for span in watch.steady(5 * SECOND)),
-                           key=lambda pair: pair[0][1] - pair[0][0])
-    first = watch.pictures[0].at
-
-    def event(name: str, viewer: Watch | None = None, start: int = 0, end: int = run.end) -> Callable[[Line], bool]:
-        return lambda line: (line.get("event") == name and start <= line["at_us"] <= end
-                             and (viewer is None or line["viewer"] == viewer.life.viewer))
-
-    def own(name: str, seconds: float = 1) -> Callable[[Line], bool]:
-        return event(name, watch, calm, calm + int(seconds * SECOND))
-
-    def made(kind: str) -> Callable[[Line], bool]:
-        return lambda line: event("made")(line) and line["frame_kind"] == kind
-
-    def checks(**fields: object) -> Line:
-        return {"checks": fields}
-
-    same = repeat(bool, 1)
-    yield "references.unheard", change(own("heard")), {}
-    yield "references.unheard", change(own("heard"), {}, {"event": "heard_withdrawal"}), {}
-    yield "references.unconfirmed", shift(own("confirmed"), "at_us", 900 * MS), {}
-    yield "references.unsent", change(own("sent")), {}
-    yield "checksums.differs", change(own("displayed", 0.2), {"checksum": "0" * 16}), {}
-    yield "checksums.chain", change(own("displayed", 0.2), {}, {"event": "withdrew"}), {}
-    yield "checksums.slot", change(event("made", None, calm, calm + SECOND), {"read_slot": 7}), {}
-    yield "common.unconfirmed", change(own("confirmed", 3)), {}
-    yield "common.citation", shift(event("cited", None, calm, calm + SECOND), "report", 50), {}
-    yield "common.anchor", change(made("spine"), {"frame_kind": "anchor"}), {}
-    yield "common.kept", change(made("spine"), {"count": 9}), {}
-    yield "common.age", change(event("common_declared"), {"frame": run.declarations[0].frame & 0xFFFFFFFF}), {}
-    yield "membership.trails", change(own("confirmed", 3)), {}
-    yield "membership.lost_relay", shift(lambda line: line.get("kind") == "kill", "from_us", -3 * SECOND), {}
-    yield "membership.keyless", change(
-        lambda line: event("confirmed", None, calm)(line) and line["frame_kind"] == "join_key"), {}
-    yield "membership.not_member", change(lambda line: line.get("event") in ("promoted", "demoted")
-                                          and line["viewer"] == watch.life.viewer), {}
-    yield "membership.left_out", shift(event("promoted", watch), "view", 10_000), {}
-    yield "recovery.gap", change(own("displayed", 0.55)), {}
-    yield "recovery.key", change(own("sent", 0.2), {"frame_kind": "join_key"}), {}
-    kill = next(fault for faults in run.faults.values() for fault in faults if fault.kind == "kill")
-    yield "return.late", change(event("displayed", None, kill.start)), {}
-    yield "join.slow", change(event("displayed", watch, first, first + 4 * SECOND)), {}
-    yield "join.evicted", change(own("displayed", 0.1), {}, {"event": "refused"}), {}
-    yield "join.unseated", change(own("heard", 0.2), {"event": "released"}), {}
-    yield "join.refusals", same, checks(refusals="required")
-    yield "join.min_admitted", same, checks(min_admitted=[{"at_s": 20, "count": len(run.lives) + 1}])
-    yield "join.seats", same, {"sites": [site | {"max_viewers": 1} for site in run.scenario["sites"]]}
-    yield "no_hiding.rate", change(lambda line: event("displayed", watch)(line) and line["frame"] % 2), {}
-    yield "no_hiding.delay", shift(event("captured", None, calm), "count", SECOND), {}
-    yield "no_hiding.catch_up", shift(event("captured"), "count", SECOND), {}
-    yield "no_hiding.old_reference", shift(event("made", None, calm, calm + SECOND), "reference", -60), {}
-    yield "key_frames.spacing", lambda line: [line, line | {"at_us": line["at_us"] + 1999 * MS}] if made(
-        "join_key")(line) else [line], {}
-    yield "key_frames.key_free", same, checks(key_free_s=[[0, 1000]])
-    yield "merging.size", change(event("report_sent", None, calm, calm + SECOND), {"bytes": 257}), {}
-    yield "merging.rate", repeat(event("sent_upward", None, calm, calm + SECOND), 61), {}
-    yield "recovery.caused_key", change(made("spine"), {}, {"frame_kind": "join_key"}), {}
-    if any(session.parent in run.relays for session in run.sessions.values()):
-        yield "tree.fanout", repeat(event("cited", None, calm, calm + SECOND), 65), {}
-    yield "drain.vouches", change(event("promoted", watch), {}, {"event": "handed_over", "at_us": run.start}), {}
-    yield "drain.admits", change(event("admitted", watch), {"event": "handed_over", "at_us": run.start}, {}), {}
-    yield "records.never_asked", change(event("asked", watch)), {}
+def change(test: Test, **fields: object) -> Damage:
+    return lambda lines: [{**line, **fields} if test(line) else line for line in lines]
 
 
-def count_misses(index: int) -> int:
-    clause, edit, fields = damages[index]
-    damaged = Run(scenario | fields, (edited for line in lines for edited in edit(line)))
-    return len(judge(damaged).misses[clause])
+def shift(test: Test, name: str, by: int) -> Damage:
+    return lambda lines: [{**line, name: line[name] + by} if test(line) else line for line in lines]
+
+
+def repeat(test: Test, times: int = 1, **fields: object) -> Damage:
+    return lambda lines: [copy for line in lines for copy in [line] + [{**line, **fields}] * times * bool(test(line))]
+
+
+def both(first: Damage, second: Damage) -> Damage:
+    return lambda lines: second(first(lines))
+
+
+def safety_damages(lines: list[Line], viewer: str) -> dict[str, Damage]:
+    def own(event: str, seconds: float, **fields: object) -> Test:
+        return where(event, CALM, CALM + seconds, viewer=viewer, **fields)
+
+    old = next(filter(own("displayed", 1), lines))
+    return {
+        "references.unheard": drop(own("heard", 1)),
+        "references.unconfirmed": shift(own("confirmed", 1), "at_us", 300 * MS),
+        "references.received": shift(own("received", 1), "at_us", -SECOND),
+        "references.unsent": drop(own("sent", 1)),
+        "checksums.differs": change(own("displayed", 0.2), checksum="0" * 16),
+        "checksums.chain": repeat(own("received", 0.2), event="withdrew"),
+        "checksums.unverified": drop(own("confirmed", 0.3)),
+        "checksums.earlier_run": lambda lines: [*lines, {**old, "at_us": (TAKEOVER + 3) * SECOND}],
+        "checksums.encoder_chain": drop(where("verified")),
+        "checksums.encoder": change(where("verified", CALM, CALM + 1), checksum="0" * 16),
+        "common.unconfirmed": drop(own("confirmed", 2, frame_kind="spine"), own("confirmed", 2, frame_kind="anchor")),
+        "common.unsent_report": shift(where("cited", CALM, CALM + 2), "report", 10**6),
+        "common.anchor": change(where("made", CALM, CALM + 1, frame_kind="inner"), frame_kind="anchor"),
+        "common.references_kept": change(where("made", CALM, CALM + 1), count=9),
+        "common.age": drop(where("common_declared", 12, 18), where("cited", 12, 18)),
+        "membership.trails": drop(own("confirmed", 4)),
+        "membership.lost_relay": shift(where("report_sent", CALM, CALM + 2), "at_us", -2 * SECOND),
+        "membership.keyless": drop(where("confirmed", RELAY_KILL, frame_kind="join_key")),
+        "membership.not_member": drop(where("promoted", viewer=viewer)),
+        "membership.left_out": drop(where("cited", CALM, CALM + 4)),
+        "key_frames.spacing": shift(where("made", 0, 3, frame_kind="shared_key"), "at_us", 1900 * MS),
+        "key_frames.key_free": change(where("run_start"), key_free=[{"from_us": 0, "until_us": 9 * SECOND}]),
+        "merging.size": change(where("report_sent", CALM, CALM + 1), bytes=257),
+        "merging.one_parent": repeat(where("sent_upward", CALM, CALM + 1), 2),
+        "merging.in_all": repeat(where("sent_upward", CALM, CALM + 1), 2),
+    }
+
+
+def timing_damages(lines: list[Line], viewer: str, mover: str) -> dict[str, Damage]:
+    def odd(line: Line) -> bool:
+        return bool(where("displayed", viewer=viewer)(line) and line["frame"] % 2)
+
+    key = next(filter(where("sent", RELAY_KILL, frame_kind="join_key"), lines))
+    refusal = where("displayed", CALM, CALM + 0.1, viewer=viewer)
+    late = shift(where("displayed", CALM, viewer=viewer), "at_us", 1100 * MS)
+    return {
+        "recovery.gap": drop(where("displayed", CALM, CALM + 0.52, viewer=viewer)),
+        "recovery.key": lambda lines: [*lines, {**key, "viewer": viewer, "at_us": CALM * SECOND}],
+        "return.late": drop(where("displayed", RELAY_KILL, RELAY_KILL + 16, viewer=mover)),
+        "join.slow": shift(where("asked", viewer=viewer), "at_us", -3 * SECOND),
+        "join.refused": repeat(refusal, event="refused"),
+        "join.evicted": repeat(refusal, event="refused"),
+        "join.no_refusal": change(where("run_start"), refusals_required=True),
+        "join.max_viewers": change(where("relay"), max_viewers=5),
+        "join.min_admitted": change(where("run_start"), min_admitted=[{"at_us": CALM * SECOND, "count": 26}]),
+        "join.no_record": drop(lambda line: line.get("viewer") == viewer and "event" in line),
+        "no_hiding.catch_up": shift(where("displayed", viewer=viewer), "at_us", 1100 * MS),
+        "no_hiding.frame_rate": drop(odd),
+        "no_hiding.delay": late,
+        "no_hiding.old_reference": change(where("made", CALM, CALM + 1, frame_kind="inner"),
+                                          reference=next(filter(where("made"), lines))["frame"], reference_version=0),
+        "seats.lost": both(change(where("run_start"), refusals_optional=True),
+                           repeat(where("displayed", RELAY_KILL + 2, viewer=mover), event="refused")),
+        "masked.gap": drop(where("displayed", RELAY_KILL, RELAY_KILL + 0.6, viewer=mover)),
+        "masked.key": drop(where("confirmed", RELAY_KILL, RELAY_KILL + 0.7, viewer=mover)),
+        "masked.shared_key": change(lambda line: line.get("frame_kind") == "join_key" and "viewer" not in line,
+                                    frame_kind="shared_key"),
+        "masked.delay": late,
+    }
 
 
 def main() -> int:
-    options = parser(__doc__)
-    options.add_argument("--jobs", type=int, default=4)
-    arguments = options.parse_args()
-    gc.disable()
-    scenario.update(json.loads(arguments.scenario.read_bytes()))
-    lines.extend(dump(arguments.program, arguments.records))
-    run = Run(scenario, lines)
-    before = judge(run).misses
-    damages.extend(plan(run))
-    with Pool(arguments.jobs, maxtasksperchild=1) as pool:
-        counts = pool.map(count_misses, range(len(damages)), chunksize=1)
-    unseen = 0
-    for (clause, _, _), count in zip(damages, counts):
-        caught = count > len(before[clause])
-        unseen += not caught
-        print(f"{clause:26} {'caught' if caught else 'UNSEEN'}: {len(before[clause])} misses before, {count} after")
-    return 1 if unseen else 0
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", type=Path, help="from `holdfast sim`")
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    args = parser.parse_args()
+    lines = [*read_servers(args.program, args.records),
+             *read_dump(dump_command(args.program, args.records, life.EVENTS))]
+    if found := failures(lines):
+        print("the undamaged records fail:", *found)
+        return 1
+    at_relay = {line["relay"]: line["viewer"] for line in filter(where("displayed", CALM, RELAY_KILL), lines)}
+    damages = {**safety_damages(lines, at_relay[1]), **timing_damages(lines, at_relay[1], at_relay[0])}
+    missed = [clause for clause, damage in damages.items() if clause not in failures(damage(lines))]
+    print(f"{len(damages) - len(missed)} of {len(damages)} damages were caught by their own clause", *missed)
+    return 1 if missed else 0
 
 
 if __name__ == "__main__":

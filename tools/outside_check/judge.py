@@ -1,59 +1,117 @@
 #!/usr/bin/env python3
-"""Judges the records of a run by the ten checks, sharing no code with src/check. Exits 1 on a miss, 2 on bad input."""
-
+"""Judges a run's records by the twelve checks, from `holdfast dump` alone. Exits 1 if any fails."""
 import argparse
-import gc
 import json
+import multiprocessing
+import os
+import subprocess
 import sys
-from collections.abc import Iterable
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-import browser_checks
-import frame_checks
-import member_checks
-import timing_checks
-from run_record import Line, Run, dump
+import fleet as servers
+import life as viewers
+from blocks import Blocks
+from fleet import Fleet, Line
+from fleet_checks import Counts, check_fleet, check_totals
+from life import Life, Timeline
+from safety_checks import check_chains, check_counts, check_gate, count_seats
+from spans import MS
+from timing_checks import check_timing, measure
 from verdict import Verdict
-from watches import Watch
+
+PROGRAM = Path(__file__).resolve().parents[2] / "build" / "holdfast"
+# Deals each viewer's lines to one shard. Python would be too slow at this.
+DEAL = """{
+  id = substr($0, index($0, "\\"viewer\\":\\"") + 10, 16)
+  if (!(id in pipe)) pipe[id] = folder "/" (seen++ % shards)
+  print > pipe[id]
+}
+END { for (shard = 0; shard < shards; ++shard) printf "" > (folder "/" shard) }"""
 
 
-def judge(run: Run, tabs: Iterable[Line] = ()) -> Verdict:
-    verdict = Verdict(run)
-    for index, tab in enumerate(tabs):
-        browser_checks.add_life(run, verdict, tab, -1 - index)
-    watches = [Watch(run, life) for life in run.lives.values()]
-    frame_checks.check(run, verdict)
-    member_checks.check(run, verdict, watches)
-    timing_checks.check(run, verdict, watches)
-    return verdict
+class Judge:
+    def __init__(self, server_lines: Iterable[Line], clock_error: int) -> None:
+        self.fleet = Fleet(server_lines, clock_error)
+        self.blocks = Blocks(self.fleet)
+        self.verdict = Verdict(self.fleet.start)
+        self.counts = Counts(self.fleet, self.blocks, self.verdict)
+
+    def judge_shard(self, lines: Iterable[Line]) -> Verdict:
+        timelines: dict[str, Timeline] = defaultdict(Timeline)
+        for line in lines:
+            timelines[line["viewer"]].add(self.fleet, line)
+        verdict = Verdict(self.fleet.start)
+        for viewer, timeline in timelines.items():
+            if viewer not in self.fleet.lives:
+                verdict.fail("join.no_record", self.fleet.start, f"no note names viewer {viewer}")
+                continue
+            life = Life(viewer, timeline, self.fleet, self.blocks, verdict)
+            check_gate(life)
+            restarts = check_chains(life)
+            check_counts(life, self.counts)
+            count_seats(life)
+            measure(life)
+            if life.note["covered"]:
+                check_timing(life, restarts)
+        return verdict
+
+    def conclude(self, shards: Iterable[Verdict]) -> Verdict:
+        check_fleet(self.fleet, self.blocks, self.verdict)
+        for shard in shards:
+            self.verdict.add(shard)
+        check_totals(self.fleet, self.verdict)
+        return self.verdict
 
 
-def parser(description: str) -> argparse.ArgumentParser:
-    options = argparse.ArgumentParser(description=description)
-    options.add_argument("scenario", type=Path)
-    options.add_argument("records", type=Path)
-    options.add_argument("--program", type=Path, default=Path(__file__).parents[2] / "build/holdfast")
-    return options
+def dump_command(program: Path, records: Path, events: Iterable[str]) -> list[str]:
+    return [str(program), "dump", str(records), "--event", ",".join(events)]
 
 
-def main() -> int:
-    options = parser(__doc__)
-    options.add_argument("--examples", type=int, default=4, help="how many misses to word for each clause")
-    options.add_argument("--browser", type=Path, help="what browsers.mjs wrote during the run")
-    arguments = options.parse_args()
-    gc.disable()  # Millions of records, all kept to the end.
-    try:
-        run = Run(json.loads(arguments.scenario.read_bytes()), dump(arguments.program, arguments.records))
-    except (OSError, ValueError) as error:
-        options.error(str(error))
-    verdict = judge(run, json.loads(arguments.browser.read_bytes()) if arguments.browser else ())
-    below = sum(session.parent in run.relays for session in run.sessions.values())
-    drains = sum(process.drained for process in run.processes.values())
-    print(f"{len(run.lives)} lives, {len(run.declarations)} declarations, {len(run.keys)} keys, "
-          f"{below} sessions below a relay, {drains} drains")
-    verdict.show(arguments.examples)
-    return 1 if verdict.misses else 0
+def read_dump(command: list[str]) -> Iterator[Line]:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dump:
+        yield from map(json.loads, dump.stdout or [])
+    if dump.returncode:
+        raise subprocess.CalledProcessError(dump.returncode, command)
+
+
+def read_servers(program: Path, records: Path) -> Iterator[Line]:
+    """A filtered dump leaves out the notes."""
+    for notes in records.rglob("*.hfnotes"):
+        yield from map(json.loads, notes.read_text().splitlines())
+    yield from read_dump(dump_command(program, records, servers.EVENTS))
+
+
+def judge_pipe(pipe: Path) -> Verdict:
+    with pipe.open() as lines:
+        return JUDGE.judge_shard(map(json.loads, lines))
+
+
+def judge_in_shards(command: list[str], shards: int) -> list[Verdict]:
+    with tempfile.TemporaryDirectory() as folder, multiprocessing.get_context("fork").Pool(shards) as pool:
+        pipes = [Path(folder) / str(shard) for shard in range(shards)]
+        for pipe in pipes:
+            os.mkfifo(pipe)
+        verdicts = pool.map_async(judge_pipe, pipes, chunksize=1)
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as dump:
+            subprocess.run(["awk", "-v", f"folder={folder}", "-v", f"shards={shards}", DEAL], stdin=dump.stdout,
+                           check=True)
+        if dump.returncode:
+            raise subprocess.CalledProcessError(dump.returncode, command)
+        return verdicts.get()
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", type=Path)
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    parser.add_argument("--clock-error-ms", type=int, default=0)
+    parser.add_argument("--shards", type=int, default=4)
+    args = parser.parse_args()
+    # A global, so that the forked shards share it and it is never pickled.
+    JUDGE = Judge(read_servers(args.program, args.records), args.clock_error_ms * MS)
+    result = JUDGE.conclude(judge_in_shards(dump_command(args.program, args.records, viewers.EVENTS), args.shards))
+    result.show()
+    sys.exit(1 if result.counts else 0)

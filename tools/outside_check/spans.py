@@ -1,50 +1,34 @@
-"""Sets of time, as sorted lists of disjoint spans in microseconds."""
-
-from bisect import bisect_left
+"""Spans of time, in microseconds."""
 from collections.abc import Iterable
 
-MS = 1_000
+MS = 1000
 SECOND = 1_000_000
 NEVER = 1 << 62
 
 Span = tuple[int, int]
 
 
-def union(spans: Iterable[Span]) -> list[Span]:
-    merged: list[Span] = []
+def join(spans: Iterable[Span], closer_than: int = 0) -> list[Span]:
+    joined: list[Span] = []
     for start, end in sorted(spans):
-        if merged and start <= merged[-1][1]:
-            merged[-1] = (merged[-1][0], max(end, merged[-1][1]))
+        if joined and start - joined[-1][1] <= closer_than:
+            joined[-1] = (joined[-1][0], max(end, joined[-1][1]))
         else:
-            merged.append((start, end))
-    return merged
+            joined.append((start, end))
+    return joined
 
 
-def clip(spans: list[Span], start: int, end: int) -> list[Span]:
-    """Spans that only touch are kept, since an event may take no time."""
-    clipped = []
-    for index in range(bisect_left(spans, start, key=lambda span: span[1]), len(spans)):
-        if spans[index][0] > end:
-            break
-        clipped.append((max(spans[index][0], start), min(spans[index][1], end)))
-    return clipped
+def touching(spans: Iterable[Span], start: int, end: int) -> list[Span]:
+    return [span for span in spans if span[0] <= end and span[1] >= start]
 
 
-def length(spans: Iterable[Span]) -> int:
-    return sum(end - start for start, end in spans)
+def net(start: int, end: int, left_out: Iterable[Span]) -> int:
+    return end - start - sum(min(end, b) - max(start, a) for a, b in join(touching(left_out, start, end)))
 
 
-def net(spans: list[Span], start: int, end: int) -> int:
-    return end - start - length(clip(spans, start, end))
-
-
-def without(spans: list[Span], holes: list[Span]) -> list[Span]:
-    left = []
-    for start, end in spans:
-        for hole_start, hole_end in clip(holes, start, end):
-            if hole_start > start:
-                left.append((start, hole_start))
-            start = hole_end
-        if start < end:
-            left.append((start, end))
-    return left
+def without(start: int, end: int, left_out: Iterable[Span]) -> list[Span]:
+    rest = []
+    for a, b in join(touching(left_out, start, end)):
+        rest.append((start, a))
+        start = b
+    return [(a, b) for a, b in [*rest, (start, end)] if b > a]

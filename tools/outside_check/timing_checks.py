@@ -1,170 +1,172 @@
-"""Checks 5 to 8."""
+"""Checks 5 to 8, 11 and 12 for one life, and its samples for the figures."""
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 
-from collections import Counter
-from itertools import pairwise
+from blocks import Block
+from fleet import capture_of, name_of
+from life import ASKED, REFUSED, SENT, Life
+from spans import MS, NEVER, SECOND, Span, join, net, touching, without
 
-from frame_checks import number, reference_of
-from run_record import ENCODER, Run, Step
-from spans import MS, NEVER, SECOND, Span, clip, length, net, union, without
-from verdict import Verdict
-from watches import Watch, counted_end, is_hard
-
-
-def check_waits(verdict: Verdict, watch: Watch) -> None:
-    viewer = watch.life.viewer
-    for wait, faults in zip(watch.waits, watch.touching):
-        waited = net(watch.blocked, wait.start, wait.end)
-        hard = bool(faults) and is_hard(faults)
-        kinds = [fault.kind for fault in faults]
-        if not wait.after:
-            over = waited - watch.join_bound(wait)
-            verdict.measure("join, net", waited, wait.start, viewer)
-            verdict.require("join.interrupted" if hard else "join.slow", over <= 0, wait.start, viewer,
-                            "%d ms over J, blocked by %s", over // MS, kinds)
-        elif not hard:
-            verdict.measure("net gap of check 5", waited, wait.start, viewer)
-            verdict.require("recovery.gap", waited <= 500 * MS, wait.start, viewer,
-                            "a net gap of %d ms after relay %d's picture, blocked by %s",
-                            waited // MS, wait.after.relay, kinds)
-        if hard:
-            since = max(wait.start if not wait.after else 0, *map(counted_end, faults))
-            late = wait.end - since
-            verdict.measure("return after a hard block", late, since, viewer)
-            if "kill" in kinds and wait.after:
-                verdict.measure("raw gap at a kill", wait.end - wait.start, wait.start, viewer)
-            # J takes a search of the life, and is never under 2,500 ms.
-            verdict.require("return.late", late <= 4000 * MS or late <= watch.join_bound(wait) + 1500 * MS, since,
-                            viewer, "no picture for %d ms after %s", late // MS, kinds)
+SHORT_BLOCKS = 1300 * MS
+LONGEST_GAP = 500 * MS
+# How long after a block a key may still be put down to it: the wait of check 6, and the 5 s of check 4.
+KEY_EXCUSE = 10 * SECOND
 
 
-def owed_a_key(watch: Watch) -> list[Span]:
-    """From a request or a hard block until the viewer is a member again. A session outlasts a block by up to 2 s."""
-    joins = [(wait.start, wait.end) for wait in watch.waits if not wait.after]
-    spans = []
-    for start, end in joins + [(start, end + 2 * SECOND) for start, end in watch.upsets()]:
-        member = clip(watch.member, end, NEVER)
-        spans.append((start, min(member[0][0] if member else NEVER, max(end, watch.life.end))))
-    return union(spans)
+def spans(blocks: list[Block]) -> list[Span]:
+    return [block.span for block in blocks]
 
 
-def check_sent(run: Run, verdict: Verdict, watch: Watch, sent: list[Step]) -> None:
-    viewer, owed = watch.life.viewer, owed_a_key(watch)
-    encoder_blocked = union((fault.start, fault.end) for fault in run.server_faults(ENCODER))
-    seen = set()
-    for step in sent:
-        if step.at > watch.life.end or (step.relay, step.frame, step.kind) in seen:
+def is_severe(blocks: list[Block]) -> bool:
+    return any(block.is_hard for block in blocks) or sum(b - a for a, b in join(spans(blocks))) > SHORT_BLOCKS
+
+
+def touch(blocks: list[Block], captured: int, start: int, end: int) -> list[Block]:
+    """A picture that was under way when a hard block ended does not end the wait for the next."""
+    under_way = max(captured, start - SECOND)
+    return [b for b in blocks if b.start <= end and b.end >= (under_way if b.is_hard else start)]
+
+
+def lately(blocks: list[Block], at: int) -> list[Block]:
+    return touch(blocks, at - KEY_EXCUSE, at - KEY_EXCUSE, at)
+
+
+def gaps(life: Life) -> Iterator[tuple[int, int, int, int]]:
+    """Each gap's start and end, and the capture time and relay of the picture that opens it."""
+    ends = [at for at, _, _ in life.pictures[1:]] + [life.end]
+    return ((at, end, captured, relay) for (at, captured, relay), end in zip(life.pictures, ends))
+
+
+def measure(life: Life) -> None:
+    verdict, own = life.verdict, spans(life.own)
+    raw, age, delay = verdict.table("raw gap"), verdict.table("age steps"), verdict.table("delay")
+    worst = (0, 0, 0)
+    failovers: dict[int, int] = {}
+    for start, end, captured, relay in gaps(life):
+        delay[(start - captured) // MS] += 1
+        if own and touching(own, start, end):
             continue
-        seen.add((step.relay, step.frame, step.kind))
-        reference = reference_of(run, step)
-        if step.kind == "join_key":
-            verdict.require("recovery.key", clip(owed, step.at, step.at), step.at, viewer,
-                            "relay %d sent it key %d", step.relay, number(step.frame))
-        elif reference in run.captured and not clip(watch.blocked, step.at - 5 * SECOND, step.at):
-            verdict.require("no_hiding.old_reference",
-                            step.frame - reference < 60 or clip(encoder_blocked, run.captured[reference], step.at),
-                            step.at, viewer, "frame %d predicts from %d", number(step.frame), number(reference))
+        raw[(end - start) // MS] += 1
+        age[(start - captured) // MS] += 1
+        age[(end - captured) // MS] -= 1
+        worst = max(worst, (end - start, start, relay))
+        for kill in life.blocks.kills[relay]:
+            if end >= kill and captured <= kill:
+                failovers[kill] = max(failovers.get(kill, 0), end - start)
+    for length in failovers.values():
+        verdict.table("failover")[length // MS] += 1
+    if life.pictures:
+        verdict.worst_gaps.append((*worst[:2], f"viewer {life.number} ({life.note['link']}) at relay {worst[2]}"))
+        first = life.pictures[0][0]
+        verdict.table("join")[(first - max(at for at in life.times[ASKED] if at <= first)) // MS] += 1
+    verdict.tally("pictures", len(life.pictures))
+    verdict.tally("refusals", len(life.times[REFUSED]))
+    verdict.table("asked")[life.number] += len(life.times[ASKED])
 
 
-def check_key_causes(run: Run, verdict: Verdict, watches: list[Watch]) -> None:
-    owed = union(span for watch in watches for span in
-                 (owed_a_key(watch) if watch.life.note["covered"]
-                  else owed_a_key(watch) + without([(watch.life.born, watch.life.end)], watch.member)))
-    for before, key in pairwise(run.keys.values()):
-        if before.frame >> 32 == key.frame >> 32:
-            verdict.require("recovery.caused_key", clip(owed, key.at - 4 * SECOND, key.at), key.at, "encoder",
-                            "nobody was owed key %d", number(key.frame))
+def check_gaps(life: Life, blocks: list[Block]) -> list[Span]:
+    """Returns the waits of check 6."""
+    waits, error = [], life.fleet.clock_error
+    for start, end, captured, relay in gaps(life):
+        if end - start <= 100 * MS:
+            continue
+        carriers = {relay} | {r for r, seats in life.seats.items() if any(start <= a <= end for a, _ in seats)}
+        carried = {block for carrier in carriers for block in life.blocks.of_stream[carrier]}
+        acting = touch([b for b in blocks if b in life.own or b in carried], captured, start, end)
+        words = f"a gap of {(end - start) // MS} ms at relay {relay}"
+        if is_severe(acting):
+            waits.append((start, end))
+            answered = min([end, *(at for at in life.times[REFUSED] if at > start)])
+            since = max(b.start if b.end == NEVER else b.end for b in acting)
+            if answered > since + life.join_limit + 1500 * MS + error:
+                life.fail("return.late", start, words)
+        elif net(start, end, spans(acting)) > LONGEST_GAP + (error if acting else 0):
+            life.fail("recovery.gap", start, words)
+        own = touch(life.own, captured, start, end)
+        if life.fleet.run.get("masked") and not is_severe(own) and net(start, end, spans(own)) > LONGEST_GAP:
+            life.fail("masked.gap", start, words)
+    return waits
 
 
-def check_liveness(verdict: Verdict, watch: Watch) -> None:
-    viewer, pictures = watch.life.viewer, watch.pictures
-    waits = [(wait.start, wait.end) for wait, faults in zip(watch.waits, watch.touching)
-             if not wait.after or faults and is_hard(faults)]
-    excused = union(watch.blocked + waits)
-    catching_up = []
-    for index in {watch.picture_after(end - 1) for _, end in excused} - {len(pictures)}:
-        start = last_late = pictures[index].at
-        live = False
-        for picture in pictures[index:]:
-            if net(excused, start, picture.at) > 4 * SECOND:
-                break
-            if picture.at - picture.captured <= SECOND:
-                live = True
-            else:
-                last_late = picture.at
-        else:
-            live = live or net(excused, start, watch.life.end) <= 4 * SECOND
-        verdict.require("no_hiding.catch_up", live, start, viewer, "not near live within 4 s")
-        catching_up.append((start, last_late))
-    judged = without(watch.watching, union(excused + catching_up))
-    delays = sorted(picture.at - picture.captured for start, end in judged
-                    for picture in pictures[watch.picture_after(start):watch.picture_after(end)])
-    if length(judged) >= 2 * SECOND:
-        rate = len(delays) * SECOND / length(judged)
-        verdict.require("no_hiding.rate", rate >= (28 if watch.life.note["witness"] else 20), judged[0][0], viewer,
-                        "%.1f frames a second over %d ms", rate, length(judged) // MS)
-    if delays:
-        p99 = delays[-(-len(delays) * 99 // 100) - 1]
-        verdict.measure("p99 delay", p99, judged[0][0], viewer)
-        verdict.require("no_hiding.delay", p99 <= SECOND, judged[0][0], viewer, "p99 delay %d ms", p99 // MS)
+def check_own_keys(life: Life, restarts: list[int]) -> None:
+    blocks = life.while_seated(life.blocks.of_reports)
+    joined = [Block("joined", *span) for span in join(spans(blocks), 150 * MS + life.note["round_trip_us"])]
+    excuses = [block for block in blocks + joined if is_severe([block])]
+    for key, at in life.keys_sent.items():
+        if life.pictures[0][0] < at <= life.end and not lately(excuses, at):
+            if not any(at - KEY_EXCUSE <= asked <= at for asked in life.times[ASKED][1:]):
+                life.fail("recovery.key", at, f"is sent {name_of(key)}")
+    for at in restarts if life.fleet.run.get("masked") else []:
+        if not is_severe(lately(life.own, at)):
+            life.fail("masked.key", at, "its picture goes on from a key")
 
 
-def check_evictions(verdict: Verdict, watch: Watch, released: list[Step]) -> None:
-    viewer = watch.life.viewer
-    upsets = union((start, end + 5 * SECOND) for start, end in watch.upsets())
-    for step in watch.life.steps:
-        if step.event == "refused" and clip(watch.watching, step.at - 1, step.at - 1):
-            verdict.require("join.evicted", clip(upsets, step.at, step.at), step.at, viewer, "refused while watching")
-    for step in released:
-        seats = [relay for relay, start, end in watch.seats if start <= step.at < end]
-        if step.at < watch.life.end:
-            verdict.require("join.unseated", seats != [step.relay] or clip(upsets, step.at, step.at), step.at, viewer,
-                            "relay %d took its only seat", step.relay)
+def check_joins(life: Life, blocks: list[Block]) -> None:
+    answers = sorted([at for at, _, _ in life.pictures] + life.times[REFUSED] + [life.end])
+    blocked = [block.bounded for block in blocks + life.at_relay(life.blocks.of_stream, life.note["home"])]
+    for asked in life.times[ASKED]:
+        answered = answers[bisect_left(answers, asked)]
+        if net(asked, answered, blocked) > life.join_limit:
+            life.fail("join.slow", asked, f"{(answered - asked) // MS} ms, where J is {life.join_limit // MS}")
+    for at in life.times[REFUSED]:
+        if not (life.fleet.run["refusals_required"] or life.fleet.run["refusals_optional"]):
+            life.fail("join.refused", at, "the scenario allows no refusal")
+        last = max((shown for shown, _, _ in life.pictures if shown <= at), default=0)
+        if last and not touching(spans(blocks), last - 2 * SECOND, at):
+            life.fail("join.evicted", at, "refused while watching")
 
 
-def check_admission(run: Run, verdict: Verdict, watches: list[Watch]) -> None:
-    checks = run.scenario.get("checks", {})
-    refusals = [(step.at, life.viewer) for life in run.lives.values() for step in life.steps if step.event == "refused"]
-    if checks.get("refusals") == "required":
-        verdict.require("join.refusals", refusals, run.end, "fleet", "nobody was refused")
-    for at, viewer in refusals if checks.get("refusals") == "none" else []:
-        verdict.require("join.refusals", False, at, viewer, "refused")
-    for goal in checks.get("min_admitted", []):
-        at = run.start + int(goal["at_s"] * SECOND)
-        served = sum(watch.picture_after(at) > watch.picture_after(at - SECOND)
-                     and any(start <= at <= end for _, start, end in watch.seats) for watch in watches)
-        verdict.require("join.min_admitted", served >= goal["count"], at, "fleet", "%d were served", served)
-    for process in run.processes.values():
-        limit = next(site["max_viewers"] for site in run.scenario["sites"]
-                     if site["relays"][0] <= process.relay <= site["relays"][1])
-        seats = 0
-        for at, change in sorted((step.at, 1 if step.event == "admitted" else -1) for steps in process.steps.values()
-                                 for step in steps if step.event in ("admitted", "released")):
-            seats += change
-            verdict.require("join.seats", seats <= limit, at, f"relay {process.relay}", "%d seats", seats)
+def check_liveness(life: Life, check: str, blocks: list[Block], waits: list[Span]) -> None:
+    shown = [at for at, _, _ in life.pictures]
+    left_out = join([block.bounded for block in blocks] + waits)
+    for resumed in [shown[0], *(end for _, end in left_out if shown[0] < end < shown[-1])]:
+        first = bisect_left(shown, resumed)
+        window = life.pictures[first:bisect_right(shown, shown[first] + 4 * SECOND)]
+        late = [at for at, captured, _ in window if at - captured > SECOND + life.fleet.clock_error]
+        is_whole = shown[first] + 4 * SECOND < life.end and not touching(spans(blocks), shown[first] + 1, window[-1][0])
+        if len(late) == len(window) and is_whole:
+            life.fail(f"{check}.catch_up", resumed, "not live within 4 s")
+        left_out.append((resumed, max([shown[first], *late])))
+    rest = without(shown[0], life.end, left_out)
+    judged = [picture for a, b in rest for picture in life.pictures[bisect_right(shown, a):bisect_right(shown, b)]]
+    seconds = sum(b - a for a, b in rest) / SECOND
+    if seconds >= 2 and len(judged) / seconds < (28 if life.note["witness"] else 20):
+        life.fail(f"{check}.frame_rate", shown[0], f"{len(judged) / seconds:.1f} a second")
+    late = [at for at, captured, _ in judged if at - captured > SECOND + life.fleet.clock_error]
+    if len(late) > len(judged) / 100:
+        life.fail(f"{check}.delay", late[0], f"{len(late)} of {len(judged)} pictures are over 1 s late")
+    for at, code, _, _, frame, is_key, _ in life.timeline:
+        made = life.fleet.frames.get(frame) if code == SENT and not is_key else None
+        if made and made.reference is not None and capture_of(frame) - capture_of(made.reference) >= 60:
+            since = life.fleet.frames[made.reference].made
+            if not touching(spans(blocks), at - 5 * SECOND, at) and not touching(spans(life.blocks.encoder), since, at):
+                life.fail(f"{check}.old_reference", at, name_of(frame))
 
 
-def check_audience(run: Run, verdict: Verdict) -> None:
-    """The records must hold the scenario's whole audience, owed what the scenario says."""
-    wanted: Counter[tuple[str, bool, bool]] = Counter()
-    for cohort in run.scenario["cohorts"]:
-        covered = run.scenario["links"][cohort["link"]]["covered"] and "decode_fps" not in cohort
-        wanted[cohort["link"], covered, cohort.get("witness", False)] += cohort["count"]
-    found = Counter((note["link"], note["covered"], note["witness"]) for note in run.notes["viewer"])
-    verdict.require("records.audience", found == wanted, run.start, "notes", "%s, and not %s", found, wanted)
-    asked = {life.note["number"] for life in run.lives.values() if any(step.event == "asked" for step in life.steps)}
-    for note in run.notes["viewer"]:
-        verdict.require("records.never_asked",
-                        note["number"] in asked or note["joins_us"] + SECOND > min(run.end, note["leaves_us"] or NEVER),
-                        note["joins_us"], f"viewer {note['number']}", "no record of its request")
+def check_seat(life: Life) -> None:
+    wait = life.join_limit + 1500 * MS + life.note.get("retry_us", 4 * SECOND)
+    shown = [at for at, _, _ in life.pictures]
+    faults = [(b.start, b.start if b.end == NEVER else b.end) for b in life.blocks.servers]
+    for start, end in join(faults, wait + 5 * SECOND):
+        was_watching = bisect_left(shown, start - LONGEST_GAP) < bisect_right(shown, start)
+        own = touch(life.own, start, start, end + wait)
+        due = end + wait + sum(b.end - b.start for b in own)
+        if not was_watching or end - start > 30 * SECOND or due > life.end or is_severe(own):
+            continue
+        life.verdict.tally("seats")
+        if not any(captured >= end and at <= due and not any(0 <= r - at <= 5 * SECOND for r in life.times[REFUSED])
+                   for at, captured, _ in life.pictures[bisect_left(shown, end):]):
+            life.fail("seats.lost", start, f"no lasting picture within {wait // MS} ms of the fault's end")
 
 
-def check(run: Run, verdict: Verdict, watches: list[Watch]) -> None:
-    for watch in watches:
-        if watch.life.note["covered"]:
-            check_waits(verdict, watch)
-            check_sent(run, verdict, watch, [step for step in watch.by_relays if step.event == "sent"])
-            check_liveness(verdict, watch)
-            check_evictions(verdict, watch, [step for step in watch.by_relays if step.event == "released"])
-    check_key_causes(run, verdict, watches)
-    check_admission(run, verdict, watches)
-    check_audience(run, verdict)
+def check_timing(life: Life, restarts: list[int]) -> None:
+    blocks = life.while_seated(life.blocks.of_stream)
+    check_joins(life, blocks)
+    if not life.pictures:
+        return
+    waits = check_gaps(life, blocks)
+    check_own_keys(life, restarts)
+    check_liveness(life, "no_hiding", blocks, waits)
+    check_seat(life)
+    if life.fleet.run.get("masked"):
+        check_liveness(life, "masked", life.own, [wait for wait in waits if touching(spans(life.own), *wait)])
