@@ -13,7 +13,7 @@ The obvious alternative, time since the report arrived, counts a dead relay: an 
 from its socket. The root also computes the slowest member's lag itself, from a frame id, since a relay that is cut off sees no new frames and thinks
 that nobody trails.
 
-**Failover.** A viewer cannot tell its relay's death from its own outage. Moving at once costs a key in every outage; waiting 1.5 s misses
+**Failover**, up to 0.2.0; `spare-relay.md` has what replaced it. A viewer cannot tell its relay's death from its own outage. Moving at once costs a key in every outage; waiting 1.5 s misses
 the 1 s target. So after 300 ms it watches through a stand-in and keeps its seat, and commits only 1.5 s after *another relay has answered*.
 In `faults.json` the first version gave a picture within 684 ms at p99. Far viewers keep a standby connection, since three round trips
 and one lost handshake packet would take the whole second.

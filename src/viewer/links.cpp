@@ -187,6 +187,10 @@ void Links::poll(Instant now) {
       doubted_until_ = now + set_.primary()->round_trip + Link::kStall / 2;
     ask_next(now);
     dialer_.search(now);
+  } else if (playout_.counts().displayed > 0 &&
+             !set_.any([&](const Link& link) { return link.answers(now); })) {
+    // A connection that answers is its place in the queue.
+    dialer_.search(now);
   }
   for (Link& link : set_.all()) {
     const bool speaks = link.state == State::kWaiting || link.state == State::kAsking;

@@ -18,6 +18,7 @@ TEST_F(Carriers, ChangeOnOneSeatWhenUdpStopsAndReturnsInAFullFleet) {
   EXPECT_EQ(status().carrier, kWebTransport);
   EXPECT_EQ(status().freezes, freezes);
   EXPECT_EQ(count(EventKind::kDemoted), 0U);
+  EXPECT_EQ(dials(), 0U) << "its first connection was still there";
   EXPECT_EQ(fleet.events(EventKind::kAdmitted).size(), 1U);
   EXPECT_EQ(status().keys, 1U);
 }

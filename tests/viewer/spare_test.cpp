@@ -103,6 +103,19 @@ TEST_F(Spare, IsNotSeatedWhenTheStreamItselfPauses) {
   EXPECT_EQ(dials(), 0U);
 }
 
+TEST_F(Spare, IsNotSeatedWhileTheViewerLacksNothing) {
+  start(3);
+  std::size_t refusals = 0;
+  edit = [&](Packet& packet) {
+    rewrite<wire::Notice>(packet.bytes, [](wire::Notice& notice) { notice.starved = true; });
+    refusals += packet.bytes[0] == wire::Refusal::kType ? 1 : 0;
+    return true;
+  };
+  fleet.run(1s);
+  EXPECT_GT(refusals, 0U);
+  EXPECT_EQ(count(EventKind::kAdmitted), 0U);
+}
+
 TEST_F(Spare, IsReplacedWhenItDies) {
   start(3);
   unreachable = {spare()};
@@ -232,6 +245,22 @@ TEST_F(FullFleet, GivesASeatBackToAViewerThatWasRefusedWhileItsRelayWasAway) {
   fleet.run(1s);
   EXPECT_EQ(status().state, ViewerState::kLive);
   EXPECT_EQ(relay(), 1U);
+}
+
+TEST_F(FullFleet, HearsFromARefusedWatcherEvenIfTheRelayThatRefusedItIsLost) {
+  start(3, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.add_viewer(3);
+  fleet.run(3s);
+  settled_at = fleet.now();
+  unreachable = {1};
+  for (int step = 0; step < 100 && count(EventKind::kRefused) == 0; ++step) fleet.run(100ms);
+  ASSERT_EQ(status().state, ViewerState::kRefused);
+  unreachable = {1, 2, 3};
+  settled_at = fleet.now();
+  fleet.run(status().retry_in - 1ms);
+  EXPECT_TRUE(std::ranges::any_of(
+      fleet.dials, [&](const MiniFleet::Dial& dial) { return dial.viewer == 0 && dial.at > settled_at; }));
 }
 
 TEST_F(FullFleet, HoldsTheSeatOfAPageThatReloads) {
