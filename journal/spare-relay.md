@@ -22,17 +22,24 @@ All three were built on the same links and the same rules for counting.
 The method is `holdfast sim scenarios/relay-faults.json`, seeds 1 and 2: 600 viewers of the lecture's mix on 8 relays, six of which fail in turn, each in
 another way. *Calm* is the same with no events. CPU is the relays' total in `holdfast trial`, with 300 viewers on 4 relays for 28 s, on a busy machine.
 
-@TABLE@
+| design | calm: bytes over a chain | relay CPU, s | killed relay's gap: median, worst | worst raw gap | viewers over 250 ms |
+|---|---|---|---|---|---|
+| no spare, and 300 ms of silence | 1.641 | 13.8 | 367, 655 ms | 1,080 ms | 68% |
+| **Ask** | 1.646 | 14.3 | 111, 169 ms | 269 ms | 0.2% |
+| Reserve | 1.760 | 16.8 | 131, 194 ms | 239 ms | 0% |
+| Share | 1.738 | 16.2 | 73, 120 ms | 293 ms | 0.1% |
+
+Each CPU figure is one run. The worst raw gap is the worse of the two seeds, and the other figures are their means.
 
 Ask was kept. Share has the shortest failover, but the playout's own reserve already hides most of the difference, and the worst gap comes from a sick
-relay and is about the same in all three. Share pays for parity on two half-frames, and for top-ups whenever one relay's half is a little late. Reserve
-pays for every slide flip twice, since a large frame on its way looks just like a viewer that trails. Both break the limit of 3% more bytes, and both
+relay and is about the same in all three. We did not trace the extra bytes. Share has parity on two half-frames, and tops up whenever one relay's half is a little late. To
+Reserve, a large frame on its way looks just like a viewer that trails. Both break the limit of 3% more bytes, and both
 hold two seats for each viewer, which admission would have had to learn to halve. Both are in commit 5562a94, where `kSharesPieces` chooses between them.
-They were not polished: Share still failed check 4 about 110 times a run, since one relay's loss left the viewer uncounted for too long.
+They were not polished: Share still failed check 4 about 110 times a run, and Reserve once or twice, with viewers uncounted for a second or two.
 
 ## What makes asking cheap
 
-A false alarm was the worry, since 100 ms of silence is common on a weak radio. Three things keep it to 0.4% of the bytes.
+A false alarm was the worry, since 100 ms of silence is common on a weak radio. Three things keep it to 0.3% of the bytes.
 
 - A relay sends something every 40 ms, so one lost packet is not a stall.
 - The spare decides. It seats the viewer only if it has a frame that the viewer should have had a round trip and 60 ms ago. A pause of the encoder, or
@@ -62,6 +69,9 @@ viewers. A second spare would cover it, for another connection each.
 At most three WebTransport handshakes in five minutes are made while nothing is heard. WebSocket does the rest of the trying, and the viewer moves back
 on the same seat once a padded answer has crossed the new connection. In Chromium, a failover after three outages of 5 s now takes 113 ms.
 
+In `web/tests/spare.test.js` with `FAULTS=20`, at 100 ms and 2% loss, the worst gap through 20 pauses and cuts of a relay was 162 ms in Chromium and
+170 ms in Firefox.
+
 ## What went wrong
 
 | failure | cause | rule now |
@@ -74,8 +84,8 @@ on the same seat once a padded answer has crossed the new connection. In Chromiu
 
 ## Misses
 
-- It is not less code: about 1,200 lines against 1,080, though they also hold the dial budget, the return to WebTransport and the probe, which the old code lacked.
+- It is not less code: about 1,230 lines against 1,080, though they also hold the dial budget, the return to WebTransport and the probe, which the old code lacked.
   The states are explicit, but there are still about 15 durations.
 - With an encoder that never returns, viewers still wait and are not refused. At 4 s that looks just like a pause of 9 s, in which a refusal would break
   `refusals: none`. The player says that the encoder is lost.
-- A spare is chosen by its room and its host, and not by its distance.
+- A viewer that wins a far spare in the race of its join replaces it only when a nearer one is offered, and one whose spare shares a host with its primary keeps it.

@@ -13,6 +13,9 @@ constexpr Duration kProof = 200ms;
 // So does one that is ahead by this many frames of a primary that trickles.
 constexpr std::uint32_t kProofFrames = 8;
 constexpr Duration kPing = 1s;
+// A viewer stays where it fails over to, so a spare that is this much further serves only until a nearer is
+// found.
+constexpr Duration kFarSpare = 70ms;
 // A relay that has turned the viewer away would say the same for this long.
 constexpr Duration kRefusalMemory = 750ms;
 // Longer than any break that must cost nothing, and well within the time in which an answer is promised.
@@ -81,6 +84,11 @@ void Links::on_standby(Instant now, Link& link, const wire::Standby& standby) {
 
 void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (notice.sequence < link.seat.notice.sequence) return;
+  if (link.state == State::kAsking && !set_.is_at_seat(link) && is_handover_under_way(now)) {
+    set_.wait(now, link);
+    alarm_.set(now);
+    return;
+  }
   link.seat.notice = notice;
   link.seat.noticed_at = now;
   link.unanswered_since = kNever;
@@ -329,13 +337,11 @@ void Links::begin_search(Instant now) {
 
 // It asks one relay at a time, unless that one is slow to answer, so as not to take two seats.
 void Links::ask_next(Instant now) {
+  if (is_handover_under_way(now)) return;
   for (Link& link : set_.all()) {
     if (link.state != State::kWaiting || !alarm_.reached(now, link.refused_at + kRefusalMemory)) continue;
     const auto is_in_the_way = [&](const Link& other) {
       const bool is_there = is_same_relay(other.contact, link.contact);
-      // A second helper would take the place of the one that holds the voucher.
-      if (&other == set_.helper() && other.seat.is_vouched_for)
-        return !alarm_.reached(now, other.answers_until() + Link::kPatience);
       if (other.state == State::kSeated)
         return is_there && !is_silent(now, other) && !other.drops_large_packets();
       if (other.state != State::kAsking) return false;
@@ -348,8 +354,9 @@ void Links::ask_next(Instant now) {
 
 void Links::keep_one_spare(Instant now) {
   const Link& primary = *set_.primary();
+  const auto is_near = [&](const Link& link) { return link.round_trip < primary.round_trip + kFarSpare; };
   const auto rank = [&](const Link& link) {
-    return std::tuple(is_fit_spare(now, link), link.carrier == primary.carrier,
+    return std::tuple(is_fit_spare(now, link), link.carrier == primary.carrier, is_near(link),
                       !is_same_host(link.contact, primary.contact), link.heard_at + 2 * kPing > now);
   };
   const Link* spare = nullptr;
@@ -360,9 +367,10 @@ void Links::keep_one_spare(Instant now) {
     if (spare == nullptr || rank(link) > rank(*spare)) spare = &link;
   }
   const bool is_fit = spare != nullptr && is_fit_spare(now, *spare);
+  const bool is_good = is_fit && is_near(*spare);
   set_.close_if([&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
-    if (link.state == State::kDialing) return is_websocket && (is_fit || set_.is_at_seat(link));
+    if (link.state == State::kDialing) return is_websocket && (is_good || set_.is_at_seat(link));
     const bool is_upgrade = !is_websocket && set_.any([&](const Link& seated) {
       return seated.state == State::kSeated && seated.carrier != link.carrier &&
              is_same_relay(seated.contact, link.contact);
@@ -371,11 +379,11 @@ void Links::keep_one_spare(Instant now) {
   });
   // A helper is the spare, unless it is about to be the primary.
   has_spare_ = is_fit || (set_.helper() != nullptr && !is_leaving_);
-  if (is_fit && (spare->carrier == primary.carrier || spare->carrier == Carrier::kWebTransport)) {
+  if (is_good && (spare->carrier == primary.carrier || spare->carrier == Carrier::kWebTransport)) {
     if (spare->is_probed) dialer_.on_spare_found();
   } else if (is_fit || !has_spare_) {
     has_spare_ = false;
-    dialer_.find_spare(now, is_fit);
+    dialer_.find_spare(now, is_good);
   }
 }
 
@@ -440,6 +448,13 @@ wire::ViewerReport Links::next_report(const Link& link) {
 
 const Link* Links::serving() const {
   return covered_since_ != kNever && set_.helper() != nullptr ? set_.helper() : set_.primary();
+}
+
+// A second helper would take the place of the one that holds the voucher.
+bool Links::is_handover_under_way(Instant now) {
+  const Link* helper = set_.helper();
+  return helper != nullptr && helper->seat.is_vouched_for &&
+         !alarm_.reached(now, helper->answers_until() + Link::kPatience);
 }
 
 bool Links::is_stalled(Instant now, const Link& link) {

@@ -63,6 +63,7 @@ class Links {
   void keep_webtransport(Instant now);
   void say_hello(Instant now, Link& link);
 
+  bool is_handover_under_way(Instant now);
   bool is_stalled(Instant now, const Link& link);
   bool is_lost(Instant now, const Link& link, const Link& witness);
   bool is_silent(Instant now, const Link& link);
