@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kBurst = 20;
 constexpr std::size_t kClients = 60;
 constexpr std::uint8_t kGoodbye = 0xff;
+constexpr std::uint8_t kForShard = 0xfe;
 
 // What the door sends as the n-th answer to a message.
 Bytes piece(std::uint8_t asked, std::size_t n) {
@@ -58,13 +59,13 @@ struct Client final : WebTransportClientHost {
 };
 
 // A door with some number of threads, which answers each message with a burst, on real sockets.
-class DoorTest : public testing::TestWithParam<std::uint32_t>, protected SessionListener {
+class DoorTest : public testing::TestWithParam<std::uint32_t>, protected DoorListener {
  protected:
   DoorTest() {
     door.emplace(loop, loopback_address(0), certificate, listener(), WebTransportLimits(), GetParam());
   }
 
-  SessionListener& listener() { return *this; }
+  DoorListener& listener() { return *this; }
 
   void connect(const std::string& path = "/watch") {
     WebTransportTarget target;
@@ -124,6 +125,12 @@ class DoorTest : public testing::TestWithParam<std::uint32_t>, protected Session
     }
   }
 
+  bool on_message_in_shard(Instant, ConnectionId connection, ByteView message) override {
+    if (message[0] != kForShard) return false;
+    door->send(connection, Bytes{static_cast<std::uint8_t>(shard_of(connection))});
+    return true;
+  }
+
   void on_closed(Instant, ConnectionId connection) override { EXPECT_EQ(sessions.erase(connection), 1U); }
 };
 
@@ -155,6 +162,27 @@ TEST_P(DoorTest, SendsAllOfAFloodHoweverFastItComes) {
     for (std::uint64_t i = 0; i < kFlood; ++i) door->send(session, Bytes{1});
   }
   run_until_all([&](const Client&) { return handled() - before >= kClients * kFlood; });
+}
+
+TEST_P(DoorTest, ShardsHearAndSendOnThreadsOfTheirOwn) {
+  connect();
+  ask(kForShard);
+  run_until_all([](const Client& client) { return !client.messages.empty(); });
+  std::vector<std::thread::id> threads(GetParam());
+  door->for_each_shard([&](std::size_t shard) {
+    threads[shard] = std::this_thread::get_id();
+    for (const ConnectionId session : sessions) {
+      if (shard_of(session) == shard) door->send(session, Bytes{static_cast<std::uint8_t>(shard)});
+    }
+  });
+  EXPECT_EQ(std::set(threads.begin(), threads.end()).size(), GetParam());
+  run_until_all([](const Client& client) { return client.messages.size() == 2; });
+  std::set<Bytes> shards;
+  for (const Client& client : clients) {
+    EXPECT_EQ(client.messages.front(), client.messages.back());
+    shards.insert(client.messages.front());
+  }
+  EXPECT_GT(shards.size(), GetParam() / 2);
 }
 
 TEST_P(DoorTest, RefusesWhatItsListenerDoes) {
