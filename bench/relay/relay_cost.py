@@ -7,11 +7,14 @@ The viewers keep the scenario's mix of links. The steady figures leave out the t
 import argparse
 import json
 import os
+import re
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
+from urllib.request import urlopen
 
 ROOT = Path(__file__).resolve().parents[2]
 FIRST_JOIN_S = 3
@@ -68,6 +71,20 @@ def heap_kilobytes(relay: Path) -> int:
     return int((relay / "status").read_text().split("RssAnon:")[1].split()[0])
 
 
+def watch_gauge(relay: Path, until: float) -> tuple[float, float]:
+    """The relay's own measures: the mean share of time that its loop is busy, and the seats that its CPU can carry."""
+    arguments = (relay / "cmdline").read_text().split("\0")
+    url = f"http://{arguments[arguments.index('--admin-listen') + 1]}/metrics"
+    busy, seats = [], []
+    while time.monotonic() < until:
+        with urlopen(url) as answer:
+            gauges = dict(re.findall(r"^holdfast_relay_cpu_(\w+)\S* (\S+)$", answer.read().decode(), re.MULTILINE))
+        busy.append(float(gauges["busy_ratio"]))
+        seats.append(float(gauges["seats"]))
+        time.sleep(0.2)
+    return statistics.mean(busy), statistics.median(seats)
+
+
 def run(options: argparse.Namespace, folder: Path) -> int:
     write_scenario(options, folder / "scenario.json")
     cores = sorted(os.sched_getaffinity(0))
@@ -81,14 +98,16 @@ def run(options: argparse.Namespace, folder: Path) -> int:
         empty = heap_kilobytes(relay)
         time.sleep(start + FIRST_JOIN_S + options.join_seconds + SETTLING_S - time.monotonic())
         before = thread_seconds(relay)
-        steady_s = start + options.seconds - 1 - time.monotonic()
-        time.sleep(steady_s)
+        steady_from = time.monotonic()
+        loop_busy, seats = watch_gauge(relay, start + options.seconds - 1)
+        steady_s = time.monotonic() - steady_from
         busy = sorted((seconds - before[name]) / steady_s for name, seconds in thread_seconds(relay).items())
         full = heap_kilobytes(relay)
     report = json.loads((folder / "report.json").read_text())
     viewers, figures = report["viewers"]["admitted"], report["all"]
     failed = [name for name, count in report["violations"].items() if count]
     print(f"{viewers} viewers, {sum(busy):.2f} cores (busiest {busy[-1]:.2f}), {viewers / sum(busy):.0f} a core,",
+          f"loop busy {loop_busy:.2f}, {seats:.0f} seats,",
           f"{report['relay_sent_bytes'] * 8e-9 / report['relay_cpu_s']:.2f} Gbit/s a core,",
           f"{(full - empty) / viewers:.0f} kB each, gap {figures['net_gap_ms']['max']:.0f} ms,",
           f"delay p99 {figures['delay_ms']['p99']:.0f} ms, fails: {' '.join(failed) or 'none'}")
