@@ -1,5 +1,5 @@
-# Defines the target holdfast::aom: a pinned build of libaom from conda-forge, which codes scrolling in a
-# third of the bytes that Debian 12's does. Both have one soname and ABI, so FFmpeg uses it too.
+# Defines the target holdfast::aom: a pinned build of libaom from conda-forge, which codes scrolling in under
+# half the bytes that Debian 12's does. Both have one soname and ABI, so FFmpeg uses it too.
 set(libaom_version 3.14.1)
 set(libaom_build pl5321h57e6904_2)
 set(libaom_sha256 bcfe516fdebf4503ab10c7968ee880774ce1adee6e055738ca53c81745cfdd58)
@@ -42,7 +42,7 @@ if(EXISTS ${libaom_file})
 else()
   # A host that reaches only Debian's packages must still be able to build.
   message(WARNING "libaom ${libaom_version} could not be had from conda-forge, so this build uses the system's. "
-    "With Debian 12's, scrolling takes nearly three times the bytes.")
+    "With Debian 12's, scrolling takes over twice the bytes.")
   pkg_check_modules(aom REQUIRED IMPORTED_TARGET GLOBAL aom)
   add_library(holdfast::aom ALIAS PkgConfig::aom)
 endif()

@@ -6,8 +6,9 @@ before. This is how each of those was found, and what was done.
 
 The numbers are from four 300-frame recordings of Chromium at 2560x1440 (pages turning, typing, mouse-wheel
 scrolling, a film in a page), with libaom 3.6 on 4 threads, quantizer 32 and a tree of period 8, decoded by dav1d.
-Each is one run on a busy machine, so bytes are exact and times are good to about 25%. Current figures are in
-[presenting](../docs/presenting.md).
+Each is one run on a busy machine, so bytes are exact and times are good to about 25%. [Fewer bytes on real
+content](av1-bytes.md) tells what has changed since: the library, the quantizers and sharpening. See also [continuing another
+encoder's stream](av1-takeover.md) and [cheaper joins](av1-joins.md). Current figures are in [presenting](../docs/presenting.md).
 
 ## Magenta bars: a key must say that it refreshes the slots
 
@@ -66,9 +67,9 @@ frame instead, from a leaky bucket: 32 while the backlog is under 0.15 s of the 
 first drained at 80% of the cap. On moving noise that passed the cap by 3% in some seconds, so it drains at 70%.
 
 Sharpening is just a finer quantizer on a still picture: one frame at 16 took a page from 44.2 to 49.8 dB for 52 kB.
-It goes to 20 in two steps, and only on spine frames, since whatever an inner frame adds is lost at the next spine
+It went to 20 in two steps, and only on spine frames, since whatever an inner frame adds is lost at the next spine
 frame. It first stepped from the reference's quantizer. That would have let an anchor from an older, coarser frame
-blur the picture again, so it steps from the last spine frame's.
+blur the picture again, so it stepped from the last spine frame's.
 
 ## Guessing a frame's cost
 
