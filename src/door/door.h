@@ -17,8 +17,8 @@ namespace holdfast {
 //     return std::min(due, door.flush(now));
 //   });
 //
-// Its connections are divided into shards, each with a thread and a socket. The shards work in step with the
-// loop, which waits for the slowest, so the loop's idle time measures them all.
+// Its connections are divided into shards, each with a socket, one for each thread. The shards work in step
+// with the loop, which waits for the slowest, so the loop's idle time measures them all.
 class Door {
  public:
   // The loop's thread is one of `threads`. Each has `limits` to itself. Throws std::system_error if it cannot
@@ -31,7 +31,7 @@ class Door {
   // Neither calls the listener. An unknown connection is ignored.
   void send(ConnectionId connection, ByteView head, ByteView body = {});
   void close(ConnectionId connection);
-  // Runs `work` on every shard's thread at once. Each may send to its own shard's connections.
+  // Runs `work` for every shard at once. Each may send to its own shard's connections.
   void for_each_shard(const ThreadTeam::Work& work);
   // Does all that is due and sends what is queued. Returns when to call it again, which is `now` if it called
   // the listener.

@@ -11,7 +11,7 @@ namespace holdfast {
 
 class DoorListener : public SessionListener {
  public:
-  // Called on the thread of the connection's shard, while the other shards work too. It may send to
+  // Called for the connection's shard, on any thread, while the other shards work too. It may send to
   // connections of that shard, and do nothing else with the door. False leaves the message to on_message().
   virtual bool on_message_in_shard(Instant /*now*/, ConnectionId /*connection*/, ByteView /*message*/) {
     return false;

@@ -2,32 +2,42 @@
 
 namespace holdfast {
 
-ThreadTeam::ThreadTeam(std::size_t size) {
-  for (std::size_t index = 1; index < size; ++index) threads_.emplace_back([this, index] { serve(index); });
+ThreadTeam::ThreadTeam(std::size_t size) : taken_in_(size) {
+  for (std::size_t part = 1; part < size; ++part) threads_.emplace_back([this, part] { serve(part); });
 }
 
 ThreadTeam::~ThreadTeam() {
-  work_ = nullptr;
-  ++rounds_;
-  rounds_.notify_all();
+  stopping_ = true;
+  ++round_;
+  round_.notify_all();
 }
 
 void ThreadTeam::run(const Work& work) {
   if (threads_.empty()) return work(0);
   work_ = &work;
-  working_ = threads_.size();
-  ++rounds_;
-  rounds_.notify_all();
-  work(0);
-  for (std::uint32_t left = working_; left > 0; left = working_) working_.wait(left);
+  unfinished_ = taken_in_.size();
+  const std::uint32_t round = ++round_;
+  round_.notify_all();
+  take_parts(0, round);
+  for (std::uint32_t left = unfinished_; left > 0; left = unfinished_) unfinished_.wait(left);
 }
 
-void ThreadTeam::serve(std::size_t index) {
-  for (std::uint32_t done = 0;; ++done) {
-    rounds_.wait(done);
-    if (work_ == nullptr) return;
-    (*work_)(index);
-    if (--working_ == 0) working_.notify_one();
+void ThreadTeam::serve(std::size_t own_part) {
+  for (std::uint32_t round = 0;;) {
+    round_.wait(round);
+    round = round_;
+    if (stopping_) return;
+    take_parts(own_part, round);
+  }
+}
+
+// A thread that comes after its round has ended finds every part taken.
+void ThreadTeam::take_parts(std::size_t own_part, std::uint32_t round) {
+  for (std::size_t step = 0; step < taken_in_.size(); ++step) {
+    const std::size_t part = (own_part + step) % taken_in_.size();
+    if (std::uint32_t last = round - 1; !taken_in_[part].compare_exchange_strong(last, round)) continue;
+    (*work_)(part);
+    if (--unfinished_ == 0) unfinished_.notify_one();
   }
 }
 

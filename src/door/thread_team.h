@@ -12,21 +12,25 @@ namespace holdfast {
 // anything that they do.
 class ThreadTeam {
  public:
-  using Work = std::function<void(std::size_t index)>;
+  using Work = std::function<void(std::size_t part)>;
 
   // The owner's thread is one of `size`.
   explicit ThreadTeam(std::size_t size);
   ~ThreadTeam();
 
-  // Calls `work` on every thread at once, with index 0 on the caller's. Returns when all have finished.
+  // Calls `work` once for each of `size` parts, side by side, and returns when all are done. A thread takes
+  // its own part, whose data its cache holds, and then any whose thread has not woken yet.
   void run(const Work& work);
 
  private:
-  void serve(std::size_t index);
+  void serve(std::size_t own_part);
+  void take_parts(std::size_t own_part, std::uint32_t round);
 
-  const Work* work_ = nullptr;  // null to end the threads
-  std::atomic<std::uint32_t> rounds_ = 0;
-  std::atomic<std::uint32_t> working_ = 0;
+  const Work* work_ = nullptr;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<std::uint32_t> round_ = 0;
+  std::atomic<std::uint32_t> unfinished_ = 0;
+  std::vector<std::atomic<std::uint32_t>> taken_in_;  // by part: the last round in which a thread took it
   std::vector<std::jthread> threads_;
 };
 

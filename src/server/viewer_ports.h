@@ -21,7 +21,7 @@ class ViewerPorts final : private DoorListener, private WebSocketListener {
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
-  // WebSockets belong to shard 0, whose thread is the loop's.
+  // WebSockets belong to shard 0.
   void for_each_shard(const ThreadTeam::Work& work) { door_->for_each_shard(work); }
   // As Door::flush(), on the machine's clock.
   Instant flush(Instant now);

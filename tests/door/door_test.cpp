@@ -164,18 +164,15 @@ TEST_P(DoorTest, SendsAllOfAFloodHoweverFastItComes) {
   run_until_all([&](const Client&) { return handled() - before >= kClients * kFlood; });
 }
 
-TEST_P(DoorTest, ShardsHearAndSendOnThreadsOfTheirOwn) {
+TEST_P(DoorTest, ShardsHearAndSendSideBySide) {
   connect();
   ask(kForShard);
   run_until_all([](const Client& client) { return !client.messages.empty(); });
-  std::vector<std::thread::id> threads(GetParam());
   door->for_each_shard([&](std::size_t shard) {
-    threads[shard] = std::this_thread::get_id();
     for (const ConnectionId session : sessions) {
       if (shard_of(session) == shard) door->send(session, Bytes{static_cast<std::uint8_t>(shard)});
     }
   });
-  EXPECT_EQ(std::set(threads.begin(), threads.end()).size(), GetParam());
   run_until_all([](const Client& client) { return client.messages.size() == 2; });
   std::set<Bytes> shards;
   for (const Client& client : clients) {
