@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <mutex>
 #include <thread>
 
 #include "net/event_loop.h"
@@ -11,7 +13,7 @@
 
 namespace holdfast {
 
-// The world's network between real servers, on a thread of its own. Each server has a public port here, and
+// The world's network between real servers, on threads of its own. Each server has a public port here, and
 // its packets are forwarded from that port, as by a NAT. Servers learn one another's addresses only from the
 // packets that they get, so every way between them leads through the switch, and they need no hook for it.
 class FleetSwitch {
@@ -31,6 +33,7 @@ class FleetSwitch {
 
     Party server;
     Address real_address;
+    std::mutex socket_mutex;  // one thread receives, and any may send
     UdpSocket socket;
     Address public_address;
     ServerGate gate;
@@ -41,17 +44,24 @@ class FleetSwitch {
     bool through_gate = false;
   };
 
-  void take(Port& to, const Address& source, ByteView packet);
-  Instant forward();
+  // Carries the packets that are on their way to some of the servers.
+  struct Shard {
+    Shard();
+
+    PacketPool pool;
+    DelayLine<Label> under_way;
+    EventLoop loop;
+    std::jthread thread;
+  };
+
+  void take(Shard& shard, Port& to, const Address& source, ByteView packet);
+  Instant forward(Shard& shard);
 
   const World& world_;
   RunClock clock_;  // servers talk before the run starts
   std::map<Party, Port> ports_;
   std::map<Address, Port*> by_real_address_;
-  PacketPool pool_;
-  DelayLine<Label> under_way_;
-  EventLoop loop_;
-  std::jthread thread_;
+  std::deque<Shard> shards_;
 };
 
 }  // namespace holdfast
