@@ -59,6 +59,17 @@ class Blocks:
                 self._block_relay(fault["id"], block)
             else:
                 self._block_encoder(fault, block)
+        self.short_of_seats_from = self._first_shortage()
+
+    def _first_shortage(self) -> int:
+        """When the relays that are not lost for good first have too few seats for those who came."""
+        seats = {relay: note["max_viewers"] for relay, note in self.fleet.relays.items()}
+        for fault in sorted(self.fleet.notes["fault"], key=lambda note: int(note["from_us"])):
+            if (fault["target"], fault["until_us"]) == ("relay", None) and fault["kind"] not in HARMLESS_KINDS:
+                seats[fault["id"]] = 0
+                if sum(seats.values()) < sum(v["joins_us"] < fault["from_us"] for v in self.fleet.viewers.values()):
+                    return int(fault["from_us"])
+        return NEVER
 
     def _block_encoder(self, fault: Line, block: Block) -> None:
         made = self.fleet.made

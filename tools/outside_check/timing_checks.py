@@ -151,7 +151,8 @@ def check_seat(life: Life) -> None:
         was_watching = bisect_left(shown, start - LONGEST_GAP) < bisect_right(shown, start)
         own = touch(life.own, start, start, end + wait)
         due = end + wait + sum(b.end - b.start for b in own)
-        if not was_watching or end - start > 30 * SECOND or due > life.end or is_severe(own):
+        is_cut_short = due > life.end or due + 5 * SECOND > life.blocks.short_of_seats_from
+        if not was_watching or end - start > 30 * SECOND or is_cut_short or is_severe(own):
             continue
         life.verdict.tally("seats")
         if not any(captured >= end and at <= due and not any(0 <= r - at <= 5 * SECOND for r in life.times[REFUSED])
