@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <mutex>
 #include <stdexcept>
 
 #include "records/block_recorder.h"
@@ -67,9 +68,10 @@ class FolderStore final : public RecordStore {
   }
 
   std::unique_ptr<Recorder> open_log(LogOwner owner, const TrueClock& clock) override {
-    for (unsigned counter = 0;; ++counter) {
-      fs::path path =
-          folder_ / fmt::format("{}-{}-{}{}", owner_name(owner), clock.now().count(), counter, kLogExtension);
+    const std::string stem = fmt::format("{}-{}", owner_name(owner), clock.now().count());
+    const std::scoped_lock lock(mutex_);
+    for (unsigned& counter = counters_[stem];;) {
+      fs::path path = folder_ / fmt::format("{}-{}{}", stem, counter++, kLogExtension);
       if (create_log(path, owner)) {
         return std::make_unique<FileRecorder>(std::move(path), clock);
       }
@@ -88,6 +90,8 @@ class FolderStore final : public RecordStore {
 
  private:
   fs::path folder_;
+  std::mutex mutex_;
+  std::map<std::string, unsigned> counters_;  // a simulation opens thousands of logs at one instant
 };
 
 std::vector<fs::path> record_files(const fs::path& folder) {
