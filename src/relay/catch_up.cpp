@@ -79,6 +79,8 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   // Only lost ground counts, so one that is still catching up from a key is not sent another.
   const bool is_owed_key = view.position == FrameId{} || behind > least_behind_ + kAlwaysReplayed;
   const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
+  // An anchor saves round trips, and a queue would only grow by it.
+  const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
   const bool has_waited =
       blank_since_ < view.now - kLongestKeyWait && key && cache.chain_from() <= key->header().id;
   return {.round_trip = view.sender.path().round_trip(),
@@ -87,7 +89,7 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
           .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
           .cached_key = cached,
           .behind = can_replay ? std::optional(behind) : std::nullopt,
-          .may_use_anchor = view.gate.holds(cache.epoch(), view.stream.bulletin.common),
+          .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.bulletin.common),
           .may_use_cached_key =
               may_use_key && (cached.age < kOldestKey || has_waited) && cache.newest_key_id() > view.position,
           .may_use_next_key = may_use_key && !has_waited};
