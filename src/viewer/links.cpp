@@ -394,9 +394,17 @@ void Links::keep_webtransport(Instant now) {
     return;
   }
   dialer_.try_webtransport(now);
-  for (Link& link : set_.all()) {
-    if (link.state == State::kWaiting && link.is_probed && set_.is_at_primary(link)) set_.ask(now, link);
-  }
+  const auto link = std::ranges::find_if(set_.all(), [&](const Link& each) {
+    return each.state == State::kWaiting && each.is_probed && set_.is_at_primary(each);
+  });
+  Link& primary = *set_.primary();
+  // A key that the old connection finished after the request had left would be sent a second time.
+  const bool has_picture = has_picture_of(primary);
+  if (link == set_.all().end() || (has_picture && !is_keyed(primary)) || set_.helper() != nullptr) return;
+  set_.ask(now, *link);
+  if (has_picture) return;
+  set_.close(primary);
+  alarm_.set(now + 1ms);
 }
 
 void Links::say_hello(Instant now, Link& link) {
