@@ -84,7 +84,11 @@ In `web/tests/spare.test.js` with `FAULTS=20`, at 100 ms and 2% loss, the worst 
 
 ## Misses
 
-- It is not less code: about 1,230 lines against 1,080, though they also hold the dial budget, the return to WebTransport and the probe, which the old code lacked.
+- The worst raw gap on `rough-day.json` was 253 to 264 ms on seeds 1 and 2, but 446 ms on seed 3, for one viewer on a weak radio whose relay had 60% loss on its
+  uplink. That one was not traced.
+- A viewer whose handover target is lost takes a key at its primary, since it cannot know whether the target had counted it. If it had not, check 5 says that the key
+  was not owed. That happened in 2 or 3 of 600 search seeds.
+- It is not less code: about 1,240 lines against 1,080, though they also hold the dial budget, the return to WebTransport and the probe, which the old code lacked.
   The states are explicit, but there are still about 15 durations.
 - With an encoder that never returns, viewers still wait and are not refused. At 4 s that looks just like a pause of 9 s, in which a refusal would break
   `refusals: none`. The player says that the encoder is lost.
