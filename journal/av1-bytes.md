@@ -64,3 +64,17 @@ runs at a load of 30 on 32 cores, flips took 13% less time on average, for 100 M
 The four clips take 51% of their former bytes, against a target of half. Scrolling is 63% of that, and is near the floor of a tree,
 which codes each new row 2.5 times. An input that is itself damaged undoes the gain: the scrolling clip through x264 (veryfast,
 zerolatency) at 20 Mbit/s costs 6,415 kB, against 6,836 before. At 50 Mbit/s it costs 2,961.
+
+The motion search reaches 512 pixels, and this clip moves 40 a capture. So a spine step of 8, 12 or 13 captures costs 2,781, 3,109 or
+3,954 kB, and at 13 the spine frames are 135 to 175 kB instead of 60. A faster scroll meets that edge sooner.
+
+These are trials on the clips, one run each, at a load of 20 to 40 on 32 cores. Only the bytes can be trusted closely.
+
+| | 0.2.0 | now | target |
+|---|---|---|---|
+| `lecture-small.json` on the four clips in turn: MB sent to viewers | 1,849 | 1,023 | half |
+| scrolling on a link of 3 Mbit/s and 40 ms: frames a second, worst gap in ms | 3.0, 933 | 17.0, 524 | 28, 250 |
+| scrolling under `max_mbps = 3`: the same | not run | 21.6, 158 | 28, 250 |
+
+While it moves, this clip needs over 3 Mbit/s even as a chain, and a coarser quantizer hardly shrinks text. So the thin link must leave frames out.
+Under the cap, with every frame encoded, the picture is 38.7 dB against 24.2 before. Whether the cap or the busy host took the missing frames was not settled.
