@@ -90,9 +90,9 @@ std::optional<PacketCodec::Opened> PacketCodec::open(ByteView packet, const Rece
     return std::nullopt;
   }
   if (updated) {
-    last_peer_key_ = std::make_unique<PayloadKey>(std::move(peer_key_));
+    const auto next = [this] { return std::exchange(next_peer_key_, next_peer_key_.next()); };
+    last_peer_key_ = std::make_unique<PayloadKey>(std::exchange(peer_key_, next()));
     peer_key_start_ = number;
-    peer_key_ = std::exchange(next_peer_key_, next_peer_key_.next());
     peer_phase_ = !peer_phase_;
     if (own_phase_ != peer_phase_) update_own_key();
   }
