@@ -51,4 +51,5 @@ was killed twice, paused and cut off, the worst raw gap was 195 ms, with no shar
 
 Their number first followed from the count of cores alone. But the next capture waits for all of them, and at a load of 34 on 32
 cores a wired viewer got 22.1 and 24.3 frames a second while scrolling. Now the count also falls when captures take over 22 and 27 ms
-on average. In runs that alternated with those, the same viewer got 25.7 and 28.9.
+on average. In runs that alternated with those, the same viewer got 25.7 and 28.9. The trial of four takeovers had failed checks 8
+and 12, with 27.7 frames a second at a load of 42. With this rule, at a load of 35, all twelve held, and its worst raw gap was 222 ms.
