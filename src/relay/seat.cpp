@@ -16,14 +16,22 @@ constexpr Duration kOffersInterval = 4s;
 constexpr Duration kKeepAlive = 40ms;
 constexpr double kBytesPerKbit = 1000.0 / 8;
 
-LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello) {
+// A viewer turns to its spare also when its own link is full, and then more frames only lengthen the queue.
+std::size_t first_window(const wire::Hello& hello, SourceTime now) {
+  if (!hello.has_seat) return SIZE_MAX;
+  const bool is_late = hello.source_now != SourceTime{} && now - hello.source_now > hello.round_trip + 80ms;
+  return is_late ? 0 : 24'000;
+}
+
+LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime now) {
   const double kbps = hello.kbps == 0 ? 20'000 : std::clamp<double>(hello.kbps, 100, 20'000);
   return {.rate = {.floor = 0.1e6 / 8, .initial = kbps * kBytesPerKbit, .ceiling = 64 * 1e6 / 8},
           .round_trip = std::clamp<Duration>(hello.round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
           .answers_leaves = false,
           .reliable = carrier == Carrier::kWebSocket,
-          .sequence_base = hello.sequence_base};
+          .sequence_base = hello.sequence_base,
+          .first_window = first_window(hello, now)};
 }
 
 bool was_keyed_in(const wire::Hello& hello, const Stream& stream) {
@@ -45,7 +53,7 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       admitted_at_(now),
       freezes_before_(hello.report.freezes),
       gate_(hello.viewer, hall.recorder),
-      sender_(viewer_link(carrier, hello)) {
+      sender_(viewer_link(carrier, hello, hall_.stream.clock.at(now))) {
   feed_.set_keyed(was_keyed_in(hello, hall.stream));
   hear(hello.report);
   welcome(now);
@@ -54,7 +62,7 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
 void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello) {
   connection_ = connection;
   carrier_ = carrier;
-  sender_ = Sender(viewer_link(carrier, hello));
+  sender_ = Sender(viewer_link(carrier, hello, hall_.stream.clock.at(now)));
   // A seat that the viewer gave up, in a goodbye that was lost, has earned it nothing.
   const bool is_primary = hello.has_seat && hello.report.settled;
   const bool has_key = feed_.is_keyed() || hello.report.keys_verified > gate_.report().keys_verified;

@@ -11,7 +11,10 @@ class Path {
  public:
   // Until it is measured, a long link is taken to be lossy, since a wrong guess costs it most.
   explicit Path(Duration guess)
-      : smoothed_(guess), variation_(guess / 4), lost_(guess > 50ms ? kPriorPackets * 0.06 : 0) {}
+      : guess_(guess),
+        smoothed_(guess),
+        variation_(guess / 4),
+        lost_(guess > 50ms ? kPriorPackets * 0.06 : 0) {}
 
   void add_round_trip(Instant now, Duration sample) {
     if (least_.empty()) {
@@ -38,6 +41,8 @@ class Path {
   [[nodiscard]] Duration round_trip() const { return smoothed_; }
   [[nodiscard]] Duration least_round_trip() const { return least_.empty() ? smoothed_ : least_.value(); }
   [[nodiscard]] Duration queue() const { return least_.empty() ? Duration{} : latest_ - least_.value(); }
+  // The same by the guess, which sees a queue that was there before the first sample.
+  [[nodiscard]] Duration beyond_guess() const { return latest_ - guess_; }
   [[nodiscard]] Duration variation() const { return variation_; }
   [[nodiscard]] bool is_measured() const { return !least_.empty(); }
   // Capped, because more than this is congestion, which parity would feed.
@@ -49,6 +54,7 @@ class Path {
 
   RecentMinimum least_;
   Duration latest_{};
+  Duration guess_;
   Duration smoothed_;
   Duration variation_;
   double lost_;

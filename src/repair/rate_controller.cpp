@@ -28,6 +28,7 @@ constexpr double kIdleGrowth = 1.5;     // of the rate, each second
 
 // Of what the link carries. In a queue that overflows, a flow's share follows what it sends.
 constexpr double kMostPush = 3;
+constexpr Duration kDeepQueue = 150ms;  // pushing into this would only add delay
 
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
@@ -48,6 +49,7 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   const bool seems_shared = leaps_.failed_lately(now) && !leaps_.are_on_trial();
   const Duration phase = delivery.fleet_time % kLullInterval;
   in_lull_ = is_congested && phase < kLull && (queue >= kShortQueue || seems_shared);
+  newest_queue_ = queue;
   interval_.least_queue = std::min(interval_.least_queue, queue);
   // However quick the path, a burst spends its size over the link's rate on the wire.
   if (delivery.newest_sent_at > cut_at_)
@@ -85,6 +87,7 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
 
 void RateController::set_need(double bytes_per_second) {
   need_ = std::min(bytes_per_second, limits_.initial);
+  if (newest_queue_ > kDeepQueue) return;
   rate_ = std::max(rate_, std::min(need_, kMostPush * carried_));
 }
 

@@ -75,6 +75,7 @@ class RateController {
   Instant cut_at_ = kLongAgo;
   bool cut_for_queue_ = false;  // and not for loss alone
   Leaps leaps_;
+  Duration newest_queue_{};
   Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
   double need_ = 0;

@@ -234,6 +234,7 @@ Instant Sender::burst_due() const {
   const double window = bytes_per_second() * to_seconds(path_.least_round_trip() + kQueueAllowance);
   if (next == transfers_.end() || static_cast<double>(bytes_in_flight_) > window + 2 * kPacketBytes)
     return kNever;
+  if (!path_.is_measured() && bytes_in_flight_ >= profile_.first_window) return kNever;
   if (is_unanswered(last_sent_at_)) return kNever;
   const auto bytes = static_cast<double>(burst_pieces(*next) * packet_bytes(*next));
   return std::max(pacer_.ready_at(bytes), is_join_key(*next) ? key_pacer_.ready_at(bytes) : kLongAgo);
@@ -248,12 +249,19 @@ Instant Sender::probe_due() const {
     return kNever;
   }
   const Duration patience = profile_.feedback_delay + path_.variation();
-  const Duration spacing =
-      std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
   const Instant due =
       std::max({unanswered_since_ + path_.round_trip() + patience, last_progress_at_ + patience,
-                last_probe_at_ + spacing, pacer_.ready_at(kPacketBytes)});
+                last_probe_at_ + probe_spacing(), pacer_.ready_at(kPacketBytes)});
   return is_unanswered(due) ? kNever : due;
+}
+
+// A long silence may be a queue, which probes would only feed. They stay close just where a round trip is
+// dear.
+Duration Sender::probe_spacing() const {
+  if (!path_.is_measured()) return 60ms;
+  const Duration least = path_.least_round_trip();
+  if (least < 80ms && last_probe_at_ > unanswered_since_ + least + 120ms) return 32ms;
+  return std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
 }
 
 bool Sender::is_unanswered(Instant at) const {

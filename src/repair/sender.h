@@ -26,6 +26,7 @@ struct LinkProfile {
   bool answers_leaves = true;       // or else it tells of them with the next frame
   bool reliable = false;            // the carrier resends by itself
   std::uint64_t sequence_base = 0;  // added to each sequence number as it is sent, and not to the arrivals
+  std::size_t first_window = SIZE_MAX;  // the bytes that may go out before the first answer
 };
 
 // The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
@@ -85,6 +86,7 @@ class Sender {
   [[nodiscard]] bool awaits_answer(const Transfer& transfer) const;
   [[nodiscard]] Instant burst_due() const;
   [[nodiscard]] Instant probe_due() const;
+  [[nodiscard]] Duration probe_spacing() const;
   [[nodiscard]] std::uint64_t next_sequence() const { return first_logged_ + log_.size(); }
 
   LinkProfile profile_;
