@@ -255,12 +255,9 @@ Instant Sender::probe_due() const {
   return is_unanswered(due) ? kNever : due;
 }
 
-// A long silence may be a queue, which probes would only feed. They stay close just where a round trip is
-// dear.
+// A link that has never answered may be a full queue, which probes would only feed.
 Duration Sender::probe_spacing() const {
   if (!path_.is_measured()) return 60ms;
-  const Duration least = path_.least_round_trip();
-  if (least < 80ms && last_probe_at_ > unanswered_since_ + least + 120ms) return 32ms;
   return std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
 }
 
