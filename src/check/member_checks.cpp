@@ -26,7 +26,7 @@ class CountingJudge {
     for (const Trace* trace : life.at_relays) {
       for (const Membership& membership : trace->memberships) {
         const TrueTime lost =
-            std::min(ended_unheard(membership), cut_off_since(membership, limit(membership)));
+            std::min(ended_unheard(membership), cut_off_since(membership, limit(membership), membership.span.until));
         // A relay demotes or hands over its members, and ends their session, in any order.
         if (lost != kForever && lost <= membership.span.until + kSameMoment &&
             !was_handed_over(membership, *trace)) {
@@ -45,7 +45,7 @@ class CountingJudge {
       counted[counting.declaration] = true;
       const Declaration& declaration = evidence_.stream.declarations[counting.declaration];
       const Duration allowed = limit(membership) + counting.round_trip;
-      const TrueTime lost = std::min(membership.session->died, cut_off_since(membership, allowed));
+      const TrueTime lost = std::min(membership.session->died, cut_off_since(membership, allowed, kForever));
       if (declaration.at - lost > allowed) {
         findings_.add(Check::kMembership, declaration.at,
                       "a declaration counts {} though its relay {} was lost {} ms before", subject_.name,
@@ -73,14 +73,14 @@ class CountingJudge {
     return session.heard_again - last_heard <= limit(membership) ? kForever : session.ended;
   }
 
-  // The start of the first fault during its membership that kept its relay from the encoder for over
+  // The start of the first fault between its promotion and `until` that kept its relay from the encoder for over
   // `allowed`.
-  [[nodiscard]] TrueTime cut_off_since(const Membership& membership, Duration allowed) const {
+  [[nodiscard]] TrueTime cut_off_since(const Membership& membership, Duration allowed, TrueTime until) const {
     TrueTime since = kForever;
     for (const Block& block : evidence_.fleet.report_blocks_of(membership.session->relay)) {
       if (cuts_off(block) && length(block.span) > allowed &&
           block.span.until - allowed > membership.span.from &&
-          block.span.from <= membership.span.until + evidence_.clock_error) {
+          block.span.from - evidence_.clock_error <= until) {
         since = std::min(since, std::max(block.span.from, membership.span.from));
       }
     }

@@ -142,6 +142,7 @@ class Encoder::Core {
     bulletin.has_input = source_.state() == SourceState::kLive;
     bulletin.source =
         bulletin.has_input && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source_.state();
+    bulletin.next_key_at = producer_->source_time(std::clamp(fence_.opens_at(), now, now + kKeySpacing + kConsentLife));
     bulletin.common = producer_->common();
     bulletin.newest_spine = cache_.newest_spine();
     bulletin.spine_period = producer_->spine_period();

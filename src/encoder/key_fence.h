@@ -23,6 +23,10 @@ class KeyFence {
   bool may_publish(Instant now);
   [[nodiscard]] Instant deadline() const { return std::max(next_claim_at_, limiter_.opens_at()); }
 
+  // No key can go out sooner. Voters may make it later.
+  [[nodiscard]] Instant opens_at() const {
+    return std::max(limiter_.opens_at(), peer_ ? own_vote_.free_at(run_) : kLongAgo);
+  }
   [[nodiscard]] KeyLimiter& limiter() { return limiter_; }
   [[nodiscard]] bool has_peer() const { return peer_.has_value(); }
 

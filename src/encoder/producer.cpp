@@ -11,6 +11,8 @@ namespace {
 // Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
 constexpr Duration kLongestSkip = 400ms;
 constexpr Duration kStaleKey = 3s;
+// The frame after a shared key pays for all that has changed since.
+constexpr Duration kLongestHold = 700ms;
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -35,6 +37,7 @@ void Producer::poll(Instant now) {
   while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
     if (encoded->is_join_key || (!encoding_.empty() && is_key(encoding_.front().kind))) {
       held_key_ = std::move(encoded);
+      held_since_ = now;
     } else {
       publish(now, *encoded);
     }
@@ -43,7 +46,7 @@ void Producer::poll(Instant now) {
   while (std::optional<AudioPacket> packet = source_.take_audio()) publish(std::move(*packet));
   if (std::exchange(holdings_changed_, false)) declare_common(now);
   if (encoding_.empty() || (held_key_ && !held_key_->is_join_key)) take_captures(now);
-  if (now + kKeyLead >= fence_.limiter().opens_at() && children_.requests(now, {}).key) start_join_key(now);
+  if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key) start_join_key(now);
 }
 
 Instant Producer::deadline() const {
@@ -74,7 +77,7 @@ void Producer::take_captures(Instant now) {
   if (!newest || !encoding_.empty()) return;
   if (!has_begun_) begin_term(now, *newest);
   if (needs_shared_key_) {
-    if (is_making_key() || now + kKeyLead < fence_.limiter().opens_at()) return;
+    if (is_making_key() || now + kKeyLead < fence_.opens_at()) return;
     needs_shared_key_ = false;
     start_frame(now, *newest, {planner_.plan_shared_key(*newest)});
   } else if (byte_budget_.tokens(now) > 0 ||
@@ -162,10 +165,12 @@ void Producer::start_join_key(Instant now) {
 }
 
 void Producer::release_key(Instant now) {
-  // After a long pause no relay would use it, and it must not hold up the one that they need.
-  if (held_key_->is_join_key && source_time(now) - keying_->captured > kStaleKey) {
-    held_key_.reset();
-    keying_.reset();
+  // After a long wait no relay would use it, and it must not hold up the one that they need.
+  const bool is_stale = held_key_->is_join_key ? source_time(now) - keying_->captured > kStaleKey
+                                               : now - held_since_ > kLongestHold;
+  if (is_stale) {
+    needs_shared_key_ = needs_shared_key_ || !held_key_->is_join_key;
+    take_header(*std::exchange(held_key_, {}));
   } else if (fence_.may_publish(now)) {
     publish(now, *std::exchange(held_key_, {}));
   }

@@ -79,6 +79,7 @@ class Producer {
   std::vector<FrameHeader> encoding_;  // the versions of one capture that are not published yet
   std::optional<FrameHeader> keying_;
   std::optional<Encoded> held_key_;  // until the fence lets it out
+  Instant held_since_ = kLongAgo;
   std::array<std::uint64_t, kSlotCount> slot_checksums_{};
   wire::Sound sound_;
 };

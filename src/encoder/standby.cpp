@@ -60,7 +60,10 @@ std::optional<Inheritance> Standby::poll(Instant now, bool has_input, bool may_l
   if (survey_.witnesses > 0 || !config_.peer) {
     const bool is_leaderless = survey_.witnesses == 0 || 2 * survey_.leaderless > survey_.witnesses;
     leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
+  } else if (leaderless_since_ != kNever) {
+    leaderless_since_ += now - polled_at_;  // with no witness, the wait stands still
   }
+  polled_at_ = now;
   if (may_lead && should_lead(now)) {
     if (feed_) feed_->close(now);
     return inheritance(now);
@@ -151,7 +154,7 @@ bool Standby::should_lead(Instant now) const {
   if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
   const Duration waited = now - leaderless_since_ - config_.index * kDeference;
   const bool is_first = survey_.heard > 0 && survey_.newest.newest_spine == FrameId{} && waited >= kRollCall;
-  return (2 * survey_.leaderless > survey_.fleet && (is_ready() || is_first)) || waited >= kLongestCatchUp;
+  return (2 * survey_.leaderless > survey_.fleet && is_ready()) || is_first || waited >= kLongestCatchUp;
 }
 
 // The two encoders take even and odd terms, so that they never share one.

@@ -72,6 +72,7 @@ class Standby {
   Survey survey_;
   Term highest_term_{};
   Instant leaderless_since_ = kNever;
+  Instant polled_at_ = kLongAgo;
   Instant began_at_;
   Instant progressed_at_;
   Instant deadline_;

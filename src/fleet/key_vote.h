@@ -18,11 +18,13 @@ class KeyVote {
   explicit KeyVote(Instant now) : bound_until_(now + kConsentLife + kKeySpacing) {}
 
   bool consent(Instant now, std::uint64_t run) {
-    if (run == 0 || (run != run_ && now < bound_until_)) return false;
+    if (run == 0 || now < free_at(run)) return false;
     run_ = run;
     bound_until_ = now + kConsentLife + kKeySpacing;
     return true;
   }
+
+  [[nodiscard]] Instant free_at(std::uint64_t run) const { return run == run_ ? kLongAgo : bound_until_; }
 
  private:
   std::uint64_t run_ = 0;
