@@ -25,8 +25,8 @@ class CountingJudge {
       : evidence_(evidence), subject_(subject), holdings_(holdings), findings_(findings) {
     for (const Trace* trace : life.at_relays) {
       for (const Membership& membership : trace->memberships) {
-        const TrueTime lost =
-            std::min(ended_unheard(membership), cut_off_since(membership, limit(membership), membership.span.until));
+        const TrueTime lost = std::min(ended_unheard(membership),
+                                       cut_off_since(membership, limit(membership), membership.span.until));
         // A relay demotes or hands over its members, and ends their session, in any order.
         if (lost != kForever && lost <= membership.span.until + kSameMoment &&
             !was_handed_over(membership, *trace)) {
@@ -73,8 +73,8 @@ class CountingJudge {
     return session.heard_again - last_heard <= limit(membership) ? kForever : session.ended;
   }
 
-  // The start of the first fault between its promotion and `until` that kept its relay from the encoder for over
-  // `allowed`.
+  // The start of the first fault between its promotion and `until` that kept its relay from the encoder for
+  // over `allowed`.
   [[nodiscard]] TrueTime cut_off_since(const Membership& membership, Duration allowed, TrueTime until) const {
     TrueTime since = kForever;
     for (const Block& block : evidence_.fleet.report_blocks_of(membership.session->relay)) {

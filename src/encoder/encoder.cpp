@@ -117,6 +117,7 @@ class Encoder::Core {
     producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, recorder_, counts_},
                       config_.max_mbps, inheritance, origin, std::exchange(newest_capture_, {}));
     recent_audience_.update(now, {.members = inheritance.recent_audience});
+    keys_before_term_ = counts_.keys;
     record_term(EventKind::kLed);
     children_.set_welcome({});
     children_.set_feeding(now, true);
@@ -142,7 +143,9 @@ class Encoder::Core {
     bulletin.has_input = source_.state() == SourceState::kLive;
     bulletin.source =
         bulletin.has_input && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source_.state();
-    bulletin.next_key_at = producer_->source_time(std::clamp(fence_.opens_at(), now, now + kKeySpacing + kConsentLife));
+    // Its own last key needs no mention: relays have it, or are about to.
+    if (counts_.keys == keys_before_term_)
+      bulletin.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
     bulletin.common = producer_->common();
     bulletin.newest_spine = cache_.newest_spine();
     bulletin.spine_period = producer_->spine_period();
@@ -161,6 +164,7 @@ class Encoder::Core {
   Replica replica_;
   RecentAudience recent_audience_;
   EncoderStatus counts_;
+  std::uint64_t keys_before_term_ = 0;
   std::optional<Standby> standby_;    // unless it leads
   std::optional<Producer> producer_;  // while it leads, and then until the source is idle
   std::optional<Capture> newest_capture_;

@@ -41,7 +41,9 @@ bool KeyFence::may_publish(Instant now) {
   if (now < next_claim_at_) return false;
 
   next_claim_at_ = now + kClaimInterval;
-  if (!own_vote_.consent(now, run_)) return false;
+  // One that hears nobody could not use the votes, and would keep them from its successor.
+  const auto is_heard = [&](const auto& child) { return child->is_responsive(now); };
+  if (std::ranges::none_of(children_.list(), is_heard) || !own_vote_.consent(now, run_)) return false;
   const wire::Writer claim =
       wire::write(wire::KeyClaim{run_, now - began_at_, leading_->first, leading_->second});
   send_in_session(port_, *peer_, {}, claim.view());

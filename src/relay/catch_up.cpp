@@ -81,8 +81,9 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
-  const bool has_waited =
-      blank_since_ < view.now - kLongestKeyWait && key && cache.chain_from() <= key->header().id;
+  const Duration key_wait = std::max(view.stream.bulletin.first_key_at - view.source_now, Duration{});
+  const bool is_next_key_late =
+      blank_since_ < view.now + key_wait - kLongestKeyWait && key && cache.chain_from() <= key->header().id;
   return {.round_trip = view.sender.path().round_trip(),
           .bytes_per_second = view.sender.bytes_per_second(),
           .spine_period = view.spine_period(),
@@ -90,9 +91,9 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
           .cached_key = cached,
           .behind = can_replay ? std::optional(behind) : std::nullopt,
           .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.bulletin.common),
-          .may_use_cached_key =
-              may_use_key && (cached.age < kOldestKey || has_waited) && cache.newest_key_id() > view.position,
-          .may_use_next_key = may_use_key && !has_waited};
+          .may_use_cached_key = may_use_key && (cached.age < kOldestKey || is_next_key_late) &&
+                                cache.newest_key_id() > view.position,
+          .may_use_next_key = may_use_key && !is_next_key_late};
 }
 
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.

@@ -212,10 +212,15 @@ void Uplink::find_successor(Instant now) {
   if (borrows != std::exchange(borrows_, borrows)) successor_.reset();
   if (counted_ && !must_move_ && !is_parent_failing) {
     successor_.reset();
-  } else if (!successor_ && (!borrows || has_spare())) {
+  } else if (!successor_ && (!borrows || is_spare_counted(now))) {
     dial(now, successor_, borrows ? std::vector{spare_->address()} : config_.encoders,
          wire::ChildRole::kCounted);
   }
+}
+
+// If the root has stopped hearing everyone, the spare's beacons say so a moment after this relay knows it.
+bool Uplink::is_spare_counted(Instant now) const {
+  return has_spare() && !spare_->beacon()->place.cut_off && now - stream_.fresh_until > 3 * kBeaconInterval;
 }
 
 // A spare is no deeper than the counted parent, or else is a sibling at the top. So each relay has two paths

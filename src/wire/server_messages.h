@@ -106,7 +106,7 @@ struct Bulletin {
   bool has_input = false;  // its source is live, though it may have made no picture yet
   SourceState source{};
   SourceTime source_now{};
-  SourceTime next_key_at{};  // at the earliest
+  SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
   FrameId common{};
   FrameId newest_spine{};
   Duration spine_period{};
@@ -121,7 +121,7 @@ struct Bulletin {
     io.flags(self.has_input);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
-    io.duration(self.next_key_at);
+    io.duration(self.first_key_at);
     io.number(self.common);
     io.number(self.newest_spine);
     io.duration(self.spine_period);

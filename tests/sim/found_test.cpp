@@ -50,6 +50,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"helper_that_is_not_counted", Check::kMembership},
         Finding{"relay_that_trickles", Check::kMasked}, Finding{"freed_seat", Check::kRecovery},
         Finding{"deaf_leader_claims_keys", Check::kJoin},
+        Finding{"all_relays_lose_a_deaf_leader", Check::kMasked},
         Finding{"cut_just_after_a_takeover", Check::kMembership},
         Finding{"leader_dies_with_a_key", Check::kJoin},
         Finding{"joiner_across_a_lone_restart", Check::kJoin}));
