@@ -1,193 +1,127 @@
 # A second checker
 
-**Problem.** `src/check` grew up beside the system that it judges, and was loosened after false alarms. `tools/outside_check/` is a second
-reading of the promises, written without reading `src/check`. Its only inputs are `holdfast dump` and the scenario.
+**Problem.** `src/check` grew up beside the system that it judges, and is changed whenever it raises a false alarm. `tools/outside_check/` is a second
+reading of the promises, written before reading `src/check`. Its only inputs are a run's notes and `holdfast dump`. The one that judged 0.2.0 knew nothing
+of terms, versions, spares, or checks 11 and 12, so it was replaced. Commit ee2a1f2 has it, and this page as it was then, with 17 earlier misses.
 
 ```sh
 cd tools/outside_check
-../../build/holdfast trial scenarios/felled-tree.json --seed 8402 --records /tmp/tree
-./judge.py scenarios/felled-tree.json /tmp/tree        # 3 million events: about 40 s
-../../build/holdfast trial scenarios/seedling.json --records /tmp/small
-./corrupt.py scenarios/seedling.json /tmp/small        # shows that it can fail
+../../build/holdfast sim scenarios/waking-leader.json --records /tmp/waking
+./judge.py /tmp/waking                  # exits 1 if a check fails
+../../build/holdfast sim scenarios/seedling.json --records /tmp/small
+./corrupt.py /tmp/small                 # shows that it can fail
 ```
-
-To add real browsers, run `node tools/outside_check/browsers.mjs URL 3 SECONDS tabs.json` from the root, on the link that a trial prints, and give
-`judge.py` the flag `--browser tabs.json`. Each tab is then judged as a covered viewer, by what it painted and by the relays' records.
 
 | promise | clauses of `judge.py` |
 |---|---|
-| No frame is sent before its reference is confirmed, and every picture verifies. | `references.*`, `checksums.*` |
-| A common frame is confirmed by all who count. Viewers of a lost relay count again only through a key. | `common.*`, `membership.lost_relay`, `keyless`, `same_session` |
-| A picture again within 500 ms with no key, or within J + 1,500 ms of a hard block, near live and at full rate. | `recovery.*`, `return.*`, `no_hiding.*` |
-| Keys are 2 s apart, and a joiner waits at most J. | `key_frames.*`, `join.slow`, `interrupted` |
-| A stalled viewer stops counting, a healthy one counts, and reports do not grow with the audience. | `membership.trails`, `not_member`, `left_out`, `merging.*` |
-| A full fleet refuses, and evicts nobody. | the other `join.*` |
-| A hub has at most 64 children. A draining relay admits nobody and is gone in 20 s. The page never calls an old picture live. | `tree.*`, `drain.*`, `browser.*` |
+| No frame is sent before its reference is confirmed. Every picture verifies, also across a change of encoder. | `references.*`, `checksums.*` |
+| A common frame is confirmed by all who count. Viewers of a lost relay count again only through a key. | `common.*`, `membership.lost_relay`, `membership.keyless` |
+| A picture again within 500 ms with no key, or within J + 1,500 ms of a long block, near live and at full rate. | `recovery.*`, `return.late`, `no_hiding.*` |
+| Keys are 2 s apart, even with two leaders, and a joiner waits at most J. | `key_frames.*`, `join.slow` |
+| A stalled viewer stops counting, a healthy one counts, and reports do not grow with the audience. | the other `membership.*`, `merging.*` |
+| A full fleet refuses newcomers, and those who were watching keep their seats. | the other `join.*`, `seats.lost` |
+| With spares, no student notices the loss of a server. | `masked.*`, and the raw gaps, age and failover figures |
 
-`corrupt.py` damages a copy of a real run's events in 38 ways, at least one for each of the ten checks, and each is caught under its own clause.
-Three clauses follow the letter where `docs/promises.md` makes an allowance, so `judge.py` exits 1 on some runs that `holdfast check` passes:
-`join.interrupted`, `membership.same_session` and `membership.left_out`, all discussed below.
+It deals the viewers to several processes, and judges 72 million events in about 140 s on 8 vCPUs. `corrupt.py` damages a run's records in 44 ways, at least
+two for each check but 6 and 11, which have one. Each is caught under its own clause. Where it can, this checker uses other evidence than the first:
+a relay is *lost* when no encoder hears its reports for 1,750 ms, whatever the notes say.
 
-**Not covered.** AV1, sound, Firefox, several hosts, and a tree more than two relays deep. Both checkers trust the nodes to record what they do.
+**Not covered.** AV1, sound and browsers; the codec's slots; and whether anybody was owed a key that the encoder made. Seats are summed every 100 ms, not at every
+moment. It treats a viewer as blocked by its relay even while a spare feeds it, which is kinder than the promise in checks 5, 6 and 8, but not in check 12.
+Both checkers trust the nodes to record what they do.
 
-## The scenarios
+## On separate hosts
 
-Each has 200 to 266 viewers with uneven homes on 6 to 12 relays, and lasts 56 to 68 s. None was changed after its first run.
+`host.py` plays one host's part: it starts that host's servers or swarm, and makes the scenario's faults with SIGKILL, SIGSTOP and nftables. A filter drops
+packets where they arrive, since a rule at the sender would tell it. The hosts agree on the leader or the hub from the servers' metrics, a second before each fault.
 
-| scenario | what breaks |
+```sh
+# As root on every host, the collector too, with the same secrets in the environment:
+./host.py ../../scenarios/rough-day.json --me $(hostname) --collector c --encoders e1,e2 --relays r1,r2,... --viewers v1,v2,... \
+  --start-at $start --records /dev/shm/run --step-clock
+# Then on the collector:
+./probe.py /dev/shm/run                 # the clock error, and what the network itself did wrong
+./judge.py /dev/shm/run --clock-error-ms 10 --shards 7
+```
+
+Each run had 3,000 viewers on 30 hosts, the two encoders on a host each, and 40 relay hosts. In the tree a relay host ran 4 or 6 relays. They were virtual machines with 4 vCPUs of AMD EPYC,
+joined by a tunnel at MTU 1500. That is slower and less even than a real network, and such hosts can differ in speed by a factor of 2. The far site was 6 ms from the
+near one and the encoders, or 42 ms in the tree. The viewers' hosts had no added delay to either site, so a viewer that crossed sites paid less than in `sim`.
+The figures are `judge.py`'s, which rounds down. Those of `holdfast check` are within 2 ms of them.
+
+| | `rough-day` | `rough-day` | `rough-tree` | `rough-tree` |
+|---|---|---|---|---|
+| commit, seed | f758d02, 1 | bcc5d5e, 2 | f758d02, 1 | bcc5d5e, 2 |
+| checks that hold, by both checkers | all twelve | all twelve | all twelve | all twelve |
+| worst raw gap, ms | 265 | 268 | 312 | 255 |
+| viewers with a raw gap over 250 ms | 1 | 1 | 23 | 2 |
+| picture age p50, p99, ms | 90, 265 | 90, 281 | 99, 286 | 97, 287 |
+| failover p50, p99, max, ms | 116, 191, 208 | 111, 162, 178 | 115, 192, 192 | 106, 123, 123 |
+| join p99, ms | 958 | 1,033 | 1,313 | 1,416 |
+| viewers counted again after their relay was lost, each through a key | 562 | 565 | 155 | 78 |
+| clock error allowed, ms | 10 | 10 | 7 | 8 |
+| the probe's echoes that were lost or over 100 ms, of 350,000 to 570,000 | 1 | 1 | 10 | 4 |
+
+The test network explains no gap that we can see: no host stood still for 40 ms, and a swarm ran late once, for 24 ms. All 23 gaps of the third column came
+as the leader was killed. The picture's age reaches 3.7 s, probably in the first pictures of joiners. Check 11 judges nothing in these runs, since their faults
+follow each other too closely and join into one of over 30 s. We made no run without faults, so the age cannot be set against one.
+A first start was abandoned before any viewer joined, because its start time had already passed.
+
+## On one machine
+
+Each new scenario has 75 to 150 viewers, and ran in `sim` with three seeds at f758d02. None was changed after its first run. `parted-encoders` and `waking-leader`
+also ran once as trials, and `changing-shifts` only as one. Checks 1, 2, 3, 9 and 10 held in every run, by both checkers.
+
+| scenario | what breaks | result | worst raw gap, ms |
+|---|---|---|---|
+| `parted-encoders` | the encoders lose each other, one way and both | passes | 222 |
+| `waking-leader` | the leader is paused for 0.13 to 6 s, often just after a key | passes | 198 |
+| `dying-hubs` | hubs among 90 relays die, hang and are cut off | passes | 204 |
+| `sick-ward` | relays lose or delay their traffic, or flap | passes | 278 |
+| `changing-shifts` | every relay drains while the leader dies | passes | 188 |
+| `no-room` | newcomers press on a full fleet while servers restart | passes | 10,334, with no seat free |
+| `lone-encoder` | the only encoder is down for 0.1, 0.3 and 3 s | miss 2 in one seed | 3,607 |
+| `two-leaders` | each encoder is left with one site | misses 3, 4 and 5 | 2,263 |
+| `forgetful-voters` | the voters restart empty while the encoders are parted | miss 5 | 1,931 |
+
+Thirteen older scenarios ran with their first seeds. `crash-ward`, `shaky-podium` and `small-change` pass on 0.2.0, and failed. The last column is as of d08f8ff.
+
+| # | miss | replay | state |
+|---|---|---|---|
+| 1 | A lone encoder is killed just after a key. Joiners wait 3 s, and then replay a cached key that is 11 s old (check 6, by `holdfast check` only). | `crash-ward`, `shaky-podium` | open |
+| 2 | Joins across a lone encoder's restart take up to 1.2 s more than J (check 7). `holdfast check` starts J again there, and passes nearly all. | the same; `lone-encoder`, seed 11502 | open |
+| 3 | When a split heals, the viewers of the lower term freeze for 0.5 to 1.7 s and need a key (check 5). Some are briefly no members (check 4, by `judge.py` only). | `two-leaders` | open |
+| 4 | A standby that reaches only 3 of 7 relays takes a higher term. At the heal, the other 4 are the ones that freeze. | `two-leaders`, from 36 s | open |
+| 5 | Newcomers are refused for lack of seats though most are free, after every relay restarts or on the small side of a split (check 7). | `forgetful-voters`, `two-leaders` | open |
+| 6 | A relay is unheard for 0.9 s, and a viewer that it handed over is sent a key by a third relay (check 5). | `small-change` | fixed in 995d095 |
+| 7 | Viewers are refused for lack of egress after one relay dies (check 7). | `shaky-podium` | not seen since 3c22dc2 |
+| 8 | A far viewer that replays the spine after its relay's death freezes for 683 ms, a second after the block ended (check 5, by `judge.py` only). | `crash-ward` at d08f8ff, viewer 206 at 36.06 s | open |
+
+With a lone encoder down for 3 s, one seed of three overshot the target of its downtime plus 500 ms by 107 ms. In `waking-leader` a joiner's first picture can be 7 s old, which check 8 allows.
+
+**This checker's own faults.** It measured trailing across the two terms of a split. It let a hub that died for good block its children for good.
+It took any old picture for one that was under way at a block, and it judged check 11 when too few seats remained. Each raised false alarms, and each is mended.
+
+## A second reading of changed checks and tests
+
+This was done after `judge.py` was written, from the differences since ee2a1f2.
+
+| change | verdict |
 |---|---|
-| `crash-ward` | kills with each disk state during join storms, one for good; the encoder restarts just after a key with its clock set back |
-| `split-brain` | one-way and held partitions, replays, pauses on both sides of the lease, a stream of stalls |
-| `last-seats` | 216 viewers in 228 seats, then storms, a kill and a pause |
-| `restless-room` | short faults inside `key_free_s`, then resets, sleeps, reloads, thin links and slow decoders |
-| `shaky-podium` | the encoder is paused, held, and killed twice in a row during a storm |
-| `double-trouble` | short faults of relays that overlap short faults of their viewers |
+| 09ea44a: a fault that begins after a membership has ended no longer drops it | Right for the key that a drop demands. **Slightly kinder** for declarations: if a relay demotes a viewer and is paused before it reports so, the old view may be counted for ever by that clause. It should be bounded by the session's end. Found by reading; `membership.lost_relay` covers it, and never fired. |
+| A picture under way at a severe block does not end the wait | Fair, and as in 0.2.0. But it appears to excuse miss 8, whose picture was captured 2 s after the kill, so there it is **kinder** than the promise. |
+| J starts again when a killed encoder is back | **Kinder** than the promise, as in 0.2.0, and it hides miss 2. It is needed only while a restarted encoder must wait 2 s for its first key. |
+| Check 11 stops at a severe block of the viewer's own, and takes the longest `retry_ms` | The promise only sets such blocks aside, so the first is a little kinder, though check 6 allows that refusal. The second is the only bound that the records give. |
+| Check 4's 5 s start again at a block on the path of the reports | Fair: the promise itself demands a key after such a block. It is a little kinder for a short one that a spare hides. |
+| Check 9 counts only keys that a relay accepted; a key for a viewer seated after a refusal; relays that feed only each other; a leader that verifies its own frames | As the promises say. |
+| The `Timing`, `Reporting` and `Safety` tests | As strict or stricter. |
+| `KeyLimiter` no longer stays shut while a key is being made | As strict. That guard moved to `Producer::is_making_key`, and with it disabled `Fence.KeepsKeysApartWhenBothEncodersLead` fails. |
+| `Root` feeds a child once it has answered; two new tests | As strict. |
+| `ADeadOrPausedServerRecordsNothing` expects a higher term, not a new epoch | As strict. It does not assert that the epoch stays. |
+| `cpu_gauge_test`: the model's waste fell from 10% to 2%, and one floor from 7/9 to 5/9 | **Weaker.** The workload was changed to fit the new gauge. Only the measurement of a real idle relay supports it. |
+| `LoadPassesWhatTheRelaysLinkCarries` has 120 Mbit/s, not 80, for 8 seats | **Weaker** as a floor on seats. Counting parity needs about 112. |
+| `one-relay.json` states a cap of 3.2 Mbit/s | Fair, if the content fits under it. |
+| `liar_test` drops all but a liar's feedback | The same bounds on a **narrower** case: it no longer bounds what a liar draws from two relays. |
+| The browser's pictures must equal the version that was shown; doorman, passphrase, fleet page and status tests | As strict. The test of an insecure page went with its refusal. |
 
-`paused-mid-key` and `far-sleeper` are the two kinds of failure among 90 random fleets of 39 viewers, run in `sim`.
-
-## What the first pass found
-
-Ten trials at 504d60d, and 105 simulations at that commit or soon after, on 32 vCPUs of AMD EPYC under a load average of 55 to 105.
-Checks 1, 2, 3 and 10, the spacing of keys and the limits on who may count held in all. Five of the trials were starved (the swarm ran late for
-1.9 to 27 s in all), and their many timing misses say nothing about the fleet.
-
-| # | miss | replay | cause |
-|---|---|---|---|
-| 1 | A key after two short faults (checks 5 and 9) | `restless-room` seeds 7403 to 7405, `double-trouble` | A viewer on a stand-in had an outage of its own, heard the stand-in first, and left a relay that was healthy again. Fixed in 483cee6. |
-| 2 | Gaps of 547 and 579 ms (check 5) | `restless-room` seed 7402, in `trial` only | A slide flip came just as a `rate` or `bloat` event ended, while the relay still paced slowly. |
-| 3 | Joins up to 286 ms over J (check 7) | `paused-mid-key` | A join key under way when the encoder was paused was finished 4 s stale, sent to nobody, and delayed the next by 2 s. Fixed in 3f9cade. |
-| 4 | A gap of 555 ms (check 5) | `far-sleeper` | After a short sleep its relay fed it one spine frame each 0.5 s, and it went back to that relay from a faster stand-in. |
-
-The second checker had faults of its own. It took viewers of ended sessions for members, which raised a false `common.age` after each long pause
-of the encoder. It also let a block excuse the gap after it, and so missed four gaps that `src/check` found.
-
-## The second pass
-
-Each scenario ran as a trial with a fresh seed on 0118633, and with another on 18df025, which followed it with a change to admission. Three ran side
-by side, at a load average of 21 to 27. The swarm was at most 47 ms late, except in `shaky-podium` (280 ms). No run was repeated or left out.
-
-| scenario | seeds | `holdfast trial` | `judge.py` |
-|---|---|---|---|
-| `crash-ward` | 7151, 7171 | passes both | 2 and 1 joins up to 233 ms over J, across the encoder's kill |
-| `split-brain` | 7251, 7271 | passes both | passes 7251; `same_session` for 22 viewers in 7271 |
-| `last-seats` | 7351, 7371 | passes both | passes both |
-| `restless-room` | 7451, 7471 | **fails check 5 in 7451**; passes 7471 | the same |
-| `shaky-podium` | 7551, 7571 | passes both | 9 joins in each up to 1,156 ms over J, across two kills of the encoder |
-| `double-trouble` | 7651, 7671 | passes both | passes both |
-
-Checks 1, 2, 3, 6, 8, 9 and 10 held in all twelve by both checkers, and they disagree only in the two stricter clauses. The same six in `sim` on 0118633
-(each file's first seed plus 60) pass `holdfast check`, with the same two disagreements.
-
-Misses 1 and 3 are gone. Misses 2 and 4 remained then. In seed 7451 miss 2 is a gap of 807 ms with the swarm on time: viewer 114's downlink returned from
-0.8 to 33 Mbit/s at 50.0 s, and its relay paced a 70 KB slide at under 1 Mbit/s until 50.9 s. It appeared in 2 of the 3 trials of `restless-room` that were
-not starved, and in no simulation. Nothing between the two commits addresses it. `far-sleeper` still failed check 5 in `sim`, with its gap of 555 ms.
-
-## Were the first checker's looser readings justified?
-
-Judged from `docs/promises.md`, `checker.md` and the commit subjects, and by running the stricter clauses on the same records.
-
-| reading | verdict |
-|---|---|
-| Pictures in flight do not end the wait after a severe block. | Justified. Otherwise an encoder that restarts in 100 ms owes a picture in 500 ms, which check 9 forbids. The second checker uses the same rule. |
-| A join that a severe block interrupts has the bound of check 6. | Justified for a killed encoder: in `shaky-podium` no system could meet J and check 9. It was too wide otherwise, and hid miss 3. **Tightened in 71da695:** J now starts again only when a killed encoder is back, and only a block that never ends gives a join the bound of check 6. |
-| A severe block on any relay where a viewer has a seat earns it a key (843f781). | Justified, since check 4 demands that key. The second checker has no such excuse, and never needed it. |
-| A viewer that is stalled or offline for good has left. | Justified: nothing can be shown to it. No scenario here has one. |
-| During a gap, a relay where the viewer merely has a seat blocks it. | The likely reason that check 5 passed miss 1, by adding up two short blocks. **Tightened in 71da695:** that relay must have sent the viewer a piece. This is now stricter than the promise in one case, miss 16. |
-| Declarations may leave a healthy viewer out for 1,500 ms. | Looser than the letter, but it hid nothing: with no allowance, `membership.left_out` fired only in starved trials. |
-| Members count until the kill or the pause, not the relay's last event (26f6691, e42cbf9). | Justified: the fault's own time is the truth. |
-| Handovers by the relay's own end, and evictions by the viewer's own life (99d4a10). | Evictions: justified, as a reloaded page joins afresh. Handovers: a planned drain is no failure, but nothing here tests it. |
-| Catching up is not cut short by a block before the first picture, and a block on the encoder excuses a joiner's stale picture (d17baf1, 8af94c7). | Justified by check 8's own 4 s. The second checker's `no_hiding` fired only in starved trials. |
-| Check 6 starts no earlier than the viewer's request (e817d80). | Justified: nobody is owed a picture before asking. |
-| A scenario may leave refusals unstated (dfa83d7). | Harmless. Every scenario here states them. |
-
-One disagreement is a matter of words. A relay paused for 1,650 ms is left out of a declaration, and its viewers then count again in the same session
-with no key (`membership.same_session`, in `split-brain`). That is not judged a violation: check 4 lets them count for 1,750 ms, the session then ended at
-1,700 ms, and they had confirmed every frame declared. But "dropped with its relay" means that its session ended, not that a declaration left it out.
-
-Seen from outside the records: no trial left a process behind, nor did one ended by SIGINT, SIGTERM or SIGKILL. A missing scenario and the records of a killed trial exit 2.
-
-## The third pass: trees, drains and browsers
-
-The checker was written anew for this pass, without reading `src/check` or its own forerunner, which it then replaced. On the six scenarios
-above, in `sim`, the two outside checkers found the same misses.
-
-| scenario | what breaks |
-|---|---|
-| `felled-tree`, `severed-limbs` | hubs among 80 relays are killed, paused, and cut off from the root or from their children |
-| `twitchy-hubs`, `windfall`, `old-oak` | the same in `sim`, with up to 386 relays or 1,151 viewers |
-| `quiet-move`, `moving-day`, `moving-in-a-storm`, `tight-move` | a rolling restart, beside viewers' faults, servers' faults, or a full house |
-| `replanting`, `replanting-in-a-gale` | a rolling restart of a tree |
-| `front-row`, `front-row-moves` | relays die, or drain, under three Chromiums |
-| `last-relay-standing`, `big-hall` | in `sim`: five of six relays die; 1,280 viewers meet nine kinds of event |
-
-A summary names the flags that its scenario needs. Three ask too much, and are kept as they ran: `moving-day` and `replanting` forbid keys that
-their uncovered viewers earn, and `front-row` forbids refusals after it has killed too many relays.
-
-Ten trials of 205 to 295 viewers ran at ea735af and three at 3cb662a, with 24 simulations (six of them judged in full only by `holdfast check`), on 32 vCPUs under a load average of 10 to 47. The
-swarm was at most 67 ms late. Checks 1, 2, 3 and 10 and the spacing of keys held in all. The nine Chromiums missed nothing: every picture had
-the encoder's checksum and chain, and their worst gap outside a long block was 178 ms.
-
-| # | miss | replay | cause |
-|---|---|---|---|
-| 5 | A viewer of a killed relay counts again with no key (check 4) | `moving-in-a-storm`, seeds 8201 and 8211 | It had just been handed over to that relay, and the next one still took it as vouched for. |
-| 6 | A drain costs a key (checks 5 and 9) | `quiet-move`, `moving-day` | A viewer in a short outage took its next seat as a stand-in, before it heard of the drain. |
-| 7 | No picture or refusal for up to 8.6 s (checks 6 and 7) | `last-relay-standing`, in `sim` | A full relay redirects it, evidently to dead ones. Once turned away, it waits 1.5 s more for its own dead relay. |
-| 8 | `holdfast check` passes most of miss 7 | the same, seed 9601 | It judged a late refusal only for viewers that did not ask again. |
-| 9 | Draining a hub leaves the viewers below it members nowhere, for up to 350 ms (check 4) | `replanting`, `replanting-in-a-gale` | A child detaches before it has another parent. |
-| 10 | Gaps of 513 to 1,706 ms as a subtree attaches again (check 5) | `severed-limbs`, and seed 8503 in `sim` | The root takes each orphan and then dismisses it, and the next attachment takes 0.3 to 1.7 s. |
-| 11 | Healthy viewers are left out of declarations (`membership.left_out`) | most trees; seed 8503 fails `holdfast check` too | A hub leaves out a child's whole report, it seems when one member of that child nears the limit. No flat fleet showed it. |
-| 12 | A far viewer that moved sees only the spine, over 2 s behind, with gaps up to 605 ms (checks 5 and 8) | `front-row` | As miss 4, with a join key on the same link. `holdfast check` saw one of its two gaps, and not the slow catching up. |
-| 13 | A drain times out, and its last viewer freezes for 1.7 s | `tight-move` | No seat was free, which `docs/operations.md` warns of. |
-
-The new checker had faults too. It took every relay that records `handed_over` for a draining one, though a draining hub's children record it as well.
-It excused a whole join if the home relay was dead. And it missed miss 5 in seed 8211, which `src/check` found, since no declaration had counted
-that viewer at the killed relay. All three are mended.
-
-## The fourth pass: version 0.2.0
-
-Eleven scenarios of 218 to 390 viewers were written for the final commit, 1e7ecc0, and first run on it. Each ran once as a trial, two or three side by
-side, on 28 vCPUs under a load average of at most 17. The nine that need no drain also ran in `sim` with their other two seeds.
-
-| scenario | what breaks | worst gap of check 5 in the trial, ms | swarm late at worst, ms |
-|---|---|---|---|
-| `rough-night` | the busiest relays are killed and paused | 191 | 16 |
-| `one-way-streets` | partitions, one way and both | 175 | 28 |
-| `absent-speaker` | the encoder is paused, cut off and killed | 423 | 155 |
-| `weak-signal` | dips, bloat of up to 2 s, new addresses, sleeps | 279 | 6 |
-| `small-change` | short faults only, and no key allowed | 309 | 16 |
-| `standing-room` | 340 viewers for 264 seats, and two relays die | 181 | 11 |
-| `orchard` | hubs among 86 relays fail | 194 | 26 |
-| `relay-race`, `orchard-in-autumn` | a rolling restart of 13 relays, and of 45 in a tree, with no key allowed | 264, 196 | 9, 5 |
-| `three-windows` | relays and the encoder fail under three Chromiums, whose worst gap was 131 ms | 257 | 7 |
-| `crowded-radios` | shared downlinks slow down, and a relay dies | 180 | 4 |
-
-All 11 trials and 18 simulations pass `holdfast check`. `judge.py` finds only miss 11, in the four runs of trees.
-
-Older scenarios ran with new seeds too: 5 trials and 8 simulations at 1e7ecc0, and 10 and 22 shortly before, at 1cb9746. The latter include the
-first runs of `short-fuses`, `long-nights`, `stop-and-go` and `grafting`, and two old seeds. No run was repeated to get a pass. `replanting` and `front-row` still ask too much.
-Checks 1, 2, 3, 6, 8 and 10 and the spacing of keys held in every run, by both checkers.
-
-| earlier miss | now |
-|---|---|
-| 2, 4, 12: slow after a dip, a sleep or a move | Not seen. `restless-room` passes two trials, and `far-sleeper` its own seed, with a gap of 179 ms. |
-| 5: counted with no key | Not seen in two trials of `moving-in-a-storm`, where it had been in two of two. |
-| 6: a drain costs a key | Narrowed to miss 14. |
-| 7, 8: no refusal for 8.6 s | Gone: at most 2,307 ms in four seeds of `last-relay-standing`. |
-| 9: a hub's drain drops members | Gone in four rolling restarts of trees. |
-| 10: gaps as a subtree attaches again | Gone: 235 ms in seed 8503, which had 1,706. |
-| 11: healthy viewers left out | **Remains**, in nearly every tree, for up to 99 of some 20,000 counts. It no longer fails `holdfast check`. |
-| 13: a drain times out | Not seen in one trial of `tight-move`. The limit is still documented. |
-| `join.interrupted` | **Remains** in `shaky-podium`: up to 666 ms over J, across kills of the encoder. |
-
-| # | miss | replay | cause |
-|---|---|---|---|
-| 14 | An outage of 1.1 s in the middle of a handover costs a key (checks 5 and 9) | `quiet-move`, seed 9131, in `trial`; one viewer in four trials of drains with outages | Its next relay had just promoted it. After the outage it left that relay for a third, and a handover is good for one seat. |
-| 15 | Gaps of 516 to 679 ms just after uplink bloat of over 2 s (check 5) | `long-nights`, seed 10203 in `sim` | The link keeps order, so it holds confirmations for up to 0.8 s after the event has ended, and the gate waits for them. |
-| 16 | `holdfast check` alone reports gaps of 1,171 to 1,527 ms (check 5) | `replanting-in-a-gale`, seeds 9221 and 9231 | A viewer was handed to a relay whose hub had just been killed. The freeze is real, but its only seat was behind the kill, so check 6 applies, and holds. |
-| 17 | `status` says that a relay which drained cleanly "dropped" viewers | both upgrades below, with the encoder of 0.1.0 | It tells a crash from a drain by the whole fleet's freezes, and other viewers had outages. 0.2.0 has the same rule. |
-
-**An upgrade by hand.** Under the 102 viewers of `changing-of-the-guard`, the four relays of a 0.1.0 fleet were replaced one by one, at each of the two commits, with
-a config file that 0.1.0 wrote. Each drain took 0.5 to 2.8 s, no key was made, the worst gap was 168 ms, and both checkers pass the mixed records.
-
-**This checker's own fault.** It took a planned change of parent for a drain. A handover is now such a change only if it lies between the relay's new attachment and the end of its old
-session, and it excuses that session alone. `corrupt.py` still catches all 38 damages, and the old records of miss 5 still fail.
+Not read line by line: the rewritten `diagnosis_test` and `server_session_test`, the sharding of `src/check`, and the lab's renamed calls.
