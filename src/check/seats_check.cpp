@@ -84,12 +84,18 @@ SeatsCheck::SeatsCheck(const World& world) : world_(&world) {
   }
 }
 
+// One that an overlapping fault has just displaced needs a seat as much as one that has it.
 void SeatsCheck::count(const Watch& watch) {
   for (Loss& loss : losses_) {
     const TimeSpan moment{loss.fault->from, loss.fault->from};
     const bool is_seated =
         std::ranges::any_of(watch.seats, [&](const Seat& seat) { return meets(moment, seat.span); });
-    loss.seated += is_seated || is_watching(watch, moment.from) ? 1 : 0;
+    const bool is_owed = std::ranges::any_of(world_->all_server_faults, [&](const FaultNote* fault) {
+      const bool is_in_force =
+          fault == loss.fault || (fault->until != kForever && meets(moment, span_of(*fault)));
+      return is_in_force && moment.from <= watch.until && is_watching(watch, fault->from);
+    });
+    loss.seated += is_seated || is_owed ? 1 : 0;
   }
 }
 

@@ -91,6 +91,18 @@ TEST_F(Seats, ALossForGoodIsJudgedWhileTheOtherSeatsSuffice) {
   EXPECT_TRUE(holds());
 }
 
+TEST_F(Seats, ThoseJustDisplacedCountAmongWhoNeedOne) {
+  end.at = 40s;
+  return_at(25s);
+  add(kViewers, 7s, {.kind = kParted, .viewer = kAnn, .relay = RelayId{0}});
+  faults[0].until = 9s;
+  fault(kKill, kRelay, 0, 8s, kForever);
+  relays[1].max_viewers = 2;
+  EXPECT_FALSE(holds());
+  relays[1].max_viewers = 1;
+  EXPECT_TRUE(holds());
+}
+
 TEST_F(Seats, NoSeatSufficesWithoutAnEncoder) {
   return_at(15s);
   fault(kKill, FaultTarget::kEncoder, 0, 6s, kForever);
