@@ -98,29 +98,36 @@ std::size_t Admission::to_move(std::size_t seated) const {
 
 // The fleet's sums are a moment old, so a relay's share of what is owed follows the most seats that it has
 // had free since then. Newcomers could otherwise take them all before the next count.
+std::uint32_t Admission::share_of(std::uint64_t owed, std::size_t seated) const {
+  std::uint32_t most = free_seats(seated);
+  for (const std::uint32_t free_then : recent_free_seats_) most = std::max(most, free_then);
+  const std::uint64_t whole = std::max({stream_.bulletin.fleet.free_seats, most, 1U});
+  return static_cast<std::uint32_t>((owed * most + whole - 1) / whole);
+}
+
+// Every relay that returns misses the same viewers. It holds seats for them all unless the fleet has twice as
+// many free.
+std::uint32_t Admission::awaited(std::size_t seated) const {
+  const std::uint32_t missing = claims_.missing(stream_.bulletin.fleet, seated);
+  return std::min({missing, share_of(std::uint64_t{2} * missing, seated), free_seats(seated)});
+}
+
 Room Admission::room(std::size_t seated) const {
   const Load& fleet = stream_.bulletin.fleet;
-  const std::uint32_t free_here = free_seats(seated);
-  std::uint32_t most = free_here;
-  for (const std::uint32_t free_then : recent_free_seats_) most = std::max(most, free_then);
   // Alone, it knows better than the root.
   const bool is_alone = fleet.relays <= 1;
   const std::uint32_t owed = std::max(is_alone ? 0 : fleet.displaced, claims_.named());
-  const std::uint64_t whole = std::max({fleet.free_seats, most, 1U});
-  const auto share = static_cast<std::uint32_t>((std::uint64_t{owed} * most + whole - 1) / whole);
-  return {.free_here = free_here,
-          .held_here = std::max(share, claims_.missing(fleet)),
+  return {.free_here = free_seats(seated),
+          .held_here = std::max(share_of(owed, seated), awaited(seated)),
           .free_in_fleet = fleet.free_seats,
           .held_in_fleet = owed};
 }
 
 Load Admission::load(Instant /*now*/, std::size_t seated) const {
   const RefusalReason limit = capacity().limit;
-  const std::uint32_t free_here = free_seats(seated);
-  const std::uint32_t awaited = std::min(claims_.missing(stream_.bulletin.fleet), free_here);
   return {.relays = 1,
-          .free_seats = free_here,
-          .displaced = std::max(claims_.named(), awaited) + surplus(seated),
+          .free_seats = free_seats(seated),
+          .displaced = std::max(claims_.named(), awaited(seated)) + surplus(seated),
           .refusals = refusals_,
           .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
           .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,

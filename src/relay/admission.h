@@ -40,6 +40,8 @@ class Admission {
 
  private:
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
+  [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
+  [[nodiscard]] std::uint32_t awaited(std::size_t seated) const;
   [[nodiscard]] Room room(std::size_t seated) const;
   [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
   [[nodiscard]] bool must_newcomers_wait(Instant now) const;

@@ -25,7 +25,7 @@ void Claims::add(Instant now, ViewerId viewer) {
 void Claims::on_admitted(Instant now, ViewerId viewer, bool was_watching) {
   if (was_watching && (is_blind_ || is_counting_returns(now))) returned_at_ = now;
   remove(viewer);
-  ++(was_watching ? watchers_admitted_ : newcomers_admitted_);
+  if (!was_watching) ++newcomers_admitted_;
 }
 
 void Claims::review(Instant now, const wire::Bulletin* bulletin) {
@@ -46,11 +46,12 @@ void Claims::watch_fleet(Instant now, const wire::Bulletin* bulletin) {
   if (bulletin == nullptr) {
     is_blind_ = now - informed_at_ < kLongestFault;
     back_since_ = kNever;
-    watchers_admitted_ = newcomers_admitted_ = 0;
+    newcomers_admitted_ = 0;
     return;
   }
   informed_at_ = now;
-  if (!root_remembers_) root_remembers_ = bulletin->recent_audience > 0;
+  if (!knows_audience_) knows_audience_ = bulletin->recent_audience > 0;
+  if (!is_blind_ && !is_counting_returns(now)) knows_audience_ = true;
   back_since_ = std::min(back_since_, now);
   const bool is_gathering = now - back_since_ < kFleetGathers;
   if (is_gathering) expected_ = bulletin->recent_audience;
@@ -60,13 +61,13 @@ void Claims::watch_fleet(Instant now, const wire::Bulletin* bulletin) {
 }
 
 bool Claims::is_counting_returns(Instant now) const {
-  return is_young_ && !root_remembers_.value_or(false) && now - returned_at_ < kBetweenReturns;
+  return is_young_ && !knows_audience_.value_or(false) && now - returned_at_ < kBetweenReturns;
 }
 
-// The fleet's count is a moment old, and so may lack those that were just admitted here.
-std::uint32_t Claims::missing(const Load& fleet) const {
-  const std::uint32_t back = minus_or_zero(fleet.members + fleet.guests, newcomers_admitted_);
-  return minus_or_zero(expected_, std::max(back, watchers_admitted_));
+// The fleet's count is a moment old, and so may lack those that are seated here.
+std::uint32_t Claims::missing(const Load& fleet, std::size_t seated) const {
+  const std::size_t present = std::max<std::size_t>(fleet.members + fleet.guests, seated);
+  return minus_or_zero(expected_, minus_or_zero(present, newcomers_admitted_));
 }
 
 }  // namespace holdfast

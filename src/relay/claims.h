@@ -26,7 +26,7 @@ class Claims {
 
   [[nodiscard]] bool has(ViewerId viewer) const { return named_.contains(viewer); }
   [[nodiscard]] std::uint32_t named() const { return static_cast<std::uint32_t>(named_.size()); }
-  [[nodiscard]] std::uint32_t missing(const Load& fleet) const;
+  [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
   // Every server has restarted, so only the viewers that are still coming back know that there was an
   // audience.
   [[nodiscard]] bool is_counting_returns(Instant now) const;
@@ -46,13 +46,11 @@ class Claims {
   Instant informed_at_ = kLongAgo;
   Instant back_since_ = kNever;
   Instant returned_at_ = kLongAgo;
-  std::optional<bool> root_remembers_;  // by the first bulletin
+  std::optional<bool> knows_audience_;  // from the first bulletin, or once no more viewers come back
   bool is_young_ = true;
   bool is_blind_ = true;
-  std::uint32_t expected_ = 0;  // the fleet's audience before the absence
-  // Since the absence.
-  std::uint32_t watchers_admitted_ = 0;
-  std::uint32_t newcomers_admitted_ = 0;
+  std::uint32_t expected_ = 0;            // the fleet's audience before the absence
+  std::uint32_t newcomers_admitted_ = 0;  // since then
 };
 
 }  // namespace holdfast
