@@ -40,7 +40,7 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
     }
     // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at
     // once.
-    const bool may_join = !seat->is_member() && seat->feed().is_keyed() && !stream_.is_cut_off(now) &&
+    const bool may_join = !seat->is_member() && seat->is_keyed() && !stream_.is_cut_off(now) &&
                           !lagged_at_.contains(seat->viewer()) &&
                           stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <=
                               stream_.lag_limit - kPromotionMargin;
@@ -111,11 +111,15 @@ void Membership::change(Seat& seat, bool member) {
                     .viewer = seat.viewer(),
                     .session = stream_.session,
                     .view = ++view_});
+  // The word that it gave stands, although the viewer has yet to go.
+  if (member && seat.is_vouched_for())
+    recorder_.record({.kind = EventKind::kHandedOver, .viewer = seat.viewer()});
 }
 
 void Membership::carry_over(std::span<Seat* const> seats) {
   view_ = 0;
   for (Seat* seat : seats) {
+    if (!seat->is_keyed()) seat->set_member(false);
     if (seat->is_member()) change(*seat, true);
   }
 }

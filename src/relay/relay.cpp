@@ -169,8 +169,7 @@ class Relay::Core final : private Uplink::Listener {
 
   void vouch_for_viewers() {
     for (const Seat* seat : audience_.seats()) {
-      if (seat->feed().is_keyed())
-        hall_.recorder.record({.kind = EventKind::kHandedOver, .viewer = seat->viewer()});
+      if (seat->is_keyed()) hall_.recorder.record({.kind = EventKind::kHandedOver, .viewer = seat->viewer()});
     }
   }
 

@@ -101,7 +101,10 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   replan(now);
   // A viewer counts at one relay, so a key from a helper earns nothing.
   const bool is_helper = !feedback.report.settled && !has_taken_voucher_;
-  if (feed_.is_keyed() && (is_helper || feedback.report.dropped)) feed_.set_keyed(false);
+  // It may never have counted at the relay that it lost, so it is spared the key while it is a member here.
+  was_dropped_elsewhere_ = was_dropped_elsewhere_ || feedback.report.dropped;
+  if (feed_.is_keyed() && (is_helper || (was_dropped_elsewhere_ && !member_))) feed_.set_keyed(false);
+  if (!feed_.is_keyed()) was_dropped_elsewhere_ = is_vouched_for_ = false;
 }
 
 void Seat::send_sound(Instant now, ByteView message) {
@@ -123,7 +126,7 @@ void Seat::notify(Instant now) {
   // A relay that may be about to lose its members cannot vouch for them, unless it has no choice.
   const bool lets_go = (is_asked_to_leave_ || gate_.report().leaving) && !starved && !stream.is_cut_off(now);
   wire::Notice notice{.relay = hall_.relay,
-                      .keyed_in = feed_.is_keyed() ? stream.session : SessionId{},
+                      .keyed_in = is_keyed() ? stream.session : SessionId{},
                       .epoch = stream.cache.epoch(),
                       .source = stream.bulletin.source,
                       .source_now = stream.clock.at(now),
@@ -140,8 +143,10 @@ void Seat::notify(Instant now) {
   told_ = notice;
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
-  if (is_news && notice.leave && feed_.is_keyed())
+  if (is_news && notice.leave && is_keyed()) {
+    is_vouched_for_ = true;
     hall_.recorder.record({.kind = EventKind::kHandedOver, .viewer = viewer_});
+  }
   const bool is_looking = notice.leave || gate_.report().wants_offers;
   if (now >= offered_at_ + (is_looking ? kNoticeInterval : kOffersInterval)) {
     offered_at_ = now;

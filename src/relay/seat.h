@@ -66,7 +66,11 @@ class Seat final : private PieceSink {
   [[nodiscard]] Instant froze_at() const { return froze_at_; }
   [[nodiscard]] bool is_member() const { return member_; }
   void set_member(bool member) { member_ = member; }
+  // Whether it may become a member in this session.
+  [[nodiscard]] bool is_keyed() const { return feed_.is_keyed() && !was_dropped_elsewhere_; }
   void set_keyed(bool keyed) { feed_.set_keyed(keyed); }
+  // It has been told that it needs no key at its next relay.
+  [[nodiscard]] bool is_vouched_for() const { return is_vouched_for_ && is_keyed(); }
   // The viewer moves through its spare with no key, and keeps this seat until it counts there.
   void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;
@@ -92,6 +96,8 @@ class Seat final : private PieceSink {
   bool member_ = false;
   bool is_asked_to_leave_ = false;
   bool has_taken_voucher_ = false;
+  bool is_vouched_for_ = false;
+  bool was_dropped_elsewhere_ = false;
   wire::Notice told_;
   Instant next_notice_at_ = kLongAgo;
   Instant news_until_ = kLongAgo;

@@ -94,7 +94,10 @@ bool Dialer::is_linked(Instant now, const std::string& contact, Carrier carrier)
 bool Dialer::dial_other(Instant now, Carrier carrier) {
   const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
     return !is_linked(now, entry.contact, carrier) && !links_.any([&](const Link& link) {
-      return is_same_relay(link.contact, entry.contact) && (link.answers(now) || &link == links_.primary());
+      // A silent primary that others still offer has restarted, and may have the only free seats.
+      const bool is_spared = &link == links_.primary() &&
+                             (now < redial_primary_at_ || entry.offered_at < link.heard_at + kRecent);
+      return is_same_relay(link.contact, entry.contact) && (link.answers(now) || is_spared);
     });
   });
   if (!contact.empty()) dial(now, contact, carrier);

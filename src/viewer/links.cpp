@@ -117,7 +117,9 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   // It has nothing to give just now, which may change at any moment.
   if (refusal.reason == RefusalReason::kUnavailable) {
     set_.close_if([&](const Link& other) {
-      return other.state == State::kAsking && other.id < link.id && other.heard_at > other.since;
+      const bool is_better = other.carrier == Carrier::kWebTransport && link.carrier != other.carrier;
+      return other.state == State::kAsking && other.id < link.id && other.heard_at > other.since &&
+             !is_better;
     });
     return;
   }
@@ -236,8 +238,13 @@ void Links::settle_seats(Instant now) {
   if (is_primary_given_up(now, *primary, *helper)) {
     set_.leave(*primary);
   } else if (primary->seat.has_vouched && helper->seat.is_vouched_for) {
-    // A handover cannot be taken back, so it is seen through unless the helper is lost.
-    if (!is_lost(now, *helper, *primary) && !(helper->seat.notice.cut_off && !may_save_key(*helper))) return;
+    // The helper may already count the viewer, so a handover is seen through unless that is lost.
+    if (!is_silent(now, *helper) && helper->seat.notice.cut_off && !helper->seat.notice.member) {
+      // That relay has not counted the viewer, and cannot.
+      primary->seat.has_vouched = false;
+    } else if (!is_lost(now, *helper, *primary)) {
+      return;
+    }
     set_.leave(*helper);
   } else if (is_stalled(now, *primary) || wants_rid_of_viewer(*primary) ||
              (is_leaving_ && !is_stalled(now, *helper)) ||
@@ -259,8 +266,9 @@ bool Links::is_primary_given_up(Instant now, const Link& primary, const Link& he
   // With no picture there is nothing to go back to.
   if (!has_picture_of(helper) && is_stalled(now, primary) && !helper.seat.notice.cut_off) return true;
   if (is_silent(now, primary)) return is_lost(now, primary, helper);
+  // One that is well answers a request to leave, and may by then have a key to vouch for.
   return !may_save_key(primary) && !helper.seat.notice.cut_off &&
-         (is_leaving_ || wants_rid_of_viewer(primary));
+         ((is_leaving_ && primary.seat.troubled_since != kNever) || wants_rid_of_viewer(primary));
 }
 
 // Only while another relay answers is it known that the silence is not the viewer's own link.
@@ -274,22 +282,24 @@ bool Links::is_lost(Instant now, const Link& link, const Link& witness) {
 // A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the
 // relay that had it, which gives the seat back if it wakes.
 void Links::hold_refusal(Instant now) {
+  Instant final_at = refused_->final_at;
+  if (const Link* primary = set_.primary()) {
+    if (need_ != Need::kFrames || !is_stalled(now, *primary)) return;
+    const Instant served_at =
+        std::max({playout_.last_displayed_at(), primary->since, primary->seat.finished_key_at});
+    final_at = std::max({final_at, served_at + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence});
+  }
+  // Later requests are not waited for, since a chase always has one under way.
   const auto may_yet_welcome = [&](const Link& link) {
-    return link.state == State::kAsking &&
+    return link.state == State::kAsking && link.since <= final_at &&
            !alarm_.reached(now, link.since + link.round_trip + Link::kSilence);
   };
-  if (!alarm_.reached(now, refused_->final_at) || set_.any(may_yet_welcome)) return;
-  if (Link* primary = set_.primary()) {
-    const Instant hopeless_at =
-        std::max(std::max(playout_.last_displayed_at(), primary->since) + kFreezeBeforeRefusal,
-                 refused_->at + 2 * Link::kSilence);
-    if (need_ != Need::kFrames || !is_stalled(now, *primary) || !alarm_.reached(now, hopeless_at)) return;
-    while (set_.primary() != nullptr) {
-      if (playout_.counts().displayed > 0) {
-        set_.ask(now, *set_.primary());
-      } else {
-        set_.leave(*set_.primary());
-      }
+  if (!alarm_.reached(now, final_at) || set_.any(may_yet_welcome)) return;
+  while (set_.primary() != nullptr) {
+    if (playout_.counts().displayed > 0) {
+      set_.ask(now, *set_.primary());
+    } else {
+      set_.leave(*set_.primary());
     }
   }
   const bool takes_advice = config_.retry_max == Duration{};

@@ -53,7 +53,18 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"all_relays_lose_a_deaf_leader", Check::kMasked},
         Finding{"cut_just_after_a_takeover", Check::kMembership},
         Finding{"leader_dies_with_a_key", Check::kJoin},
-        Finding{"joiner_across_a_lone_restart", Check::kJoin}));
+        Finding{"joiner_across_a_lone_restart", Check::kJoin},
+        Finding{"promoted_after_its_handover", Check::kMembership},
+        Finding{"new_parent_in_a_handover", Check::kMembership},
+        Finding{"helper_dies_before_it_counts", Check::kMembership},
+        Finding{"helper_is_cut_off_in_a_handover", Check::kRecovery},
+        Finding{"key_that_the_viewer_has_not_heard_of", Check::kRecovery},
+        Finding{"only_the_restarted_relay_has_seats", Check::kSeats},
+        Finding{"relay_misses_its_own_viewers", Check::kJoin},
+        Finding{"refused_with_a_key_in_hand", Check::kRecovery},
+        Finding{"encoder_blinks_under_a_young_relay", Check::kJoin},
+        Finding{"chase_that_never_rests", Check::kJoin},
+        Finding{"every_relay_restarts_with_room", Check::kJoin}));
 
 }  // namespace
 }  // namespace holdfast

@@ -169,7 +169,7 @@ TEST_F(Spare, GivesNoCredentialToASeatThatTheViewerLeft) {
   EXPECT_EQ(status().keys, 3U);
 }
 
-TEST_F(Spare, ThatIsLostJustAfterAHandoverCostsAKeyAtThePrimary) {
+TEST_F(Spare, ThatIsLostJustAfterAHandoverCostsAKeyOnceTheViewerStopsCounting) {
   start(2);
   edit = [&](Packet& packet) {
     if (packet.hop == Hop::kToViewer && packet.from == 2 && count(EventKind::kPromoted) > 0)
@@ -180,6 +180,13 @@ TEST_F(Spare, ThatIsLostJustAfterAHandoverCostsAKeyAtThePrimary) {
   fleet.run(6s);
   ASSERT_TRUE(unreachable.contains(2));
   EXPECT_EQ(relay(), 1U);
+  EXPECT_EQ(count(EventKind::kDemoted), 1);
+  EXPECT_EQ(status().keys, 1U);
+
+  // This outage would otherwise cost no key.
+  suffer(unreachable, {1, 2}, 1400ms);
+  fleet.run(4s);
+  EXPECT_GT(count(EventKind::kDemoted), 1);
   EXPECT_TRUE(status().member);
   EXPECT_EQ(status().keys, 2U);
 }
