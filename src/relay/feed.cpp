@@ -16,13 +16,16 @@ constexpr Duration kFarRoundTrip = 110ms;
 constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
 constexpr Duration kLongestSpineWait = 20ms;  // behind one inner frame
 
-// By level, the frames a second that a decoder must manage. Leaves it can skip for itself.
-constexpr std::array<std::uint32_t, kDeepestLevel + 1> kFpsNeeded{0, 8, 15, 20, 20};
-
-// Only in the tree can frames be left out evenly.
+// A slow decoder gets the tree, whose levels add up to 2.5, 7.5, 15 and 30 frames a second. The last level
+// that it gets is thinned evenly to fit, except the first, whose frames form a chain.
 bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
-  return viewer.decode_fps == 0 ||
-         (inner.version == kTreeVersion && viewer.decode_fps >= kFpsNeeded[inner.level]);
+  const std::uint64_t fps = viewer.decode_fps;
+  if (fps == 0) return true;
+  if (inner.version != kTreeVersion || fps < 7) return false;
+  if (inner.level == 1) return true;
+  const std::uint64_t before = inner.level == 2 ? 7 : 15;
+  const std::uint64_t turn = capture_of(inner.id) / (inner.level == 2 ? 4 : 2);
+  return fps > before && turn * (fps - before) % (before + 1) < fps - before;
 }
 
 }  // namespace

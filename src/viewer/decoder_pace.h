@@ -20,7 +20,7 @@ class DecoderPace {
     was_waiting_ = is_waiting;
     const Duration span = now - window_from_;
     if (span < kWindow) return;
-    if (2 * waited_ > span) slow_down(now, static_cast<std::uint32_t>(decodes_ / to_seconds(span)));
+    if (2 * waited_ > span) slow_down(now, static_cast<std::uint32_t>(kMargin * decodes_ / to_seconds(span)));
     if (4 * waited_ > span) calm_since_ = now;
     if (fps_ < kPlenty && now - calm_since_ >= patience_) speed_up(now);
     window_from_ = now;
@@ -35,6 +35,7 @@ class DecoderPace {
   static constexpr Duration kWindow = 1s;
   static constexpr Duration kLeastPatience = 3s;
   static constexpr Duration kMostPatience = 48s;
+  static constexpr double kMargin = 0.95;
   static constexpr std::uint32_t kPlenty = 40;
   static constexpr std::uint32_t kLeast = 5;
 
@@ -48,8 +49,8 @@ class DecoderPace {
 
   // Only trying shows whether it could do more, and each failure puts the next try further off.
   void speed_up(Instant now) {
-    fps_ = std::min(2 * fps_, kPlenty);
-    raised_at_ = calm_since_ = now;
+    fps_ = std::min(fps_ + fps_ / 4 + 1, kPlenty);
+    raised_at_ = now;
   }
 
   std::uint32_t fps_ = kPlenty;

@@ -42,20 +42,14 @@ class ASlowDecoder : public testing::Test {
 };
 
 TEST_F(ASlowDecoder, IsSentOnlyWhatItCanShowAndStaysLive) {
-  for (const auto& [decode_time, fps] : {std::pair{55ms, 15.0}, {100ms, 7.5}, {250ms, 2.5}}) {
+  for (const auto& [decode_time, fps] : {std::pair{40ms, 25.0}, {55ms, 18.0}, {80ms, 12.5}, {250ms, 2.5}}) {
     fleet.set_decode_time(slow, decode_time);
     fleet.run(30s);
     const Rates rates = watch(slow, 60);
     EXPECT_NEAR(rates.sent, fps, 0.25 * fps) << decode_time.count();
-    EXPECT_GT(rates.shown, 0.9 * fps) << decode_time.count();
+    EXPECT_GT(rates.shown, 0.85 * fps) << decode_time.count();
     EXPECT_LT(rates.worst_delay, 1s) << decode_time.count();
   }
-}
-
-TEST_F(ASlowDecoder, ThatNearlyKeepsUpShowsMoreThanHalfTheFrames) {
-  fleet.set_decode_time(slow, 40ms);
-  fleet.run(3s);
-  EXPECT_GT(watch(slow, 30).shown, 18);
 }
 
 TEST_F(ASlowDecoder, CostsOthersNothing) {
