@@ -120,6 +120,7 @@ struct Link {
   Instant refused_at = kLongAgo;
   bool is_ready = true;    // by the relay's word, until it says otherwise
   bool is_probed = false;  // a message of full size has come
+  bool is_timed = false;   // its round trip is no longer a guess
 
   Seating seat;
 };

@@ -72,9 +72,15 @@ void Links::on_closed(Instant now, Link& link) {
 }
 
 void Links::on_standby(Instant now, Link& link, const wire::Standby& standby) {
-  if (link.state != State::kWaiting || link.unanswered_since == kNever) return;
-  if (standby.hello == link.hello)
-    link.round_trip = std::min({now - link.hello_at, link.round_trip + 20ms, Link::kSilence});
+  if (link.state != State::kWaiting) return;
+  // From afar, the answer to the newest hello follows that to an earlier one.
+  if (standby.hello == link.hello) {
+    const Link* primary = set_.primary();
+    const bool is_own_link_clear = primary != nullptr && now < primary->answer_due_at() + Link::kStall;
+    const Duration rise = is_own_link_clear && !std::exchange(link.is_timed, true) ? Link::kSilence : 20ms;
+    link.round_trip = std::min({now - link.hello_at, link.round_trip + rise, Link::kSilence});
+  }
+  if (link.unanswered_since == kNever) return;
   link.on_answer(now);
   link.is_ready = standby.ready;
   link.is_probed = link.is_probed || !standby.padding.empty() || link.carrier == Carrier::kWebSocket;
