@@ -5,6 +5,7 @@ namespace {
 
 // From any farther back, the cache could drop the next step while the viewer fetches this one.
 constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
+constexpr Duration kOldestHello = 2s;
 constexpr Duration kJammedQueue = 120ms;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
@@ -134,11 +135,15 @@ bool Feed::has_time_for(const FeedView& view, const CutFrame& inner) {
   return !holds_up_spine && view.sender.backlog() + sending <= kBacklogLimit[inner.header().level];
 }
 
-// A spare adds nothing to a queue on the viewer's own link.
+// A spare adds nothing to a queue on the viewer's own link. And a hello from far behind may itself have
+// waited that long in one.
 bool Feed::is_out_of_touch(const FeedView& view) {
-  const bool is_jammed = !view.gate.report().settled && view.position != FrameId{} &&
-                         view.sender.path().beyond_guess() > kJammedQueue;
-  return is_jammed || view.sender.is_unanswered(view.now);
+  if (view.sender.is_unanswered(view.now)) return true;
+  if (view.position == FrameId{}) return false;
+  const FrameCache& cache = view.stream.cache;
+  const Path& path = view.sender.path();
+  if (!path.is_measured()) return cache.spine_trail(view.position, cache.newest_captured()) > kOldestHello;
+  return !view.gate.report().settled && path.beyond_guess() > kJammedQueue;
 }
 
 Duration Feed::inner_life(const FeedView& view) {

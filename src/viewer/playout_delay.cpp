@@ -6,6 +6,9 @@ namespace holdfast {
 namespace {
 
 constexpr double kPercentile = 0.9;
+// For its first half minute a viewer may not have seen what its link does to a slide flip.
+constexpr double kFirstPercentile = 0.95;
+constexpr std::size_t kFirstSamples = 900;
 // Slide flips are too rare for a percentile. A frame that is this much later than its time is not yet a
 // freeze, so the point moves back until the latest frame of the last minute would have been no later.
 constexpr Duration kUnnoticedLateness = 130ms;
@@ -39,7 +42,8 @@ void PlayoutDelay::add(Duration sample) {
   if (count_ < 32 || count_ % 8 == 0) {
     auto sorted = samples_us_;
     const auto size = static_cast<std::ptrdiff_t>(std::min(count_, sorted.size()));
-    const auto rank = static_cast<std::ptrdiff_t>(kPercentile * static_cast<double>(size));
+    const auto rank = static_cast<std::ptrdiff_t>((count_ < kFirstSamples ? kFirstPercentile : kPercentile) *
+                                                  static_cast<double>(size));
     std::nth_element(sorted.begin(), sorted.begin() + rank, sorted.begin() + size);
     target_ = Duration{*(sorted.begin() + rank)};
     std::nth_element(sorted.begin(), sorted.begin() + rank / 2, sorted.begin() + rank);

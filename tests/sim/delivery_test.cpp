@@ -87,6 +87,11 @@ TEST(ASharedRadio, BringsEverySlideWithinThePromise) {
   EXPECT_EQ(SimulatedRun(named("shared-lecture")).failures(), "");
 }
 
+// A few of its 60 dips may still end in a freeze. With a spare that sent at once, a dozen did.
+TEST(ADeepQueue, IsNotFilledByTheSpare) {
+  EXPECT_LT(*SimulatedRun(named("deep-queues")).report.all.net_gap_ms.max, 1000);
+}
+
 TEST(ALinkThatCannotKeepUp, CausesNoKeys) {
   const SimulatedRun run(named("satellite"));
   EXPECT_EQ(run.failures(), "");
