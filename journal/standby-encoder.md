@@ -60,6 +60,27 @@ frame predicts from one, and a relay may still lack it.
 - **Viewers never became members after a restart.** They discarded a half-received key as abandoned when its id was 900 below the
   newest frame's, which any earlier term's is.
 
+## Joiners across a change of encoder
+
+Twenty of the fault search's first 45 failures were joiners who waited 2.8 to 4.2 s. A key that the old leader had been allowed, and had not
+delivered, still puts the next one off by 2 s. Nothing can shorten that, so the joiner is given the cached key, whatever its age, and replays from it.
+
+| when to give the old key | result |
+|---|---|
+| after a wait of 1.9 s | cured those, but after a lone restart it went out 30 ms before the new key arrived, and the replay broke check 6 |
+| at once, if the leader's earliest next key is too far off | 66 of 500 seeds failed: after every key, the next is 2 s off while that key is still on its way |
+| the same, for a term's first key only, not counting time with no encoder | no better than the first |
+| **the same, for a term's first key only, and never while the bulletin names a newer key** | kept |
+
+A deposed leader that heard nothing went on claiming votes, and kept its successor from making a first key for 27 s. An encoder now claims only
+while it hears a relay, and a voter consents only for the newest term that it knows.
+
+## When both lead
+
+A standby that hears only a minority of the relays, all starved, takes over after 2 s. It cannot tell a partition from the loss of the leader's whole site,
+which is what a standby is for. If it was a partition, each side plays on, and when that heals the higher term wins, even if it is the minority's.
+The other side's viewers then need a key, and freeze for 0.5 to 1.7 s (`two-leaders.json` of the outside check). Keys stay 2 s apart throughout.
+
 ## A lone encoder
 
 It must decode the newest key and the whole spine since, at about 8 ms a spine frame. `lecture-small.json`'s viewers, one kill of 1 s, seed 11:

@@ -146,6 +146,7 @@ class Encoder::Core {
     // Its own last key needs no mention: relays have it, or are about to.
     if (counts_.keys == keys_before_term_)
       bulletin.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
+    bulletin.newest_key = cache_.newest_key_id();
     bulletin.common = producer_->common();
     bulletin.newest_spine = cache_.newest_spine();
     bulletin.spine_period = producer_->spine_period();

@@ -83,7 +83,8 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
   const Duration key_wait = std::max(view.stream.bulletin.first_key_at - view.source_now, Duration{});
   const bool is_next_key_late =
-      blank_since_ < view.now + key_wait - kLongestKeyWait && key && cache.chain_from() <= key->header().id;
+      blank_since_ < view.now + key_wait - kLongestKeyWait && key &&
+      key->header().id >= std::max(view.stream.bulletin.newest_key, cache.chain_from());
   return {.round_trip = view.sender.path().round_trip(),
           .bytes_per_second = view.sender.bytes_per_second(),
           .spine_period = view.spine_period(),

@@ -107,6 +107,7 @@ struct Bulletin {
   SourceState source{};
   SourceTime source_now{};
   SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
+  FrameId newest_key{};
   FrameId common{};
   FrameId newest_spine{};
   Duration spine_period{};
@@ -122,6 +123,7 @@ struct Bulletin {
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
     io.duration(self.first_key_at);
+    io.number(self.newest_key);
     io.number(self.common);
     io.number(self.newest_spine);
     io.duration(self.spine_period);

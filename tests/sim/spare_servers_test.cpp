@@ -137,6 +137,12 @@ TEST(LoneEncoder, MakesASharedKeyWhenTheReplayWouldTakeLonger) {
   EXPECT_EQ(shared_keys(run), 2);
 }
 
+TEST(LoneEncoder, SendsJoinersNoOldKeyWhileANewOneIsOnItsWay) {
+  const Scenario scenario =
+      load_scenario(HOLDFAST_SOURCE_DIR "/tools/outside_check/scenarios/shaky-podium.json");
+  EXPECT_EQ(SimulatedRun(scenario, scenario.seeds.front()).failures(), "");
+}
+
 constexpr std::string_view kLateRestarts = R"(
     {"at_s": 130, "kind": "kill", "who": {"role": "standby"}, "for_s": 1, "state": "wiped"},
     {"at_s": 137, "kind": "kill", "who": {"role": "encoder"}, "for_s": null})";
