@@ -1,7 +1,9 @@
 // Freezes and delay in Chromium, counted as WebRTC counts them. One line of JSON a case; cases run side by side.
 //   node bench/browser/freezes.mjs [--seconds 60] [--input FILE] RTT_MS:LOSS_PERCENT[:OUTAGE_MS]...
-// Each case has its own encoder, relay, link and browser. An outage comes once every 10 s.
+// Each case has its own encoder, two relays (one is the viewer's spare), links and browser.
+// An outage comes once every 10 s.
 import { readFileSync, writeFileSync } from "node:fs";
+import { loadavg } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import { launch, Tab } from "../../web/tests/rig/browser.js";
@@ -32,7 +34,7 @@ const stream = {
 function watchRefreshes() {
   window.shown = [];
   let painted;
-  addEventListener("holdfast:picture", ({ detail }) => (painted = detail.frame.id));
+  addEventListener("holdfast:picture", ({ detail }) => (painted = detail.frame.id % 2 ** 32));
   requestAnimationFrame(function refresh(at) {
     if (painted) window.shown.push({ id: painted, at: at + Date.now() - performance.now() });
     painted = undefined;
@@ -99,7 +101,7 @@ function measure(name, { seconds = "60", input }) {
     const link = ["--rtt-ms", rttMs, "--loss-pct", lossPct, "--mbps", 1000];
     const encoderArgs = input ? ["--input", input] : ["--scenario", writeScenario(scope)];
     const browser = await launch(scope);
-    const fleet = await startFleet(scope, { link, seed, encoderArgs });
+    const fleet = await startFleet(scope, { relays: 2, link, seed, encoderArgs });
     const tab = await Tab.open(browser, fleet.url, { inPage: [watchRefreshes] });
     await tab.watch(1);
     await sleep(settleMs);
@@ -120,12 +122,14 @@ function measure(name, { seconds = "60", input }) {
     const capturedAt = new Map(captures.map(({ frame, at_us, count }) => [frame, (at_us - count) / 1000]));
     const mbps = (8e-6 * (after.receivedBytes - before.receivedBytes)) / Number(seconds);
     return {
+      system: "Holdfast",
       case: name,
       ...summarise(shown, capturedAt, sample),
       keys: after.keys - before.keys,
-      received_mbps: Number(mbps.toFixed(1)),
+      received_mbps: Number(mbps.toFixed(2)),
       carrier: after.carrier,
       seed,
+      load: Math.round(loadavg()[0]),
     };
   });
 }
