@@ -23,6 +23,7 @@ class ContactBook {
   explicit ContactBook(const std::vector<std::string>& contacts);
 
   void add(Instant now, const std::string& contact);
+  [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
   void start_from_home(Instant now);
   // The same relay, with the newest pins that are known.
   [[nodiscard]] std::string renewed(const std::string& contact) const;

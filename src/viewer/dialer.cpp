@@ -58,6 +58,16 @@ void Dialer::find_spare(Instant now, bool has_websocket_spare) {
   }
 }
 
+// Only the first offer is known to be near.
+bool Dialer::is_offered_another_host(Instant now) const {
+  const std::string& primary = links_.primary()->contact;
+  const auto first = std::ranges::find_if(contacts_.entries(), [&](const ContactBook::Entry& entry) {
+    return !is_same_relay(entry.contact, primary);
+  });
+  return first != contacts_.entries().end() && now - first->offered_at < kRecent &&
+         !is_same_host(first->contact, primary);
+}
+
 void Dialer::try_webtransport(Instant now) {
   const std::string& contact = links_.primary()->contact;
   const bool is_under_way = links_.any([&](const Link& link) {

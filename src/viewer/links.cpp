@@ -396,7 +396,12 @@ void Links::keep_one_spare(Instant now) {
   // A helper is the spare, unless it is about to be the primary.
   has_spare_ = is_fit || (set_.helper() != nullptr && !is_leaving_);
   if (is_good && (spare->carrier == primary.carrier || spare->carrier == Carrier::kWebTransport)) {
-    if (spare->is_probed) dialer_.on_spare_found();
+    // One on the primary's host would die with it.
+    if (is_same_host(spare->contact, primary.contact) && dialer_.is_offered_another_host(now)) {
+      dialer_.find_spare(now, true);
+    } else if (spare->is_probed) {
+      dialer_.on_spare_found();
+    }
   } else if (is_fit || !has_spare_) {
     has_spare_ = false;
     dialer_.find_spare(now, is_good);

@@ -131,7 +131,7 @@ struct MiniFleet::ViewerNode final : ViewerHost {
 
   void connect(ConnectionId connection, std::string_view contact, Carrier carrier) override {
     for (const auto& relay : fleet.relays_) {
-      if (contact != std::to_string(relay->number)) continue;
+      if (contact != fleet.contact_of(relay->number)) continue;
       fleet.dials.push_back({fleet.now_, number, connection, relay->number, carrier});
       if (fleet.answers(fleet.dials.back())) fleet.open(number, connection, relay->number, carrier);
     }
@@ -168,7 +168,7 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
   const auto number = static_cast<std::uint32_t>(relays_.size() + 1);
   relays_.push_back(std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
                                                                    .id = RelayId{number},
-                                                                   .contact = std::to_string(number),
+                                                                   .contact = contact_of(number),
                                                                    .encoders = {address_of(parent)},
                                                                    .max_viewers = limits.max_viewers,
                                                                    .egress_mbps = limits.egress_mbps,
@@ -183,13 +183,13 @@ void MiniFleet::set_decode_time(std::size_t viewer, Duration each) {
 std::size_t MiniFleet::add_viewer(std::size_t relay) {
   const std::size_t number = viewers_.size();
   viewers_.push_back(std::make_unique<ViewerNode>(
-      *this, ViewerConfig{.id = ViewerId{number}, .seed = number, .contacts = {std::to_string(relay)}}));
+      *this, ViewerConfig{.id = ViewerId{number}, .seed = number, .contacts = {contact_of(relay)}}));
   return number;
 }
 
 void MiniFleet::reload_viewer(std::size_t number, std::size_t relay) {
   viewers_.at(number) = std::make_unique<ViewerNode>(
-      *this, ViewerConfig{.id = ViewerId{number}, .reloads = 1, .contacts = {std::to_string(relay)}});
+      *this, ViewerConfig{.id = ViewerId{number}, .reloads = 1, .contacts = {contact_of(relay)}});
 }
 
 void MiniFleet::run(Duration span) {

@@ -73,6 +73,9 @@ class MiniFleet final : private Recorder {
 
   // Every dial so far. One for which `answers` is false is never answered.
   std::vector<Dial> dials;
+  std::function<std::string(std::size_t relay)> contact_of = [](std::size_t relay) {
+    return std::to_string(relay);
+  };
   std::function<bool(const Dial&)> answers = [](const Dial& /*dial*/) { return true; };
   // Sees each packet as it leaves, and may change it. False loses it.
   std::function<bool(Packet&)> tamper = [](Packet& /*packet*/) { return true; };

@@ -55,6 +55,16 @@ TEST_F(Carriers, AreWebSocketWhileLargeDatagramsVanish) {
   EXPECT_EQ(status().freezes, freezes);
 }
 
+TEST_F(Watching, ASpareOnTheSameHostGivesWayToOneOnAnother) {
+  fleet.contact_of = [](std::size_t relay) { return (relay < 3 ? "a:" : "b:") + std::to_string(relay); };
+  start(2);
+  ASSERT_EQ(spare(), 2);
+  fleet.add_relay(0, {.max_viewers = 100});
+  fleet.run(30s);
+  EXPECT_EQ(spare(), 3);
+  EXPECT_EQ(dials(), 1);
+}
+
 TEST(Contacts, NameOneHostWhateverTheirPortsAndPins) {
   EXPECT_TRUE(is_same_host("a.example:443#x", "a.example:444#y:z"));
   EXPECT_TRUE(is_same_host("[::1]:443", "[::1]:444"));
