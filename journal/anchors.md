@@ -29,3 +29,20 @@ its round trip*. That happens on `satellite.json` and `lossy-encoder.json`, abou
 
 **Two more rules.** No anchor while an earlier one is not yet common, or each bypasses the last and nothing
 becomes common. And no anchor from behind the newest join key, whose joiners hold nothing older.
+
+## Measured again
+
+Anchors had bought nothing partly because none was made. The bound on an anchor's size added up the changes of a whole step, 70 kB on the lecture's moving content, where a spine frame
+pays 22 kB. It now scales that sum by what the last spine frame paid.
+
+One viewer on a home link, with an outage of 0.4 to 0.9 s every 7 s, on moving content; the mean of three seeds. The figure is the mean age of its picture, in ms. Without anchors its wired neighbours are sent 1.311 times a chain.
+
+| round trip | replay alone | an anchor whenever 0.3 s behind | **by the estimate** | anchors by the estimate | neighbours' bytes |
+|---|---|---|---|---|---|
+| 140 | 297 | 291 | 297 | 0 | 1.311 |
+| 200 | 403 | 360 | 395 | 5 | 1.319 |
+| 260 | 554 | 468 | 473 | 16 | 1.329 |
+| 320 | 803 | 602 | 602 | 24 | 1.336 |
+
+So anchors beat replay from about 200 ms, by up to a quarter, for up to 2% of everyone's bytes. A relay now asks when a member's replay would take over 1 s and an anchor is much quicker. It does not ask
+when the round trip is mostly queue: without that rule `bufferbloat.json` made 15 anchors in place of 5, and sent them into the queue.

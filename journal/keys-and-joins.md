@@ -35,3 +35,5 @@ In `lecture.json` the slowest far joiner was within a second of live 1.4 s after
 - A new encoder began its first key 250 ms before the limiter opened, and it takes 300. With 400 ms it goes out 2,030 ms after the start, not 2,100.
 
 **Not tried.** Putting the Hello in the CONNECT URL would save one round trip of three. First pictures met their target without it.
+
+The choice between the cached key and the next is now in [recovery-choice.md](recovery-choice.md).

@@ -77,3 +77,5 @@ target for delay, and the freeze is the main figure, so the trim is gone.
 
 **Where it stops.** The worst gaps left on the lecture are far viewers in a replay, who have no frame in hand: a round trip at the gate plus a flip's time on a 16 Mbit/s link is 216 ms.
 Parity for a failure chance five to seven times lower did not move the 20 worst of five runs (193 against 192 ms), for 2.6% more bytes on those links.
+
+The playout point has since changed; see [shared-links-and-flips.md](shared-links-and-flips.md).

@@ -92,3 +92,5 @@ A viewer that claims loss and stops its clock gives the controller nothing to ba
 seat's 20 Mbit/s. Since 9c8ae8f it asserts only the seat's ceiling of 64, and that honest viewers on the same full link lose no picture.
 
 A clock that drifts by 1,000 ppm reads as a growing one-way delay. The queue is therefore the lesser of the one-way and round-trip estimates.
+
+The rate has since been given a floor; see [shared-links-and-flips.md](shared-links-and-flips.md).

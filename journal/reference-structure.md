@@ -42,3 +42,5 @@ delay for 7% more bytes. Past 163 ms the groups widen to 8. So one viewer that r
 - "Every frame from the common frame" is worse than its models, because joiners hold a newer frame than the common one and can decode
   nothing until it catches up. We did not tune it further; its bytes rule it out.
 - Predicting from the spine when the screen is still (`FREEINNER=0` turns it off) changes little on the lecture. It took 56 ms off the worst gap on heavy content in one run, and stayed.
+
+The period no longer follows the fleet; see [versions.md](versions.md).
