@@ -92,7 +92,7 @@ struct Sample {
   UdpCounters udp;
 };
 
-class BenchRelay final : DoorListener {
+class BenchRelay final : SessionListener {
  public:
   BenchRelay(const Certificate& certificate, std::uint32_t threads)
       : door_(loop_, loopback_address(0), certificate, *this, {}, threads) {}
@@ -106,7 +106,7 @@ class BenchRelay final : DoorListener {
     return {.at = monotonic_now(),
             .cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
             .peak_kilobytes = static_cast<double>(usage.ru_maxrss),
-            .idle = loop_.idle_time(),
+            .idle = door_.idle_time(),
             .udp = door_.udp_counters()};
   }
 
@@ -116,13 +116,7 @@ class BenchRelay final : DoorListener {
     std::size_t bursts = 0;
     loop_.run([&](Instant now) {
       const std::size_t due = viewers_.size() * (now - start) / kFramePeriod;
-      door_.for_each_shard([&](std::size_t shard) {
-        for (std::size_t burst = bursts; burst < due; ++burst) {
-          const ConnectionId viewer = viewers_[burst % viewers_.size()];
-          if (shard_of(viewer) == shard) send_frame(viewer, pieces);
-        }
-      });
-      bursts = due;
+      for (; bursts < due && pieces > 0; ++bursts) send_frame(viewers_[bursts % viewers_.size()], pieces);
       if (now >= start + span) loop_.stop();
       return std::min(now + kTick, door_.flush(now));
     });
@@ -141,7 +135,6 @@ class BenchRelay final : DoorListener {
   }
   void on_opened(Instant /*now*/, ConnectionId connection) override { viewers_.push_back(connection); }
   void on_message(Instant /*now*/, ConnectionId /*connection*/, ByteView /*message*/) override {}
-  bool on_message_in_shard(Instant, ConnectionId, ByteView) override { return true; }
   void on_closed(Instant /*now*/, ConnectionId connection) override { std::erase(viewers_, connection); }
 
   static constexpr std::size_t kHeadBytes = 40;
@@ -199,7 +192,8 @@ int main(int argc, char** argv) try {
   app.add_option("--viewers", options.viewers)->check(CLI::PositiveNumber);
   app.add_option("--pieces", options.pieces, "Of 1,180 bytes, in each frame")->check(CLI::PositiveNumber);
   app.add_option("--processes", options.processes, "That run the viewers")->check(CLI::PositiveNumber);
-  app.add_option("--threads", options.threads, "Of the door")->check(CLI::Range(1U, holdfast::kMaxShards));
+  app.add_option("--threads", options.threads, "Of the door")
+      ->check(CLI::Range(1U, holdfast::Door::kMaxThreads));
   app.add_option("--loss", options.loss, "Toward the viewers")->check(CLI::Range(0.0, 0.5));
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

@@ -10,8 +10,8 @@ namespace holdfast {
 enum class Epoch : std::uint64_t {};
 // One spell in which one encoder makes an epoch's frames. A later spell has a higher term.
 enum class Term : std::uint32_t {};
-// A frame's term, then the number of its capture within the epoch, from 1. So every frame of a later term
-// comes after every frame of an earlier one. Skipped captures leave holes. Zero is "none".
+// A frame's term, then the number of its capture within the epoch, from 1. So every frame of a later term comes
+// after every frame of an earlier one. Skipped captures leave holes. Zero is "none".
 enum class FrameId : std::uint64_t {};
 // One life of a viewer: a reloaded page is a new viewer.
 enum class ViewerId : std::uint64_t {};
@@ -20,14 +20,6 @@ enum class RelayId : std::uint32_t {};
 enum class SessionId : std::uint64_t {};
 // One viewer connection, as named by whoever opened or accepted it. Never reused.
 enum class ConnectionId : std::uint64_t {};
-
-// A relay with several threads divides its connections into shards, and an id names its shard.
-inline constexpr int kShardShift = 56;
-inline constexpr std::uint32_t kMaxShards = 64;
-
-constexpr std::uint32_t shard_of(ConnectionId id) {
-  return (static_cast<std::uint64_t>(id) >> kShardShift) % kMaxShards;
-}
 
 // Stands for the encoder where a parent is named.
 inline constexpr RelayId kRoot{0xffffffff};

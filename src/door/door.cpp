@@ -4,102 +4,104 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "door/lane_thread.h"
 #include "door/steering.h"
 #include "net/clock.h"
 
 namespace holdfast {
 namespace {
 
-// Longer rounds make larger batches, which matters only once there are many viewers.
-constexpr Duration round_spacing(std::uint32_t sessions) {
-  return std::clamp<Duration>(sessions * 3us, 1ms, 2ms);
-}
+// A connection's id holds its lane's number from this bit up, and stays below 2^62.
+constexpr int kLaneShift = 56;
 
 }  // namespace
 
-Door::Door(EventLoop& loop, const Address& local, const Certificate& certificate, DoorListener& listener,
+Door::Door(EventLoop& loop, const Address& local, const Certificate& certificate, SessionListener& listener,
            const WebTransportLimits& limits, std::uint32_t threads)
-    : loop_(loop), team_(threads) {
-  invariant(threads >= 1 && threads <= kMaxShards, "a door has 1 to 64 threads");
-  for (UdpSocket& socket : open_steered_sockets(local, threads)) {
-    lanes_.push_back(std::make_unique<Lane>(lanes_.size(), std::move(socket), certificate, listener, limits));
+    : last_counters_(threads) {
+  invariant(threads >= 1 && threads <= kMaxThreads, "a door has 1 to 64 threads");
+  std::vector<UdpSocket> sockets = open_steered_sockets(local, threads);
+  local_ = sockets[0].local_address();
+  lane_ = std::make_unique<Lane>(loop, std::move(sockets[0]), certificate, listener, limits);
+  for (std::uint64_t lane = 1; lane < threads; ++lane) {
+    threads_.push_back(std::make_unique<LaneThread>(loop, std::move(sockets[lane]), certificate, listener,
+                                                    limits, lane << kLaneShift));
   }
-  for (const auto& lane : lanes_) loop_.watch(lane->socket().descriptor(), [this] { receive(); });
 }
 
-Door::~Door() {
-  for (const auto& lane : lanes_) loop_.unwatch(lane->socket().descriptor());
-}
-
-void Door::receive() {
-  if (std::exchange(has_received_, true)) return;
-  const Instant now = monotonic_now();
-  team_.run([&](std::size_t shard) { lanes_[shard]->receive(now); });
-  tell_listener(now);
-}
-
-bool Door::tell_listener(Instant now) {
-  bool told = false;
-  for (const auto& lane : lanes_) told |= lane->tell(now);
-  return told;
-}
+Door::~Door() = default;
 
 void Door::send(ConnectionId connection, ByteView head, ByteView body) {
-  if (shard_of(connection) < lanes_.size()) lanes_[shard_of(connection)]->send(connection, head, body);
+  if (LaneThread* thread = thread_of(connection)) {
+    thread->send(connection, head, body);
+  } else {
+    lane_->send(connection, head, body);
+  }
 }
 
 void Door::close(ConnectionId connection) {
-  if (shard_of(connection) < lanes_.size()) lanes_[shard_of(connection)]->close(connection);
-}
-
-void Door::for_each_shard(const ThreadTeam::Work& work) {
-  has_polled_ = true;
-  team_.run([&](std::size_t shard) {
-    work(shard);
-    lanes_[shard]->poll(monotonic_now());
-  });
+  if (LaneThread* thread = thread_of(connection)) {
+    thread->close(connection);
+  } else {
+    lane_->server().close(monotonic_now(), connection);
+  }
 }
 
 Instant Door::flush(Instant now) {
-  if (!has_polled_) for_each_shard([](std::size_t /*shard*/) {});
-  has_polled_ = has_received_ = false;
-  Instant due = tell_listener(now) ? now : kNever;
-  for (const auto& lane : lanes_) due = std::min(due, lane->end_turn());
-  loop_.set_round_spacing(round_spacing(counters().sessions));
-  return due;
+  for (const auto& thread : threads_) thread->flush();
+  return lane_->flush(now);
 }
 
 void Door::set_certificate(const Certificate& certificate) {
-  for (const auto& lane : lanes_) lane->server().set_certificate(certificate);
+  lane_->server().set_certificate(certificate);
+  for (const auto& thread : threads_) thread->set_certificate(certificate);
 }
 
 UdpCounters Door::udp_counters() const {
   UdpCounters sum;
-  for (const auto& lane : lanes_) {
-    const UdpCounters& part = lane->socket().counters();
-    sum.sent_packets += part.sent_packets;
-    sum.sent_batches += part.sent_batches;
-    sum.sent_bytes += part.sent_bytes;
-    sum.unsent_packets += part.unsent_packets;
-    sum.received_packets += part.received_packets;
-    sum.received_bytes += part.received_bytes;
+  for (const LaneCounters& lane : lane_counters()) {
+    sum.sent_packets += lane.udp.sent_packets;
+    sum.sent_batches += lane.udp.sent_batches;
+    sum.sent_bytes += lane.udp.sent_bytes;
+    sum.unsent_packets += lane.udp.unsent_packets;
+    sum.received_packets += lane.udp.received_packets;
+    sum.received_bytes += lane.udp.received_bytes;
   }
   return sum;
 }
 
 WebTransportCounters Door::counters() const {
   WebTransportCounters sum;
-  for (const auto& lane : lanes_) {
-    const WebTransportCounters part = lane->server().counters();
-    sum.pending += part.pending;
-    sum.sessions += part.sessions;
-    sum.handshakes += part.handshakes;
-    sum.retries += part.retries;
-    sum.shed_handshakes += part.shed_handshakes;
-    sum.failed_connections += part.failed_connections;
-    sum.unsent_messages += part.unsent_messages;
+  for (const LaneCounters& lane : lane_counters()) {
+    sum.pending += lane.sessions.pending;
+    sum.sessions += lane.sessions.sessions;
+    sum.handshakes += lane.sessions.handshakes;
+    sum.retries += lane.sessions.retries;
+    sum.shed_handshakes += lane.sessions.shed_handshakes;
+    sum.failed_connections += lane.sessions.failed_connections;
+    sum.unsent_messages += lane.sessions.unsent_messages;
   }
   return sum;
+}
+
+Duration Door::idle_time() {
+  const std::vector<LaneCounters> before = std::exchange(last_counters_, lane_counters());
+  Duration least = Duration::max();
+  for (std::size_t i = 0; i < before.size(); ++i) {
+    least = std::min(least, last_counters_[i].idle_time - before[i].idle_time);
+  }
+  return idle_time_ += least;
+}
+
+LaneThread* Door::thread_of(ConnectionId connection) const {
+  const std::uint64_t lane = raw(connection) >> kLaneShift;
+  return lane == 0 || lane > threads_.size() ? nullptr : threads_[lane - 1].get();
+}
+
+std::vector<LaneCounters> Door::lane_counters() const {
+  std::vector<LaneCounters> lanes = {lane_->counters()};
+  for (const auto& thread : threads_) lanes.push_back(thread->counters());
+  return lanes;
 }
 
 }  // namespace holdfast

@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 #include "net/descriptor.h"
@@ -11,17 +12,29 @@
 namespace holdfast {
 namespace {
 
+constexpr std::uint32_t kByteValues = 256;
+// The relay's own work at a slide flip, where that of all the lanes together is kByteValues.
+constexpr std::uint32_t kRelayWork = 72;
 constexpr std::uint32_t kIdInShortHeader = 1;
 constexpr std::uint32_t kIdInLongHeader = 6;
 
+constexpr std::uint32_t divide_up(std::uint32_t amount, std::uint32_t parts) {
+  return (amount + parts - 1) / parts;
+}
+
+// Lays the relay's work and then the byte's values in a row, and cuts that into equal shares.
 void steer(const UdpSocket& socket, std::uint32_t count) {
-  std::array<sock_filter, 7> code = {{
+  const std::uint32_t share = divide_up(kByteValues + kRelayWork, count);
+  // With enough threads, the relay has the first to itself.
+  const std::uint32_t width = share > kRelayWork ? share : divide_up(kByteValues, count - 1);
+  std::array<sock_filter, 8> code = {{
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, quic::kLongHeaderBit, 0, 2),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kIdInLongHeader),
       BPF_STMT(BPF_JMP | BPF_JA, 1),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kIdInShortHeader),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, count),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, std::min(kRelayWork, width)),
+      BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, width),
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
   const sock_fprog program{.len = code.size(), .filter = code.data()};

@@ -51,7 +51,7 @@ class HttpServer {
   void reload_certificate();
 
   // Queues one binary message, `head` then `body`, until flush(). A connection that is behind drops it.
-  // These three are for one thread at a time.
+  // These three belong to one thread.
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
   void flush();

@@ -27,8 +27,7 @@ Audience::Audience(const RelayConfig& config, Hall& hall, Admission& admission, 
       admission_(admission),
       membership_(membership),
 
-      egress_(0.97 * config.egress_mbps * 1e6 / 8, 0.02 * config.egress_mbps * 1e6 / 8),
-      shards_(config.shards) {
+      egress_(0.97 * config.egress_mbps * 1e6 / 8, 0.02 * config.egress_mbps * 1e6 / 8) {
   hall.contact = &config.contact;
 }
 
@@ -65,25 +64,6 @@ void Audience::on_message(Instant now, ConnectionId id, ByteView message) {
       wire::dispatch<wire::Goodbye>(message,
                                     [&](const auto& goodbye) { on_goodbye(now, connection, goodbye); });
   if (!is_well_formed) drop(now, connection, VisitEnd::kMalformed);
-}
-
-bool Audience::on_message_in_shard(Instant now, ConnectionId id, ByteView message) {
-  const auto found = connections_.find(id);
-  if (found == connections_.end()) return false;
-  Connection& connection = *found->second;
-  prefetch_bytes(&connection, sizeof(connection));
-  bool is_taken = false;
-  wire::dispatch<wire::Feedback>(message, [&](const wire::Feedback& feedback) {
-    // A withdrawal changes who is a member.
-    is_taken =
-        connection.seat &&
-        feedback.report.confirmed.withdrawals == connection.seat->gate().report().confirmed.withdrawals &&
-        connection.allowance.try_spend(now, 1);
-    if (!is_taken) return;
-    connection.heard_at = now;
-    on_feedback(now, connection, feedback);
-  });
-  return is_taken;
 }
 
 void Audience::on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye) {
@@ -127,7 +107,7 @@ void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& 
     connection.answered_request = hello.sequence_base;
     connection.seat.emplace(now, connection.id, connection.carrier, hello, hall_);
     by_viewer_[hello.viewer] = &connection;
-    shard(connection.id).seated.push_back(&connection);
+    seated_.push_back(&connection);
     seats_.push_back(&*connection.seat);
     after_plan(now, connection);
   }
@@ -158,9 +138,9 @@ void Audience::take_over(Instant now, Connection& connection, Connection& former
   if (hello.report.number <= heard.number) return;
   const bool withdrew = hello.report.confirmed.withdrawals != heard.confirmed.withdrawals;
   if (&former != &connection) {
-    *std::ranges::find(seats_, &*former.seat) = &connection.seat.emplace(std::move(*former.seat));
-    by_viewer_[hello.viewer] = &connection;
-    shard(connection.id).seated.push_back(&connection);
+    const auto at = std::ranges::find(seated_, &former) - seated_.begin();
+    seats_[at] = &connection.seat.emplace(std::move(*former.seat));
+    by_viewer_[hello.viewer] = seated_[at] = &connection;
     vacate(former);
   }
   connection.answered_request = hello.sequence_base;
@@ -211,29 +191,19 @@ void Audience::on_feedback(Instant now, Connection& connection, const wire::Feed
   after_plan(now, connection);
 }
 
-void Audience::replan(Instant now, Shard& shard) {
-  shard.requests = {};
-  for (std::size_t at = 0; at < shard.seated.size(); ++at) {
-    if (at + 2 < shard.seated.size()) prefetch_bytes(shard.seated[at + 2], sizeof(Connection));
-    shard.seated[at]->seat->replan(now);
-    after_plan(now, *shard.seated[at]);
+void Audience::replan(Instant now) {
+  requests_ = {};
+  for (std::size_t at = 0; at < seated_.size(); ++at) {
+    if (at + 2 < seated_.size()) prefetch_bytes(seated_[at + 2], sizeof(Connection));
+    seated_[at]->seat->replan(now);
+    after_plan(now, *seated_[at]);
   }
-}
-
-wire::Requests Audience::requests() const {
-  wire::Requests all;
-  for (const Shard& each : shards_) {
-    all.key = all.key || each.requests.key;
-    all.anchor = all.anchor || each.requests.anchor;
-  }
-  return all;
 }
 
 void Audience::after_plan(Instant now, Connection& connection) {
   const Seat& seat = *connection.seat;
-  wire::Requests& requests = shard(connection.id).requests;
-  requests.key = requests.key || seat.feed().wants_new_key();
-  requests.anchor = requests.anchor || (seat.is_member() && seat.feed().wants_anchor());
+  requests_.key = requests_.key || seat.feed().wants_new_key();
+  requests_.anchor = requests_.anchor || (seat.is_member() && seat.feed().wants_anchor());
   queue(now, connection);
 }
 
@@ -242,61 +212,31 @@ void Audience::queue(Instant now, Connection& connection) {
   const Instant due = std::max(now, connection.seat->deadline());
   if (due >= connection.queued_for) return;
   connection.queued_for = due;
-  shard(connection.id).turns.emplace(due, connection.id);
+  turns_.emplace(due, connection.id);
 }
 
 void Audience::poll(Instant now) {
   if (now >= next_sweep_at_) sweep(now);
-  // What a shard leaves of its part of the link is shared out again.
-  do {
-    run_shards(now);
-  } while (deadline() <= now);
-}
-
-void Audience::run_shards(Instant now) {
-  const double budget_per_seat =
-      egress_.tokens(now) / static_cast<double>(std::max<std::size_t>(seats_.size(), 1));
-  hall_.host.for_each_shard([&](std::size_t index) {
-    Shard& own = shards_[index];
-    for (const Bytes& sound : sounds_) {
-      for (Connection* connection : own.seated) connection->seat->send_sound(now, sound);
-    }
-    if (must_replan_) replan(now, own);
-    serve(now, own, budget_per_seat * static_cast<double>(std::max<std::size_t>(own.seated.size(), 1)));
-  });
-  sounds_.clear();
-  must_replan_ = false;
-  for (Shard& each : shards_) charge_egress(now, std::exchange(each.spent_bytes, 0));
-}
-
-void Audience::serve(Instant now, Shard& shard, double budget_bytes) {
-  auto& turns = shard.turns;
-  while (!turns.empty() && turns.top().first <= now &&
-         static_cast<double>(shard.spent_bytes) < budget_bytes) {
-    const auto [due, id] = turns.top();
-    turns.pop();
+  while (!turns_.empty() && turns_.top().first <= now && egress_.tokens(now) > 0) {
+    const auto [due, id] = turns_.top();
+    turns_.pop();
     const auto found = connections_.find(id);
     if (found == connections_.end()) continue;
     Connection& connection = *found->second;
     prefetch_bytes(&connection, sizeof(connection));
     if (connection.queued_for != due) continue;
-    const auto wire_bytes = [&counts = hall_.counts(id)] {
-      return counts.sent_bytes + counts.sent_messages * kPacketOverheadBytes;
-    };
+    const auto wire_bytes = [&] { return hall_.sent_bytes + hall_.sent_messages * kPacketOverheadBytes; };
     const std::uint64_t before = wire_bytes();
     connection.seat->serve(now);
-    shard.spent_bytes += wire_bytes() - before;
+    charge_egress(now, wire_bytes() - before);
     connection.queued_for = kNever;
     queue(now, connection);
   }
 }
 
 Instant Audience::deadline() const {
-  Instant turn = kNever;
-  for (const Shard& each : shards_) {
-    if (!each.turns.empty()) turn = std::min(turn, each.turns.top().first);
-  }
-  return std::min(next_sweep_at_, std::max(turn, egress_.ready_at(1)));
+  return turns_.empty() ? next_sweep_at_
+                        : std::min(next_sweep_at_, std::max(turns_.top().first, egress_.ready_at(1)));
 }
 
 void Audience::sweep(Instant now) {
@@ -326,12 +266,12 @@ void Audience::release(Instant now, Connection& connection, VisitEnd end) {
   hall_.host.visit_ended(seat.visit(now, end));
   admission_.on_released(now, seat.viewer(), end);
   by_viewer_.erase(seat.viewer());
+  std::erase(seated_, &connection);
   std::erase(seats_, &seat);
   vacate(connection);
 }
 
 void Audience::vacate(Connection& connection) {
-  std::erase(shard(connection.id).seated, &connection);
   connection.seat.reset();
   connection.queued_for = kNever;
   connection.refusal = {RefusalReason::kUnavailable};

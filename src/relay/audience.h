@@ -11,21 +11,15 @@
 namespace holdfast {
 
 // A relay's viewer connections: seats them, hears them, and serves each when it is due.
-//
-// Most of that work touches one seat alone, so it is divided into shards that may run side by side. Whatever
-// concerns the whole relay, such as a seat given or taken over, happens while no shard runs.
 class Audience {
  public:
   Audience(const RelayConfig& config, Hall& hall, Admission& admission, Membership& membership);
 
   void on_opened(Instant now, ConnectionId id, Carrier carrier);
   void on_message(Instant now, ConnectionId id, ByteView message);
-  // Takes only ordinary feedback.
-  bool on_message_in_shard(Instant now, ConnectionId id, ByteView message);
   void on_closed(Instant now, ConnectionId id);
-  // At the next poll: after a new frame, or a change in the Stream.
-  void replan_all() { must_replan_ = true; }
-  void add_sound(ByteView message) { sounds_.emplace_back(message.begin(), message.end()); }
+  // After a new frame, or a change in the Stream.
+  void replan(Instant now);
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const;
 
@@ -33,7 +27,7 @@ class Audience {
   void charge_egress(Instant now, std::uint64_t bytes) { egress_.spend(now, static_cast<double>(bytes)); }
 
   [[nodiscard]] std::span<Seat* const> seats() const { return seats_; }
-  [[nodiscard]] wire::Requests requests() const;
+  [[nodiscard]] const wire::Requests& requests() const { return requests_; }
   [[nodiscard]] std::size_t connections() const { return connections_.size(); }
   [[nodiscard]] std::uint64_t redirects() const { return redirects_; }
   [[nodiscard]] std::uint64_t dropped_connections() const { return dropped_; }
@@ -55,17 +49,6 @@ class Audience {
   };
   using Turn = std::pair<Instant, ConnectionId>;
 
-  struct alignas(64) Shard {
-    std::vector<Connection*> seated;
-    std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;  // some are out of date
-    wire::Requests requests;
-    std::uint64_t spent_bytes = 0;  // in this poll
-  };
-
-  Shard& shard(ConnectionId id) { return shards_[shard_of(id) % shards_.size()]; }
-  void run_shards(Instant now);
-  void replan(Instant now, Shard& shard);
-  void serve(Instant now, Shard& shard, double budget_bytes);
   void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
   void stand_by(Instant now, Connection& connection, const wire::Hello& hello);
   [[nodiscard]] bool is_overbooked() const;
@@ -79,12 +62,12 @@ class Audience {
   void release(Instant now, Connection& connection, VisitEnd end);
   void drop(Instant now, Connection& connection, VisitEnd end);
   void sweep(Instant now);
-  void vacate(Connection& connection);
+  static void vacate(Connection& connection);
 
   // To a connection with no seat.
   void send(const Connection& connection, const auto& message) {
     const wire::Writer writer = wire::write(message);
-    hall_.counts(connection.id).sent_bytes += writer.view().size();
+    hall_.sent_bytes += writer.view().size();
     hall_.host.send_to_viewer(connection.id, writer.view(), {});
   }
 
@@ -95,10 +78,10 @@ class Audience {
   TokenBucket egress_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   boost::unordered_flat_map<ViewerId, Connection*> by_viewer_;
-  std::vector<Seat*> seats_;  // oldest first
-  std::vector<Shard> shards_;
-  std::vector<Bytes> sounds_;
-  bool must_replan_ = false;
+  std::vector<Connection*> seated_;
+  std::vector<Seat*> seats_;                                            // in the same order
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date
+  wire::Requests requests_;
   Instant next_sweep_at_ = kLongAgo;
   Instant roll_call_at_ = kLongAgo;
   std::uint64_t redirects_ = 0;

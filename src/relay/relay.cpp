@@ -39,10 +39,6 @@ class Relay::Core final : private Uplink::Listener {
     return audience_;
   }
 
-  bool on_viewer_message_in_shard(Instant now, ConnectionId connection, ByteView message) {
-    return !uplink_.has_lapsed(now) && audience_.on_message_in_shard(now, connection, message);
-  }
-
   void on_server_message(Instant now, const Address& from, ByteView message) {
     uplink_.check_lease(now);
     const std::optional<Envelope> envelope = Envelope::open(message);
@@ -68,7 +64,7 @@ class Relay::Core final : private Uplink::Listener {
     }
     const bool is_review_due = now >= next_review_at_;
     if (std::exchange(has_new_frame_, false) || is_review_due) {
-      audience_.replan_all();
+      audience_.replan(now);
       requests_changed_ = true;
     }
     audience_.poll(now);
@@ -118,8 +114,8 @@ class Relay::Core final : private Uplink::Listener {
         .stream_cap_mbps = stream_.bulletin.max_kbps / 1000.0,
         .stream_bytes = stream_.received_bytes,
         .redirects = audience_.redirects(),
-        .sent_bytes = hall_.total(&SeatCounts::sent_bytes),
-        .repair_bytes = hall_.total(&SeatCounts::repair_bytes),
+        .sent_bytes = hall_.sent_bytes,
+        .repair_bytes = hall_.repair_bytes,
         .dropped_connections = audience_.dropped_connections()};
     // A copy, so that looking does not change the relay's own draws.
     for (wire::Offer& offer : Directory(directory_).pick(3, config_.id)) {
@@ -162,9 +158,9 @@ class Relay::Core final : private Uplink::Listener {
     has_new_frame_ = true;
   }
 
-  void on_sound(Instant /*now*/, ByteView message) override {
+  void on_sound(Instant now, ByteView message) override {
     children_.broadcast(message);
-    audience_.add_sound(message);
+    for (Seat* seat : audience_.seats()) seat->send_sound(now, message);
   }
 
   void vouch_for_viewers() {
@@ -200,7 +196,7 @@ class Relay::Core final : private Uplink::Listener {
 
   [[nodiscard]] Load own_load(Instant now) const {
     Load load = admission_.load(now, audience_.seats().size());
-    load.freezes = hall_.total(&SeatCounts::freezes);
+    load.freezes = hall_.freezes;
     for (const Seat* seat : audience_.seats()) {
       ++(seat->is_member() ? load.members : load.guests);
       if (seat->path().loss() > 0.05) ++load.lossy;
@@ -241,10 +237,6 @@ void Relay::on_viewer_opened(Instant now, ConnectionId connection, Carrier carri
 
 void Relay::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
   core_->audience(now).on_message(now, connection, message);
-}
-
-bool Relay::on_viewer_message_in_shard(Instant now, ConnectionId connection, ByteView message) {
-  return core_->on_viewer_message_in_shard(now, connection, message);
 }
 
 void Relay::on_viewer_closed(Instant now, ConnectionId connection) {

@@ -22,7 +22,6 @@ struct RelayConfig {
   std::vector<Address> encoders;  // one or two
   std::uint32_t max_viewers = 1000;
   double egress_mbps = 10000;
-  std::uint32_t shards = 1;  // see RelayHost::for_each_shard()
 };
 
 struct CpuBudget {
@@ -56,8 +55,7 @@ struct RelayStatus {
   std::vector<std::string> other_relays;  // contacts of a few that have room
 };
 
-// A relay with no I/O. Give it any number of inputs, then call poll(). It belongs to one thread, which may
-// share out the work for single viewers among others while it waits.
+// A relay with no I/O. Give it any number of inputs, then call poll(). It belongs to one thread.
 class Relay {
  public:
   Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder);
@@ -66,9 +64,6 @@ class Relay {
   void on_server_message(Instant now, const Address& from, ByteView message);
   void on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier);
   void on_viewer_message(Instant now, ConnectionId connection, ByteView message);
-  // May be called for several shards at once, while nothing else is. False if the message concerns more than
-  // its own seat, and must be given to on_viewer_message().
-  bool on_viewer_message_in_shard(Instant now, ConnectionId connection, ByteView message);
   void on_viewer_closed(Instant now, ConnectionId connection);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);

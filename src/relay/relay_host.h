@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "base/ids.h"
 #include "base/terms.h"
 #include "base/time.h"
@@ -29,9 +27,6 @@ class RelayHost : public ServerPort {
   // The relay has forgotten the connection, and expects no on_viewer_closed().
   virtual void close_viewer(ConnectionId connection) = 0;
   virtual void visit_ended(const Visit& visit) = 0;
-  // Calls `work` once for each of RelayConfig::shards, on as many threads as it likes, and returns when all
-  // are done. Each call only records, and sends to its own shard's connections.
-  virtual void for_each_shard(const std::function<void(std::size_t shard)>& work) { work(0); }
 };
 
 }  // namespace holdfast

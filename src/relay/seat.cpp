@@ -94,7 +94,7 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   if (feedback.report.freezes > freezes) froze_at_ = now;
   if (feedback.report.settled) {
     // A spare hears of each freeze too, and counts only one that came as it took over.
-    if (froze_at_ > std::max(watched_at_, now - kTakeover)) ++hall_.counts(connection_).freezes;
+    if (froze_at_ > std::max(watched_at_, now - kTakeover)) ++hall_.freezes;
     watched_at_ = now;
   }
   sender_.on_arrivals(now, hall_.stream.clock.at(now), feedback.arrivals);
@@ -150,7 +150,6 @@ void Seat::notify(Instant now) {
   const bool is_looking = notice.leave || gate_.report().wants_offers;
   if (now >= offered_at_ + (is_looking ? kNoticeInterval : kOffersInterval)) {
     offered_at_ = now;
-    const SpinLock::Held held(hall_.directory_lock);
     notice.offers = hall_.directory.pick(3, hall_.relay);
     if (hall_.contact != nullptr) notice.offers.push_back({.relay = hall_.relay, .contact = *hall_.contact});
   }
@@ -162,7 +161,7 @@ void Seat::notify(Instant now) {
 void Seat::on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) {
   const FrameHeader& header = frame.header();
   invariant(gate_.is_open_to(header), "a transfer is cancelled when the gate shuts");
-  if (is_repair) hall_.counts(connection_).repair_bytes += bytes;
+  if (is_repair) hall_.repair_bytes += bytes;
   hall_.recorder.record({.kind = EventKind::kSent,
                          .viewer = viewer_,
                          .epoch = header.epoch,
@@ -173,8 +172,8 @@ void Seat::on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) {
 }
 
 void Seat::send(ByteView head, ByteView body) {
-  hall_.counts(connection_).sent_bytes += head.size() + body.size();
-  ++hall_.counts(connection_).sent_messages;
+  hall_.sent_bytes += head.size() + body.size();
+  ++hall_.sent_messages;
   hall_.host.send_to_viewer(connection_, head, body);
 }
 

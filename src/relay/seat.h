@@ -1,21 +1,10 @@
 #pragma once
 
-#include <array>
-
-#include "base/spin_lock.h"
 #include "fleet/directory.h"
 #include "relay/feed.h"
 #include "relay/relay_host.h"
 
 namespace holdfast {
-
-// On a cache line of its own, since each shard counts for itself.
-struct alignas(64) SeatCounts {
-  std::uint64_t sent_bytes = 0;
-  std::uint64_t sent_messages = 0;
-  std::uint64_t repair_bytes = 0;
-  std::uint32_t freezes = 0;
-};
 
 // What all of a relay's seats share.
 struct Hall {
@@ -26,16 +15,10 @@ struct Hall {
   Recorder& recorder;
   const std::string* contact = nullptr;  // its own, which changes as certificates rotate
   bool draining = false;
-  SpinLock directory_lock;
-  std::array<SeatCounts, kMaxShards> by_shard;
-
-  [[nodiscard]] SeatCounts& counts(ConnectionId id) { return by_shard[shard_of(id)]; }
-  template <typename Count>
-  [[nodiscard]] Count total(Count SeatCounts::* count) const {
-    Count sum = 0;
-    for (const SeatCounts& counts : by_shard) sum += counts.*count;
-    return sum;
-  }
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t sent_messages = 0;
+  std::uint64_t repair_bytes = 0;
+  std::uint32_t freezes = 0;
 };
 
 // One admitted viewer.

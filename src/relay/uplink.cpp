@@ -161,7 +161,7 @@ Instant Uplink::lease_end() const {
 }
 
 void Uplink::check_lease(Instant now) {
-  if (has_lapsed(now)) detach(now);
+  if (counted_ && now >= lease_end()) detach(now);
 }
 
 void Uplink::poll(Instant now) {

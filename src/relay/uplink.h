@@ -36,7 +36,6 @@ class Uplink {
   // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new
   // instant.
   void check_lease(Instant now);
-  [[nodiscard]] bool has_lapsed(Instant now) const { return counted_ && now >= lease_end(); }
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const { return deadline_; }
 

@@ -17,7 +17,6 @@ ByteView CutFrame::piece(std::size_t block, std::size_t index) const {
   const std::uint8_t* data = padded_.data() + layout_.first_piece(block) * size;
   if (index < data_pieces) return {data + index * size, size};
 
-  const SpinLock::Held held(parity_lock_);
   parity_[block].resize(layout_.indexes(block) - data_pieces);
   Bytes& parity = parity_[block][index - data_pieces];
   if (parity.empty()) {

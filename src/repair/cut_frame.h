@@ -3,14 +3,12 @@
 #include <memory>
 #include <vector>
 
-#include "base/spin_lock.h"
 #include "repair/layout.h"
 #include "wire/frame.h"
 
 namespace holdfast {
 
-// A frame ready to send. Each parity piece is made when first needed, once for all who share the frame, on
-// any thread.
+// A frame ready to send. Each parity piece is made when first needed, once for all who share the frame.
 class CutFrame {
  public:
   explicit CutFrame(const Frame& frame);
@@ -29,7 +27,6 @@ class CutFrame {
   std::uint32_t bytes_;
   Layout layout_;
   Bytes padded_;
-  mutable SpinLock parity_lock_;
   mutable std::vector<std::vector<Bytes>> parity_;  // by block, then by index
 };
 

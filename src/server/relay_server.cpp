@@ -72,8 +72,7 @@ RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
                              .contact = contact(),
                              .encoders = encoders_.addresses(),
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
-                             .egress_mbps = egress_mbps_,
-                             .shards = settings.threads},
+                             .egress_mbps = egress_mbps_},
                  static_cast<RelayHost&>(*this), basics_.recorder());
   roll_.emplace(monotonic_now(), draw_seed(), id_, settings.site, contact(), fleet_, basics_.recorder());
   relay_->set_cpu_budget({.seats = gauge_.seats()});

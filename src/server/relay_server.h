@@ -45,7 +45,6 @@ class RelayServer final : private RelayHost {
   void send_to_viewer(ConnectionId connection, ByteView head, ByteView body) override;
   void close_viewer(ConnectionId connection) override;
   void visit_ended(const Visit& visit) override;
-  void for_each_shard(const ThreadTeam::Work& work) override { ports_.for_each_shard(work); }
 
   RelayHooks admin_hooks();
   void on_signal(int signal);

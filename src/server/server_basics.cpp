@@ -3,29 +3,10 @@
 #include <random>
 #include <stdexcept>
 
-#include "base/spin_lock.h"
 #include "net/addresses.h"
 #include "server/log.h"
 
 namespace holdfast {
-namespace {
-
-// A relay's shards write one log, so that its events keep their order and each outlives a kill.
-class SharedRecorder final : public Recorder {
- public:
-  explicit SharedRecorder(std::unique_ptr<Recorder> log) : log_(std::move(log)) {}
-
-  void record(const Event& event) override {
-    const SpinLock::Held held(lock_);
-    log_->record(event);
-  }
-
- private:
-  std::unique_ptr<Recorder> log_;
-  SpinLock lock_;
-};
-
-}  // namespace
 
 Address resolve_setting(std::string_view name, const std::string& text) {
   const auto address = resolve_address(text);
@@ -60,7 +41,7 @@ ServerBasics::ServerBasics(const ServerSettings& settings, LogOwner owner, std::
     recorder_ = std::make_unique<NullRecorder>();
   } else {
     records_ = make_folder_store(settings.records);
-    recorder_ = std::make_unique<SharedRecorder>(records_->open_log(owner, true_clock_));
+    recorder_ = records_->open_log(owner, true_clock_);
   }
 }
 

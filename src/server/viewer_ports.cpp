@@ -38,7 +38,7 @@ ViewerPorts::ViewerPorts(EventLoop& loop, const DriftingClock& clock, const Rela
 void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certificate) {
   const Address wanted = resolve_setting("listen", settings.listen);
   for (int tries = 1; !http_; ++tries) {
-    door_ = std::make_unique<Door>(loop_, wanted, certificate, static_cast<DoorListener&>(*this),
+    door_ = std::make_unique<Door>(loop_, wanted, certificate, static_cast<SessionListener&>(*this),
                                    WebTransportLimits(), settings.threads);
     try {
       http_ = std::make_unique<HttpServer>(HttpServerConfig{
@@ -102,10 +102,6 @@ void ViewerPorts::on_opened(Instant now, ConnectionId connection) {
 
 void ViewerPorts::on_message(Instant now, ConnectionId connection, ByteView message) {
   relay_->on_viewer_message(clock_.from_machine(now), connection, message);
-}
-
-bool ViewerPorts::on_message_in_shard(Instant now, ConnectionId connection, ByteView message) {
-  return relay_->on_viewer_message_in_shard(clock_.from_machine(now), connection, message);
 }
 
 void ViewerPorts::on_closed(Instant now, ConnectionId connection) {

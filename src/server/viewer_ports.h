@@ -13,7 +13,7 @@ namespace holdfast {
 
 // The two carriers by which viewers reach a relay core, on one port number: WebTransport on UDP, and the page
 // and WebSocket on TCP. It belongs to the loop's thread.
-class ViewerPorts final : private DoorListener, private WebSocketListener {
+class ViewerPorts final : private SessionListener, private WebSocketListener {
  public:
   // `relay` is first used once the loop runs.
   ViewerPorts(EventLoop& loop, const DriftingClock& clock, const RelaySettings& settings,
@@ -21,14 +21,13 @@ class ViewerPorts final : private DoorListener, private WebSocketListener {
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
-  // WebSockets belong to shard 0.
-  void for_each_shard(const ThreadTeam::Work& work) { door_->for_each_shard(work); }
   // As Door::flush(), on the machine's clock.
   Instant flush(Instant now);
   // Throws if the files are bad, and then changes nothing.
   void set_certificate(const Certificate& certificate);
 
-  [[nodiscard]] Duration idle_time() const { return loop_.idle_time(); }
+  // Of the busiest thread.
+  Duration idle_time() { return door_->idle_time(); }
   [[nodiscard]] Duration http_cpu_time() const { return http_->cpu_time(); }
   [[nodiscard]] const Door& door() const { return *door_; }
 
@@ -39,7 +38,6 @@ class ViewerPorts final : private DoorListener, private WebSocketListener {
                 std::string_view origin) override;
   void on_opened(Instant now, ConnectionId connection) override;
   void on_message(Instant now, ConnectionId connection, ByteView message) override;
-  bool on_message_in_shard(Instant now, ConnectionId connection, ByteView message) override;
   void on_closed(Instant now, ConnectionId connection) override;
 
   // On the HTTP thread.

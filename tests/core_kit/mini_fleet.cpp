@@ -9,20 +9,13 @@ namespace holdfast {
 namespace {
 
 constexpr unsigned kViewerShift = 32;
-// A viewer's connections take the shards in turn, so every seat that is taken over changes shard.
-constexpr std::uint32_t kShards = 3;
 
 Address address_of(std::size_t server) {
   return {.port = static_cast<std::uint16_t>(server)};
 }
 
 ConnectionId relays_name_for(std::size_t viewer, ConnectionId connection) {
-  return ConnectionId{(viewer + raw(connection)) % kShards << kShardShift | viewer << kViewerShift |
-                      raw(connection)};
-}
-
-std::size_t viewer_of(ConnectionId name) {
-  return static_cast<std::uint16_t>(raw(name) >> kViewerShift);
+  return ConnectionId{viewer << kViewerShift | raw(connection)};
 }
 
 Packet server_packet(std::size_t from, const Address& to) {
@@ -93,32 +86,17 @@ struct MiniFleet::RelayNode final : RelayHost {
     fleet.post(server_packet(number, to), head, body);
   }
   void send_to_viewer(ConnectionId name, ByteView head, ByteView body) override {
-    invariant(shard.value_or(shard_of(name)) == shard_of(name), "a shard sends only to its own");
     fleet.post({.hop = Hop::kToViewer,
                 .from = number,
-                .viewer = viewer_of(name),
+                .viewer = raw(name) >> kViewerShift,
                 .connection = ConnectionId{static_cast<std::uint32_t>(raw(name))}},
                head, body);
   }
   void close_viewer(ConnectionId name) override {
-    invariant(!shard, "a shard closes nothing");
-    fleet.close(viewer_of(name), ConnectionId{static_cast<std::uint32_t>(raw(name))});
+    fleet.close(raw(name) >> kViewerShift, ConnectionId{static_cast<std::uint32_t>(raw(name))});
   }
   void visit_ended(const Visit& /*visit*/) override {}
-  void for_each_shard(const std::function<void(std::size_t)>& work) override {
-    for (shard = 0; *shard < kShards; ++*shard) work(*shard);
-    shard.reset();
-  }
 
-  // As a door gives it.
-  void hear(ConnectionId name, ByteView message) {
-    shard = shard_of(name);
-    const bool is_taken = core_of(*this).on_viewer_message_in_shard(fleet.now_, name, message);
-    shard.reset();
-    if (!is_taken) core.on_viewer_message(fleet.now_, name, message);
-  }
-
-  std::optional<std::size_t> shard;  // the one at work
   MiniFleet& fleet;
   std::size_t number;
   Relay core;
@@ -171,8 +149,7 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
                                                                    .contact = contact_of(number),
                                                                    .encoders = {address_of(parent)},
                                                                    .max_viewers = limits.max_viewers,
-                                                                   .egress_mbps = limits.egress_mbps,
-                                                                   .shards = kShards}));
+                                                                   .egress_mbps = limits.egress_mbps}));
   return number;
 }
 
@@ -235,7 +212,7 @@ void MiniFleet::deliver(const Packet& packet) {
     viewer(packet.viewer).on_message(now_, packet.connection, packet.bytes);
   } else if (packet.hop == Hop::kViewerToRelay) {
     const auto route = routes_.find(relays_name_for(packet.viewer, packet.connection));
-    if (route != routes_.end()) relays_.at(route->second - 1)->hear(route->first, packet.bytes);
+    if (route != routes_.end()) relay(route->second).on_viewer_message(now_, route->first, packet.bytes);
   } else if (packet.to <= relays_.size()) {
     relay(packet.to).on_server_message(now_, address_of(packet.from), packet.bytes);
   }

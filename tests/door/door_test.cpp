@@ -17,7 +17,6 @@ namespace {
 constexpr std::size_t kBurst = 20;
 constexpr std::size_t kClients = 60;
 constexpr std::uint8_t kGoodbye = 0xff;
-constexpr std::uint8_t kForShard = 0xfe;
 
 // What the door sends as the n-th answer to a message.
 Bytes piece(std::uint8_t asked, std::size_t n) {
@@ -59,13 +58,13 @@ struct Client final : WebTransportClientHost {
 };
 
 // A door with some number of threads, which answers each message with a burst, on real sockets.
-class DoorTest : public testing::TestWithParam<std::uint32_t>, protected DoorListener {
+class DoorTest : public testing::TestWithParam<std::uint32_t>, protected SessionListener {
  protected:
   DoorTest() {
     door.emplace(loop, loopback_address(0), certificate, listener(), WebTransportLimits(), GetParam());
   }
 
-  DoorListener& listener() { return *this; }
+  SessionListener& listener() { return *this; }
 
   void connect(const std::string& path = "/watch") {
     WebTransportTarget target;
@@ -125,12 +124,6 @@ class DoorTest : public testing::TestWithParam<std::uint32_t>, protected DoorLis
     }
   }
 
-  bool on_message_in_shard(Instant, ConnectionId connection, ByteView message) override {
-    if (message[0] != kForShard) return false;
-    door->send(connection, Bytes{static_cast<std::uint8_t>(shard_of(connection))});
-    return true;
-  }
-
   void on_closed(Instant, ConnectionId connection) override { EXPECT_EQ(sessions.erase(connection), 1U); }
 };
 
@@ -162,24 +155,6 @@ TEST_P(DoorTest, SendsAllOfAFloodHoweverFastItComes) {
     for (std::uint64_t i = 0; i < kFlood; ++i) door->send(session, Bytes{1});
   }
   run_until_all([&](const Client&) { return handled() - before >= kClients * kFlood; });
-}
-
-TEST_P(DoorTest, ShardsHearAndSendSideBySide) {
-  connect();
-  ask(kForShard);
-  run_until_all([](const Client& client) { return !client.messages.empty(); });
-  door->for_each_shard([&](std::size_t shard) {
-    for (const ConnectionId session : sessions) {
-      if (shard_of(session) == shard) door->send(session, Bytes{static_cast<std::uint8_t>(shard)});
-    }
-  });
-  run_until_all([](const Client& client) { return client.messages.size() == 2; });
-  std::set<Bytes> shards;
-  for (const Client& client : clients) {
-    EXPECT_EQ(client.messages.front(), client.messages.back());
-    shards.insert(client.messages.front());
-  }
-  EXPECT_GT(shards.size(), GetParam() / 2);
 }
 
 TEST_P(DoorTest, RefusesWhatItsListenerDoes) {
