@@ -1,7 +1,8 @@
 # The cost of a relay
 
 The aims were 1,000 viewers on one core, 200 kB each, twice MediaMTX's bits for a core, and 3.2 times the
-viewers on four threads. The first three are met, and the last is missed: 2.3 times. Today's figures are in
+viewers on four threads. The first three are met. The last was missed at first, with 2.3 times, and is met
+now that a relay measures its own seats: see [Shards](#shards). Today's figures are in
 [docs/capacity.md](../docs/capacity.md).
 
 ## The transport alone
@@ -141,6 +142,71 @@ it was extended until a run failed; so was that for video. Meeting the aim would
 already used 18 cores and ran 276 ms late, with no thread of the relay over 52% busy. Settling it needs viewers on other hosts.
 The rungs that the manual leaves out: 1,700 and 2,100 viewers held (freezes of 311 and 343 ms); with video, 900, 1,100 and 1,200
 held (0.71, 0.75 and 0.75 cores), and 1,500 failed check 8.
+
+## Shards
+
+The aim was 3.5 times the viewers with 4 cores and 6.5 with 8, and the guess was that the first thread stood in the way.
+
+| design | verdict |
+|---|---|
+| a whole relay core for each thread, fed in memory, behind one id | not built. Seats that are taken over, the order of the records, admission and the egress limit would each need a protocol between the cores |
+| shards under a reader-writer lock | not built. The stream changes about every millisecond, so the writer would stop all readers as often as a barrier does |
+| shards in step: commits 556a2de and 6414081 | built, measured and taken out |
+| one relay core, with the transport on all threads | kept |
+
+In the third, each thread received, planned and sent for its own seats, twice in each round of the loop, and whatever concerns the whole relay
+happened in between. So admission, membership and the log needed no change, and the mailboxes went. The tests of the cores ran on three shards, and a trial under
+ThreadSanitizer, with reloads and lost decoders, found no race. It was right, and it was slower.
+
+Runs of 22 s on an idle VM with 32 vCPUs, one each. More viewers ask than are admitted, so the count is the relay's own measure of its CPU.
+
+| design | threads | asked | admitted | cores | loop busy | viewers for a core's time | longest freeze |
+|---|---|---|---|---|---|---|---|
+| kept | 1 | 900 | 648 | 0.62 | 0.63 | 1,046 | 318 ms |
+| shards | 1 | 900 | 690 | 0.62 | 0.63 | 1,116 | 319 ms |
+| kept | 4 | 3,600 | 2,356 | 2.44 | 0.68 | 968 | 340 ms |
+| shards | 4 | 3,600 | 1,639 | 1.69 | 0.59 | 968 | 284 ms |
+| kept | 4 | 6,000 | 2,534 | 2.60 | 0.69 | 976 | 348 ms |
+| shards | 4 | 6,000 | 1,705 | 1.83 | 0.63 | 929 | 283 ms |
+
+Two guesses were wrong. The mailboxes cost nothing that shards save: a viewer takes the same CPU in both. And with four threads the first was not the
+limit, since the busiest was within a tenth of the mean. The kept design seats 3.6 and 3.9 times what one thread does, or 3.4 and 3.7 times the better
+of the single runs. The 2.3 times above measured something else, the audience at which a check first failed, with the swarm at its own limit.
+
+Shards lost because a round lasts as long as its slowest thread, plus the time to wake the others. Their threads worked for 0.42 to 0.46 of the time while
+the loop was busy for 0.6. The two causes were not told apart. On a loaded machine the first version seated 1,073 against 1,610, and letting a thread take the shard of one that had not
+woken did not close the gap.
+
+**The miss.** Eight threads were not measured: the one attempt, with 7,200 viewers, ended at once for both designs, and its message was not kept. The relay core is over
+a quarter of the work, so the kept design cannot pass about 4 times. To go further, shards must run free of one another, each with its own copy of the
+cache's index, and tell the first thread only of hellos and holdings.
+
+## Counting events
+
+The aims were 0.28 of a core for the 1,000 viewers of `one-relay.json`, and 1,500 viewers of a 3.27 Mbit/s source on a core with batches split. Both are
+missed: about 0.41 with huge pages, by the 0.44 that was measured without, and 390 in one run on a busy machine.
+
+A profile of 500 viewers is as flat as before: the kernel has 49%, our code 38% and AES 7%, and no function has 5%. So the events were counted.
+
+| for each viewer, each second | count |
+|---|---|
+| packets sent | 250 to 290 |
+| in bursts of new pieces | 41 to 45 |
+| in repairs, notices and keep-alives | 3, 1 and 5 |
+| feedback received | 32 |
+| bare QUIC ACKs received | 32 |
+| QUIC timers that found nothing to do | 16 |
+
+A third less would take fewer events, and the large rows are not the relay's to cut. Browsers choose when to acknowledge, Firefox limits a burst to 8
+packets, and the gate waits for the feedback. The timers are about 3% of the profile, and were left. With batches split, 1,500 viewers are about 800,000 packets
+a second, or 1.2 µs for each, where 0.2.0 took about 2.4 on a quieter machine, most of the difference from the unsplit case being loopback's delivery.
+
+Huge pages had been set aside as too small a gain. In two pairs on the idle VM they gave 6% and 8% more viewers for a core's time, and they won three of four pairs on a
+busy one. The package's unit now sets them.
+
+Side by side with 0.2.0, 400 viewers on one relay took 0.33, 0.28 and 0.38 cores against 0.32, 0.29 and 0.28. Those viewers have no second relay. With four relays and
+so with spares, 300 viewers took 18.2 and 16.5 s of CPU against 16.2 and 13.7 s. That is 12% and 20% more, at the edge of the 20% allowed, and it includes
+every other change since. The whole of `lecture.json` was not compared.
 
 ## The swarm's share
 
