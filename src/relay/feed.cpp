@@ -114,7 +114,7 @@ void Feed::add_inner_frames(const FeedView& view) {
 
 // The smallest version that the gate admits. So a viewer stays on the chain for as long as its confirmations
 // come in time, with nothing to estimate.
-void Feed::add_capture(const FeedView& view, Versions versions) {
+void Feed::add_capture(const FeedView& view, const Versions& versions) {
   const bool is_far = view.sender.path().least_round_trip() > kFarRoundTrip;
   const SharedFrame* best = nullptr;
   for (const SharedFrame& frame : versions) {

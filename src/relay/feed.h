@@ -29,7 +29,7 @@ class Feed {
   static double need_for(const FeedView& view, const CutFrame& spine);
   static bool leads_to_live(const FeedView& view, const FrameHeader& step);
   static void add_inner_frames(const FeedView& view);
-  static void add_capture(const FeedView& view, Versions versions);
+  static void add_capture(const FeedView& view, const Versions& versions);
   static bool has_time_for(const FeedView& view, const CutFrame& inner);
   static bool is_out_of_touch(const FeedView& view);
   static Duration inner_life(const FeedView& view);
