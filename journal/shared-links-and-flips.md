@@ -57,4 +57,14 @@ A hole in the frames' serial numbers used to count as a late frame. On a stream 
 | 90th, and room for the latest frame of the last minute | 58 / 235, 0 | 81, 77 | 135, 141 |
 
 Flips are too rare for a percentile to see, so the last row remembers the latest frame, and moves the point back by up to 60 ms (now 50) until that frame would have been no freeze. It cannot foresee a viewer's first flip.
-On the whole lecture (seeds 41 to 43) it gave 7 to 10 freezes where 0.2.0 had 1 to 4, so a viewer keeps the 95th percentile for its first half minute.
+So we ran the whole lecture, on seeds 41 to 43:
+
+| playout point | worst gap, ms | freezes | delay p50 | delay p99 |
+|---|---|---|---|---|
+| 0.2.0 | 213, 200, 183 | 1, 4, 1 | 65 | 313 to 319 |
+| 90th, with that room | 239, 262, 220 | 7, 10, 9 | 58 to 59 | 225 to 228 |
+| **the same, but the 95th for the first half minute** | 228, 214, 216 | 4, 3, 5 | 65 | 232 to 235 |
+| 95th throughout, with that room | 228, 211, 187 | 2, 3, 1 | 72 to 73 | 238 to 242 |
+
+No setting meets both targets, a median of 60 ms and 3 freezes. The chain and the time to make several versions cost about 7 ms at the median, and the row that we kept gives that back for about two
+more freezes among 3,000 viewers. On `heavy-content.json` it has fewer freezes than 0.2.0 (59 to 96 against 108 to 124) and a slightly longer worst gap (286 to 345 ms against 269 to 344).
