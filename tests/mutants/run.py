@@ -119,7 +119,8 @@ def write_scenario(name: str, changes: Table, seed: int, folder: Path) -> None:
          "joins": [{"from_s": from_s, "to_s": to_s, "count": count}]}
         for link, (count, from_s, to_s, *home) in changes["viewers"].items()]
     scenario |= {"name": name, "seeds": [seed], "duration_s": changes["duration_s"],
-                 "events": changes.get("events", []), "checks": {"refusals": changes.get("refusals", "none")}}
+                 "encoders": changes.get("encoders", 1), "events": changes.get("events", []),
+                 "checks": {"refusals": changes.get("refusals", "none"), "masked": changes.get("masked", False)}}
     (folder / f"{name}-{seed}.json").write_text(json.dumps(scenario))
 
 
