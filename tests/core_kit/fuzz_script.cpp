@@ -1,6 +1,8 @@
 #include "core_kit/fuzz_script.h"
 
+#include "base/invariant.h"
 #include "core_kit/field_setter.h"
+#include "fleet/key_vote.h"
 
 namespace holdfast {
 namespace {
@@ -12,7 +14,7 @@ enum class Step : std::uint8_t {
   kWait,    // in units of 8 ms
   kSleep,   // in units of 64 ms
   kInject,  // a length, then a message
-  kForge,   // a type, then a Lie: sends the newest real message of that type again, changed
+  kForge,   // a type, then a Lie: sends the newest real message of that type again, or a blank one, changed
   kLie,     // a type, then a Lie: changes every message of that type from now on
   kLose,    // a mask of hops
   kHappen,  // which event
@@ -37,25 +39,43 @@ struct Liar {
       // Its longer fields must still fit a datagram.
       if constexpr (std::is_same_v<Message, wire::Piece>) {
         each.data = each.data.first(std::min<std::size_t>(each.data.size(), 1100));
+      } else if constexpr (std::is_same_v<Message, wire::Standby>) {
+        each.padding = each.padding.first(std::min<std::size_t>(each.padding.size(), 1100));
       }
     });
+  }
+
+  // Empty if no message has that type.
+  static Bytes blank(std::uint8_t type) {
+    Bytes message;
+    ((type == Messages::kType ? void(message = bytes_of(Messages{})) : void()), ...);
+    return message;
   }
 };
 
 class Player {
  public:
-  Player(Hop hop, ByteView script) : hop_(hop), script_(script), fleet_(steady_screen(300)) {
+  Player(Hop hop, ByteView script)
+      : hop_(hop), script_(script), encoders_(1 + byte() % 2), fleet_(steady_screen(300), encoders_) {
     fleet_.tamper = [this](Packet& packet) { return intercept(packet); };
-    fleet_.sleep(2s);
-    fleet_.add_viewer(fleet_.add_relay(0, {.max_viewers = 2}));
-    fleet_.add_viewer(fleet_.add_relay(1, {.max_viewers = 2}));
-    fleet_.run(600ms);
+    fleet_.add_relay(0, {.max_viewers = 2});
+    fleet_.add_relay(encoders_ == 1 ? 1 : 0, {.max_viewers = 2});
+    fleet_.sleep(kConsentLife + kKeySpacing);
+    fleet_.add_viewer(1);
+    fleet_.add_viewer(2);
+    // A script that began before the stream would test next to nothing.
+    const Instant began = fleet_.now();
+    while (fleet_.events(EventKind::kPromoted).size() < 2) {
+      invariant(fleet_.now() - began < 5s, "both viewers become members");
+      fleet_.run(100ms);
+    }
   }
 
   void play() {
     while (!script_.empty() && played_ < kLongestScript) step(static_cast<Step>(byte() % raw(Step::kCount)));
     fleet_.run(100ms);
-    static_cast<void>(fleet_.encoder().status(fleet_.now()));
+    for (std::size_t index = 0; index < encoders_; ++index)
+      static_cast<void>(fleet_.encoder(index).status(fleet_.now()));
     static_cast<void>(fleet_.relay(1).status(fleet_.now()));
     static_cast<void>(fleet_.viewer(0).status(fleet_.now()));
   }
@@ -94,7 +114,7 @@ class Player {
   }
 
   bool intercept(Packet& packet) {
-    if (packet.hop == hop_ && packet.to <= 1 && packet.viewer == 0) {
+    if (packet.hop == hop_ && packet.to != 2 && packet.viewer == 0) {
       const std::uint8_t type = *(packet.bytes.begin() + envelope_bytes());
       newest_[type] = packet;
       const auto [first, last] = lies_.equal_range(type);
@@ -121,14 +141,17 @@ class Player {
       const ByteView message = take(operand);
       fleet_.send(with_message(newest(message.empty() ? 0 : message[0]), message), {});
     } else if (step == Step::kForge) {
-      fleet_.send(changed(newest(operand), lie()), {});
+      const Packet& real = newest(operand);
+      const Packet model =
+          newest_.contains(operand) ? real : with_message(real, EveryMessage<Liar>::blank(operand));
+      fleet_.send(changed(model, lie()), {});
     } else if (step == Step::kLie) {
       if (lies_.size() == 8) lies_.clear();
       lies_.emplace(operand, lie());
     } else if (step == Step::kLose) {
       lost_hops_ = operand;
     } else {
-      happen(operand % 8);
+      happen(operand % 10);
     }
   }
 
@@ -141,10 +164,13 @@ class Player {
     if (event == 5) fleet_.close(0, newest_.rbegin()->second.connection);
     if (event == 6) fleet_.viewer(0).add_contacts({"2"});
     if (event == 7) lies_.clear();
+    if (event == 8) fleet_.suspend_encoder(700ms);
+    if (event == 9) fleet_.suspend_encoder(700ms, encoders_ - 1);
   }
 
   Hop hop_;
   ByteView script_;
+  std::uint32_t encoders_;
   MiniFleet fleet_;
   std::map<std::uint8_t, Packet> newest_;
   std::multimap<std::uint8_t, Lie> lies_;

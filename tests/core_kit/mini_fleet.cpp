@@ -19,7 +19,8 @@ ConnectionId relays_name_for(std::size_t viewer, ConnectionId connection) {
 }
 
 Packet server_packet(std::size_t from, const Address& to) {
-  return {.hop = to.port == 0 ? Hop::kToEncoder : Hop::kServerToRelay, .from = from, .to = to.port};
+  const bool is_encoder = to.port == 0 || to.port == MiniFleet::kSecondEncoder;
+  return {.hop = is_encoder ? Hop::kToEncoder : Hop::kServerToRelay, .from = from, .to = to.port};
 }
 
 // Whoever takes a core may give it input, so it is polled next.
@@ -63,14 +64,18 @@ class ResizableSource final : public Source {
 }  // namespace
 
 struct MiniFleet::EncoderNode final : ServerPort {
-  EncoderNode(MiniFleet& owner, const ScreenModel& screen)
-      : fleet(owner), source(screen, owner.now_), core(owner.now_, {.seed = 1}, source, *this, owner) {}
+  EncoderNode(MiniFleet& owner, const ScreenModel& screen, const EncoderConfig& config)
+      : fleet(owner),
+        number(config.index * kSecondEncoder),
+        source(screen, owner.now_),
+        core(owner.now_, config, source, *this, owner) {}
 
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
-    fleet.post(server_packet(0, to), head, body);
+    fleet.post(server_packet(number, to), head, body);
   }
 
   MiniFleet& fleet;
+  std::size_t number;
   ResizableSource source;
   Encoder core;
   Instant due = kLongAgo;
@@ -121,9 +126,10 @@ struct MiniFleet::ViewerNode final : ViewerHost {
   bool decoder_ready() override { return fleet.now_ >= decoder_free_at; }
   void decode(const DecodeOrder& order) override {
     decoder_free_at = fleet.now_ + decode_time;
-    if (decode_time > Duration{})
+    if (decode_time > Duration{}) {
       fleet.agenda_.emplace(decoder_free_at,
                             [&owner = fleet, at = number] { owner.viewers_[at]->due = kLongAgo; });
+    }
     invariant(fleet.pictures_.contains({order.frame, order.checksum}),
               "a picture is the one that was encoded");
   }
@@ -138,16 +144,27 @@ struct MiniFleet::ViewerNode final : ViewerHost {
   Instant due = kLongAgo;
 };
 
-MiniFleet::MiniFleet(const ScreenModel& screen) : encoder_(std::make_unique<EncoderNode>(*this, screen)) {}
+MiniFleet::MiniFleet(const ScreenModel& screen, std::uint32_t encoders) {
+  for (std::uint32_t index = 0; index < encoders; ++index) {
+    EncoderConfig config{.seed = 1 + index, .index = index};
+    if (encoders > 1) {
+      config.peer = address_of((1 - index) * kSecondEncoder);
+      config.voters = {RelayId{1}, RelayId{2}};
+    }
+    encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, config));
+  }
+}
 
 MiniFleet::~MiniFleet() = default;
 
 std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) {
   const auto number = static_cast<std::uint32_t>(relays_.size() + 1);
+  std::vector<Address> encoders{address_of(parent)};
+  if (parent == 0 && encoders_.size() > 1) encoders.push_back(address_of(kSecondEncoder));
   relays_.push_back(std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
                                                                    .id = RelayId{number},
                                                                    .contact = contact_of(number),
-                                                                   .encoders = {address_of(parent)},
+                                                                   .encoders = encoders,
                                                                    .max_viewers = limits.max_viewers,
                                                                    .egress_mbps = limits.egress_mbps}));
   return number;
@@ -180,9 +197,12 @@ void MiniFleet::run(Duration span) {
 }
 
 Instant MiniFleet::poll_due() {
-  if (encoder_->due <= now_ && now_ >= encoder_->wakes_at)
-    encoder_->due = encoder_->core.poll(now_ - encoder_->slept) + encoder_->slept;
-  Instant deadline = std::max(encoder_->due, encoder_->wakes_at);
+  Instant deadline = kNever;
+  for (const auto& node : encoders_) {
+    if (node->due <= now_ && now_ >= node->wakes_at)
+      node->due = node->core.poll(now_ - node->slept) + node->slept;
+    deadline = std::min(deadline, std::max(node->due, node->wakes_at));
+  }
   const auto poll = [&](const auto& node) {
     if (node->due <= now_) node->due = node->core.poll(now_);
     deadline = std::min(deadline, node->due);
@@ -206,8 +226,9 @@ void MiniFleet::send(Packet packet, Duration delay) {
 
 void MiniFleet::deliver(const Packet& packet) {
   if (packet.hop == Hop::kToEncoder) {
-    if (now_ < encoder_->wakes_at) return;
-    encoder().on_server_message(now_ - encoder_->slept, address_of(packet.from), packet.bytes);
+    const std::size_t index = packet.to / kSecondEncoder;
+    if (index >= encoders_.size() || now_ < encoders_[index]->wakes_at) return;
+    encoder(index).on_server_message(now_ - encoders_[index]->slept, address_of(packet.from), packet.bytes);
   } else if (packet.hop == Hop::kToViewer) {
     viewer(packet.viewer).on_message(now_, packet.connection, packet.bytes);
   } else if (packet.hop == Hop::kViewerToRelay) {
@@ -236,16 +257,17 @@ void MiniFleet::close(std::size_t viewer, ConnectionId connection) {
 }
 
 void MiniFleet::resize_screen() {
-  encoder_->source.resize();
+  for (const auto& node : encoders_) node->source.resize();
 }
 
-void MiniFleet::suspend_encoder(Duration span) {
-  encoder_->wakes_at = now_ + span;
-  encoder_->slept += span;
+void MiniFleet::suspend_encoder(Duration span, std::size_t index) {
+  EncoderNode& node = *encoders_.at(index);
+  node.slept += now_ + span - std::max(now_, node.wakes_at);
+  node.wakes_at = now_ + span;
 }
 
-Encoder& MiniFleet::encoder() {
-  return core_of(*encoder_);
+Encoder& MiniFleet::encoder(std::size_t index) {
+  return core_of(*encoders_.at(index));
 }
 
 Relay& MiniFleet::relay(std::size_t number) {

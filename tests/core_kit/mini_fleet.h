@@ -27,6 +27,7 @@ struct Packet {
 class MiniFleet final : private Recorder {
  public:
   static constexpr Duration kOneWay = 10ms;
+  static constexpr std::size_t kSecondEncoder = 1000;  // its number among the servers
   struct Stamped {
     Instant at;
     Event event;
@@ -40,7 +41,8 @@ class MiniFleet final : private Recorder {
     Carrier carrier{};
   };
 
-  explicit MiniFleet(const ScreenModel& screen);
+  // Between two encoders, relays 1 and 2 are the voters.
+  explicit MiniFleet(const ScreenModel& screen, std::uint32_t encoders = 1);
   ~MiniFleet() override;
 
   // Each returns the newcomer's number.
@@ -62,10 +64,10 @@ class MiniFleet final : private Recorder {
   // The next capture cannot be predicted from any before it.
   void resize_screen();
   // Its clock stands still too, as when a laptop's lid is closed.
-  void suspend_encoder(Duration span);
+  void suspend_encoder(Duration span, std::size_t index = 0);
 
   [[nodiscard]] Instant now() const { return now_; }
-  Encoder& encoder();
+  Encoder& encoder(std::size_t index = 0);
   Relay& relay(std::size_t number);
   Viewer& viewer(std::size_t number);
   [[nodiscard]] std::uint64_t bytes_sent_to(std::size_t viewer) const;
@@ -95,7 +97,7 @@ class MiniFleet final : private Recorder {
   std::map<ConnectionId, std::size_t> routes_;  // to a relay, by the name that it knows
   std::vector<Stamped> events_;
   std::set<std::pair<FrameId, std::uint64_t>> pictures_;  // each version, by its checksum
-  std::unique_ptr<EncoderNode> encoder_;
+  std::vector<std::unique_ptr<EncoderNode>> encoders_;
   std::vector<std::unique_ptr<RelayNode>> relays_;
   std::vector<std::unique_ptr<ViewerNode>> viewers_;
 };

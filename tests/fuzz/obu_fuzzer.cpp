@@ -1,0 +1,12 @@
+#include <cstdint>
+
+#include "av1/obu.h"
+#include "base/invariant.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  holdfast::invariant(holdfast::sequence_header({data, size}).size() <= size, "a header is part of its key");
+  std::size_t total = 0;
+  for (const holdfast::ByteView unit : holdfast::temporal_units({data, size})) total += unit.size();
+  holdfast::invariant(total == size, "the units make up the payload");
+  return 0;
+}
