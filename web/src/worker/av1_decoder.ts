@@ -94,11 +94,13 @@ export async function browserDecoderWorks(): Promise<boolean> {
   });
   try {
     decoder.configure(config);
-    // A decoder may be slow to start, so only the second picture is timed closely.
+    // Only the second picture is timed closely, and the first shows how busy the device is.
+    const startedAt = performance.now();
     decoder.decode(new EncodedVideoChunk({ timestamp: 1, type: "key", data }));
     await within(longestStartMs, decoder.flush());
     decoder.decode(new EncodedVideoChunk({ timestamp: 2, type: "key", data }));
-    await within(longestWarmDecodeMs, new Promise<void>((resolve) => (onOutput = resolve)));
+    const patienceMs = longestWarmDecodeMs + 2 * (performance.now() - startedAt);
+    await within(patienceMs, new Promise<void>((resolve) => (onOutput = resolve)));
     return true;
   } catch (error) {
     console.info("The browser's AV1 decoder is of no use", error);
