@@ -30,6 +30,8 @@ class DecoderPace {
 
   // Zero while it keeps up.
   [[nodiscard]] std::uint32_t fps() const { return fps_ < kPlenty ? fps_ : 0; }
+  // It has asked for the spine alone.
+  [[nodiscard]] bool is_slowest() const { return fps_ < kSpineOnly; }
 
  private:
   static constexpr Duration kWindow = 1s;
@@ -37,6 +39,7 @@ class DecoderPace {
   static constexpr Duration kMostPatience = 48s;
   static constexpr double kMargin = 0.95;
   static constexpr std::uint32_t kPlenty = 40;
+  static constexpr std::uint32_t kSpineOnly = 7;
   static constexpr std::uint32_t kLeast = 5;
 
   // By half at most, since one key can fill a window.

@@ -4,6 +4,7 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kFreeze = 250ms;
+constexpr Duration kLongestBacklog = 5s;
 constexpr std::size_t kMaxQueued = 160;
 
 }  // namespace
@@ -41,9 +42,15 @@ void Playout::poll(Instant now) {
   using enum Presenter::Action;
   // Past the cap, the decoder has stopped for good.
   if (store_.queue().size() > kMaxQueued) withdraw();
+  // One that cannot keep up with the spine would fall ever further behind.
+  if (pace_.is_slowest() && !store_.queue().empty() &&
+      store_.queue().back().frame.header().captured - store_.queue().front().frame.header().captured >
+          kLongestBacklog) {
+    withdraw();
+  }
   waits_for_decoder_ = false;
   while (deadline(now) <= now) {
-    const Presenter::Action action = presenter_.action(now);
+    const Presenter::Action action = presenter_.action(now, pace_.is_slowest());
     if (action == kPassOver) {
       store_.pass_over();
     } else if (action == kPassOverToSpine) {

@@ -82,7 +82,7 @@ Duration Presenter::spacing(Instant now) const {
   return runs_dry ? kStretch : kRefreshInterval;
 }
 
-Presenter::Action Presenter::action(Instant now) const {
+Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const {
   std::size_t due = 0;
   bool spine_is_due = false;
   for (const ReferenceStore::Queued& queued : store_.queue()) {
@@ -90,7 +90,8 @@ Presenter::Action Presenter::action(Instant now) const {
     spine_is_due = spine_is_due || (due > 0 && queued.frame.header().on_spine());
     ++due;
   }
-  if (!is_hidden(now) && first().id > displayed_ && due <= most_shown_in_a_row(now)) return Action::kDisplay;
+  const bool is_worth_showing = due <= most_shown_in_a_row(now) || (may_never_catch_up && first().on_spine());
+  if (!is_hidden(now) && first().id > displayed_ && is_worth_showing) return Action::kDisplay;
   if (first().is_leaf()) return Action::kPassOver;
   return !first().on_spine() && spine_is_due ? Action::kPassOverToSpine : Action::kDecodeOnly;
 }

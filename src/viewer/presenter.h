@@ -28,7 +28,7 @@ class Presenter {
 
   // Both are about the first frame in the store's queue.
   [[nodiscard]] Instant due_at(Instant now) const;
-  [[nodiscard]] Action action(Instant now) const;
+  [[nodiscard]] Action action(Instant now, bool may_never_catch_up) const;
 
   // When sound of that moment is played. Empty if that is long past.
   [[nodiscard]] std::optional<Instant> sound_time(Instant now, SourceTime captured) const;

@@ -52,6 +52,19 @@ TEST_F(ASlowDecoder, IsSentOnlyWhatItCanShowAndStaysLive) {
   }
 }
 
+TEST_F(ASlowDecoder, ThatCannotKeepUpWithTheSpineStillShowsPicturesAndSkipsAhead) {
+  fleet.set_decode_time(slow, 600ms);
+  fleet.run(10s);
+  const ViewerStatus before = fleet.viewer(slow).status(fleet.now());
+  for (int second = 0; second < 60; ++second) {
+    fleet.run(1s);
+    EXPECT_LT(fleet.viewer(slow).status(fleet.now()).delay, 7s);
+  }
+  const ViewerStatus after = fleet.viewer(slow).status(fleet.now());
+  EXPECT_GT(after.frames_displayed - before.frames_displayed, 60);
+  EXPECT_LE(after.keys - before.keys, 6);
+}
+
 TEST_F(ASlowDecoder, CostsOthersNothing) {
   fleet.set_decode_time(slow, 250ms);
   const Instant from = fleet.now();
