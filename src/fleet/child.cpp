@@ -136,6 +136,7 @@ void Child::send_beacon(Instant now, const wire::Bulletin& bulletin, const wire:
   wire::Beacon beacon{.sequence = sender_.number_message(now),
                       .stamp = stamp(now),
                       .echo = its_stamp_,
+                      .report_echo = report_ ? report_->stamp : Duration{},
                       .bulletin = bulletin,
                       .place = place};
   if (is_counted() && beacons_++ % 2 == 0)

@@ -129,6 +129,13 @@ void Membership::end_epoch(std::span<Seat* const> seats) {
   reported_.clear();
 }
 
+void Membership::drop_all(std::span<Seat* const> seats) {
+  for (Seat* seat : seats) {
+    demote(*seat);
+    seat->set_keyed(false);
+  }
+}
+
 void Membership::end_session(std::span<Seat* const> seats) {
   for (Seat* seat : seats) {
     seat->set_member(false);

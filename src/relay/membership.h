@@ -23,6 +23,8 @@ class Membership {
   void end_epoch(std::span<Seat* const> seats);
   // Each viewer must earn its membership again.
   void end_session(std::span<Seat* const> seats);
+  // The session goes on, but each viewer needs a key again.
+  void drop_all(std::span<Seat* const> seats);
 
   [[nodiscard]] std::uint32_t view() const { return view_; }
 

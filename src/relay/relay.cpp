@@ -176,6 +176,7 @@ class Relay::Core final : private Uplink::Listener {
     update_welcome(now);
     uplink_.set_subtree(children_.load(now).relays + 1);
     if (!uplink_.is_attached()) return;
+    if (uplink_.has_lost_members(now)) membership_.drop_all(audience_.seats());
     if (now >= next_vacancy_at_) {
       next_vacancy_at_ = now + kVacancyInterval;
       const wire::Offer own{config_.id, admission_.free_seats(audience_.seats().size()), config_.contact,

@@ -124,7 +124,8 @@ void Seat::notify(Instant now) {
   const Stream& stream = hall_.stream;
   const bool starved = stream.is_starved(now);
   // A relay that may be about to lose its members cannot vouch for them, unless it has no choice.
-  const bool lets_go = (is_asked_to_leave_ || gate_.report().leaving) && !starved && !stream.is_cut_off(now);
+  const bool may_vouch = !starved && !stream.is_cut_off(now) && !stream.is_carrying_members;
+  const bool lets_go = (is_asked_to_leave_ || gate_.report().leaving) && may_vouch;
   wire::Notice notice{.relay = hall_.relay,
                       .keyed_in = is_keyed() ? stream.session : SessionId{},
                       .epoch = stream.cache.epoch(),

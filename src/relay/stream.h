@@ -16,6 +16,7 @@ struct Stream {
   SessionId session{};          // the counted one
   Instant heard_at = kLongAgo;  // the last new frame or beat, by any path
   Instant fresh_until = kLongAgo;
+  bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
   std::uint64_t received_bytes = 0;
   std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame

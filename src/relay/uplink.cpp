@@ -107,6 +107,10 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
 }
 
 void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
+  if (beacon.report_echo != Duration{}) {
+    reported_at_ = now - (counted_->stamp(now) - beacon.report_echo);
+    stream_.is_carrying_members = false;
+  }
   place_ = beacon.place;
   directory_.move_to(locate(config_.site, place_.from_root));
   stream_.lag_limit = std::clamp(place_.lag_limit, kLeastLagLimit, kRootLagLimit - kLagMarginPerHop);
@@ -162,6 +166,13 @@ Instant Uplink::lease_end() const {
 
 void Uplink::check_lease(Instant now) {
   if (counted_ && now >= lease_end()) detach(now);
+}
+
+bool Uplink::has_lost_members(Instant now) {
+  if (!stream_.is_carrying_members || now - reported_at_ < kSessionSilence) return false;
+  stream_.is_carrying_members = false;
+  reported_at_ = attached_at_;
+  return true;
 }
 
 void Uplink::poll(Instant now) {
@@ -267,8 +278,9 @@ void Uplink::count_through(Instant now, Slot& slot) {
     close(now, counted_);
     upward_.charge(now, slot->address());  // for the report that comes early
   } else {
-    counted_at_ = now;
+    counted_at_ = reported_at_ = now;
   }
+  stream_.is_carrying_members = is_move;
   counted_ = std::exchange(slot, std::nullopt);
   stream_.session = counted_->session();
   parent_ = counted_->parent();

@@ -36,6 +36,8 @@ class Uplink {
   // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new
   // instant.
   void check_lease(Instant now);
+  // True, once, when members that were carried over have gone unreported for too long.
+  bool has_lost_members(Instant now);
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
@@ -108,6 +110,7 @@ class Uplink {
   bool borrows_ = false;  // the successor is the spare parent
   Instant attached_at_ = kLongAgo;
   Instant counted_at_ = kLongAgo;  // when a parent last said that it was being counted itself
+  Instant reported_at_ = kLongAgo;  // when the newest report that a parent has heard was sent
   Instant settling_until_ = kLongAgo;
   FrameId awaited_spine_{};
   Instant awaited_since_ = kLongAgo;

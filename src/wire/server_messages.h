@@ -165,6 +165,7 @@ struct Beacon {
   std::uint64_t sequence = 0;
   Duration stamp{};
   Duration echo{};
+  Duration report_echo{};  // the stamp of the newest report that it has heard, if any
   Bulletin bulletin;
   Place place;
   std::vector<Offer> offers;
@@ -173,6 +174,7 @@ struct Beacon {
     io.number(self.sequence);
     io.duration(self.stamp);
     io.duration(self.echo);
+    io.duration(self.report_echo);
     Bulletin::fields(io, self.bulletin);
     Place::fields(io, self.place);
     io.list(self.offers, kMaxOffers, [&](auto& offer) { located_offer_fields(io, offer); });

@@ -64,7 +64,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"refused_with_a_key_in_hand", Check::kRecovery},
         Finding{"encoder_blinks_under_a_young_relay", Check::kJoin},
         Finding{"chase_that_never_rests", Check::kJoin},
-        Finding{"every_relay_restarts_with_room", Check::kJoin}));
+        Finding{"every_relay_restarts_with_room", Check::kJoin},
+        Finding{"carried_over_and_never_reported", Check::kMembership}));
 
 }  // namespace
 }  // namespace holdfast
