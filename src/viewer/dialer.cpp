@@ -68,12 +68,11 @@ bool Dialer::is_offered_another_host(Instant now) const {
          !is_same_host(first->contact, primary);
 }
 
-void Dialer::try_webtransport(Instant now) {
-  const std::string& contact = links_.primary()->contact;
+void Dialer::try_webtransport(Instant now, const std::string& contact) {
   // One that is silent although UDP works is to a process that has gone.
   const bool is_under_way = links_.any([&](const Link& link) {
-    return link.carrier == kWebTransport && links_.is_at_primary(link) && link.state != State::kDialing &&
-           (link.answers(now) || !works(now, kWebTransport));
+    return link.carrier == kWebTransport && is_same_relay(link.contact, contact) &&
+           link.state != State::kDialing && (link.answers(now) || !works(now, kWebTransport));
   });
   if (is_under_way || is_linked(now, contact, kWebTransport) || !alarm_.reached(now, upgrade_.at) ||
       !may_use_webtransport(now, false)) {

@@ -24,7 +24,7 @@ class Dialer {
   // These two are in no hurry, and back off for as long as they are called.
   void find_spare(Instant now, bool has_websocket_spare);
   [[nodiscard]] bool is_offered_another_host(Instant now) const;
-  void try_webtransport(Instant now);
+  void try_webtransport(Instant now, const std::string& contact);
   void on_spare_found() { spare_.count = 0; }
   void on_webtransport_seated() { upgrade_.count = 0; }
 

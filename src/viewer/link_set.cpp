@@ -60,6 +60,7 @@ void LinkSet::seat(Instant now, Link& link) {
     may_resume ? wait(now, *primary_) : close(*primary_);
     helper_ = helper;
   } else if (helper_ != nullptr) {
+    if (is_here(helper_)) link.seat.answering_since = helper_->seat.answering_since;
     leave(*helper_);
   }
   enter(now, link, State::kSeated);

@@ -195,7 +195,6 @@ void Links::poll(Instant now) {
   if (need_ == Need::kNothing) {
     refused_.reset();
     keep_one_spare(now);
-    keep_webtransport(now);
   } else if (alarm_.reached(now, retry_at_)) {
     if (before == Need::kNothing || must_record_asking_ || (need_ == Need::kSeat && before != need_))
       begin_search(now);
@@ -208,6 +207,7 @@ void Links::poll(Instant now) {
     // A connection that answers is its place in the queue.
     dialer_.search(now);
   }
+  keep_webtransport(now);
   for (Link& link : set_.all()) {
     const bool speaks = link.state == State::kWaiting || link.state == State::kAsking;
     if (speaks && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
@@ -408,24 +408,31 @@ void Links::keep_one_spare(Instant now) {
   }
 }
 
-// The new connection takes the seat over once it has carried a message of full size.
+// The new connection takes the seat over once it has carried a message of full size. It is in most need of
+// that when it stalls, since TCP is slow to mend a loss.
 void Links::keep_webtransport(Instant now) {
-  if (set_.primary()->carrier == Carrier::kWebTransport) {
+  if (set_.primary() == nullptr) return;
+  Link& seated =
+      set_.helper() != nullptr && is_silent(now, *set_.primary()) ? *set_.helper() : *set_.primary();
+  if (seated.carrier == Carrier::kWebTransport) {
     dialer_.on_webtransport_seated();
     return;
   }
-  dialer_.try_webtransport(now);
+  if (is_silent(now, seated) || is_handover_under_way(now)) return;
+  dialer_.try_webtransport(now, seated.contact);
   const auto link = std::ranges::find_if(set_.all(), [&](const Link& each) {
-    return each.state == State::kWaiting && each.is_probed && set_.is_at_primary(each);
+    return each.state == State::kWaiting && each.is_probed && each.carrier == Carrier::kWebTransport &&
+           is_same_relay(each.contact, seated.contact);
   });
-  Link& primary = *set_.primary();
-  // A key that the old connection finished after the request had left would be sent a second time.
-  const bool has_picture = has_picture_of(primary);
-  if (link == set_.all().end() || (has_picture && !is_keyed(primary)) || set_.helper() != nullptr) return;
-  set_.ask(now, *link);
-  if (has_picture) return;
-  set_.close(primary);
-  alarm_.set(now + 1ms);
+  if (link != set_.all().end()) set_.ask(now, *link);
+}
+
+bool Links::is_being_replaced(Instant now, const Link& link) const {
+  return set_.any([&](const Link& other) {
+    return other.state == State::kAsking && other.carrier == Carrier::kWebTransport &&
+           link.carrier != other.carrier && other.is_probed && is_same_relay(other.contact, link.contact) &&
+           other.answers(now);
+  });
 }
 
 void Links::say_hello(Instant now, Link& link) {

@@ -34,6 +34,8 @@ class Links {
   [[nodiscard]] std::list<Link>& all() { return set_.all(); }
   // The seat that the pictures are coming from, as far as it can tell.
   [[nodiscard]] const Link* serving() const;
+  // Another connection has asked for its seat.
+  [[nodiscard]] bool is_being_replaced(Instant now, const Link& link) const;
   [[nodiscard]] bool has_spare() const { return has_spare_; }
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return answer_; }
   [[nodiscard]] Instant retry_at() const { return retry_at_; }

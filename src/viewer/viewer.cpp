@@ -171,6 +171,8 @@ class Viewer::Core {
     }
 
     link.seat.fed_at = now;
+    // The request did not tell of this key, so finishing it here would bring a second.
+    if (is_key(piece.frame.kind) && links_.is_being_replaced(now, link)) return;
     link.seat.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
     if (!frame) return;

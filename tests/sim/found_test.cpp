@@ -65,7 +65,9 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"encoder_blinks_under_a_young_relay", Check::kJoin},
         Finding{"chase_that_never_rests", Check::kJoin},
         Finding{"every_relay_restarts_with_room", Check::kJoin},
-        Finding{"carried_over_and_never_reported", Check::kMembership}));
+        Finding{"carried_over_and_never_reported", Check::kMembership},
+        Finding{"far_viewer_is_left_on_tcp", Check::kRecovery},
+        Finding{"far_helper_is_left_on_tcp", Check::kNoHiding}));
 
 }  // namespace
 }  // namespace holdfast
