@@ -38,18 +38,15 @@ bool Admission::must_newcomers_wait(Instant now) const {
   return (claims_.is_blind() || stood_still) && open_seats_ == 0;
 }
 
-void Admission::on_turned_away(Instant now, const wire::Hello& hello) {
-  ++refusals_;
+void Admission::on_sent_away(Instant now, const wire::Hello& hello, bool is_redirect) {
+  if (!is_redirect) ++refusals_;
   if (was_watching(hello)) claims_.add(now, hello.viewer);
 }
 
 void Admission::on_waiting(Instant now, const wire::Hello& hello) {
   claims_.on_viewer_heard(now);
-  if (hello.has_seat) {
-    claims_.remove(hello.viewer);
-  } else if (was_watching(hello)) {
-    claims_.add(now, hello.viewer);
-  }
+  if (hello.has_seat && !hello.stalled) claims_.remove(hello.viewer);
+  if (!hello.has_seat && was_watching(hello)) claims_.add(now, hello.viewer);
 }
 
 // A viewer that is done with its seat says so.

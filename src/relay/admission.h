@@ -19,7 +19,9 @@ class Admission {
 
   // Nothing if it is admitted. A refusal with offers is a redirect.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, std::size_t seated);
-  void on_turned_away(Instant now, const wire::Hello& hello);
+  void on_sent_away(Instant now, const wire::Hello& hello, bool is_redirect);
+  // One that was redirected has found a seat, or waits at another relay.
+  void on_moved_on(ViewerId viewer) { claims_.remove(viewer); }
   // A hello that only keeps a connection open.
   void on_waiting(Instant now, const wire::Hello& hello);
   void on_released(Instant now, ViewerId viewer, VisitEnd end);

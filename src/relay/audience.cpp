@@ -75,7 +75,9 @@ void Audience::on_goodbye(Instant now, Connection& connection, const wire::Goodb
 
 void Audience::on_closed(Instant now, ConnectionId id) {
   const auto found = connections_.find(id);
-  if (found != connections_.end()) drop(now, *found->second, VisitEnd::kClosed);
+  if (found == connections_.end()) return;
+  if (found->second->redirected) admission_.on_moved_on(*found->second->redirected);
+  drop(now, *found->second, VisitEnd::kClosed);
 }
 
 void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& hello) {
@@ -171,8 +173,10 @@ void Audience::refuse(Instant now, Connection& connection, const wire::Hello& he
   if (refusal.reason == RefusalReason::kUnavailable) return;
   connection.answered_request = hello.sequence_base;
   connection.refusal = refusal;
-  if (refusal.offers.empty()) {
-    admission_.on_turned_away(now, hello);
+  const bool is_redirect = !refusal.offers.empty();
+  admission_.on_sent_away(now, hello, is_redirect);
+  connection.redirected = is_redirect ? std::optional(hello.viewer) : std::nullopt;
+  if (!is_redirect) {
     hall_.recorder.record(
         {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
   } else {

@@ -44,6 +44,7 @@ class Audience {
     std::uint64_t newest_hello = 0;
     std::optional<std::uint64_t> answered_request;  // by its sequence base, with the seat or the refusal
     wire::Refusal refusal;
+    std::optional<ViewerId> redirected;
     Instant queued_for = kNever;
     std::optional<Seat> seat;
   };

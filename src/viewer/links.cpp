@@ -453,7 +453,7 @@ void Links::say_hello(Instant now, Link& link) {
       .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
       .watching = playout_.counts().displayed > 0,
       .has_seat = primary != nullptr,
-      .stalled = need_ != Need::kMove,
+      .stalled = waits ? need_ == Need::kFrames : need_ != Need::kMove,
       .report = next_report(link)};
   host_.send(link.id, wire::write(hello).view());
   // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be

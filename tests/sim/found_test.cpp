@@ -67,7 +67,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"every_relay_restarts_with_room", Check::kJoin},
         Finding{"carried_over_and_never_reported", Check::kMembership},
         Finding{"far_viewer_is_left_on_tcp", Check::kRecovery},
-        Finding{"far_helper_is_left_on_tcp", Check::kNoHiding}));
+        Finding{"far_helper_is_left_on_tcp", Check::kNoHiding},
+        Finding{"newcomer_overtakes_a_redirect", Check::kSeats}));
 
 }  // namespace
 }  // namespace holdfast
