@@ -73,6 +73,7 @@ class Relay::Core final : private Uplink::Listener {
       uplink_.set_requests(now, children_.requests(now, audience_.requests()));
     }
     uplink_.poll(now);
+    if (now >= next_review_at_) review(now);  // it has just moved to another parent
     return std::min({next_review_at_, children_.deadline(), audience_.deadline(), uplink_.deadline()});
   }
 
