@@ -40,7 +40,9 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
     }
     // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at
     // once.
-    const bool may_join = !seat->is_member() && seat->is_keyed() && !stream_.is_cut_off(now) &&
+    // One that is leaving with a voucher may count elsewhere already.
+    const bool is_going = seat->is_vouched_for() && seat->gate().report().leaving;
+    const bool may_join = !seat->is_member() && seat->is_keyed() && !is_going && !stream_.is_cut_off(now) &&
                           !lagged_at_.contains(seat->viewer()) &&
                           stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <=
                               stream_.lag_limit - kPromotionMargin;

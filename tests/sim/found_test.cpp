@@ -68,7 +68,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"carried_over_and_never_reported", Check::kMembership},
         Finding{"far_viewer_is_left_on_tcp", Check::kRecovery},
         Finding{"far_helper_is_left_on_tcp", Check::kNoHiding},
-        Finding{"newcomer_overtakes_a_redirect", Check::kSeats}));
+        Finding{"newcomer_overtakes_a_redirect", Check::kSeats},
+        Finding{"promoted_at_both_ends_of_a_handover", Check::kMembership}));
 
 }  // namespace
 }  // namespace holdfast
