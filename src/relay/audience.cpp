@@ -8,8 +8,8 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kSeatSilence = 10s;
-// A lost goodbye must not hold a restart up.
-constexpr Duration kDrainingSeatSilence = 2s;
+// For a viewer on its way out, whose goodbye may have been lost.
+constexpr Duration kPassingSeatSilence = 2s;
 constexpr Duration kRollCall = 1s;
 constexpr Duration kStandbySilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
@@ -247,7 +247,6 @@ void Audience::sweep(Instant now) {
   // What waited in a queue while the relay stood still does not show that a viewer is still there.
   if (!seats_.empty() && now - next_sweep_at_ > kSeatSilence - kRollCall) roll_call_at_ = now + kRollCall / 4;
   next_sweep_at_ = now + 500ms;
-  const Duration seat_silence = hall_.draining ? kDrainingSeatSilence : kSeatSilence;
   // The newest are the first to be asked to move.
   const std::size_t staying = seats_.size() - admission_.to_move(seats_.size());
   for (std::size_t at = 0; at < seats_.size(); ++at) seats_[at]->ask_to_leave(at >= staying);
@@ -255,6 +254,8 @@ void Audience::sweep(Instant now) {
   for (const auto& [id, connection] : connections_) {
     const bool is_absent = connection->heard_at < roll_call_at_ && now - roll_call_at_ > kRollCall / 2;
     const Duration silence = now - connection->heard_at;
+    const bool is_passing = connection->seat && (hall_.draining || connection->seat->is_passing());
+    const Duration seat_silence = is_passing ? kPassingSeatSilence : kSeatSilence;
     if (connection->seat ? is_absent || silence > seat_silence : silence > kStandbySilence)
       silent.push_back(id);
   }

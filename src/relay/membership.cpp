@@ -40,9 +40,7 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
     }
     // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at
     // once.
-    // One that is leaving with a voucher may count elsewhere already.
-    const bool is_going = seat->is_vouched_for() && seat->gate().report().leaving;
-    const bool may_join = !seat->is_member() && seat->is_keyed() && !is_going && !stream_.is_cut_off(now) &&
+    const bool may_join = !seat->is_member() && seat->may_become_member() && !stream_.is_cut_off(now) &&
                           !lagged_at_.contains(seat->viewer()) &&
                           stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <=
                               stream_.lag_limit - kPromotionMargin;
@@ -121,7 +119,7 @@ void Membership::change(Seat& seat, bool member) {
 void Membership::carry_over(std::span<Seat* const> seats) {
   view_ = 0;
   for (Seat* seat : seats) {
-    if (!seat->is_keyed()) seat->set_member(false);
+    if (!seat->may_become_member()) seat->set_member(false);
     if (seat->is_member()) change(*seat, true);
   }
 }

@@ -49,11 +49,16 @@ class Seat final : private PieceSink {
   [[nodiscard]] Instant froze_at() const { return froze_at_; }
   [[nodiscard]] bool is_member() const { return member_; }
   void set_member(bool member) { member_ = member; }
-  // Whether it may become a member in this session.
   [[nodiscard]] bool is_keyed() const { return feed_.is_keyed() && !was_dropped_elsewhere_; }
   void set_keyed(bool keyed) { feed_.set_keyed(keyed); }
   // It has been told that it needs no key at its next relay.
   [[nodiscard]] bool is_vouched_for() const { return is_vouched_for_ && is_keyed(); }
+  // One that is leaving with a voucher may count elsewhere already, and be dropped there.
+  [[nodiscard]] bool may_become_member() const {
+    return is_keyed() && !(is_vouched_for_ && gate_.report().leaving);
+  }
+  // It has another seat, and may give this one up at any moment.
+  [[nodiscard]] bool is_passing() const { return gate_.report().leaving || !gate_.report().settled; }
   // The viewer moves through its spare with no key, and keeps this seat until it counts there.
   void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;

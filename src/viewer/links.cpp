@@ -471,12 +471,13 @@ void Links::say_hello(Instant now, Link& link) {
 
 wire::ViewerReport Links::next_report(const Link& link) {
   const bool is_primary = set_.primary() == nullptr ? !has_voucher_ : set_.is_at_primary(link);
+  const bool is_handing_over = set_.helper() != nullptr && set_.helper()->seat.is_vouched_for;
   wire::ViewerReport report{
       .number = ++reports_,
       .settled = is_primary,
       .handed_over = link.state == State::kSeated && link.seat.is_vouched_for,
-      .leaving = is_primary && is_leaving_,
-      .dropped = link.seat.has_vouched && (set_.helper() == nullptr || !set_.helper()->seat.is_vouched_for),
+      .leaving = is_primary && (is_leaving_ || (link.seat.has_vouched && is_handing_over)),
+      .dropped = link.seat.has_vouched && !is_handing_over,
       .wants_offers = is_primary ? !has_spare_ : is_leaving_ && !has_spare_};
   playout_.describe(report);
   return report;

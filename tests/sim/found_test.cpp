@@ -69,7 +69,9 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"far_viewer_is_left_on_tcp", Check::kRecovery},
         Finding{"far_helper_is_left_on_tcp", Check::kNoHiding},
         Finding{"newcomer_overtakes_a_redirect", Check::kSeats},
-        Finding{"promoted_at_both_ends_of_a_handover", Check::kMembership}));
+        Finding{"promoted_at_both_ends_of_a_handover", Check::kMembership},
+        Finding{"guest_is_handed_to_a_dying_relay", Check::kMembership},
+        Finding{"goodbye_is_lost_in_a_full_fleet", Check::kSeats}));
 
 }  // namespace
 }  // namespace holdfast
