@@ -16,7 +16,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (!line.empty() && line.front() == '{') {
       records.notes.push_back(note_from_json(std::string(line.begin(), line.end())));
     } else if (records.logs.size() < 6) {
-      records.logs.push_back({.owner = {static_cast<NodeRole>(records.logs.size() % 3)}, .blocks = {line}});
+      const auto index = static_cast<std::uint32_t>(records.logs.size() / 3);
+      const LogOwner owner{static_cast<NodeRole>(records.logs.size() % 3), RelayId{index}, index};
+      records.logs.push_back({.owner = owner, .blocks = {line}});
     }
   }
   std::ostringstream out;
