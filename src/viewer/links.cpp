@@ -59,7 +59,10 @@ void Links::on_opened(Instant now, Link& link) {
   if (link.state != State::kDialing) return;
   const Link* primary = set_.primary();
   const Duration guess = (now - link.since) / (link.carrier == Carrier::kWebTransport ? 2 : 3);
-  link.round_trip = std::min({guess, Link::kSilence, primary != nullptr ? primary->round_trip : guess});
+  // While the primary is heard, a slow handshake may be the viewer's own jammed uplink. Otherwise it is
+  // distance.
+  const bool hears_primary = primary != nullptr && now - primary->heard_at < Link::kSilence;
+  link.round_trip = std::min({guess, Link::kSilence, hears_primary ? primary->round_trip : guess});
   link.heard_at = now;
   set_.wait(now, link);
   dialer_.on_opened(link);

@@ -17,5 +17,16 @@ TEST(Regions, ASpareInAnotherRegionTakesOver) {
   EXPECT_LT(run.report.all.raw_gap_ms.max, 500);
 }
 
+// The relay and its only near spare die together, so a far one is dialed and asked at once.
+TEST(Regions, ARelayInAnotherRegionServesAsSoonAsItIsReached) {
+  const SimulatedRun run(small_scenario(R"({
+    "sites": [{"name": "here", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 20, "egress_mbps": 1000},
+              {"name": "there", "relays": [2, 2], "core_rtt_ms": 180, "core_loss_pct": 0, "max_viewers": 20, "egress_mbps": 1000}],
+    "links": {"plain": {"rtt_ms": 10}},
+    "cohorts": [{"name": "class", "link": "plain", "count": 8, "relays": [0, 1], "joins": [{"from_s": 3, "to_s": 4, "count": 8}]}],
+    "events": [{"at_s": 8, "kind": "kill", "who": {"site": "here"}, "for_s": null}]})"));
+  EXPECT_EQ(run.failures(), "");
+}
+
 }  // namespace
 }  // namespace holdfast
