@@ -15,6 +15,7 @@ class Feed {
 
   // Whether it has earned membership in the relay's session: by a key, or by being vouched for.
   [[nodiscard]] bool is_keyed() const { return catch_up_.keys().is_keyed(); }
+  [[nodiscard]] Instant key_started_at() const { return catch_up_.keys().started_at(); }
   void set_keyed(bool keyed) { catch_up_.set_keyed(keyed); }
 
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }

@@ -9,6 +9,7 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kTakeover = 3s;
+constexpr Duration kLongestKey = 2s;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kOffersInterval = 4s;
@@ -125,7 +126,9 @@ void Seat::notify(Instant now) {
   const bool starved = stream.is_starved(now);
   // A relay that may be about to lose its members cannot vouch for them, unless it has no choice.
   const bool may_vouch = !starved && !stream.is_cut_off(now) && !stream.is_carrying_members;
-  const bool lets_go = (is_asked_to_leave_ || gate_.report().leaving) && may_vouch;
+  // A key that is on its way is worth a short wait, since the next relay would send another.
+  const bool is_earning = !feed_.is_keyed() && now - feed_.key_started_at() < kLongestKey;
+  const bool lets_go = (is_asked_to_leave_ || gate_.report().leaving) && may_vouch && !is_earning;
   wire::Notice notice{.relay = hall_.relay,
                       .keyed_in = is_keyed() ? stream.session : SessionId{},
                       .epoch = stream.cache.epoch(),

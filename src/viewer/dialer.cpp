@@ -102,17 +102,24 @@ bool Dialer::is_linked(Instant now, const std::string& contact, Carrier carrier)
   });
 }
 
+// A relay that has already been silent on one connection is the last to be tried.
 bool Dialer::dial_other(Instant now, Carrier carrier) {
-  const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
-    return !is_linked(now, entry.contact, carrier) && !links_.any([&](const Link& link) {
-      // A silent primary that others still offer has restarted, and may have the only free seats.
-      const bool is_spared = &link == links_.primary() &&
-                             (now < redial_primary_at_ || entry.offered_at < link.heard_at + kRecent);
-      return is_same_relay(link.contact, entry.contact) && (link.answers(now) || is_spared);
+  for (const bool is_last_resort : {false, true}) {
+    const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
+      return !is_linked(now, entry.contact, carrier) && !links_.any([&](const Link& link) {
+        if (!is_same_relay(link.contact, entry.contact) || link.state == State::kDialing) return false;
+        const bool is_primary = &link == links_.primary();
+        // One that others still offer has restarted, and may have the only free seats.
+        const bool is_offered = entry.offered_at >= link.heard_at + kRecent;
+        if (link.answers(now) || (is_primary && now < redial_primary_at_)) return true;
+        return !is_offered && (is_primary || !is_last_resort);
+      });
     });
-  });
-  if (!contact.empty()) dial(now, contact, carrier);
-  return !contact.empty();
+    if (contact.empty()) continue;
+    dial(now, contact, carrier);
+    return true;
+  }
+  return false;
 }
 
 void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
