@@ -45,9 +45,13 @@ proportions are now fixed, with the byte rounded up to 1 ns, and only the machin
 
 - The median of five readings ignores a stall of the host, and sees a neighbour within a second.
 - A plain median let a machine three times slower admit 1.13 cores' worth in a rush, since the idle readings outvoted the first loaded ones. Each
-  reading now weighs as much as its work.
+  reading now weighs as the square of its work; with the work itself, a rush after an idle start still took 1.02 cores.
 - An idle relay's own upkeep read as a slowness of 1.4, which cost 30% of the seats at the start. It is now a term of the model.
-- An allowance for wake-ups at light load was tried and dropped. It hid a slow machine while the screen was still.
+- A flat allowance for wake-ups at light load was tried and dropped. It hid a slow machine while the screen was still. But with none, a model host that
+  wastes a tenth of its spare time offered 178 seats of its 425, and a fast one filled 26% of a core. So the gauge allows for the waste that it has measured in its calmest
+  sample, less that sample's own work. The model hosts, at three speeds with 2% or 10% of waste, now fill 0.51 to 0.96 of a core at the cap.
+- The first guess is divided by the number of threads. A model host that is three times slower, and whose four threads only double its speed, then admits 1.10 cores'
+  worth in a rush. Counting a fifth of the work as serial cured that, but real threads give 3.4 to 3.9 times, so it would start them 30% short. It was not kept.
 
 Additive increase on the loop's lateness alone was not built. It cannot know what a still screen will cost once a video begins.
 

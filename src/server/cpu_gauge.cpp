@@ -18,7 +18,9 @@ constexpr double kSentPerStreamByte = 1.15;
 constexpr double kBytesPerMegabit = 125'000;
 
 // A load this light is mostly wake-ups, and says little about the machine.
-constexpr double kLightLoad = 0.03;
+constexpr double kLightLoad = 0.02;
+// Some hosts spend this much of a thread's spare time on waking it. That does not grow with the audience.
+constexpr double kMostWaste = 0.1;
 // A thread with no time to spare saves work by being late, so it is at least as slow as it seems.
 constexpr double kSaturated = 0.95;
 // A waiting crowd takes every seat that a lucky moment offers, so the busier the relay, the more slowly
@@ -43,23 +45,28 @@ void CpuGauge::add(const CpuSample& sample) {
     sent_mbps_ = rate(&CpuSample::sent_bytes) / kBytesPerMegabit;
     const double expected = work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
                                  rate(&CpuSample::handshakes));
-    const double slowness = (busy_ + kLightLoad) / (kUpkeep + expected + kLightLoad);
-    learn({busy_ < kSaturated ? slowness : std::max(slowness, slowness_), kUpkeep + expected}, seconds);
+    if (busy_ < calmest_.busy) calmest_ = {busy_, expected};
+    // Only what it has never been without, since a flat allowance would hide a slow host on a still screen.
+    const double waste =
+        std::clamp(calmest_.busy - kUpkeep - readings_.back().slowness * calmest_.work, 0.0, kMostWaste);
+    const double slowness = ((busy_ - waste) / (1 - waste) + kLightLoad) / (kUpkeep + expected + kLightLoad);
+    learn({busy_ < kSaturated ? slowness : std::max(slowness, slowness_), std::pow(kUpkeep + expected, 2)},
+          seconds);
   }
   last_ = sample;
 }
 
-// By the median, so that one stall of the host takes no seats away. Each reading weighs as much as its work,
-// so that the idle ones before a rush do not hold it back.
+// By the median, so that one stall of the host takes no seats away. Each reading weighs as the square of its
+// work, so that in a rush the lighter ones before it do not hold it back.
 void CpuGauge::learn(Reading reading, double seconds) {
   std::shift_left(readings_.begin(), readings_.end(), 1);
   readings_.back() = reading;
   auto sorted = readings_;
   std::ranges::sort(sorted, {}, &Reading::slowness);
   double half = 0;
-  for (const Reading& each : sorted) half += each.work / 2;
+  for (const Reading& each : sorted) half += each.weight / 2;
   const double median =
-      std::ranges::find_if(sorted, [&](const Reading& each) { return (half -= each.work) <= 0; })->slowness;
+      std::ranges::find_if(sorted, [&](const Reading& each) { return (half -= each.weight) <= 0; })->slowness;
   const double step = seconds / (seconds + kRecoverySeconds * busy_);
   slowness_ = std::max(median, slowness_ * std::pow(median / slowness_, step));
 }

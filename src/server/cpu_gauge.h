@@ -38,7 +38,12 @@ class CpuGauge {
  private:
   struct Reading {
     double slowness = 1;
-    double work = 0.01;
+    double weight = 1e-4;
+  };
+
+  struct Moment {
+    double busy = 1;
+    double work = 0;
   };
 
   [[nodiscard]] double work(double viewers, double bytes_per_s, double handshakes_per_s) const;
@@ -47,6 +52,7 @@ class CpuGauge {
   std::uint32_t threads_;
   CpuSample last_;
   double busy_ = 0;
+  Moment calmest_;
   double sent_mbps_ = 0;
   std::array<Reading, 5> readings_{};  // oldest first
   double slowness_ = 1;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "base/random.h"
 
@@ -15,6 +17,7 @@ constexpr double kCap = 1e6;
 
 // A relay's thread with known costs, which admits whom its gauge allows.
 struct Machine {
+  double waste = 0;  // the share of its spare time that goes on wake-ups
   double viewer_cost = 500e-6;
   double byte_cost = 1.2e-9;
   double handshake_cost = 900e-6;
@@ -33,7 +36,7 @@ struct Machine {
       waiting -= admitted;
       sample.viewers += admitted;
       const double work = (demand(stream) + handshakes_per_s * handshake_cost) * (0.9 + 0.2 * noise.unit());
-      const double busy = std::min(1.0, work + 0.02 * std::max(0.0, 1 - work));
+      const double busy = std::min(1.0, work + waste * std::max(0.0, 1 - work));
       sample.at += 250ms;
       sample.idle += from_seconds((1 - busy) / 4);
       sample.sent_bytes +=
@@ -48,17 +51,19 @@ struct Machine {
   CpuGauge gauge{sample};
 };
 
-class CpuGaugeAtSpeed : public testing::TestWithParam<double> {
+class CpuGaugeAtSpeed : public testing::TestWithParam<std::tuple<double, double>> {
  protected:
-  Machine machine{.viewer_cost = 500e-6 * GetParam(),
-                  .byte_cost = 1.2e-9 * GetParam(),
-                  .handshake_cost = 900e-6 * GetParam(),
+  double slowness = std::get<0>(GetParam());
+  Machine machine{.waste = std::get<1>(GetParam()),
+                  .viewer_cost = 500e-6 * slowness,
+                  .byte_cost = 1.2e-9 * slowness,
+                  .handshake_cost = 900e-6 * slowness,
                   .waiting = 100'000};
 };
 
 TEST_P(CpuGaugeAtSpeed, FillsMostOfTheCoreAndNoMore) {
   machine.run(60s);
-  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 5 / 9);
+  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 7 / 9);
   EXPECT_LT(machine.demand(kCap), 1);
 }
 
@@ -69,10 +74,35 @@ TEST_P(CpuGaugeAtSpeed, LeavesRoomForTheCapThoughAllJoinWhileTheScreenIsStill) {
   EXPECT_LT(machine.demand(kCap), 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Slowness, CpuGaugeAtSpeed, testing::Values(0.3, 1, 3));
+TEST_P(CpuGaugeAtSpeed, PlansForTheCapAfterAnIdleStart) {
+  const std::uint32_t waiting = std::exchange(machine.waiting, 0);
+  machine.stream = kCap;
+  machine.run(20s);
+  machine.stream = kSlides;
+  machine.waiting = waiting;
+  machine.run(30s);
+  EXPECT_LT(machine.demand(kCap), 1);
+}
 
-TEST(CpuGauge, AStormOfHandshakesTakesFewSeatsAway) {
-  Machine machine{.waiting = 400};
+// At the poorest gain that real relays have shown.
+TEST_P(CpuGaugeAtSpeed, FillsMostOfTheBusiestOfFourThreads) {
+  machine.gauge = CpuGauge(machine.sample, 4);
+  machine.viewer_cost /= 3.4;
+  machine.byte_cost /= 3.4;
+  machine.run(60s);
+  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 7 / 9);
+  EXPECT_LT(machine.demand(kCap), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(SlownessAndWaste, CpuGaugeAtSpeed,
+                         testing::Combine(testing::Values(0.3, 1, 3), testing::Values(0.02, 0.1)));
+
+class CpuGaugeWithWaste : public testing::TestWithParam<double> {};
+
+INSTANTIATE_TEST_SUITE_P(Share, CpuGaugeWithWaste, testing::Values(0.02, 0.1));
+
+TEST_P(CpuGaugeWithWaste, AStormOfHandshakesTakesFewSeatsAway) {
+  Machine machine{.waste = GetParam(), .waiting = 400};
   machine.run(20s);
   const std::uint32_t calm = machine.gauge.seats();
   machine.handshakes_per_s = 500;
@@ -92,8 +122,8 @@ TEST(CpuGauge, ABusyHttpThreadCountsThoughTheRelaysOwnIsIdle) {
   EXPECT_LE(gauge.seats(), 300);
 }
 
-TEST(CpuGauge, AFastMomentLetsFewOfAWaitingCrowdIn) {
-  Machine machine{.waiting = 100'000};
+TEST_P(CpuGaugeWithWaste, AFastMomentLetsFewOfAWaitingCrowdIn) {
+  Machine machine{.waste = GetParam(), .waiting = 100'000};
   machine.run(60s);
   const std::uint32_t before = machine.sample.viewers;
   machine.viewer_cost *= 0.6;
@@ -103,8 +133,8 @@ TEST(CpuGauge, AFastMomentLetsFewOfAWaitingCrowdIn) {
   EXPECT_GT(machine.sample.viewers, before * 1.15);
 }
 
-TEST(CpuGauge, AShortStallOfTheHostTakesNoSeatsAway) {
-  Machine machine{.waiting = 100};
+TEST_P(CpuGaugeWithWaste, AShortStallOfTheHostTakesNoSeatsAway) {
+  Machine machine{.waste = GetParam(), .waiting = 100};
   machine.run(20s);
   const std::uint32_t calm = machine.gauge.seats();
   machine.viewer_cost *= 100;
@@ -112,8 +142,8 @@ TEST(CpuGauge, AShortStallOfTheHostTakesNoSeatsAway) {
   EXPECT_GT(machine.gauge.seats(), calm * 0.9);
 }
 
-TEST(CpuGauge, ABusyNeighbourTakesSeatsAwayWithinASecond) {
-  Machine machine{.waiting = 100'000};
+TEST_P(CpuGaugeWithWaste, ABusyNeighbourTakesSeatsAwayWithinASecond) {
+  Machine machine{.waste = GetParam(), .waiting = 100'000};
   machine.run(20s);
   machine.viewer_cost *= 2;
   machine.byte_cost *= 2;
@@ -121,14 +151,14 @@ TEST(CpuGauge, ABusyNeighbourTakesSeatsAwayWithinASecond) {
   EXPECT_LT(machine.gauge.seats(), machine.sample.viewers * 0.65);
 }
 
-TEST(CpuGauge, AFewViewersDoNotMakeTheRelayLookSmall) {
-  Machine machine{.waiting = 2};
+TEST_P(CpuGaugeWithWaste, AFewViewersDoNotMakeTheRelayLookSmall) {
+  Machine machine{.waste = GetParam(), .waiting = 2};
   machine.run(600s);
   EXPECT_GT(machine.gauge.seats(), 400);
 }
 
-TEST(CpuGauge, GivesSeatsBackOnceAnotherProgramHasLetGoOfTheCore) {
-  Machine machine{.waiting = 50};
+TEST_P(CpuGaugeWithWaste, GivesSeatsBackOnceAnotherProgramHasLetGoOfTheCore) {
+  Machine machine{.waste = GetParam(), .waiting = 50};
   machine.run(5s);
   machine.viewer_cost *= 40;
   machine.run(10s);
