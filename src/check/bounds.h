@@ -33,6 +33,7 @@ inline constexpr Duration kLongestSeatedFault = 30s;
 
 // Where the promises give no number. docs/promises.md gives the reasons.
 inline constexpr Duration kFeedingPause = 250ms;
+inline constexpr Duration kOnItsWay = 1s;
 inline constexpr Duration kSameMoment = 100ms;
 inline constexpr Duration kMaxLeftOut = 1500ms;
 inline constexpr Duration kKeyCauseLasts = 4s;

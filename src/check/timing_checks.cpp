@@ -72,7 +72,10 @@ void judge_gaps(const Watch& watch, Findings& findings) {
                      "no picture or refusal for {} ms, {} ms past the bound: {}", whole_ms(length(wait)),
                      whole_ms(overdue), watch.describe_gap(index));
       }
-      continue;
+      // Long after the encoder's block, a stale picture still runs check 6's clock but excuses no gap.
+      if (!watch.touching({gap.span.from - kOnItsWay, gap.span.until}).empty()) {
+        continue;
+      }
     }
     if (gap.net > kMaxNetGap + (gap.is_touched ? watch.evidence.clock_error : Duration{})) {
       findings.add(Check::kRecovery, gap.span.from, "a net gap of {} ms: {}", whole_ms(gap.net),

@@ -35,6 +35,14 @@ bool parts_from(const FaultNote& fault, const ViewerNote* viewer) {
           (viewer != nullptr && std::ranges::count(fault.peer_viewers, viewer->number) != 0));
 }
 
+// One fault can block a viewer in several stretches, and a picture captured between two is a fresh one. An
+// encoder's block is not over for a viewer until it shows something that was captured since.
+bool was_on_its_way(const Picture& picture, const Block& block, Duration clock_error) {
+  return picture.predates({span_of(*block.fault), block.fault}, clock_error) &&
+         (block.fault->target == FaultTarget::kEncoder ||
+          picture.at - kOnItsWay - clock_error <= block.span.until);
+}
+
 }  // namespace
 
 bool is_severe(const FaultNote& fault) {
@@ -323,8 +331,8 @@ std::vector<const Block*> Watch::touching(TimeSpan span, const Picture* opening)
     if (block.span.from >= widened.until) {
       break;
     }
-    if (meets(block.span, widened) ||
-        (opening != nullptr && opening->predates(block, evidence.clock_error) && is_severe(*block.fault))) {
+    if (meets(block.span, widened) || (opening != nullptr && is_severe(*block.fault) &&
+                                       was_on_its_way(*opening, block, evidence.clock_error))) {
       found.push_back(&block);
     }
   }

@@ -166,6 +166,30 @@ TEST_F(Timing, PicturesAlreadyOnTheirWayDoNotEndAHardBlock) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
+TEST_F(Timing, APictureShownOverASecondAfterAHardBlockWasNotOnItsWay) {
+  block_ann(kRebind, 5010ms, 5010ms);
+  erase(is(kDisplayed, kAnn, 151, 210));
+  for (const FaultKind kind : {kRebind, kKill}) {
+    faults[0].kind = kind;
+    faults[0].target = kind == kKill ? FaultTarget::kEncoder : FaultTarget::kViewer;
+    edit(is(kDisplayed, kAnn, 150, 150), [](Line& line) { line.at = 6010ms; });
+    EXPECT_THAT(failing(), fails());
+    edit(is(kDisplayed, kAnn, 150, 150), [](Line& line) { line.at += 1us; });
+    EXPECT_THAT(failing(), testing::Contains("recovery"));
+  }
+}
+
+TEST_F(Timing, APictureCapturedAfterAFaultBeganWasNotOnItsWayThoughTheBlockCameLater) {
+  move(160, captured(160) + 21ms);
+  lag(160, 161, 100ms);  // relay 1 carries her stream from 5,433 ms
+  erase(is(kDisplayed, kAnn, 162, 185));
+  fault(kKill, FaultTarget::kRelay, 1, captured(161) + 1us, 5440ms);
+  const auto long_gaps = [&] { return judge().violations(Check::kRecovery); };
+  const auto excused = long_gaps();
+  faults[0].from -= 1us;
+  EXPECT_EQ(long_gaps(), excused + 1);
+}
+
 TEST_F(Timing, AJoinersStalePictureIsExcusedOnlyByTheEncoder) {
   join_late(captured(97) + 1ms, 97);
   freeze(97, 2s);
