@@ -36,14 +36,6 @@ class BadViewer : public testing::Test {
     }
   }
 
-  void lie(const std::function<void(wire::Feedback&)>& edit) {
-    fleet.tamper = [this, edit](Packet& packet) {
-      if (packet.hop != Hop::kViewerToRelay || packet.viewer != bad) return true;
-      // Its honest core would turn to a spare, whose bytes are no part of what the lie gets it.
-      return rewrite<wire::Feedback>(packet.bytes, edit);
-    };
-  }
-
   // From here on the test speaks for it, on connections that its core does not know.
   void silence_its_core() {
     fleet.tamper = [this](Packet& packet) {
@@ -121,7 +113,25 @@ class BadViewer : public testing::Test {
   std::uint64_t reports = 1'000'000;
 };
 
-TEST_F(BadViewer, ThatConfirmsWhatItLacksHarmsOnlyItself) {
+// A viewer that lies in its feedback. The parameter says whether it may also turn to its spare, and lie
+// there.
+class Liar : public BadViewer, public testing::WithParamInterface<bool> {
+ protected:
+  void lie(const std::function<void(wire::Feedback&)>& edit) {
+    fleet.tamper = [this, edit](Packet& packet) {
+      if (packet.hop == Hop::kToViewer && packet.viewer == bad)
+        bytes_from[packet.from] += packet.bytes.size();
+      if (packet.hop != Hop::kViewerToRelay || packet.viewer != bad) return true;
+      return rewrite<wire::Feedback>(packet.bytes, edit) || GetParam();
+    };
+  }
+
+  std::map<std::size_t, std::uint64_t> bytes_from;  // by relay
+};
+
+INSTANTIATE_TEST_SUITE_P(WithASpare, Liar, testing::Bool());
+
+TEST_P(Liar, ThatConfirmsWhatItLacksHarmsOnlyItself) {
   lie([&](wire::Feedback& feedback) {
     feedback.report.confirmed.newest = captured_ago({});
     feedback.report.confirmed.bits = {~0ULL, ~0ULL};
@@ -129,7 +139,7 @@ TEST_F(BadViewer, ThatConfirmsWhatItLacksHarmsOnlyItself) {
   expect_others_unharmed();
 }
 
-TEST_F(BadViewer, ThatConfirmsFutureFramesIsDemoted) {
+TEST_P(Liar, ThatConfirmsFutureFramesIsDemoted) {
   lie([](wire::Feedback& feedback) {
     feedback.report.confirmed.newest = feedback.report.newest_spine = FrameId{kHuge};
     feedback.report.confirmed.bits = {~0ULL, ~0ULL};
@@ -138,7 +148,7 @@ TEST_F(BadViewer, ThatConfirmsFutureFramesIsDemoted) {
   EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.members, 1U);
 }
 
-TEST_F(BadViewer, ThatDeniesItsSpineFramesDoesNotHoldUpTheCommonFrame) {
+TEST_P(Liar, ThatDeniesItsSpineFramesDoesNotHoldUpTheCommonFrame) {
   lie([&](wire::Feedback& feedback) {
     feedback.report.confirmed.newest = feedback.report.newest_spine = captured_ago({});
     feedback.report.confirmed.bits = {};
@@ -147,7 +157,7 @@ TEST_F(BadViewer, ThatDeniesItsSpineFramesDoesNotHoldUpTheCommonFrame) {
   EXPECT_FALSE(fleet.events(EventKind::kDemoted).empty());
 }
 
-TEST_F(BadViewer, ThatTrailsJustInsideTheLimitDoesNotHoldUpTheCommonFrame) {
+TEST_P(Liar, ThatTrailsJustInsideTheLimitDoesNotHoldUpTheCommonFrame) {
   lie([&](wire::Feedback& feedback) {
     feedback.report.confirmed.newest = feedback.report.newest_spine = captured_ago(1200ms);
     feedback.report.confirmed.bits = {~0ULL, ~0ULL};
@@ -155,7 +165,7 @@ TEST_F(BadViewer, ThatTrailsJustInsideTheLimitDoesNotHoldUpTheCommonFrame) {
   expect_others_unharmed();
 }
 
-TEST_F(BadViewer, ThatSendsExtremeNumbersHarmsOnlyItself) {
+TEST_P(Liar, ThatSendsExtremeNumbersHarmsOnlyItself) {
   Random random(1);
   FieldSetter setter([&](std::uint64_t honest) {
     const std::array<std::uint64_t, 5> choices{0, ~0ULL, random.next(), honest + 1, honest - 1};
@@ -168,7 +178,7 @@ TEST_F(BadViewer, ThatSendsExtremeNumbersHarmsOnlyItself) {
   expect_others_unharmed();
 }
 
-TEST_F(BadViewer, ThatClaimsLossForEverIsSlowedDown) {
+TEST_P(Liar, ThatClaimsLossForEverIsSlowedDown) {
   std::optional<wire::ViewerReport> stuck;
   lie([&](wire::Feedback& feedback) {
     feedback.report = *(stuck = stuck.value_or(feedback.report));
@@ -176,10 +186,15 @@ TEST_F(BadViewer, ThatClaimsLossForEverIsSlowedDown) {
     feedback.arrivals.runs.clear();
   });
   expect_others_unharmed();
-  EXPECT_LT(mbps_to(bad), 2 * honest_mbps());
+  // Each relay paces it alone, so the bound is each one's.
+  const double bound = 2 * honest_mbps();
+  for (const auto& [relay, bytes] : bytes_from) {
+    EXPECT_LT(static_cast<double>(bytes) * 8e-6 / to_seconds(kSpell), bound) << relay;
+  }
+  EXPECT_LT(mbps_to(bad), GetParam() ? 1.5 * bound : bound);
 }
 
-TEST_F(BadViewer, ThatClaimsLossAndHidesItsRateGetsNoMoreThanANewSeat) {
+TEST_P(Liar, ThatClaimsLossAndHidesItsRateGetsNoMoreThanANewSeat) {
   lie(ask_for_keys_without_end);
   expect_others_unharmed();
   EXPECT_LT(mbps_to(bad), kSeatInitialMbps);

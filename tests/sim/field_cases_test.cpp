@@ -1,4 +1,6 @@
 // Faults that users of other systems have met. Each run must hold all ten checks.
+#include <fmt/format.h>
+
 #include "base/terms.h"
 #include "run.h"
 
@@ -127,13 +129,19 @@ TEST(FieldCases, ANatChangesThePortAndNoKeyIsNeeded) {
   }
 }
 
+// A seat takes 14 Mbit/s: the cap of 8, times 1.4 for parity, on 80% of the link.
 TEST(FieldCases, LoadPassesWhatTheRelaysLinkCarries) {
-  const SimulatedRun run(small_scenario(R"({"duration_s": 25,
-      "sites": [{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 1000, "egress_mbps": 120}],
-      "cohorts": [{"name": "class", "link": "plain", "count": 60, "relays": [0, 0], "joins": [{"from_s": 3, "to_s": 15, "count": 60}]}],
-      "checks": {"refusals": "required", "min_admitted": [{"at_s": 20, "count": 8}]}})"));
-  EXPECT_EQ(run.failures(), "");
-  EXPECT_EQ(run.events(EventKind::kTurnedAway).at(0).event.count, raw(RefusalReason::kEgress));
+  for (const auto& [mbps, seats] : {std::pair{80, 5}, {111, 7}, {112, 8}}) {
+    const SimulatedRun run(small_scenario(fmt::format(
+        R"({{"duration_s": 25,
+      "sites": [{{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 1000, "egress_mbps": {}}}],
+      "cohorts": [{{"name": "class", "link": "plain", "count": 60, "relays": [0, 0], "joins": [{{"from_s": 3, "to_s": 15, "count": 60}}]}}],
+      "checks": {{"refusals": "required", "min_admitted": [{{"at_s": 20, "count": {}}}]}}}})",
+        mbps, seats)));
+    EXPECT_EQ(run.failures(), "") << mbps;
+    EXPECT_EQ(run.report.all.join_ms.samples, seats) << mbps;
+    EXPECT_EQ(run.events(EventKind::kTurnedAway).at(0).event.count, raw(RefusalReason::kEgress));
+  }
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ TEST_P(Repeated, BreaksNoPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Repeated, testing::Values("dips", "stalls", "bloated-uplinks"));
+INSTANTIATE_TEST_SUITE_P(Cases, Repeated, testing::Values("cases/tcp-only", "cases/backup-upload"));
 
 }  // namespace
 }  // namespace holdfast
