@@ -25,8 +25,11 @@ std::vector<TimeSpan> losses_of(const Watch& watch, const Session& session) {
   const Duration slack = kJoinedBlocks + evidence.world.round_trip(session.parent, session.relay) - 1us;
   std::vector<TimeSpan> losses;
   for (Block& block : blocks) {
+    // One that is killed while it is paused has been dead since the pause began.
+    const bool is_fatal_pause = block.fault->kind == FaultKind::kPause && block.fault->from == session.died &&
+                                block.fault->until < evidence.world.run.until;
     // A fault above it counts whole, however soon it found another parent.
-    if (block.fault->kind == FaultKind::kKill || length(span_of(*block.fault)) >= kLease) {
+    if (block.fault->kind == FaultKind::kKill || is_fatal_pause || length(span_of(*block.fault)) >= kLease) {
       losses.push_back(block.span);
     }
     block.span.until += slack;

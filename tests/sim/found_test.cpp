@@ -73,7 +73,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"guest_is_handed_to_a_dying_relay", Check::kMembership},
         Finding{"goodbye_is_lost_in_a_full_fleet", Check::kSeats},
         Finding{"leaving_in_the_middle_of_a_key", Check::kRecovery},
-        Finding{"silent_spare_is_dialed_first", Check::kRecovery}));
+        Finding{"silent_spare_is_dialed_first", Check::kRecovery},
+        Finding{"killed_while_it_is_paused", Check::kRecovery}));
 
 }  // namespace
 }  // namespace holdfast
