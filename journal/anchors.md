@@ -1,5 +1,7 @@
 # Anchors against spine replay
 
+The first choice below is that of version 0.2.0. [Measured again](#measured-again) and [Choosing how a viewer recovers](recovery-choice.md) replaced its rule for asking.
+
 **Problem.** A viewer that is behind can replay the spine, one step a round trip, at its own cost. Or the encoder can make an anchor
 from the common frame, which gets it there in one round trip, at everyone's cost.
 

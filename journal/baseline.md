@@ -2,7 +2,7 @@
 
 The baseline is commit 3a5ce1dd6301ce114ed7f21cdd228f7234f21f03: the first with the whole lecture on real processes, a real browser, the
 transport's tests and the first docs. The simulator came before it, so it already had join keys, parity by link and the frame in hand. That is why later
-versions gain little on `lecture.json`; `docs/performance.md` has both on an idle machine, three seeds each.
+versions gain little on `lecture.json`; `docs/performance.md` at commit ee2a1f2 has it beside 0.2.0, on an idle machine, three seeds each.
 
 What it lacked showed on other scenarios: a rate that was slow to return after a dip and unfair on a shared radio, join keys that overran a thin
 encoder link, and a tree that hung a whole site under one relay.

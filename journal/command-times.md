@@ -1,5 +1,7 @@
 # How long the operator's commands take
 
+These times are from before version 0.3.0. [The pages](fleet-page.md) has `/status` with 1,000 relays since then.
+
 `bench/commands/command_times.py`, on 32 vCPUs of AMD EPYC at a load average near 28, all on loopback. Commands are the median
 of 5 runs and requests of 51; `doctor`, `drain` and the ends ran once. No relay had viewers.
 

@@ -1,5 +1,8 @@
 # Draining a relay
 
+The figures and the viewer's rules here are from before version 0.3.0. A drain still hands viewers over, by the rules of
+[A spare relay for every viewer](spare-relay.md).
+
 ## The problem
 
 A relay that just exits costs its viewers a freeze, and the fleet a key frame, since viewers dropped with their relay count

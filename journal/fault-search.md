@@ -1,5 +1,8 @@
 # The random fault search
 
+The runs up to commit 1e7ecc0, and the causes traced in them, are of version 0.2.0 and earlier. Seeds now make other scenarios, and
+[a spare relay](spare-relay.md) and [one capacity](one-capacity.md) replaced the failover and the admission that those causes name.
+
 Written scenarios hold the faults that someone thought of. The search is for the others. `docs/scenarios.md` says how to run it.
 
 ## Choices

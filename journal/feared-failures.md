@@ -1,5 +1,8 @@
 # The three feared failures
 
+These figures are from before version 0.3.0, whose [versions of each capture](versions.md) and [spare parents](spare-parent.md) change the bytes and the
+messages. `tests/feared` still asserts the limits.
+
 Each is a scenario in `scenarios/`, asserted in `tests/feared`. The figures are from `holdfast sim` at commit 8af94c7, seeds 1 to 3, with the lecture's
 stream and mix of links. All ten checks held in every run.
 

@@ -1,5 +1,7 @@
 # The gate
 
+The gate is unchanged, but the frames that pass it are no longer one tree: see [A tree for each viewer](versions.md).
+
 **Problem.** No viewer may be sent a frame whose reference it has not confirmed. The promise could be kept by the encoder (predict
 only from what everyone holds) or by the relay (hold each frame until this viewer has confirmed its reference).
 

@@ -1,5 +1,8 @@
 # Shared keys, join keys and the far joiner
 
+This is the design of version 0.2.0. Join keys remain, but [Choosing how a viewer recovers](recovery-choice.md) replaced the choice between the
+cached key and the next, and the period [no longer follows the longest round trip](versions.md).
+
 **Problem.** With 3,000 viewers someone is always joining. A shared key is small, but everyone fetches it, and the encoder makes nothing
 else meanwhile. A join key is three times the size, goes only to joiners, and leaves them behind live.
 
@@ -35,5 +38,3 @@ In `lecture.json` the slowest far joiner was within a second of live 1.4 s after
 - A new encoder began its first key 250 ms before the limiter opened, and it takes 300. With 400 ms it goes out 2,030 ms after the start, not 2,100.
 
 **Not tried.** Putting the Hello in the CONNECT URL would save one round trip of three. First pictures met their target without it.
-
-The choice between the cached key and the next is now in [recovery-choice.md](recovery-choice.md).

@@ -1,5 +1,7 @@
 # Parity, resends and the playout point
 
+This is the design of version 0.2.0. [Shared links and the slide flip](shared-links-and-flips.md) changed its playout point.
+
 **Problem.** A resend is free until it is needed, and then costs a round trip at every level of the tree. Parity costs bytes always. A
 later playout point hides both, and is delay.
 
@@ -77,5 +79,3 @@ target for delay, and the freeze is the main figure, so the trim is gone.
 
 **Where it stops.** The worst gaps left on the lecture are far viewers in a replay, who have no frame in hand: a round trip at the gate plus a flip's time on a 16 Mbit/s link is 216 ms.
 Parity for a failure chance five to seven times lower did not move the 20 worst of five runs (193 against 192 ms), for 2.6% more bytes on those links.
-
-The playout point has since changed; see [shared-links-and-flips.md](shared-links-and-flips.md).

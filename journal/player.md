@@ -74,9 +74,9 @@ for a hung decoder counts ticks and not seconds, or every page that woke from sl
 ## Beside WebRTC
 
 The first samples at 8% loss had no freezes, but a median delay of 159 ms at a 20 ms round trip and 296 and 298 ms at 100 ms.
-The latter missed half of Janus's 560 ms. The wait at the gate grows with the depth of the reference tree, and the encoder now
-flattens the tree when much of its audience is far away. [The current figures](../docs/webrtc.md) are of a fleet with one
-viewer, which therefore gets the shape that suits it. A far viewer in a near audience does not: in the 3,000-viewer trial with
+The latter missed half of Janus's 560 ms. The wait at the gate grows with the depth of the reference tree, so the encoder of 0.2.0
+flattened the tree when much of its audience was far away; [a tree for each viewer](versions.md) has replaced that. The comparison's fleet had one
+viewer, which therefore got the shape that suited it. A far viewer in a near audience did not: in the 3,000-viewer trial with
 AV1, the far class had a median of 303 ms before any painting.
 
 With every core busy (load average 70 to 79) the comparison came out much the same: no freeze against Janus's 9, at medians of 126 to

@@ -1,5 +1,7 @@
 # The rate controller
 
+This is the controller of version 0.2.0. [Shared links and the slide flip](shared-links-and-flips.md) gave its rate a floor.
+
 **Problem.** QUIC's own controller collapses at 8% loss, so a relay's sessions have none, and ours is the only protection. It must ignore random loss,
 thin the stream on a small link without filling the queue, and share with 31 other viewers or a TCP download.
 
@@ -92,5 +94,3 @@ A viewer that claims loss and stops its clock gives the controller nothing to ba
 seat's 20 Mbit/s. Since 9c8ae8f it asserts only the seat's ceiling of 64, and that honest viewers on the same full link lose no picture.
 
 A clock that drifts by 1,000 ppm reads as a growing one-way delay. The queue is therefore the lesser of the one-way and round-trip estimates.
-
-The rate has since been given a floor; see [shared-links-and-flips.md](shared-links-and-flips.md).

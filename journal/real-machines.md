@@ -1,9 +1,12 @@
 # Real machines
 
+These runs are of version 0.2.0 and earlier, which had ten checks and no spares. [A second checker](independent-check.md) has runs of
+version 0.3.0 on separate hosts.
+
 **Problem.** On one machine every process shares a clock, a kernel and a loopback with no MTU to speak of, and a slide flip needs more cores
 than there are. We wanted to know what changes with a host for each relay, and what stops the fleet on the way to 10,000 viewers.
 
-**Method.** As in `docs/load-test.md`, which has the latest figures (1e7ecc0). Virtual machines with 2 vCPUs of AMD EPYC, joined by a user-space tunnel
+**Method.** As in `docs/load-test.md` at commit ee2a1f2, which has the full figures of 1e7ecc0. Virtual machines with 2 vCPUs of AMD EPYC, joined by a user-space tunnel
 at MTU 1500 with a round trip of 1 to 2 ms when idle. The scenario's links were modelled on top of that. In the 40-relay runs, faults were applied to
 whole hosts, and their times were taken from gaps in a heartbeat that each host sent every 10 ms, not from Holdfast's records. In the tree they were signals
 to one process, timed on its host. Records were in `/dev/shm`, which these power losses did not clear, so no log lost its end.

@@ -1,5 +1,7 @@
 # The reference structure
 
+This is the design of version 0.2.0, in which the farthest viewers shaped one tree for everyone. [A tree for each viewer](versions.md) replaced it.
+
 **Problem.** Under the gate, each level of a reference tree costs a far viewer a round trip, and each frame that reaches further back
 costs everyone bytes. Models had said period 8 or 12. We measured the real cores.
 
@@ -42,5 +44,3 @@ delay for 7% more bytes. Past 163 ms the groups widen to 8. So one viewer that r
 - "Every frame from the common frame" is worse than its models, because joiners hold a newer frame than the common one and can decode
   nothing until it catches up. We did not tune it further; its bytes rule it out.
 - Predicting from the spine when the screen is still (`FREEINNER=0` turns it off) changes little on the lecture. It took 56 ms off the worst gap on heavy content in one run, and stayed.
-
-The period no longer follows the fleet; see [versions.md](versions.md).

@@ -1,5 +1,8 @@
 # The root and the tree at 40, 200 and 1,000 relays
 
+These runs are from before version 0.3.0, when a relay had one parent and the stream one version, so servers now send more.
+See [A spare parent for every relay](spare-parent.md) and [The lab at 100,000 viewers](lab-at-scale.md).
+
 The tree is there so that the encoder's work does not grow with the fleet. This measures whether it does, and what the extra hop costs.
 
 ## Method

@@ -1,5 +1,8 @@
 # Sessions, membership and failover
 
+This is the design of version 0.2.0. Its sessions and leases remain. [A spare relay](spare-relay.md) replaced the viewer's failover, and
+[a spare parent](spare-parent.md) the relay's. [A standby encoder](standby-encoder.md) changed what follows an encoder's restart.
+
 **Problem.** A break of 1,300 ms must cost no key, and a relay lost for 1,500 ms must stop counting. Between them lie 200 ms, and reports come
 every 105 ms.
 
@@ -13,7 +16,7 @@ The obvious alternative, time since the report arrived, counts a dead relay: an 
 from its socket. The root also computes the slowest member's lag itself, from a frame id, since a relay that is cut off sees no new frames and thinks
 that nobody trails.
 
-**Failover**, up to 0.2.0; `spare-relay.md` has what replaced it. A viewer cannot tell its relay's death from its own outage. Moving at once costs a key in every outage; waiting 1.5 s misses
+**Failover.** A viewer cannot tell its relay's death from its own outage. Moving at once costs a key in every outage; waiting 1.5 s misses
 the 1 s target. So after 300 ms it watches through a stand-in and keeps its seat, and commits only 1.5 s after *another relay has answered*.
 In `faults.json` the first version gave a picture within 684 ms at p99. Far viewers keep a standby connection, since three round trips
 and one lost handshake packet would take the whole second.

@@ -1,4 +1,4 @@
-// Faults that users of other systems have met. Each run must hold all ten checks.
+// Faults that users of other systems have met. Each run must hold all twelve checks.
 #include <fmt/format.h>
 
 #include "base/terms.h"

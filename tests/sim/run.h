@@ -20,7 +20,7 @@ struct SimulatedRun {
     report = check_records(records, {.threads = 1});
   }
 
-  // Empty if all ten checks hold.
+  // Empty if all twelve checks hold.
   [[nodiscard]] std::string failures() const { return describe_failures(report, false); }
 
   [[nodiscard]] std::vector<StampedEvent> events(EventKind kind) const {
