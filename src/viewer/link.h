@@ -33,9 +33,11 @@ struct Seating {
   Instant troubled_since = kNever;  // the relay has been starved or cut off
   std::uint32_t leads = 0;          // frames that it completed before the primary had begun them
   Instant led_at = kLongAgo;
-  bool has_vouched = false;     // it let the viewer go, and another seat has been told so
-  bool is_vouched_for = false;  // it is that other seat
-  Instant told_at = kLongAgo;   // when feedback was last sent
+  bool has_vouched = false;        // it let the viewer go, and another seat has been told so
+  bool is_vouched_for = false;     // it is that other seat
+  Instant told_at = kLongAgo;      // when feedback was last sent
+  std::array<Instant, 32> told{};  // and the times before
+  std::size_t told_count = 0;
   std::uint32_t asked_fps = 0;  // zero for every frame
   ArrivalLog arrivals;
   FeedbackTimer feedback;

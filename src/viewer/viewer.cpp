@@ -11,6 +11,8 @@ constexpr Duration kIdleFeedback = 75ms;
 constexpr Duration kWaitingFeedback = 20ms;  // while a frame lacks pieces
 constexpr Duration kFirstRepeat = 4ms;
 constexpr Duration kProbeSpacing = 10ms;
+constexpr Duration kFirstDoubt = 30ms;
+constexpr std::ptrdiff_t kManyInFlight = 9;
 constexpr Duration kOverslept = 200ms;
 constexpr Duration kLongSleep = 1500ms;
 constexpr Duration kStalePicture = 1s;
@@ -18,12 +20,19 @@ constexpr std::size_t kLargePieceBytes = wire::kMaxPieceBytes - 48;
 
 // Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended. So the
 // longer the relay has not answered, the less often it is told, at a pace that lasts for 1.4 s.
+// A far viewer may have half of them in flight before anything is late, and so slows down sooner and further.
 Instant feedback_due(const Link& link) {
-  const Duration overdue = link.seat.told_at - std::max(link.answer_due_at(), link.seat.woken_at);
-  if (overdue < 80ms || link.seat.told_at < link.seat.resumed_at + kProbeSpacing)
-    return link.seat.feedback.due();
-  return link.seat.told_at +
-         (overdue > 1500ms ? 300ms : std::min<Duration>((overdue + link.round_trip) / 4, 150ms));
+  const Seating& seat = link.seat;
+  const Duration overdue = seat.told_at - std::max(link.answer_due_at(), seat.woken_at);
+  if (overdue < kFirstDoubt || seat.told_at < seat.resumed_at + kProbeSpacing) return seat.feedback.due();
+  if (overdue > 1500ms) return seat.told_at + 300ms;
+  const auto in_flight = std::ranges::count_if(seat.told, [&](Instant at) {
+    return at > seat.arrivals.answered_at() && at <= link.answer_due_at() + kFirstDoubt;
+  });
+  if (in_flight >= kManyInFlight && link.carrier == Carrier::kWebTransport)
+    return seat.told_at + std::min<Duration>((overdue + link.round_trip) * 2 / 5, 250ms);
+  if (overdue < 80ms) return seat.feedback.due();
+  return seat.told_at + std::min<Duration>((overdue + link.round_trip) / 4, 150ms);
 }
 
 // Makes a sequence number the seat's own. False if the packet is an earlier seat's.
@@ -231,7 +240,7 @@ class Viewer::Core {
     host_.send(link.id, wire::write(wire::Feedback{report, link.seat.arrivals.describe(now)}).view());
     link.seat.asked_fps = report.decode_fps;
     link.seat.feedback.on_sent();
-    link.seat.told_at = now;
+    link.seat.told_at = link.seat.told[link.seat.told_count++ % link.seat.told.size()] = now;
     if (link.seat.repeats > 0) {
       --link.seat.repeats;
       link.seat.feedback.request(now + link.seat.repeat_wait);
