@@ -139,7 +139,9 @@ SpanSet counting_upsets(const Watch& watch) {
   std::vector<TimeSpan> upsets;
   for (const Membership* membership : watch.memberships) {
     const RelayId relay = membership->session->relay;
-    for (const Block& block : watch.evidence.fleet.report_blocks_of(relay)) {
+    std::vector<Block> blocks = watch.partitions_from(relay);
+    std::ranges::copy(watch.evidence.fleet.report_blocks_of(relay), std::back_inserter(blocks));
+    for (const Block& block : blocks) {
       if (!meets(block.span, {membership->span.from, membership->span.until + kSameMoment})) {
         continue;
       }

@@ -189,6 +189,12 @@ void Watch::add_only_seats(const Picture& opening, TimeSpan gap, std::vector<Sea
 
 std::vector<Block> Watch::blocks_via(RelayId relay) const {
   std::vector<Block> found = evidence.fleet.blocks_of(relay);
+  std::ranges::copy(partitions_from(relay), std::back_inserter(found));
+  return found;
+}
+
+std::vector<Block> Watch::partitions_from(RelayId relay) const {
+  std::vector<Block> found;
   for (const FaultNote* fault : evidence.world.faults_of(relay)) {
     if (parts_from(*fault, subject.note())) {
       found.push_back({span_of(*fault), fault});

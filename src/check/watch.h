@@ -75,6 +75,7 @@ class Watch {
                                       const Picture* opening = nullptr) const;
   // On that relay's stream, and between it and this viewer.
   [[nodiscard]] std::vector<Block> blocks_via(RelayId relay) const;
+  [[nodiscard]] std::vector<Block> partitions_from(RelayId relay) const;
   // J, for the wait or the gap `span`.
   [[nodiscard]] Duration join_bound(TimeSpan span) const;
   [[nodiscard]] TrueTime first_refusal(TimeSpan span) const;

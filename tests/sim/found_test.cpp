@@ -74,7 +74,9 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"goodbye_is_lost_in_a_full_fleet", Check::kSeats},
         Finding{"leaving_in_the_middle_of_a_key", Check::kRecovery},
         Finding{"silent_spare_is_dialed_first", Check::kRecovery},
-        Finding{"killed_while_it_is_paused", Check::kRecovery}));
+        Finding{"killed_while_it_is_paused", Check::kRecovery},
+        Finding{"parted_from_its_primary_under_a_helper", Check::kMembership},
+        Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery}));
 
 }  // namespace
 }  // namespace holdfast
