@@ -45,6 +45,7 @@ struct Seating {
   Duration repeat_wait{};
   std::array<wire::FrameTag, 8> begun{};  // the frames of which it last brought a first piece
   std::size_t begun_count = 0;
+  Instant key_piece_at = kLongAgo;
   wire::FrameTag finished_key;
   Instant finished_key_at = kLongAgo;
 };

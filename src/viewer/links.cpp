@@ -32,7 +32,8 @@ bool is_keyed(const Link& link) {
 
 // Staying at a relay can save a key only if it may yet be back in time.
 bool may_save_key(const Link& link) {
-  return is_keyed(link) &&
+  const bool is_sent_key = link.heard_at < link.seat.key_piece_at + link.round_trip + Link::kSilence;
+  return (is_keyed(link) || is_sent_key) &&
          link.heard_at - std::min(link.heard_at, link.seat.troubled_since) < Link::kPatience;
 }
 

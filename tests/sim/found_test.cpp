@@ -76,7 +76,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"silent_spare_is_dialed_first", Check::kRecovery},
         Finding{"killed_while_it_is_paused", Check::kRecovery},
         Finding{"parted_from_its_primary_under_a_helper", Check::kMembership},
-        Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery}));
+        Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery},
+        Finding{"relay_is_cut_off_during_a_key", Check::kRecovery}));
 
 }  // namespace
 }  // namespace holdfast
