@@ -162,8 +162,10 @@ bool Audience::is_of_use(Instant now, const wire::Hello& hello) const {
   // A hello that has waited in the viewer's own uplink shows what has stalled the frames.
   const SourceTime source_now = stream.clock.at(now);
   const bool is_stale = hello.source_now != SourceTime{} && source_now - hello.source_now > kStaleHello;
-  return !is_stale && !stream.is_starved(now) &&
-         stream.cache.trail(confirmed.newest, source_now) > hello.round_trip + kOverdue;
+  // Frames that follow a pause are old when they come, and the viewer's own relay has only just got them too.
+  const Duration overdue =
+      std::min(stream.cache.trail(confirmed.newest, source_now), now - stream.resumed_at);
+  return !is_stale && !stream.is_starved(now) && overdue > hello.round_trip + kOverdue;
 }
 
 void Audience::refuse(Instant now, Connection& connection, const wire::Hello& hello,

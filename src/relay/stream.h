@@ -12,9 +12,10 @@ struct Stream {
   FrameCache cache;
   Epoch earlier_epoch{};  // the last before the cache's that had a picture
   SourceClock clock;
-  wire::Bulletin bulletin;      // the newest
-  SessionId session{};          // the counted one
-  Instant heard_at = kLongAgo;  // the last new frame or beat, by any path
+  wire::Bulletin bulletin;        // the newest
+  SessionId session{};            // the counted one
+  Instant heard_at = kLongAgo;    // the last new frame or beat, by any path
+  Instant resumed_at = kLongAgo;  // when it last stopped being starved
   Instant fresh_until = kLongAgo;
   bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
@@ -24,6 +25,10 @@ struct Stream {
   [[nodiscard]] Term term() const { return std::max(bulletin.term, term_of(cache.newest())); }
   // Nothing of the leading encoder reaches this relay.
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
+  void hear(Instant now) {
+    if (is_starved(now)) resumed_at = now;
+    heard_at = now;
+  }
   // Its reports do not reach the leading encoder, though a spare parent may still feed it.
   [[nodiscard]] bool is_cut_off(Instant now) const { return now >= fresh_until; }
 };

@@ -99,7 +99,7 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
   bulletin.common = std::max(bulletin.common, before.common);
   if (now < settling_until_ && news.fleet.relays < before.fleet.relays) bulletin.fleet = before.fleet;
   if (!is_fresh(now, link)) return;
-  stream_.heard_at = now;
+  stream_.hear(now);
   // It was sent after the stamp that it returns. If it seems older, the encoder's machine was suspended.
   if (stream_.clock.at(now) - news.source_now > link.stamp(now) - beacon.echo + kClockStep)
     stream_.clock = {};
@@ -156,7 +156,7 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
   } else {
     stream_.received_bytes += frame->bytes();
   }
-  if (header.id == stream_.cache.newest()) stream_.heard_at = now;
+  if (header.id == stream_.cache.newest()) stream_.hear(now);
   listener_.on_frame(now, frame);
 }
 

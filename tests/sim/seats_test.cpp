@@ -91,5 +91,17 @@ TEST(Seats, ARestartedRelayHoldsOnlyThoseThatItOwes) {
   EXPECT_EQ(run.failures(), "");
 }
 
+// Frames are old when they come after a pause, as at a takeover, which once sent a whole audience to its
+// spares.
+TEST(Seats, APauseOfTheWholeStreamSeatsFewViewersAtTheirSpares) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 10,
+    "cohorts": [{"name": "class", "link": "plain", "count": 60, "relays": [0, 3], "joins": [{"from_s": 3, "to_s": 4, "count": 60}]}],
+    "events": [{"at_s": 8, "kind": "partition", "who": {"role": "encoder"}, "peer": {"role": "other_servers"},
+                "direction": "out", "effect": "hold", "for_s": 0.25}]})"));
+  EXPECT_EQ(run.failures(), "");
+  const auto is_late = [](const StampedEvent& admitted) { return admitted.at > 8s; };
+  EXPECT_LE(std::ranges::count_if(run.events(EventKind::kAdmitted), is_late), 6);
+}
+
 }  // namespace
 }  // namespace holdfast
