@@ -71,7 +71,7 @@ more, since it holds packets after its event has ended. The guess was wrong: wit
 
 From 17 to 16 is the fair comparison. What is left is a long tail of rare causes, so fixes for one range of seeds do little for the next.
 
-## Still open
+## Left open in 0.2.0
 
 In the last 10,000 seeds none broke checks 1, 2, 3, 9 or 10. Two broke check 4 by leaving a healthy viewer out for 891 and 78 ms (208240, 209591), and were not traced.
 The causes below were traced in earlier ranges.
@@ -99,3 +99,55 @@ its new one in that time is no block. This is the likely cause of one 44 ms hole
 at the kill of another relay, 400 ms after the viewer's own had begun to drain. A second run did not repeat it.
 
 A viewer also learns only of relays that have room, so if all that it knows die at once it hears nothing until its page fetches new contacts.
+
+## With spares and a standby
+
+Each range was fresh when it was run. Its failures were then traced, so the next row is a fair test of the fixes.
+
+| cores | seeds | failed | checks 1 to 4, 9, 10 | check 11 |
+|---|---|---|---|---|
+| bcc5d5e | 2,400, from 200,000 and 202,000 | 42 | 3 | 2 |
+| after the first fixes | 1,500, from 204,000 | 17 | 2 | 3 |
+| after the second | 1,000, from 206,000 | 7 | 2 | 0 |
+| after the third | 1,500, from 208,000 | 15 | 2 | 0 |
+| c2534bd | GROW |
+
+Every failure in the fourth column was of check 4. Each cure below has a scenario in `tests/sim/found/`.
+
+| how it showed | cause | rule now |
+|---|---|---|
+| A key that nobody was owed, in about 1 seed of 300, or a second with no member | A handover whose target failed always cost a key, although the viewer had never stopped counting at its primary | It stays a member, and needs the key only to become one again. A target that is cut off and has not counted it costs nothing |
+| Check 4: counts again with no key | A relay promoted a viewer that it had vouched for, so the viewer began to count at both ends, and one end was lost | Nobody is promoted while leaving with a voucher. If one is promoted later, the voucher is recorded again |
+| The same, on an uplink that lost 84% | Receipts and grants carried members through several changes of parent, while no report was heard for 2.7 s | Beacons echo the newest report. Carried members are dropped unless one is heard within 1.5 s |
+| A second key | The viewer left in the middle of one, or before it had heard that it was verified | It waits for a relay that is well or only just cut off, and the relay finishes the key first |
+| Far viewers replayed for seconds | They had found a relay over WebSocket, and moved to WebTransport only once they had caught up | They move at once, a helper's seat too |
+| A far viewer froze for 750 ms after an upward outage | Half of its browser's window was in flight before anything was late | It slows its feedback sooner and further. 120 far viewers with no faults showed the same figures |
+| Refusals with 280 seats for 75 viewers | Each relay that returned held a seat for every missing viewer, its own among them | It holds them all only while the fleet has fewer than twice as many free |
+| Joins waited 2.4 s after the encoder blinked | In its first 35 s, a relay took each helper's seat for an audience that was coming back | It counts returns once |
+| Check 11 | A viewer never dialed its restarted primary, which had the only seats. A redirect earned no claim. A lost goodbye kept a seat for 10 s | It dials a primary that others offer. A claim follows the viewer's connection. A seat on its way out is freed after 2 s |
+| No refusal for 2.4 s | A refusal waited for every request under way, and a chase always has one | It waits only for those made before it was due |
+
+Three verdicts were false, and the checker was changed. Check 11 asked for six viewers in four seats, since two had been displaced just before a relay was lost for
+good (200905). Check 5 allowed no key for a relay that was killed while it was paused (208689). Check 4 asked for a member while the viewer was parted from the only
+relay that could count it (209465).
+
+### What remains
+
+The counts are of the 7,600 seeds from 200,000 to about 211,200 that were run. A seed may pass by now, since any change of timing moves it.
+
+| check | seen | seeds | cause, and what was tried |
+|---|---|---|---|
+| 7 | 9 | 200694, 205207, 208052, 208967, 210783 | The encoder fails just before or after a key, often the first. The fence keeps the next key 2.3 s away, and J has no room for that. A paused or cut-off leader does not start J again |
+| 5, 8, 12 | 5 | 200270, 205173, 210252, 210883 | A joiner at a takeover would wait too long for a new key, so it is sent one that is 7 to 10 s old. A far one then needs a second |
+| 5, 12 | 5 | 200101, 200143, 202291, 202543 | A leader that hears nobody, or a relay that is not heard for just over 1.5 s, loses its feed for 500 to 700 ms before the next one starts |
+| 4, 5, 8 | 6 | 208243, 200741, 206047, 208900 | A far viewer catches up slowly, most often over TCP while Chromium delays its handshakes. In 208243 it fell 1.35 s behind and was no member for 1.3 s. Moving to WebTransport sooner cured about half |
+| 5 | 5 | 204292, 208793, 210248, 210467 | A key that is needed for safety, and not allowed. The viewer cannot know whether the relay that it lost had counted it yet, so it assumes so. Letting it vouch for itself would risk check 4, and was not built |
+| 5 | 4 | 200197, 200256, 209183, 210850 | A gap of 510 to 650 ms just after a bloated link has drained, or when a second fault follows the first |
+| 11 | 1 | 206618 | Every relay of a full fleet is down at once, and a far viewer is the last one back. Not traced further |
+| 7 | 2 | 206210 | A needless refusal while relays pause again and again. The likely cause is that the remembered audience counts a viewer with two seats twice |
+| 7 | 1 | 208491 | A viewer that was refused is seated at a relay that stalls, and then chases offers for 3 s, as if it were still watching |
+| 7 | 1 | 209081 | A joiner has its key just as the encoder pauses. The player shows no old picture while the source is lost |
+| 5 | 1 | 200588 | Two relays that counted a viewer are lost within 120 ms of each other's blocks, and the checker allows one key for both. Allowing one for each would also give two for one fault of the encoder, so it was left |
+
+A relay that starts with no encoder answers newcomers that it is unavailable, for up to 35 s, since seats may be owed. They see "joining" and not "not started", and
+dial another relay every 0.8 s. With the encoder 15 s late, all were seated within 0.7 s of its taking the lead.

@@ -78,7 +78,7 @@ In `web/tests/spare.test.js` with `FAULTS=20`, at 100 ms and 2% loss, the worst 
 |---|---|---|
 | Far viewers of a relay with 75% loss on its uplink had gaps of 470 ms | Each stall ended before the spare's answer came, so its frames were thrown away | If the primary answered and had nothing, the spare is heard out, and it stays while it is ahead. The worst gap fell to 270 ms |
 | Gaps of 1.4 s in a fleet with a fifth of its seats free | The spare had a few seats, and far more viewers waiting | A spare that could not seat twice its share of a lost relay's viewers says so beforehand |
-| Check 4: counted again with no key | A viewer was a member at two relays, by a helper's key, by a seat whose goodbye was lost, or in mid-handover | Only the primary's key counts. A handover whose target is lost costs a key |
+| Check 4: counted again with no key | A viewer was a member at two relays, by a helper's key, by a seat whose goodbye was lost, or in mid-handover | Only the primary's key counts. A handover whose target is lost costs a key before the viewer's next promotion |
 | Check 5 on a bloated uplink | A hello that had waited 2.5 s started a spare just as the fault ended | The hello carries the primary's clock |
 | A viewer whose large datagrams vanished redialed WebTransport for ever | The relay's probes were large too, so the link looked silent, and each new one started with a clean record | Count the holes between the small packets that do arrive |
 

@@ -447,7 +447,6 @@ void Links::say_hello(Instant now, Link& link) {
       .stream = config_.stream,
       .viewer = config_.id,
       .sequence_base = link.sequence_base,
-      .redirects = redirects_,
       .round_trip = link.round_trip,
       .kbps = kbps_,
       .source_now =

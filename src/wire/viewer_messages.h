@@ -44,7 +44,6 @@ struct Hello {
   ViewerId viewer{};
   // The seat numbers its packets from here on. Each new request has a higher base, and its repeats the same.
   std::uint64_t sequence_base = 0;
-  std::uint32_t redirects = 0;  // in this search
   Duration round_trip{};
   std::uint32_t kbps = 0;   // what its last relay found that its link carries; zero if it had none
   SourceTime source_now{};  // by its primary, if it still hears that; otherwise zero
@@ -61,7 +60,6 @@ struct Hello {
     io.text(self.stream, kMaxNameBytes);
     io.fixed(self.viewer);
     io.number(self.sequence_base, std::uint64_t{1} << 48);
-    io.number(self.redirects);
     io.duration(self.round_trip);
     io.number(self.kbps);
     io.duration(self.source_now);
