@@ -241,7 +241,9 @@ void Links::settle_seats(Instant now) {
                           helper->seat.arrivals.answered_at() >= helper->since - wire::kEchoTick &&
                           is_stalled(now, *primary) && !is_stalled(now, *helper);
   covered_since_ = is_covered ? std::min(covered_since_, now) : kNever;
+  // A member that cannot be vouched for would pay for the move with a key.
   is_leaving_ = helper != nullptr && !is_silent(now, *helper) && !helper->seat.notice.cut_off &&
+                (is_keyed(*primary) || !primary->seat.notice.member) &&
                 (is_leaving_ || helper->seat.leads >= kProofFrames ||
                  (is_covered && alarm_.reached(now, covered_since_ + kProof)));
   if (helper == nullptr) return;

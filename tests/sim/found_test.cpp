@@ -77,7 +77,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"killed_while_it_is_paused", Check::kRecovery},
         Finding{"parted_from_its_primary_under_a_helper", Check::kMembership},
         Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery},
-        Finding{"relay_is_cut_off_during_a_key", Check::kRecovery}));
+        Finding{"relay_is_cut_off_during_a_key", Check::kRecovery},
+        Finding{"member_that_owes_a_key", Check::kMembership}));
 
 }  // namespace
 }  // namespace holdfast
