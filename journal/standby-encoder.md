@@ -75,6 +75,15 @@ delivered, still puts the next one off by 2 s. Nothing can shorten that, so the 
 A deposed leader that heard nothing went on claiming votes, and kept its successor from making a first key for 27 s. An encoder now claims only
 while it hears a relay, and a voter consents only for the newest term that it knows.
 
+## What a fresh reader found
+
+- A lone encoder restarted twice, heard a different site each time, took the same term twice and had no picture. It then numbered captures on from the newest that it knew,
+  and made ids a second time. The numbers now follow the clock in every case.
+- A new term voided a relay's key, and the older key that would do had been left out of its backfill. Its requests then looked like ones for a key already on its way, for ever.
+- A relay under a hub could know a dead encoder's higher term and reject every frame, with no leader hearing of it. Hubs now pass the highest term up.
+- Left as it is: one relay that brings back a dead encoder's higher term deposes a healthy leader, which then goes on from that relay's picture. Everyone else needs a key, and freezes for 1.2 s.
+- Left as it is: with two encoders that are over 250 ms from each other and from the voters, no consent arrives in time and no key is made.
+
 ## When both lead
 
 A standby that hears only a minority of the relays, all starved, takes over after 2 s. It cannot tell a partition from the loss of the leader's whole site,

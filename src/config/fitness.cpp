@@ -35,7 +35,7 @@ void require_fit(const EncoderSettings& settings) {
   }
   if (settings.encoders.size() == 2 && settings.relays.empty()) {
     throw std::invalid_argument(
-        "two encoders need the relays listed as [relays.N], since some of them vote on who leads");
+        "two encoders need the relays listed as [relays.N], since some of them vote on key frames");
   }
   require_credential("encoder.admin_listen", server.admin_listen, "fleet.admin_token",
                      !server.admin_token.empty());

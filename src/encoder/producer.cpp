@@ -94,10 +94,12 @@ void Producer::take_captures(Instant now) {
 void Producer::begin_term(Instant now, Capture& capture) {
   has_begun_ = true;
   const std::optional<FrameHeader>& picture = inheritance_.picture;
-  std::uint32_t number = std::max(capture_of(capture.id), capture_of(inheritance_.newest_known) + 1);
-  if (picture) {
-    const double elapsed = to_seconds(source_time(capture.at) - picture->captured) * source_.format().fps;
-    number = capture_of(picture->id) + static_cast<std::uint32_t>(std::max(1.0, std::round(elapsed)));
+  std::uint32_t number = capture_of(capture.id);
+  if (inheritance_.newest_known != FrameId{}) {
+    const double elapsed =
+        to_seconds(source_time(capture.at) - inheritance_.newest_captured) * source_.format().fps;
+    number = capture_of(inheritance_.newest_known) +
+             static_cast<std::uint32_t>(std::clamp(std::round(elapsed), 1.0, 1e9));
   }
   capture.id = frame_id(inheritance_.term, number);
   capture.needs_key = false;

@@ -161,11 +161,13 @@ bool Standby::should_lead(Instant now) const {
 Inheritance Standby::inheritance(Instant now) const {
   if (cache_.epoch() == Epoch{}) return {.term = Term{config_.index}};
   const std::uint32_t next = raw(std::max(highest_term_, term_of(cache_.newest()))) + 1;
+  const bool is_ahead = cache_.newest() > survey_.newest.newest_spine;
   return {.term = Term{next + (next + config_.index) % 2},
           .source_now = std::max(clock_.at(now), cache_.newest_captured() + 1ms),
           .picture = is_ready() ? replica_.picture() : std::nullopt,
           .picture_checksum = replica_.checksum(),
-          .newest_known = survey_.newest.newest_spine,
+          .newest_known = is_ahead ? cache_.newest() : survey_.newest.newest_spine,
+          .newest_captured = is_ahead ? cache_.newest_captured() : survey_.newest.spine_captured,
           .recent_audience = survey_.recent_audience};
 }
 

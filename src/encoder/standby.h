@@ -16,7 +16,8 @@ struct Inheritance {
   std::optional<SourceTime> source_now;  // none for a new epoch
   std::optional<FrameHeader> picture;    // the spine frame to go on from; without it, a shared key is needed
   std::uint64_t picture_checksum = 0;
-  FrameId newest_known{};
+  FrameId newest_known{};  // the newest frame that it or a relay has, and when it was captured
+  SourceTime newest_captured{};
   std::uint32_t recent_audience = 0;
 };
 

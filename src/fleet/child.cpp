@@ -120,6 +120,10 @@ void Child::backfill(const FrameCache& cache) {
   if (cache.newest_key()) on_frame(cache.newest_key(), cache);
 }
 
+bool Child::awaits_key(const FrameCache& cache) const {
+  return progress_->newest_key < cache.newest_key_id() && sender_.find(cache.newest_key()->tag()) != nullptr;
+}
+
 void Child::stop_feeding() {
   is_fed_ = false;
   replayed_to_ = {};

@@ -227,6 +227,15 @@ void Children::record_citations(const Tally& tally) const {
   }
 }
 
+Term Children::highest_term() const {
+  Term highest{};
+  for (const auto& child : children_) {
+    if (child->is_counted() && child->progress() && child->progress()->epoch == cache_.epoch())
+      highest = std::max(highest, child->progress()->term);
+  }
+  return highest;
+}
+
 Load Children::load(Instant now) const {
   Load sum;
   for (const auto& child : children_) {
@@ -240,7 +249,7 @@ wire::Requests Children::requests(Instant now, wire::Requests own) const {
     // Spares may feed each other in a ring, around which a request would go for ever.
     if (!child->progress() || child->attach().role == wire::ChildRole::kSpare) continue;
     const wire::Requests its = child->requests(now);
-    own.key = own.key || (its.key && child->progress()->newest_key >= cache_.newest_key_id());
+    own.key = own.key || (its.key && !child->awaits_key(cache_));
     own.anchor = own.anchor || its.anchor;
   }
   return own;

@@ -49,6 +49,7 @@ class Children {
   [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const;
   void record_citations(const Tally& tally) const;
 
+  [[nodiscard]] Term highest_term() const;
   [[nodiscard]] Load load(Instant now) const;
   // Adds the children's requests to `own`, except those for a key that is already on its way to them.
   [[nodiscard]] wire::Requests requests(Instant now, wire::Requests own) const;

@@ -46,9 +46,10 @@ class Relay::Core final : private Uplink::Listener {
     wire::dispatch<wire::KeyClaim>(envelope->message, [&](const wire::KeyClaim& claim) {
       // A deposed leader that hears nothing would bind the votes for ever.
       if (claim.epoch != stream_.cache.epoch() || claim.term < stream_.term()) return;
-      if (now >= upward_.ready_at(from, Upward::kUrgent) && vote_.consent(now, claim.run))
+      if (now >= upward_.ready_at(from, Upward::kUrgent) && vote_.consent(now, claim.run)) {
         upward_.send(now, from, {},
                      wire::KeyConsent{.run = claim.run, .stamp = claim.stamp, .voter = config_.id});
+      }
     });
     children_.on_message(now, from, *envelope);
     requests_changed_ = true;
@@ -175,9 +176,12 @@ class Relay::Core final : private Uplink::Listener {
     admission_.review(now, audience_.seats().size(), children_.list().size());
     stream_.deepest_level = admission_.deepest_level();
     update_welcome(now);
-    uplink_.set_subtree(children_.load(now).relays + 1);
+    uplink_.set_subtree(children_.load(now).relays + 1, children_.highest_term());
     if (!uplink_.is_attached()) return;
-    if (uplink_.has_lost_members(now)) membership_.drop_all(audience_.seats());
+    if (uplink_.has_lost_members(now)) {
+      membership_.drop_all(audience_.seats());
+      children_.dismiss_counted();
+    }
     if (now >= next_vacancy_at_) {
       next_vacancy_at_ = now + kVacancyInterval;
       const wire::Offer own{config_.id, admission_.free_seats(audience_.seats().size()), config_.contact,

@@ -138,6 +138,7 @@ void Uplink::begin_epoch(Epoch epoch) {
   assembler_ = {};
   awaited_spine_ = {};
   newest_sound_ = {};
+  subtree_term_ = {};
   listener_.on_new_epoch();
 }
 
@@ -338,9 +339,10 @@ wire::Place Uplink::place(Instant now) const {
 wire::Progress Uplink::progress(Instant now) const {
   const FrameCache& cache = stream_.cache;
   return {.epoch = cache.epoch(),
-          .term = stream_.term(),
+          .term = std::max(stream_.term(), subtree_term_),
           .newest_key = cache.newest_key_id(),
           .newest_spine = cache.newest_spine(),
+          .spine_captured = cache.spine().empty() ? SourceTime{} : cache.spine().back()->header().captured,
           .chain_from = cache.chain_from(),
           .source_now = stream_.clock.at(now),
           .starved = stream_.is_starved(now),

@@ -42,7 +42,11 @@ class Uplink {
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   void set_requests(Instant now, const wire::Requests& requests);
-  void set_subtree(std::uint32_t relays) { subtree_ = relays; }
+  // A leader must learn of any term above its own, since a relay that knows one takes none of its frames.
+  void set_subtree(std::uint32_t relays, Term highest) {
+    subtree_ = relays;
+    subtree_term_ = highest;
+  }
   // Numbers the report and records it; `cite` then records what it counts, and the report is sent.
   template <typename Cite>
   void send_report(Instant now, wire::Report report, std::uint32_t view, std::size_t citations, Cite cite) {
@@ -118,6 +122,7 @@ class Uplink {
   std::uint32_t reports_ = 0;
   std::uint32_t failed_parents_ = 0;
   std::uint32_t subtree_ = 1;
+  Term subtree_term_{};
   wire::Requests requests_;
   SourceTime newest_sound_{};
   Assembler assembler_;

@@ -224,6 +224,7 @@ struct Progress {
   Term term{};
   FrameId newest_key{};
   FrameId newest_spine{};
+  SourceTime spine_captured{};
   FrameId chain_from{};  // it has the spine that leads from this frame to the newest
   SourceTime source_now{};
   bool starved = false;      // it hears nothing of a leader
@@ -239,6 +240,7 @@ struct Progress {
     io.number(self.term);
     io.number(self.newest_key);
     io.number(self.newest_spine);
+    io.duration(self.spine_captured);
     io.number(self.chain_from);
     io.duration(self.source_now);
     io.flags(self.starved, self.cut_off, self.has_input);

@@ -143,6 +143,21 @@ TEST(LoneEncoder, SendsJoinersNoOldKeyWhileANewOneIsOnItsWay) {
   EXPECT_EQ(SimulatedRun(scenario, scenario.seeds.front()).failures(), "");
 }
 
+SimulatedRun run_found(const std::string& name) {
+  return SimulatedRun(load_scenario(HOLDFAST_SOURCE_DIR "/tests/sim/found/" + name + ".json"));
+}
+
+TEST(LoneEncoder, RepeatsNoFrameIdWhenItTakesOneTermTwice) {
+  EXPECT_EQ(run_found("one_term_twice").failures(), "");
+}
+
+// Viewers of the losing side need a key, which breaks check 5. They must not wait for ever.
+TEST(Fence, MakesAKeyForARelayWhoseOwnWasVoidedByTheWinningTerm) {
+  const SimulatedRun run = run_found("key_of_the_losing_term");
+  EXPECT_EQ(describe_failures(run.report, true), "");
+  EXPECT_LT(worst_raw_gap_ms(run), 2500);
+}
+
 constexpr std::string_view kLateRestarts = R"(
     {"at_s": 130, "kind": "kill", "who": {"role": "standby"}, "for_s": 1, "state": "wiped"},
     {"at_s": 137, "kind": "kill", "who": {"role": "encoder"}, "for_s": null})";
