@@ -12,7 +12,7 @@ A checker that has only ever passed proves little. Hand-built records test its c
 | **a short replacement, and only the objects that it reaches** | it must be updated when its own line changes |
 
 `tests/mutants/run.py` takes the compiler's commands and dependencies from the finished build, compiles the changed files from a copy, and links them ahead
-of the real libraries. The 48 mutants take about 370 CPU seconds, most of it compiling: 85 s with 8 jobs on a busy machine. A mutant is caught only if the *named* check fails, in the
+of the real libraries. The 49 mutants take about 370 CPU seconds, most of it compiling: 85 s with 8 jobs on a busy machine. A mutant is caught only if the *named* check fails, in the
 expected words, on a seed where the sound program passes it. A crash does not count.
 
 ## What catches what
@@ -30,7 +30,7 @@ expected words, on a seed where the sound program passes it. A crash does not co
 | 9 `key_frames` | limiter forgets across a restart; key needs no votes; one relay's vote is enough; voter consents to both; restarted voter does not sit out |
 | 10 `merging` | relay reports too often |
 | 11 `seats` | newcomers take owed seats; restarted relay expects nobody |
-| 12 `masked` | standby never leads; takeover with a shared key; membership key replaces the picture; no spare parent; no spare relay; spare relay is asked late |
+| 12 `masked` | standby never leads; takeover with a shared key; membership key replaces the picture; new term costs a viewer its pictures; no spare parent; no spare relay; spare relay is asked late |
 
 Two mutants have to invent what the cores lack. A core never sees a transport ACK, so that mutant takes each frame as acknowledged one round trip after
 sending, on a link with no loss, and writes it down as a confirmation. Only the viewer's own record exposes it. A relay has no disk, so a static table
@@ -65,7 +65,7 @@ had taken over the job, so the mutant or its scenario had to get past that one t
 | moved viewer needs no key | A seat that begins as a helper forgets what its hello claimed. | The relay takes every viewer with a picture as handed over. |
 | oldest candidate evicted; members outlast a stuck common frame | Four candidates at a period of 12 span 1.6 s, longer than a member may trail, so the slots do not run out. | The period of 8 that large spine frames get. |
 | newcomers take owed seats; restarted relay expects nobody | After a fault of 4 s, 12 watchers on home links were all back before any of 20 newcomers. Newcomers are also made to wait, apart from the count of held seats. | Far watchers against 60 wired newcomers. The first mutant takes everyone for a watcher, under a pause of 12 s. The second forgets the audience that the root told it of. |
-| no spare relay | With the search for a spare removed, gaps stayed under 220 ms, apparently because a join's racing dials leave a connection over. | Every waiting connection is closed. Far viewers then freeze for 508 ms, so this rule is mostly for the raw gap, and only just for check 12. |
+| no spare relay | With the search for a spare removed, gaps stayed under 220 ms, apparently because a join's racing dials leave a connection over. | Every waiting connection is closed. Of 20 far viewers at a paused relay, about half then freeze for over 500 ms. |
 | relay takes an old term | See below. | A unit test, `tests/relay/fence_test.cpp`. |
 
 **No check needs a relay to refuse a deposed leader's frames.** With that line removed, 300 seeds of the fault search with two encoders gave the same
