@@ -24,7 +24,7 @@ so their failovers do not compare with the others'. Other changes reached the ma
 2. **The same guess, on a new connection.** A viewer that had lost both relays dialed a far one, and again gave it the dead primary's round trip.
 3. **A takeover sends the audience to its spares.** The listed violations and the worst gaps came in the 3 s after the leading encoder died. The new leader's first frames are 60 ms old when they reach a relay, so spares
    judged them overdue, and seated 82,319 viewers in one second, against about 3,700 in others. Those were then sent everything twice, and the second copy crossed the network. The probe shows it:
-   the hosts' input rose from 8.7 to 14.1 Gbit/s, and echoes queued for up to 1.4 s on 13 hosts. A frame is now overdue only from the end of a pause. In a simulated pause of 250 ms that cut the seats taken from 58 of 60 to 3.
+   the hosts' input rose from 8.7 to 14.1 Gbit/s, and echoes queued for over 250 ms on 13 hosts, and 1.4 s at worst. A frame is now overdue only from the end of a pause. In a simulated pause of 250 ms that cut the seats taken from 58 of 60 to 3.
 4. **The surge is smaller, and not gone.** 60,905 viewers still took a second seat in that second, and echoes queued for 309 ms at worst. One run does not show how much of the gain is the fix and how much is luck. In the simulator, the rest
    include viewers that are waiting a round trip at the gate behind the first spine frame. This is the bottleneck to work on next.
 
@@ -32,7 +32,7 @@ so their failovers do not compare with the others'. Other changes reached the ma
 
 - **The root's cost grew,** by 1.8 times in CPU and 1.7 in traffic for ten times the audience. It follows the root's children, 12 and 20, since a site gets one more hub for each 56 relays. A deeper tree would hold it
   level, at the cost of a hop. We took no profile; the encoders used a quarter of a core together.
-- **Hubs are the next limit.** In run 3 each fed 87 to 138 relays, half of them as their spare. Two hosts held two hubs each, and sent up to 695 Mbit/s while the median host sent under 140.
+- **Hubs are the next limit.** In run 3 each fed 87 to 138 relays, half of them as their spare. The busiest hosts held two hubs each, and sent up to 695 Mbit/s while the median host sent under 140.
 - One viewer in run 4 froze for 1.8 s when its host was lost. We did not trace it.
 - The slowest join, 6.9 s in both large runs, is a viewer whose tab was hidden as it joined.
 - The frames made came to 3.9 times a plain chain at 10,000 and 2.2 to 2.4 at 100,000. We did not find out why.
