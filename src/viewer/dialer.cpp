@@ -69,10 +69,13 @@ bool Dialer::is_offered_another_host(Instant now) const {
 }
 
 void Dialer::try_webtransport(Instant now, const std::string& contact) {
-  // One that is silent although UDP works is to a process that has gone.
+  const bool udp_works = works(now, kWebTransport);
   const bool is_under_way = links_.any([&](const Link& link) {
-    return link.carrier == kWebTransport && is_same_relay(link.contact, contact) &&
-           link.state != State::kDialing && (link.answers(now) || !works(now, kWebTransport));
+    if (link.carrier != kWebTransport) return false;
+    // A handshake repeats itself, so while UDP is down a second one only fails beside it.
+    if (link.state == State::kDialing) return !udp_works;
+    // One that is silent although UDP works is to a process that has gone.
+    return is_same_relay(link.contact, contact) && (link.answers(now) || !udp_works);
   });
   if (is_under_way || is_linked(now, contact, kWebTransport) || !alarm_.reached(now, upgrade_.at) ||
       !may_use_webtransport(now, false)) {

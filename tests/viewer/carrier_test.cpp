@@ -42,6 +42,15 @@ TEST_F(Carriers, TryWebTransportRarelyWhereUdpStaysBlocked) {
   EXPECT_LE(dials(kWebTransport), 8U);
 }
 
+TEST_F(Carriers, KeepOneWebTransportHandshakeOpenWhileUdpIsDown) {
+  start(3);
+  suffer(largest_datagram, std::size_t{0}, 8s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(dials(kWebTransport), 1U);
+  fleet.run(5s);
+  EXPECT_EQ(status().carrier, kWebTransport);
+}
+
 TEST_F(Carriers, AreWebSocketWhileLargeDatagramsVanish) {
   start(2);
   // Handshakes still finish, so only the probe keeps the viewer from going back.
