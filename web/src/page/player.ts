@@ -20,6 +20,8 @@ const rejoinSeatlessMs = 3000;
 const rejoinDeniedMs = 15_000;
 const rejoinSeatedMs = 600_000;
 const restartMs = 2000;
+// Enough to fetch the core over a slow line, and to try the decoder on a busy device.
+const firstStartLimitMs = 20_000;
 
 /** Thousands of pages meet the same event at once, and must not answer it at once. */
 function spread(ms: number): number {
@@ -41,6 +43,8 @@ export class Player {
   private readonly localNetwork = new LocalNetwork();
   private readonly witness = new Witness(this.screen);
   private worker: Worker | undefined;
+  private startLimitMs = firstStartLimitMs;
+  private startTimer: number | undefined;
   private invitation: Invitation | undefined;
   /** A state that nothing but a reload ends. */
   private final: PlayerState | undefined;
@@ -85,12 +89,15 @@ export class Player {
     this.worker = new Worker("worker.js");
     const clock = new WorkerClock();
     this.worker.onmessage = ({ data }: MessageEvent<Stamped>) => {
+      clearTimeout(this.startTimer);
       this.hear(clock.translate(data));
     };
-    this.worker.onerror = () => {
-      this.stopWorker();
-      setTimeout(this.startWorker.bind(this), spread(restartMs));
-    };
+    this.worker.onerror = this.restartWorker.bind(this);
+    // A download that stalls raises no error. The limit grows, in case the line is only very slow.
+    this.startTimer = setTimeout(() => {
+      this.startLimitMs *= 2;
+      this.restartWorker();
+    }, this.startLimitMs);
     this.tell({
       type: "start",
       invitation: this.invitation,
@@ -99,9 +106,11 @@ export class Player {
     });
   }
 
-  private stopWorker(): void {
+  private restartWorker(): void {
+    clearTimeout(this.startTimer);
     this.worker?.terminate();
     this.worker = this.witness.status = undefined;
+    setTimeout(this.startWorker.bind(this), spread(restartMs));
   }
 
   private tell(order: ToWorker): void {
