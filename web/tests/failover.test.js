@@ -71,6 +71,19 @@ scopedTest("after three outages of 5 s, Chromium still has a spare for its relay
   note(`the failover took ${longestGapMs(await tab.pictures(), killedAt)} ms`);
 });
 
+/** Puppeteer's own interception cannot do this, since it often fails to release a Worker's requests. */
+function delayJoins(ms) {
+  const realFetch = window.fetch;
+  window.delayedJoins = 0;
+  window.fetch = async (url, options) => {
+    if (new URL(url, location.href).pathname === "/join") {
+      await new Promise((resolve) => setTimeout(resolve, ms));
+      window.delayedJoins += 1;
+    }
+    return realFetch(url, options);
+  };
+}
+
 scopedTest("a page that reloads keeps its seat in a full lecture", async (scope) => {
   const fleet = await startFleet(scope, { relayArgs: ["--max-viewers", 1] });
   const browser = await launch(scope);
@@ -80,13 +93,10 @@ scopedTest("a page that reloads keeps its seat in a full lecture", async (scope)
   await waiting.untilState("full");
 
   // Long enough away for the other to ask again.
-  await seated.page.setRequestInterception(true);
-  seated.page.on("request", async (request) => {
-    if (request.url().includes("/join")) await sleep(3000);
-    await request.continue();
-  });
+  await seated.page.evaluateOnNewDocument(delayJoins, 3000);
   await seated.page.reload();
   assert.equal((await seated.watch()).supportCode, before.supportCode);
+  assert.ok((await seated.page.evaluate(() => window.delayedJoins)) > 0);
   assert.ok(!(await seated.seen("states")).includes("full"));
   assert.equal((await waiting.look()).state, "full");
 });
