@@ -110,9 +110,9 @@ Each range was fresh when it was run. Its failures were then traced, so the next
 | after the first fixes | 1,500, from 204,000 | 17 | 2 | 3 |
 | after the second | 1,000, from 206,000 | 7 | 2 | 0 |
 | after the third | 1,500, from 208,000 | 15 | 2 | 0 |
-| c2534bd | GROW |
+| c2534bd | 2,500, from 220,000 | 27 | 5 | 0 |
 
-Every failure in the fourth column was of check 4. Each cure below has a scenario in `tests/sim/found/`.
+The rate fell from 1.8% to about 1%, and then stayed there. Every failure in the fourth column was of check 4. Each cure below has a scenario in `tests/sim/found/`.
 
 | how it showed | cause | rule now |
 |---|---|---|
@@ -133,7 +133,17 @@ relay that could count it (209465).
 
 ### What remains
 
-The counts are of the 7,600 seeds from 200,000 to about 211,200 that were run. A seed may pass by now, since any change of timing moves it.
+The target of no failure is missed, and so is that of none on check 4. The last 2,500 seeds broke check 5 in 13, check 7 in 11, check 4 in 5, check 8 in 2, and checks 6
+and 12 in one each. Only those of check 4 were all read:
+
+| seed | cause |
+|---|---|
+| 220015, 221732 | A member that owed a key moved by choice, and was no member for a second. This came from the first cure above. It now stays, and both seeds pass |
+| 222252 | **The worst.** Two viewers leave a relay with 91% loss, and their next one sends them a spine frame every 350 ms for 15 s. They never catch up. Not traced further |
+| 222069 | A far viewer takes 4.6 s to catch up, and is promoted 79 ms late |
+| 221509 | The verdict looks false. A relay changes parent 318 ms into a long partition of the encoder, and the checker takes its members to have been dropped when that began. The checker was left as it is |
+
+The counts below are rough, and are of the 7,600 earlier seeds, up to about 211,200. A seed may pass by now, since any change of timing moves it.
 
 | check | seen | seeds | cause, and what was tried |
 |---|---|---|---|
@@ -143,8 +153,9 @@ The counts are of the 7,600 seeds from 200,000 to about 211,200 that were run. A
 | 4, 5, 8 | 6 | 208243, 200741, 206047, 208900 | A far viewer catches up slowly, most often over TCP while Chromium delays its handshakes. In 208243 it fell 1.35 s behind and was no member for 1.3 s. Moving to WebTransport sooner cured about half |
 | 5 | 5 | 204292, 208793, 210248, 210467 | A key that is needed for safety, and not allowed. The viewer cannot know whether the relay that it lost had counted it yet, so it assumes so. Letting it vouch for itself would risk check 4, and was not built |
 | 5 | 4 | 200197, 200256, 209183, 210850 | A gap of 510 to 650 ms just after a bloated link has drained, or when a second fault follows the first |
+| 5 | 1 in the last range | 220468 | An upward outage still seems to shut a far viewer's congestion window now and then |
 | 11 | 1 | 206618 | Every relay of a full fleet is down at once, and a far viewer is the last one back. Not traced further |
-| 7 | 2 | 206210 | A needless refusal while relays pause again and again. The likely cause is that the remembered audience counts a viewer with two seats twice |
+| 7 | 1 | 206210 | A needless refusal while relays pause again and again. The likely cause is that the remembered audience counts a viewer with two seats twice |
 | 7 | 1 | 208491 | A viewer that was refused is seated at a relay that stalls, and then chases offers for 3 s, as if it were still watching |
 | 7 | 1 | 209081 | A joiner has its key just as the encoder pauses. The player shows no old picture while the source is lost |
 | 5 | 1 | 200588 | Two relays that counted a viewer are lost within 120 ms of each other's blocks, and the checker allows one key for both. Allowing one for each would also give two for one fault of the encoder, so it was left |
