@@ -81,7 +81,7 @@ In `web/tests/spare.test.js` with `FAULTS=20`, at 100 ms and 2% loss, the worst 
 | Check 4: counted again with no key | A viewer was a member at two relays, by a helper's key, by a seat whose goodbye was lost, or in mid-handover | Only the primary's key counts. A handover whose target is lost costs a key before the viewer's next promotion |
 | Check 5 on a bloated uplink | A hello that had waited 2.5 s started a spare just as the fault ended | The hello carries the primary's clock |
 | A viewer whose large datagrams vanished redialed WebTransport for ever | The relay's probes were large too, so the link looked silent, and each new one started with a clean record | Count the holes between the small packets that do arrive |
-| Three outages of UDP left 5 or more handshakes unfinished in Chromium, and the third kept the viewer on WebSocket for 4.7 s after it ended | The return to WebTransport dialed again while its last handshake was still repeating itself. The test's bound had first been raised from 4 to 5, which hid this | One handshake at a time while UDP is down. That leaves 3, and WebTransport is open again 0.6 s after each outage |
+| Three outages of UDP left 5 or more handshakes unfinished in Chromium, and the third kept the viewer on WebSocket for 4.7 s after it ended | The return to WebTransport dialed again while its last handshake was still repeating itself. The test's bound had first been raised from 4 to 5, which hid this | One handshake at a time once UDP has stopped. That leaves 3, and WebTransport is open again 0.6 s after each outage. A join still races a slow one, which at 8% loss may only be unlucky |
 
 ## Misses
 

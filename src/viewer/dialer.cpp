@@ -72,8 +72,9 @@ void Dialer::try_webtransport(Instant now, const std::string& contact) {
   const bool udp_works = works(now, kWebTransport);
   const bool is_under_way = links_.any([&](const Link& link) {
     if (link.carrier != kWebTransport) return false;
-    // A handshake repeats itself, so while UDP is down a second one only fails beside it.
-    if (link.state == State::kDialing) return !udp_works;
+    // A handshake repeats itself, so once UDP has stopped a second one only fails beside it. At a join, a
+    // slow one is more likely unlucky, and is raced.
+    if (link.state == State::kDialing) return has_udp_worked_ && !udp_works;
     // One that is silent although UDP works is to a process that has gone.
     return is_same_relay(link.contact, contact) && (link.answers(now) || !udp_works);
   });

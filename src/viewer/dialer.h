@@ -26,7 +26,10 @@ class Dialer {
   [[nodiscard]] bool is_offered_another_host(Instant now) const;
   void try_webtransport(Instant now, const std::string& contact);
   void on_spare_found() { spare_.count = 0; }
-  void on_webtransport_seated() { upgrade_.count = 0; }
+  void on_webtransport_seated() {
+    upgrade_.count = 0;
+    has_udp_worked_ = true;
+  }
 
  private:
   struct Backoff {
@@ -54,6 +57,7 @@ class Dialer {
   Backoff search_;
   Backoff spare_;
   Backoff upgrade_;
+  bool has_udp_worked_ = false;
 };
 
 }  // namespace holdfast

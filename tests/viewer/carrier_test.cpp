@@ -51,6 +51,12 @@ TEST_F(Carriers, KeepOneWebTransportHandshakeOpenWhileUdpIsDown) {
   EXPECT_EQ(status().carrier, kWebTransport);
 }
 
+TEST_F(Carriers, RaceAJoinsSlowWebTransportHandshake) {
+  fleet.answers = [this](const MiniFleet::Dial& dial) { return dial.at > fleet.dials.front().at; };
+  start(1);
+  EXPECT_EQ(status().carrier, kWebTransport);
+}
+
 TEST_F(Carriers, AreWebSocketWhileLargeDatagramsVanish) {
   start(2);
   // Handshakes still finish, so only the probe keeps the viewer from going back.
