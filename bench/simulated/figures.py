@@ -45,7 +45,7 @@ JOIN = Column("first picture p99, ms", "join_ms.p99")
 RAW_GAP = Column("worst raw gap, ms", "raw_gap_ms.max")
 RAW_SHARE = Column("viewers with a raw gap over 250 ms", "share_raw_over_250ms", max, ".2%")
 RECOVERY = Column("worst gap under check 5, ms", "recovery_gap_ms.max")
-FAILOVER = Column("gap at a relay's death p99, ms", "failover_ms.p99")
+FAILOVERS = [Column(f"gap at a relay's death {rank}, ms", f"failover_ms.{rank}") for rank in ("p50", "p99")]
 
 LINKS = [
     Case("shared-radios", "roomy", "32 viewers on 250 Mbit/s, with scans"),
@@ -84,7 +84,7 @@ TABLES = {
     "lecture": Table(
         [Case("lecture", link, link) for link in LECTURE_LINKS], [GAP, FREEZES, DELAY, AGE, FPS, BYTES, JOIN]
     ),
-    "faults": Table([Case("faults"), Case("full-house"), Case("long-lecture")], [RECOVERY, FAILOVER, RAW_GAP]),
+    "faults": Table([Case("faults"), Case("full-house"), Case("long-lecture")], [RECOVERY, *FAILOVERS, RAW_GAP]),
     # These have two encoders, which 0.2.0 cannot run.
     "rough": Table([Case("rough-day"), Case("rough-tree")], [RAW_GAP, RAW_SHARE, AGE, BYTES], is_compared=False),
 }
