@@ -55,6 +55,16 @@ The last two violations were a key that should not have been needed: a relay vou
 
 A viewer that does land in another region still stays there.
 
+**Where it stands.** The scenario has not been run at its full length, which would take about 7 CPU hours and 32 GB of disk. So neither "five minutes in 32 GB" nor "every check on three seeds" is shown.
+
+| run | checks | peak memory |
+|---|---|---|
+| a tenth, 70 s, seeds 1 to 3, just after 995d095 | seeds 2 and 3 hold all twelve; seed 1 fails check 5 twice | about 3 GB |
+| 100,000 viewers, 60 s, seed 1, at 44644bb | check 5 fails once; no raw gap is over 315 ms | 28 GB, of which checking added 0.1 |
+
+All three violations are a key sent to a viewer on TCP. The two that we traced follow a pause of its relay for 1 s: one gave the relay up 0.65 s after it woke, and the other had just failed over to it.
+The large run took 28 minutes on 8 threads of a busy machine. Its memory rose in steps, from 20 GB to 28 in its second half. We take those for slide flips and the takeover, but only a longer run can show that it then stays level.
+
 ## A million viewers
 
 `tree-10000.json` has 10,000 relays with two viewers each, and frames a quarter of the lecture's size. Seed 1 held all twelve checks, in 208 s on 8 threads and 22 GB.
