@@ -10,8 +10,8 @@ namespace holdfast {
 enum class Epoch : std::uint64_t {};
 // One spell in which one encoder makes an epoch's frames. A later spell has a higher term.
 enum class Term : std::uint32_t {};
-// A frame's term, then the number of its capture within the epoch, from 1. So every frame of a later term comes
-// after every frame of an earlier one. Skipped captures leave holes. Zero is "none".
+// A frame's term, then the number of its capture within the epoch, from 1. So every frame of a later term
+// comes after every frame of an earlier one. Skipped captures leave holes. Zero is "none".
 enum class FrameId : std::uint64_t {};
 // One life of a viewer: a reloaded page is a new viewer.
 enum class ViewerId : std::uint64_t {};

@@ -59,8 +59,9 @@ TYPED_TEST(AnyMessage, IsRefusedWithTrailingBytesUnlessTheyAreItsData) {
   expect_always([](std::uint8_t extra) {
     Bytes bytes = bytes_of(any_message<TypeParam>());
     bytes.push_back(extra);
-    constexpr bool kEndsInData = TypeParam::kType == wire::Piece::kType || TypeParam::kType == wire::Standby::kType;
-RC_ASSERT(is_read<TypeParam>(bytes) == kEndsInData);
+    constexpr bool kEndsInData =
+        TypeParam::kType == wire::Piece::kType || TypeParam::kType == wire::Standby::kType;
+    RC_ASSERT(is_read<TypeParam>(bytes) == kEndsInData);
   });
 }
 
