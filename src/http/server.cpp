@@ -48,6 +48,17 @@ tcp::endpoint to_endpoint(const Address& address) {
   return {ip, address.port};
 }
 
+// The CPU time that this thread has spent on handshakes, since it was last taken.
+thread_local Duration handshake_work{};
+
+// OpenSSL calls this at each step of a handshake, and when it has to wait.
+void time_handshake(const SSL* /*link*/, int where, int /*result*/) {
+  thread_local std::optional<Duration> last_step;
+  const Duration now = thread_cpu_time();
+  if (last_step) handshake_work += now - *last_step;
+  last_step = (where & SSL_CB_LOOP) != 0 ? std::optional(now) : std::nullopt;
+}
+
 std::shared_ptr<TlsContext> load_tls(const HttpServerConfig& config) {
   if (config.certificate.empty()) {
     return nullptr;
@@ -55,6 +66,7 @@ std::shared_ptr<TlsContext> load_tls(const HttpServerConfig& config) {
   auto context = std::make_shared<TlsContext>(TlsContext::tls_server);
   context->set_options(TlsContext::default_workarounds | TlsContext::no_tlsv1 | TlsContext::no_tlsv1_1);
   invariant(SSL_CTX_set1_groups_list(context->native_handle(), kKeyExchanges) == 1, "OpenSSL has the curves");
+  SSL_CTX_set_info_callback(context->native_handle(), time_handshake);
   context->set_password_callback([](auto /*size*/, auto /*purpose*/) { return std::string(); });
   HttpLink::Error error;
   if (context->use_certificate_chain_file(config.certificate, error)) {
@@ -175,7 +187,9 @@ class HttpServer::Core {
         sessions_[id] = HttpSession::start(id, std::make_shared<HttpLink>(std::move(socket), tls_.get()),
                                            config_, [this, id] { sessions_.erase(id); });
       }
-      accept_timer_.expires_after(error ? kAcceptErrorGap : accept_gap_);
+      // On a crowded core a handshake costs more than it did when the key was loaded.
+      const Duration gap = std::max(accept_gap_, kTimePerHandshakeWork * std::exchange(handshake_work, {}));
+      accept_timer_.expires_after(error ? kAcceptErrorGap : gap);
       accept_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
     });
   }
