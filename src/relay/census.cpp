@@ -12,7 +12,7 @@ constexpr Duration kPoorResendDelay = 30ms;
 // TCP hides its losses, which show only as the wait for each resend.
 bool has_poor_link(const Seat& seat) {
   const Path& path = seat.path();
-  if (seat.carrier() == Carrier::kWebTransport) return path.loss() > kPoorLoss;
+  if (seat.carrier() == Carrier::kWebTransport) return path.whole_loss() > kPoorLoss;
   return path.variation() > kPoorResendDelay;
 }
 

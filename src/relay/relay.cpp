@@ -205,7 +205,7 @@ class Relay::Core final : private Uplink::Listener {
     load.freezes = hall_.freezes;
     for (const Seat* seat : audience_.seats()) {
       ++(seat->is_member() ? load.members : load.guests);
-      if (seat->path().loss() > 0.05) ++load.lossy;
+      if (seat->path().whole_loss() > 0.05) ++load.lossy;
     }
     return load;
   }

@@ -31,6 +31,9 @@ class Path {
     // Many lost with few arriving is an outage, which parity cannot mend.
     const auto counted = static_cast<double>(std::min(lost, 2 + arrived / 4));
     lost_ += counted;
+    const auto in_burst = static_cast<double>(std::min(lost, kLongestBurst + arrived / 4));
+    const double seen = static_cast<double>(arrived) + in_burst;
+    burst_loss_ += (in_burst - burst_loss_ * seen) / std::max(seen, kMemoryPackets);
     packets_ += static_cast<double>(arrived) + counted;
     if (packets_ > kMemoryPackets) {
       lost_ *= kMemoryPackets / packets_;
@@ -47,8 +50,11 @@ class Path {
   [[nodiscard]] bool is_measured() const { return !least_.empty(); }
   // Capped, because more than this is congestion, which parity would feed.
   [[nodiscard]] double loss() const { return std::min(lost_ / packets_, 0.15); }
+  // With the short bursts that loss() leaves out. It is what an operator is shown.
+  [[nodiscard]] double whole_loss() const { return std::max(loss(), burst_loss_); }
 
  private:
+  static constexpr std::size_t kLongestBurst = 16;
   static constexpr double kPriorPackets = 40;
   static constexpr double kMemoryPackets = 800;
 
@@ -58,6 +64,7 @@ class Path {
   Duration smoothed_;
   Duration variation_;
   double lost_;
+  double burst_loss_ = 0;
   double packets_ = kPriorPackets;
 };
 
