@@ -67,6 +67,46 @@ as the leader was killed. The picture's age reaches 3.7 s, probably in the first
 follow each other too closely and join into one of over 30 s. We made no run without faults, so the age cannot be set against one.
 A first start was abandoned before any viewer joined, because its start time had already passed.
 
+## The repeat at 7d6c646
+
+The same two scenarios ran once each with seed 3, on fresh hosts of the same kind and layout. **Neither held all twelve checks.** Neither was run again.
+
+| | `rough-day` | `rough-tree` |
+|---|---|---|
+| checks that fail, by `holdfast check` | **5 and 12**, 7 times each | **4**, 63 times |
+| checks that fail, by `judge.py` | **5 and 12**, the same 7 | **4**, 3 times |
+| viewers admitted, of 3,000 | all | all |
+| worst raw gap, ms | 946 | 390 |
+| viewers with a raw gap over 250 ms | 23 | 5 |
+| picture age p50, p99, ms | 95, 272 | 105, 285 |
+| failover p50, p99, max, ms | 110, 145, 155 | 110, 130, 130 |
+| join p99, ms | 1,033 | 1,378 |
+| viewers counted again after their relay was lost, each through a key | 534 | 90 |
+| clock error allowed, ms | 9 | 8 |
+| the probe's echoes that were lost or over 100 ms | 21 of 566,485 | 39 of 353,952 |
+
+The test network was worse than in the first four runs, and each failure that we traced came with a fault of it that the scenario did not order. No host stood still for 40 ms.
+
+- **`rough-day`, at 49 s.** Seven viewers froze for 510 to 946 ms, at five different relays. All seven ran on one host, as did all 14 with a gap over 250 ms between 48 and 51 s.
+  On the other 29 hosts the worst gap in that time was 156 ms. Eight echoes to or from that host were lost or late between 49.2 and 49.7 s, and none elsewhere. So its link is the likely cause.
+  But the first gaps began 0.3 s before the first bad echo, and the relays then sent that host up to 353 Mbit/s, against 246 to the median host.
+  Repairs and spares may have prolonged the trouble, and this run cannot tell.
+- **`rough-tree`, at 39 s, by `judge.py`.** Seven echoes to or from one relay host were lost or late within 0.2 s. Some relays changed parents, and some viewers changed relays.
+  Three viewers of relay 161 were no members for 2, 20 and 170 ms, between their handover and their promotion at the next relay. None had a gap over 500 ms.
+  The promise has no exception for that, so it is a miss.
+- **`rough-tree`, by `holdfast check`.** The 12 violations that it lists are a false alarm. A relay that changes parents records `detached`, and then `promoted` for each member that it carries over.
+  On a real clock those are up to 23 µs apart, and the checker takes that for a time without membership. It needs a change of parent that no noted fault explains, and `sim` gives such records one time.
+  We did not trace the other 51, which probably are the same but for the three above. The checker is not mended.
+
+All 43 scenarios of `tools/outside_check/scenarios` then ran in `sim` with their first seeds, and 40 hold all twelve checks by both checkers. `sim` makes no drains, so the scenarios
+of rolling restarts ran without them. Checks 1, 2, 3 and 9 to 12 hold in all 43.
+
+| scenario | `holdfast check` | `judge.py` |
+|---|---|---|
+| `two-leaders` | check 5, 80 times | check 5: 84 gaps and 61 keys. Check 4, 21 times. Misses 3 and 4 below, and a gap of 2,695 ms during the split. |
+| `crash-ward` | holds | check 7: 3 joins of 3,174 to 3,557 ms. Miss 2 below. |
+| `tight-move` | check 7 | check 7. The scenario requires a refusal, and without its drains all 287 viewers fit in the 300 seats. |
+
 ## On one machine
 
 Each new scenario has 75 to 150 viewers, and ran in `sim` with three seeds at f758d02. None was changed after its first run. `parted-encoders` and `waking-leader`
@@ -84,18 +124,18 @@ also ran once as trials, and `changing-shifts` only as one. Checks 1, 2, 3, 9 an
 | `two-leaders` | each encoder is left with one site | misses 3, 4 and 5 | 2,263 |
 | `forgetful-voters` | the voters restart empty while the encoders are parted | miss 5 | 1,931 |
 
-Thirteen older scenarios ran with their first seeds. `crash-ward`, `shaky-podium` and `small-change` pass on 0.2.0, and failed. The last column is as of d08f8ff.
+Thirteen older scenarios ran with their first seeds. `crash-ward`, `shaky-podium` and `small-change` pass on 0.2.0, and failed. The last column is from [the repeat](#the-repeat-at-7d6c646), with first seeds only.
 
-| # | miss | replay | state |
-|---|---|---|---|
-| 1 | A lone encoder is killed just after a key. Joiners wait 3 s, and then replay a cached key that is 11 s old (check 6, by `holdfast check` only). | `crash-ward`, `shaky-podium` | open |
-| 2 | Joins across a lone encoder's restart take up to 1.2 s more than J (check 7). `holdfast check` starts J again there, and passes nearly all. | the same; `lone-encoder`, seed 11502 | open |
-| 3 | When a split heals, the viewers of the lower term freeze for 0.5 to 1.7 s and need a key (check 5). Some are briefly no members (check 4, by `judge.py` only). | `two-leaders` | open |
-| 4 | A standby that reaches only 3 of 7 relays takes a higher term. At the heal, the other 4 are the ones that freeze. | `two-leaders`, from 36 s | open |
-| 5 | Newcomers are refused for lack of seats though most are free, after every relay restarts or on the small side of a split (check 7). | `forgetful-voters`, `two-leaders` | open |
-| 6 | A relay is unheard for 0.9 s, and a viewer that it handed over is sent a key by a third relay (check 5). | `small-change` | fixed in 995d095 |
-| 7 | Viewers are refused for lack of egress after one relay dies (check 7). | `shaky-podium` | not seen since 3c22dc2 |
-| 8 | A far viewer that replays the spine after its relay's death freezes for 683 ms, a second after the block ended (check 5, by `judge.py` only). | `crash-ward` at d08f8ff, viewer 206 at 36.06 s | open |
+| # | miss | replay | at d08f8ff | at 7d6c646 |
+|---|---|---|---|---|
+| 1 | A lone encoder is killed just after a key. Joiners wait 3 s, and then replay a cached key that is 11 s old (check 6, by `holdfast check` only). | `crash-ward`, `shaky-podium` | open | not seen |
+| 2 | Joins across a lone encoder's restart take up to 1.2 s more than J (check 7). `holdfast check` starts J again there, and passes nearly all. | the same; `lone-encoder`, seed 11502 | open | **still holds** in `crash-ward`: 3 joins, up to 548 ms past J; seed 11502 was not run |
+| 3 | When a split heals, the viewers of the lower term freeze for 0.5 to 1.7 s and need a key (check 5). Some are briefly no members (check 4, by `judge.py` only). | `two-leaders` | open | **still holds**: 80 violations of check 5, and freezes of up to 1.8 s |
+| 4 | A standby that reaches only 3 of 7 relays takes a higher term. At the heal, the other 4 are the ones that freeze. | `two-leaders`, from 36 s | open | **still holds**: 64 of 75 viewers have a gap over 250 ms at that heal |
+| 5 | Newcomers are refused for lack of seats though most are free, after every relay restarts or on the small side of a split (check 7). | `forgetful-voters`, `two-leaders` | open | not seen: nobody is refused |
+| 6 | A relay is unheard for 0.9 s, and a viewer that it handed over is sent a key by a third relay (check 5). | `small-change` | fixed in 995d095 | not seen |
+| 7 | Viewers are refused for lack of egress after one relay dies (check 7). | `shaky-podium` | not seen since 3c22dc2 | not seen |
+| 8 | A far viewer that replays the spine after its relay's death freezes for 683 ms, a second after the block ended (check 5, by `judge.py` only). | `crash-ward` at d08f8ff, viewer 206 at 36.06 s | open | not seen |
 
 With a lone encoder down for 3 s, one seed of three overshot the target of its downtime plus 500 ms by 107 ms. In `waking-leader` a joiner's first picture can be 7 s old, which check 8 allows.
 
@@ -124,4 +164,29 @@ This was done after `judge.py` was written, from the differences since ee2a1f2.
 | `liar_test` drops all but a liar's feedback | The same bounds on a **narrower** case: it no longer bounds what a liar draws from two relays. Mended: every lie runs both ways. One that claims loss for ever draws 2.3 times an honest stream from two relays, where the old bound was 2; that bound now holds for each relay, and 3 for the sum. |
 | The browser's pictures must equal the version that was shown; doorman, passphrase, fleet page and status tests | As strict. The test of an insecure page went with its refusal. |
 
-Not read line by line: the rewritten `diagnosis_test` and `server_session_test`, the sharding of `src/check`, and the lab's renamed calls.
+### Later changes, up to 7d6c646
+
+These verdicts come from reading the differences. No mutant or test was run for them.
+
+| change | verdict |
+|---|---|
+| 54d8371: a declaration is judged by any long fault after the promotion | Stricter. It mends the first row above. aed53ca only reformats it. |
+| 3155ce3: only a picture that was really on its way excuses a gap | Stricter, and tested at both of its edges. |
+| 092f3bf: check 4's 5 s start again at a partition between a viewer and its relay | **Kinder** than before, and than the promise for a partition under 1,500 ms. A viewer that a spare feeds is not blocked, so it must stay a member. No test shows that the clause still fails when it should. |
+| 0c4df83: check 5 allows the key of a relay that is killed while paused | **Kinder** than before, but the promise allows a key after a kill. It infers the kill from a log that ends at the pause, and allows the key from the pause's start, which is slightly more. No test shows that it still fails when it should. |
+| a9fe030: check 11 counts the just displaced among those who need a seat | **Kinder** than before, since the judging stops sooner. It is within the promise's "while the remaining seats suffice", and is tested both ways. |
+| e29ef6d: viewers are judged in shards | As strict. The hand-built tests use one viewer a shard, and another test compares reports across sizes. `RefusesWhatItCannotHold` rightly grew from 2,000 viewers to a million, as its limit is now the disk. |
+| 1fe635c: two of a lab viewer's three other contacts are near | **An easier workload** where sites are far apart, so such results do not compare with earlier ones. It is what `/join` does, and so no kinder than the real thing. |
+| `cpu_gauge_test` judges its floors at 8 Mbit/s, not 3 | The ceiling is stricter. The floors are **weaker** than in 0.2.0: the same fractions now demand 54% as many seats. The new test of four threads **failed with a gain of 2, and was changed** to the measured 3.4, so a host whose threads gain less is not covered. |
+| `liar_test`, and `LoadPassesWhatTheRelaysLinkCarries` | As described above. The sum from two relays is still **weaker** than in 0.2.0, at 3 honest streams against 2. |
+| `ASlowDecoder` (b94d3cc) | It demands more frames at 40 and 55 ms a frame. It is **weaker** at 250 ms, where the share that must be shown fell from 0.9 to 0.85, and the 40 ms case may settle for 30 s, not 3. |
+| `ACrowdedRadio` and `ADeepQueue`, both new | **Looser than their goals.** The first allows a p99 age of 2 s. The second allows a net gap of 1,000 ms, twice the promise, and asserts none of the checks. |
+| "sound comes back when its decoder has hung" | Unchanged, but **narrower**: the player now turns to libopus there, so it no longer shows that the browser's own decoder is restarted. |
+| The colour test of `devices.test.js`, new | Its tolerance of 6 was set after seeing WebKit's 5. It is close to a wrong matrix's 9. |
+| `Spare.ThatIsLostJustAfterAHandover...` | As strict, for a changed behaviour: no key and no further demotion at first, then one key after a demotion. |
+| `Fence.MakesAKeyForARelayWhoseOwnWasVoided...` | Stricter: it now demands every check. |
+| `reference_planner_test`, `MiniFleet`, `assertFaithful` | As strict, given versions. A checksum may be that of any version of its capture. |
+| `wrongPictures`, the page's states, `standby_page.test.js`, and the reload test's delay of `/join` | As strict or stricter. The reload test keeps its 3 s and its assertions, and now asserts that the delay took place. |
+| The mutants | As strict. Each of 0.2.0's keeps its check and wording. The new `membership-key-replaces-the-picture` was given a larger scenario and other wording, and another mutant took over the first wording. Relays that take an old term have no mutant. |
+
+Not read line by line: the rewritten `diagnosis_test` and `server_session_test`, the fuzzers and their seeds, and the lab's renamed calls.
