@@ -111,6 +111,7 @@ Each range was fresh when it was run. Its failures were then traced, so the next
 | after the second | 1,000, from 206,000 | 7 | 2 | 0 |
 | after the third | 1,500, from 208,000 | 15 | 2 | 0 |
 | c2534bd | 2,500, from 220,000 | 27 | 5 | 0 |
+| 68ced92 | 10,020, from 800,000 | 112 | 5 | 1 |
 
 The rate fell from 1.8% to about 1%, and then stayed there. Every failure in the fourth column was of check 4. Each cure below has a scenario in `tests/sim/found/`.
 
@@ -133,13 +134,24 @@ relay that could count it (209465).
 
 ### What remains
 
-The target of no failure is missed, and so is that of none on check 4. The last 2,500 seeds broke check 5 in 13, check 7 in 11, check 4 in 5, check 8 in 2, and checks 6
+The target of no failure is missed, and so is that of none on check 4. The 10,020 seeds broke check 5 in 49, check 7 in 46, check 8 in 15, check 12 in 11, check 4 in 5,
+check 6 in 3 and check 11 in one. None broke checks 1, 2, 3, 9 or 10.
+
+All five of check 4 are of one form: a far viewer has been displaying for 5 s after a fault, is still about 1 s behind, and so is not yet a member (804000, 808888, 809293,
+809944, 810003). Nobody was counted who should not have been. We read the timelines of two of them, and of 222252 below:
+
+- In 809293 and 222252 the viewer's own site had no healthy relay, and it moved to one whose site is 95 to 119 ms from the core. Each spine step then took 310 to 390 ms at the
+  gate, which is as long as the stream takes to make one, so it stayed 1.1 s behind. The relay's rate was not the limit, as we had first guessed. Nothing brings a
+  viewer back from another region when its own recovers, and that is the cure to build next. 804000 has such a site too.
+- In 808888 the spine frames came 230 to 530 ms apart although each was sent once, as over TCP at 8% loss. The viewer fell 1.1 s behind and was demoted.
+
+The 2,500 seeds before those broke check 5 in 13, check 7 in 11, check 4 in 5, check 8 in 2, and checks 6
 and 12 in one each. Only those of check 4 were all read:
 
 | seed | cause |
 |---|---|
 | 220015, 221732 | A member that owed a key moved by choice, and was no member for a second. This came from the first cure above. It now stays, and both seeds pass |
-| 222252 | **The worst.** Two viewers leave a relay with 91% loss, and their next one sends them a spine frame every 350 ms for 15 s. They never catch up. Not traced further |
+| 222252 | **The worst.** Two viewers leave a relay with 91% loss, and their next one sends them a spine frame every 350 ms for 15 s. They never catch up, for the reason above |
 | 222069 | A far viewer takes 4.6 s to catch up, and is promoted 79 ms late |
 | 221509 | The verdict looks false. A relay changes parent 318 ms into a long partition of the encoder, and the checker takes its members to have been dropped when that began. The checker was left as it is |
 
