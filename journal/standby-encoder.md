@@ -94,14 +94,14 @@ The other side's viewers then need a key, and freeze for 0.5 to 1.7 s (`two-lead
 
 It must decode the newest key and the whole spine since, at about 8 ms a spine frame. `lecture-small.json`'s viewers, one kill of 1 s, seed 11:
 
-| age of the newest key | worst raw gap, less the downtime |
-|---|---|
-| 3 s | 390 ms |
-| 10 s | 527 ms |
-| 30 s | 971 ms |
-| 60 s | 1,664 ms |
+| age of the newest key | worst raw gap, less the downtime: at first | at 057b0eb, with dav1d's measured times and the longer spine step |
+|---|---|---|
+| 3 s | 390 ms | 392 ms |
+| 10 s | 527 ms | 629 ms |
+| 30 s | 971 ms | 1,233 ms |
+| 60 s | 1,664 ms | 2,187 ms, and a shared key |
 
-So the target of 500 ms holds only within about 9 s of a join. Once the replay has taken 1.6 s the encoder makes a shared key, as 0.2.0
+So the target of 500 ms holds only within about 6 s of a join. Once the replay has taken 1.6 s the encoder makes a shared key, as 0.2.0
 always did. Three ways to do better were rejected. Periodic keys for the relays alone break "no loss and no joins, no key". A first frame
 that is coded with no prediction is a key in disguise, and takes as long to make. A picture saved on disk is lost with the host. A standby
 has none of this cost, since it replays while the leader is at work.
