@@ -190,3 +190,6 @@ These verdicts come from reading the differences. No mutant or test was run for 
 | The mutants | As strict. Each of 0.2.0's keeps its check and wording. The new `membership-key-replaces-the-picture` was given a larger scenario and other wording, and another mutant took over the first wording. Relays that take an old term have no mutant. |
 
 Not read line by line: the rewritten `diagnosis_test` and `server_session_test`, the fuzzers and their seeds, and the lab's renamed calls.
+
+Two of these findings were then mended, and the runs on separate hosts were not repeated after that. A relay now records `detached` after it has promoted the members that it carries over, so
+the records have no hole. Check 4's 5 s start again only at a partition of 1,500 ms or more between a viewer and its relay.

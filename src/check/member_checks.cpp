@@ -140,6 +140,8 @@ SpanSet counting_upsets(const Watch& watch) {
   for (const Membership* membership : watch.memberships) {
     const RelayId relay = membership->session->relay;
     std::vector<Block> blocks = watch.partitions_from(relay);
+    // Through a shorter one, a viewer that a spare feeds must stay a member.
+    std::erase_if(blocks, [](const Block& block) { return length(block.span) < kLease; });
     std::ranges::copy(watch.evidence.fleet.report_blocks_of(relay), std::back_inserter(blocks));
     for (const Block& block : blocks) {
       if (!meets(block.span, {membership->span.from, membership->span.until + kSameMoment})) {

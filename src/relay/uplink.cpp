@@ -274,8 +274,8 @@ void Uplink::count_through(Instant now, Slot& slot) {
   if (counted_ && now - counted_->echoed_at() >= kSessionSilence) detach(now);
   const bool is_move = counted_.has_value();
   if (is_failing(now)) ++failed_parents_;
+  const SessionId left = stream_.session;
   if (is_move) {
-    recorder_.record({.kind = EventKind::kDetached, .session = stream_.session});
     close(now, counted_);
     upward_.charge(now, slot->address());  // for the report that comes early
   } else {
@@ -294,6 +294,8 @@ void Uplink::count_through(Instant now, Slot& slot) {
   record_feed(*counted_, true);
   if (is_move) {
     listener_.on_moved(now);
+    // Last, so that the records show no moment at which its members were none.
+    recorder_.record({.kind = EventKind::kDetached, .session = left});
   } else {
     listener_.on_attached(now);
   }

@@ -52,6 +52,24 @@ INSTANTIATE_TEST_SUITE_P(
         R"("kind": "partition", "for_s": 3, "peer": {"role": "other_servers"}, "direction": "out", "effect": "drop")",
         R"("kind": "partition", "for_s": 3, "peer": {"role": "other_servers"}, "direction": "in", "effect": "drop")"));
 
+// On real processes time passes between two records, and a hole would be taken for a lapse.
+TEST(Standby, RelaysRecordTheirMembersInTheNewSessionBeforeTheyEndTheOld) {
+  const SimulatedRun run =
+      run_masked(R"({"at_s": 8, "who": {"role": "encoder"}, "kind": "kill", "for_s": null})");
+  int moves = 0;
+  for (const StoredLog& log : run.records.logs) {
+    bool has_left = false;
+    EventReader reader(log);
+    for (StampedEvent stamped; reader.next(stamped);) {
+      if (stamped.at < 8s) continue;
+      has_left = has_left || stamped.event.kind == EventKind::kDetached;
+      EXPECT_FALSE(has_left && stamped.event.kind == EventKind::kPromoted);
+    }
+    moves += has_left ? 1 : 0;
+  }
+  EXPECT_EQ(moves, 4);
+}
+
 TEST(Standby, TakesOverAgainAndAgain) {
   const SimulatedRun run = run_masked(R"({"at_s": 6, "kind": "kill", "who": {"role": "encoder"}, "for_s": 1,
       "state": "wiped", "repeat": {"every_s": 3, "until_s": 18.5}})");
