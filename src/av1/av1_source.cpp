@@ -156,7 +156,7 @@ std::optional<Encoded> Av1Source::take_encoded(Instant /*now*/) {
   return std::move(finished.encoded);
 }
 
-std::optional<AudioPacket> Av1Source::take_audio() {
+std::optional<AudioPacket> Av1Source::take_audio(Instant /*now*/) {
   const std::scoped_lock lock(mutex_);
   if (audio_.empty()) return std::nullopt;
   AudioPacket packet = std::move(audio_.front());

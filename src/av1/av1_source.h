@@ -42,7 +42,7 @@ class Av1Source : public Source {
   void encode_versions(Instant now, std::span<const EncodeRequest> requests) override;
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
-  std::optional<AudioPacket> take_audio() override;
+  std::optional<AudioPacket> take_audio(Instant now) override;
   void follow(Instant /*now*/, const FollowedFrame& frame) override;
   Following following(Instant /*now*/) override { return follower_.state(); }
   void renumber(FrameId id) override;

@@ -77,6 +77,10 @@ enum class EventKind : std::uint8_t {
 
   // A recorder itself.
   kClockSet,  // session (the host), checksum (ClockSetting::offset in us), count (ClockSetting::step in ms)
+
+  // Sound. `report` is the packet's number, and `checksum` is of its bytes.
+  kSounded,  // by the encoder that leads: epoch, report, checksum, bytes, count (its age in us)
+  kPlayed,   // by a viewer's speaker: viewer, epoch, report, checksum, count (us since it began to play)
 };
 
 struct Event {

@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/time.h"
+
 // Terms that the cores share with whatever drives them.
 namespace holdfast {
 
@@ -21,6 +23,11 @@ inline constexpr std::uint8_t kMaxVersions = 4;
 
 // The stream's cap, unless the operator sets another.
 inline constexpr double kDefaultMaxMbps = 8;
+
+// The most delay from capture to display that an operator may ask for.
+inline constexpr std::uint32_t kMaxPlayoutMs = 500;
+
+inline constexpr Duration kAudioPacketTime = 20ms;
 
 enum class Carrier : std::uint8_t { kWebTransport, kWebSocket };
 

@@ -21,6 +21,7 @@ struct ScreenModel {
   std::uint32_t floor_bytes = 0;
   double spread = 0;
   std::vector<ScreenPhase> phases;  // looped; at least one frame in all
+  bool has_sound = false;
 };
 
 inline constexpr std::uint32_t kJoinKeyFactor = 3;

@@ -79,7 +79,7 @@ class Source {
   // Makes a lossless key of the newest finished frame that is not kInner, which is `spine`.
   virtual void encode_join_key(Instant now, FrameId spine) = 0;
   virtual std::optional<Encoded> take_encoded(Instant now) = 0;
-  virtual std::optional<AudioPacket> take_audio() = 0;
+  virtual std::optional<AudioPacket> take_audio(Instant now) = 0;
 
   // Decodes a frame as a viewer would, without delaying any encode, and with or without an input. A spine
   // frame's reference must have been followed. A key may come at any time.

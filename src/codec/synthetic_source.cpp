@@ -35,7 +35,8 @@ SyntheticSource::SyntheticSource(ScreenModel model, std::uint64_t seed, Instant 
           Random(seed).fork(kPayloads).fork(static_cast<std::uint64_t>(start.time_since_epoch().count()))),
       first_tick_(start - shown_for),
       ticks_(static_cast<std::uint32_t>(
-          std::chrono::ceil<std::chrono::seconds>(shown_for * costs_.model().fps).count())) {
+          std::chrono::ceil<std::chrono::seconds>(shown_for * costs_.model().fps).count())),
+      audio_ticks_(shown_for / kAudioPacketTime) {
   invariant(costs_.model().fps > 0, "a screen has a frame rate");
 }
 
@@ -104,6 +105,18 @@ std::optional<Encoded> SyntheticSource::take_encoded(Instant now) {
   return Encoded{job.id, is_join_key, random_bytes(random, job.bytes), job.version};
 }
 
+// A packet is there once its last sample has been captured.
+Instant SyntheticSource::next_audio_time() const {
+  return costs_.model().has_sound ? first_tick_ + (kAudioPacketTime * (audio_ticks_ + 1)) : kNever;
+}
+
+std::optional<AudioPacket> SyntheticSource::take_audio(Instant now) {
+  const Instant end = next_audio_time();
+  if (now < end) return std::nullopt;
+  const Random random = payloads_.fork(0).fork(static_cast<std::uint64_t>(++audio_ticks_));
+  return AudioPacket{end - kAudioPacketTime, random_bytes(random, kModelledAudioBytes)};
+}
+
 void SyntheticSource::follow(Instant now, const FollowedFrame& frame) {
   invariant(frame.kind != FrameKind::kInner, "only keys and spine frames are followed");
   has_followed_key_ = has_followed_key_ || is_key(frame.kind);
@@ -135,7 +148,7 @@ bool SyntheticSource::resume(Instant now, FrameId reference, std::uint8_t slot) 
 Instant SyntheticSource::deadline() const {
   // Nobody takes a capture during an encode, so one that falls then is no reason to wake.
   return std::min({jobs_.empty() ? kNever : jobs_.front().done, decoded_at_.value_or(kNever),
-                   is_encoding() ? kNever : next_capture_time()});
+                   next_audio_time(), is_encoding() ? kNever : next_capture_time()});
 }
 
 }  // namespace holdfast

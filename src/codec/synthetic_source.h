@@ -21,6 +21,8 @@ inline constexpr Duration kModelledKeyTime = 300ms;
 // What each further version of a capture adds to the time of all, and a takeover to its first frame's.
 inline constexpr Duration kModelledVersionTime = 3ms;
 inline constexpr Duration kModelledResumeTime = 15ms;
+// Opus at 32 kbit/s.
+inline constexpr std::size_t kModelledAudioBytes = 80;
 // How long dav1d takes over a frame or a key of that size, on one thread.
 constexpr Duration modelled_decode_time(std::size_t bytes) {
   const auto size = static_cast<std::int64_t>(bytes);
@@ -41,7 +43,7 @@ class SyntheticSource final : public Source {
   void encode_versions(Instant now, std::span<const EncodeRequest> requests) override;
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
-  std::optional<AudioPacket> take_audio() override { return std::nullopt; }
+  std::optional<AudioPacket> take_audio(Instant now) override;
   void follow(Instant now, const FollowedFrame& frame) override;
   Following following(Instant now) override;
   void renumber(FrameId id) override;
@@ -58,6 +60,7 @@ class SyntheticSource final : public Source {
   };
 
   [[nodiscard]] Instant next_capture_time() const;
+  [[nodiscard]] Instant next_audio_time() const;
   [[nodiscard]] std::uint32_t price(const EncodeRequest& request) const;
   [[nodiscard]] bool is_encoding() const;
   void start(const Job& job);
@@ -67,6 +70,7 @@ class SyntheticSource final : public Source {
   Random payloads_;
   Instant first_tick_;
   std::uint32_t ticks_;  // the screen's own number for the capture taken last
+  std::int64_t audio_ticks_;
   FrameId taken_{};
   FrameId newest_spine_{};
   SlotTable slots_;

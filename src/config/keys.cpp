@@ -96,6 +96,8 @@ std::vector<Key> bind_keys(Settings& settings) {
       {"encoder", "audio_input", &encoder.audio_input, kAny, "Where sound comes from, if not from the input"},
       {"encoder", "input_passphrase", &encoder.input_passphrase},
       {"encoder", "max_mbps", &encoder.max_mbps, kAny, "The stream's highest rate", 0.1, 1000},
+      {"encoder", "playout_ms", &encoder.playout_ms, kAny,
+       "The delay from capture to display that viewers aim for", 0, kMaxPlayoutMs},
 
       {"relay", "id", &relay.id, kAny, "This relay's number, which selects [relays.ID]", 0, 4'294'967'294},
       {"relay", "site", &relay.site, kLabel, "The campus or building that it stands in"},

@@ -100,7 +100,7 @@ class Encoder::Core {
     if (producer_ && producer_->wind_down(now)) producer_.reset();
     while (const std::optional<Capture> capture = producer_ ? std::nullopt : source_.take_capture(now))
       newest_capture_ = capture;
-    while (source_.take_audio()) continue;
+    while (source_.take_audio(now)) continue;
     replica_.poll(now, false);
     const std::optional<Inheritance> inheritance =
         standby_->poll(now, source_.state() == SourceState::kLive, !producer_);
@@ -146,6 +146,7 @@ class Encoder::Core {
     // Its own last key needs no mention: relays have it, or are about to.
     if (counts_.keys == keys_before_term_)
       bulletin.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
+    if (config_.playout) bulletin.playout = std::max<Duration>(*config_.playout, 1ms);
     bulletin.newest_key = cache_.newest_key_id();
     bulletin.common = producer_->common();
     bulletin.newest_spine = cache_.newest_spine();

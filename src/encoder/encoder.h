@@ -20,6 +20,7 @@ struct EncoderConfig {
   std::uint32_t index = 0;            // 0 or 1. Of two that start together, 0 leads.
   std::optional<Address> peer;        // the other encoder
   std::vector<RelayId> voters;        // from choose_voters(), and the same for both
+  std::optional<Duration> playout;    // the delay from capture to display that the operator asks for
 };
 
 struct ChildStatus {

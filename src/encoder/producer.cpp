@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "fleet/timing.h"
+#include "wire/sound.h"
 
 namespace holdfast {
 namespace {
@@ -43,7 +44,7 @@ void Producer::poll(Instant now) {
     }
   }
   if (held_key_) release_key(now);
-  while (std::optional<AudioPacket> packet = source_.take_audio()) publish(std::move(*packet));
+  while (std::optional<AudioPacket> packet = source_.take_audio(now)) publish(now, std::move(*packet));
   if (std::exchange(holdings_changed_, false)) declare_common(now);
   if (encoding_.empty() || (held_key_ && !held_key_->is_join_key)) take_captures(now);
   if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key) start_join_key(now);
@@ -240,7 +241,13 @@ void Producer::account(Instant now, const Frame& frame) {
   }
 }
 
-void Producer::publish(AudioPacket packet) {
+void Producer::publish(Instant now, AudioPacket packet) {
+  recorder_.record({.kind = EventKind::kSounded,
+                    .report = sound_number(source_time(packet.at)),
+                    .epoch = cache_.epoch(),
+                    .checksum = sound_checksum(packet.opus),
+                    .bytes = static_cast<std::uint32_t>(packet.opus.size()),
+                    .count = static_cast<std::uint32_t>(std::max(now - packet.at, Duration{}).count())});
   if (sound_.packets.size() == wire::Sound::kMaxPackets) sound_.packets.erase(sound_.packets.begin());
   sound_.epoch = wire::epoch_tag(cache_.epoch());
   sound_.packets.push_back({source_time(packet.at), std::move(packet.opus)});

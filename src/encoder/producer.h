@@ -52,7 +52,7 @@ class Producer {
   void publish(Instant now, const Encoded& encoded);
   FrameHeader take_header(const Encoded& encoded);
   void account(Instant now, const Frame& frame);
-  void publish(AudioPacket packet);
+  void publish(Instant now, AudioPacket packet);
   void declare_common(Instant now);
   [[nodiscard]] bool is_making_key() const;
 

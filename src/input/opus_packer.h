@@ -14,7 +14,6 @@ struct OpusEncoder;
 namespace holdfast {
 
 inline constexpr int kSampleRate = 48000;
-inline constexpr Duration kAudioPacketTime = 20ms;
 inline constexpr int kPacketSamples = kSampleRate * kAudioPacketTime / 1s;
 
 // Cuts sound into mono Opus packets whose times rise by exactly kAudioPacketTime, until the input's own

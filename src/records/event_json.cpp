@@ -22,6 +22,7 @@ enum Field : std::uint16_t {
   kCount = 1U << 11,
   kPeer = 1U << 12,
   kTerm = 1U << 13,  // with no capture
+  kSound = 1U << 14,
 };
 
 struct Shape {
@@ -67,6 +68,8 @@ Shape shape_of(EventKind kind) {
     case EventKind::kKeyAccepted:     return {"key_accepted", kFrame | kFrameKind};
     case EventKind::kFedBy:           return {"fed_by", kRelay | kCount};
     case EventKind::kClockSet:        return {"clock_set", kSession | kChecksum | kCount};
+    case EventKind::kSounded:         return {"sounded", kSound | kChecksum | kBytes | kCount};
+    case EventKind::kPlayed:          return {"played", kViewer | kSound | kChecksum | kCount};
       // clang-format on
   }
   return {"unknown", ~0};
@@ -113,12 +116,12 @@ void append_event_json(const Event& event, fmt::memory_buffer& out) {
   number(kBytes, "bytes", event.bytes);
   number(kCount, "count", event.count);
   number(kRelay, "relay", raw(event.relay));
-  number(kReport, "report", event.report);
+  number(kReport | kSound, "report", event.report);
   number(kView, "view", event.view);
   number(kPeer, "peer", event.peer);
   identifier(kSession, "session", raw(event.session));
   identifier(kViewer, "viewer", raw(event.viewer));
-  identifier(kFrame | kTerm, "epoch", raw(event.epoch));
+  identifier(kFrame | kTerm | kSound, "epoch", raw(event.epoch));
   identifier(kChecksum, "checksum", event.checksum);
 }
 

@@ -134,6 +134,7 @@ void Seat::notify(Instant now) {
                       .epoch = stream.cache.epoch(),
                       .source = stream.bulletin.source,
                       .source_now = stream.clock.at(now),
+                      .playout = stream.bulletin.playout,
                       .round_trip = path().round_trip(),
                       .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
                       .starved = starved,

@@ -16,8 +16,8 @@ namespace {
 ScreenModel read_stream(const Field& field) {
   constexpr Field::Bounds kSide{1, 16'384};
   constexpr double kMaxKeyBytes = kMaxFrameBytes / (kJoinKeyFactor + 1.0);
-  field.allow(
-      {"width", "height", "fps", "key_bytes", "floor_bytes", "spread", "kinds", "phases", "max_mbps"});
+  field.allow({"width", "height", "fps", "key_bytes", "floor_bytes", "spread", "kinds", "phases", "max_mbps",
+               "playout_ms", "sound"});
   ScreenModel model;
   model.width = static_cast<int>(field["width"].whole(kSide));
   model.height = static_cast<int>(field["height"].whole(kSide));
@@ -25,6 +25,7 @@ ScreenModel read_stream(const Field& field) {
   model.key_bytes = field["key_bytes"].whole({1, kMaxKeyBytes});
   model.floor_bytes = field["floor_bytes"].whole({0, kMaxKeyBytes});
   model.spread = field["spread"].number({0, 1});
+  if (const auto sound = field.find("sound")) model.has_sound = sound->flag();
   const std::vector<std::string> names = field["kinds"].names();
   std::vector<ScreenPhase> kinds;
   for (const std::string& name : names) {
@@ -181,6 +182,8 @@ Scenario parse_scenario(std::string_view text) {
   if (const auto encoders = top.find("encoders")) scenario.encoders = encoders->whole({1, 2});
   scenario.stream = read_stream(top["stream"]);
   if (const auto cap = top["stream"].find("max_mbps")) scenario.max_mbps = cap->number(kStreamMbps);
+  if (const auto delay = top["stream"].find("playout_ms"))
+    scenario.playout_ms = static_cast<std::uint32_t>(delay->number({0, kMaxPlayoutMs}));
   scenario.encoder_link = read_encoder_link(top["encoder_link"]);
   for (const Field& site : top["sites"].items(1, kMaxListEntries)) {
     scenario.sites.push_back(read_site(site, scenario.sites));

@@ -225,6 +225,7 @@ struct Scenario {
   std::uint32_t encoders = 1;
   ScreenModel stream;
   double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
+  std::optional<std::uint32_t> playout_ms;
   EncoderLinkSpec encoder_link;
   std::vector<SiteSpec> sites;  // their relay ids never overlap, and may leave holes
   std::vector<LinkSpec> links;  // in the file's order

@@ -35,6 +35,7 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
                        .max_mbps = settings.max_mbps,
                        .index = settings.index(),
                        .peer = only_address(peer)};
+  if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
   std::map<RelayId, std::string> site_of_relay;
   for (const ListedRelay& relay : settings.relays) site_of_relay[RelayId{relay.id}] = relay.site;
   if (config.peer) config.voters = choose_voters(site_of_relay);

@@ -54,6 +54,7 @@ struct EncoderSettings {
   std::optional<std::uint64_t> seed;              // of the synthetic stream
   std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
   double max_mbps = kDefaultMaxMbps;
+  std::optional<std::uint32_t> playout_ms;
   std::vector<ListedRelay> relays;  // those that the fleet should have
 };
 

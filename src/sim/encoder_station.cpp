@@ -13,6 +13,7 @@ void EncoderStation::start(std::uint64_t seed, Recorder& log) {
   log_ = &log;
   source_.emplace(world.scenario().stream, world.random(World::Stream::kContent).next(), own_now(), now());
   EncoderConfig config{.seed = seed, .max_mbps = world.scenario().max_mbps, .index = self().index};
+  if (const auto playout_ms = world.scenario().playout_ms) config.playout = *playout_ms * 1ms;
   if (world.encoder_count() == 2) {
     config.peer = address_of(Party::encoder(1 - config.index));
     config.voters = world.voters();

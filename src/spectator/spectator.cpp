@@ -24,6 +24,7 @@ void Spectator::apply(const Fault& fault) {
     case Disruption::kStall:
     case Disruption::kPause:
       halted_until_ = std::max(halted_until_, fault.until);
+      speaker_.silence(fault.from, fault.until);
       break;
     case Disruption::kHide:
       hidden_until_ = std::max(hidden_until_, fault.until);
@@ -48,6 +49,7 @@ void Spectator::apply(const Fault& fault) {
 
 void Spectator::begin_step(TrueTime now) {
   now_ = now;
+  speaker_.run(now);
   if (now >= plan_due_) follow_plan();
   for (const ConnectionId id : std::exchange(refused_dials_, {})) on_closed(id);
   if (core_ && now >= rejoin_at_) {
@@ -94,6 +96,7 @@ void Spectator::begin_life() {
 
 void Spectator::vanish() {
   core_.reset();
+  speaker_.silence(now_, kForever);
   refused_dials_.clear();
   on_vanished();
 }
@@ -138,6 +141,10 @@ TrueTime Spectator::end_step() {
 
 std::optional<ViewerStatus> Spectator::status(TrueTime now) const {
   return core_ ? std::optional(core_->status(clock_.read(now))) : std::nullopt;
+}
+
+void Spectator::play(const SoundOrder& order) {
+  speaker_.give(now_, viewer_id(plan_.index, lives_ - 1), order, clock_.when(order.play_at, now_));
 }
 
 void Spectator::decode(const DecodeOrder& /*order*/) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "spectator/dial_throttle.h"
+#include "spectator/speaker.h"
 #include "viewer/viewer.h"
 #include "world/own_clock.h"
 
@@ -50,7 +51,7 @@ class Spectator : public ViewerHost {
   void close(ConnectionId id) final;
   bool decoder_ready() final { return now_ >= decoder_free_at_; }
   void decode(const DecodeOrder& order) final;
-  void play(ByteView /*opus*/, Instant /*play_at*/) final {}
+  void play(const SoundOrder& order) final;
 
   void follow_plan();
   void begin_life();
@@ -60,6 +61,7 @@ class Spectator : public ViewerHost {
   const ViewerPlan& plan_;
   Recorder& recorder_;
   OwnClock clock_;
+  Speaker speaker_{recorder_};
   std::optional<Viewer> core_;
   DialThrottle throttle_{Random(0)};
   std::vector<ConnectionId> refused_dials_;

@@ -87,6 +87,8 @@ void LocalFleet::start(Party party) {
                         "--listen=" + loopback(server.fleet_port),
                         fmt::format("--max-mbps={}", world_.scenario().max_mbps),
                         fmt::format("--screen-started-us={}", screen_started_.count())};
+    if (const auto playout_ms = world_.scenario().playout_ms)
+      launch.arguments.push_back(fmt::format("--playout-ms={}", *playout_ms));
     append(launch.arguments, options_.encoder_arguments);
   } else {
     const RelayPlan& relay = world_.relay(RelayId{party.index});

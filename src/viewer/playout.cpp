@@ -1,5 +1,7 @@
 #include "viewer/playout.h"
 
+#include "wire/sound.h"
+
 namespace holdfast {
 namespace {
 
@@ -34,7 +36,7 @@ void Playout::on_sound(Instant now, const wire::Sound& sound) {
     if (!play_at || (sound.epoch == sound_epoch_ && packet.captured <= played_sound_)) continue;
     sound_epoch_ = sound.epoch;
     played_sound_ = packet.captured;
-    host_.play(packet.opus, *play_at);
+    host_.play({presenter_.clock_epoch(), sound_number(packet.captured), packet.opus, *play_at});
   }
 }
 

@@ -21,6 +21,17 @@ struct DecodeOrder {
   Duration delay{};  // an estimate of the time since its capture
 };
 
+// One packet of sound.
+struct SoundOrder {
+  Epoch epoch{};
+  std::uint32_t number = 0;
+  ByteView opus;    // valid during the call
+  Instant play_at;  // when it is in step with the picture
+};
+
+// To follow a small change of delay, packets are ordered up to this much closer together, or further apart.
+inline constexpr Duration kMostSoundStretch = 200us;
+
 // What a viewer needs from its driver. No method may call the viewer.
 class ViewerHost {
  public:
@@ -37,8 +48,8 @@ class ViewerHost {
   virtual bool decoder_ready() = 0;
   // Decode now, in the order of the calls, and show the picture at once if `display` is set.
   virtual void decode(const DecodeOrder& order) = 0;
-  // One Opus packet, never repeated, in capture order. It is in step with the picture if heard at `play_at`.
-  virtual void play(ByteView opus, Instant play_at) = 0;
+  // Packets come in capture order, and none twice.
+  virtual void play(const SoundOrder& order) = 0;
 };
 
 }  // namespace holdfast

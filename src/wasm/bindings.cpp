@@ -61,8 +61,8 @@ class BrowserHost final : public ViewerHost {
                 raw(order.kind), order.checksum, order.payload.data(), order.payload.size(), order.display,
                 to_ms(order.delay));
   }
-  void play(ByteView opus, Instant play_at) override {
-    host_play(opus.data(), opus.size(), to_ms(play_at.time_since_epoch()));
+  void play(const SoundOrder& order) override {
+    host_play(order.opus.data(), order.opus.size(), to_ms(order.play_at.time_since_epoch()));
   }
 };
 

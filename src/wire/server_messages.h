@@ -111,6 +111,7 @@ struct Bulletin {
   FrameId common{};
   FrameId newest_spine{};
   Duration spine_period{};
+  Duration playout{};  // the delay that the operator asks for; zero leaves it to the viewer
   std::uint32_t max_kbps = 0;
   Load fleet;
   std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
@@ -127,6 +128,7 @@ struct Bulletin {
     io.number(self.common);
     io.number(self.newest_spine);
     io.duration(self.spine_period);
+    io.duration(self.playout);
     io.number(self.max_kbps);
     load_fields(io, self.fleet);
     io.number(self.recent_audience);

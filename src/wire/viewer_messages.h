@@ -107,6 +107,7 @@ struct Notice {
   Epoch epoch{};
   SourceState source{};
   SourceTime source_now{};
+  Duration playout{};  // as in the bulletin
   Duration round_trip{};
   std::uint32_t kbps = 0;  // what the viewer's link carries
   bool starved = false;    // nothing is coming from the encoder just now
@@ -124,6 +125,7 @@ struct Notice {
     io.fixed(self.epoch);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
+    io.duration(self.playout);
     io.duration(self.round_trip);
     io.number(self.kbps);
     io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.member);

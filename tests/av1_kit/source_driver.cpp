@@ -52,7 +52,7 @@ void SourceDriver::ask_for_join_key() {
 
 void SourceDriver::poll() {
   const Instant now = monotonic_now();
-  while (auto packet = source_->take_audio()) audio.push_back(std::move(*packet));
+  while (auto packet = source_->take_audio(now)) audio.push_back(std::move(*packet));
   while (auto encoded = source_->take_encoded(now)) {
     Frame frame = encoded->is_join_key
                       ? Frame{.request = {encoded->id, FrameKind::kJoinKey}, .begun = join_key_begun_}

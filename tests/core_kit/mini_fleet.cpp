@@ -47,7 +47,7 @@ class ResizableSource final : public Source {
   }
   void encode_join_key(Instant now, FrameId spine) override { inner_.encode_join_key(now, spine); }
   std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
-  std::optional<AudioPacket> take_audio() override { return std::nullopt; }
+  std::optional<AudioPacket> take_audio(Instant /*now*/) override { return std::nullopt; }
   void follow(Instant now, const FollowedFrame& frame) override { inner_.follow(now, frame); }
   Following following(Instant now) override { return inner_.following(now); }
   void renumber(FrameId id) override { inner_.renumber(id); }
@@ -133,7 +133,7 @@ struct MiniFleet::ViewerNode final : ViewerHost {
     invariant(fleet.pictures_.contains({order.frame, order.checksum}),
               "a picture is the one that was encoded");
   }
-  void play(ByteView /*opus*/, Instant /*play_at*/) override {}
+  void play(const SoundOrder& /*order*/) override {}
 
   MiniFleet& fleet;
   std::size_t number;

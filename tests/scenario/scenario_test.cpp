@@ -60,6 +60,17 @@ TEST(Scenario, ValuesLandInTheirFields) {
   EXPECT_EQ(cut.effect, Effect::kHold);
 }
 
+TEST(Scenario, SoundAndPlayoutAreOptional) {
+  const Scenario plain = small_scenario("{}");
+  EXPECT_FALSE(plain.stream.has_sound);
+  EXPECT_FALSE(plain.playout_ms);
+  const Scenario set = small_scenario(R"({"stream": {"sound": true, "playout_ms": 64}})");
+  EXPECT_TRUE(set.stream.has_sound);
+  EXPECT_EQ(set.playout_ms, 64);
+  EXPECT_EQ(refusal(R"({"stream": {"playout_ms": 501}})"),
+            "stream.playout_ms: must be a number from 0 to 500, not 501");
+}
+
 TEST(Scenario, BomAndCrlfChangeNothing) {
   const std::string saved =
       "\xef\xbb\xbf" + std::regex_replace(small_scenario_text(), std::regex("\n"), "\r\n");

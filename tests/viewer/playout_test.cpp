@@ -18,7 +18,7 @@ struct Screen : ViewerHost {
   void connect(ConnectionId /*connection*/, std::string_view /*contact*/, Carrier /*carrier*/) override {}
   void send(ConnectionId /*connection*/, ByteView /*message*/) override {}
   void close(ConnectionId /*connection*/) override {}
-  void play(ByteView /*opus*/, Instant /*play_at*/) override {}
+  void play(const SoundOrder& /*order*/) override {}
   bool decoder_ready() override { return is_ready; }
   void decode(const DecodeOrder& order) override {
     decoded.push_back(order.frame);

@@ -1,0 +1,12 @@
+#include "wire/sound.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace holdfast {
+
+std::uint64_t sound_checksum(ByteView opus) {
+  return XXH3_64bits(opus.data(), opus.size());
+}
+
+}  // namespace holdfast

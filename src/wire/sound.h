@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/source_clock.h"
+#include "base/terms.h"
+
+namespace holdfast {
+
+// Packets of sound are numbered by their place on the encoder's clock.
+constexpr std::uint32_t sound_number(SourceTime captured) {
+  return static_cast<std::uint32_t>(captured / kAudioPacketTime);
+}
+
+// Tells apart, in the records, the packets that two encoders gave one number.
+std::uint64_t sound_checksum(ByteView opus);
+
+}  // namespace holdfast
