@@ -23,6 +23,10 @@ std::function<int()> declare(CLI::App& app) {
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
   app.add_option("--seeds", options->seeds, "How many seeds to run; default 100")
       ->check(CLI::Range(1, INT32_MAX));
+  CLI::Option* shards = app.add_option("--shards", options->shards, "Deal the seeds to this many machines")
+                            ->check(CLI::Range(1, 1'000'000));
+  shards->needs(
+      app.add_option("--shard", options->shard, "Which of them this one is, from 0")->needs(shards));
   app.add_option("--jobs", options->jobs, "How many at once; default one a core")->check(CLI::Range(1, 512));
   CLI::Option* write =
       app.add_option("--write", options->folder, "Keep the scenario of each failing seed in this folder");
@@ -32,6 +36,7 @@ std::function<int()> declare(CLI::App& app) {
   add_choice(app, "tree", options->tree, "Only fleets of enough relays for a tree, or none");
   add_choice(app, "full", options->full, "Only fleets that are short of seats, or none");
   add_choice(app, "masked", options->masked, "Only seeds in which every fault has a spare, or none");
+  add_choice(app, "split", options->split, "Only seeds that split the fleet or lose a site, or none");
   app.add_flag("--safety-only", options->safety_only,
                "Pass over checks 5 to 8, 11 and 12, which promise timing");
   app.add_flag("--quic", options->real_quic, "Run ngtcp2 itself on simulated time");

@@ -3,6 +3,9 @@
 namespace holdfast::search {
 namespace {
 
+// Check 6 allows 10 s after the last fault, and then asks for a picture every 2 s.
+constexpr double kSettlingS = 14;
+
 // Brief, near the 1.3 s and 1.5 s limits, or long.
 double random_length(Dice& dice) {
   const Range span = dice.one_of<Range>({{0.02, 0.3}, {0.3, 1.2}, {1.2, 1.9}, {1.9, 6}});
@@ -17,6 +20,23 @@ int relay_count(const Json& scenario) {
 
 double last_event_s(const Json& scenario) {
   return scenario["duration_s"].get<double>() - kHealingS;
+}
+
+double last_change_s(const Json& scenario) {
+  double last_s = 0;
+  for (const Json& event : scenario["events"]) {
+    double at_s = event["at_s"];
+    if (event.contains("repeat")) at_s = std::max(at_s, event["repeat"]["until_s"].get<double>());
+    if (event.contains("after_key_ms")) at_s += kLongestKeyWaitS;
+    const Json for_s = event.value("for_s", Json());
+    last_s = std::max(last_s, at_s + (for_s.is_number() ? for_s.get<double>() : 0));
+  }
+  return last_s;
+}
+
+void leave_time_to_settle(Json& scenario) {
+  scenario["duration_s"] =
+      std::max(scenario["duration_s"].get<double>(), std::ceil(last_change_s(scenario) + kSettlingS));
 }
 
 Json role(const char* name) {

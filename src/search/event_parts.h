@@ -7,9 +7,14 @@ namespace holdfast::search {
 
 // No event starts in this last part of a run, so that the fleet has time to heal.
 inline constexpr double kHealingS = 12;
+inline constexpr double kLongestKeyWaitS = 4.3;
 
 int relay_count(const Json& scenario);
 double last_event_s(const Json& scenario);
+// The latest time at which one of its events may begin or end.
+double last_change_s(const Json& scenario);
+// Lengthens the run until check 6 can tell whether the events have left anyone stuck.
+void leave_time_to_settle(Json& scenario);
 
 Json role(const char* name);
 Json one_relay(int id);

@@ -9,7 +9,6 @@ namespace {
 constexpr double kFirstFaultS = 10;
 // As in scenarios/rough-day.json: the time in which a spare that was used must be replaced.
 constexpr double kRestS = 5;
-constexpr double kLongestKeyWaitS = 4.3;
 constexpr int kRelaysForTwoFaults = 4;
 
 class MaskedPlan {

@@ -144,7 +144,8 @@ Json random_sites(Dice& dice, int relays, int max_viewers, int longest_rtt_ms) {
 
 Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape) {
   const int relays = shape.is_tree ? dice.whole(66, 90) : dice.whole(shape.is_masked ? 3 : 2, 6);
-  const int duration_s = dice.whole(26, 40) + (shape.is_masked ? 10 : 0);
+  const int duration_s =
+      shape.is_split ? dice.whole(20, 28) : dice.whole(26, 40) + (shape.is_masked ? 10 : 0);
   Json links;
   Json cohorts;
   int viewers = 0;
@@ -173,7 +174,7 @@ Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape) {
           {"links", links},
           {"cohorts", cohorts},
           {"events", Json::array()},
-          {"checks", shape.is_full ? Json::object() : Json{{"refusals", "none"}}}};
+          {"checks", shape.is_full || shape.is_split ? Json::object() : Json{{"refusals", "none"}}}};
 }
 
 }  // namespace holdfast::search

@@ -9,6 +9,7 @@ struct FleetShape {
   bool is_tree = false;    // enough relays for one, and not just a few
   bool is_full = false;    // about as many seats as viewers, or fewer
   bool is_masked = false;  // three relays or more, near each other, and time for faults one by one
+  bool is_split = false;   // faults come early, and may leave a joiner with a refusal
 };
 
 // A whole scenario but for its events, with a few dozen viewers.

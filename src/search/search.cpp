@@ -14,10 +14,12 @@
 #include <ostream>
 #include <system_error>
 
+#include "search/event_parts.h"
 #include "search/masked_events.h"
 #include "search/random_events.h"
 #include "search/random_fleet.h"
 #include "search/shrink.h"
+#include "search/split_events.h"
 #include "sim/simulation.h"
 
 namespace holdfast {
@@ -37,7 +39,8 @@ std::filesystem::path scenario_file(const SearchOptions& options, std::uint64_t 
 search::FleetShape draw_shape(const SearchOptions& options, search::Dice& dice) {
   search::FleetShape shape{.encoders = options.encoders.value_or(dice.whole(1, 2)),
                            .is_tree = options.tree.value_or(dice.chance(0.1))};
-  shape.is_masked = options.masked.value_or(dice.chance(0.3) && options.full != true);
+  shape.is_split = options.split.value_or(dice.chance(0.4) && options.masked != true);
+  shape.is_masked = options.masked.value_or(dice.chance(0.3) && options.full != true && !shape.is_split);
   shape.is_full = options.full.value_or(dice.chance(0.3) && !shape.is_masked);
   return shape;
 }
@@ -62,12 +65,16 @@ std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
   const search::FleetShape shape = draw_shape(options, dice);
   search::Json json = search::random_fleet(dice, seed, shape);
   const SimulationOptions simulation{.threads = 1, .real_quic = options.real_quic};
-  shape.is_masked ? search::add_masked_events(dice, json) : search::add_random_events(dice, json);
-  if (!shape.is_masked && dice.chance(0.4)) {
+  const auto add_events = shape.is_masked  ? search::add_masked_events
+                          : shape.is_split ? search::add_split_events
+                                           : search::add_random_events;
+  add_events(dice, json);
+  if (!shape.is_masked && dice.chance(shape.is_split ? 0.1 : 0.4)) {
     const auto store = make_memory_store();
     simulate(World(keep(options, seed, json), seed), *store, simulation);
     search::add_aimed_event(dice, json, store->read());
   }
+  search::leave_time_to_settle(json);
   const auto judge = [&](const search::Json& scenario) {
     return describe_failures(simulate_and_check(keep(options, seed, scenario), seed, simulation),
                              options.safety_only);
@@ -84,8 +91,10 @@ std::string replay_command(const SearchOptions& options, std::uint64_t seed) {
   std::string command = options.real_quic ? " --quic" : "";
   if (!options.folder.empty()) return "sim " + scenario_file(options, seed).string() + command;
   if (options.encoders) command += fmt::format(" --encoders {}", *options.encoders);
-  for (const auto& [name, given] :
-       {std::pair{"tree", options.tree}, {"full", options.full}, {"masked", options.masked}}) {
+  for (const auto& [name, given] : {std::pair{"tree", options.tree},
+                                    {"full", options.full},
+                                    {"masked", options.masked},
+                                    {"split", options.split}}) {
     if (given) command += fmt::format(" --{}{}", *given ? "" : "no-", name);
   }
   if (options.safety_only) command += " --safety-only";
@@ -158,13 +167,20 @@ std::string describe_failures(const Report& report, bool safety_only) {
 std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out) {
   if (options.masked == true && options.full == true)
     throw std::runtime_error("--masked excludes --full, which leaves no spare seats");
+  if (options.masked == true && options.split == true)
+    throw std::runtime_error("--masked excludes --split, whose faults have no spare");
+  if (options.shard >= options.shards)
+    throw std::runtime_error("--shard counts from 0, and must be below --shards");
   if (!options.folder.empty()) std::filesystem::create_directories(options.folder);
   std::map<pid_t, Child> children;
   std::uint64_t failures = 0;
   std::map<std::string_view, int> seeds_by_check;
-  for (std::uint64_t started = 0; started < options.seeds || !children.empty();) {
-    if (started < options.seeds && children.size() < options.jobs) {
-      const Child child{options.first_seed + started++, checked(memfd_create("seed", 0), "memfd_create")};
+  std::uint64_t started = 0;
+  for (std::uint64_t next = options.shard; next < options.seeds || !children.empty();) {
+    if (next < options.seeds && children.size() < options.jobs) {
+      const Child child{options.first_seed + next, checked(memfd_create("seed", 0), "memfd_create")};
+      next += options.shards;
+      ++started;
       const pid_t pid = checked(fork(), "fork");
       if (pid == 0) be_child(options, child.seed, child.output);
       children.emplace(pid, child);
@@ -174,7 +190,7 @@ std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out)
     const auto ended = children.extract(checked(wait(&status), "wait"));
     if (ended && report_child(options, ended.mapped(), status, out, seeds_by_check)) ++failures;
   }
-  out << fmt::format("{} of {} seeds failed.\n", failures, options.seeds);
+  out << fmt::format("{} of {} seeds failed.\n", failures, started);
   for (const auto& [check, seeds] : seeds_by_check) out << fmt::format("  {}: {}\n", check, seeds);
   return failures;
 }

@@ -13,6 +13,9 @@ namespace holdfast {
 struct SearchOptions {
   std::uint64_t first_seed = 1;
   std::uint64_t seeds = 100;
+  // The seeds are dealt in turn to so many machines, of which this is the one with that index.
+  unsigned shards = 1;
+  unsigned shard = 0;
   unsigned jobs = 1;
   bool real_quic = false;
   bool safety_only = false;      // checks 5 to 8, 11 and 12, which promise timing, fail no seed
@@ -23,6 +26,7 @@ struct SearchOptions {
   std::optional<bool> tree;
   std::optional<bool> full;
   std::optional<bool> masked;
+  std::optional<bool> split;
 };
 
 // One line for each check that fails; empty if none does.

@@ -1,8 +1,11 @@
 #include <gmock/gmock.h>
 
+#include "search/event_parts.h"
 #include "search/masked_events.h"
 #include "search/random_fleet.h"
 #include "search/shrink.h"
+#include "search/split_events.h"
+#include "world/schedule.h"
 
 namespace holdfast::search {
 namespace {
@@ -37,6 +40,98 @@ TEST(Search, InAMaskedSeedEveryFaultHasASpare) {
       }
     }
   }
+}
+
+// Encoder 0 leads throughout.
+struct FirstLeads final : Onlooker {
+  [[nodiscard]] bool is_admitted(std::uint32_t /*viewer*/) const override { return true; }
+  [[nodiscard]] std::uint32_t newest_maker() const override { return 0; }
+  [[nodiscard]] RelayId hub() const override { return {}; }
+};
+
+class SplitSeed {
+ public:
+  SplitSeed(std::uint64_t seed, int encoders) : world(draw(seed, encoders), seed) {
+    for (Schedule schedule(world); schedule.next_due() != kForever;)
+      std::ranges::copy(schedule.take_due(schedule.next_due(), FirstLeads()), std::back_inserter(faults));
+  }
+
+  [[nodiscard]] bool reaches(TrueTime at, Party from, Party to) const {
+    return std::ranges::none_of(faults, [&](const Fault& fault) {
+      return fault.kind == Disruption::kPartition && fault.active(at) &&
+             ((fault.target == from && fault.peers.contains(to) && fault.acts_on(Direction::kOut)) ||
+              (fault.target == to && fault.peers.contains(from) && fault.acts_on(Direction::kIn)));
+    });
+  }
+
+  // Bit 0 is set if a relay hears only encoder 0, bit 1 if one hears only encoder 1, and bit 2 if one hears
+  // both.
+  [[nodiscard]] unsigned sides(TrueTime at) const {
+    unsigned found = 0;
+    for (const RelayPlan& relay : world.relays()) {
+      const bool first = reaches(at, Party::encoder(0), Party::relay(relay.id));
+      const bool second = reaches(at, Party::encoder(1), Party::relay(relay.id));
+      found |= first && second ? 4U : (first ? 1U : 0U) | (second ? 2U : 0U);
+    }
+    return found;
+  }
+
+  World world;
+  std::vector<Fault> faults;
+
+ private:
+  static Scenario draw(std::uint64_t seed, int encoders) {
+    Dice dice{Random(seed)};
+    Json json = random_fleet(dice, seed, {.encoders = encoders, .is_split = true});
+    add_split_events(dice, json);
+    leave_time_to_settle(json);
+    return parse_scenario(json.dump());
+  }
+};
+
+// How many of 200 seeds have such a fault.
+int seeds_with(int encoders, const std::function<bool(const SplitSeed&, const Fault&)>& is_such) {
+  int count = 0;
+  for (std::uint64_t number = 0; number < 200; ++number) {
+    const SplitSeed seed(number, encoders);
+    count += std::ranges::any_of(seed.faults, [&](const Fault& each) { return is_such(seed, each); }) ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(Search, SplitSeedsDrawEveryKindOfSplit) {
+  const Party first = Party::encoder(0);
+  const Party second = Party::encoder(1);
+  EXPECT_GE(seeds_with(2, [](auto& seed, auto& fault) { return seed.sides(fault.from) == 3; }), 20)
+      << "whole";
+  EXPECT_GE(seeds_with(2, [](auto& seed, auto& fault) { return seed.sides(fault.from) == 7; }), 10)
+      << "bridged";
+  const auto is_one_way = [&](const SplitSeed& seed, const Fault& fault) {
+    return seed.reaches(fault.from, first, second) != seed.reaches(fault.from, second, first);
+  };
+  EXPECT_GE(seeds_with(2, is_one_way), 20);
+  const auto is_lost_for_good = [](const SplitSeed& /*seed*/, const Fault& fault) {
+    return fault.kind == Disruption::kKill && !fault.target.is_encoder() && fault.until == kForever;
+  };
+  EXPECT_GE(seeds_with(2, is_lost_for_good), 10);
+}
+
+TEST(Search, SplitSeedsRestartEncodersBehindACut) {
+  const auto starts_alone = [](const SplitSeed& seed, const Fault& fault) {
+    return fault.kind == Disruption::kKill && fault.target.is_encoder() && fault.until != kForever &&
+           std::ranges::none_of(seed.world.relays(), [&](const RelayPlan& relay) {
+             return seed.reaches(fault.until, Party::relay(relay.id), fault.target);
+           });
+  };
+  EXPECT_GE(seeds_with(1, starts_alone), 20);
+  EXPECT_GE(seeds_with(2, starts_alone), 20);
+}
+
+TEST(Search, ARunLastsLongEnoughToShowWhoIsStuck) {
+  const auto is_too_late = [](const SplitSeed& seed, const Fault& fault) {
+    return (fault.until == kForever ? fault.from : fault.until) + 12s >= seed.world.end();
+  };
+  EXPECT_EQ(seeds_with(2, is_too_late), 0);
 }
 
 TEST(Search, ShrinkingKeepsOnlyWhatTheFailureNeeds) {

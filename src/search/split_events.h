@@ -1,0 +1,11 @@
+#pragma once
+
+#include "search/dice.h"
+
+namespace holdfast::search {
+
+// Adds faults that leave the servers in doubt about who leads and what came before: splits of the fleet,
+// restarts behind a split or just as it heals, and sites that are lost for good.
+void add_split_events(Dice& dice, Json& scenario);
+
+}  // namespace holdfast::search
