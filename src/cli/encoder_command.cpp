@@ -1,6 +1,8 @@
 #include "commands.h"
+#include "lab_hooks.h"
 #include "server/encoder_server.h"
 #include "server/log.h"
+#include "server/open_source.h"
 #include "settings_flags.h"
 
 namespace holdfast {
@@ -9,11 +11,12 @@ namespace {
 std::function<int()> declare(CLI::App& app) {
   const auto load = add_encoder_settings(app);
   const auto lab = std::make_shared<EncoderSettings>();
+  const auto synthetic = std::make_shared<SyntheticStream>();
   app.add_option("--records", lab->server.records, "A folder of events for `holdfast check`")
       ->group("Testing");
-  app.add_option("--scenario", lab->scenario, "A scenario file that sizes the synthetic stream")
+  app.add_option("--scenario", synthetic->scenario, "A scenario file that sizes the synthetic stream")
       ->group("Testing");
-  app.add_option("--seed", lab->seed, "The synthetic stream's seed")->group("Testing");
+  app.add_option("--seed", synthetic->seed, "The synthetic stream's seed")->group("Testing");
   app.add_option("--screen-started-us", lab->screen_started_us,
                  "When the synthetic or drawn screen began, in microseconds since 1970")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX))
@@ -24,15 +27,21 @@ std::function<int()> declare(CLI::App& app) {
                "Save every version of each capture, not only the first")
       ->needs("--save-stream")
       ->group("Testing");
-  return [load, lab] {
+  return [load, lab, synthetic] {
     EncoderSettings settings = load();
     settings.server.records = lab->server.records;
-    settings.scenario = lab->scenario;
-    settings.seed = lab->seed;
     settings.screen_started_us = lab->screen_started_us;
     settings.save_stream = lab->save_stream;
     settings.save_versions = lab->save_versions;
-    EncoderServer server(settings);
+    const auto clock = make_server_clock(settings.server);
+    EncoderServer server(settings, *clock, [&](EventLoop& loop) {
+      if (settings.input.empty()) return open_synthetic_source(*synthetic, settings);
+      if (!synthetic->scenario.empty() || synthetic->seed) {
+        throw std::runtime_error(
+            "--scenario and --seed shape the synthetic stream, so they exclude an input");
+      }
+      return open_source(settings, loop);
+    });
     announce(
         {{"ready", "encoder"}, {"fleet_port", server.fleet_port()}, {"admin_port", server.admin_port()}});
     server.run();

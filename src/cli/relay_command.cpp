@@ -1,4 +1,5 @@
 #include "commands.h"
+#include "lab_hooks.h"
 #include "server/log.h"
 #include "server/relay_server.h"
 #include "settings_flags.h"
@@ -18,7 +19,8 @@ std::function<int()> declare(CLI::App& app) {
     RelaySettings settings = load();
     settings.server.records = lab->server.records;
     settings.certificate_term_s = lab->certificate_term_s;
-    RelayServer server(settings, load);
+    const auto clock = make_server_clock(settings.server);
+    RelayServer server(settings, *clock, load);
     announce({{"ready", "relay"},
               {"id", raw(server.id())},
               {"viewer_port", server.viewer_port()},

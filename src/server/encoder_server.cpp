@@ -5,7 +5,6 @@
 #include "fleet/voters.h"
 #include "net/clock.h"
 #include "server/log.h"
-#include "server/open_source.h"
 
 namespace holdfast {
 namespace {
@@ -44,8 +43,9 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
 
 }  // namespace
 
-EncoderServer::EncoderServer(const EncoderSettings& settings)
-    : basics_(settings.server, {.role = NodeRole::kEncoder, .encoder = settings.index()},
+EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock,
+                             const OpenSource& open_source)
+    : basics_(settings.server, clock, {.role = NodeRole::kEncoder, .encoder = settings.index()},
               [this](int signal) {
                 if (signal == SIGTERM) {
                   stop();
@@ -56,7 +56,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings)
                if (!roll_.on_datagram(monotonic_now(), message))
                  encoder_.on_server_message(basics_.clock().now(), from, message);
              }),
-      source_(open_source(settings, basics_.loop())),
+      source_(open_source(basics_.loop())),
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
             [this] { encoder_.set_peer(peer_.addresses().front()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
@@ -76,7 +76,7 @@ EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
 
 void EncoderServer::run() {
   log_event(LogLevel::kInfo, "encoder started", {{"fleet_port", fleet_port()}, {"admin_port", admin_port()}});
-  const DriftingClock& clock = basics_.clock();
+  const ServerClock& clock = basics_.clock();
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);

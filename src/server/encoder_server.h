@@ -15,8 +15,10 @@ namespace holdfast {
 // The encoder core on real sockets. It takes over the process's signals.
 class EncoderServer {
  public:
+  using OpenSource = std::function<std::unique_ptr<Source>(EventLoop& loop)>;
+
   // Listens at once, or throws with one line that names the cause.
-  explicit EncoderServer(const EncoderSettings& settings);
+  EncoderServer(const EncoderSettings& settings, ServerClock& clock, const OpenSource& open_source);
 
   [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
   [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }

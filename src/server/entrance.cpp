@@ -50,7 +50,7 @@ std::string host_of(std::string_view authority) {
 
 }  // namespace
 
-Entrance::Entrance(const RelaySettings& settings, const DriftingClock& clock)
+Entrance::Entrance(const RelaySettings& settings, const ServerClock& clock)
     : stream_(settings.server.stream),
       advertised_host_(host_of(settings.advertise)),
       asks_for_tickets_(!settings.access.signing_keys.empty()),

@@ -5,7 +5,7 @@
 
 #include "access/doorman.h"
 #include "http/message.h"
-#include "server/drifting_clock.h"
+#include "net/server_clock.h"
 #include "server/snapshot.h"
 #include "settings/settings.h"
 
@@ -20,7 +20,7 @@ struct WatchDecision {
 // Thread-safe.
 class Entrance {
  public:
-  Entrance(const RelaySettings& settings, const DriftingClock& clock);
+  Entrance(const RelaySettings& settings, const ServerClock& clock);
 
   [[nodiscard]] HttpResponse answer(const HttpRequest& request) const;
   [[nodiscard]] WatchDecision watch(const HttpRequest& request);
@@ -36,7 +36,7 @@ class Entrance {
   std::string stream_;
   std::string advertised_host_;
   bool asks_for_tickets_;
-  const DriftingClock& clock_;
+  const ServerClock& clock_;
   Doorman doorman_;
   Snapshot<std::vector<std::string>> contacts_;
 };

@@ -8,8 +8,10 @@
 
 namespace holdfast {
 
-// The real input that the settings name, or else a synthetic screen. Throws with one line that names the
-// cause.
+// How long a screen that the encoder draws itself has been showing already.
+Duration shown_for(const EncoderSettings& settings);
+
+// The input that the settings name. Throws with one line that names the cause.
 std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& loop);
 
 }  // namespace holdfast

@@ -40,12 +40,12 @@ HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening
 
 }  // namespace
 
-RelayServer::RelayServer(const RelaySettings& settings, Reread reread)
+RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread)
     : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
       egress_mbps_(settings.egress_mbps > 0 ? settings.egress_mbps : default_egress_mbps()),
       reread_(std::move(reread)),
-      basics_(settings.server, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
+      basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.clock().wall()),
       entrance_(settings, basics_.clock()),
       encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
@@ -90,7 +90,7 @@ void RelayServer::run() {
              {"egress_mbps", egress_mbps_},
              {"fleet_port", fleet_port()},
              {"admin_port", admin_port()}});
-  const DriftingClock& clock = basics_.clock();
+  const ServerClock& clock = basics_.clock();
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);

@@ -23,7 +23,7 @@ class RelayServer final : private RelayHost {
 
   // `settings` have passed require_fit().
   // Listens at once, or throws with one line that names the cause. On SIGHUP, `reread` gives new ticket keys.
-  explicit RelayServer(const RelaySettings& settings, Reread reread = {});
+  RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread);
 
   [[nodiscard]] RelayId id() const { return id_; }
   [[nodiscard]] std::uint16_t viewer_port() const { return ports_.door().local_address().port; }

@@ -26,13 +26,14 @@ Figure refused_datagrams_figure(std::uint64_t count) {
           static_cast<double>(count)};
 }
 
-ServerBasics::ServerBasics(const ServerSettings& settings, LogOwner owner, std::function<void(int)> on_signal)
-    : signals_(loop_, [this, handle = std::move(on_signal)](int signal, int value) {
+ServerBasics::ServerBasics(const ServerSettings& settings, ServerClock& clock, LogOwner owner,
+                           std::function<void(int)> on_signal)
+    : clock_(clock), signals_(loop_, [this, handle = std::move(on_signal)](int signal, int value) {
         if (signal == SIGINT) {
           loop_.stop();
         } else if (signal == SIGTERM || signal == SIGHUP) {
           handle(signal);
-        } else if (records_) {
+        } else {
           clock_.on_signal(signal, value);
         }
       }) {

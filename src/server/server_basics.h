@@ -8,8 +8,8 @@
 #include "admin/admin.h"
 #include "http/server.h"
 #include "net/event_loop.h"
+#include "net/server_clock.h"
 #include "records/record_store.h"
-#include "server/drifting_clock.h"
 #include "server/signals.h"
 #include "settings/settings.h"
 
@@ -29,15 +29,16 @@ Figure refused_datagrams_figure(std::uint64_t count);
 class ServerBasics {
  public:
   // `on_signal` gets SIGTERM and SIGHUP. SIGINT stops the loop.
-  ServerBasics(const ServerSettings& settings, LogOwner owner, std::function<void(int)> on_signal);
+  ServerBasics(const ServerSettings& settings, ServerClock& clock, LogOwner owner,
+               std::function<void(int)> on_signal);
 
   [[nodiscard]] EventLoop& loop() { return loop_; }
-  [[nodiscard]] const DriftingClock& clock() const { return clock_; }
+  [[nodiscard]] const ServerClock& clock() const { return clock_; }
   [[nodiscard]] Recorder& recorder() { return *recorder_; }
 
  private:
   EventLoop loop_;
-  DriftingClock clock_;
+  ServerClock& clock_;
   Signals signals_;
   WallClock true_clock_;
   std::unique_ptr<RecordStore> records_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <functional>
 
 #include "net/descriptor.h"
@@ -7,7 +8,7 @@
 
 namespace holdfast {
 
-// Turns signals into calls on a loop: SIGINT, SIGTERM, SIGHUP and the two of DriftingClock.
+// Turns signals into calls on a loop: SIGINT, SIGTERM, SIGHUP and the two of ServerClock.
 // Make it before any thread, so that every thread has them blocked.
 class Signals {
  public:

@@ -24,7 +24,7 @@ std::size_t tcp_connection_cap() {
 
 }  // namespace
 
-ViewerPorts::ViewerPorts(EventLoop& loop, const DriftingClock& clock, const RelaySettings& settings,
+ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
                          const Certificate& certificate, Entrance& entrance, std::optional<Relay>& relay)
     : loop_(loop), clock_(clock), entrance_(entrance), relay_(relay) {
   listen(settings, certificate);

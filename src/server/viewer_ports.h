@@ -16,7 +16,7 @@ namespace holdfast {
 class ViewerPorts final : private SessionListener, private WebSocketListener {
  public:
   // `relay` is first used once the loop runs.
-  ViewerPorts(EventLoop& loop, const DriftingClock& clock, const RelaySettings& settings,
+  ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
               const Certificate& certificate, Entrance& entrance, std::optional<Relay>& relay);
 
   void send(ConnectionId connection, ByteView head, ByteView body);
@@ -47,7 +47,7 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   void on_closed(ConnectionId connection) override;
 
   EventLoop& loop_;
-  const DriftingClock& clock_;
+  const ServerClock& clock_;
   Entrance& entrance_;
   std::optional<Relay>& relay_;
   std::unordered_map<ConnectionId, TicketHold> sessions_;

@@ -50,8 +50,6 @@ struct EncoderSettings {
   std::string input_passphrase;  // for SRT
   std::string save_stream;       // an IVF file to write the AV1 stream to
   bool save_versions = false;
-  std::string scenario;                           // a file whose `stream` section sizes the synthetic stream
-  std::optional<std::uint64_t> seed;              // of the synthetic stream
   std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
   double max_mbps = kDefaultMaxMbps;
   std::optional<std::uint32_t> playout_ms;

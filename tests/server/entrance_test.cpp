@@ -10,7 +10,7 @@ namespace {
 
 using nlohmann::json;
 
-const DriftingClock kClock;
+const ServerClock kClock;
 
 HttpRequest get(std::string target) {
   return {.method = "GET", .target = std::move(target)};

@@ -3,30 +3,25 @@
 #include <atomic>
 #include <csignal>
 
-#include "base/time.h"
-#include "net/certificate.h"
-#include "net/clock.h"
+#include "net/server_clock.h"
 
 namespace holdfast {
 
-// A server's clocks. They are the machine's, unless a trial's `clock` event has skewed them.
-class DriftingClock {
+// The machine's clocks, until a trial's `clock` event skews them.
+class DriftingClock final : public ServerClock {
  public:
-  [[nodiscard]] Instant now() const { return from_machine(monotonic_now()); }
-
-  [[nodiscard]] Instant from_machine(Instant machine) const {
+  [[nodiscard]] Instant from_machine(Instant machine) const override {
     return own_origin_ + scaled(machine - machine_origin_, rate_);
   }
 
-  [[nodiscard]] Instant to_machine(Instant own) const {
+  [[nodiscard]] Instant to_machine(Instant own) const override {
     return own == kNever ? kNever : machine_origin_ + scaled(own - own_origin_, 1 / rate_);
   }
 
-  // The only method that any thread may call.
-  [[nodiscard]] WallTime wall() const { return std::chrono::system_clock::now() + wall_step_.load(); }
+  [[nodiscard]] WallTime wall() const override { return ServerClock::wall() + wall_step_.load(); }
 
   // SIGRTMIN sets the drift in parts per million, and the next signal steps the wall clock in milliseconds.
-  void on_signal(int signal, int value) {
+  void on_signal(int signal, int value) override {
     if (signal == SIGRTMIN && value > -1'000'000) {
       const Instant machine = monotonic_now();
       own_origin_ = from_machine(machine);
