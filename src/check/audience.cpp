@@ -11,6 +11,7 @@ namespace holdfast::check {
 Audience::Audience(const Evidence& evidence)
     : evidence_(&evidence),
       findings_(evidence.world.run),
+      liveness_(evidence.world),
       seats_(evidence.world),
       key_has_cause_(evidence.stream.keys.size()),
       served_(evidence.world.is_described() ? evidence.world.start->min_admitted.size() : 0) {}
@@ -34,6 +35,7 @@ void Audience::judge(const Subject& subject) {
   if (subject.is_covered()) {
     judge_settled_membership(watch, counted, findings_);
     judge_gaps(watch, findings_);
+    liveness_.judge(watch, findings_);
     entitled = judge_keys(watch, findings_);
     judge_joins(watch, findings_);
     judge_pace(watch, pace, Check::kNoHiding, findings_);
@@ -68,8 +70,8 @@ void Audience::count(const Watch& watch, const SpanSet& entitled) {
   }
   const RunStartNote& start = *evidence_->world.start;
   if (!start.refusals_required && !start.refusals_optional && !watch.refusals.empty()) {
-    findings_.add(Check::kJoin, watch.refusals.front(), "{} was refused, and the scenario allows no refusal",
-                  watch.subject.name);
+    findings_.add(Rule::kRefusals, watch.refusals.front(),
+                  "{} was refused, and the scenario allows no refusal", watch.subject.name);
   }
   for (std::size_t index = 0; index < served_.size(); ++index) {
     served_[index] += is_served(watch, start.min_admitted[index].at) ? 1 : 0;
@@ -103,22 +105,23 @@ void Audience::merge(const Audience& other) {
 
 void Audience::judge_totals(Findings& findings) const {
   const World& world = evidence_->world;
+  liveness_.judge_leaders(*evidence_, findings);
   seats_.conclude(findings);
   if (world.start->masked) {
     judge_shared_keys(evidence_->stream, findings);
   }
   if (world.start->refusals_required && counts_.refused == 0) {
-    findings.add(Check::kJoin, world.run.until, "nobody was refused, and the scenario requires refusals");
+    findings.add(Rule::kRefusals, world.run.until, "nobody was refused, and the scenario requires refusals");
   }
   for (std::size_t index = 0; index < served_.size(); ++index) {
     if (const AdmissionFloor& floor = world.start->min_admitted[index]; served_[index] < floor.count) {
-      findings.add(Check::kJoin, std::min(floor.at, world.run.until), "{} viewers were being served, not {}",
-                   served_[index], floor.count);
+      findings.add(Rule::kMinAdmitted, std::min(floor.at, world.run.until),
+                   "{} viewers were being served, not {}", served_[index], floor.count);
     }
   }
   for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
     if (const Key& key = evidence_->stream.keys[index]; !key.starts_run && !key_has_cause_[index]) {
-      findings.add(Check::kRecovery, key.made,
+      findings.add(Rule::kKeyCaused, key.made,
                    "a key frame was made though nobody was joining or returning from a long block");
     }
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "check/liveness_check.h"
 #include "check/occupancy.h"
 #include "check/seats_check.h"
 #include "check/tally.h"
@@ -28,6 +29,7 @@ class Audience {
   Findings findings_;
   std::map<std::string, Tally> links_;
   Occupancy occupancy_;
+  LivenessCheck liveness_;
   SeatsCheck seats_;
   ViewerCounts counts_;
   std::vector<bool> key_has_cause_;

@@ -62,7 +62,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
     audiences.front().merge(audience);
   }
   audiences.front().conclude(findings, report);
-  report.verdicts = findings.verdicts();
+  findings.write_to(report);
   return report;
 }
 

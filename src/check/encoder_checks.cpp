@@ -41,10 +41,10 @@ class EncoderJudge {
   void take_verified(TrueTime at, const Event& event) {
     const FrameIndex index = stream_.find(event);
     if (index == kNoFrame || !is_as_made(event, stream_.frames[index])) {
-      findings_.add(Check::kChecksums, at, "an encoder verified frame {}, which was not made that way",
+      findings_.add(Rule::kMismatch, at, "an encoder verified frame {}, which was not made that way",
                     event.frame);
     } else if (!is_key(event.frame_kind) && !holds(stream_.frames[index].reference)) {
-      findings_.add(Check::kChecksums, at,
+      findings_.add(Rule::kBrokenChain, at,
                     "an encoder verified frame {} with no unbroken chain to a key frame", event.frame);
     } else if (!leads_ || !holds(index)) {  // a leader that checks its own frames keeps its slots
       hold(index, event.frame_kind);
@@ -58,7 +58,7 @@ class EncoderJudge {
     }
     if (event.frame_kind == FrameKind::kJoinKey) {
       if (!holds(index)) {
-        findings_.add(Check::kChecksums, at,
+        findings_.add(Rule::kBrokenChain, at,
                       "an encoder made a join key of frame {}, which it had not verified", event.frame);
       }
       return;
@@ -71,24 +71,24 @@ class EncoderJudge {
 
   void judge_reference(TrueTime at, const Event& event, const Frame& frame) {
     if (frame.reference != kNoFrame && !holds(frame.reference)) {
-      findings_.add(Check::kChecksums, at, "frame {} predicts from {}, which its encoder had not verified",
+      findings_.add(Rule::kBrokenChain, at, "frame {} predicts from {}, which its encoder had not verified",
                     event.frame, event.reference);
     } else if (frame.reference == kNoFrame || event.read_slot >= slots_.size() ||
                slots_.at(event.read_slot) != frame.reference) {
-      findings_.add(Check::kChecksums, at, "frame {} reads slot {}, which does not hold its reference {}",
+      findings_.add(Rule::kBrokenChain, at, "frame {} reads slot {}, which does not hold its reference {}",
                     event.frame, event.read_slot, event.reference);
     }
     if (event.count > kMaxReferences ||
         (event.refresh_slot != kNoSlot && event.refresh_slot >= slots_.size())) {
-      findings_.add(Check::kCommon, at, "at frame {} the encoder kept more than {} references", event.frame,
-                    kMaxReferences);
+      findings_.add(Rule::kTooManyReferences, at, "at frame {} the encoder kept more than {} references",
+                    event.frame, kMaxReferences);
     }
     // A spine frame that skips its forerunner is an anchor, whatever its label. A run's first has none.
     const bool is_anchor =
         frame.kind == FrameKind::kAnchor ||
         (frame.kind == FrameKind::kSpine && !frame.starts_run && event.reference != newest_spine_);
     if (is_anchor && (frame.reference == kNoFrame || common_from_[frame.reference] > at)) {
-      findings_.add(Check::kCommon, at, "anchor {} predicts from frame {}, which was never declared common",
+      findings_.add(Rule::kAnchor, at, "anchor {} predicts from frame {}, which was never declared common",
                     event.frame, event.reference);
     }
   }

@@ -22,28 +22,31 @@ constexpr std::int64_t whole_ms(Duration span) {
   return std::chrono::ceil<std::chrono::milliseconds>(span).count();
 }
 
-// Counts violations, and words the earliest few of each check. Any order of adding gives the same result.
+// Counts cases and violations, and words the earliest few of each rule. Any order of adding gives the same
+// result.
 class Findings {
  public:
   explicit Findings(TimeSpan run) : run_(run) {}
 
   template <typename... Args>
-  void add(Check check, TrueTime at, fmt::format_string<Args...> what, Args&&... args) {
-    if (at <= run_.until && count(check, at)) {
-      keep(check, {to_seconds(at - run_.from), fmt::format(what, std::forward<Args>(args)...)});
+  void add(Rule rule, TrueTime at, fmt::format_string<Args...> what, Args&&... args) {
+    if (at <= run_.until && count(rule, at)) {
+      keep({to_seconds(at - run_.from), fmt::format(what, std::forward<Args>(args)...), rule});
     }
   }
 
+  void looked_at(Check check, std::uint64_t cases = 1) { judged_.at(raw(check)) += cases; }
   void merge(const Findings& other);
-  [[nodiscard]] const std::array<Verdict, kCheckCount>& verdicts() const { return verdicts_; }
+  void write_to(Report& report) const;
 
  private:
   // Returns whether it is early enough to be worded.
-  bool count(Check check, TrueTime at);
-  void keep(Check check, Violation violation);
+  bool count(Rule rule, TrueTime at);
+  void keep(Violation violation);
 
   TimeSpan run_;
-  std::array<Verdict, kCheckCount> verdicts_;
+  std::array<Verdict, kRuleCount> verdicts_;
+  std::array<std::uint64_t, kCheckCount> judged_{};
 };
 
 }  // namespace holdfast::check

@@ -61,7 +61,9 @@ Fleet::Fleet(const World& world, const Stream& stream, std::vector<ScannedLog>& 
         relay.sessions.push_back(&session);
         sessions_[id].push_back(&session);
       }
-      keys_accepted_.insert(log.keys_accepted.begin(), log.keys_accepted.end());
+      for (const auto& [key, use] : log.keys) {
+        keys_[key].add(use);
+      }
     }
   }
   if (sessions_.empty() && !world.is_described()) {
@@ -107,9 +109,13 @@ const std::vector<Block>& Fleet::report_blocks_of(RelayId relay) const {
   return found == relays_.end() ? blocks_of(relay) : found->second.report_blocks;
 }
 
-// Version 1 does not say what the relays accepted.
-bool Fleet::is_accepted(const Key& key) const {
-  return key.log->version == 1 || keys_accepted_.contains({key.frame, key.is_join_key});
+TrueTime Fleet::accepted_at(const Key& key) const {
+  if (key.log->version == 1) {  // which does not say what the relays accepted
+    return key.made;
+  }
+  const auto found = keys_.find({key.frame, key.is_join_key});
+  const KeyUse use = found == keys_.end() ? KeyUse{} : found->second;
+  return use.accepted == kForever ? use.sent : use.accepted;
 }
 
 void Fleet::close_dead_logs(RelayHistory& relay) {
@@ -160,7 +166,7 @@ void Fleet::follow(const std::vector<Citation>& cited, const Descent& descent, F
       }
     }
     if (session == nullptr || descent.depth == kMaxDepth) {
-      findings.add(Check::kCommon, descent.at,
+      findings.add(Rule::kNotCommon, descent.at,
                    "a declaration cites report {} of session {:016x}, which no relay had sent",
                    citation.report, raw(citation.session));
       continue;

@@ -30,7 +30,8 @@ class Fleet {
   [[nodiscard]] const std::vector<Block>& report_blocks_of(RelayId relay) const;
   // On the encoder that leads, and on its standby while it is needed.
   [[nodiscard]] const std::vector<Block>& source_blocks() const { return source_blocks_; }
-  [[nodiscard]] bool is_accepted(const Key& key) const;
+  // When a relay first accepted it, or kForever.
+  [[nodiscard]] TrueTime accepted_at(const Key& key) const;
   // While anyone was a member.
   [[nodiscard]] const SpanSet& populated() const { return populated_; }
 
@@ -53,7 +54,7 @@ class Fleet {
   Duration clock_error_;
   std::map<RelayId, RelayHistory> relays_;
   std::unordered_map<SessionId, std::vector<Session*>> sessions_;
-  std::set<std::pair<FrameIndex, bool>> keys_accepted_;
+  KeyUses keys_;
   std::vector<Block> source_blocks_;
   SpanSet populated_;
 };

@@ -25,6 +25,7 @@ void judge_sends(const Evidence& evidence, const Subject& subject, const Trace& 
       }
     } else if (step.kind == EventKind::kSent && !is_key(step.frame_kind)) {
       const Frame& frame = frames[step.frame];
+      findings.looked_at(Check::kReferences);
       const char* lack = nullptr;
       if (frame.reference == kNoFrame || !heard[frame.reference]) {
         lack = "the relay had not heard it confirm";
@@ -33,8 +34,9 @@ void judge_sends(const Evidence& evidence, const Subject& subject, const Trace& 
         lack = "by its own record it had not confirmed, or had withdrawn,";
       }
       if (lack != nullptr) {
-        findings.add(Check::kReferences, step.at, "relay {} sent frame {} to {}, but {} the reference {}",
-                     raw(trace.relay), frame.id, subject.name, lack, frame.reference_id);
+        findings.add(Rule::kUnconfirmedReference, step.at,
+                     "relay {} sent frame {} to {}, but {} the reference {}", raw(trace.relay), frame.id,
+                     subject.name, lack, frame.reference_id);
       }
     }
   }
@@ -60,10 +62,10 @@ void judge_receipts(const Evidence& evidence, const Subject& subject, const Life
     const Frame& frame = frames[step.frame];
     const auto by_relay = sent.find(step.relay);
     if (by_relay == sent.end() || !by_relay->second[step.frame]) {
-      findings.add(Check::kReferences, step.at,
+      findings.add(Rule::kUnknownFrame, step.at,
                    "{} received frame {}, which its relay has no record of sending", subject.name, frame.id);
     } else if (!is_key(step.frame_kind) && !holdings.confirmed(frame.reference, {-kForever, step.at})) {
-      findings.add(Check::kReferences, step.at,
+      findings.add(Rule::kUnconfirmedReference, step.at,
                    "{} received frame {} from relay {} before it had confirmed {}", subject.name, frame.id,
                    raw(evidence.numbering.id_of(step.relay)), frame.reference_id);
     }
@@ -76,9 +78,10 @@ Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life&
   const std::vector<Frame>& frames = evidence.stream.frames;
   std::vector<bool> held(frames.size());
   std::uint32_t latest_run = 0;
+  findings.looked_at(Check::kChecksums, std::ranges::count(life.own, EventKind::kDisplayed, &Step::kind));
   for (const Step& step : life.own) {
     if (step.kind == EventKind::kDisplayed && frames[step.frame].run < latest_run) {
-      findings.add(Check::kChecksums, step.at, "{} displayed frame {} after one of a later run", subject.name,
+      findings.add(Rule::kEarlierRun, step.at, "{} displayed frame {} after one of a later run", subject.name,
                    frames[step.frame].id);
     } else if (step.kind == EventKind::kDisplayed) {
       latest_run = frames[step.frame].run;
@@ -87,14 +90,14 @@ Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life&
       held.assign(held.size(), false);
       withdrawals_.push_back(step.at);
     } else if (step.kind == EventKind::kDisplayed && !held[step.frame]) {
-      findings.add(Check::kChecksums, step.at, "{} displayed frame {} with no unbroken chain to a key frame",
+      findings.add(Rule::kBrokenChain, step.at, "{} displayed frame {} with no unbroken chain to a key frame",
                    subject.name, frames[step.frame].id);
     } else if (step.kind == EventKind::kConfirmed) {
       const Frame& frame = frames[step.frame];
       if (is_key(step.frame_kind)) {
         keys_.push_back(step.at);
       } else if (frame.reference == kNoFrame || !held[frame.reference]) {
-        findings.add(Check::kChecksums, step.at, "{} confirmed frame {} without holding its reference {}",
+        findings.add(Rule::kBrokenChain, step.at, "{} confirmed frame {} without holding its reference {}",
                      subject.name, frame.id, frame.reference_id);
         continue;
       }

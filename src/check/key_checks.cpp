@@ -103,7 +103,7 @@ SpanSet judge_keys(const Watch& watch, Findings& findings) {
     if (window != unused.end()) {
       unused.erase(window);
     } else {
-      findings.add(Check::kRecovery, key.at,
+      findings.add(Rule::kKeySent, key.at,
                    "relay {} sent the join key of frame {} to {}, which had a picture and no long block",
                    raw(key.relay), watch.evidence.stream.frames[key.frame].id, watch.subject.name);
     }

@@ -25,7 +25,7 @@ void judge_descent(const Watch& own, const Life& life, const SpanSet& entitled, 
     } else if (step.kind == EventKind::kDisplayed && roots[step.frame] != kForever && step.at <= own.until) {
       const TrueTime root = roots[step.frame];
       if (root > shown_root && !entitled.contains(root)) {
-        findings.add(Check::kMasked, step.at, "the picture of {} went on from a key, at frame {}",
+        findings.add(Rule::kFromKey, step.at, "the picture of {} went on from a key, at frame {}",
                      own.subject.name, frames[step.frame].id);
       }
       shown_root = root;
@@ -38,7 +38,7 @@ void judge_descent(const Watch& own, const Life& life, const SpanSet& entitled, 
 void judge_masked(const Watch& watch, const Watch& own, Findings& findings) {
   for (std::size_t index = 0; index < own.gaps.size(); ++index) {
     if (const Gap& gap = own.gaps[index]; !gap.is_return() && gap.net > kMaxNetGap) {
-      findings.add(Check::kMasked, gap.span.from, "a gap of {} ms, its own blocks aside: {}",
+      findings.add(Rule::kMaskedGap, gap.span.from, "a gap of {} ms, its own blocks aside: {}",
                    whole_ms(gap.net), watch.describe_gap(index));
     }
   }
@@ -53,7 +53,7 @@ void judge_shared_keys(const Stream& stream, Findings& findings) {
   bool is_first = true;
   for (const Key& key : stream.keys) {
     if (!key.is_join_key && !std::exchange(is_first, false)) {
-      findings.add(Check::kMasked, key.made, "a shared key followed the first");
+      findings.add(Rule::kSharedKey, key.made, "a shared key followed the first");
     }
   }
 }

@@ -43,11 +43,12 @@ class CountingJudge {
         continue;
       }
       counted[counting.declaration] = true;
+      findings_.looked_at(Check::kMembership);
       const Declaration& declaration = evidence_.stream.declarations[counting.declaration];
       const Duration allowed = limit(membership) + counting.round_trip;
       const TrueTime lost = std::min(membership.session->died, cut_off_since(membership, allowed, kForever));
       if (declaration.at - lost > allowed) {
-        findings_.add(Check::kMembership, declaration.at,
+        findings_.add(Rule::kLostRelay, declaration.at,
                       "a declaration counts {} though its relay {} was lost {} ms before", subject_.name,
                       raw(membership.session->relay), whole_ms(declaration.at - lost));
       }
@@ -98,7 +99,7 @@ class CountingJudge {
     const std::vector<Frame>& frames = evidence_.stream.frames;
     const TrueTime by = declaration.at + evidence_.clock_error;
     if (!holdings_.confirmed(declaration.frame, {-kForever, by})) {
-      findings_.add(Check::kCommon, declaration.at,
+      findings_.add(Rule::kNotCommon, declaration.at,
                     "frame {} was declared common, but {}, a member at relay {}, had not confirmed it",
                     frames[declaration.frame].id, subject_.name, raw(membership.session->relay));
     }
@@ -106,7 +107,7 @@ class CountingJudge {
     const FrameIndex next = newest == kNoFrame ? 0 : frames[newest].next;
     if (next < frames.size() && frames[next].made <= declaration.at &&
         declaration.at - frames[next].captured > allowed) {
-      findings_.add(Check::kMembership, declaration.at,
+      findings_.add(Rule::kTrailing, declaration.at,
                     "a declaration counts {} at relay {}, which trails by {} ms", subject_.name,
                     raw(membership.session->relay), whole_ms(declaration.at - frames[next].captured));
     }
@@ -118,7 +119,7 @@ class CountingJudge {
       const TrueTime since = std::max(drop.membership->span.from - evidence_.clock_error, drop.at - allowed);
       if (drop.membership != &membership && membership.span.from > since &&
           !holdings_.confirmed_key({since + 1us, first_counted + evidence_.clock_error})) {
-        findings_.add(Check::kMembership, first_counted,
+        findings_.add(Rule::kNoKey, first_counted,
                       "{} was dropped with relay {}, and counts again at relay {} without a key frame",
                       subject_.name, raw(drop.membership->session->relay), raw(membership.session->relay));
         return;
@@ -166,8 +167,9 @@ void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<
   if (settled.from >= settled.until) {
     return;
   }
+  findings.looked_at(Check::kMembership);
   if (const std::vector<TimeSpan> holes = watch.member.holes(settled); !holes.empty()) {
-    findings.add(Check::kMembership, holes.front().from,
+    findings.add(Rule::kLeftOut, holes.front().from,
                  "{} had been displaying and unblocked for 5 s, but was no member for {} ms",
                  watch.subject.name, whole_ms(length(holes.front())));
     return;
@@ -178,7 +180,7 @@ void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<
        declaration != declarations.end() && declaration->at <= settled.until; ++declaration) {
     left_out = counted[declaration - declarations.begin()] ? kForever : std::min(left_out, declaration->at);
     if (declaration->at - left_out > kMaxLeftOut) {
-      findings.add(Check::kMembership, left_out,
+      findings.add(Rule::kLeftOut, left_out,
                    "{} is a member at its relay, but no declaration counted it for over {} ms",
                    watch.subject.name, whole_ms(kMaxLeftOut));
       return;

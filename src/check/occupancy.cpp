@@ -95,8 +95,8 @@ void Occupancy::judge(const World& world, Findings& findings) const {
     for (const auto& [at, shares] : net) {
       taken += shares;
       if (shares > 0 && note != world.relays.end() && taken > note->second->max_viewers * kSharesPerSeat) {
-        findings.add(Check::kJoin, at, "relay {} seated {:g} viewers, over its max_viewers of {}", raw(relay),
-                     static_cast<double>(taken) / kSharesPerSeat, note->second->max_viewers);
+        findings.add(Rule::kMaxViewers, at, "relay {} seated {:g} viewers, over its max_viewers of {}",
+                     raw(relay), static_cast<double>(taken) / kSharesPerSeat, note->second->max_viewers);
       }
     }
   }

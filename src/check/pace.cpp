@@ -5,6 +5,10 @@
 namespace holdfast::check {
 namespace {
 
+Rule rule_in(Check check, Rule rule) {
+  return check == Check::kMasked ? Rule::kMaskedPace : rule;
+}
+
 bool is_live(const Watch& watch, const Picture& picture) {
   return picture.at - picture.captured <= kLive + watch.evidence.clock_error;
 }
@@ -89,8 +93,9 @@ void judge_distance(const Watch& watch, const Trace& trace, Check check, Finding
     const std::int64_t distance = frame.reference == kNoFrame ? 0 : watch.evidence.stream.reach(frame);
     if (distance >= kTooFarBack && watch.touching({step.at - kSettled, step.at + 1us}).empty() &&
         !spans_encoder_block(watch.evidence, frame)) {
-      findings.add(check, step.at, "relay {} sent {} frame {}, which predicts from {} captures back",
-                   raw(trace.relay), watch.subject.name, frame.id, distance);
+      findings.add(rule_in(check, Rule::kDistance), step.at,
+                   "relay {} sent {} frame {}, which predicts from {} captures back", raw(trace.relay),
+                   watch.subject.name, frame.id, distance);
     }
   }
 }
@@ -138,20 +143,24 @@ Pace measure_pace(const Watch& watch) {
 
 void judge_pace(const Watch& watch, const Pace& pace, Check check, Findings& findings) {
   const Subject& subject = watch.subject;
+  findings.looked_at(check, watch.pictures.size());
   for (const Pace::CatchUp& catching : pace.catch_ups) {
     if (catching.took > kCatchUp) {
-      findings.add(check, catching.from, "{} was over 1,000 ms behind for {} ms after {}", subject.name,
-                   whole_ms(catching.took), catching.is_first ? "its first picture" : "a block");
+      findings.add(rule_in(check, Rule::kCatchUp), catching.from,
+                   "{} was over 1,000 ms behind for {} ms after {}", subject.name, whole_ms(catching.took),
+                   catching.is_first ? "its first picture" : "a block");
     }
   }
   const double least = subject.note()->witness ? kMinWitnessFps : kMinFps;
   if (const std::optional<double> fps = pace.fps(); fps && *fps < least) {
-    findings.add(check, watch.pictures.front().at, "{} showed {:.2f} frames a second over {:.1f} s, not {}",
-                 subject.name, *fps, to_seconds(pace.time), least);
+    findings.add(rule_in(check, Rule::kFrameRate), watch.pictures.front().at,
+                 "{} showed {:.2f} frames a second over {:.1f} s, not {}", subject.name, *fps,
+                 to_seconds(pace.time), least);
   }
   if (pace.late_frames * 100 > pace.frames) {
-    findings.add(check, pace.first_late, "{} showed {} of {} frames over 1,000 ms after their capture",
-                 subject.name, pace.late_frames, pace.frames);
+    findings.add(rule_in(check, Rule::kDelay), pace.first_late,
+                 "{} showed {} of {} frames over 1,000 ms after their capture", subject.name,
+                 pace.late_frames, pace.frames);
   }
   for (const Life& life : subject.lives) {
     for (const Trace* trace : life.at_relays) {

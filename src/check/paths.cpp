@@ -5,12 +5,6 @@ namespace {
 
 using Relays = std::map<RelayId, RelayHistory>;
 
-bool has_peer(const FaultNote& fault, RelayId server) {
-  return fault.kind == FaultKind::kPartition &&
-         (std::ranges::count(fault.peer_servers, is_encoder(server) ? kRoot : server) != 0 ||
-          std::ranges::count(fault.peer_encoders, server, encoder_id) != 0);
-}
-
 // An encoder leads from the first frame of a run that reached a viewer until that of the next such run.
 std::vector<Feed> find_leaders(const Stream& stream, const Relays& relays) {
   std::vector<Feed> leaders;

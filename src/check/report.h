@@ -6,39 +6,21 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
+#include "check/rules.h"
+
 namespace holdfast {
-
-enum class Check : std::uint8_t {
-  kReferences,
-  kChecksums,
-  kCommon,
-  kMembership,
-  kRecovery,
-  kReturn,
-  kJoin,
-  kNoHiding,
-  kKeyFrames,
-  kMerging,
-  kSeats,
-  kMasked,
-};
-
-inline constexpr std::size_t kCheckCount = 12;
-inline constexpr std::array<std::string_view, kCheckCount> kCheckNames{
-    "references", "checksums", "common",     "membership", "recovery", "return",
-    "join",       "no_hiding", "key_frames", "merging",    "seats",    "masked"};
 
 struct Violation {
   double at_s = 0;  // from the start of the run
   std::string what;
+  Rule rule{};
 };
 
 struct Verdict {
   std::uint64_t violations = 0;
-  std::vector<Violation> first;  // the earliest few
+  std::vector<Violation> first;  // the earliest few of each rule
 };
 
 // Empty when there are no samples.
@@ -71,9 +53,11 @@ struct Figures {
   Spread net_gap_ms;
   Spread recovery_gap_ms;  // only the net gaps to which check 5 applies
   Spread raw_gap_ms;       // the gaps that none of the viewer's own blocks touches, with nothing subtracted
+  Figure share_raw_over_150ms;
   Figure share_raw_over_250ms;
   Figure share_raw_over_400ms;
-  Spread age_ms;  // of the picture on the screen, over those gaps, weighted by time
+  Spread age_ms;        // of the picture on the screen, over those gaps, weighted by time
+  Figure uneven_share;  // of that time, in gaps of over 1.5 capture intervals
   Spread delay_ms;
   Spread join_ms;
   Spread failover_ms;
@@ -108,6 +92,9 @@ struct Report {
   std::uint32_t relays = 0;
   ViewerCounts viewers;
   std::array<Verdict, kCheckCount> verdicts;
+  std::array<Verdict, kRuleCount> rules;            // the same violations, by rule
+  std::array<std::uint64_t, kCheckCount> judged{};  // the cases that each check looked at
+  std::optional<std::uint64_t> server_sent_bytes;   // UDP payload between servers
   std::uint64_t key_frames = 0;
   std::uint64_t join_keys = 0;
   std::vector<double> key_frames_at_s;
@@ -126,6 +113,7 @@ struct Report {
   [[nodiscard]] std::uint64_t violations(Check check) const {
     return verdicts.at(static_cast<std::size_t>(check)).violations;
   }
+  [[nodiscard]] std::uint64_t violations(Rule rule) const { return rules.at(raw(rule)).violations; }
   [[nodiscard]] bool is_judged(Check check) const {
     return is_described || check < Check::kRecovery || check == Check::kKeyFrames || check == Check::kMerging;
   }

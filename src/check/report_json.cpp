@@ -38,9 +38,11 @@ Json to_json(const Figures& figures) {
           {"net_gap_ms", to_json(figures.net_gap_ms)},
           {"recovery_gap_ms", to_json(figures.recovery_gap_ms)},
           {"raw_gap_ms", to_json(figures.raw_gap_ms)},
+          {"share_raw_over_150ms", to_json(figures.share_raw_over_150ms)},
           {"share_raw_over_250ms", to_json(figures.share_raw_over_250ms)},
           {"share_raw_over_400ms", to_json(figures.share_raw_over_400ms)},
           {"age_ms", to_json(figures.age_ms)},
+          {"uneven_share", to_json(figures.uneven_share)},
           {"delay_ms", to_json(figures.delay_ms)},
           {"join_ms", to_json(figures.join_ms)},
           {"failover_ms", to_json(figures.failover_ms)},
@@ -59,14 +61,22 @@ Json to_json(const Figures& figures) {
 
 Json to_json(const Report& report) {
   Json violations;
+  Json judged;
   Json first = Json::object();
   for (std::size_t index = 0; index < kCheckCount; ++index) {
     const std::string name(kCheckNames.at(index));
     const Verdict& verdict = report.verdicts.at(index);
     violations[name] = report.is_judged(static_cast<Check>(index)) ? Json(verdict.violations) : Json(nullptr);
+    judged[name] = report.judged.at(index);
     for (const Violation& violation : verdict.first) {
-      first[name].push_back({{"at_s", violation.at_s}, {"what", violation.what}});
+      first[name].push_back({{"at_s", violation.at_s},
+                             {"rule", kRules.at(raw(violation.rule)).name},
+                             {"what", violation.what}});
     }
+  }
+  Json rules;
+  for (const RuleName& entry : kRules) {
+    rules[entry.name] = report.is_judged(entry.check) ? Json(report.violations(entry.rule)) : Json(nullptr);
   }
   Json links = Json::object();
   for (const auto& [name, figures] : report.links) {
@@ -85,7 +95,10 @@ Json to_json(const Report& report) {
             {"refused", report.viewers.refused},
             {"unrecorded", report.viewers.unrecorded}}},
           {"violations", violations},
+          {"judged", judged},
+          {"rules", rules},
           {"first_violations", first},
+          {"server_sent_bytes", report.server_sent_bytes ? Json(*report.server_sent_bytes) : Json(nullptr)},
           {"key_frames", report.key_frames},
           {"join_keys", report.join_keys},
           {"key_frames_at_s", report.key_frames_at_s},

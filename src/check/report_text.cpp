@@ -23,10 +23,11 @@ std::string percent(const Figure& part) {
 }
 
 std::string seen_row(const Figures& row) {
-  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6}", row.viewers,
-                     show(row.raw_gap_ms.p999), show(row.raw_gap_ms.max), percent(row.share_raw_over_250ms),
-                     show(row.age_ms.p50), show(row.age_ms.p99), show(row.failover_ms.p50),
-                     show(row.failover_ms.p99), show(row.failover_ms.max));
+  return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>7} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6}", row.viewers,
+                     show(row.raw_gap_ms.p999), show(row.raw_gap_ms.max), percent(row.share_raw_over_150ms),
+                     percent(row.share_raw_over_250ms), percent(row.uneven_share), show(row.age_ms.p50),
+                     show(row.age_ms.p99), show(row.failover_ms.p50), show(row.failover_ms.p99),
+                     show(row.failover_ms.max));
 }
 
 std::string main_row(const Figures& row) {
@@ -87,21 +88,31 @@ void print_tuning(const Report& report, std::ostream& out) {
   print_worst(out, "Slowest failovers:", report.all.worst_failovers, 4);
 }
 
+void print_rule(const RuleName& entry, const Verdict& verdict, std::ostream& out, bool verbose) {
+  fmt::print(out, "   {} ({})\n", entry.name, verdict.violations);
+  const std::size_t shown = verbose ? verdict.first.size() : std::min(verdict.first.size(), kViolationsShown);
+  for (const Violation& violation : std::span(verdict.first).first(shown)) {
+    fmt::print(out, "     at {:.3f} s: {}\n", violation.at_s, violation.what);
+  }
+}
+
 void print_verdicts(const Report& report, std::ostream& out, bool verbose) {
   std::size_t failed = 0;
   out << '\n';
   for (std::size_t index = 0; index < kCheckCount; ++index) {
-    const Verdict& verdict = report.verdicts.at(index);
-    const std::string result = verdict.violations != 0 ? fmt::format("FAILS ({})", verdict.violations)
-                               : report.is_judged(static_cast<Check>(index)) ? "holds"
-                                                                             : "not judged";
-    fmt::print(out, "{:>2} {:<11} {}\n", index + 1, kCheckNames.at(index), result);
-    const std::size_t shown =
-        verbose ? verdict.first.size() : std::min(verdict.first.size(), kViolationsShown);
-    for (const Violation& violation : std::span(verdict.first).first(shown)) {
-      fmt::print(out, "     at {:.3f} s: {}\n", violation.at_s, violation.what);
+    const auto check = static_cast<Check>(index);
+    const std::uint64_t violations = report.violations(check);
+    const std::string result = violations != 0 ? fmt::format("FAILS ({})", violations) : "holds";
+    fmt::print(out, "{:>2} {:<11} {}\n", index + 1, kCheckNames.at(index),
+               report.is_judged(check) || violations != 0
+                   ? fmt::format("{:<13} {:>10} judged", result, report.judged.at(index))
+                   : "not judged");
+    for (const RuleName& entry : kRules) {
+      if (entry.check == check && report.violations(entry.rule) != 0) {
+        print_rule(entry, report.rules.at(raw(entry.rule)), out, verbose);
+      }
     }
-    failed += verdict.violations != 0 ? 1 : 0;
+    failed += violations != 0 ? 1 : 0;
   }
   if (failed != 0) {
     fmt::print(out, "\n{} of the twelve checks {}.\n", failed, failed == 1 ? "fails" : "fail");
@@ -129,6 +140,10 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
              "{} key frames ({} bytes to members), {} anchors, {:.0f} reports a second at the encoder{}.\n",
              report.key_frames, report.key_bytes_to_members, report.anchors, report.encoder_reports_per_s,
              report.relay_cpu_s ? fmt::format(", {:.1f} s of relay CPU", *report.relay_cpu_s) : "");
+  if (report.server_sent_bytes) {
+    fmt::print(out, "The servers sent {} bytes to viewers, and {} to each other.\n", report.all.sent_bytes,
+               *report.server_sent_bytes);
+  }
   if (report.clock_step_ms > 0) {
     fmt::print(
         out,
@@ -141,8 +156,8 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
   }
   print_table(report, out, "           net gap ms    over      delay ms    fps  bytes              join ms",
               "viewers  p99.9    max  250 ms    p50    p99    min  ratio    p50    p99    max", main_row);
-  print_table(report, out, "           raw gap ms    over        age ms          failover ms",
-              "viewers  p99.9    max  250 ms    p50    p99    p50    p99    max", seen_row);
+  print_table(report, out, "           raw gap ms    over    over  uneven        age ms          failover ms",
+              "viewers  p99.9    max  150 ms  250 ms    time    p50    p99    p50    p99    max", seen_row);
   out << '\n';
   print_worst(out, "Worst raw gaps:", report.all.worst_raw_gaps,
               verbose ? report.all.worst_raw_gaps.size() : kRawGapsShown);

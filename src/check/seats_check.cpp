@@ -33,45 +33,65 @@ TrueTime after_net(const SpanSet& blocked, TrueTime from, Duration wait) {
 }
 
 // A server lost for good counts as a fault that ends as it begins.
-std::vector<Episode> find_episodes(const Watch& own) {
+TrueTime end_of(const FaultNote& fault) {
+  return fault.until == kForever ? fault.from : fault.until;
+}
+
+bool is_brief(const FaultNote& fault) {
+  return fault.kind != FaultKind::kKill && length(span_of(fault)) <= kShortBlock;
+}
+
+// `left_out` is the time that does not count toward the wait.
+void extend(Episode& episode, const FaultNote& fault, const Watch& own, const SpanSet& left_out) {
   const Duration extra = kReturnExtra + own.subject.note()->retry + own.evidence.clock_error;
+  episode.span.until = std::max(episode.span.until, end_of(fault));
+  episode.last_began = fault.from;
+  const Duration join = own.join_bound({episode.span.from, episode.span.until + kJoinBase + extra});
+  episode.deadline = after_net(left_out, episode.span.until, join + extra);
+  if (episode.watching_at == kForever && is_watching(own, fault.from)) {
+    episode.watching_at = fault.from;
+  }
+}
+
+// A fault is joined to every earlier one whose wait it overlaps. Unless `joins_brief`, a brief one stands
+// alone and its time is left out of the others' waits, but its own wait starts only once those in force have
+// ended.
+std::vector<Episode> find_episodes(const Watch& own, bool joins_brief) {
+  const Faults& faults = own.evidence.world.all_server_faults;
+  std::vector<TimeSpan> spans = own.blocked.spans();
+  for (const FaultNote* fault : faults) {
+    if (!joins_brief && is_brief(*fault)) {
+      spans.push_back(span_of(*fault));
+    }
+  }
+  const SpanSet left_out(std::move(spans));
   std::vector<Episode> episodes;
-  for (const FaultNote* fault : own.evidence.world.all_server_faults) {
-    if (episodes.empty() || fault->from > episodes.back().deadline + kSeatKept) {
-      episodes.push_back({.span = {fault->from, fault->from}});
+  for (const FaultNote* fault : faults) {
+    Episode episode{.span = {fault->from, fault->from}};
+    if (joins_brief || !is_brief(*fault)) {
+      for (; !episodes.empty() && fault->from <= episodes.back().deadline + kSeatKept; episodes.pop_back()) {
+        const Episode& earlier = episodes.back();
+        episode.span = {earlier.span.from, std::max(episode.span.until, earlier.span.until)};
+        episode.watching_at = std::min(episode.watching_at, earlier.watching_at);
+      }
+    } else if (!episodes.empty() && fault->from < episodes.back().span.until) {
+      episode.span = episodes.back().span;
     }
-    Episode& episode = episodes.back();
-    episode.span.until = std::max(episode.span.until, fault->until == kForever ? fault->from : fault->until);
-    episode.last_began = fault->from;
-    const Duration join = own.join_bound({episode.span.from, episode.span.until + kJoinBase + extra});
-    episode.deadline = after_net(own.blocked, episode.span.until, join + extra);
-    if (episode.watching_at == kForever && is_watching(own, fault->from)) {
-      episode.watching_at = fault->from;
-    }
+    extend(episode, *fault, own, left_out);
+    episodes.push_back(episode);
   }
   return episodes;
 }
 
-// A severe block of its own can cost a viewer its seat, as check 6 allows, so the judging ends there.
-TrueTime horizon(const Watch& own, const Episode& episode) {
-  const std::size_t index = own.gap_at(episode.watching_at);
-  TrueTime until = own.until;
-  for (const Block* block : own.touching({own.gaps[index].span.from, until}, &own.pictures[index])) {
-    until = is_severe(*block->fault) ? std::min(until, block->span.from) : until;
-  }
-  return until;
-}
-
 bool keeps_seat(const Watch& own, const Episode& episode) {
-  const TrueTime until = horizon(own, episode);
   for (auto picture = std::ranges::lower_bound(own.pictures, episode.span.until, {}, &Picture::at);
        picture != own.pictures.end() && picture->at <= episode.deadline; ++picture) {
     if (picture->captured >= episode.last_began &&
-        own.first_refusal({picture->at, std::min(picture->at + kSeatKept, until)}) == kForever) {
+        own.first_refusal({picture->at, picture->at + kSeatKept}) == kForever) {
       return true;
     }
   }
-  return until <= episode.deadline;
+  return own.until <= episode.deadline;
 }
 
 }  // namespace
@@ -82,6 +102,7 @@ SeatsCheck::SeatsCheck(const World& world) : world_(&world) {
       losses_.push_back({.fault = fault});
     }
   }
+  cases_.resize(losses_.size() + 1);
 }
 
 // One that an overlapping fault has just displaced needs a seat as much as one that has it.
@@ -100,9 +121,21 @@ void SeatsCheck::count(const Watch& watch) {
 }
 
 void SeatsCheck::judge(const Watch& own) {
-  for (const Episode& episode : find_episodes(own)) {
-    if (episode.watching_at != kForever && length(episode.span) <= kLongestSeatedFault &&
-        !keeps_seat(own, episode)) {
+  TrueTime missed_until = -kForever;
+  std::vector<Episode> episodes = find_episodes(own, true);
+  std::ranges::copy(find_episodes(own, false), std::back_inserter(episodes));
+  std::ranges::stable_sort(episodes, {}, &Episode::deadline);
+  for (const Episode& episode : episodes) {
+    if (episode.watching_at == kForever || length(episode.span) > kLongestSeatedFault) {
+      continue;
+    }
+
+    ++cases_[std::ranges::upper_bound(losses_, episode.deadline + kSeatKept, {},
+                                      [](const Loss& loss) { return loss.fault->from; }) -
+             losses_.begin()];
+    // The two ways of joining can find one miss twice.
+    if (episode.span.from > missed_until && !keeps_seat(own, episode)) {
+      missed_until = episode.deadline;
       misses_.push_back(
           {episode.watching_at, episode.deadline,
            fmt::format(
@@ -116,6 +149,7 @@ void SeatsCheck::merge(const SeatsCheck& other) {
   for (std::size_t index = 0; index < losses_.size(); ++index) {
     losses_[index].seated += other.losses_[index].seated;
   }
+  std::ranges::transform(cases_, other.cases_, cases_.begin(), std::plus());
   misses_.insert(misses_.end(), other.misses_.begin(), other.misses_.end());
 }
 
@@ -141,9 +175,13 @@ TrueTime SeatsCheck::shortage() const {
 
 void SeatsCheck::conclude(Findings& findings) const {
   const TrueTime judged_until = shortage();
+  for (std::size_t index = 0;
+       index < cases_.size() && (index == 0 || losses_[index - 1].fault->from < judged_until); ++index) {
+    findings.looked_at(Check::kSeats, cases_[index]);
+  }
   for (const Miss& miss : misses_) {
     if (miss.deadline + kSeatKept < judged_until) {
-      findings.add(Check::kSeats, miss.at, "{}", miss.what);
+      findings.add(Rule::kSeatLost, miss.at, "{}", miss.what);
     }
   }
 }

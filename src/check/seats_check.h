@@ -35,6 +35,7 @@ class SeatsCheck {
 
   const World* world_;
   std::vector<Loss> losses_;
+  std::vector<std::uint64_t> cases_;  // by how many losses came before their wait was over
   std::vector<Miss> misses_;
 };
 

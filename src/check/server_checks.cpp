@@ -8,25 +8,57 @@
 namespace holdfast::check {
 namespace {
 
-void judge_key_frames(const Evidence& evidence, Findings& findings) {
-  const Key* previous = nullptr;
+// A moment at which a key counts as made.
+struct Making {
+  TrueTime at{};
+  const Key* key = nullptr;
+
+  [[nodiscard]] bool is_held() const { return at != key->made; }
+};
+
+std::vector<Making> find_makings(const Evidence& evidence) {
+  std::vector<Making> makings;
   for (const Key& key : evidence.stream.keys) {
-    if (!evidence.fleet.is_accepted(key)) {
+    const TrueTime accepted = evidence.fleet.accepted_at(key);
+    if (accepted == kForever) {
       continue;
     }
-    if (previous != nullptr &&
-        key.made - previous->made + (key.log == previous->log ? Duration{} : evidence.clock_error) <
-            kKeySpacing) {
-      findings.add(Check::kKeyFrames, key.made, "a key frame was made {} ms after the one before",
-                   (key.made - previous->made) / 1ms);
+    makings.push_back({key.made, &key});
+    for (const FaultNote* fault : evidence.world.faults_of(encoder_id(key.log->owner.encoder))) {
+      const bool is_pause = fault->kind == FaultKind::kPause || fault->kind == FaultKind::kStall;
+      if (is_pause && key.made < fault->until && fault->until != kForever &&
+          fault->from + evidence.clock_error < accepted) {
+        makings.push_back({fault->until, &key});
+      }
     }
-    previous = &key;
+  }
+  std::ranges::stable_sort(makings, {}, &Making::at);
+  return makings;
+}
+
+void judge_key_frames(const Evidence& evidence, Findings& findings) {
+  const Duration error = evidence.clock_error;
+  const Making* previous = nullptr;
+  const std::vector<Making> makings = find_makings(evidence);
+  findings.looked_at(Check::kKeyFrames, makings.size());
+  for (const Making& making : makings) {
+    if (previous != nullptr && previous->key != making.key) {
+      const bool is_on_one_clock =
+          making.key->log == previous->key->log && !making.is_held() && !previous->is_held();
+      if (making.at - previous->at + (is_on_one_clock ? Duration{} : error) < kKeySpacing) {
+        findings.add(Rule::kKeySpacing, making.at, "a key frame was made {} ms after the one before{}",
+                     (making.at - previous->at) / 1ms,
+                     making.is_held() || previous->is_held()
+                         ? ", counting from the end of the pause that held one up"
+                         : "");
+      }
+    }
+    previous = &making;
     if (evidence.world.is_described() &&
         std::ranges::any_of(evidence.world.start->key_free, [&](TimeSpan span) {
-          return key.made >= span.from + evidence.clock_error &&
-                 key.made <= span.until - evidence.clock_error;
+          return making.at >= span.from + error && making.at <= span.until - error;
         })) {
-      findings.add(Check::kKeyFrames, key.made, "a key frame was made inside key_free_s");
+      findings.add(Rule::kKeyFree, making.at, "a key frame was made inside key_free_s");
     }
   }
 }
@@ -36,7 +68,7 @@ void judge_rate(RelayId relay, std::vector<TrueTime> sent, std::size_t most, con
   std::ranges::sort(sent);
   for (std::size_t index = most; index < sent.size(); ++index) {
     if (const Duration taken = sent[index] - sent[index - most]; taken < 1s) {
-      findings.add(Check::kMerging, sent[index], "relay {} sent {} messages {} in {} ms", raw(relay),
+      findings.add(Rule::kMessageRate, sent[index], "relay {} sent {} messages {} in {} ms", raw(relay),
                    most + 1, whither, taken / 1ms);
     }
   }
@@ -51,6 +83,7 @@ void judge_merging(RelayId id, const RelayHistory& relay, Findings& findings) {
       by_peer[message.peer].push_back(message.at);
     }
   }
+  findings.looked_at(Check::kMerging, all.size());
   judge_rate(id, std::move(all), kMaxUpwardPerSecond, "upward", findings);
   for (auto& [peer, sent] : by_peer) {
     judge_rate(id, std::move(sent), kMaxReportsPerSecond, "to one parent", findings);
@@ -83,7 +116,7 @@ void judge_common_age(const Evidence& evidence, Findings& findings) {
     newest = std::max(newest, renewals[index].second);
     const TimeSpan stale{std::max(renewals[index].first, newest + kMaxCommonAge), renewals[index + 1].first};
     for (const TimeSpan& span : unjudged.holes(stale)) {
-      findings.add(Check::kCommon, span.from, "the newest common frame grew {} ms old",
+      findings.add(Rule::kCommonAge, span.from, "the newest common frame grew {} ms old",
                    whole_ms(span.until - newest));
     }
   }
@@ -155,6 +188,7 @@ void describe_servers(const Evidence& evidence, Report& report) {
     }
   }
   report.relays = static_cast<std::uint32_t>(evidence.fleet.relays().size());
+  report.server_sent_bytes = evidence.world.server_sent_bytes;
   report.relay_cpu_s = evidence.world.relay_cpu_s;
 }
 

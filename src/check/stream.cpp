@@ -9,6 +9,19 @@
 namespace holdfast::check {
 namespace {
 
+using CaptureTimes = std::map<std::pair<Epoch, FrameId>, TrueTime>;
+
+// A capture that the encoder skipped still has its number.
+void add_intervals(const CaptureTimes& captured, std::vector<Duration>& intervals) {
+  for (auto one = captured.begin(); one != captured.end() && std::next(one) != captured.end(); ++one) {
+    const auto [epoch, id] = one->first;
+    const auto [next_epoch, next_id] = std::next(one)->first;
+    if (next_epoch == epoch && term_of(next_id) == term_of(id)) {
+      intervals.push_back((std::next(one)->second - one->second) / (capture_of(next_id) - capture_of(id)));
+    }
+  }
+}
+
 struct MadeRun {
   Run run;
   std::vector<Frame> frames;
@@ -53,6 +66,7 @@ struct Stream::Reading {
   std::vector<std::pair<Event, Declaration>> declarations;
   // Two encoders that both think they lead take the same captures, which a chain pays for once.
   std::set<std::pair<Epoch, std::uint32_t>> captures;
+  std::vector<Duration> capture_intervals;
 };
 
 Stream::Stream(const Records& records, Findings& findings) {
@@ -74,6 +88,11 @@ Stream::Stream(const Records& records, Findings& findings) {
   add_declarations(reading, findings);
   std::ranges::stable_sort(keys, {}, &Key::made);
   std::ranges::sort(reports_heard);
+  std::ranges::sort(leads);
+  if (std::vector<Duration>& intervals = reading.capture_intervals; !intervals.empty()) {
+    std::ranges::sort(intervals);
+    capture_interval = intervals[intervals.size() / 2];
+  }
   std::ranges::stable_sort(chain_, {}, &ChainCost::captured);
   for (std::size_t index = 1; index < chain_.size(); ++index) {
     chain_[index].bytes_so_far += chain_[index - 1].bytes_so_far;
@@ -81,11 +100,19 @@ Stream::Stream(const Records& records, Findings& findings) {
 }
 
 void Stream::read(const StoredLog& log, Reading& reading) {
-  std::map<std::pair<Epoch, FrameId>, TrueTime> captured;
+  CaptureTimes captured;
+  std::set<std::pair<Epoch, Term>> led;
   const std::size_t earlier_declarations = reading.declarations.size();
   EventReader reader(log);
   for (StampedEvent stamped; reader.next(stamped);) {
     const auto& [at, event] = stamped;
+    // A run shows that its encoder led, whether or not that said so.
+    const bool is_new_run = (event.kind == EventKind::kLed ||
+                             (event.kind == EventKind::kMade && event.frame_kind != FrameKind::kJoinKey)) &&
+                            led.emplace(event.epoch, term_of(event.frame)).second;
+    if (is_new_run || event.kind == EventKind::kLed) {
+      leads.push_back(at);
+    }
     if (event.kind == EventKind::kCaptured) {
       captured[{event.epoch, event.frame}] = at - Duration{event.count};
       if (reading.captures.emplace(event.epoch, capture_of(event.frame)).second) {
@@ -112,6 +139,7 @@ void Stream::read(const StoredLog& log, Reading& reading) {
       reports_heard.push_back(at);
     }
   }
+  add_intervals(captured, reading.capture_intervals);
 }
 
 void Stream::lay_out(Reading& reading, Findings& findings) {
@@ -121,7 +149,7 @@ void Stream::lay_out(Reading& reading, Findings& findings) {
     run.first = static_cast<FrameIndex>(frames.size());
     for (Frame& frame : made) {
       if (frame.id <= newest[frame.version] || find(run.epoch, frame.id, frame.version) != kNoFrame) {
-        findings.add(Check::kChecksums, frame.made, "frame {} was made twice, or out of order", frame.id);
+        findings.add(Rule::kMismatch, frame.made, "frame {} was made twice, or out of order", frame.id);
         continue;
       }
       newest[frame.version] = frame.id;
@@ -161,7 +189,7 @@ void Stream::add_join_key(const StoredLog& log, const StampedEvent& made, Findin
   const FrameIndex index = find(made.event);
   keys.push_back({.made = made.at, .frame = index, .is_join_key = true, .log = &log});
   if (index == kNoFrame || frames[index].checksum != made.event.checksum) {
-    findings.add(Check::kChecksums, made.at, "the join key of frame {} does not hold that frame's picture",
+    findings.add(Rule::kMismatch, made.at, "the join key of frame {} does not hold that frame's picture",
                  made.event.frame);
     return;
   }
@@ -169,10 +197,11 @@ void Stream::add_join_key(const StoredLog& log, const StampedEvent& made, Findin
 }
 
 void Stream::add_declarations(Reading& reading, Findings& findings) {
+  findings.looked_at(Check::kCommon, reading.declarations.size());
   for (auto& [event, declaration] : reading.declarations) {
     declaration.frame = find(event);
     if (declaration.frame == kNoFrame) {
-      findings.add(Check::kCommon, declaration.at, "frame {} was declared common, but never made",
+      findings.add(Rule::kNotCommon, declaration.at, "frame {} was declared common, but never made",
                    event.frame);
     } else {
       declarations.push_back(std::move(declaration));

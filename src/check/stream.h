@@ -82,6 +82,8 @@ class Stream {
   std::vector<Key> keys;                  // oldest first
   std::vector<Declaration> declarations;  // oldest first
   std::vector<TrueTime> reports_heard;
+  std::vector<TrueTime> leads;  // when an encoder started to lead, earliest first
+  Duration capture_interval{};  // the median
 
  private:
   struct Reading;

@@ -11,6 +11,7 @@ constexpr std::size_t kWorstKept = 8;
 // WebRTC's freeze: a gap of 3 times the mean of the last 30, and 150 ms more than it.
 constexpr std::size_t kFreezeWindow = 30;
 constexpr Duration kFreezeExcess = 150ms;
+constexpr Duration kHitch = 150ms;
 constexpr Duration kLongGap = 400ms;
 
 void keep(std::vector<WorstCase>& worst, WorstCase candidate) {
@@ -101,15 +102,20 @@ void Tally::add_gaps(const Watch& watch) {
 }
 
 void Tally::add_raw_gaps(const Watch& watch) {
+  // The interval is rounded down, and a gap of exactly 1.5 is even.
+  const Duration even = (watch.evidence.stream.capture_interval + 1us) * 3 / 2;
   const Gap* longest = nullptr;
   for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
     if (const Gap& gap = watch.gaps[index]; gap.is_raw) {
       samples_[kRawGap].add(length(gap.span));
+      sums_[kRawUs] += length(gap.span).count();
+      sums_[kUnevenUs] += length(gap.span) > even ? length(gap.span).count() : 0;
       ages_.add(gap.span.from - watch.pictures[index].captured, length(gap.span));
       longest = longest == nullptr || length(gap.span) > length(longest->span) ? &gap : longest;
     }
   }
   if (longest != nullptr) {
+    sums_[kHitchedRaw] += length(longest->span) > kHitch ? 1 : 0;
     sums_[kNoticedRaw] += length(longest->span) > kNoticeableGap ? 1 : 0;
     sums_[kFrozenRaw] += length(longest->span) > kLongGap ? 1 : 0;
     offer(worst_raw_gaps_, watch, longest->span.from, length(longest->span),
@@ -179,9 +185,11 @@ Figures Tally::figures() const {
           .net_gap_ms = samples_[kNetGap].spread_ms(),
           .recovery_gap_ms = samples_[kRecoveryGap].spread_ms(),
           .raw_gap_ms = samples_[kRawGap].spread_ms(),
+          .share_raw_over_150ms = ratio(sums_[kHitchedRaw], sums_[kWatchers]),
           .share_raw_over_250ms = ratio(sums_[kNoticedRaw], sums_[kWatchers]),
           .share_raw_over_400ms = ratio(sums_[kFrozenRaw], sums_[kWatchers]),
           .age_ms = ages_.spread_ms(),
+          .uneven_share = ratio(sums_[kUnevenUs], sums_[kRawUs]),
           .delay_ms = samples_[kDelay].spread_ms(),
           .join_ms = samples_[kJoin].spread_ms(),
           .failover_ms = samples_[kFailover].spread_ms(),

@@ -53,7 +53,7 @@ void judge_releases(const Watch& watch, ViewerId life, const Trace& trace, Findi
         std::ranges::count_if(watch.seats,
                               [&](const Seat& seat) { return meets({step.at, step.at}, seat.span); }) == 1 &&
         !was_blocked_lately(watch, step.at)) {
-      findings.add(Check::kJoin, step.at, "relay {} was full, and took the seat of {}", raw(trace.relay),
+      findings.add(Rule::kEvicted, step.at, "relay {} was full, and took the seat of {}", raw(trace.relay),
                    watch.subject.name);
     }
   }
@@ -65,10 +65,11 @@ void judge_gaps(const Watch& watch, Findings& findings) {
   for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
     const Gap& gap = watch.gaps[index];
     const TrueTime refused = watch.first_refusal(gap.span);
+    findings.looked_at(gap.is_return() ? Check::kReturn : Check::kRecovery);
     if (gap.is_return()) {
       const TimeSpan wait = watch.up_to_refusal(gap.span);
       if (const Duration overdue = overdue_return(watch, wait, gap.returns_from); overdue > Duration{}) {
-        findings.add(Check::kReturn, gap.span.from,
+        findings.add(Rule::kLateReturn, gap.span.from,
                      "no picture or refusal for {} ms, {} ms past the bound: {}", whole_ms(length(wait)),
                      whole_ms(overdue), watch.describe_gap(index));
       }
@@ -78,19 +79,20 @@ void judge_gaps(const Watch& watch, Findings& findings) {
       }
     }
     if (gap.net > kMaxNetGap + (gap.is_touched ? watch.evidence.clock_error : Duration{})) {
-      findings.add(Check::kRecovery, gap.span.from, "a net gap of {} ms: {}", whole_ms(gap.net),
+      findings.add(Rule::kGap, gap.span.from, "a net gap of {} ms: {}", whole_ms(gap.net),
                    watch.describe_gap(index));
     }
     if (refused != kForever) {
-      findings.add(Check::kJoin, refused, "a viewer was evicted: {}", watch.describe_gap(index));
+      findings.add(Rule::kEvicted, refused, "a viewer was evicted: {}", watch.describe_gap(index));
     }
   }
 }
 
 void judge_joins(const Watch& watch, Findings& findings) {
+  findings.looked_at(Check::kJoin, watch.waits.size());
   for (const Wait& wait : watch.waits) {
     if (is_late(watch, wait.span)) {
-      findings.add(Check::kJoin, wait.span.from,
+      findings.add(Rule::kLateJoin, wait.span.from,
                    "{} asked, and had no picture or refusal for {} ms; its bound is {} ms",
                    watch.subject.name, whole_ms(watch.blocked_for_a_while.outside(wait.span)),
                    watch.join_bound(wait.span) / 1ms);

@@ -42,7 +42,7 @@ class LogScan {
     }
     Trace& trace = out_.traces[event.viewer];
     if (event.kind == EventKind::kReceived) {
-      step.frame = frame_as_made(Check::kReferences, at, event);
+      step.frame = frame_as_made(Rule::kUnknownFrame, at, event);
     } else if (event.kind == EventKind::kConfirmed || event.kind == EventKind::kDisplayed) {
       step.frame = frame_as_verified(at, event);
     } else {
@@ -81,7 +81,8 @@ class LogScan {
         take_demotion(at, event);
         break;
       case EventKind::kKeyAccepted:
-        out_.keys_accepted.emplace(context_.stream.find(event), event.frame_kind == FrameKind::kJoinKey);
+        out_.keys[{context_.stream.find(event), event.frame_kind == FrameKind::kJoinKey}].add(
+            {.accepted = at});
         break;
       case EventKind::kFedBy:
         take_feed(at, event);
@@ -113,7 +114,7 @@ class LogScan {
     if (event.kind == EventKind::kReportSent || event.kind == EventKind::kSentUpward) {
       out_.sent_upward.push_back({at, event.peer});
       if (event.bytes > kMaxReportBytes) {
-        findings_.add(Check::kMerging, at, "relay {} sent {} bytes upward in one message",
+        findings_.add(Rule::kMessageSize, at, "relay {} sent {} bytes upward in one message",
                       raw(out_.owner.relay), event.bytes);
       }
     }
@@ -132,7 +133,7 @@ class LogScan {
   }
 
   void take_sent(TrueTime at, const Event& event) {
-    const FrameIndex frame = frame_as_made(Check::kReferences, at, event);
+    const FrameIndex frame = frame_as_made(Rule::kUnknownFrame, at, event);
     if (frame == kNoFrame) {
       return;
     }
@@ -140,7 +141,7 @@ class LogScan {
     add_step(trace, {.at = at, .frame = frame, .kind = event.kind, .frame_kind = event.frame_kind});
     out_.runs_sent[context_.stream.frames[frame].run] = true;
     if (is_key(event.frame_kind)) {
-      out_.keys_accepted.emplace(frame, event.frame_kind == FrameKind::kJoinKey);
+      out_.keys[{frame, event.frame_kind == FrameKind::kJoinKey}].add({.sent = at});
     }
     if (trace.keeps_steps) {
       if (trace.bytes_by_second.empty() || trace.bytes_by_second.back().first < at / 1s) {
@@ -210,7 +211,7 @@ class LogScan {
   }
 
   // Only the encoder's word makes a frame a key.
-  FrameIndex frame_as_made(Check check, TrueTime at, const Event& event) {
+  FrameIndex frame_as_made(Rule rule, TrueTime at, const Event& event) {
     const FrameIndex index = context_.stream.find(event);
     if (index != kNoFrame) {
       const Frame& frame = context_.stream.frames[index];
@@ -220,14 +221,14 @@ class LogScan {
         return index;
       }
     }
-    findings_.add(check, at, "{}: {} {} frame {}, which the encoder never made",
+    findings_.add(rule, at, "{}: {} {} frame {}, which the encoder never made",
                   context_.world.name_of(event.viewer), event_name(event.kind),
                   frame_kind_name(event.frame_kind), event.frame);
     return kNoFrame;
   }
 
   FrameIndex frame_as_verified(TrueTime at, const Event& event) {
-    const FrameIndex index = frame_as_made(Check::kChecksums, at, event);
+    const FrameIndex index = frame_as_made(Rule::kMismatch, at, event);
     if (index == kNoFrame) {
       return kNoFrame;
     }
@@ -238,8 +239,7 @@ class LogScan {
          (event.reference == frame.reference_id && event.reference_version == frame.reference_version))) {
       return index;
     }
-    findings_.add(Check::kChecksums, at,
-                  "{} {} frame {} with another checksum or reference than the encoder's",
+    findings_.add(Rule::kMismatch, at, "{} {} frame {} with another checksum or reference than the encoder's",
                   context_.world.name_of(event.viewer), event_name(event.kind), event.frame);
     return kNoFrame;
   }

@@ -107,6 +107,16 @@ struct UpwardMessage {
   std::uint32_t peer = 0;
 };
 
+// When a key first reached a relay's cache, and when one first sent a viewer a piece of it.
+struct KeyUse {
+  TrueTime accepted = kForever;
+  TrueTime sent = kForever;
+
+  void add(const KeyUse& other) { *this = {std::min(accepted, other.accepted), std::min(sent, other.sent)}; }
+};
+// By its frame, and whether it is a join key.
+using KeyUses = std::map<std::pair<FrameIndex, bool>, KeyUse>;
+
 struct ScannedLog {
   LogOwner owner;
   TimeSpan written{kForever, TrueTime{}};
@@ -118,8 +128,8 @@ struct ScannedLog {
   std::vector<ParentEvent> as_parent;
   std::vector<Feed> feeds;
   std::vector<UpwardMessage> sent_upward;
-  std::set<std::pair<FrameIndex, bool>> keys_accepted;  // and whether as a join key
-  std::vector<bool> runs_sent;                          // to any viewer
+  KeyUses keys;
+  std::vector<bool> runs_sent;  // to any viewer
   std::map<std::int64_t, std::uint64_t> confirmations_by_second;
   std::uint64_t key_bytes_to_members = 0;
 };

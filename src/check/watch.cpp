@@ -29,12 +29,6 @@ TrueTime end_of_watch(const World& world, const Subject& subject) {
   return until;
 }
 
-bool parts_from(const FaultNote& fault, const ViewerNote* viewer) {
-  return fault.kind == FaultKind::kPartition &&
-         (fault.peer_all_viewers ||
-          (viewer != nullptr && std::ranges::count(fault.peer_viewers, viewer->number) != 0));
-}
-
 // One fault can block a viewer in several stretches, and a picture captured between two is a fresh one. An
 // encoder's block is not over for a viewer until it shows something that was captured since.
 bool was_on_its_way(const Picture& picture, const Block& block, Duration clock_error) {

@@ -59,6 +59,10 @@ void file(World& world, const RelayCpuNote& note) {
   world.relay_cpu_s = world.relay_cpu_s.value_or(0) + note.seconds;
 }
 
+void file(World& world, const ServerBytesNote& note) {
+  world.server_sent_bytes = world.server_sent_bytes.value_or(0) + note.bytes;
+}
+
 Duration between_sites(const World& world, RelayId one, RelayId other) {
   const auto first = world.relays.find(one);
   const auto second = world.relays.find(other);
@@ -73,6 +77,18 @@ Duration between_sites(const World& world, RelayId one, RelayId other) {
 
 bool blocks(FaultKind kind) {
   return kind != FaultKind::kClock && kind != FaultKind::kReplay && kind != FaultKind::kGroupRate;
+}
+
+bool has_peer(const FaultNote& fault, RelayId server) {
+  return fault.kind == FaultKind::kPartition &&
+         (std::ranges::count(fault.peer_servers, is_encoder(server) ? kRoot : server) != 0 ||
+          std::ranges::count(fault.peer_encoders, server, encoder_id) != 0);
+}
+
+bool parts_from(const FaultNote& fault, const ViewerNote* viewer) {
+  return fault.kind == FaultKind::kPartition &&
+         (fault.peer_all_viewers ||
+          (viewer != nullptr && std::ranges::count(fault.peer_viewers, viewer->number) != 0));
 }
 
 World::World(const Records& records) {

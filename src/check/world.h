@@ -45,9 +45,13 @@ struct World {
   std::map<RelayId, Faults> server_faults;  // those that block
   Faults all_server_faults;                 // the same, by their start
   std::optional<double> relay_cpu_s;
+  std::optional<std::uint64_t> server_sent_bytes;
 };
 
 bool blocks(FaultKind kind);
+// Whether it is a partition that has that server, or that viewer, on its other side.
+bool has_peer(const FaultNote& fault, RelayId server);
+bool parts_from(const FaultNote& fault, const ViewerNote* viewer);
 
 constexpr TimeSpan span_of(const FaultNote& fault) {
   return {fault.from, fault.until};

@@ -125,7 +125,12 @@ struct RelayCpuNote {
   double seconds = 0;
 };
 
+// UDP payload that servers sent to each other, lost or not. Notes add up.
+struct ServerBytesNote {
+  std::uint64_t bytes = 0;
+};
+
 using LabNote = std::variant<RunStartNote, RunEndNote, RelayNote, ViewerNote, LifeNote, FaultNote,
-                             ViewerBytesNote, RelayCpuNote>;
+                             ViewerBytesNote, RelayCpuNote, ServerBytesNote>;
 
 }  // namespace holdfast

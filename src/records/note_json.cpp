@@ -15,8 +15,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 using namespace std::string_view_literals;
 
-constexpr std::array kNoteNames{"run_start"sv, "run_end"sv, "relay"sv,        "viewer"sv,
-                                "life"sv,      "fault"sv,   "viewer_bytes"sv, "relay_cpu"sv};
+constexpr std::array kNoteNames{"run_start"sv, "run_end"sv,      "relay"sv,     "viewer"sv,      "life"sv,
+                                "fault"sv,     "viewer_bytes"sv, "relay_cpu"sv, "server_bytes"sv};
 static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 
 // So that an operator can note a fault by hand in a short line, and for the notes of version 1.
@@ -105,6 +105,9 @@ void fields(ViewerBytesNote& note, auto field) {
 void fields(RelayCpuNote& note, auto field) {
   field("relay", note.relay);
   field("seconds", note.seconds);
+}
+void fields(ServerBytesNote& note, auto field) {
+  field("bytes", note.bytes);
 }
 
 std::size_t index_of(const auto& known, const Json& name) {

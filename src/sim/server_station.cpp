@@ -82,6 +82,7 @@ void ServerStation::send_datagram(const Address& to, ByteView head, ByteView bod
                 .wire_bytes = static_cast<std::uint16_t>(size + kFleetEnvelopeBytes + kUdpHeaderBytes)};
   packet.set_payload(head, body, bodies());
   traffic_.sent_bytes += packet.wire_bytes;
+  traffic_.sent_payload_bytes += size + kFleetEnvelopeBytes;
   send(std::move(packet), setting_.world.propagation(self_, server));
 }
 

@@ -11,6 +11,7 @@ namespace holdfast::sim {
 struct ServerTraffic {
   std::uint64_t sent_bytes = 0;  // to other servers, with IP and UDP headers
   std::uint64_t received_bytes = 0;
+  std::uint64_t sent_payload_bytes = 0;  // without the headers of IP and UDP
 };
 
 // A server's process and its place on the network: it starts, pauses, dies and starts again.

@@ -168,6 +168,11 @@ class Simulation final : Onlooker {
       for (const LifeNote& life : viewers_[viewer]->node(viewer).lives()) setting_.store.note(life);
       setting_.store.note(ViewerBytesNote{viewer, sent[viewer]});
     }
+    ServerBytesNote between_servers;
+    for (const RelayStation* relay : relays_) between_servers.bytes += relay->traffic().sent_payload_bytes;
+    for (const EncoderStation* encoder : encoders_)
+      between_servers.bytes += encoder->traffic().sent_payload_bytes;
+    setting_.store.note(between_servers);
     setting_.store.note(RunEndNote{world_.end()});
   }
 

@@ -52,6 +52,7 @@ void FleetSwitch::take(Shard& shard, Port& to, const Address& source, ByteView p
   const auto sender = by_real_address_.find(source);
   if (sender == by_real_address_.end()) return;
   Port& from = *sender->second;
+  sent_bytes_.fetch_add(packet.size(), std::memory_order_relaxed);
   shard.under_way.add(from.gate.send(clock_.now(), PacketShape::udp(packet.size()), to.server),
                       world_.propagation(from.server, to.server), {&from, &to}, shard.pool.copy(packet));
 }

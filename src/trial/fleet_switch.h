@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -24,6 +25,7 @@ class FleetSwitch {
 
   // Any thread may call these.
   [[nodiscard]] Address public_address(Party server) const { return ports_.at(server).public_address; }
+  [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }  // UDP payload, lost or not
   // The fault's times are on `clock`.
   void apply(Fault fault, const RunClock& clock);
 
@@ -61,6 +63,7 @@ class FleetSwitch {
   RunClock clock_;  // servers talk before the run starts
   std::map<Party, Port> ports_;
   std::map<Address, Port*> by_real_address_;
+  std::atomic<std::uint64_t> sent_bytes_ = 0;
   std::deque<Shard> shards_;
 };
 

@@ -60,6 +60,7 @@ class LocalFleet {
 
   // One line for each server that ended unasked. It stays down.
   [[nodiscard]] const std::vector<std::string>& crashes() const { return crashes_; }
+  [[nodiscard]] std::uint64_t bytes_between_servers() const { return switch_.sent_bytes(); }
   // Kills every server.
   std::map<Party, ServerUsage> stop();
 

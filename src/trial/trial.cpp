@@ -111,6 +111,7 @@ class Trial {
     progress_ << fmt::format("{}, seed {}: {} relays are up; watch at http://{}/?ticket={}\n",
                              world_.scenario().name, world_.seed(), world_.relays().size(),
                              fleet_.relay_addresses().front(), credentials_.ticket);
+    bytes_before_start_ = fleet_.bytes_between_servers();
     LiveSchedule schedule(world_, clock, records_,
                           {.is_admitted = [](std::uint32_t /*viewer*/) { return false; },
                            .hub = [this] { return tell_hub(); }});
@@ -136,6 +137,7 @@ class Trial {
     for (const auto& [server, usage] : result.usage) {
       if (!server.is_encoder()) store_.note(RelayCpuNote{RelayId{server.index}, usage.cpu_s});
     }
+    store_.note(ServerBytesNote{fleet_.bytes_between_servers() - bytes_before_start_});
     result.report = check_records(store_.read());
     return result;
   }
@@ -179,6 +181,7 @@ class Trial {
   Credentials credentials_;
   LocalFleet fleet_;
   HubSurvey survey_{world_, fleet_};
+  std::uint64_t bytes_before_start_ = 0;  // between servers
   RollingRestart rolling_;
   Process swarm_;
 };

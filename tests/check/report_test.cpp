@@ -31,14 +31,27 @@ class Reporting : public testing::Test, public Script {
 
 TEST_F(Reporting, GivesThePromisedFigures) {
   freeze(150, 400ms);
-  other_notes = {ViewerBytesNote{0, 299'000}, ViewerBytesNote{0, 299'000}, ViewerBytesNote{1, 299'000},
-                 RelayCpuNote{RelayId{0}, 1.5}, RelayCpuNote{RelayId{1}, 0.25}};
+  other_notes = {ViewerBytesNote{0, 299'000},
+                 ViewerBytesNote{0, 299'000},
+                 ViewerBytesNote{1, 299'000},
+                 RelayCpuNote{RelayId{0}, 1.5},
+                 RelayCpuNote{RelayId{1}, 0.25},
+                 ServerBytesNote{700},
+                 ServerBytesNote{30}};
   const nlohmann::json json = as_json(judge());
   const nlohmann::json expected = {{"/relays", 2},
                                    {"/viewers/asked", 2},
                                    {"/viewers/admitted", 2},
                                    {"/viewers/refused", 0},
                                    {"/violations/return", 0},
+                                   {"/rules/return.stuck", 0},
+                                   {"/judged/checksums", 2 * 599 - 11},
+                                   {"/judged/join", 2},
+                                   {"/judged/seats", 0},
+                                   {"/judged/masked", 0},
+                                   {"/server_sent_bytes", 730},
+                                   {"/all/share_raw_over_150ms", 0.5},
+                                   {"/all/uneven_share", 0.010032},
                                    {"/key_frames", 1},
                                    {"/anchors", 0},
                                    {"/key_bytes_to_members", 0},
@@ -92,7 +105,15 @@ TEST_F(Reporting, WordsTheFirstViolations) {
   print_report(judge(), text, true);
   EXPECT_THAT(text.str(),
               HasSubstr("at 5.030 s: a net gap of 600 ms: viewer 0 (far) at relay 0, from frame 150 to 168"));
+  EXPECT_THAT(text.str(), HasSubstr("recovery.gap (1)"));
   EXPECT_THAT(text.str(), HasSubstr("1 of the twelve checks fails."));
+  EXPECT_EQ(as_json(judge())["first_violations"]["recovery"][0]["rule"], "recovery.gap");
+}
+
+TEST_F(Reporting, EachCheckHasACaseInAMaskedRunWithAFault) {
+  start.masked = true;
+  fault(FaultKind::kPause, FaultTarget::kRelay, 1, 1s, 2s);
+  EXPECT_THAT(judge().judged, testing::Each(testing::Gt(0U)));
 }
 
 TEST_F(Reporting, EventsAfterTheEndAreLeftOut) {

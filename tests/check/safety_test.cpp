@@ -287,6 +287,24 @@ TEST_F(Safety, KeysStayTwoSecondsApartAcrossARestart) {
   EXPECT_THAT(restart(2000ms - 1us), Contains("key_frames"));
 }
 
+TEST_F(Safety, AKeyThatAPauseHeldUpAlsoCountsAsMadeAtItsEnd) {
+  const auto make_key = [&](std::uint64_t frame, TrueTime accepted) {
+    make_join_key(frame);
+    add(kRelay1, accepted,
+        {.kind = kKeyAccepted, .epoch = kEpoch, .frame = FrameId{frame}, .frame_kind = FrameKind::kJoinKey});
+  };
+  make_key(289, captured(289) + 1s);
+  make_key(385, captured(385) + 10ms);
+  fault(FaultKind::kPause, FaultTarget::kEncoder, 0, captured(289) + 4ms, captured(385) + 3ms - 2s);
+  EXPECT_EQ(judge().violations(Rule::kKeySpacing), 0U);
+  faults[0].until += 1us;
+  EXPECT_EQ(judge().violations(Rule::kKeySpacing), 1U);
+  start.key_free = {{captured(289) + 1s, captured(289) + 2s}};
+  EXPECT_EQ(judge().violations(Rule::kKeyFree), 1U);
+  faults[0].from = captured(289) + 1s;
+  EXPECT_EQ(judge().violations(Check::kKeyFrames), 0U) << "a relay had accepted it by then";
+}
+
 TEST_F(Safety, NoKeyIsMadeInAKeyFreeSpan) {
   join_late(3s, 97);
   start.key_free = {{1s, captured(97)}};

@@ -1,4 +1,6 @@
 // Checks 11 and 12, and the figures that excuse nothing a server does.
+#include <span>
+
 #include "script.h"
 
 namespace holdfast {
@@ -63,16 +65,47 @@ TEST_F(Seats, ItsOwnBlocksAreLeftOut) {
   faults[1].until -= 1ms;
   EXPECT_FALSE(holds());
   faults[1].kind = kSleep;
-  EXPECT_TRUE(holds());
+  EXPECT_FALSE(holds()) << "a severe one is left out like any other";
 }
 
 TEST_F(Seats, FaultsThatOverlapWithTheirWaitsAreOne) {
   end.at = 40s;
   return_at(19s);
-  fault(kPause, kRelay, 1, 18030ms, 18100ms);
+  fault(kKill, kRelay, 1, 18030ms, 18100ms);
   EXPECT_TRUE(holds());
   faults[1].from += 1ms;
   EXPECT_FALSE(holds());
+}
+
+TEST_F(Seats, ABriefLaterFaultOnlyAddsItsOwnTimeToTheWait) {
+  return_at(14330ms);
+  fault(kPause, kRelay, 1, 10s, 11300ms);
+  EXPECT_TRUE(holds());
+  faults[1].until -= 1ms;
+  EXPECT_EQ(judge().violations(Check::kSeats), 1U);
+  faults[1] = {kPause, kRelay, 1, 7s, 8301ms};
+  EXPECT_TRUE(holds()) << "this one is joined";
+}
+
+TEST_F(Seats, BriefFaultsInARowDoNotSwitchTheCheckOff) {
+  end.at = 80s;
+  return_at(79s);
+  for (TrueTime at = 12s; at < 50s; at += 8s) {
+    fault(kPause, kRelay, 1, at, at + 10ms);
+  }
+  EXPECT_FALSE(holds());
+  for (FaultNote& brief : std::span(faults).subspan(1)) {
+    brief.kind = kKill;
+  }
+  EXPECT_TRUE(holds());
+  EXPECT_EQ(judge().judged[raw(Check::kSeats)], 0U);
+}
+
+TEST_F(Seats, ABriefFaultDuringALongOneWaitsForItsEnd) {
+  faults[0].until = 12s;
+  return_at(18030ms);
+  fault(kPause, kRelay, 1, 5200ms, 5210ms);
+  EXPECT_TRUE(holds());
 }
 
 TEST_F(Seats, AFaultOfOver30SecondsIsNotJudged) {
@@ -210,6 +243,25 @@ TEST_F(RawFigures, AFailoverThatItsOwnBlockTouchesIsNoSample) {
   EXPECT_EQ(judge().links.at("far").failover_ms.max, 700);
   fault(kStall, kViewer, 0, 5200ms, 5201ms);
   EXPECT_EQ(judge().links.at("far").failover_ms.samples, 0U);
+}
+
+TEST_F(RawFigures, CountHitchesAndUnevenTime) {
+  freeze(150, 150ms);
+  EXPECT_EQ(judge().all.share_raw_over_150ms, 0);
+  freeze(300, 151ms);
+  freeze(450, 2s);
+  fault(kOutage, kViewer, 0, 15100ms, 17s);
+  const Report report = judge();
+  EXPECT_EQ(report.all.share_raw_over_150ms, 0.5);
+  EXPECT_NEAR(*report.links.at("far").uneven_share, 301 / (19'937.0 - 2000), 1e-5);
+  EXPECT_EQ(report.links.at("wired").uneven_share, 0);
+}
+
+TEST_F(RawFigures, AGapOfOneAndAHalfCapturesIsStillEven) {
+  edit(is(kDisplayed, kAnn, 151), [](Line& line) { line.at = 5080ms; });
+  EXPECT_EQ(judge().all.uneven_share, 0);
+  edit(is(kDisplayed, kAnn, 151), [](Line& line) { line.at += 2us; });
+  EXPECT_GT(judge().all.uneven_share, 0);
 }
 
 }  // namespace

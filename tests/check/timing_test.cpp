@@ -330,7 +330,7 @@ TEST_F(Timing, RefusalsFollowTheScenario) {
 
 TEST_F(Timing, AViewerThatNeverStartedFails) {
   viewers.push_back({.number = 2, .link = "far", .covered = true, .joins = 1s});
-  EXPECT_THAT(failing(), fails("join"));
+  EXPECT_THAT(failing(), fails("return", "join"));
 }
 
 TEST_F(Timing, OnlyViewersWithAPictureAreBeingServed) {
@@ -384,20 +384,22 @@ TEST_F(Timing, CatchingUpForLongerFails) {
 }
 
 TEST_F(Timing, PicturesThatABlockHeldUpArePartOfCatchingUp) {
-  lag(1, kFrames, 1000ms);
+  lag(1, kFrames, 1000ms - 1us);
   edit(is(kDisplayed, kAnn, 301, 310), [](Line& line) { line.at += 1ms; });
   EXPECT_THAT(failing(), fails("no_hiding"));
   block_ann(kOutage, captured(311), captured(301) + 1000ms);
   EXPECT_THAT(failing(), fails());
 }
 
-TEST_F(Timing, ADelayOfOneSecondPasses) {
+TEST_F(Timing, ADelayOfOneSecondPassesCheck8ButIsNotFresh) {
   lag(1, kFrames, 1000ms);
+  EXPECT_THAT(failing(), fails("return"));
+  lag(1, kFrames, 1000ms - 1us);
   EXPECT_THAT(failing(), fails());
 }
 
 TEST_F(Timing, OverOneFrameInAHundredLateFails) {
-  lag(1, kFrames, 1000ms);
+  lag(1, kFrames, 1000ms - 1us);
   edit(is(kDisplayed, kAnn, 301, 305), [](Line& line) { line.at += 1ms; });
   EXPECT_THAT(failing(), fails());
   edit(is(kDisplayed, kAnn, 306), [](Line& line) { line.at += 1ms; });
