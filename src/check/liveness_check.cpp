@@ -29,16 +29,6 @@ SpanSet served_time(const Watch& watch) {
   return SpanSet(std::move(served));
 }
 
-SpanSet own_blocks_of(const Watch& watch) {
-  std::vector<TimeSpan> spans;
-  for (const Block& block : watch.blocks) {
-    if (is_own(block)) {
-      spans.push_back({block.span.from, std::max(block.span.until, block.span.from + 1us)});
-    }
-  }
-  return SpanSet(std::move(spans));
-}
-
 // The start of the first 10 s of `wait` with one route throughout, or kForever. A route can only open as a
 // fault ends.
 TrueTime stuck_from(const Watch& watch, TimeSpan wait) {
@@ -92,7 +82,7 @@ void LivenessCheck::judge(const Watch& watch, Findings& findings) const {
     return;
   }
   const SpanSet served = served_time(watch);
-  const SpanSet own_blocks = own_blocks_of(watch);
+  const SpanSet own_blocks = watch.own_blocked();
   for (const TimeSpan& free : own_blocks.holes({watch.waits.front().span.from, watch.until})) {
     for (const TimeSpan& wait : served.holes(free)) {
       if (const TrueTime from = length(wait) < kStuck ? kForever : stuck_from(watch, wait);

@@ -42,6 +42,13 @@ struct WorstCase {
   std::string who;
 };
 
+struct SoundFigures {
+  Figure holes_per_min;
+  Figure missing_ms_per_min;
+  Spread skew_ms;  // between the capture times of the sound and the picture, weighted by time
+  std::vector<WorstCase> worst_holes;
+};
+
 // The figures of one link class, or of all viewers.
 struct Figures {
   std::uint64_t viewers = 0;
@@ -62,10 +69,11 @@ struct Figures {
   Spread join_ms;
   Spread failover_ms;
   Spread catch_up_ms;
+  SoundFigures sound;
   std::uint64_t freezes = 0;  // as WebRTC counts them, on net gaps
   double viewer_seconds = 0;
   std::uint64_t sent_bytes = 0;       // UDP or TCP payload
-  std::uint64_t chain_bytes = 0;      // what a loss-free chain of deltas would have cost
+  std::uint64_t chain_bytes = 0;      // what a loss-free chain of deltas would have cost, with the sound
   std::uint64_t key_piece_bytes = 0;  // pieces as the relays recorded them, without the transport's overhead
   std::uint64_t other_piece_bytes = 0;
   std::vector<WorstCase> worst_gaps;  // of recovery_gap_ms

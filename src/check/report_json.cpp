@@ -28,6 +28,13 @@ Json to_json(const std::vector<WorstCase>& cases) {
   return list;
 }
 
+Json to_json(const SoundFigures& sound) {
+  return {{"holes_per_min", to_json(sound.holes_per_min)},
+          {"missing_ms_per_min", to_json(sound.missing_ms_per_min)},
+          {"skew_ms", to_json(sound.skew_ms)},
+          {"worst_holes", to_json(sound.worst_holes)}};
+}
+
 Json to_json(const Figures& figures) {
   return {{"viewers", figures.viewers},
           {"frames_displayed", figures.frames_displayed},
@@ -47,6 +54,7 @@ Json to_json(const Figures& figures) {
           {"join_ms", to_json(figures.join_ms)},
           {"failover_ms", to_json(figures.failover_ms)},
           {"catch_up_ms", to_json(figures.catch_up_ms)},
+          {"sound", to_json(figures.sound)},
           {"freezes", figures.freezes},
           {"viewer_seconds", figures.viewer_seconds},
           {"sent_bytes", figures.sent_bytes},

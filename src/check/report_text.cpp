@@ -38,6 +38,12 @@ std::string main_row(const Figures& row) {
                      show(row.join_ms.max));
 }
 
+std::string sound_row(const Figures& row) {
+  return fmt::format("{:>7} {:>8} {:>8} {:>6} {:>6} {:>6}", row.viewers, show(row.sound.holes_per_min, 3),
+                     show(row.sound.missing_ms_per_min, 1), show(row.sound.skew_ms.p50),
+                     show(row.sound.skew_ms.p99), show(row.sound.skew_ms.max));
+}
+
 std::string tuning_row(const Figures& row) {
   const auto chain = static_cast<double>(row.chain_bytes);
   return fmt::format("{:>7} {:>6} {:>6} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>6}",
@@ -84,6 +90,7 @@ void print_tuning(const Report& report, std::ostream& out) {
   for (const auto& [name, figures] : report.links) {
     print_worst(out, fmt::format("Worst gaps of check 5 on {}:", name), figures.worst_gaps, 4);
   }
+  print_worst(out, "Longest holes in the sound:", report.all.sound.worst_holes, 8);
   print_worst(out, "Slowest joins:", report.all.worst_joins, 4);
   print_worst(out, "Slowest failovers:", report.all.worst_failovers, 4);
 }
@@ -158,6 +165,10 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
               "viewers  p99.9    max  250 ms    p50    p99    min  ratio    p50    p99    max", main_row);
   print_table(report, out, "           raw gap ms    over    over  uneven        age ms          failover ms",
               "viewers  p99.9    max  150 ms  250 ms    time    p50    p99    p50    p99    max", seen_row);
+  if (report.all.sound.holes_per_min) {
+    print_table(report, out, "          sound, a minute              skew ms",
+                "viewers    holes  lost ms    p50    p99    max", sound_row);
+  }
   out << '\n';
   print_worst(out, "Worst raw gaps:", report.all.worst_raw_gaps,
               verbose ? report.all.worst_raw_gaps.size() : kRawGapsShown);

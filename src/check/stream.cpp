@@ -93,10 +93,8 @@ Stream::Stream(const Records& records, Findings& findings) {
     std::ranges::sort(intervals);
     capture_interval = intervals[intervals.size() / 2];
   }
-  std::ranges::stable_sort(chain_, {}, &ChainCost::captured);
-  for (std::size_t index = 1; index < chain_.size(); ++index) {
-    chain_[index].bytes_so_far += chain_[index - 1].bytes_so_far;
-  }
+  chain_.sum_up();
+  sound.sum_up();
 }
 
 void Stream::read(const StoredLog& log, Reading& reading) {
@@ -116,7 +114,7 @@ void Stream::read(const StoredLog& log, Reading& reading) {
     if (event.kind == EventKind::kCaptured) {
       captured[{event.epoch, event.frame}] = at - Duration{event.count};
       if (reading.captures.emplace(event.epoch, capture_of(event.frame)).second) {
-        chain_.push_back({at - Duration{event.count}, event.bytes});
+        chain_.add(at - Duration{event.count}, event.bytes);
       }
     } else if (event.kind == EventKind::kMade && event.frame_kind == FrameKind::kJoinKey) {
       reading.join_keys.emplace_back(&log, stamped);
@@ -137,6 +135,8 @@ void Stream::read(const StoredLog& log, Reading& reading) {
       reading.declarations.back().second.cited.push_back({event.session, event.report});
     } else if (event.kind == EventKind::kReportHeard) {
       reports_heard.push_back(at);
+    } else if (event.kind == EventKind::kSounded) {
+      sound.add(at, event);
     }
   }
   add_intervals(captured, reading.capture_intervals);
@@ -240,20 +240,8 @@ std::int64_t Stream::reach(const Frame& frame) const {
   const Frame& reference = frames[frame.reference];
   const std::int64_t numbered = std::int64_t{capture_of(frame.id)} - capture_of(reference.id);
   return frame.run == reference.run ? numbered
-                                    : std::max(numbered, first_capture_from(frame.captured) -
-                                                             first_capture_from(reference.captured));
-}
-
-std::vector<Stream::ChainCost>::const_iterator Stream::first_capture_from(TrueTime at) const {
-  return std::ranges::lower_bound(chain_, at, {}, &ChainCost::captured);
-}
-
-std::uint64_t Stream::chain_bytes(TimeSpan span) const {
-  const auto before = [&](TrueTime at) {
-    const auto next = first_capture_from(at);
-    return next == chain_.begin() ? 0 : std::prev(next)->bytes_so_far;
-  };
-  return span.from < span.until ? before(span.until) - before(span.from) : 0;
+                                    : std::max(numbered, chain_.captures_before(frame.captured) -
+                                                             chain_.captures_before(reference.captured));
 }
 
 }  // namespace holdfast::check

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "check/findings.h"
+#include "check/soundtrack.h"
 #include "check/world.h"
 #include "records/event_codec.h"
 
@@ -74,32 +75,28 @@ class Stream {
   // How many captures back its reference is.
   [[nodiscard]] std::int64_t reach(const Frame& frame) const;
   // What a loss-free chain of deltas would have cost for the captures in `span`.
-  [[nodiscard]] std::uint64_t chain_bytes(TimeSpan span) const;
+  [[nodiscard]] std::uint64_t chain_bytes(TimeSpan span) const { return chain_.bytes(span); }
 
   std::vector<const StoredLog*> logs;
   std::vector<Run> runs;  // earliest first
   std::vector<Frame> frames;
   std::vector<Key> keys;                  // oldest first
   std::vector<Declaration> declarations;  // oldest first
+  Soundtrack sound;
   std::vector<TrueTime> reports_heard;
   std::vector<TrueTime> leads;  // when an encoder started to lead, earliest first
   Duration capture_interval{};  // the median
 
  private:
   struct Reading;
-  struct ChainCost {
-    TrueTime captured{};
-    std::uint64_t bytes_so_far = 0;
-  };
 
   void read(const StoredLog& log, Reading& reading);
   void lay_out(Reading& reading, Findings& findings);
   void link_frames();
   void add_join_key(const StoredLog& log, const StampedEvent& made, Findings& findings);
   void add_declarations(Reading& reading, Findings& findings);
-  [[nodiscard]] std::vector<ChainCost>::const_iterator first_capture_from(TrueTime at) const;
 
-  std::vector<ChainCost> chain_;
+  RunningCost chain_;
 };
 
 }  // namespace holdfast::check

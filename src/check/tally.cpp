@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "check/bounds.h"
+#include "check/listening.h"
 
 namespace holdfast::check {
 namespace {
@@ -79,6 +80,9 @@ void Tally::add(const Watch& watch, const Pace& pace) {
   add_raw_gaps(watch);
   add_failovers(watch);
   add_bytes(watch);
+  if (!watch.evidence.stream.sound.is_empty()) {
+    add_sound(watch);
+  }
 }
 
 void Tally::add_gaps(const Watch& watch) {
@@ -146,7 +150,9 @@ void Tally::add_bytes(const Watch& watch) {
     }
     for (const TimeSpan& span : SpanSet(std::move(refused)).holes({watch.pictures.front().at, watch.until})) {
       sums_[kWatchedUs] += length(span).count();
-      sums_[kChainBytes] += watch.subject.described == nullptr ? 0 : watch.evidence.stream.chain_bytes(span);
+      sums_[kChainBytes] += watch.subject.described == nullptr ? 0
+                                                               : watch.evidence.stream.chain_bytes(span) +
+                                                                     watch.evidence.stream.sound.bytes(span);
     }
   }
   sums_[kSentBytes] += watch.subject.described == nullptr ? 0 : watch.subject.described->sent_bytes;
@@ -158,6 +164,28 @@ void Tally::add_bytes(const Watch& watch) {
   }
 }
 
+void Tally::add_sound(const Watch& watch) {
+  const Listening listening(watch);
+  ++sums_[kListeners];
+  for (const Hole& hole : listening.holes()) {
+    ++sums_[kHoles];
+    sums_[kMissingUs] += hole.missing.count();
+    offer(worst_holes_, watch, hole.at, hole.missing, [&] { return watch.subject.name; });
+  }
+  listening.add_skew(skews_);
+}
+
+SoundFigures Tally::sound_figures() const {
+  if (sums_[kListeners] == 0 || sums_[kWatchedUs] == 0) {
+    return {};
+  }
+  const double minutes = static_cast<double>(sums_[kWatchedUs]) / 60e6;
+  return {.holes_per_min = static_cast<double>(sums_[kHoles]) / minutes,
+          .missing_ms_per_min = static_cast<double>(sums_[kMissingUs]) / 1000 / minutes,
+          .skew_ms = skews_.spread_ms(),
+          .worst_holes = worst_holes_};
+}
+
 void Tally::merge(const Tally& other) {
   for (std::size_t index = 0; index < kSumCount; ++index) {
     sums_.at(index) += other.sums_.at(index);
@@ -166,9 +194,10 @@ void Tally::merge(const Tally& other) {
     samples_.at(index).merge(other.samples_.at(index));
   }
   ages_.merge(other.ages_);
+  skews_.merge(other.skews_);
   fps_min_ = least(fps_min_, other.fps_min_);
-  for (const auto list :
-       {&Tally::worst_gaps_, &Tally::worst_raw_gaps_, &Tally::worst_joins_, &Tally::worst_failovers_}) {
+  for (const auto list : {&Tally::worst_gaps_, &Tally::worst_raw_gaps_, &Tally::worst_joins_,
+                          &Tally::worst_failovers_, &Tally::worst_holes_}) {
     for (const WorstCase& worst : other.*list) {
       keep(this->*list, worst);
     }
@@ -194,6 +223,7 @@ Figures Tally::figures() const {
           .join_ms = samples_[kJoin].spread_ms(),
           .failover_ms = samples_[kFailover].spread_ms(),
           .catch_up_ms = samples_[kCatchUp].spread_ms(),
+          .sound = sound_figures(),
           .freezes = sums_[kFreezes],
           .viewer_seconds = static_cast<double>(sums_[kWatchedUs]) / 1e6,
           .sent_bytes = sums_[kSentBytes],

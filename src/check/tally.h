@@ -17,6 +17,8 @@ class Tally {
   void add_raw_gaps(const Watch& watch);
   void add_failovers(const Watch& watch);
   void add_bytes(const Watch& watch);
+  void add_sound(const Watch& watch);
+  [[nodiscard]] SoundFigures sound_figures() const;
 
   enum Sum : std::uint8_t {
     kViewers,
@@ -36,6 +38,9 @@ class Tally {
     kChainBytes,
     kKeyBytes,
     kOtherBytes,
+    kListeners,
+    kHoles,
+    kMissingUs,
     kSumCount,
   };
   enum Sample : std::uint8_t {
@@ -52,11 +57,13 @@ class Tally {
   std::array<std::uint64_t, kSumCount> sums_{};
   std::array<Histogram, kSampleCount> samples_;
   AgeHistogram ages_;
+  AgeHistogram skews_;
   Figure fps_min_;
   std::vector<WorstCase> worst_gaps_;
   std::vector<WorstCase> worst_raw_gaps_;
   std::vector<WorstCase> worst_joins_;
   std::vector<WorstCase> worst_failovers_;
+  std::vector<WorstCase> worst_holes_;
 };
 
 }  // namespace holdfast::check

@@ -29,6 +29,8 @@ class LogScan {
       take_from_relay(at, event);
     } else if (out_.owner.role == NodeRole::kEncoder) {
       take_from_parent(at, event);
+    } else if (event.kind == EventKind::kPlayed) {
+      take_played(at, event);
     } else {
       take_from_viewer(at, event);
     }
@@ -50,6 +52,14 @@ class LogScan {
     }
     if (step.frame != kNoFrame) {
       add_step(trace, step);
+    }
+  }
+
+  // What no encoder sent is concealment, and fills no hole.
+  void take_played(TrueTime at, const Event& event) {
+    if (const std::optional<Soundtrack::Index> packet = context_.stream.sound.find(event)) {
+      add_step(out_.traces[event.viewer],
+               {.at = at - Duration{event.count}, .packet = *packet, .kind = event.kind});
     }
   }
 

@@ -17,6 +17,7 @@ struct Step {
   union {
     FrameIndex frame = kNoFrame;
     std::uint32_t seats_taken;  // kReleased
+    Soundtrack::Index packet;   // kPlayed
   };
   std::uint16_t relay = 0;  // a RelayIndex, in a viewer's own steps
   EventKind kind{};

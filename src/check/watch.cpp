@@ -75,6 +75,16 @@ Watch Watch::with_own_blocks_only() const {
   return own;
 }
 
+SpanSet Watch::own_blocked() const {
+  std::vector<TimeSpan> spans;
+  for (const Block& block : blocks) {
+    if (is_own(block)) {
+      spans.push_back({block.span.from, std::max(block.span.until, block.span.from + 1us)});
+    }
+  }
+  return SpanSet(std::move(spans));
+}
+
 std::size_t Watch::gap_at(TrueTime at) const {
   return std::ranges::upper_bound(gaps, at, {}, [](const Gap& gap) { return gap.span.until; }) - gaps.begin();
 }

@@ -64,6 +64,8 @@ class Watch {
 
   // The same time, as if no server's fault blocked it.
   [[nodiscard]] Watch with_own_blocks_only() const;
+  // When its own blocks act. One that takes no time lasts a microsecond.
+  [[nodiscard]] SpanSet own_blocked() const;
   // The index of the first gap that ends after `at`, or the number of gaps.
   [[nodiscard]] std::size_t gap_at(TrueTime at) const;
 
