@@ -177,4 +177,9 @@ Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape) {
           {"checks", shape.is_full || shape.is_split ? Json::object() : Json{{"refusals", "none"}}}};
 }
 
+void add_sound_and_playout(Dice dice, Json& scenario) {
+  if (dice.chance(0.5)) scenario["stream"]["sound"] = true;
+  if (dice.chance(0.25)) scenario["stream"]["playout_ms"] = dice.one_of({0, 60, 150, 300, 500});
+}
+
 }  // namespace holdfast::search

@@ -15,4 +15,7 @@ struct FleetShape {
 // A whole scenario but for its events, with a few dozen viewers.
 Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape);
 
+// Gives some scenarios sound, and some a playout delay of the operator's choosing.
+void add_sound_and_playout(Dice dice, Json& scenario);
+
 }  // namespace holdfast::search

@@ -15,6 +15,7 @@
 #include <system_error>
 
 #include "search/event_parts.h"
+#include "search/failure_tally.h"
 #include "search/masked_events.h"
 #include "search/random_events.h"
 #include "search/random_fleet.h"
@@ -54,7 +55,7 @@ Scenario keep(const SearchOptions& options, std::uint64_t seed, const search::Js
   return parse_scenario(text);
 }
 
-// The check's name, or nothing if none fails.
+// The rule's name, or nothing if none fails.
 std::string first_failure(const std::string& failures) {
   return failures.substr(0, failures.find('('));
 }
@@ -64,6 +65,7 @@ std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
   search::Dice dice{Random(seed).fork(0)};
   const search::FleetShape shape = draw_shape(options, dice);
   search::Json json = search::random_fleet(dice, seed, shape);
+  search::add_sound_and_playout(search::Dice{Random(seed).fork(1)}, json);
   const SimulationOptions simulation{.threads = 1, .real_quic = options.real_quic};
   const auto add_events = shape.is_masked  ? search::add_masked_events
                           : shape.is_split ? search::add_split_events
@@ -128,37 +130,30 @@ std::string take_output(int file) {
   return text;
 }
 
-// True if it failed.
-bool report_child(const SearchOptions& options, const Child& child, int status, std::ostream& out,
-                  std::map<std::string_view, int>& seeds_by_check) {
+void report_child(const SearchOptions& options, const Child& child, int status, std::ostream& out,
+                  search::FailureTally& tally) {
   const std::string output = take_output(child.output);
   if (status == 0) {
     if (!options.folder.empty()) std::filesystem::remove(scenario_file(options, child.seed));
-    return false;
+    return;
   }
+  tally.add(child.seed, output);
   out << fmt::format("seed {} fails; replay: holdfast {}\n{}", child.seed,
                      replay_command(options, child.seed), output);
-  for (const std::string_view check : kCheckNames) {
-    if (output.find(fmt::format("  {} (", check)) != std::string::npos) ++seeds_by_check[check];
-  }
-  if (WIFSIGNALED(status)) {
-    out << "  crash: " << sigdescr_np(WTERMSIG(status)) << '\n';
-    ++seeds_by_check["crash"];
-  }
+  if (WIFSIGNALED(status)) out << "  crash: " << sigdescr_np(WTERMSIG(status)) << '\n';
   out.flush();
-  return true;
 }
 
 }  // namespace
 
 std::string describe_failures(const Report& report, bool safety_only) {
   std::string lines;
-  for (std::size_t index = 0; index < kCheckCount; ++index) {
-    const Verdict& verdict = report.verdicts.at(index);
+  for (const RuleName& rule : kRules) {
+    const Verdict& verdict = report.rules.at(raw(rule.rule));
     const bool is_timing =
-        (index >= raw(Check::kRecovery) && index <= raw(Check::kNoHiding)) || index >= raw(Check::kSeats);
+        (rule.check >= Check::kRecovery && rule.check <= Check::kNoHiding) || rule.check >= Check::kSeats;
     if (verdict.violations == 0 || (safety_only && is_timing)) continue;
-    lines += fmt::format("  {} ({}): at {:.3f} s, {}\n", kCheckNames.at(index), verdict.violations,
+    lines += fmt::format("  {} ({}): at {:.3f} s, {}\n", rule.name, verdict.violations,
                          verdict.first.front().at_s, verdict.first.front().what);
   }
   return lines;
@@ -173,8 +168,7 @@ std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out)
     throw std::runtime_error("--shard counts from 0, and must be below --shards");
   if (!options.folder.empty()) std::filesystem::create_directories(options.folder);
   std::map<pid_t, Child> children;
-  std::uint64_t failures = 0;
-  std::map<std::string_view, int> seeds_by_check;
+  search::FailureTally tally;
   std::uint64_t started = 0;
   for (std::uint64_t next = options.shard; next < options.seeds || !children.empty();) {
     if (next < options.seeds && children.size() < options.jobs) {
@@ -188,11 +182,10 @@ std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out)
     }
     int status = 0;
     const auto ended = children.extract(checked(wait(&status), "wait"));
-    if (ended && report_child(options, ended.mapped(), status, out, seeds_by_check)) ++failures;
+    if (ended) report_child(options, ended.mapped(), status, out, tally);
   }
-  out << fmt::format("{} of {} seeds failed.\n", failures, started);
-  for (const auto& [check, seeds] : seeds_by_check) out << fmt::format("  {}: {}\n", check, seeds);
-  return failures;
+  out << fmt::format("{} of {} seeds failed.\n{}", tally.seeds(), started, tally.describe());
+  return tally.seeds();
 }
 
 }  // namespace holdfast

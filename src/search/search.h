@@ -29,7 +29,7 @@ struct SearchOptions {
   std::optional<bool> split;
 };
 
-// One line for each check that fails; empty if none does.
+// One line for each rule that is broken; empty if none is.
 std::string describe_failures(const Report& report, bool safety_only);
 
 // Runs each seed in a process of its own, so that a crash or a hang is a finding like any other. Prints each

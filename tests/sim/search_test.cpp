@@ -1,6 +1,11 @@
+#include "search/search.h"
+
 #include <gmock/gmock.h>
 
+#include <sstream>
+
 #include "search/event_parts.h"
+#include "search/failure_tally.h"
 #include "search/masked_events.h"
 #include "search/random_fleet.h"
 #include "search/shrink.h"
@@ -132,6 +137,31 @@ TEST(Search, ARunLastsLongEnoughToShowWhoIsStuck) {
     return (fault.until == kForever ? fault.from : fault.until) + 12s >= seed.world.end();
   };
   EXPECT_EQ(seeds_with(2, is_too_late), 0);
+}
+
+TEST(Search, TheSummaryCountsSeedsByCheckAndByRule) {
+  const auto breaking = [](std::initializer_list<Rule> rules) {
+    Report report;
+    for (const Rule rule : rules) report.rules.at(raw(rule)) = {.violations = 3, .first = {{}}};
+    return describe_failures(report, false);
+  };
+  FailureTally tally;
+  tally.add(9, breaking({Rule::kStuck, Rule::kLateReturn}));
+  tally.add(4, breaking({Rule::kStuck, Rule::kNoKey}));
+  tally.add(7, "a broken invariant\n");
+  EXPECT_EQ(tally.seeds(), 3);
+  EXPECT_EQ(tally.describe(),
+            "  crash: 1 (7)\n"
+            "  membership: 1\n    membership.no_key: 1 (4)\n"
+            "  return: 2\n    return.late: 1 (9)\n    return.stuck: 2 (4, 9)\n");
+}
+
+TEST(Search, ShardsShareOutTheSeeds) {
+  for (const auto& [shard, seeds] : {std::pair{0U, " of 2 seeds"}, {1U, " of 1 seeds"}}) {
+    std::ostringstream out;
+    search_for_faults({.seeds = 3, .shards = 2, .shard = shard, .jobs = 2, .tree = false}, out);
+    EXPECT_THAT(out.str(), testing::HasSubstr(seeds));
+  }
 }
 
 TEST(Search, ShrinkingKeepsOnlyWhatTheFailureNeeds) {
