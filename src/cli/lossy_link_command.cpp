@@ -76,7 +76,7 @@ std::function<int()> declare(CLI::App& app) {
   return [flags] { return run(*flags); };
 }
 
-const RegisterCommand kLossyLink({"lossy-link", "Put a real browser's UDP behind a lossy link", declare});
+const RegisterCommand kLossyLink({"lossy-link", "Put a real browser behind a lossy link", declare});
 
 }  // namespace
 }  // namespace holdfast

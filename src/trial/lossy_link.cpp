@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "net/addresses.h"
 #include "swarm/local_address.h"
 
 namespace holdfast {
@@ -9,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxPacketsUnderWay = 65536;
 constexpr std::size_t kMaxClients = 256;
+// A browser's handshake is sized for 1,280 bytes with the header that it really has.
+constexpr std::size_t kIpv4UdpHeaderBytes = 28;
 constexpr double kDay = 86400;
 
 Scenario lone_viewer(const LinkSpec& link) {
@@ -27,12 +30,11 @@ LinkSpec plain_link(double rtt_ms, double loss_pct, double mbps, double mtu_byte
 }
 
 LossyLink::LossyLink(const Address& listen, const Address& target, const LinkSpec& link, std::uint64_t seed)
-    : world_(lone_viewer(link), seed),
-      link_(std::make_unique<ViewerLink>(world_, 0)),
+    : lone_(World(lone_viewer(link), seed)),
       target_(target),
       front_(listen),
       address_(front_.local_address()),
-      tcp_(address_, target),
+      tcp_(address_, target, lone_),
       under_way_(pool_, kMaxPacketsUnderWay) {
   loop_.watch(front_.descriptor(), [this] {
     front_.receive([this](const Address& client, ByteView packet) { take({client, true}, packet); });
@@ -46,21 +48,22 @@ LossyLink::~LossyLink() {
 
 void LossyLink::take(const Label& label, ByteView packet) {
   if (!udp_passes_ || packet.size() > largest_datagram_) return;
-  const PacketShape shape = PacketShape::udp(packet.size());
-  const TrueTime now = clock_.now();
-  under_way_.add(label.upward ? link_->up(now, shape, {}) : link_->down(now, shape, {}),
-                 world_.propagation(world_.viewers().front(), {}), label, pool_.copy(packet));
+  const PacketShape shape{packet.size() + (is_ipv4(label.client) ? kIpv4UdpHeaderBytes : kUdpHeaderBytes)};
+  const std::scoped_lock lock(lone_.mutex);
+  const TrueTime now = lone_.clock.now();
+  under_way_.add(label.upward ? lone_.link->up(now, shape, {}) : lone_.link->down(now, shape, {}),
+                 lone_.world.propagation(lone_.world.viewers().front(), {}), label, pool_.copy(packet));
 }
 
 Instant LossyLink::forward() {
-  while (under_way_.next_due() <= clock_.now()) {
+  while (under_way_.next_due() <= lone_.clock.now()) {
     auto packet = under_way_.take();
     UdpSocket& socket = packet.label.upward ? socket_of(packet.label.client) : front_;
     socket.send(packet.label.upward ? target_ : packet.label.client, packet.bytes);
     socket.flush();
     pool_.give_back(std::move(packet.bytes));
   }
-  return clock_.instant(under_way_.next_due());
+  return lone_.clock.instant(under_way_.next_due());
 }
 
 UdpSocket& LossyLink::socket_of(const Address& client) {
@@ -77,7 +80,7 @@ UdpSocket& LossyLink::socket_of(const Address& client) {
       });
     });
   }
-  found->second.heard_at = clock_.now();
+  found->second.heard_at = lone_.clock.now();
   return found->second.socket;
 }
 
@@ -87,10 +90,13 @@ void LossyLink::forget(std::map<Address, Client>::iterator client) {
 }
 
 void LossyLink::disrupt(Fault fault, Duration length) {
+  const std::scoped_lock lock(lone_.mutex);
+  // A link takes the lowest of its rates, so the last one has to go.
+  if (fault.kind == Disruption::kRate) lone_.link.emplace(lone_.world, 0);
   fault.target = Party::viewer(0);
-  fault.from = clock_.now();
+  fault.from = lone_.clock.now();
   fault.until = std::min(fault.from + length, kForever);
-  loop_.post([this, fault] { link_->apply(fault); });
+  lone_.link->apply(fault);
 }
 
 void LossyLink::command(const std::string& line) {
@@ -102,8 +108,6 @@ void LossyLink::command(const std::string& line) {
   if (verb == "outage" && words >> number && number > 0 && number < kDay * 1000) {
     disrupt({.kind = Disruption::kOutage}, from_milliseconds(number));
   } else if (verb == "rate" && words >> number && number > 0) {
-    // A link takes the lowest of its rates, so the last one has to go.
-    loop_.post([this] { link_ = std::make_unique<ViewerLink>(world_, 0); });
     disrupt({.kind = Disruption::kRate, .mbps = number}, kForever);
   } else if (verb == "udp" && words >> setting && (setting == "on" || setting == "off")) {
     loop_.post([this, on = setting == "on"] { udp_passes_ = on; });

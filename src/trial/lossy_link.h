@@ -6,17 +6,15 @@
 #include "net/event_loop.h"
 #include "net/udp_socket.h"
 #include "swarm/delay_line.h"
-#include "swarm/run_clock.h"
 #include "trial/tcp_forwarder.h"
-#include "world/viewer_link.h"
 
 namespace holdfast {
 
 // A link class with no jitter, and the same rate and independent loss each way.
 LinkSpec plain_link(double rtt_ms, double loss_pct, double mbps, double mtu_bytes);
 
-// Puts real clients, such as a browser, behind one viewer's link: UDP to `listen` crosses the link model on
-// its way to `target` and back. TCP on the same port number passes untouched. Any thread may call it.
+// Puts real clients, such as a browser, behind one viewer's link: UDP and TCP to `listen` cross the link
+// model on their way to `target` and back. Any thread may call it.
 class LossyLink {
  public:
   LossyLink(const Address& listen, const Address& target, const LinkSpec& link, std::uint64_t seed);
@@ -43,13 +41,11 @@ class LossyLink {
   void disrupt(Fault fault, Duration length);
   Instant forward();
 
-  World world_;
-  std::unique_ptr<ViewerLink> link_;
+  LoneLink lone_;
   Address target_;
   UdpSocket front_;
   Address address_;
   TcpForwarder tcp_;
-  RunClock clock_;
   bool udp_passes_ = true;
   std::size_t largest_datagram_ = SIZE_MAX;
   std::map<Address, Client> clients_;

@@ -3,14 +3,16 @@
 #include <memory>
 
 #include "base/address.h"
+#include "trial/lone_link.h"
 
 namespace holdfast {
 
-// Joins each TCP connection made to `listen` with a new one to `target`, on a thread of its own.
+// Joins each TCP connection made to `listen` with a new one to `target`, on a thread of its own. The bytes
+// come when TCP over `link` would have delivered them.
 class TcpForwarder {
  public:
   // Throws std::system_error if it cannot listen.
-  TcpForwarder(const Address& listen, const Address& target);
+  TcpForwarder(const Address& listen, const Address& target, LoneLink& link);
   ~TcpForwarder();
 
  private:

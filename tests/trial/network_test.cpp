@@ -1,6 +1,11 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
 #include "net/addresses.h"
 #include "small_world.h"
 #include "trial/fleet_switch.h"
@@ -12,6 +17,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using Tcp = boost::asio::ip::tcp;
 
 constexpr Duration kPatience = 10s;
 
@@ -140,6 +146,70 @@ TEST(LossyLink, DelaysDropsLargePacketsAndRebinds) {
   ASSERT_THAT(relay.take_until(4), ElementsAre(4));
   EXPECT_NE(relay.sender, first);
   EXPECT_THROW(link.command("outage soon"), std::runtime_error);
+}
+
+TEST(LossyLink, PassesChromiumsHandshakeOverIpv4AtTheLeastMtu) {
+  Host browser;
+  Host relay;
+  const PortClaim port;
+  const LossyLink link(loopback_address(port.port()), relay.socket.local_address(),
+                       plain_link(0, 0, 100, 1280), 1);
+  browser.send(link.address(), 1, 1253);
+  browser.send(link.address(), 2, 1252);
+  EXPECT_THAT(relay.take_until(2), ElementsAre(2));
+}
+
+// Both ends of one TCP connection through a link.
+class TcpThroughLink {
+ public:
+  explicit TcpThroughLink(const LinkSpec& spec)
+      : link(loopback_address(port_.port()), loopback_address(acceptor_.local_endpoint().port()), spec, 1) {
+    browser.connect({kLoopback, port_.port()});
+    acceptor_.accept(relay);
+  }
+
+  // How long it takes until the bytes and the end of the stream have come.
+  static Duration time_to_send(std::size_t size, Tcp::socket& from, Tcp::socket& to) {
+    Bytes sent(size);
+    std::ranges::generate(sent, [random = Random(1)]() mutable { return random.next(); });
+    const RunClock clock;
+    const std::jthread sender([&] {
+      boost::asio::write(from, boost::asio::buffer(sent));
+      from.shutdown(Tcp::socket::shutdown_send);
+    });
+    Bytes received;
+    boost::system::error_code error;
+    boost::asio::read(to, boost::asio::dynamic_buffer(received), error);
+    EXPECT_EQ(error, boost::asio::error::eof);
+    EXPECT_TRUE(received == sent);
+    return clock.now();
+  }
+
+ private:
+  static inline const auto kLoopback = boost::asio::ip::address_v4::loopback();
+  boost::asio::io_context io_;
+  Tcp::acceptor acceptor_{io_, {kLoopback, 0}};
+  PortClaim port_;
+
+ public:
+  LossyLink link;
+  Tcp::socket browser{io_};
+  Tcp::socket relay{io_};
+};
+
+TEST(LossyLink, HoldsTcpToItsRoundTripAndItsRateAndLosesNoByte) {
+  TcpThroughLink ends(plain_link(100, 8, 4, 1280));
+  EXPECT_GE(TcpThroughLink::time_to_send(1, ends.browser, ends.relay), 100ms);
+  EXPECT_GE(TcpThroughLink::time_to_send(500'000, ends.relay, ends.browser), 1s);
+}
+
+TEST(LossyLink, HoldsTcpThroughAnOutage) {
+  TcpThroughLink ends(plain_link(0, 0, 100, 1500));
+  TcpThroughLink::time_to_send(1, ends.browser, ends.relay);
+  const RunClock clock;
+  ends.link.command("outage 500");
+  TcpThroughLink::time_to_send(1, ends.relay, ends.browser);
+  EXPECT_GE(clock.now(), 500ms);
 }
 
 }  // namespace

@@ -101,8 +101,7 @@ scopedTest("it reconnects when its session closes cleanly", async (scope) => {
   await assertFaithful(fleet, tab);
 });
 
-// The link counts IPv6's header, and these browsers speak IPv4, whose header is 20 bytes shorter.
-const vpnLink = [...lossyLink, "--mtu-bytes", 1280 + 20];
+const vpnLink = [...lossyLink, "--mtu-bytes", 1280];
 
 for (const name of ["chromium", "firefox"]) {
   scopedTest(`${name}'s stream and its repairs fit a VPN's 1,280 bytes`, async (scope) => {
