@@ -82,6 +82,7 @@ void Spectator::follow_plan() {
 void Spectator::begin_life() {
   const ViewerConfig config{.id = viewer_id(plan_.index, lives_),
                             .seed = world_.node_seed(Party::viewer(plan_.index), lives_),
+                            .stream = stream_name(),
                             .contacts = contacts(),
                             .retry_min = plan_.retry_min,
                             .retry_max = plan_.retry_max};

@@ -41,6 +41,7 @@ class Spectator : public ViewerHost {
   virtual void hang_up(ConnectionId id) = 0;
   // What the join endpoint would give it now.
   virtual std::vector<std::string> contacts() = 0;
+  [[nodiscard]] virtual std::string stream_name() const { return ViewerConfig().stream; }
   virtual void on_born(ViewerId id) = 0;
   // Its connections end without a word.
   virtual void on_vanished() = 0;

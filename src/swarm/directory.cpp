@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/terms.h"
 #include "net/clock.h"
 
 namespace holdfast {
@@ -57,6 +58,13 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, st
       if (entry.contact.empty()) std::this_thread::sleep_for(kStep);
     }
   }
+  stream_ = entries_.front().stream;
+  for (const Entry& entry : entries_) {
+    if (entry.stream == stream_) continue;
+    throw std::runtime_error(fmt::format("relay {} carries the stream `{}`, and relay {} carries `{}`",
+                                         format_host_port(entries_.front().join.place), stream_,
+                                         format_host_port(entry.join.place), entry.stream));
+  }
   thread_ = std::jthread([this](const std::stop_token& stop) {
     for (Instant next = monotonic_now() + kRefreshPeriod; !stop.stop_requested();) {
       if (monotonic_now() >= next) {
@@ -93,7 +101,13 @@ void SwarmDirectory::ask(Entry& entry) {
 }
 
 void SwarmDirectory::learn(Entry& entry, const std::string& body) {
-  const std::string text = nlohmann::json::parse(body).at("contacts").at(0);
+  const auto answer = nlohmann::json::parse(body);
+  if (answer.at("version") != kProtocolVersion) {
+    throw std::runtime_error(fmt::format("it speaks protocol {}, and this program speaks {}",
+                                         answer["version"].dump(), kProtocolVersion));
+  }
+  entry.stream = answer.at("stream");
+  const std::string text = answer.at("contacts").at(0);
   if (text == entry.contact) return;
   const HostPort place = or_throw(parse_contact(text), text).place;
   const Address address = or_throw(resolve_address(place), text);

@@ -36,11 +36,14 @@ class SwarmDirectory {
   [[nodiscard]] std::vector<std::string> contacts(const std::vector<RelayId>& relays) const;
   // Nothing if it names no relay of the world.
   [[nodiscard]] std::optional<Destination> find(std::string_view contact) const;
+  // The name that the relays give their stream.
+  [[nodiscard]] const std::string& stream() const { return stream_; }
   [[nodiscard]] const std::string& ca_file() const { return ca_file_; }
 
  private:
   struct Entry {
     WebTarget join;
+    std::string stream;
     std::string contact;
     WebTarget watch;
     std::string trouble = "no answer";
@@ -55,6 +58,7 @@ class SwarmDirectory {
   std::set<RelayId> homes_;
   std::string query_;
   std::string ca_file_;
+  std::string stream_;
   mutable std::mutex mutex_;  // guards each entry's contact and watch
   std::vector<Entry> entries_;
   std::size_t next_asked_ = 0;

@@ -42,6 +42,7 @@ class SimulatedViewer final : Spectator {
   void send(ConnectionId id, ByteView message) override;
   void hang_up(ConnectionId id) override;
   std::vector<std::string> contacts() override;
+  [[nodiscard]] std::string stream_name() const override { return device_.thread.swarm.directory.stream(); }
   void on_born(ViewerId id) override;
   void on_vanished() override;
   void on_new_address() override;
