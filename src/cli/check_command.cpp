@@ -4,6 +4,7 @@
 
 #include "check/check.h"
 #include "commands.h"
+#include "report_file.h"
 
 namespace holdfast {
 namespace {
@@ -17,7 +18,7 @@ struct Flags {
 };
 
 int run(const Flags& flags) {
-  make_report_folder(flags.report);
+  prepare_report_file(flags.report, {flags.folder});
   const Report report =
       check_records(read_records(flags.folder), {.clock_error = from_seconds(flags.clock_error_ms / 1000)});
   if (!report.is_described && !flags.safety_only) {

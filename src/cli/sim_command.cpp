@@ -6,6 +6,7 @@
 
 #include "check/check.h"
 #include "commands.h"
+#include "report_file.h"
 #include "sim/simulation.h"
 #include "swarm/warm_up.h"
 
@@ -37,7 +38,7 @@ int run(SimFlags& flags) {
   keep_memory();
   const Scenario scenario = load_scenario(flags.file);
   const World world(scenario, flags.seed.value_or(scenario.seeds.front()));
-  make_report_folder(flags.report);
+  prepare_report_file(flags.report, {flags.file});
   if (!flags.records.empty()) require_no_records(flags.records);
   const auto store = flags.records.empty() ? make_memory_store() : make_folder_store(flags.records);
   const bool on_terminal = isatty(STDERR_FILENO) != 0;

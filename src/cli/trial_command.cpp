@@ -3,6 +3,7 @@
 
 #include "check/check.h"
 #include "commands.h"
+#include "report_file.h"
 #include "swarm/interrupt.h"
 #include "trial/trial.h"
 
@@ -21,7 +22,7 @@ struct TrialFlags {
 int run(TrialFlags& flags) {
   const Scenario scenario = load_scenario(flags.file);
   if (flags.rolling_restart_at) flags.options.rolling_restart_at = from_seconds(*flags.rolling_restart_at);
-  make_report_folder(flags.report);
+  prepare_report_file(flags.report, {flags.file, flags.options.input});
   catch_interrupts();
   const World world(scenario, flags.seed.value_or(scenario.seeds.front()));
   const std::optional<TrialResult> result = run_trial(world, flags.options, std::cerr);

@@ -97,8 +97,7 @@ class FolderStore final : public RecordStore {
 std::vector<fs::path> record_files(const fs::path& folder) {
   std::vector<fs::path> files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
-    const fs::path extension = entry.path().extension();
-    if (entry.is_regular_file() && (extension == kLogExtension || extension == kNotesExtension)) {
+    if (entry.is_regular_file() && is_record_file(entry.path())) {
       files.push_back(entry.path());
     }
   }
@@ -187,6 +186,10 @@ std::string owner_name(LogOwner owner) {
 
 std::unique_ptr<RecordStore> make_folder_store(const fs::path& folder) {
   return std::make_unique<FolderStore>(folder);
+}
+
+bool is_record_file(const fs::path& file) {
+  return file.extension() == kLogExtension || file.extension() == kNotesExtension;
 }
 
 void require_no_records(const fs::path& folder) {

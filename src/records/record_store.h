@@ -66,6 +66,9 @@ std::unique_ptr<RecordStore> make_memory_store(std::size_t memory_bytes = std::s
 // simulation that opens its logs in a fixed order gives the same folder each time.
 std::unique_ptr<RecordStore> make_folder_store(const std::filesystem::path& folder);
 
+// Whether read_records() would take a file of that name.
+bool is_record_file(const std::filesystem::path& file);
+
 // Throws if the folder holds an earlier run's records, which would be judged together with the new ones.
 void require_no_records(const std::filesystem::path& folder);
 

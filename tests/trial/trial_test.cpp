@@ -245,6 +245,30 @@ TEST_F(RealProcesses, BadInputIsExitCodeTwo) {
   EXPECT_EQ(launch(scenario).wait(kPatience).value().exit_code, 2);
 }
 
+TEST_F(RealProcesses, NoReportIsWrittenOverAnInput) {
+  const fs::path scenario = scratch.path() / "scenario.json";
+  const fs::path records = scratch.path() / "run";
+  std::ofstream(scenario) << small_scenario(1);
+  fs::create_symlink(scenario, scratch.path() / "symbolic.json");
+  fs::create_hard_link(scenario, scratch.path() / "hard.json");
+  const auto exit_code = [&](const std::vector<std::string>& arguments) {
+    return Process({.program = HOLDFAST_PROGRAM, .arguments = arguments, .log = scratch.path() / "log"})
+        .wait(kPatience)
+        .value()
+        .exit_code;
+  };
+  for (const char* command : {"sim", "trial"}) {
+    for (const char* name : {"scenario.json", "symbolic.json", "hard.json", "new/../scenario.json"}) {
+      EXPECT_EQ(exit_code({command, scenario, "--report", scratch.path() / name}), 2) << command << name;
+    }
+  }
+  EXPECT_EQ(nlohmann::json::parse(std::ifstream(scenario)), small_scenario(1));
+  EXPECT_EQ(exit_code({"sim", scenario, "--records", records, "--report", records / "lab.hfnotes"}), 2);
+  ASSERT_EQ(exit_code({"sim", scenario, "--records", records, "--report", records / "report.json"}), 0);
+  EXPECT_EQ(exit_code({"check", records, "--report", records / "lab.hfnotes"}), 2);
+  EXPECT_EQ(exit_code({"check", records, "--report", records / "report.json"}), 0);
+}
+
 TEST_F(RealProcesses, TooLargeAWorldIsRefused) {
   nlohmann::json scenario = small_scenario(10);
   scenario["sites"][1]["relays"] = {2, 999};
