@@ -18,16 +18,27 @@ bool has_poor_link(const Seat& seat) {
 
 }  // namespace
 
-Census take_census(Instant now, std::span<Seat* const> seats) {
+void CensusTaker::on_running(Instant now) {
+  if (now - std::exchange(ran_at_, now) > kAbsence) woke_at_ = now;
+}
+
+Census CensusTaker::take(Instant now, std::span<Seat* const> seats) const {
   Census census;
+  std::uint32_t silent = 0;
   for (const Seat* seat : seats) {
-    if (now - seat->watched_at() > kAbsence) continue;
+    if (now - seat->watched_at() > kAbsence) {
+      // What a relay reads as it wakes was sent long before.
+      if (seat->gate().report().settled && seat->watched_at() > woke_at_ + kAbsence) ++silent;
+      continue;
+    }
     ++census.viewers;
     if (seat->is_member()) ++census.members;
     if (seat->carrier() == Carrier::kWebSocket) ++census.on_websocket;
     if (has_poor_link(*seat)) ++census.on_poor_links;
     if (now - seat->froze_at() < Census::kLately) ++census.frozen;
   }
+  // When most fall silent together, it is the relay that they cannot reach.
+  if (silent <= std::max(census.viewers, 1U)) census.viewers += silent;
   return census;
 }
 

@@ -56,6 +56,7 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   Instant poll(Instant now) {
+    census_.on_running(now);
     uplink_.check_lease(now);
     if (now >= children_.deadline()) {
       wire::Bulletin bulletin = stream_.bulletin;
@@ -106,7 +107,7 @@ class Relay::Core final : private Uplink::Listener {
         .capacity = admission_.capacity(),
         .own = own_load(now),
         .fleet = stream_.bulletin.fleet,
-        .census = take_census(now, audience_.seats()),
+        .census = census_.take(now, audience_.seats()),
         .uplink_loss = uplink_.loss(),
         .failed_parents = uplink_.failed_parents(),
         .children = static_cast<std::uint32_t>(std::ranges::count_if(
@@ -217,6 +218,7 @@ class Relay::Core final : private Uplink::Listener {
   Admission admission_;
   Membership membership_;
   Audience audience_;
+  CensusTaker census_;
   Upward upward_;
   Children children_;
   Uplink uplink_;

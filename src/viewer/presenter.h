@@ -22,8 +22,12 @@ class Presenter {
   std::optional<Duration> on_displayed(Instant now, const FrameHeader& header);
 
   void set_visible(bool visible);
-  // After a long sleep it resumes at the live edge, and not with the pictures on the way there.
-  void on_woken(Instant now) { hides_replay_until_ = now + 2500ms; }
+  // After a long sleep it resumes at the live edge, and not with the pictures on the way there. A gap that it
+  // slept through is no freeze of the stream.
+  void on_woken(Instant now) {
+    hides_replay_until_ = now + 2500ms;
+    gap_counts_ = false;
+  }
   void set_source_lost(bool lost);
 
   // Both are about the first frame in the store's queue.

@@ -71,6 +71,21 @@ TEST_F(Demo, OnlyItsOwnPageCanPressAButton) {
             403);
 }
 
+TEST_F(Demo, AStalledViewerIsOneGuestAndNobodyIsBlamed) {
+  ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
+  std::this_thread::sleep_for(2s);
+  EXPECT_THAT(press("stall-viewer"), testing::HasSubstr("no code"));
+  int seen_as_guest = 0;
+  for (const RunClock clock; clock.now() < 10s; std::this_thread::sleep_for(250ms)) {
+    const json status = json::parse(get(fleet_page + "status"));
+    ASSERT_EQ(status["fleet"]["viewers"], 3) << clock.now() / 1ms;
+    ASSERT_THAT(status.dump(), testing::Not(testing::HasSubstr("froze in")));
+    seen_as_guest += status["fleet"]["guests"] == 1 ? 1 : 0;
+  }
+  EXPECT_GT(seen_as_guest, 0);
+  EXPECT_TRUE(eventually([&] { return fleet("members") == 3; }));
+}
+
 TEST_F(Demo, ItsControlsAct) {
   ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
   EXPECT_THAT(press("stall-viewer"), testing::HasSubstr("no code"));
