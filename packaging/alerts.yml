@@ -36,7 +36,13 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "No standby is ready to take over from {{ $labels.instance }}."
+          summary: "No standby could take over from {{ $labels.instance }}: it is missing, behind, or has no source."
+      - alert: HoldfastNoSound
+        expr: holdfast_sound_silent + holdfast_sound_absent > 0 and holdfast_encoder_leads == 1 and holdfast_fleet_members + holdfast_fleet_guests > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Students are watching, and the source's sound is silent or absent.
       - alert: HoldfastRelayCutOff
         expr: holdfast_relay_attached == 0 and holdfast_relay_draining == 0
         for: 30s

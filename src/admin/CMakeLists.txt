@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 find_program(ESBUILD esbuild REQUIRED)
 
-holdfast_library(holdfast_access holdfast_encoder holdfast_http holdfast_relay
+holdfast_library(holdfast_access holdfast_encoder holdfast_http holdfast_net holdfast_relay
   PRIVATE fmt::fmt nlohmann_json::nlohmann_json prometheus-cpp::core)
 target_compile_definitions(holdfast_admin PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
 

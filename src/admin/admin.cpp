@@ -48,14 +48,14 @@ class EncoderAdmin {
                                                           : plain(503, "the source is not live");
     }
     const std::lock_guard lock(mutex_);
-    if (route == "GET /status") return answer(kJson, encoder_status_json(stream_, watch_, hooks_.id));
+    if (route == "GET /status") return answer(kJson, encoder_status_json(stream_, watch_, hooks_.peer_host));
     if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(stream_, watch_, hooks_));
     return plain(404, "no such page");
   }
 
  private:
   [[nodiscard]] FleetWatch first_watch() const {
-    FleetWatch watch(monotonic_now(), hooks_.relays);
+    FleetWatch watch(monotonic_now(), hooks_.relays, hooks_.id);
     watch.observe(monotonic_now(), hooks_.status(), hooks_.news());
     return watch;
   }

@@ -29,6 +29,7 @@ struct EncoderHooks {
   std::vector<ListedRelay> relays;
   std::function<std::vector<Figure>()> figures;  // optional
   std::uint32_t id = 1;                          // which of the encoders it is
+  std::string peer_host;                         // the other one's, if any
 };
 
 struct RelayHooks {

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/encoder_verdict.h"
+#include "net/addresses.h"
+
 namespace holdfast {
 namespace {
 
@@ -12,13 +15,7 @@ using enum Level;
 using Verdicts = std::span<const RelayVerdict>;
 
 constexpr Duration kOldCommonFrame = 4s;
-constexpr std::size_t kLastingSamples = kLasting / kWatchPeriod;
 constexpr std::size_t kMostNamed = 12;
-
-void add(Finding& finding, Level level, const std::string& sentence) {
-  finding.level = std::max(finding.level, level);
-  finding.text += (finding.text.empty() ? "" : " ") + sentence;
-}
 
 // "relay 3", or "relays 3, 9, 12 and 40 more".
 std::string name_relays(Verdicts verdicts) {
@@ -36,122 +33,21 @@ std::vector<RelayVerdict> select(Verdicts verdicts, Test test) {
   return chosen;
 }
 
-Finding describe_source(SourceState source) {
-  switch (source) {
-    case SourceState::kNotStarted:
-      return {"source", kWarning, "Waiting for the source's first picture."};
-    case SourceState::kDisconnected:
-      return {"source", kBad, "The source is disconnected. Check the lecturer's machine and its link."};
-    case SourceState::kEnded:
-      return {"source", kWarning, "The source has ended."};
-    case SourceState::kLive:
-      break;
-  }
-  return {"source", kGood, "Live."};
-}
-
-Finding diagnose_source(const FleetWatch& watch) {
-  const EncoderStatus& status = watch.status();
-  if (!status.leads && watch.peer()) {
-    if (!watch.peer()->is_present() || !watch.peer()->call.leads)
-      return {"source", kGood, "The standby makes no frames."};
-    Finding finding = describe_source(watch.peer()->call.source);
-    add(finding, kGood, "That is the leader's word; the standby makes no frames.");
-    return finding;
-  }
-  // An encoder that stood still made no frames and skipped captures, whatever its source did.
-  if (status.source != SourceState::kLive || watch.now() - watch.steady_since() <= 2 * kLasting)
-    return describe_source(status.source);
-  const std::uint64_t made = watch.recent(&FleetSample::frames, kLastingSamples);
-  const std::uint64_t skipped = watch.recent(&FleetSample::skipped, kLastingSamples);
-  if (made == 0) return {"source", kBad, "The source is connected, but no frame has been made for 3 s."};
-  if (skipped * 2 > made) {
-    return {"source", kWarning,
-            fmt::format(
-                "The encoder skips {}% of captures. It lacks CPU, or max_mbps is too low for this screen.",
-                100 * skipped / (made + skipped))};
-  }
-  return {"source", kGood, fmt::format("Live, at {} frames a second.", (made + 1) / kLastingSamples)};
-}
-
-// Returns whether there is a leader and a standby that could take over.
-bool judge_pair(const FleetWatch& watch, Finding& finding) {
-  const Instant now = watch.now();
-  const auto& peer = *watch.peer();
-  const bool leads = watch.status().leads;
-  const bool is_settled = now - watch.own().started_at >= kSettling;
-  add(finding, kGood, leads ? "This encoder leads." : "This encoder is the standby.");
-  if (const Instant changed_at = watch.own().changed_role_at;
-      now - changed_at < kFaultMemory && changed_at - watch.own().started_at > kSettling) {
-    add(finding, kGood,
-        fmt::format("It {} {} ago.", leads ? "took over" : "gave way", in_words(now - changed_at)));
-  }
-  if (!peer.is_present()) {
-    add(finding, is_settled ? kWarning : kGood,
-        peer.heard_at
-            ? fmt::format("The other has been down or out of reach for {}.", in_words(now - *peer.heard_at))
-            : "The other has not been heard yet.");
-  }
-  if (watch.no_single_leader().has_lasted(now, kSettling)) {
-    add(finding, kBad, leads ? "The other says that it leads too." : "No encoder is known to lead.");
-    return false;
-  }
-  if (!peer.is_present()) return false;
-  const bool is_ready = leads ? peer.call.ready : watch.status().ready;
-  const bool should_be_ready = watch.standby_unready().since() != kNever;
-  if (should_be_ready) {
-    add(finding, watch.standby_unready().has_lasted(now, kSettling) ? kWarning : kGood,
-        "The standby is not ready to take over.");
-  } else if (is_ready) {
-    const bool has_source = (leads ? peer.call.source : watch.status().source) == SourceState::kLive;
-    add(finding, kGood, has_source ? "The standby is ready." : "The standby is ready, but has no source.");
-  }
-  return !should_be_ready;
-}
-
-void judge_encoder_stops(const FleetWatch& watch, Finding& finding) {
-  const auto recall = [&](const Outage& outage, std::string_view what) {
-    const Duration ago = watch.now() - outage.ended_at;
-    if (ago < kFaultMemory)
-      add(finding, kWarning, fmt::format("{} for {}, {} ago.", what, in_words(outage.length), in_words(ago)));
-  };
-  if (watch.is_hung()) {
-    add(finding, kBad,
-        fmt::format("This encoder has stood still for {}, and these figures are as old.",
-                    in_words(watch.now() - watch.own().awake_at)));
-  } else {
-    recall(watch.own().pause, "This encoder stood still");
-  }
-  if (watch.peer()) recall(watch.peer()->pause, "The other encoder stood still");
-  recall(watch.own().unheard, "Suspect the leader or its link: most relays were cut off");
-}
-
-// What is wrong with all the relays that an encoder feeds is the encoder's fault.
-void judge_encoder_link(std::vector<RelayVerdict>& relays, Finding& finding) {
-  const auto shift_blame = [&](std::string_view state, auto is_witness, const char* sentence) {
-    const std::vector<RelayVerdict> witnesses = select(relays, is_witness);
-    const auto is_hit = [&](const RelayVerdict& verdict) { return verdict.state == state; };
-    if (witnesses.size() < 2 || !std::ranges::all_of(witnesses, is_hit)) return;
-    add(finding, kBad, sentence);
-    for (RelayVerdict& verdict : relays) {
-      if (is_witness(verdict)) verdict.finding.area = "encoder";
-    }
-  };
-  const auto is_present = [](const RelayVerdict& verdict) { return verdict.relay->is_present(); };
-  shift_blame("detached", is_present, "The relays run, but none hears the encoder.");
-  shift_blame(
-      "lossy",
-      [&](const RelayVerdict& verdict) { return is_present(verdict) && verdict.relay->call.parent == kRoot; },
-      "Every relay loses packets from the encoder, so suspect the encoder's own link.");
-}
-
 Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
   Finding finding{"relays"};
   const std::vector<RelayVerdict> troubled = select(relays, [](const RelayVerdict& verdict) {
     return verdict.finding.level != kGood && verdict.finding.area == "relays";
   });
   const bool is_settled = watch.now() - watch.steady_since() >= kSettling;
-  if (std::ranges::none_of(relays, [](const RelayVerdict& verdict) { return verdict.relay->is_present(); })) {
+  if (const auto& others = watch.other_versions(); !others.empty()) {
+    const OtherVersion& first = others.begin()->second;
+    add(finding, kBad,
+        fmt::format("Refused for its version: {}, at {}, which speaks protocol {} and not {}{}.",
+                    first.relay ? fmt::format("relay {}", raw(*first.relay)) : "a server",
+                    format_ip(first.from), first.protocol, kProtocolVersion,
+                    others.size() > 1 ? fmt::format("; and {} more", others.size() - 1) : ""));
+  } else if (std::ranges::none_of(relays,
+                                  [](const RelayVerdict& verdict) { return verdict.relay->is_present(); })) {
     if (watch.own().awake_at - watch.own().started_at < kSettling)
       return {"relays", kGood, "Waiting for the relays."};
     add(finding, kBad,
@@ -213,10 +109,30 @@ std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count, st
 Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   const Census& census = watch.census();
   if (census.viewers == 0) return {"links", kGood, "Nobody is watching."};
+  // Behind a server's full link, every student's link looks poor.
+  const bool is_jammed =
+      watch.now() - watch.leaders_jam().spell().ended_at < Census::kLately ||
+      std::ranges::any_of(
+          watch.relays(),
+          [&](const auto& entry) {
+            return watch.now() - entry.second.outward_jam.spell().ended_at < Census::kLately;
+          });
   const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
-  Finding finding{"links", poor * 2 > census.viewers ? kWarning : kGood,
+  const std::uint32_t slow = lasting(watch, &Census::on_slow_links, kLastingSamples + 1);
+  const bool are_many_poor =
+      poor * 2 > census.viewers || (slow >= kTellingViewers && slow * 50 >= census.viewers);
+  Finding finding{"links", are_many_poor && !is_jammed ? kWarning : kGood,
                   fmt::format("{} of {} on poor links, and {} on WebSocket.", census.on_poor_links,
                               count_of(census.viewers, "viewer"), census.on_websocket)};
+  if (is_jammed) {
+    add(finding, kGood, "A server's full link may be the cause.");
+    return finding;
+  }
+  if (census.on_slow_links > 0) {
+    add(finding, kGood,
+        fmt::format("{} {} a round trip over 300 ms, or under 1 Mbit/s.", census.on_slow_links,
+                    census.on_slow_links == 1 ? "has" : "have"));
+  }
   if (const auto site = worst_site(watch)) add(finding, kGood, fmt::format("Most are at {}.", *site));
 
   // Viewers tell of a freeze before the relay that caused it is known to be down.
@@ -273,18 +189,10 @@ Diagnosis diagnose(const FleetWatch& watch) {
     return std::pair(verdict.finding.level != kGood, verdict.since);
   });
 
-  Finding encoder{"encoder"};
-  const bool has_encoders = !watch.peer() || judge_pair(watch, encoder);
-  judge_encoder_stops(watch, encoder);
-  judge_encoder_link(relays, encoder);
-  if (encoder.text.empty()) {
-    encoder.text =
-        fmt::format("Running for {}, with no standby.", in_words(watch.now() - watch.own().started_at));
-  }
-
-  Diagnosis diagnosis{.findings = {diagnose_source(watch), encoder, diagnose_relays(watch, relays),
+  const EncoderVerdict encoders = judge_encoders(watch, relays);
+  Diagnosis diagnosis{.findings = {diagnose_source(watch), encoders.finding, diagnose_relays(watch, relays),
                                    diagnose_links(watch, relays), diagnose_capacity(watch, relays)}};
-  diagnosis.is_well = has_encoders && watch.attached_relays() > 0 &&
+  diagnosis.is_well = encoders.can_fail_over && watch.attached_relays() > 0 &&
                       std::ranges::none_of(relays, &RelayVerdict::is_missing) &&
                       std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
   diagnosis.relays = std::move(relays);

@@ -6,6 +6,11 @@
 
 namespace holdfast {
 
+void add(Finding& finding, Level level, const std::string& sentence) {
+  finding.level = std::max(finding.level, level);
+  finding.text += (finding.text.empty() ? "" : " ") + sentence;
+}
+
 std::string count_of(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }

@@ -16,6 +16,9 @@ struct Finding {
   std::string text;
 };
 
+// Appends a sentence, and raises the level to `level`.
+void add(Finding& finding, Level level, const std::string& sentence);
+
 // How long a fault that is over stays on show, since people look after it.
 inline constexpr Duration kFaultMemory = 60s;
 // How long relays may take to find an encoder that has started or woken.

@@ -12,6 +12,9 @@ constexpr Duration kPeerSilence = 2s;
 constexpr Duration kForgetDrainedAfter = 60s;
 // How far apart a stop and the starvation that it causes may be told to be.
 constexpr Duration kCauseSlack = 2s;
+// Queues that mean a full link, from the encoder and from a relay. A relay's viewers back off sooner.
+constexpr Duration kFullLeadersLink = 20ms;
+constexpr Duration kFullRelaysLink = 10ms;
 
 Duration silence_limit(const wire::RelayCall& call) {
   return 4 * call.interval + kRollTick;
@@ -42,10 +45,33 @@ void add_stops(const WatchedServer<Call>& server, std::vector<Outage>& stops) {
   }
 }
 
+void add_made(FleetSample& sample, const wire::MadeCounts& before, const wire::MadeCounts& after,
+              Duration span) {
+  const double seconds = to_seconds(std::max(span, kRollTick));
+  sample.frames += after.frames - before.frames;
+  sample.skipped += after.skipped - before.skipped;
+  sample.anchors += after.anchors - before.anchors;
+  sample.keys += after.keys - before.keys;
+  sample.fps += static_cast<double>(after.frames - before.frames) / seconds;
+  sample.mbps += static_cast<double>(after.bytes - before.bytes) * 8 / 1e6 / seconds;
+}
+
 }  // namespace
 
-FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed)
-    : now_(now), own_{.started_at = now, .awake_at = now}, disturbed_at_(now) {
+void Jam::note(Instant now, Duration queue, Duration limit) {
+  if (queue < limit) return;
+  if (!was_just_seen(now)) {
+    first_seen_at_ = now;
+    sightings_ = 0;
+  }
+  last_seen_at_ = now;
+  if (++sightings_ < kLastingSamples) return;
+  longest_queue_ = sightings_ == kLastingSamples ? queue : std::max(longest_queue_, queue);
+  spell_ = {now - first_seen_at_ + kWatchPeriod, now};
+}
+
+FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std::uint32_t own_id)
+    : now_(now), own_{.id = own_id, .started_at = now, .awake_at = now}, disturbed_at_(now) {
   for (const ListedRelay& entry : listed) {
     WatchedRelay& relay = relays_[RelayId{entry.id}];
     relay.call = {.relay = RelayId{entry.id}, .site = entry.site, .address = entry.advertise};
@@ -54,15 +80,8 @@ FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed)
 }
 
 void FleetWatch::observe(Instant now, EncoderStatus status, const RollNews& news) {
-  FleetSample sample{.common_age = status.common_age,
-                     .frames = status.frames - status_.frames,
-                     .skipped = status.skipped_captures - status_.skipped_captures,
-                     .anchors = status.anchors - status_.anchors,
-                     .keys = status.keys - status_.keys};
-  const double seconds = to_seconds(std::max(now - now_, kRollTick));
-  sample.fps = static_cast<double>(sample.frames) / seconds;
-  sample.mbps = static_cast<double>(status.frame_bytes - status_.frame_bytes) * 8 / 1e6 / seconds;
-  now_ = now;
+  FleetSample sample = sample_stream(now, status, news);
+  const Duration since_last = now - std::exchange(now_, now);
   status.ready = news.ready;
   observe_encoders(status, news);
   status_ = std::move(status);
@@ -72,6 +91,8 @@ void FleetWatch::observe(Instant now, EncoderStatus status, const RollNews& news
     if (relay.recent_freezes.size() > kRecentSamples) relay.recent_freezes.pop_front();
   }
   for (const auto& [id, heard] : news.relays) hear(heard, sample);
+  for (const auto& [from, other] : news.other_versions) other_versions_.insert_or_assign(from, other);
+  std::erase_if(other_versions_, [&](const auto& entry) { return now - entry.second.at > kSettling; });
   census_ = {};
   attached_relays_ = 0;
   free_seats_ = 0;
@@ -87,15 +108,42 @@ void FleetWatch::observe(Instant now, EncoderStatus status, const RollNews& news
   if (status_.leads && sample.frames == 0) disturbed_at_ = now;
 
   sample.census = census_;
+  sample.knows_viewers = attached_relays_ == relays_.size() && attached_relays_ > 0;
+  if (now - own_.started_at >= kSettling) sample.knows_viewers = !is_hung();
+  remember(sample, since_last);
+}
+
+FleetSample FleetWatch::sample_stream(Instant now, const EncoderStatus& status, const RollNews& news) const {
+  FleetSample sample{.knows_stream = status.leads, .common_age = status.common_age};
+  add_made(sample, made_by(status_), made_by(status), now - now_);
+  if (status.leads || !news.peer || !peer_ || !peer_->is_present()) return sample;
+  const wire::EncoderCall& before = peer_->call;
+  const wire::EncoderCall& after = news.peer->call;
+  if (before.stamp.life != after.stamp.life) return sample;
+  add_made(sample, before.made, after.made, after.stamp.uptime - before.stamp.uptime);
+  sample.knows_stream = true;
+  sample.common_age = after.common_age;
+  return sample;
+}
+
+void FleetWatch::remember(const FleetSample& sample, Duration since_last) {
   freezes_ += sample.freezes;
   refusals_ += sample.refusals;
+  anchors_ += sample.anchors;
+  keys_ += sample.keys;
+  // Nothing is known of the periods in which this process stood still.
+  const auto missed = std::clamp<std::int64_t>(since_last / kWatchPeriod - 1, 0, kHistorySamples);
+  history_.insert(history_.end(), static_cast<std::size_t>(missed), FleetSample{});
   history_.push_back(sample);
-  if (history_.size() > kHistorySamples) history_.pop_front();
+  while (history_.size() > kHistorySamples) history_.pop_front();
 }
 
 void FleetWatch::observe_encoders(const EncoderStatus& status, const RollNews& news) {
   own_.awake_at = news.awake_at;
   own_.pause = news.pause;
+  own_.sound = news.sound;
+  if (status.leads || (news.peer && news.peer->call.leads))
+    leaders_jam_.note(now_, status.leads ? news.link_queue : news.peer->call.link_queue, kFullLeadersLink);
   if (!news.has_peer) return;
   if (!peer_) {
     peer_.emplace();
@@ -109,6 +157,20 @@ void FleetWatch::observe_encoders(const EncoderStatus& status, const RollNews& n
   // Until there is a picture, a standby has nothing to be ready with.
   standby_unready_.note(now_, status.leads ? !other.ready && status.source == SourceState::kLive
                                            : !status.ready && other.source == SourceState::kLive);
+  const auto [leaders, standbys] =
+      status.leads ? std::pair(status.source, other.source) : std::pair(other.source, status.source);
+  standby_without_source_.note(now_, leaders == SourceState::kLive && standbys != SourceState::kLive);
+}
+
+std::optional<std::uint32_t> FleetWatch::leader_id() const {
+  const bool peer_leads = peer_ && peer_->is_present() && peer_->call.leads;
+  if (status_.leads == peer_leads) return std::nullopt;
+  return peer_leads ? peer_id() : own_.id;
+}
+
+bool FleetWatch::can_take_over() const {
+  if (!status_.leads) return status_.ready && status_.source == SourceState::kLive;
+  return peer_ && peer_->is_present() && peer_->call.ready && peer_->call.source == SourceState::kLive;
 }
 
 void FleetWatch::hear(const Heard<wire::RelayCall>& heard, FleetSample& sample) {
@@ -129,9 +191,11 @@ void FleetWatch::hear(const Heard<wire::RelayCall>& heard, FleetSample& sample) 
     if (!relay.recent_freezes.empty()) relay.recent_freezes.back() = freezes;
     sample.freezes += freezes;
     sample.refusals += call.refusals - std::min(before.refusals, call.refusals);
-  } else if (before.draining) {
-    relay.restart = {};
+  } else {
+    relay.dropped = before.draining ? before.census.viewers : 0;
+    if (before.draining && relay.dropped == 0) relay.restart = {};
   }
+  relay.queues = heard.queues;
 
   const Outage starved = Outage::from(call.starved, heard.at);
   if (starved.ended_at > relay.told_starved.ended_at + kRollTick / 2) {
@@ -152,9 +216,15 @@ void FleetWatch::review(WatchedRelay& relay) {
   relay.unattached.note(now_, is_present && !call.attached);
   relay.lossy.note(now_, is_present && call.uplink_loss_percent > 100 * kLossyServerLink);
   relay.overloaded.note(now_, is_present && call.overloaded);
-  relay.trailing.note(now_, is_present && call.census.guests() > call.census.members);
+  relay.trailing.note(now_,
+                      is_present && call.census.guests() > call.census.members + call.census.on_poor_links);
   relay.freezing.note(now_, is_present && call.census.frozen * 2 > call.census.viewers);
   if (!is_present) return;
+  // A longer route looks like a queue too, but it does not begin with harm.
+  if (call.census.do_most_suffer() || relay.outward_jam.was_just_seen(now_))
+    relay.outward_jam.note(now_, relay.queues.outward, kFullRelaysLink);
+  if (call.uplink_loss_percent > 0 && !leaders_jam_.goes_on(now_))
+    relay.inward_jam.note(now_, relay.queues.inward, kFullLeadersLink);
   if (call.attached) ++attached_relays_;
   free_seats_ += call.free_seats;
   // Its viewers may be counted elsewhere before it is known to be down.
@@ -180,8 +250,14 @@ std::vector<Outage> FleetWatch::stops() const {
   std::vector<Outage> all{
       {own_.started_at - kLongAgo, own_.started_at}, own_.pause, {.ended_at = own_.changed_role_at}};
   if (is_hung()) all.push_back({now_ - own_.awake_at, now_});
+  all.push_back(leaders_jam_.spell());
   if (peer_) add_stops(*peer_, all);
-  for (const auto& [id, relay] : relays_) add_stops<wire::RelayCall>(relay, all);
+  for (const auto& [id, relay] : relays_) {
+    add_stops<wire::RelayCall>(relay, all);
+    for (const Jam* jam : {&relay.outward_jam, &relay.inward_jam}) {
+      if (jam->spell().length > Duration{}) all.push_back(jam->spell());
+    }
+  }
   return all;
 }
 

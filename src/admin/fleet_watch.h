@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "admin/finding.h"
 #include "admin/roll_call.h"
 #include "settings/settings.h"
 
@@ -11,10 +12,13 @@ namespace holdfast {
 inline constexpr Duration kWatchPeriod = 1s;
 // What counts as "lately" in a diagnosis.
 inline constexpr std::size_t kRecentSamples = 10;
+inline constexpr std::size_t kLastingSamples = kLasting / kWatchPeriod;
 inline constexpr double kLossyServerLink = 0.05;
 
 // One period of the fleet's life. Counts are of what happened within it.
 struct FleetSample {
+  bool knows_stream = false;   // this encoder led, or heard the one that did
+  bool knows_viewers = false;  // it had had time to hear the relays
   double fps = 0;
   double mbps = 0;
   Duration common_age{};
@@ -38,6 +42,25 @@ class Streak {
   Instant since_ = kNever;
 };
 
+// A queue that stood on a server's link. Senders back off from it, so it is seen again and again, and not at
+// every sample.
+class Jam {
+ public:
+  void note(Instant now, Duration queue, Duration limit);
+
+  [[nodiscard]] const Outage& spell() const { return spell_; }
+  [[nodiscard]] Duration longest_queue() const { return longest_queue_; }
+  [[nodiscard]] bool was_just_seen(Instant now) const { return now - last_seen_at_ <= kLasting; }
+  [[nodiscard]] bool goes_on(Instant now) const { return now - spell_.ended_at < kLasting; }
+
+ private:
+  std::size_t sightings_ = 0;
+  Instant first_seen_at_;
+  Instant last_seen_at_ = kLongAgo;
+  Outage spell_;
+  Duration longest_queue_{};
+};
+
 template <typename Call>
 struct WatchedServer {
   Call call;  // the newest
@@ -54,6 +77,10 @@ struct WatchedRelay : WatchedServer<wire::RelayCall> {
   bool is_listed = false;
   std::optional<Duration> round_trip;  // known if this encoder feeds it
   std::deque<std::uint32_t> recent_freezes;
+  PathQueues queues;
+  Jam outward_jam;
+  Jam inward_jam;
+  std::uint32_t dropped = 0;  // the viewers that it still had when its last process ended in a drain
   Outage told_starved;
   std::optional<Outage> unjudged;  // a starvation that news of another server may yet explain
   Outage starved;                  // one that nothing explained
@@ -68,7 +95,7 @@ struct WatchedRelay : WatchedServer<wire::RelayCall> {
 // The evidence on a fleet over time: rates, a short history, and every server that it should have.
 class FleetWatch {
  public:
-  FleetWatch(Instant now, const std::vector<ListedRelay>& listed);
+  FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std::uint32_t own_id = 1);
 
   // Call it once each kWatchPeriod.
   void observe(Instant now, EncoderStatus status, const RollNews& news);
@@ -88,14 +115,21 @@ class FleetWatch {
   // These do not fall when a relay restarts.
   [[nodiscard]] std::uint64_t freezes() const { return freezes_; }
   [[nodiscard]] std::uint64_t refusals() const { return refusals_; }
+  // Whichever encoder made them.
+  [[nodiscard]] std::uint64_t anchors() const { return anchors_; }
+  [[nodiscard]] std::uint64_t keys() const { return keys_; }
+  // Those that were heard lately.
+  [[nodiscard]] const std::map<Address, OtherVersion>& other_versions() const { return other_versions_; }
 
   // This encoder.
   struct Own {
+    std::uint32_t id = 1;
     Instant started_at;
     Instant awake_at;  // its loop's last turn
     Outage pause;
     Outage unheard;  // most relays were starved at once, and no server had stopped
     Instant changed_role_at = kLongAgo;
+    SoundReading sound;
   };
   [[nodiscard]] const Own& own() const { return own_; }
   [[nodiscard]] bool is_hung() const { return now_ - own_.awake_at > kRollTick + kPauseGap; }
@@ -106,10 +140,20 @@ class FleetWatch {
 
   // Nothing if the fleet has one encoder.
   [[nodiscard]] const std::optional<WatchedServer<wire::EncoderCall>>& peer() const { return peer_; }
+  [[nodiscard]] std::uint32_t peer_id() const { return 3 - own_.id; }
+  // Nothing unless exactly one is known to lead.
+  [[nodiscard]] std::optional<std::uint32_t> leader_id() const;
+  // There is a standby, with the newest picture and a live source.
+  [[nodiscard]] bool can_take_over() const;
+  [[nodiscard]] const Jam& leaders_jam() const { return leaders_jam_; }
+  [[nodiscard]] const Streak& standby_without_source() const { return standby_without_source_; }
   [[nodiscard]] const Streak& standby_unready() const { return standby_unready_; }
   [[nodiscard]] const Streak& no_single_leader() const { return no_single_leader_; }
 
  private:
+  [[nodiscard]] FleetSample sample_stream(Instant now, const EncoderStatus& status,
+                                          const RollNews& news) const;
+  void remember(const FleetSample& sample, Duration since_last);
   void observe_encoders(const EncoderStatus& status, const RollNews& news);
   void hear(const Heard<wire::RelayCall>& heard, FleetSample& sample);
   void review(WatchedRelay& relay);
@@ -121,9 +165,12 @@ class FleetWatch {
   EncoderStatus status_;
   Own own_;
   std::optional<WatchedServer<wire::EncoderCall>> peer_;
+  Jam leaders_jam_;
+  Streak standby_without_source_;
   Streak standby_unready_;
   Streak no_single_leader_;
   std::map<RelayId, WatchedRelay> relays_;
+  std::map<Address, OtherVersion> other_versions_;
   Census census_;
   std::uint32_t attached_relays_ = 0;
   std::uint64_t free_seats_ = 0;
@@ -131,6 +178,8 @@ class FleetWatch {
   Instant disturbed_at_;
   std::uint64_t freezes_ = 0;
   std::uint64_t refusals_ = 0;
+  std::uint64_t anchors_ = 0;
+  std::uint64_t keys_ = 0;
 };
 
 }  // namespace holdfast

@@ -50,7 +50,7 @@ class Sheet {
   void add_load(const std::string& prefix, const Load& load, const Labels& labels = {}) {
     add(prefix + "_members", "Viewers who count toward the common frame", load.members, labels);
     add(prefix + "_guests", "Viewers who are joining, catching up or stalled", load.guests, labels);
-    add(prefix + "_lossy_viewers", "Viewers whose own link loses over 5%", load.lossy, labels);
+    add(prefix + "_lossy_viewers", "Viewers on poor links", load.lossy, labels);
     add(prefix + "_free_seats", "How many more viewers fit", load.free_seats, labels);
   }
 
@@ -77,8 +77,19 @@ void add_encoders(Sheet& sheet, const FleetWatch& watch) {
   sheet.add("encoder_term", "Rises whenever an encoder takes the stream over", raw(status.term));
   const auto& peer = watch.peer();
   sheet.add("fleet_encoders", "Encoders in the config", peer ? 2 : 1);
-  sheet.add("standby_ready", "1 while a standby could take over",
-            status.leads ? peer && peer->is_present() && peer->call.ready : status.ready);
+  sheet.add("standby_ready", "1 while a standby could take over", watch.can_take_over());
+  sheet.add("leader_link_queue_seconds",
+            "The longest queue on the leader's own link while it is full; else 0",
+            watch.leaders_jam().goes_on(watch.now()) ? to_seconds(watch.leaders_jam().longest_queue()) : 0);
+}
+
+void add_sound(Sheet& sheet, const SoundReading& sound) {
+  sheet.add("sound_packets_total", "Packets of sound that this encoder's input has given", sound.packets);
+  sheet.add("sound_level_dbfs", "Their RMS level in the last second", sound.level_db);
+  sheet.add("sound_silent", "1 while the live source's sound has been under -60 dBFS for 20 s",
+            sound.state == SoundState::kSilent);
+  sheet.add("sound_absent", "1 while the live source has given no sound for 3 s",
+            sound.state == SoundState::kAbsent);
 }
 
 void add_relays(Sheet& sheet, const Diagnosis& diagnosis) {
@@ -90,6 +101,8 @@ void add_relays(Sheet& sheet, const Diagnosis& diagnosis) {
     if (!verdict.relay->is_present()) continue;
     sheet.add("fleet_relay_viewers", "Viewers who are watching through the relay", call.census.viewers,
               labels);
+    sheet.add("fleet_relay_queue_seconds", "How long what the relay sends waits on its way to this encoder",
+              to_seconds(verdict.relay->queues.outward), labels);
     sheet.add_capacity("fleet_relay_seats", call.capacity, labels);
   }
 }
@@ -118,6 +131,7 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
   sheet.add("fleet_refusals_total", "Joins refused", watch.refusals());
   const Diagnosis diagnosis = diagnose(watch);
   add_encoders(sheet, watch);
+  add_sound(sheet, watch.own().sound);
   add_relays(sheet, diagnosis);
   for (const Finding& finding : diagnosis.findings) {
     sheet.add("trouble", "The fleet page's verdict: 0 good, 1 warning, 2 bad", raw(finding.level),

@@ -22,6 +22,13 @@ RelayVerdict missing(RelayVerdict verdict) {
 }
 
 RelayVerdict judge_absence(const FleetWatch& watch, const WatchedRelay& relay) {
+  for (const auto& [from, other] : watch.other_versions()) {
+    if (other.relay != relay.call.relay) continue;
+    return missing(
+        fault("rejected", kBad, relay.heard_at.value_or(watch.own().started_at),
+              fmt::format("It speaks protocol {}, and the encoder {}. Install one version on both.",
+                          other.protocol, kProtocolVersion)));
+  }
   const Instant started_at = watch.own().started_at;
   if (!relay.heard_at) {
     if (watch.own().awake_at - started_at < kSettling)
@@ -31,6 +38,12 @@ RelayVerdict judge_absence(const FleetWatch& watch, const WatchedRelay& relay) {
         fmt::format("Not heard since the encoder started, {} ago.", in_words(watch.now() - started_at))));
   }
   const std::string span = in_words(watch.now() - *relay.heard_at);
+  if (const std::uint32_t left = relay.call.census.viewers; relay.call.draining && left > 0) {
+    const RelayVerdict stopped =
+        fault("stopped", kWarning, *relay.heard_at,
+              fmt::format("It stopped in mid-drain {} ago, and dropped {}.", span, count_of(left, "viewer")));
+    return relay.is_listed ? missing(stopped) : stopped;
+  }
   if (relay.call.draining) {
     const RelayVerdict stopped = fault("stopped", relay.is_listed ? kWarning : kGood, *relay.heard_at,
                                        fmt::format("It drained and stopped {} ago.", span));
@@ -39,6 +52,26 @@ RelayVerdict judge_absence(const FleetWatch& watch, const WatchedRelay& relay) {
   return missing(fault("down", kWarning, *relay.heard_at,
                        fmt::format("Not heard for {}, and last seen with {}.", span,
                                    count_of(relay.call.census.viewers, "viewer"))));
+}
+
+std::optional<RelayVerdict> judge_jam(const FleetWatch& watch, const WatchedRelay& relay) {
+  const bool is_outward = relay.outward_jam.spell().ended_at >= relay.inward_jam.spell().ended_at;
+  const Jam& jam = is_outward ? relay.outward_jam : relay.inward_jam;
+  const Duration ago = watch.now() - jam.spell().ended_at;
+  if (ago > kFaultMemory) return std::nullopt;
+  const bool goes_on = jam.goes_on(watch.now());
+  const std::string when =
+      goes_on ? "is full"
+              : fmt::format("was full for {}, {} ago", in_words(jam.spell().length), in_words(ago));
+  return fault(
+      "congested",
+      goes_on && jam.spell().length > kSettling && relay.call.census.do_most_suffer() ? kBad : kWarning,
+      jam.spell().ended_at,
+      is_outward ? fmt::format("Its own link {}, with a queue of {} ms. Set relay.egress_mbps to what "
+                               "the link carries.",
+                               when, jam.longest_queue() / 1ms)
+                 : fmt::format("The link from the encoder to it {}, with a queue of {} ms.", when,
+                               jam.longest_queue() / 1ms));
 }
 
 std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const WatchedRelay& relay) {
@@ -52,6 +85,7 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
     return missing(fault("rejected", kBad, relay.unattached.since(),
                          "It has another fleet.stream or protocol version than the encoder."));
   }
+  if (relay.outward_jam.goes_on(now) || relay.inward_jam.goes_on(now)) return judge_jam(watch, relay);
   const bool is_settled = now - watch.steady_since() >= kSettling;
   if (is_settled && relay.unattached.has_lasted(now, kSettling)) {
     return missing(fault("detached", kBad, relay.unattached.since(),
@@ -82,6 +116,10 @@ std::optional<RelayVerdict> judge_past_fault(const FleetWatch& watch, const Watc
                  fmt::format("{} for {}, {} ago.", what, in_words(newest->length),
                              in_words(watch.now() - newest->ended_at)));
   };
+  if (newest == &relay.restart && relay.dropped > 0) {
+    return over("restarted",
+                fmt::format("It dropped {} in mid-drain, and was away", count_of(relay.dropped, "viewer")));
+  }
   if (newest == &relay.restart) return over("restarted", "With no drain, it was away");
   if (newest == &relay.pause) return over("paused", "Its process stood still");
   return over("interrupted", "It was cut off from its parent");
@@ -110,7 +148,7 @@ std::optional<RelayVerdict> judge_by_viewers(const FleetWatch& watch, const Watc
 
 RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) {
   if (!relay.is_present()) return judge_absence(watch, relay);
-  for (const auto judge : {judge_present_fault, judge_past_fault, judge_by_viewers}) {
+  for (const auto judge : {judge_present_fault, judge_past_fault, judge_jam, judge_by_viewers}) {
     if (std::optional<RelayVerdict> verdict = judge(watch, relay)) return std::move(*verdict);
   }
   return {.state = relay.call.attached ? "good" : "attaching", .finding = {.area = "relays"}};

@@ -16,6 +16,12 @@ constexpr Duration kShortestInterval = 2 * kRollTick;
 constexpr Duration kLongestInterval = 5s;
 // A standby is behind for a moment after each spine frame.
 constexpr Duration kReadyFor = 1s;
+constexpr std::size_t kMostOtherVersions = 4096;
+
+std::optional<ByteView> outside_sessions(ByteView datagram) {
+  const std::optional<Envelope> envelope = Envelope::open(datagram);
+  return envelope && envelope->session == SessionId{} ? std::optional(envelope->message) : std::nullopt;
+}
 
 }  // namespace
 
@@ -33,6 +39,13 @@ Instant PauseGauge::on_wake(Instant now) {
   return now + kPauseGap / 4;
 }
 
+bool ReplyMemory::take(const wire::CallReply& reply, const wire::CallStamp& own) {
+  if (reply.call.life != own.life || reply.call.uptime <= answered_) return false;
+  answered_ = reply.call.uptime;
+  echo_ = {reply.encoder, own.uptime};
+  return true;
+}
+
 RollCaller::RollCaller(Instant now, std::uint64_t life, RelayId relay, std::string site,
                        const std::string& contact, ServerPort& port, Recorder& recorder)
     : port_(port),
@@ -43,6 +56,15 @@ RollCaller::RollCaller(Instant now, std::uint64_t life, RelayId relay, std::stri
             .relay = relay,
             .site = std::move(site),
             .address = contact.substr(0, std::min(contact.find('#'), wire::RelayCall::kMaxAddressBytes))} {}
+
+bool RollCaller::on_datagram(Instant now, ByteView datagram) {
+  const std::optional<ByteView> message = outside_sessions(datagram);
+  return message && wire::dispatch<wire::CallReply>(*message, [&](const wire::CallReply& reply) {
+           const bool is_new =
+               replies_.at(reply.to_second ? 1 : 0).take(reply, {call_.stamp.life, now - began_at_});
+           if (is_new && !reply.is_taken) due_at_ = now;
+         });
+}
 
 void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
   watch_uplink(now, status);
@@ -68,11 +90,13 @@ void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const
   call_.freezes = status.own.freezes;
   call_.refusals = status.own.refusals;
 
-  const wire::Writer message = wire::write(call_);
-  for (const Address& encoder : encoders) {
+  for (std::size_t place = 0; place < encoders.size(); ++place) {
+    call_.echo = replies_.at(place).echo();
+    call_.to_second = place == 1;
+    const wire::Writer message = wire::write(call_);
     recorder_.record({.kind = EventKind::kSentUpward,
                       .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size())});
-    send_in_session(port_, encoder, SessionId{}, message.view());
+    send_in_session(port_, encoders[place], SessionId{}, message.view());
   }
 }
 
@@ -89,49 +113,100 @@ void RollCaller::watch_uplink(Instant now, const RelayStatus& status) {
 RollKeeper::RollKeeper(Instant now, std::uint64_t life, bool has_peer, ServerPort& port)
     : port_(port), began_at_(now), life_(life), news_{.awake_at = now, .has_peer = has_peer} {}
 
-bool RollKeeper::Freshness::accepts(const wire::CallStamp& stamp) {
-  for (const wire::CallStamp& seen : {newest, earlier}) {
-    if (stamp.life == seen.life && stamp.uptime <= seen.uptime) return false;
-  }
-  if (stamp.life != newest.life) earlier = newest;
-  newest = stamp;
+// A process that is not the one last heard must first give back a reply that is newer than that one's last
+// call. A recording cannot, however many processes ago it was made.
+bool RollKeeper::answer(Instant now, const Address& from, Caller& caller, const auto& call, bool to_second) {
+  const bool is_same_life = caller.heard_at && call.stamp.life == caller.newest.life;
+  if (is_same_life && call.stamp.uptime <= caller.newest.uptime) return false;
+  const wire::ReplyEcho& echo = call.echo;
+  const bool is_echo_ours = echo.encoder.life == life_;
+  const bool is_taken = is_same_life || (is_echo_ours && began_at_ + echo.encoder.uptime > caller.heard_at);
+  send_in_session(port_, from, {},
+                  wire::write(wire::CallReply{call.stamp, to_second, is_taken, stamp(now)}).view());
+  if (!is_taken) return false;
+  if (!is_same_life) caller.gauge = {};
+  caller.newest = call.stamp;
+  caller.heard_at = now;
+  if (is_echo_ours)
+    caller.gauge.add(now, stamp(now).uptime - call.stamp.uptime, echo.heard_at - echo.encoder.uptime);
   return true;
 }
 
-bool RollKeeper::on_datagram(Instant now, ByteView datagram) {
-  const std::optional<Envelope> envelope = Envelope::open(datagram);
-  if (!envelope || envelope->session != SessionId{}) return false;
+bool RollKeeper::on_datagram(Instant now, const Address& from, ByteView datagram) {
+  const std::optional<ByteView> message = outside_sessions(datagram);
+  if (!message) return false;
+  note_other_version(now, from, *message);
   const auto on_relay = [&](const wire::RelayCall& call) {
+    Caller& caller = relays_[call.relay];
     if (std::max(call.census.members, call.census.on_websocket) > call.census.viewers ||
-        !relays_[call.relay].accepts(call.stamp))
+        !answer(now, from, caller, call, call.to_second))
       return;
     const std::scoped_lock lock(mutex_);
-    news_.relays.insert_or_assign(call.relay, Heard<wire::RelayCall>{call, now});
+    news_.relays.insert_or_assign(call.relay, Heard<wire::RelayCall>{call, now, caller.gauge.queues()});
   };
   const auto on_peer = [&](const wire::EncoderCall& call) {
-    if (!peer_.accepts(call.stamp)) return;
+    if (!answer(now, from, peer_, call, false)) return;
     const std::scoped_lock lock(mutex_);
     news_.peer = {call, now};
   };
-  return wire::dispatch<wire::RelayCall>(envelope->message, on_relay) ||
-         wire::dispatch<wire::EncoderCall>(envelope->message, on_peer);
+  const auto on_reply = [&](const wire::CallReply& reply) { peers_reply_.take(reply, stamp(now)); };
+  return wire::dispatch<wire::RelayCall>(*message, on_relay) ||
+         wire::dispatch<wire::EncoderCall>(*message, on_peer) ||
+         wire::dispatch<wire::CallReply>(*message, on_reply);
 }
 
-void RollKeeper::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer) {
+// Its calls cannot be read, but a request to attach begins alike in every version.
+void RollKeeper::note_other_version(Instant now, const Address& from, ByteView message) {
+  if (message.size() < 2 || message[0] != wire::Attach::kType || message[1] == kProtocolVersion) return;
+  OtherVersion other{.at = now, .from = from, .protocol = message[1]};
+  wire::dispatch<wire::Attach>(message, [&](const wire::Attach& attach) {
+    if (attach.role != wire::ChildRole::kFollower) other.relay = attach.relay;
+  });
+  const std::scoped_lock lock(mutex_);
+  if (news_.other_versions.size() < kMostOtherVersions) news_.other_versions.insert_or_assign(from, other);
+}
+
+// A queue on the way to one relay may be at either end. One on the way to most of them is at this end.
+Duration RollKeeper::link_queue(Instant now) const {
+  std::vector<Duration> queues;
+  for (const auto& [id, relay] : relays_) {
+    if (relay.heard_at > now - 2 * kLongestInterval) queues.push_back(relay.gauge.queues().inward);
+  }
+  if (queues.size() < 2) return {};
+  const auto median = queues.begin() + (std::ssize(queues) - 1) / 2;
+  std::ranges::nth_element(queues, median);
+  return *median;
+}
+
+void RollKeeper::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
+                         const SoundReading& sound) {
   if (status.ready) ready_at_ = now;
   const bool ready = !status.leads && now - ready_at_ < kReadyFor;
+  const Duration queue = link_queue(now);
   if (peer) {
-    const wire::EncoderCall call{.stamp = {life_, now - began_at_},
+    const wire::EncoderCall call{.stamp = stamp(now),
+                                 .echo = peers_reply_.echo(),
                                  .leads = status.leads,
                                  .ready = ready,
                                  .source = status.source,
-                                 .pause = pauses_.last_pause().as_told(now)};
+                                 .sound = sound.state,
+                                 .pause = pauses_.last_pause().as_told(now),
+                                 .link_queue = queue,
+                                 .common_age = status.common_age,
+                                 .made = made_by(status),
+                                 .admin = admin_address_};
     send_in_session(port_, *peer, SessionId{}, wire::write(call).view());
   }
   const std::scoped_lock lock(mutex_);
   news_.awake_at = now;
   news_.pause = pauses_.last_pause();
   news_.ready = ready;
+  news_.link_queue = queue;
+  news_.sound = sound;
+}
+
+void RollKeeper::set_admin_address(const std::string& address) {
+  if (address.size() <= wire::EncoderCall::kMaxAdminBytes) admin_address_ = address;
 }
 
 RollNews RollKeeper::take_news() {
@@ -139,7 +214,12 @@ RollNews RollKeeper::take_news() {
   RollNews news = news_;
   news_.peer.reset();
   news_.relays.clear();
+  news_.other_versions.clear();
   return news;
+}
+
+wire::MadeCounts made_by(const EncoderStatus& status) {
+  return {status.frames, status.frame_bytes, status.skipped_captures, status.anchors, status.keys};
 }
 
 }  // namespace holdfast

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <span>
 
+#include "admin/queue_gauge.h"
 #include "encoder/encoder.h"
 #include "relay/relay.h"
 #include "wire/roll_call.h"
@@ -36,12 +38,26 @@ class PauseGauge {
   Outage last_pause_;
 };
 
+// A caller's memory of one encoder's newest reply.
+class ReplyMemory {
+ public:
+  // `own` is the caller's stamp now. False for a reply to another process, or one that is played again.
+  bool take(const wire::CallReply& reply, const wire::CallStamp& own);
+  [[nodiscard]] const wire::ReplyEcho& echo() const { return echo_; }
+
+ private:
+  std::optional<Duration> answered_;  // the uptime of the newest call that has its reply
+  wire::ReplyEcho echo_;
+};
+
 // A relay's side: tells each encoder how it is, less often the larger the fleet.
 class RollCaller {
  public:
   RollCaller(Instant now, std::uint64_t life, RelayId relay, std::string site, const std::string& contact,
              ServerPort& port, Recorder& recorder);
 
+  // False if the datagram is not a reply.
+  bool on_datagram(Instant now, ByteView datagram);
   Instant on_wake(Instant now) { return pauses_.on_wake(now); }
   void on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders);
 
@@ -53,6 +69,7 @@ class RollCaller {
   Instant began_at_;
   Instant due_at_;
   wire::RelayCall call_;
+  std::array<ReplyMemory, 2> replies_;
   PauseGauge pauses_;
   std::optional<Instant> fed_at_;
   std::uint32_t failed_parents_ = 0;
@@ -63,6 +80,15 @@ template <typename Call>
 struct Heard {
   Call call;
   Instant at;
+  PathQueues queues;
+};
+
+// A server that asked to attach with another version of the protocol.
+struct OtherVersion {
+  Instant at;
+  Address from;
+  int protocol = 0;
+  std::optional<RelayId> relay;  // if its request can be read
 };
 
 // What an encoder's loop has learnt since it was last asked.
@@ -70,7 +96,10 @@ struct RollNews {
   Instant awake_at;
   Outage pause;
   bool has_peer = false;
-  bool ready = false;  // as a standby, at some turn lately
+  bool ready = false;     // as a standby, at some turn lately
+  Duration link_queue{};  // what it sends waits this long on the way to most relays
+  SoundReading sound;
+  std::map<Address, OtherVersion> other_versions;
   std::optional<Heard<wire::EncoderCall>> peer;
   std::map<RelayId, Heard<wire::RelayCall>> relays;
 };
@@ -80,30 +109,40 @@ class RollKeeper {
  public:
   RollKeeper(Instant now, std::uint64_t life, bool has_peer, ServerPort& port);
 
-  // False if the datagram is not a call.
-  bool on_datagram(Instant now, ByteView datagram);
+  // False if the datagram is not for the roll call alone.
+  bool on_datagram(Instant now, const Address& from, ByteView datagram);
   Instant on_wake(Instant now) { return pauses_.on_wake(now); }
-  void on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer);
+  void on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
+               const SoundReading& sound = {});
+  void set_admin_address(const std::string& address);
   RollNews take_news();
 
  private:
-  // Tells a sender's newest call from one that is late or played again.
-  struct Freshness {
+  struct Caller {
     wire::CallStamp newest;
-    wire::CallStamp earlier;  // the last of the process before
-
-    bool accepts(const wire::CallStamp& stamp);
+    std::optional<Instant> heard_at;
+    QueueGauge gauge;
   };
+
+  // Replies to a call. False for one that is late or played again.
+  bool answer(Instant now, const Address& from, Caller& caller, const auto& call, bool to_second);
+  void note_other_version(Instant now, const Address& from, ByteView message);
+  [[nodiscard]] Duration link_queue(Instant now) const;
+  [[nodiscard]] wire::CallStamp stamp(Instant now) const { return {life_, now - began_at_}; }
 
   ServerPort& port_;
   Instant began_at_;
   std::uint64_t life_;
+  std::string admin_address_;
   PauseGauge pauses_;
   Instant ready_at_ = kLongAgo;
-  Freshness peer_;
-  std::map<RelayId, Freshness> relays_;
+  ReplyMemory peers_reply_;
+  Caller peer_;
+  std::map<RelayId, Caller> relays_;
   std::mutex mutex_;
   RollNews news_;
 };
+
+wire::MadeCounts made_by(const EncoderStatus& status);
 
 }  // namespace holdfast

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "admin/diagnosis.h"
+#include "net/places.h"
 
 namespace holdfast {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::array kSourceNames{"not_started", "live", "disconnected", "ended"};
+constexpr std::array kSoundNames{"unknown", "heard", "silent", "absent"};
 constexpr std::array kLevelNames{"good", "warning", "bad"};
 
 double to_tenths(double value) {
@@ -60,36 +62,66 @@ json describe(const RelayVerdict& verdict) {
       {"load", is_present ? describe(call.census, 1, call.free_seats) : describe({}, 1, 0)},
       {"capacity", is_present ? describe(call.capacity) : json()},
       {"round_trip_ms", relay.round_trip ? json(to_tenths(to_seconds(*relay.round_trip) * 1000)) : json()},
+      {"queue_ms", is_present
+                       ? json{{"outward", relay.queues.outward / 1ms}, {"inward", relay.queues.inward / 1ms}}
+                       : json()},
       {"loss_pct", has_parent ? json(call.uplink_loss_percent) : json()},
       {"recent_freezes", std::reduce(relay.recent_freezes.begin(), relay.recent_freezes.end())},
       {"finding", describe(verdict.finding)}};
 }
 
-json describe_encoders(const FleetWatch& watch) {
-  const EncoderStatus& status = watch.status();
-  json own{{"leads", status.leads}, {"ready", status.ready}, {"term", raw(status.term)}, {"other", nullptr}};
-  if (const auto& peer = watch.peer()) {
-    const bool is_present = peer->is_present();
-    own["other"] = {{"present", is_present},
-                    {"leads", is_present && peer->call.leads},
-                    {"ready", is_present && peer->call.ready}};
-  }
-  return own;
+// Where a browser finds the other's page. One that listens on another host's loopback has no such address.
+json describe_other(const FleetWatch& watch, const std::string& peer_host) {
+  const auto& peer = *watch.peer();
+  const bool is_present = peer.is_present();
+  json other{{"id", watch.peer_id()},
+             {"host", peer_host},
+             {"present", is_present},
+             {"leads", is_present && peer.call.leads},
+             {"ready", is_present && peer.call.ready},
+             {"admin", nullptr},
+             {"page", nullptr}};
+  auto admin = parse_host_port(peer.call.admin);
+  if (!admin) return other;
+  if (is_wildcard(*admin)) admin->host = peer_host;
+  other["admin"] = format_host_port(*admin);
+  if (!is_loopback(*admin) || is_loopback(HostPort{peer_host}))
+    other["page"] = "http://" + format_host_port(*admin) + '/';
+  return other;
 }
 
+json describe_encoders(const FleetWatch& watch, const std::string& peer_host) {
+  const EncoderStatus& status = watch.status();
+  return {{"id", watch.own().id},
+          {"leads", status.leads},
+          {"leader", watch.leader_id() ? json(*watch.leader_id()) : json()},
+          {"ready", status.ready},
+          {"term", raw(status.term)},
+          {"other", watch.peer() ? describe_other(watch, peer_host) : json()}};
+}
+
+json describe(const SoundReading& sound) {
+  return {{"state", kSoundNames.at(raw(sound.state))}, {"level_db", to_tenths(sound.level_db)}};
+}
+
+// What was not known is null, and not zero.
 json describe(const std::deque<FleetSample>& history) {
   json columns = json::object();
   for (const FleetSample& sample : history) {
-    columns["fps"].push_back(to_tenths(sample.fps));
-    columns["mbps"].push_back(std::round(sample.mbps * 100) / 100);
-    columns["common_age_ms"].push_back(sample.common_age / 1ms);
-    columns["members"].push_back(sample.census.members);
-    columns["guests"].push_back(sample.census.guests());
-    columns["lossy"].push_back(sample.census.on_poor_links);
-    columns["anchors"].push_back(sample.anchors);
-    columns["keys"].push_back(sample.keys);
-    columns["freezes"].push_back(sample.freezes);
-    columns["refusals"].push_back(sample.refusals);
+    const json stream{{"fps", to_tenths(sample.fps)},
+                      {"mbps", std::round(sample.mbps * 100) / 100},
+                      {"common_age_ms", sample.common_age / 1ms},
+                      {"anchors", sample.anchors},
+                      {"keys", sample.keys}};
+    const json viewers{{"members", sample.census.members},
+                       {"guests", sample.census.guests()},
+                       {"lossy", sample.census.on_poor_links},
+                       {"freezes", sample.freezes},
+                       {"refusals", sample.refusals}};
+    for (const auto& [name, value] : stream.items())
+      columns[name].push_back(sample.knows_stream ? value : json());
+    for (const auto& [name, value] : viewers.items())
+      columns[name].push_back(sample.knows_viewers ? value : json());
   }
   return columns;
 }
@@ -105,16 +137,18 @@ std::string finish(json status, const std::string& stream, SourceState source, D
 
 }  // namespace
 
-std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, std::uint32_t id) {
+std::string encoder_status_json(const std::string& stream, const FleetWatch& watch,
+                                const std::string& peer_host) {
   const EncoderStatus& status = watch.status();
   const Diagnosis diagnosis = diagnose(watch);
   json all{{"role", "encoder"},
            {"well", diagnosis.is_well},
            {"age_ms", std::max(watch.now() - watch.own().awake_at, Duration{}) / 1ms},
-           {"encoder", describe_encoders(watch)},
+           {"encoder", describe_encoders(watch, peer_host)},
+           {"sound", describe(watch.own().sound)},
            {"fleet", describe(watch.census(), watch.attached_relays(), watch.free_seats())},
-           {"anchors", status.anchors},
-           {"keys", status.keys},
+           {"anchors", watch.anchors()},
+           {"keys", watch.keys()},
            {"freezes", watch.freezes()},
            {"refusals", watch.refusals()},
            {"history", describe(watch.history())},
@@ -123,7 +157,6 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
            {"controls", json::array()}};
   for (const Finding& finding : diagnosis.findings) all["findings"].push_back(describe(finding));
   for (const RelayVerdict& verdict : diagnosis.relays) all["relays"].push_back(describe(verdict));
-  all["encoder"]["id"] = id;
   return finish(std::move(all), stream, status.source, status.common_age);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -15,9 +16,13 @@ struct Census {
   std::uint32_t members = 0;
   std::uint32_t on_websocket = 0;
   std::uint32_t on_poor_links = 0;
-  std::uint32_t frozen = 0;  // told of a freeze within kLately
+  std::uint32_t frozen = 0;         // told of a freeze within kLately
+  std::uint32_t on_slow_links = 0;  // the poor links that are too long or too thin
 
   [[nodiscard]] std::uint32_t guests() const { return viewers - members; }
+  [[nodiscard]] bool do_most_suffer() const {
+    return std::max({on_poor_links, frozen, guests()}) > viewers / 2;
+  }
 
   Census& operator+=(const Census& other) {
     viewers += other.viewers;
@@ -25,6 +30,7 @@ struct Census {
     on_websocket += other.on_websocket;
     on_poor_links += other.on_poor_links;
     frozen += other.frozen;
+    on_slow_links += other.on_slow_links;
     return *this;
   }
 };

@@ -34,13 +34,13 @@ std::function<int()> declare(CLI::App& app) {
     settings.save_stream = lab->save_stream;
     settings.save_versions = lab->save_versions;
     const auto clock = make_server_clock(settings.server);
-    EncoderServer server(settings, *clock, [&](EventLoop& loop) {
+    EncoderServer server(settings, *clock, [&](EventLoop& loop, const OnSound& on_sound) {
       if (settings.input.empty()) return open_synthetic_source(*synthetic, settings);
       if (!synthetic->scenario.empty() || synthetic->seed) {
         throw std::runtime_error(
             "--scenario and --seed shape the synthetic stream, so they exclude an input");
       }
-      return open_source(settings, loop);
+      return open_source(settings, loop, on_sound);
     });
     announce(
         {{"ready", "encoder"}, {"fleet_port", server.fleet_port()}, {"admin_port", server.admin_port()}});

@@ -119,7 +119,8 @@ std::optional<Contact> check_join(Checkup& checkup, const std::string& origin, c
                     body["code"].dump()));
     return std::nullopt;
   }
-  const bool is_holdfast = body.contains("version") && body.contains("/contacts/0"_json_pointer);
+  const bool is_holdfast = body.contains("version") && body.contains("/contacts/0"_json_pointer) &&
+                           body["contacts"][0].is_string();
   checkup.judge(is_holdfast, "page", origin + (is_holdfast ? " answers" : " is not a Holdfast relay"));
   if (!is_holdfast) return std::nullopt;
   checkup.judge(body["version"] == kProtocolVersion, "version",
@@ -156,7 +157,7 @@ void check_certificate_file(Checkup& checkup, const RelaySettings& relay) {
 
 void check_attachment(Checkup& checkup, const RelaySettings& relay) try {
   const json status = AdminClient({.relay = relay}, "").status();
-  const std::string cause = status.at("why_unready");
+  const std::string cause = status.value("why_unready", "it runs an older version; upgrade and restart it");
   checkup.judge(cause.empty(), "fleet",
                 cause.empty() ? "attached, on version " + status.value("version", "") : cause);
 } catch (const std::exception& error) {
@@ -216,8 +217,13 @@ void check_pair(Checkup& checkup, const json& status) {
 
 void check_roster(Checkup& checkup, const Settings& settings, const std::vector<RelaySettings>& relays) {
   const json status = AdminClient(settings, "").status();
-  checkup.judge(status["protocol"] == kProtocolVersion, "version",
-                fmt::format("{} there, {} here", status.value("version", ""), HOLDFAST_VERSION));
+  const bool is_same_protocol = status.value("protocol", 0) == kProtocolVersion;
+  checkup.judge(is_same_protocol, "version",
+                fmt::format("{} there, {} here{}", status.value("version", ""), HOLDFAST_VERSION,
+                            is_same_protocol ? "" : "; their protocols differ, so upgrade and restart it"));
+  // Its figures have other names.
+  if (!is_same_protocol) return;
+  if (status.at("role") != "encoder") return checkup.fail("fleet", "a relay answers at encoder.admin_listen");
   // Both hosts have the same loopback address, so the other encoder may answer.
   if (status.at("encoder").at("id") != settings.encoder.index() + 1) {
     return checkup.skip("fleet", "needs its admin listener; run `holdfast doctor` on its host too");
@@ -231,6 +237,8 @@ void check_roster(Checkup& checkup, const Settings& settings, const std::vector<
           fmt::format("relay {0} is not attached; run `holdfast doctor --id {0}` on its host", *relay.id));
     }
   }
+  if (const std::string sound = status.at("sound").at("state"); sound == "silent" || sound == "absent")
+    checkup.warn("source", "its sound is " + sound);
   checkup.ok("fleet", fmt::format("{} relays attached; the source is {}", status["fleet"]["relays"].dump(),
                                   status.value("source", "")));
 }
@@ -245,6 +253,8 @@ Checkup check_encoder(Settings settings, const EncoderSettings& encoder,
   settings.relay.id.reset();
   try {
     check_roster(checkup, settings, relays);
+  } catch (const json::exception&) {
+    checkup.fail("fleet", "its status cannot be read by this version; use its own `holdfast doctor`");
   } catch (const std::exception& error) {
     checkup.skip("fleet", fmt::format("needs the encoder's admin listener: {}", error.what()));
   }

@@ -39,7 +39,8 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
   out << fmt::format("Relay {} is handing over {} viewers.\n", before.at("id").dump(), viewers(before))
       << std::flush;
 
-  // A relay exits once it is empty or its time is up, and only its last answer tells which.
+  // A relay exits a moment after it is empty, or when its time is up, or it dies. Its last answer tells
+  // which.
   const auto time_left = [&](const json& status) {
     return from_seconds(status.value("drain_left_s", settings.relay.drain_timeout_s));
   };
@@ -52,13 +53,16 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
     std::this_thread::sleep_for(AdminClient::kPollPeriod);
   }
   const int left = viewers(last);
-  if (left == 0 || time_left(last) > kLastMoment) {
+  if (left == 0) {
     out << "It has stopped.\n";
-    return true;
+  } else if (time_left(last) > kLastMoment) {
+    out << fmt::format("It ended in mid-drain with {} viewers left, who must fail over. See its log.\n",
+                       left);
+  } else {
+    out << fmt::format("Time ran out with {} viewers left, who must fail over. Do other relays have room?\n",
+                       left);
   }
-  out << fmt::format("Time ran out with {} viewers left, who must fail over. Do other relays have room?\n",
-                     left);
-  return false;
+  return left == 0;
 }
 
 }  // namespace holdfast

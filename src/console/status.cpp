@@ -65,9 +65,17 @@ void print_fleet(const json& status, std::ostream& out) {
   out << fill(
       "Stream {stream}, version {version}\n"
       "{fleet_members} members and {fleet_guests} guests. The common frame is {common_age_ms} ms old.\n"
-      "Since the encoder started: {anchors} anchors, {keys} keys, {freezes} freezes, {refusals} "
+      "Since this encoder started: {anchors} anchors, {keys} keys, {freezes} freezes, {refusals} "
       "refusals.\n\n",
       status);
+  if (const json& other = status.at("encoder").at("other"); other.is_object()) {
+    out << fill("This is what encoder {encoder_id} sees. ", status)
+        << fill(!other.at("page").is_null() ? "Encoder {id} has its page at {page}\n\n"
+                : !other.at("admin").is_null()
+                    ? "Encoder {id} has its page on its own host, {host}, at {admin}.\n\n"
+                    : "Encoder {id} is at {host}.\n\n",
+                other);
+  }
   for (const json& finding : status.at("findings")) out << fill("{area:<9} {level:<8} {text}\n", finding);
   if (!status.at("relays").empty()) print_relay_table(status.at("relays"), out);
 }
@@ -132,7 +140,7 @@ bool show_status(const Sources& sources, const StatusOptions& options, std::ostr
       await_status(choose_servers(sources, options.admin), monotonic_now() + from_seconds(options.wait_s));
   if (options.as_json) {
     out << status << '\n';
-  } else if (status.at("protocol") != kProtocolVersion) {
+  } else if (status.value("protocol", 0) != kProtocolVersion) {
     // Its figures have other names.
     out << fill("That server runs version {version}; use its own `holdfast status`, or --json.\n", status);
   } else if (status.at("role") == "relay") {

@@ -27,6 +27,7 @@ class InputSource final : public Av1Source {
   explicit InputSource(const InputOptions& options)
       : Av1Source(options.max_mbps, options.wake),
         notice_(options.notice),
+        on_sound_(options.on_sound),
         shown_for_(options.shown_for),
         saves_versions_(options.save_versions) {}
 
@@ -62,6 +63,12 @@ class InputSource final : public Av1Source {
     return encoded;
   }
 
+  std::optional<AudioPacket> take_audio(Instant now) override {
+    std::optional<AudioPacket> packet = Av1Source::take_audio(now);
+    if (packet) on_sound_(packet->opus);
+    return packet;
+  }
+
   // A run that continues a stream makes no key, so its file needs the frames that it starts from.
   void follow(Instant now, const FollowedFrame& frame) override {
     Av1Source::follow(now, frame);
@@ -80,6 +87,7 @@ class InputSource final : public Av1Source {
   }
 
   std::function<void(const std::string&)> notice_;
+  std::function<void(ByteView)> on_sound_;
   Duration shown_for_;
   bool saves_versions_;
   FrameId newest_saved_{};

@@ -26,6 +26,7 @@ struct InputOptions {
   // Both may be called on any thread, and never after the source is destroyed.
   std::function<void()> wake = [] {};  // a take_ call or state() has something new
   std::function<void(const std::string&)> notice = [](const std::string&) {};  // a log line, free of secrets
+  std::function<void(ByteView opus)> on_sound = [](ByteView) {};  // each packet, on the thread that takes it
 };
 
 // Opens an input as an AV1 and Opus source, whose instants are those of monotonic_now(). An input that

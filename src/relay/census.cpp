@@ -8,9 +8,16 @@ namespace {
 constexpr Duration kAbsence = 1s;
 constexpr double kPoorLoss = 0.05;
 constexpr Duration kPoorResendDelay = 30ms;
+// A replay gains one spine step each round trip, so past this a viewer that falls behind stays behind.
+constexpr Duration kPoorRoundTrip = 300ms;
+constexpr double kPoorBytesPerSecond = 1e6 / 8;
+
+bool has_slow_link(const Seat& seat) {
+  return seat.path().round_trip() > kPoorRoundTrip || seat.bytes_per_second() < kPoorBytesPerSecond;
+}
 
 // TCP hides its losses, which show only as the wait for each resend.
-bool has_poor_link(const Seat& seat) {
+bool has_lossy_link(const Seat& seat) {
   const Path& path = seat.path();
   if (seat.carrier() == Carrier::kWebTransport) return path.whole_loss() > kPoorLoss;
   return path.variation() > kPoorResendDelay;
@@ -34,7 +41,8 @@ Census CensusTaker::take(Instant now, std::span<Seat* const> seats) const {
     ++census.viewers;
     if (seat->is_member()) ++census.members;
     if (seat->carrier() == Carrier::kWebSocket) ++census.on_websocket;
-    if (has_poor_link(*seat)) ++census.on_poor_links;
+    if (has_slow_link(*seat)) ++census.on_slow_links;
+    if (has_slow_link(*seat) || has_lossy_link(*seat)) ++census.on_poor_links;
     if (now - seat->froze_at() < Census::kLately) ++census.frozen;
   }
   // When most fall silent together, it is the relay that they cannot reach.

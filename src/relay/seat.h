@@ -43,6 +43,7 @@ class Seat final : private PieceSink {
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const Feed& feed() const { return feed_; }
   [[nodiscard]] const Path& path() const { return sender_.path(); }
+  [[nodiscard]] double bytes_per_second() const { return sender_.bytes_per_second(); }
   [[nodiscard]] Carrier carrier() const { return carrier_; }
   // When its viewer last spoke to this relay as to its own, and last told of a freeze.
   [[nodiscard]] Instant watched_at() const { return watched_at_; }

@@ -53,25 +53,31 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
               }),
       fleet_(basics_.loop(), resolve_setting("listen", settings.listen), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
-               if (!roll_.on_datagram(monotonic_now(), message))
+               if (!roll_.on_datagram(monotonic_now(), from, message))
                  encoder_.on_server_message(basics_.clock().now(), from, message);
              }),
-      source_(open_source(basics_.loop())),
+      sound_(settings.input.empty() ? std::nullopt : std::optional<SoundMeter>(std::in_place)),
+      source_(open_source(basics_.loop(), [this](ByteView opus) { sound_->add(monotonic_now(), opus); })),
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
             [this] { encoder_.set_peer(peer_.addresses().front()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
       roll_(monotonic_now(), draw_seed(), settings.encoders.size() > 1, fleet_),
-      admin_(settings.server, encoder_admin(settings.server, admin_hooks(settings))) {}
+      admin_(settings.server, encoder_admin(settings.server, admin_hooks(settings))) {
+  if (const auto admin = parse_host_port(settings.server.admin_listen))
+    roll_.set_admin_address(format_host_port({admin->host, admin_port()}));
+}
 
 EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
   // The first answer must be true too.
   keep_house(basics_.clock().now());
+  const std::vector<std::string> others = other_encoders(settings);
   return {
       .status = [this] { return published_.get().status; },
       .news = [this] { return roll_.take_news(); },
       .relays = settings.relays,
       .figures = [this] { return std::vector{refused_datagrams_figure(published_.get().refused_datagrams)}; },
-      .id = settings.index() + 1};
+      .id = settings.index() + 1,
+      .peer_host = others.empty() ? "" : parse_host_port(others.front()).value().host};
 }
 
 void EncoderServer::run() {
@@ -97,7 +103,8 @@ void EncoderServer::keep_house(Instant now) {
   EncoderStatus status = encoder_.status(now);
   log_difference("relay joined", status, before);
   log_difference("relay left", before, status);
-  roll_.on_turn(monotonic_now(), status, only_address(peer_));
+  roll_.on_turn(monotonic_now(), status, only_address(peer_),
+                sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
   published_.publish({std::move(status), fleet_.refused_datagrams()});
 }
 

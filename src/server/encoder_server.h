@@ -4,8 +4,10 @@
 
 #include "admin/admin.h"
 #include "encoder/encoder.h"
+#include "input/sound_meter.h"
 #include "server/address_book.h"
 #include "server/fleet_socket.h"
+#include "server/open_source.h"
 #include "server/server_basics.h"
 #include "server/snapshot.h"
 #include "settings/settings.h"
@@ -15,7 +17,7 @@ namespace holdfast {
 // The encoder core on real sockets. It takes over the process's signals.
 class EncoderServer {
  public:
-  using OpenSource = std::function<std::unique_ptr<Source>(EventLoop& loop)>;
+  using OpenSource = std::function<std::unique_ptr<Source>(EventLoop& loop, const OnSound& on_sound)>;
 
   // Listens at once, or throws with one line that names the cause.
   EncoderServer(const EncoderSettings& settings, ServerClock& clock, const OpenSource& open_source);
@@ -39,6 +41,7 @@ class EncoderServer {
 
   ServerBasics basics_;
   FleetSocket fleet_;
+  std::optional<SoundMeter> sound_;  // of a real input
   std::unique_ptr<Source> source_;
   AddressBook peer_;  // the other encoder, if any
   Encoder encoder_;

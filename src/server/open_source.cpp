@@ -21,7 +21,8 @@ Duration shown_for(const EncoderSettings& settings) {
   return std::clamp<Duration>(WallClock().now() - TrueTime{*settings.screen_started_us}, 0s, kLongestShowing);
 }
 
-std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& loop) {
+std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& loop,
+                                    const OnSound& on_sound) {
   auto source = open_input(
       {.url = settings.input,
        .audio_url = settings.audio_input,
@@ -31,7 +32,8 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .max_mbps = settings.max_mbps,
        .shown_for = shown_for(settings),
        .wake = [&loop] { loop.wake(); },
-       .notice = [](const std::string& text) { log_event(LogLevel::kInfo, "input", {{"notice", text}}); }});
+       .notice = [](const std::string& text) { log_event(LogLevel::kInfo, "input", {{"notice", text}}); },
+       .on_sound = on_sound});
   if (!source) throw std::runtime_error(source.error());
   return *std::move(source);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "codec/source.h"
@@ -8,10 +9,14 @@
 
 namespace holdfast {
 
+// Gets each packet of an input's sound, on the loop.
+using OnSound = std::function<void(ByteView opus)>;
+
 // How long a screen that the encoder draws itself has been showing already.
 Duration shown_for(const EncoderSettings& settings);
 
 // The input that the settings name. Throws with one line that names the cause.
-std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& loop);
+std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& loop,
+                                    const OnSound& on_sound);
 
 }  // namespace holdfast

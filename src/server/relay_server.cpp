@@ -16,6 +16,8 @@ namespace {
 // Drawn ids stay clear of those that people choose.
 constexpr std::uint32_t kFirstDrawnId = 100'000'000;
 constexpr std::uint32_t kDrawnIds = 900'000'000;
+// An empty relay stays this long, so that the encoders and `holdfast drain` can tell its end from a crash.
+constexpr Duration kFarewell = 750ms;
 constexpr double kWirePerMessageByte = 1.06;
 
 Address fleet_address(const RelaySettings& settings, std::vector<Address> encoders) {
@@ -52,7 +54,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                 [this] { relay_->set_encoders(encoders_.addresses()); }),
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
-               relay_->on_server_message(basics_.clock().now(), from, message);
+               if (!roll_->on_datagram(monotonic_now(), message))
+                 relay_->on_server_message(basics_.clock().now(), from, message);
              }),
       ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), entrance_, relay_),
       advertised_(advertised_place(settings, viewer_port())),
@@ -179,9 +182,12 @@ void RelayServer::drain() {
 
 void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
   const std::uint32_t viewers = status.own.members + status.own.guests;
-  if (drain_deadline_ != kNever && viewers + status.children == 0) {
-    log_event(LogLevel::kInfo, "drained",
-              {{"relay", raw(id_)}, {"seconds", to_seconds(now - (drain_deadline_ - drain_timeout_))}});
+  const bool is_drained = drain_deadline_ != kNever && viewers + status.children == 0;
+  drained_at_ = is_drained ? std::min(drained_at_, now) : kNever;
+  if (is_drained && now >= std::min(drained_at_ + kFarewell, drain_deadline_)) {
+    log_event(
+        LogLevel::kInfo, "drained",
+        {{"relay", raw(id_)}, {"seconds", to_seconds(drained_at_ - (drain_deadline_ - drain_timeout_))}});
     basics_.loop().stop();
   } else if (now >= drain_deadline_) {
     log_event(LogLevel::kWarn, "drain timed out",

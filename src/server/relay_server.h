@@ -73,6 +73,7 @@ class RelayServer final : private RelayHost {
   CpuGauge gauge_;
   Thinner thinner_;
   Instant drain_deadline_ = kNever;
+  Instant drained_at_ = kNever;
   bool terminated_ = false;
   Snapshot<Published> published_;
   AdminListener admin_;

@@ -5,6 +5,7 @@
 #include "base/census.h"
 #include "base/ids.h"
 #include "base/load.h"
+#include "base/sound_state.h"
 #include "wire/link_messages.h"
 
 // What each server tells the encoders about itself, for the operator's pages alone. It goes straight to them
@@ -33,11 +34,40 @@ struct CallStamp {
   }
 };
 
+// An encoder's answer to each call.
+struct CallReply {
+  static constexpr std::uint8_t kType = 42;
+  CallStamp call;
+  bool to_second = false;  // as the call had it
+  bool is_taken = false;
+  CallStamp encoder;
+
+  static void fields(auto& io, auto& self) {
+    CallStamp::fields(io, self.call);
+    io.flags(self.to_second, self.is_taken);
+    CallStamp::fields(io, self.encoder);
+  }
+};
+
+// The newest reply, given back. It proves that the caller ran after that reply, and it times the way to the
+// caller.
+struct ReplyEcho {
+  CallStamp encoder;
+  Duration heard_at{};  // the caller's uptime then
+
+  static void fields(auto& io, auto& self) {
+    CallStamp::fields(io, self.encoder);
+    io.duration(self.heard_at);
+  }
+};
+
 struct RelayCall {
   static constexpr std::uint8_t kType = 40;
-  static constexpr std::size_t kMaxAddressBytes = 80;
+  static constexpr std::size_t kMaxAddressBytes = 64;
   CallStamp stamp;
-  Duration interval{};  // until the next call
+  ReplyEcho echo;
+  bool to_second = false;  // of the two encoders
+  Duration interval{};     // until the next call
   RelayId relay{};
   RelayId parent = kRoot;
   std::string site;
@@ -58,12 +88,14 @@ struct RelayCall {
 
   static void fields(auto& io, auto& self) {
     CallStamp::fields(io, self.stamp);
+    ReplyEcho::fields(io, self.echo);
     io.duration(self.interval);
     io.number(self.relay);
     io.number(self.parent);
     io.text(self.site, kMaxNameBytes);
     io.text(self.address, kMaxAddressBytes);
-    io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded);
+    io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
+             self.to_second);
     Spell::fields(io, self.pause);
     Spell::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);
@@ -72,6 +104,7 @@ struct RelayCall {
     io.number(self.census.on_websocket);
     io.number(self.census.on_poor_links);
     io.number(self.census.frozen);
+    io.number(self.census.on_slow_links);
     io.number(self.capacity.seats);
     io.number(self.capacity.limit, RefusalReason::kUnavailable);
     io.number(self.free_seats);
@@ -80,19 +113,46 @@ struct RelayCall {
   }
 };
 
+// What one encoder has made since it started.
+struct MadeCounts {
+  std::uint64_t frames = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t skipped = 0;
+  std::uint64_t anchors = 0;
+  std::uint64_t keys = 0;
+
+  static void fields(auto& io, auto& self) {
+    for (auto* count : {&self.frames, &self.bytes, &self.skipped, &self.anchors, &self.keys})
+      io.number(*count);
+  }
+};
+
 struct EncoderCall {
   static constexpr std::uint8_t kType = 41;
+  static constexpr std::size_t kMaxAdminBytes = 80;
   CallStamp stamp;
+  ReplyEcho echo;
   bool leads = false;
   bool ready = false;
   SourceState source{};
+  SoundState sound{};
   Spell pause;
+  Duration link_queue{};
+  Duration common_age{};
+  MadeCounts made;
+  std::string admin;  // HOST:PORT of its fleet page, as it listens; empty if it has none
 
   static void fields(auto& io, auto& self) {
     CallStamp::fields(io, self.stamp);
+    ReplyEcho::fields(io, self.echo);
     io.flags(self.leads, self.ready);
     io.number(self.source, SourceState::kEnded);
+    io.number(self.sound, SoundState::kAbsent);
     Spell::fields(io, self.pause);
+    io.duration(self.link_queue);
+    io.duration(self.common_age);
+    MadeCounts::fields(io, self.made);
+    io.text(self.admin, kMaxAdminBytes);
   }
 };
 

@@ -3,8 +3,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <memory>
+#include <nlohmann/json.hpp>
 #include <set>
+
+#include "admin/metrics.h"
+#include "admin/status_json.h"
+#include "fleet/envelope.h"
 
 namespace holdfast {
 namespace {
@@ -16,8 +22,12 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 // Relays whose state the test sets, and whose real calls reach a real watch.
-class DiagnosisTest : public testing::Test, private ServerPort {
+class DiagnosisTest : public testing::Test {
  protected:
+  // A relay's port is its place in `relays`.
+  static constexpr std::uint16_t kEncoder = 7400;
+  static constexpr std::uint16_t kPeer = 7401;
+
   struct StagedRelay {
     RelayStatus status{.attached = true,
                        .capacity = {100},
@@ -25,6 +35,7 @@ class DiagnosisTest : public testing::Test, private ServerPort {
                        .census = {.viewers = 50, .members = 50}};
     std::unique_ptr<RollCaller> caller;
     bool runs = true;
+    PathQueues queues;
   };
 
   // Four relays of 50 viewers on two sites, healthy for 20 s.
@@ -44,18 +55,18 @@ class DiagnosisTest : public testing::Test, private ServerPort {
 
   void start_relay(std::uint32_t place, std::optional<std::uint32_t> id = {}) {
     relays[place].runs = true;
-    relays[place].caller =
-        std::make_unique<RollCaller>(now, ++lives, RelayId{id.value_or(place)}, place < 2 ? "north" : "south",
-                                     "host" + std::to_string(place) + "#pins", port(), recorder);
+    relays[place].caller = std::make_unique<RollCaller>(
+        now, ++lives, RelayId{id.value_or(place)}, place < 2 ? "north" : "south",
+        "host" + std::to_string(place) + "#pins", port_of(static_cast<std::uint16_t>(place)), recorder);
   }
 
   void start_encoder() {
-    keeper = std::make_unique<RollKeeper>(now, ++lives, has_peer, nowhere);
+    keeper = std::make_unique<RollKeeper>(now, ++lives, has_peer, port_of(kEncoder));
     watch = std::make_unique<FleetWatch>(now, listed);
     status.frames = 0;
   }
 
-  void start_peer() { peer = std::make_unique<RollKeeper>(now, ++lives, true, port()); }
+  void start_peer() { peer = std::make_unique<RollKeeper>(now, ++lives, true, port_of(kPeer)); }
 
   // Notes in `ever_blamed` what any sample blamed.
   void pass(Duration span) {
@@ -64,13 +75,14 @@ class DiagnosisTest : public testing::Test, private ServerPort {
       for (StagedRelay& relay : relays) {
         if (!relay.runs) continue;
         relay.caller->on_wake(now);
-        relay.caller->on_turn(now, relay.status, std::array{Address{}});
+        relay.caller->on_turn(now, relay.status, std::array{Address{.port = kEncoder}});
       }
-      if (peer) peer->on_turn(now, peer_status, Address{});
+      if (peer_status.leads) peer_status.frames += 8;
+      if (peer) peer->on_turn(now, peer_status, Address{.port = kEncoder}, peers_sound);
       if (encoder_runs) {
         status.frames += fps / 4;
         keeper->on_wake(now);
-        keeper->on_turn(now, status, std::nullopt);
+        keeper->on_turn(now, status, std::nullopt, sound);
       }
       if (now - watch->now() < kWatchPeriod) continue;
       watch->observe(now, status, keeper->take_news());
@@ -113,15 +125,22 @@ class DiagnosisTest : public testing::Test, private ServerPort {
     return AllOf(testing::Not(IsEmpty()), Each(HasSubstr(text)));
   }
 
-  struct : ServerPort {
-    void send_to_server(const Address& /*to*/, ByteView /*head*/, ByteView /*body*/) override {}
-  } nowhere;
+  void replay_calls() {
+    for (const Bytes& call : std::vector(calls)) keeper->on_datagram(now, {.port = 9999}, call);
+  }
+  [[nodiscard]] nlohmann::json status_json(const std::string& peer_host = "second.example.edu") const {
+    return nlohmann::json::parse(encoder_status_json("lecture", *watch, peer_host));
+  }
+  [[nodiscard]] std::string metrics() const { return encoder_metrics("lecture", *watch, {}); }
+
   NullRecorder recorder;
   Instant now;
   std::uint64_t lives = 0;
   std::vector<ListedRelay> listed;
   std::vector<StagedRelay> relays;
   EncoderStatus status{.leads = true, .source = SourceState::kLive};
+  SoundReading sound;
+  SoundReading peers_sound;
   std::uint64_t fps = 32;
   bool encoder_runs = true;
   bool has_peer = false;
@@ -133,11 +152,31 @@ class DiagnosisTest : public testing::Test, private ServerPort {
   std::vector<Bytes> calls;
 
  private:
-  ServerPort& port() { return *this; }
-  void send_to_server(const Address& /*to*/, ByteView head, ByteView /*body*/) override {
-    calls.emplace_back(head.begin(), head.end());
-    if (encoder_runs) keeper->on_datagram(now, head);
+  struct StagedPort final : ServerPort {
+    StagedPort(DiagnosisTest& fleet, std::uint16_t port) : fleet(fleet), port(port) {}
+    void send_to_server(const Address& to, ByteView head, ByteView /*body*/) override {
+      fleet.deliver(port, to.port, head);
+    }
+    DiagnosisTest& fleet;
+    std::uint16_t port;
+  };
+
+  ServerPort& port_of(std::uint16_t port) { return ports_.try_emplace(port, *this, port).first->second; }
+
+  void deliver(std::uint16_t from, std::uint16_t to, ByteView datagram) {
+    const std::uint16_t place = to == kEncoder ? from : to;
+    const PathQueues queues = place < relays.size() ? relays[place].queues : PathQueues{};
+    if (to == kEncoder) {
+      calls.emplace_back(datagram.begin(), datagram.end());
+      if (encoder_runs) keeper->on_datagram(now + queues.outward, {.port = from}, datagram);
+    } else if (to == kPeer) {
+      peer->on_datagram(now, {.port = from}, datagram);
+    } else if (to < relays.size()) {
+      relays[to].caller->on_datagram(now + queues.outward + queues.inward, datagram);
+    }
   }
+
+  std::map<std::uint16_t, StagedPort> ports_;
 };
 
 TEST_F(DiagnosisTest, BlamesNothingInAHealthyFleet) {
@@ -323,6 +362,8 @@ TEST_F(DiagnosisTest, ADrainIsNoFaultAndTheNewestFaultComesFirst) {
   relays[1].status.draining = true;
   pass(2s);
   EXPECT_EQ(state_of(1), "draining");
+  relays[1].status.census = {};
+  pass(1s);
   relays[1].status.draining = false;
   start_relay(1);
   pass(5s);
@@ -365,7 +406,7 @@ TEST_F(DiagnosisTest, CallsThatArePlayedAgainBringNoRelayBackToLife) {
   pass(2s);
   relays[3].runs = false;
   pass(5s);
-  for (const Bytes& call : calls) keeper->on_datagram(now, call);
+  replay_calls();
   pass(1s);
   EXPECT_EQ(state_of(3), "down");
 }
@@ -383,13 +424,14 @@ TEST_F(DiagnosisTest, TheLargestCallIsWithinTheLimitOnUpwardMessages) {
   constexpr std::uint32_t kMost = UINT32_MAX;
   constexpr Duration kYears = 10 * 365 * 86400s;
   const wire::RelayCall call{.stamp = {1, kYears},
+                             .echo = {{1, kYears}, kYears},
                              .interval = 5s,
                              .relay = RelayId{kMost},
                              .site = std::string(kMaxNameBytes, 'x'),
                              .address = std::string(wire::RelayCall::kMaxAddressBytes, 'x'),
                              .pause = {kYears, kYears},
                              .starved = {kYears, kYears},
-                             .census = {kMost, kMost, kMost, kMost, kMost},
+                             .census = {kMost, kMost, kMost, kMost, kMost, kMost},
                              .capacity = {kMost},
                              .free_seats = kMost,
                              .freezes = kMost,
@@ -412,7 +454,7 @@ TEST_F(DiagnosisTest, AStandbyThatIsMissingOrUnreadyIsAWarning) {
   has_peer = true;
   start_encoder();
   pass(6s);
-  EXPECT_THAT(blamed(), only("encoder warning: This encoder leads. The other has not been heard"));
+  EXPECT_THAT(blamed(), only("encoder warning: Encoder 1 leads. Encoder 2 has not been heard"));
   EXPECT_FALSE(is_well());
   start_peer();
   pass(2s);
@@ -422,7 +464,7 @@ TEST_F(DiagnosisTest, AStandbyThatIsMissingOrUnreadyIsAWarning) {
   pass(500ms);
   EXPECT_TRUE(watch->peer()->call.ready);
   pass(8s);
-  EXPECT_THAT(blamed(), only("encoder warning: This encoder leads. The standby is not ready"));
+  EXPECT_THAT(blamed(), only("encoder warning: Encoder 1 leads. The standby, encoder 2, is not ready"));
 }
 
 TEST_F(DiagnosisTest, AStandbySeesNoFaultInMakingNoFramesAndTellsOfItsTakeover) {
@@ -433,12 +475,197 @@ TEST_F(DiagnosisTest, AStandbySeesNoFaultInMakingNoFramesAndTellsOfItsTakeover) 
   start_peer();
   pass(30s);
   EXPECT_THAT(ever_blamed, IsEmpty());
-  EXPECT_THAT(diagnose(*watch).findings[1].text, HasSubstr("This encoder is the standby"));
+  EXPECT_THAT(diagnose(*watch).findings[1].text,
+              HasSubstr("Encoder 2 leads. The standby, encoder 1, is ready."));
   peer.reset();
   status.leads = true;
   fps = 32;
   pass(20s);
-  EXPECT_THAT(ever_blamed, always("encoder warning: This encoder leads. It took over"));
+  EXPECT_THAT(ever_blamed, always("encoder warning: Encoder 1 leads. It took over"));
+}
+
+TEST_F(DiagnosisTest, CallsOfAnyEarlierLifeAreRefusedEvenByAnEncoderThatHasRestarted) {
+  for (int life = 0; life < 4; ++life) {
+    start_relay(3);
+    pass(2s);
+  }
+  relays[3].runs = false;
+  pass(5s);
+  replay_calls();
+  pass(1s);
+  EXPECT_EQ(state_of(3), "down");
+  start_encoder();
+  pass(6s);
+  replay_calls();
+  pass(1s);
+  EXPECT_EQ(state_of(3), "down");
+  EXPECT_EQ(state_of(2), "good");
+}
+
+TEST_F(DiagnosisTest, CallsThatArePlayedAgainBringNoEncoderBackToLife) {
+  has_peer = true;
+  start_encoder();
+  for (int life = 0; life < 4; ++life) {
+    start_peer();
+    pass(2s);
+  }
+  EXPECT_TRUE(watch->peer()->is_present());
+  peer.reset();
+  pass(5s);
+  replay_calls();
+  pass(1s);
+  EXPECT_FALSE(watch->peer()->is_present());
+}
+
+TEST_F(DiagnosisTest, NamesTheLinksOfViewersWhoAreFarOrOnThinLinks) {
+  relays[1].status.census = {.viewers = 4, .on_poor_links = 4, .on_slow_links = 4};
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("links warning: 4 of 154 viewers on poor links"));
+  EXPECT_THAT(blamed(), only("4 have a round trip over 300 ms, or under 1 Mbit/s"));
+}
+
+TEST_F(DiagnosisTest, NamesARelaysFullLinkAndNotItsStudents) {
+  relays[1].queues.outward = 80ms;
+  relays[1].status.census = {.viewers = 50, .on_poor_links = 50, .frozen = 50, .on_slow_links = 50};
+  pass(40s);
+  EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. Relay 1 (congested): Its own link is full"));
+  relays[1].queues = {};
+  relays[1].status.census = {.viewers = 5, .members = 5};
+  pass(20s);
+  EXPECT_THAT(blamed(),
+              only("relays warning: 4 relays attached. Relay 1 (congested): Its own link was full"));
+  EXPECT_THAT(ever_blamed, always("Relay 1 (congested)"));
+}
+
+TEST_F(DiagnosisTest, ALongerRouteThatHarmsNobodyIsNoFault) {
+  relays[1].queues = {40ms, 40ms};
+  pass(30s);
+  EXPECT_THAT(ever_blamed, IsEmpty());
+}
+
+TEST_F(DiagnosisTest, TellsAFullLinkToOneRelayFromTheLeadersOwn) {
+  relays[1].queues.inward = 100ms;
+  relays[1].status.uplink_loss = 0.5;
+  pass(10s);
+  EXPECT_THAT(ever_blamed, always("Relay 1 (congested): The link from the encoder to it is full"));
+  start_fleet(4);
+  ever_blamed.clear();
+  for (StagedRelay& relay : relays) relay.queues.inward = 100ms;
+  relays[0].status.uplink_loss = 0.8;
+  relays[1].status.attached = false;
+  freeze_everyone();
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("The leader's own link is full"));
+  EXPECT_THAT(blamed(), only("encoder bad"));
+}
+
+TEST_F(DiagnosisTest, SaysHowManyViewersADrainThatWasCutShortDropped) {
+  relays[1].status.draining = true;
+  relays[1].status.census = {.viewers = 12, .members = 12};
+  pass(2s);
+  relays[1].runs = false;
+  pass(5s);
+  EXPECT_THAT(blamed(), only("Relay 1 (stopped): It stopped in mid-drain 5 s ago, and dropped 12 viewers."));
+  relays[1].status.draining = false;
+  start_relay(1);
+  pass(5s);
+  EXPECT_THAT(blamed(), only("Relay 1 (restarted): It dropped 12 viewers in mid-drain"));
+}
+
+TEST_F(DiagnosisTest, NamesTheVersionOfARelayThatSpeaksAnotherProtocol) {
+  for (StagedRelay& relay : relays) relay.runs = false;
+  start_encoder();
+  wire::Writer datagram;
+  datagram.fixed(SessionId{});
+  datagram.rest(wire::write(wire::Attach{.version = 1, .relay = RelayId{2}}).view());
+  for (int second = 0; second < 8; ++second) {
+    EXPECT_FALSE(keeper->on_datagram(now, {}, datagram.view())) << "the core must refuse it";
+    pass(1s);
+  }
+  EXPECT_EQ(state_of(2), "rejected");
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("relays bad: Refused for its version: relay 2"),
+                                          HasSubstr("protocol 1"), testing::Not(HasSubstr("secret")))));
+}
+
+TEST_F(DiagnosisTest, SoundThatIsSilentOrAbsentIsAWarningAndAMetric) {
+  sound = {SoundState::kHeard, 500, -20};
+  pass(2s);
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  EXPECT_THAT(metrics(), AllOf(HasSubstr("\nholdfast_sound_packets_total 500\n"),
+                               HasSubstr("\nholdfast_sound_level_dbfs -20\n")));
+  sound.state = SoundState::kSilent;
+  pass(1s);
+  EXPECT_THAT(blamed(), only("source warning: Live, at 32 frames a second. Its sound is silent"));
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_sound_silent 1\n"));
+  sound.state = SoundState::kAbsent;
+  pass(1s);
+  EXPECT_THAT(blamed(), only("It has no sound track"));
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_sound_absent 1\n"));
+}
+
+// This encoder leads, and the other stands by.
+class PairTest : public DiagnosisTest {
+ protected:
+  PairTest() {
+    has_peer = true;
+    start_encoder();
+    start_peer();
+    pass(10s);
+  }
+
+  void swap_roles() {
+    std::swap(status.leads, peer_status.leads);
+    std::swap(status.ready, peer_status.ready);
+    fps = status.leads ? 32 : 0;
+  }
+};
+
+TEST_F(PairTest, AStandbyWithNoSourceIsAWarningOnBothPages) {
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_standby_ready 1\n"));
+  peer_status.source = SourceState::kNotStarted;
+  pass(7s);
+  EXPECT_THAT(blamed(), only("encoder warning: Encoder 1 leads. The standby, encoder 2, has no source"));
+  EXPECT_FALSE(is_well());
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_standby_ready 0\n"));
+  swap_roles();
+  peer_status.source = SourceState::kLive;
+  status.source = SourceState::kDisconnected;
+  pass(7s);
+  EXPECT_THAT(blamed(), only("The standby, encoder 1, has no source"));
+  EXPECT_FALSE(is_well());
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_standby_ready 0\n"));
+}
+
+TEST_F(PairTest, AStandbyWhoseSourceAloneLacksSoundIsAWarning) {
+  sound.state = SoundState::kHeard;
+  peers_sound.state = SoundState::kAbsent;
+  pass(2s);
+  EXPECT_THAT(
+      blamed(),
+      only("encoder warning: Encoder 1 leads. The standby, encoder 2, is ready. Its source has no sound"));
+}
+
+TEST_F(PairTest, AStandbysChartsShowTheLeadersStreamAndAGapForWhatItDidNotKnow) {
+  swap_roles();
+  pass(5s);
+  peer.reset();
+  pass(2s);
+  const nlohmann::json shown = status_json()["history"]["fps"];
+  EXPECT_EQ(shown.size(), 17);
+  EXPECT_THAT(std::vector(shown.begin(), shown.end() - 2), Each(32));
+  EXPECT_THAT(std::vector(shown.end() - 2, shown.end()), Each(nlohmann::json()));
+}
+
+TEST_F(PairTest, EachLinksToTheOthersPageWhereABrowserCouldReachIt) {
+  const auto other_at = [&](const std::string& listen, const std::string& host) {
+    peer->set_admin_address(listen);
+    pass(1s);
+    return status_json(host)["encoder"]["other"];
+  };
+  EXPECT_EQ(status_json()["encoder"]["leader"], 1);
+  EXPECT_EQ(other_at("0.0.0.0:7401", "b.example.edu")["page"], "http://b.example.edu:7401/");
+  EXPECT_EQ(other_at("127.0.0.1:7399", "127.0.0.1")["page"], "http://127.0.0.1:7399/");
+  EXPECT_EQ(other_at("127.0.0.1:7401", "b.example.edu")["page"], nullptr);
 }
 
 TEST_F(DiagnosisTest, TotalsSurviveARelaysRestart) {

@@ -29,11 +29,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     rest = rest.subspan(1 + message.size());
     Bytes datagram(sizeof(SessionId) + message.size());
     std::ranges::copy(message, datagram.begin() + sizeof(SessionId));
-    keeper.on_datagram(now, datagram);
+    keeper.on_datagram(now, {}, datagram);
     if (message.empty()) pass_period();
   }
   pass_period();
-  encoder_status_json("lecture", watch, 1);
+  encoder_status_json("lecture", watch, "localhost");
   encoder_metrics("lecture", watch, {});
   return 0;
 }

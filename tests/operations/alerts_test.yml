@@ -134,4 +134,39 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
-            exp_annotations: { summary: "No standby is ready to take over from a." }
+            exp_annotations: { summary: "No standby could take over from a: it is missing, behind, or has no source." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_sound_silent{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_sound_absent{instance="a"}', values: 0x40 }
+      - { series: 'holdfast_encoder_leads{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_fleet_members{instance="a"}', values: 9x40 }
+      - { series: 'holdfast_fleet_guests{instance="a"}', values: 0x40 }
+      - { series: 'holdfast_sound_silent{instance="b"}', values: 0x40 }
+      - { series: 'holdfast_sound_absent{instance="b"}', values: 1x40 }
+      - { series: 'holdfast_encoder_leads{instance="b"}', values: 1x40 }
+      - { series: 'holdfast_fleet_members{instance="b"}', values: 9x40 }
+      - { series: 'holdfast_fleet_guests{instance="b"}', values: 0x40 }
+      - { series: 'holdfast_sound_silent{instance="heard"}', values: 0x40 }
+      - { series: 'holdfast_sound_absent{instance="heard"}', values: 0x40 }
+      - { series: 'holdfast_encoder_leads{instance="heard"}', values: 1x40 }
+      - { series: 'holdfast_fleet_members{instance="heard"}', values: 9x40 }
+      - { series: 'holdfast_fleet_guests{instance="heard"}', values: 0x40 }
+      - { series: 'holdfast_sound_silent{instance="standby"}', values: 1x40 }
+      - { series: 'holdfast_sound_absent{instance="standby"}', values: 0x40 }
+      - { series: 'holdfast_encoder_leads{instance="standby"}', values: 0x40 }
+      - { series: 'holdfast_fleet_members{instance="standby"}', values: 9x40 }
+      - { series: 'holdfast_fleet_guests{instance="standby"}', values: 0x40 }
+      - { series: 'holdfast_sound_silent{instance="empty"}', values: 1x40 }
+      - { series: 'holdfast_sound_absent{instance="empty"}', values: 0x40 }
+      - { series: 'holdfast_encoder_leads{instance="empty"}', values: 1x40 }
+      - { series: 'holdfast_fleet_members{instance="empty"}', values: 0x40 }
+      - { series: 'holdfast_fleet_guests{instance="empty"}', values: 0x40 }
+    alert_rule_test:
+      - alertname: HoldfastNoSound
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "Students are watching, and the source's sound is silent or absent." }
+          - exp_labels: { instance: b, severity: warning }
+            exp_annotations: { summary: "Students are watching, and the source's sound is silent or absent." }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <future>
 
 #include "console/console.h"
 #include "rig.h"
@@ -67,6 +68,22 @@ TEST(DrainAlone, EndsAtItsTimeout) {
   relay.process().signal(SIGTERM);
   EXPECT_EQ(relay.process().wait(kPatience).value().describe(), "exited with code 0");
   EXPECT_EQ(relay.logged("drain timed out").at(0).at("viewers"), 1);
+}
+
+TEST(DrainAlone, TheCommandAndTheEncoderSayHowManyAKillInMidDrainDropped) {
+  const Server encoder = start_encoder();
+  Server relay = start_relay(encoder, {"--drain-timeout-s=600"});
+  const Viewers viewers(2, {{relay.address("viewer_port")}});
+  ASSERT_TRUE(eventually([&] { return encoder.status()["fleet"]["viewers"] == 2; }));
+  std::ostringstream out;
+  auto is_clean =
+      std::async(std::launch::async, [&] { return drain_relay({}, relay.address("admin_port"), out); });
+  EXPECT_TRUE(eventually([&] { return encoder.status()["relays"][0]["state"] == "draining"; }));
+  relay.process().kill();
+  EXPECT_FALSE(is_clean.get());
+  EXPECT_THAT(out.str(), testing::HasSubstr("It ended in mid-drain with 2 viewers left"));
+  ASSERT_TRUE(eventually([&] { return encoder.status()["relays"][0]["state"] == "stopped"; }));
+  EXPECT_THAT(encoder.status()["relays"][0]["finding"]["text"], testing::HasSubstr("dropped 2 viewers"));
 }
 
 TEST(DrainAlone, TheCommandSaysThatViewersWereLeftWhateverItsOwnSettings) {

@@ -55,16 +55,27 @@ export function spanOf(status: Status): number {
   return Math.max(LEAST_SECONDS, status.history.fps?.length ?? 0);
 }
 
-function plot(values: number[], seconds: number, top: number, colour: string): SVGElement {
+/** One piece for each stretch of known values, so that what was not known is a gap. */
+function plot(values: (number | null)[], seconds: number, top: number, colour: string): SVGElement {
   const start = seconds - values.length + 1;
-  const points = values.map((value, i) => [start + i, 1 - value / top].join()).join(" ");
-  const area = [[start, 1].join(), points, [seconds, 1].join()].join(" ");
-  return shape("g", { class: colour }, shape("polygon", { points: area }), shape("polyline", { points }));
+  const stretches: [number, number][][] = [[]];
+  values.forEach((value, i) => {
+    if (value === null) stretches.push([]);
+    else stretches[stretches.length - 1]?.push([start + i, 1 - value / top]);
+  });
+  const pieces = stretches.flatMap((stretch) => {
+    const [first] = stretch;
+    if (!first) return [];
+    const points = stretch.join(" ");
+    const area = [[first[0], 1], points, [first[0] + stretch.length - 1, 1]].join(" ");
+    return [shape("polygon", { points: area }), shape("polyline", { points })];
+  });
+  return shape("g", { class: colour }, ...pieces);
 }
 
 function drawChart({ title, leastTop, lines }: Chart, status: Status): HTMLElement {
   const columns = lines.map((line) => status.history[line.series] ?? []);
-  const peak = Math.max(0, ...columns.flat());
+  const peak = Math.max(0, ...columns.flat().map((value) => value ?? 0));
   const seconds = spanOf(status);
   const headline = element("p", "");
   const graph = shape("svg", {
@@ -75,8 +86,8 @@ function drawChart({ title, leastTop, lines }: Chart, status: Status): HTMLEleme
   lines.forEach((line, i) => {
     const colour = i === 0 ? "first" : "second";
     const values = columns[i] ?? [];
-    const value = line.total ? status[line.total] : (values[values.length - 1] ?? 0);
-    headline.append(element("b", colour, figure(value)), " ", element("span", "", line.label));
+    const value = line.total ? status[line.total] : (values[values.length - 1] ?? null);
+    headline.append(element("b", colour, value === null ? "–" : figure(value)), " ", element("span", "", line.label));
     graph.append(plot(values, seconds, Math.max(leastTop, peak), colour));
   });
   const scale = element("small", "", `peak ${figure(peak)}${lines[0]?.total ? "/s" : ""}`);

@@ -1,5 +1,6 @@
 import { drawCharts, spanOf } from "./charts";
 import { byId, element, refill } from "./elements";
+import { drawEncoders } from "./encoders";
 import { drawRelays, drawRemedies, drawTiles } from "./relays";
 import type { Control, Finding, Status } from "./status";
 
@@ -53,9 +54,6 @@ function drawControl(control: Control): HTMLElement {
 
 function draw(status: Status): void {
   byId("stream").textContent = status.stream;
-  const { leads, other } = status.encoder;
-  byId("role").hidden = other === null;
-  byId("role").textContent = leads ? "Leader" : "Standby";
   refill("tiles", drawTiles(status.relays));
   refill("remedies", drawRemedies(status.relays));
   refill("findings", status.findings.map(drawFinding));
@@ -74,6 +72,7 @@ function showFreshness(): void {
   const isStale = isSignedOut || ageMs > STALE_MS;
   document.body.classList.toggle("stale", isStale);
   byId("sign-in").hidden = !isSignedOut;
+  if (shown) refill("encoders", drawEncoders(shown.status, isStale));
   let text = `The encoder does not answer. ${age}`;
   if (isSignedOut) text = `The admin token has changed: sign in again. ${age}`;
   else if (shown && !isStale)

@@ -25,25 +25,38 @@ function classesOf({ state, finding, capacity }: Relay): string {
 function describeFeed({ parent, has_spare_parent, round_trip_ms, loss_pct }: Relay): string {
   if (parent === null) return "";
   const name = parent === "encoder" ? parent : `relay ${String(parent)}`;
- const facts = [has_spare_parent ? `${name} + spare` : name];
+  const facts = [has_spare_parent ? `${name} + spare` : name];
   if (round_trip_ms !== null) facts.push(`${figure(round_trip_ms)} ms`);
   if (loss_pct) facts.push(`${figure(loss_pct)}% loss`);
   return facts.join(", ");
 }
 
+/** A narrow screen has no column heads, and shows `label` in the cell. */
+function drawCell(className: string, label: string, text: string): HTMLElement {
+  const cell = element("td", className, ...(text === "" ? [] : [text]));
+  cell.dataset.label = label;
+  return cell;
+}
+
 function drawRelay(relay: Relay, most: number): HTMLElement {
   const { load, capacity } = relay;
-  const counts = [load.viewers, load.guests, load.lossy, load.on_websocket, relay.recent_freezes];
+  const count = (value: number) => (capacity ? figure(value) : "");
   const row = element(
     "tr",
     classesOf(relay),
-    ...[String(relay.id), relay.site, relay.address, describeFeed(relay), drawBar(load, most)].map((cell) =>
-      element("td", "", cell),
-    ),
-    ...counts.map((count) => element("td", "number", capacity ? figure(count) : "")),
-    element("td", "number", capacity ? figure(capacity.seats) : ""),
-    element("td", "", capacity?.limit ?? ""),
-    element("td", "", element("strong", "", stateOf(relay)), " ", relay.finding.text),
+    drawCell("id", "Relay", String(relay.id)),
+    element("td", "state", element("strong", "", stateOf(relay)), " ", relay.finding.text),
+    drawCell("", "Site", relay.site),
+    drawCell("", "Address", relay.address),
+    drawCell("", "Fed by", describeFeed(relay)),
+    element("td", "load", drawBar(load, most)),
+    drawCell("number", "Viewers", count(load.viewers)),
+    drawCell("number", "Guests", count(load.guests)),
+    drawCell("number", "Poor links", count(load.lossy)),
+    drawCell("number", "On WebSocket", count(load.on_websocket)),
+    drawCell("number", "Freezes", count(relay.recent_freezes)),
+    drawCell("number", "Seats", count(capacity?.seats ?? 0)),
+    drawCell("", "Limit", capacity?.limit ?? ""),
   );
   row.id = `relay-${String(relay.id)}`;
   return row;

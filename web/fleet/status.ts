@@ -4,7 +4,7 @@ export interface Status {
   stream: string;
   /** How long before the answer the encoder's loop last ran. */
   age_ms: number;
-  encoder: { leads: boolean; term: number; other: object | null };
+  encoder: { id: number; leads: boolean; leader: number | null; term: number; other: OtherEncoder | null };
   fleet: Load;
   anchors: number;
   keys: number;
@@ -14,8 +14,19 @@ export interface Status {
   /** Those in trouble first, and of these the newest fault first. */
   relays: Relay[];
   controls: Control[];
-  /** One value a second, oldest first. */
-  history: Partial<Record<Series, number[]>>;
+  /** One value a second, oldest first; null where the encoder did not know it. */
+  history: Partial<Record<Series, (number | null)[]>>;
+}
+
+export interface OtherEncoder {
+  id: number;
+  host: string;
+  present: boolean;
+  leads: boolean;
+  /** Where its page listens, once it has been heard. */
+  admin: string | null;
+  /** None if that is another host's loopback. */
+  page: string | null;
 }
 
 export type Series =

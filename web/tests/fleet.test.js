@@ -70,7 +70,7 @@ scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
   await press("Kill a relay", /killed/);
   await tab.expectFinding("relays", "(warning|bad)", "Relay \\d .(down|restarted)");
   await press("Kill the standby", /Encoder 2 is killed/);
-  await tab.expectFinding("encoder", "(warning|bad)", "This encoder leads");
+  await tab.expectFinding("encoder", "(warning|bad)", "Encoder \\d leads");
   assert.deepEqual(await tab.seen("errors"), []);
 });
 

@@ -1,0 +1,182 @@
+#include "admin/encoder_verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace holdfast {
+namespace {
+
+using enum Level;
+
+std::string own_name(const FleetWatch& watch) {
+  return watch.peer() ? fmt::format("Encoder {}", watch.own().id) : "This encoder";
+}
+
+Finding describe_source(SourceState source) {
+  switch (source) {
+    case SourceState::kNotStarted:
+      return {"source", kWarning, "Waiting for the source's first picture."};
+    case SourceState::kDisconnected:
+      return {"source", kBad, "The source is disconnected. Check the lecturer's machine and its link."};
+    case SourceState::kEnded:
+      return {"source", kWarning, "The source has ended."};
+    case SourceState::kLive:
+      break;
+  }
+  return {"source", kGood, "Live."};
+}
+
+Finding judge_pictures(const FleetWatch& watch, SourceState source) {
+  // An encoder that stood still made no frames and skipped captures, whatever its source did.
+  const auto& history = watch.history();
+  const auto lately = history.end() - std::min<std::ptrdiff_t>(kLastingSamples, std::ssize(history));
+  if (source != SourceState::kLive || watch.now() - watch.steady_since() <= 2 * kLasting ||
+      !std::all_of(lately, history.end(), [](const FleetSample& sample) { return sample.knows_stream; }))
+    return describe_source(source);
+  const std::uint64_t made = watch.recent(&FleetSample::frames, kLastingSamples);
+  const std::uint64_t skipped = watch.recent(&FleetSample::skipped, kLastingSamples);
+  if (made == 0) return {"source", kBad, "The source is connected, but no frame has been made for 3 s."};
+  if (skipped * 2 > made && watch.now() - watch.leaders_jam().spell().ended_at > kLasting) {
+    return {
+        "source", kWarning,
+        fmt::format("The encoder skips {}% of captures. It lacks CPU, its link is too thin, or max_mbps is "
+                    "too low for this screen.",
+                    100 * skipped / (made + skipped))};
+  }
+  double fps = 0;
+  std::for_each(lately, history.end(), [&](const FleetSample& sample) { fps += sample.fps; });
+  return {"source", kGood, fmt::format("Live, at {:.0f} frames a second.", fps / kLastingSamples)};
+}
+
+bool lacks_sound(SoundState sound) {
+  return sound == SoundState::kSilent || sound == SoundState::kAbsent;
+}
+
+// Returns whether the standby could take over, or has nothing to take over yet.
+bool judge_standby(const FleetWatch& watch, Finding& finding) {
+  const bool leads = watch.status().leads;
+  const std::uint32_t standby = leads ? watch.peer_id() : watch.own().id;
+  const auto fall_short = [&](const Streak& streak, std::string_view how) {
+    if (streak.since() == kNever) return false;
+    add(finding, streak.has_lasted(watch.now(), kSettling) ? kWarning : kGood,
+        fmt::format("The standby, encoder {}, {}.", standby, how));
+    return true;
+  };
+  if (fall_short(watch.standby_without_source(), "has no source, so it cannot take over") ||
+      fall_short(watch.standby_unready(), "is not ready to take over")) {
+    return false;
+  }
+  add(finding, kGood,
+      fmt::format("The standby, encoder {}, {}.", standby,
+                  watch.can_take_over() ? "is ready" : "waits for the stream"));
+  const SoundState own = watch.own().sound.state;
+  const SoundState other = watch.peer()->call.sound;
+  if (lacks_sound(leads ? other : own) && (leads ? own : other) == SoundState::kHeard)
+    add(finding, kWarning, "Its source has no sound, though the leader's has.");
+  return true;
+}
+
+// Returns whether there is a leader and a standby that could take over.
+bool judge_pair(const FleetWatch& watch, Finding& finding) {
+  const Instant now = watch.now();
+  const auto& peer = *watch.peer();
+  const bool leads = watch.status().leads;
+  if (const auto leader = watch.leader_id()) add(finding, kGood, fmt::format("Encoder {} leads.", *leader));
+  if (const Instant changed_at = watch.own().changed_role_at;
+      watch.leader_id() && now - changed_at < kFaultMemory &&
+      changed_at - watch.own().started_at > kSettling) {
+    add(finding, kGood, fmt::format("It took over {} ago.", in_words(now - changed_at)));
+  }
+  if (!peer.is_present()) {
+    add(finding, now - watch.own().started_at >= kSettling ? kWarning : kGood,
+        peer.heard_at ? fmt::format("Encoder {} has been down or out of reach for {}.", watch.peer_id(),
+                                    in_words(now - *peer.heard_at))
+                      : fmt::format("Encoder {} has not been heard. Check that it runs, and on this version.",
+                                    watch.peer_id()));
+  }
+  if (!watch.leader_id()) {
+    add(finding, watch.no_single_leader().has_lasted(now, kSettling) ? kBad : kGood,
+        leads ? "Both encoders say that they lead." : "No encoder is known to lead.");
+    return false;
+  }
+  return peer.is_present() && judge_standby(watch, finding);
+}
+
+void judge_stops(const FleetWatch& watch, Finding& finding) {
+  const auto recall = [&](const Outage& outage, std::string_view what) {
+    const Duration ago = watch.now() - outage.ended_at;
+    if (ago < kFaultMemory)
+      add(finding, kWarning, fmt::format("{} for {}, {} ago.", what, in_words(outage.length), in_words(ago)));
+  };
+  if (watch.is_hung()) {
+    add(finding, kBad,
+        fmt::format("{} has stood still for {}, and these figures are as old.", own_name(watch),
+                    in_words(watch.now() - watch.own().awake_at)));
+  } else {
+    recall(watch.own().pause, own_name(watch) + " stood still");
+  }
+  if (watch.peer()) recall(watch.peer()->pause, fmt::format("Encoder {} stood still", watch.peer_id()));
+  recall(watch.own().unheard, "Suspect the leader or its link: most relays were cut off");
+  if (const Jam& jam = watch.leaders_jam(); jam.goes_on(watch.now())) {
+    add(finding, jam.spell().length > kSettling ? kBad : kWarning,
+        fmt::format(
+            "The leader's own link is full: what it sends to most relays waits {} ms. Give it a faster "
+            "link, or lower encoder.max_mbps.",
+            jam.longest_queue() / 1ms));
+  } else {
+    recall(jam.spell(), "The leader's own link was full");
+  }
+}
+
+// What is wrong with all the relays that an encoder feeds is the encoder's fault.
+void judge_link(const FleetWatch& watch, std::vector<RelayVerdict>& relays, Finding& finding) {
+  if (watch.now() - watch.leaders_jam().spell().ended_at < Census::kLately) {
+    for (RelayVerdict& verdict : relays) {
+      if (verdict.state == "lossy" || verdict.state == "detached") verdict.finding.area = "encoder";
+    }
+    return;
+  }
+  const auto shift_blame = [&](std::string_view state, auto is_witness, const char* sentence) {
+    const auto clears = [&](const RelayVerdict& each) { return is_witness(each) && each.state != state; };
+    if (std::ranges::count_if(relays, is_witness) < 2 || std::ranges::any_of(relays, clears)) return;
+    add(finding, kBad, sentence);
+    for (RelayVerdict& verdict : relays) {
+      if (is_witness(verdict)) verdict.finding.area = "encoder";
+    }
+  };
+  const auto is_present = [](const RelayVerdict& verdict) { return verdict.relay->is_present(); };
+  shift_blame("detached", is_present, "The relays run, but none hears the encoder.");
+  shift_blame(
+      "lossy",
+      [&](const RelayVerdict& verdict) { return is_present(verdict) && verdict.relay->call.parent == kRoot; },
+      "Every relay loses packets from the encoder, so suspect the encoder's own link.");
+}
+
+}  // namespace
+
+EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>& relays) {
+  EncoderVerdict verdict{.finding = {"encoder"}};
+  Finding& finding = verdict.finding;
+  if (watch.peer()) verdict.can_fail_over = judge_pair(watch, finding);
+  judge_stops(watch, finding);
+  judge_link(watch, relays, finding);
+  if (finding.text.empty()) {
+    finding.text =
+        fmt::format("Running for {}, with no standby.", in_words(watch.now() - watch.own().started_at));
+  }
+  return verdict;
+}
+
+Finding diagnose_source(const FleetWatch& watch) {
+  const bool is_own = watch.status().leads || !watch.peer();
+  if (!is_own && !watch.leader_id())
+    return {"source", kGood, "No leader is heard, so nothing is known of it."};
+  Finding finding = judge_pictures(watch, is_own ? watch.status().source : watch.peer()->call.source);
+  const SoundState sound = is_own ? watch.own().sound.state : watch.peer()->call.sound;
+  if (sound == SoundState::kAbsent) add(finding, kWarning, "It has no sound track.");
+  if (sound == SoundState::kSilent) add(finding, kWarning, "Its sound is silent. Is the microphone muted?");
+  return finding;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,22 @@
+import { element } from "./elements";
+import type { OtherEncoder, Status } from "./status";
+
+function drawOther(other: OtherEncoder, isStale: boolean): HTMLElement {
+  const name = `Encoder ${String(other.id)}`;
+  const role = other.leads ? "Leader" : "Standby";
+  const words = isStale ? name : `${name}: ${other.present ? role : "Not heard"}`;
+  const place = other.page === null && other.admin !== null ? ` (its page is on ${other.host}, at ${other.admin})` : "";
+  const badge = element(other.page === null ? "span" : "a", "", words + place);
+  if (other.page !== null) badge.setAttribute("href", other.page);
+  badge.id = "other";
+  return badge;
+}
+
+/** Which encoder this page is from, and the way to the other. Old figures say nothing of who leads now. */
+export function drawEncoders({ encoder: { id, leads, other } }: Status, isStale: boolean): HTMLElement[] {
+  if (other === null) return [];
+  const role = leads ? "Leader" : "Standby";
+  const own = element("span", isStale ? "bad" : "neutral", `Encoder ${String(id)}: ${isStale ? "No answer" : role}`);
+  own.id = "role";
+  return [own, drawOther(other, isStale)];
+}
