@@ -1,15 +1,22 @@
 find_program(ESBUILD esbuild REQUIRED)
 find_program(GZIP gzip REQUIRED)
+find_package(nlohmann_json REQUIRED)
 
 set(web ${PROJECT_SOURCE_DIR}/web)
 set(built ${CMAKE_BINARY_DIR}/web)
 file(GLOB_RECURSE scripts CONFIGURE_DEPENDS ${web}/src/*.ts)
 
+add_executable(make_decoder_trial trial/main.cpp)
+target_link_libraries(make_decoder_trial PRIVATE holdfast_av1 nlohmann_json::nlohmann_json)
+add_custom_command(OUTPUT ${built}/decoder-trial.json
+  COMMAND make_decoder_trial ${built}/decoder-trial.json DEPENDS make_decoder_trial VERBATIM)
+
 add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder.js
-  COMMAND ${ESBUILD} player=${web}/src/page/main.ts worker=${web}/src/worker/main.ts
+  COMMAND ${CMAKE_COMMAND} -E env NODE_PATH=${built}
+    ${ESBUILD} player=${web}/src/page/main.ts worker=${web}/src/worker/main.ts
     decoder=${web}/src/decoder/main.ts
     --bundle --minify --target=es2020 --log-level=warning --outdir=${built}
-  DEPENDS ${scripts}
+  DEPENDS ${scripts} ${built}/decoder-trial.json
   COMMENT "Bundling the player"
   VERBATIM)
 

@@ -29,11 +29,6 @@ const config: VideoDecoderConfig = {
   hardwareAcceleration: "prefer-software",
 };
 
-// A grey key frame of 640 x 360.
-const sample =
-  "EgAKCwAAAAzE/2c2vkAQMj4QAIWgBBBBCAACtE0AC4jXskikr6CfugdNErT0QuisxLIQLc1Bgtjv6LCxqou9G9v+32k5SieMkbyiR2nsQA==";
-const longestStartMs = 5000;
-const longestWarmDecodeMs = 300;
 // A module whose one function type returns a vector.
 const simdModule = new Uint8Array([0, 97, 115, 109, 1, 0, 0, 0, 1, 5, 1, 96, 0, 1, 123]);
 
@@ -73,39 +68,4 @@ export function openOwnDecoder(listener: Av1Listener, onAbsent: () => void): Av1
 
 export function canRunOwnDecoder(): boolean {
   return "Worker" in self && WebAssembly.validate(simdModule);
-}
-
-function within<Result>(ms: number, promise: Promise<Result>): Promise<Result> {
-  const timeout = new Promise<never>((_, reject) => setTimeout(reject, ms, new Error("no picture came")));
-  return Promise.race([promise, timeout]);
-}
-
-/** Whether it gives each picture with no need of the next. Browsers promise that to nobody, so it is tried. */
-export async function browserDecoderWorks(): Promise<boolean> {
-  if (!("VideoDecoder" in self)) return false;
-  const data = Uint8Array.from(atob(sample), (byte) => byte.charCodeAt(0));
-  let onOutput = (): void => undefined;
-  const decoder = new VideoDecoder({
-    output(image) {
-      image.close();
-      onOutput();
-    },
-    error: console.info,
-  });
-  try {
-    decoder.configure(config);
-    // Only the second picture is timed closely, and the first shows how busy the device is.
-    const startedAt = performance.now();
-    decoder.decode(new EncodedVideoChunk({ timestamp: 1, type: "key", data }));
-    await within(longestStartMs, decoder.flush());
-    decoder.decode(new EncodedVideoChunk({ timestamp: 2, type: "key", data }));
-    const patienceMs = longestWarmDecodeMs + 2 * (performance.now() - startedAt);
-    await within(patienceMs, new Promise<void>((resolve) => (onOutput = resolve)));
-    return true;
-  } catch (error) {
-    console.info("The browser's AV1 decoder is of no use", error);
-    return false;
-  } finally {
-    if (decoder.state !== "closed") decoder.close();
-  }
 }

@@ -1,8 +1,9 @@
 // Turns the core's decode orders into pictures.
 import { isKey, release } from "../terms";
 import type { DecoderName, FrameNote, Image } from "../terms";
-import { browserDecoderWorks, canRunOwnDecoder, openBrowserDecoder, openOwnDecoder } from "./av1_decoder";
+import { canRunOwnDecoder, openBrowserDecoder, openOwnDecoder } from "./av1_decoder";
 import type { Av1Decoder, Av1Listener } from "./av1_decoder";
+import { browserDecoderWorks } from "./decoder_trial";
 
 /** Only decoded() may be called from inside decode(). */
 export interface VideoListener {

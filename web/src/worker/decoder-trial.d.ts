@@ -1,0 +1,6 @@
+// The build makes this file with src/page/trial.
+declare module "decoder-trial.json" {
+  /** `luma` is the hash of the right picture's luma. */
+  const frames: { isKey: boolean; bytes: number[]; luma: number }[];
+  export default frames;
+}
