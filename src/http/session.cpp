@@ -151,7 +151,8 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void refuse(HttpLink::Error error) {
     if (error == http::error::header_limit || error == boost::asio::error::message_size) {
-      respond({.status = 431, .body = "the headers are over 16 KiB\n"}, false, true);
+      respond({.status = 431, .body = "the headers are over 16 KiB; if you followed a link, copy it again\n"},
+              false, true);
     } else if (error == http::error::body_limit) {
       respond({.status = 413, .body = "the body is over 16 KiB\n"}, false, true);
     } else if (error != http::error::end_of_stream &&

@@ -35,7 +35,8 @@ HttpResponse page_file(const HttpRequest& request) {
   HttpResponse response{.status = cached ? 304 : 200,
                         .content_type = std::string(asset->content_type),
                         .body = std::string(cached ? "" : asset->body),
-                        .headers = {{"Cache-Control", "no-cache"},
+                        .headers = {{"Access-Control-Allow-Origin", "*"},
+                                    {"Cache-Control", "no-cache"},
                                     {"Content-Security-Policy", std::string(kPagePolicy)},
                                     {"ETag", std::string(asset->etag)},
                                     {"Vary", "Accept-Encoding"}}};
@@ -73,6 +74,9 @@ HttpResponse Entrance::join(const HttpRequest& request) const {
       {"version", kProtocolVersion}, {"stream", stream_}, {"contacts", contacts_.get()}};
   if (!decision.pass.empty()) {
     body["ticket"] = decision.pass;
+  }
+  if (not_started_) {
+    body["not_started"] = true;
   }
   return json_response(200, body);
 }

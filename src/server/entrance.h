@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ class Entrance {
 
   // What /join offers, this relay first.
   void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }
+  // A relay with no encoder seats nobody, so only the join endpoint can tell an early student why.
+  void set_not_started(bool not_started) { not_started_ = not_started; }
   [[nodiscard]] Doorman& doorman() { return doorman_; }
 
  private:
@@ -39,6 +42,7 @@ class Entrance {
   const ServerClock& clock_;
   Doorman doorman_;
   Snapshot<std::vector<std::string>> contacts_;
+  std::atomic<bool> not_started_ = false;
 };
 
 }  // namespace holdfast

@@ -231,6 +231,7 @@ void RelayServer::publish(RelayStatus status) {
   std::vector<std::string> contacts = status.other_relays;
   contacts.insert(contacts.begin(), contact());
   entrance_.set_contacts(std::move(contacts));
+  entrance_.set_not_started(status.source == SourceState::kNotStarted);
 
   const WebTransportCounters quic = ports_.door().counters();
   std::vector<Figure> figures = log_.figures();

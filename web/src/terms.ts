@@ -12,7 +12,15 @@ export const viewerStates = [
   "ended",
   "outdated",
 ] as const;
-export const refusalReasons = ["version", "unknownStream", "seats", "egress", "cpu", "unavailable"] as const;
+export const refusalReasons = [
+  "version",
+  "unknownStream",
+  "seats",
+  "egress",
+  "cpu",
+  "unavailable",
+  "noKey",
+] as const;
 export const frameKinds = ["inner", "spine", "anchor", "sharedKey", "joinKey"] as const;
 export const carriers = ["WebTransport", "WebSocket"] as const;
 export const codecs = ["synthetic", "AV1"] as const;
@@ -73,6 +81,8 @@ export interface FrameNote {
   display: boolean;
   delayMs: number;
   orderedAt: number;
+  /** When its picture belongs on the screen. */
+  showAt: number;
 }
 
 /** A picture in I420, from a browser that has no VideoFrame. */
@@ -130,6 +140,11 @@ export interface Invitation {
   contacts: string[];
   /** To show at each connection. An open fleet needs none. */
   ticket: string | null;
+}
+
+/** Where a relay serves `path`, which has no leading slash. */
+export function urlAt(contact: string, path: string): string {
+  return `${location.protocol}//${contact.replace(/#.*/, "")}/${path}`;
 }
 
 export type ToWorker =

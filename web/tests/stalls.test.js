@@ -118,15 +118,17 @@ scopedTest("a viewer whose decoder fails or is reclaimed withdraws, and comes ba
   assert.deepEqual(await wrongPictures(tab, displayed, stream), []);
 });
 
-scopedTest("a Worker that crashes is replaced", async (scope) => {
-  const fleet = await startFleet(scope);
+scopedTest("a Worker that crashes is replaced, and the new one has its seat", async (scope) => {
+  const fleet = await startFleet(scope, { relayArgs: ["--max-viewers", 1] });
   const tab = await Tab.open(await launch(scope), fleet.url);
-  const before = await tab.watch();
+  await tab.watch();
+  const [crashed] = tab.page.workers();
   await tab.inWorker(
     () => void setTimeout(() => reportError(new WebAssembly.RuntimeError("unreachable")), 100),
   );
-  await tab.until("a new viewer", async () => (await tab.status()).supportCode !== before.supportCode);
+  await tab.until("a new Worker", () => tab.page.workers().some((worker) => worker !== crashed));
   await tab.watch();
+  assert.ok(!(await tab.seen("states")).includes("full"));
 });
 
 scopedTest(

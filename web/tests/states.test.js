@@ -126,6 +126,20 @@ scopedTest("a link that cannot carry the lecture is called too slow", async (sco
   await tab.watch();
 });
 
+scopedTest("pictures that fall ever further behind are shown in colour, under the reason", async (scope) => {
+  const encoderArgs = ["--input", "lavfi:testsrc2=s=1280x720:r=30"];
+  const [fleet, browser] = await Promise.all([
+    startFleet(scope, { link: cleanLink, encoderArgs }),
+    launch(scope),
+  ]);
+  const tab = await Tab.open(browser, fleet.url);
+  await tab.watch(60);
+  const before = (await tab.seen("states")).length;
+  fleet.links("rate 0.35");
+  await expectState(tab, "tooSlow", /connection is too slow/, "late");
+  assert.ok(!(await tab.seen("states")).slice(before).includes("joining"));
+});
+
 scopedTest("a browser that can run no AV1 decoder is told so, and never takes a seat", async (scope) => {
   const fleet = await startFleet(scope, { encoderArgs: ["--input", await makeClapper(scope, 60)] });
   const everywhere = [withoutAv1, () => (WebAssembly.validate = () => false)];

@@ -1,108 +1,134 @@
 // Buttons, keys and pointer.
+import { Bar } from "./bar";
 import { element } from "./dom";
+import { FullScreen } from "./full_screen";
 import type { Speaker } from "./speaker";
+import type { Surface } from "./surface";
+import { WakeLock } from "./wake_lock";
+import { Zoom } from "./zoom";
 
-const idleMs = 3000;
 const panStep = 80;
-const panKeys: Record<string, [number, number] | undefined> = {
-  ArrowLeft: [-panStep, 0],
-  ArrowRight: [panStep, 0],
-  ArrowUp: [0, -panStep],
-  ArrowDown: [0, panStep],
+const zoomStep = Math.SQRT2;
+const doubleTapMs = 350;
+const doubleTapReach = 40;
+const arrows: Record<string, [number, number] | undefined> = {
+  ArrowLeft: [-1, 0],
+  ArrowRight: [1, 0],
+  ArrowUp: [0, -1],
+  ArrowDown: [0, 1],
 };
+const zoomKeys: Record<string, number | undefined> = { "+": zoomStep, "=": zoomStep, "-": 1 / zoomStep };
 
 function press(button: HTMLButtonElement, pressed: boolean): void {
   button.setAttribute("aria-pressed", String(pressed));
 }
 
+/** The letter on the key. A layout with no Latin letters has them printed in their American places. */
+function letterOf({ key, code }: KeyboardEvent): string | undefined {
+  return /^[ -~]$/.test(key) ? key.toUpperCase() : /^Key(.)$/.exec(code)?.[1];
+}
+
 export class Controls {
-  private readonly player = element("player", HTMLElement);
   private readonly stage = element("stage", HTMLElement);
   private readonly statistics = element("statistics", HTMLElement);
   private readonly unmute = element("unmute", HTMLButtonElement);
   private readonly mute = element("mute", HTMLButtonElement);
-  private readonly zoom = element("zoom", HTMLButtonElement);
+  private readonly volume = element("volume", HTMLInputElement);
+  private readonly enlarge = element("zoom", HTMLButtonElement);
   private readonly inspect = element("inspect", HTMLButtonElement);
-  private readonly fullscreen = element("fullscreen", HTMLButtonElement);
-  private idleTimer: number | undefined;
-  private wakeLock: Promise<WakeLockSentinel | undefined> | undefined;
+  private readonly fill = element("fullscreen", HTMLButtonElement);
+  private readonly bar = new Bar();
+  private readonly wakeLock = new WakeLock();
+  private readonly zoom: Zoom;
+  private readonly fullScreen: FullScreen;
+  private pointerType = "";
+  private lastTap: MouseEvent | undefined;
 
-  constructor(private readonly speaker: Speaker) {
-    this.mute.onclick = () => {
-      speaker.setMuted(!speaker.isMuted() && !speaker.needsGesture());
-    };
-    this.zoom.onclick = this.toggleZoom.bind(this);
+  constructor(
+    private readonly speaker: Speaker,
+    surface: Surface,
+  ) {
+    this.zoom = new Zoom(surface);
+    this.fullScreen = new FullScreen(surface);
+    this.mute.onclick = this.toggleSound.bind(this);
+    this.volume.oninput = () => this.setVolume(this.volume.valueAsNumber);
+    this.enlarge.onclick = () => this.zoom.toggle();
     this.inspect.onclick = () => {
       this.statistics.hidden = !this.statistics.hidden;
-      this.reflect();
     };
-    this.fullscreen.onclick = this.stage.ondblclick = () => {
-      if (document.fullscreenElement) void document.exitFullscreen();
-      else if (document.fullscreenEnabled) void this.player.requestFullscreen();
-    };
-    this.fullscreen.hidden = !document.fullscreenEnabled;
-    this.stage.onpointermove = ({ buttons, pointerType, movementX, movementY }) => {
-      if (buttons === 1 && pointerType === "mouse") this.stage.scrollBy(-movementX, -movementY);
+    this.fill.onclick = () => this.fullScreen.toggle();
+    this.fill.hidden = !this.fullScreen.isOffered();
+    this.stage.onpointerdown = ({ pointerType }) => (this.pointerType = pointerType);
+    this.stage.onclick = this.onTap.bind(this);
+    this.stage.ondblclick = () => {
+      if (this.pointerType === "mouse") this.fullScreen.toggle();
     };
     document.onfullscreenchange = this.reflect.bind(this);
     addEventListener("keydown", this.onKey.bind(this));
-    addEventListener("click", speaker.wake.bind(speaker));
-    for (const activity of ["pointermove", "pointerup", "keydown"])
-      addEventListener(activity, this.rouse.bind(this));
+    addEventListener("click", () => {
+      speaker.wake();
+      this.reflect();
+    });
     this.reflect();
   }
 
-  update(live: boolean, hasPicture: boolean): void {
-    if (!live || this.idleTimer === undefined) this.rouse();
-    this.zoom.disabled = !hasPicture;
-    this.unmute.hidden = !live || !this.speaker.needsGesture();
-    this.keepAwake(hasPicture && !document.hidden);
+  update(isPlaying: boolean, hasPicture: boolean): void {
+    if (!isPlaying) {
+      this.bar.show();
+      this.fullScreen.uncoverNotice();
+    }
+    this.enlarge.disabled = !hasPicture;
+    this.unmute.hidden = !isPlaying || !this.speaker.needsGesture();
+    this.wakeLock.want(hasPicture && !document.hidden);
+    this.zoom.layOut();
     this.reflect();
   }
 
   private reflect(): void {
-    this.mute.hidden = !this.speaker.hasSound();
+    this.mute.hidden = this.volume.hidden = !this.speaker.hasSound();
     press(this.mute, this.speaker.isMuted() || this.speaker.needsGesture());
-    press(this.zoom, this.player.classList.contains("zoomed"));
+    press(this.enlarge, this.zoom.isZoomed());
     press(this.inspect, !this.statistics.hidden);
-    press(this.fullscreen, Boolean(document.fullscreenElement));
+    press(this.fill, this.fullScreen.isOn());
   }
 
-  private toggleZoom(): void {
-    this.player.classList.toggle("zoomed");
-    const { scrollWidth, clientWidth, scrollHeight, clientHeight } = this.stage;
-    this.stage.scrollTo((scrollWidth - clientWidth) / 2, (scrollHeight - clientHeight) / 2);
-    this.reflect();
+  private toggleSound(): void {
+    if (this.volume.valueAsNumber === 0) this.setVolume(50);
+    else this.speaker.setMuted(!this.speaker.isMuted() && !this.speaker.needsGesture());
+  }
+
+  /** The ear hears the square as even steps. */
+  private setVolume(percent: number): void {
+    this.volume.valueAsNumber = percent;
+    this.speaker.setVolume((this.volume.valueAsNumber / 100) ** 2);
+    this.speaker.setMuted(this.volume.valueAsNumber === 0);
+  }
+
+  /** Not every phone's browser reports a double tap. */
+  private onTap(tap: MouseEvent): void {
+    const last = this.lastTap;
+    const isSecond =
+      last !== undefined &&
+      tap.timeStamp - last.timeStamp < doubleTapMs &&
+      Math.hypot(tap.x - last.x, tap.y - last.y) < doubleTapReach;
+    this.lastTap = isSecond || this.pointerType === "mouse" ? undefined : tap;
+    if (isSecond) this.zoom.toggle(tap);
   }
 
   private onKey(event: KeyboardEvent): void {
     if (event.ctrlKey || event.metaKey || event.altKey) return;
-    const buttons = [this.mute, this.zoom, this.inspect, this.fullscreen];
-    const button = buttons.find((each) => each.getAttribute("aria-keyshortcuts") === event.key.toUpperCase());
-    const pan = this.player.classList.contains("zoomed") ? panKeys[event.key] : undefined;
-    if (pan) this.stage.scrollBy(...pan);
+    const buttons = [this.mute, this.enlarge, this.inspect, this.fill];
+    const button = buttons.find((each) => each.getAttribute("aria-keyshortcuts") === letterOf(event));
+    const hasOwnArrows = [this.volume, this.statistics].some((each) => each.matches(":focus-within"));
+    const [x, y] = (hasOwnArrows ? undefined : arrows[event.key]) ?? [0, 0];
+    const factor = zoomKeys[event.key];
+    if ((x !== 0 || y !== 0) && this.zoom.isZoomed()) this.zoom.pan(x * panStep, y * panStep);
+    else if (y !== 0 && !this.volume.hidden) this.setVolume(this.volume.valueAsNumber - 10 * y);
+    else if (factor !== undefined) this.zoom.multiply(factor);
     else if (button && !button.hidden && !event.repeat) button.click();
     else if (event.key === "Escape" && !this.statistics.hidden) this.inspect.click();
     else return;
     event.preventDefault();
-  }
-
-  /** Shows the bar, which leaves a live picture again once the student keeps still. */
-  private rouse(): void {
-    this.player.classList.remove("idle");
-    clearTimeout(this.idleTimer);
-    this.idleTimer = setTimeout(() => {
-      this.player.classList.add("idle");
-    }, idleMs);
-  }
-
-  /** A canvas, unlike a video element, lets the display go to sleep. */
-  private keepAwake(wanted: boolean): void {
-    if (wanted && "wakeLock" in navigator) {
-      this.wakeLock ??= navigator.wakeLock.request().catch(() => undefined);
-    } else {
-      void this.wakeLock?.then((lock) => lock?.release());
-      this.wakeLock = undefined;
-    }
+    this.reflect();
   }
 }

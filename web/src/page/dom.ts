@@ -12,3 +12,8 @@ export function setText(target: HTMLElement, text: string): void {
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
+
+/** Thousands of pages meet the same event at once, and must not answer it at once. */
+export function spread(ms: number): number {
+  return ms * (0.5 + Math.random());
+}

@@ -1,10 +1,12 @@
 // Asks the join endpoint where to watch, with the student's ticket.
-import type { Invitation, Seat } from "../terms";
+import { urlAt } from "../terms";
+import type { Invitation } from "../terms";
+import { recall, remember, ticketInLink } from "./memory";
 
 export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
 
 export type JoinAnswer =
-  | { outcome: "invited"; invitation: Invitation }
+  | { outcome: "invited"; invitation: Invitation; hasStarted: boolean }
   | { outcome: "denied"; denial: Denial; reason: string }
   /** A server that turns a request away shows that the network works, and silence shows nothing. */
   | { outcome: "unreachable"; wasTurnedAway: boolean };
@@ -14,32 +16,8 @@ const timeoutMs = 4000;
 const promptMs = 2500;
 const maxReasonLength = 200;
 const maxContacts = 16;
-
-function ticketInLink(): string | null {
-  const inFragment = new URLSearchParams(location.hash.slice(1)).get("ticket");
-  return inFragment ?? new URLSearchParams(location.search).get("ticket");
-}
-
-/** What outlives a reload. History keeps it even in a frame whose storage the browser blocks. */
-export interface Memory {
-  pass?: string;
-  reloadedToUpdate?: boolean;
-  seat?: Seat;
-}
-
-export function recall(): Memory {
-  return (history.state as Memory | null) ?? {};
-}
-
-export function remember(change: Memory): void {
-  history.replaceState({ ...recall(), ...change }, "");
-}
-
-/** Only after a reload, since a duplicated tab has the same history and must not take the first one's seat. */
-export function formerSeat(): Seat | undefined {
-  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  return navigation?.type === "reload" ? recall().seat : undefined;
-}
+// As in src/access/ticket.h. A server cannot say what is wrong with a request that is too long to read.
+const maxTicketLength = 4096;
 
 function denialOf(status: number, code: unknown, ticket: string | null): Denial {
   if (ticket === null) return "ticketMissing";
@@ -49,6 +27,10 @@ function denialOf(status: number, code: unknown, ticket: string | null): Denial 
 }
 
 async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer> {
+  if (ticket !== null && ticket.length > maxTicketLength) {
+    const reason = "It is far too long. Copy the link again from your course page.";
+    return { outcome: "denied", denial: "ticketInvalid", reason };
+  }
   const askedAt = performance.now();
   try {
     const query = ticket === null ? "" : `?ticket=${encodeURIComponent(ticket)}`;
@@ -65,7 +47,8 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
       const contacts = body.contacts.filter((contact) => typeof contact === "string").slice(0, maxContacts);
       const pass = typeof body.ticket === "string" && body.ticket !== "" ? body.ticket : ticket;
       if (contacts.length > 0) {
-        return { outcome: "invited", invitation: { stream: body.stream, contacts, ticket: pass } };
+        const invitation = { stream: body.stream, contacts, ticket: pass };
+        return { outcome: "invited", invitation, hasStarted: body.not_started !== true };
       }
     }
   } catch (error) {
@@ -75,7 +58,7 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
 }
 
 export function joinEndpointOf(contact: string): string {
-  return `${location.protocol}//${contact.replace(/#.*/, "")}/join`;
+  return urlAt(contact, "join");
 }
 
 export class Joiner {

@@ -1,3 +1,4 @@
+import { inherit } from "./memory";
 import { Player } from "./player";
 
 function reload(): void {
@@ -11,4 +12,5 @@ addEventListener("pageshow", ({ persisted }) => {
 // A new link that differs only in its fragment carries a new ticket.
 addEventListener("hashchange", reload);
 
+inherit();
 void new Player().run();

@@ -13,6 +13,11 @@ export type PlayerState =
   | "unreachable"
   | "relaysDown"
   | "encoderLost"
+  | "noKey"
+  | "blocked"
+  | "slowDevice"
+  | "sandboxed"
+  | "cannotStart"
   | "updating"
   | "unsupported";
 
@@ -28,7 +33,7 @@ type Wording = [tone: Tone, badge: string, headline: string, advice: string];
 const newLink = "Open the lecture again from your course page to get a new one.";
 const keepOpen = "Keep this page open:";
 
-const wordings: Record<PlayerState, Wording> = {
+export const wordings: Record<PlayerState, Wording> = {
   live: ["live", "Live", "The lecture is live", ""],
   joining: ["wait", "Joining", "Joining the lecture", "This takes a moment."],
   notStarted: [
@@ -54,6 +59,36 @@ const wordings: Record<PlayerState, Wording> = {
     "Slow connection",
     "Your connection is too slow",
     "Move closer to the Wi-Fi, stop other downloads, or try another network.",
+  ],
+  slowDevice: [
+    "warn",
+    "Slow device",
+    "Your device cannot keep up",
+    "Close other tabs and programs, or try another device.",
+  ],
+  noKey: [
+    "warn",
+    "Waiting",
+    "The lecture cannot let anyone in just now",
+    `The fault is on the lecture's side, and its operator has been alerted. ${keepOpen} it keeps trying.`,
+  ],
+  blocked: [
+    "warn",
+    "Blocked",
+    "The lecture cannot get through this network",
+    "A firewall or proxy may be stopping UDP and WebSocket. Try another network, or tell your help desk.",
+  ],
+  sandboxed: [
+    "stop",
+    "Not allowed",
+    "The course page does not let the player run",
+    'Tell its owner that the frame\'s sandbox needs "allow-same-origin".',
+  ],
+  cannotStart: [
+    "warn",
+    "Cannot start",
+    "The player cannot start",
+    "A proxy or an extension may be blocking one of its files. This page keeps trying.",
   ],
   ended: ["over", "Ended", "The lecture has ended", "You can close this page."],
   full: ["idle", "Full", "The lecture is full", `${keepOpen} you will be let in when there is room.`],
@@ -122,6 +157,11 @@ const wordings: Record<PlayerState, Wording> = {
     "Close it in your other tabs or devices. This page keeps trying.",
   ],
 };
+
+/** Whether pictures arrive in that state, however late. */
+export function isPlaying(state: PlayerState): boolean {
+  return state === "live" || state === "tooSlow" || state === "slowDevice";
+}
 
 export class Notice {
   private readonly player = element("player", HTMLElement);

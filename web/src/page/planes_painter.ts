@@ -40,9 +40,10 @@ export class PlanesPainter {
     return gl ? new PlanesPainter(gl) : undefined;
   }
 
-  /** The canvas must have the picture's size. */
   paint({ displayWidth, displayHeight, bytes }: Planes): void {
     const { gl } = this;
+    if (gl.canvas.width !== displayWidth || gl.canvas.height !== displayHeight)
+      Object.assign(gl.canvas, { width: displayWidth, height: displayHeight });
     planeLayout(displayWidth, displayHeight).planes.forEach(({ offset, width, height }, plane) => {
       gl.activeTexture(gl.TEXTURE0 + plane);
       gl.texImage2D(gl.TEXTURE_2D, 0, gl.R8, width, height, 0, gl.RED, gl.UNSIGNED_BYTE, bytes, offset);

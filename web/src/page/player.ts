@@ -1,32 +1,27 @@
 // Joins, runs the Worker, and keeps the page telling the truth.
-import { release } from "../terms";
-import type { DecoderName, FromWorker, Invitation, Picture, Stamped, ToWorker, ViewerStatus } from "../terms";
+import type { DecoderName, FromWorker, Invitation, Picture, ViewerStatus } from "../terms";
 import { Controls } from "./controls";
-import { sleep } from "./dom";
-import { formerSeat, Joiner, recall, remember } from "./join";
+import { sleep, spread } from "./dom";
+import { Joiner } from "./join";
 import type { JoinAnswer } from "./join";
 import { LocalNetwork } from "./local_network";
-import { Notice } from "./notice";
+import { recall, remember } from "./memory";
+import { isPlaying, Notice } from "./notice";
 import type { PlayerState } from "./notice";
+import { PictureQueue } from "./picture_queue";
 import { Screen } from "./screen";
 import { Speaker } from "./speaker";
 import { Statistics } from "./statistics";
+import { Supervisor } from "./supervisor";
+import { Surface } from "./surface";
 import { Witness } from "./witness";
-import { WorkerClock } from "./worker_clock";
 
 const renderMs = 250;
 // While the core finds no seat, its contacts or its ticket may be out of date. Otherwise they age slowly.
 const rejoinSeatlessMs = 3000;
 const rejoinDeniedMs = 15_000;
 const rejoinSeatedMs = 600_000;
-const restartMs = 2000;
-// Enough to fetch the core over a slow line, and to try the decoder on a busy device.
-const firstStartLimitMs = 20_000;
-
-/** Thousands of pages meet the same event at once, and must not answer it at once. */
-function spread(ms: number): number {
-  return ms * (0.5 + Math.random());
-}
+const reloadMs = 2000;
 
 /** For a page's own scripts and for tests; docs/player.md lists them. */
 function announce(name: "status" | "picture", detail: unknown): void {
@@ -35,30 +30,38 @@ function announce(name: "status" | "picture", detail: unknown): void {
 
 export class Player {
   private readonly notice = new Notice();
-  private readonly screen = new Screen();
+  private readonly surface = new Surface();
+  private readonly screen = new Screen(this.surface);
+  private readonly pictures = new PictureQueue(this.onPicture.bind(this));
   private readonly statistics = new Statistics();
   private readonly speaker = new Speaker(this.render.bind(this));
-  private readonly controls = new Controls(this.speaker);
+  private readonly controls = new Controls(this.speaker, this.surface);
   private readonly joiner = new Joiner();
   private readonly localNetwork = new LocalNetwork();
-  private readonly witness = new Witness(this.screen);
-  private worker: Worker | undefined;
-  private startLimitMs = firstStartLimitMs;
-  private startTimer: number | undefined;
+  private readonly witness = new Witness(this.screen, this.localNetwork);
+  private readonly worker = new Supervisor({
+    started: this.greet.bind(this),
+    heard: this.hear.bind(this),
+    failed: (reason) => {
+      this.witness.status = undefined;
+      this.witness.startFailure = reason;
+    },
+  });
   private invitation: Invitation | undefined;
   /** A state that nothing but a reload ends. */
   private final: PlayerState | undefined;
   private soundUnsupported = false;
-  private held = Promise.resolve();
 
   async run(): Promise<void> {
-    if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal && this.screen.canShow()))
+    if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal && this.surface.canShow()))
       this.final = "unsupported";
+    // A frame with no origin may start no Worker.
+    if (self.origin === "null") this.final = "sandboxed";
     document.addEventListener("visibilitychange", () => {
-      this.tell({ type: "visible", visible: !document.hidden });
+      this.worker.tell({ type: "visible", visible: !document.hidden });
       this.render();
     });
-    addEventListener("pagehide", this.tell.bind(this, { type: "leave" }));
+    addEventListener("pagehide", () => this.worker.tell({ type: "leave" }));
     setInterval(this.render.bind(this), renderMs);
     this.render();
 
@@ -74,75 +77,38 @@ export class Player {
   }
 
   private accept(answer: JoinAnswer): void {
-    this.witness.answer = answer;
+    this.witness.onAnswer(answer);
     if (answer.outcome === "invited") {
       this.invitation = answer.invitation;
       void this.localNetwork.askFor(answer.invitation.contacts);
-      if (this.worker) this.tell({ type: "renew", invitation: answer.invitation });
-      else this.startWorker();
+      this.worker.tell({ type: "renew", invitation: answer.invitation });
+      if (!this.final) this.worker.keepRunning();
     }
     this.render();
   }
 
-  private startWorker(): void {
-    if (this.worker || this.final || !this.invitation) return;
-    this.worker = new Worker("worker.js");
-    const clock = new WorkerClock();
-    this.worker.onmessage = ({ data }: MessageEvent<Stamped>) => {
-      clearTimeout(this.startTimer);
-      this.hear(clock.translate(data));
-    };
-    this.worker.onerror = this.restartWorker.bind(this);
-    // A download that stalls raises no error. The limit grows, in case the line is only very slow.
-    this.startTimer = setTimeout(() => {
-      this.startLimitMs *= 2;
-      this.restartWorker();
-    }, this.startLimitMs);
-    this.tell({
-      type: "start",
-      invitation: this.invitation,
-      visible: !document.hidden,
-      formerSeat: formerSeat(),
-    });
-  }
-
-  private restartWorker(): void {
-    clearTimeout(this.startTimer);
-    this.worker?.terminate();
-    this.worker = this.witness.status = undefined;
-    setTimeout(this.startWorker.bind(this), spread(restartMs));
-  }
-
-  private tell(order: ToWorker): void {
-    this.worker?.postMessage(order);
+  private greet(): void {
+    const { invitation } = this;
+    if (invitation && !this.final)
+      this.worker.tell({ type: "start", invitation, visible: !document.hidden, formerSeat: recall().seat });
   }
 
   private hear(message: FromWorker): void {
+    this.witness.startFailure = undefined;
     if (message.type === "unsupported") {
       if (message.what === "sound") this.soundUnsupported = true;
       else this.finish("unsupported");
       return;
     }
-    this.tell({ type: "taken", what: message.type });
-    if (message.type === "picture") this.hold(message.picture);
+    this.worker.tell({ type: "taken", what: message.type });
+    if (message.type === "picture") this.pictures.add(message.picture, this.speaker.pictureHoldMs());
     else if (message.type === "sound") this.speaker.play(message.sound, this.screen.lagMs);
     else this.onStatus(message.status, message.decoder);
   }
 
-  /** The hold is capped, and so is the core's frame rate, which bounds the pictures that wait here. */
-  private hold(picture: Picture): void {
-    const heldMs = this.speaker.pictureHoldMs();
-    const due = heldMs < 1 ? undefined : sleep(heldMs);
-    this.held = this.held
-      .then(() => due)
-      .then(() => this.onPicture(picture, heldMs))
-      .catch(console.error);
-  }
-
-  private onPicture(picture: Picture, heldMs: number): void {
+  private onPicture(picture: Picture, dueAt: number): void {
     const wasFresh = this.screen.isFresh();
-    if (this.screen.paint(picture, heldMs, this.witness.status)) announce("picture", picture);
-    release(picture.image);
+    if (this.screen.paint(picture, dueAt, this.witness.status)) announce("picture", picture);
     if (!wasFresh) this.render();
   }
 
@@ -173,12 +139,12 @@ export class Player {
     }
     remember({ reloadedToUpdate: true });
     this.finish("updating");
-    setTimeout(location.reload.bind(location), spread(restartMs));
+    setTimeout(location.reload.bind(location), spread(reloadMs));
   }
 
   private finish(state: PlayerState): void {
     this.final = state;
-    this.tell({ type: "leave" });
+    this.worker.tell({ type: "leave" });
     this.render();
   }
 
@@ -191,7 +157,7 @@ export class Player {
   private render(): void {
     const situation = this.final ? { state: this.final } : this.witness.situation();
     this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
-    this.screen.mark(situation.state === "live" || situation.state === "tooSlow");
-    this.controls.update(situation.state === "live", this.screen.hasPicture());
+    this.screen.mark(situation.state);
+    this.controls.update(isPlaying(situation.state), this.screen.hasPicture());
   }
 }

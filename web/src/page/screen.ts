@@ -1,40 +1,43 @@
 // The picture, and whether it may pass for live.
 import type { Picture, ViewerStatus } from "../terms";
 import { element } from "./dom";
-import { Surface } from "./surface";
+import { isPlaying } from "./notice";
+import type { PlayerState } from "./notice";
+import type { Surface } from "./surface";
 import { TestCard } from "./test_card";
 
 // The longest that a picture may stand and still look live.
 const freshMs = 1000;
 // A picture that waited this long for a blocked page is history.
 const maxWaitMs = 500;
+// A decoder that takes this long cannot manage even the fewest frames that a relay sends.
+const slowDecodeMs = 400;
 
 export class Screen {
   private readonly player = element("player", HTMLElement);
-  private readonly surface = new Surface();
   private readonly testCard = new TestCard();
   private paintedAt: number | undefined;
-  /** From the core's order to the paint, less any hold, smoothed. */
+  private decodeMs = 0;
+  /** How long after its moment a picture is painted, smoothed. */
   lagMs = 0;
   painted = 0;
   description = "";
 
-  canShow(): boolean {
-    return this.surface.canShow();
-  }
+  constructor(private readonly surface: Surface) {}
 
   /** False if the picture came too late to be shown. */
-  paint(picture: Picture, heldMs: number, status: ViewerStatus | undefined): boolean {
+  paint(picture: Picture, dueAt: number, status: ViewerStatus | undefined): boolean {
     const { frame, image } = picture;
-    if (performance.now() - picture.readyAt - heldMs > maxWaitMs) return false;
+    this.decodeMs = picture.readyAt - frame.orderedAt;
+    if (performance.now() - Math.max(picture.readyAt, dueAt) > maxWaitMs) return false;
     if (image) this.surface.show(image);
     else
       this.surface.draw(TestCard.width, TestCard.height, (canvas) =>
         this.testCard.draw(canvas, picture, status),
       );
     this.painted += 1;
-    this.paintedAt = frame.orderedAt;
-    this.lagMs += (Math.min(performance.now() - frame.orderedAt - heldMs, maxWaitMs) - this.lagMs) / 32;
+    this.paintedAt = frame.showAt;
+    this.lagMs += (Math.min(performance.now() - dueAt, maxWaitMs) - this.lagMs) / 32;
     this.description = image ? `AV1, ${this.surface.width} × ${this.surface.height}` : "Synthetic";
     return true;
   }
@@ -51,9 +54,14 @@ export class Screen {
     return this.paintedAt !== undefined && performance.now() - this.paintedAt < freshMs;
   }
 
-  /** Greys the picture unless it is both flowing and fresh. */
-  mark(flowing: boolean): void {
-    const look = flowing && this.isFresh() ? "fresh" : "stale";
+  isDecoderSlow(): boolean {
+    return this.decodeMs > slowDecodeMs;
+  }
+
+  /** A stale picture is grey. A late one keeps its colours, under a notice that says so. */
+  mark(state: PlayerState): void {
+    const liveLook = this.isFresh() ? "fresh" : "stale";
+    const look = state === "live" ? liveLook : isPlaying(state) ? "late" : "stale";
     this.player.dataset.picture = this.hasPicture() ? look : "none";
   }
 }

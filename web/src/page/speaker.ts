@@ -29,6 +29,7 @@ function fadeIn(samples: Float32Array, count: number): void {
 export class Speaker {
   private context: AudioContext | undefined;
   private muted = false;
+  private volume = 1;
   /** The context's time at which the sound queued so far runs out. */
   private end = 0;
   private holdS = 0;
@@ -55,6 +56,10 @@ export class Speaker {
 
   wake(): void {
     if (this.needsGesture()) void this.context?.resume();
+  }
+
+  setVolume(gain: number): void {
+    this.volume = gain;
   }
 
   setMuted(muted: boolean): void {
@@ -103,7 +108,7 @@ export class Speaker {
     const source = new AudioBufferSourceNode(context, { buffer });
     // Between two samples the browser would interpolate, and each seam would tick.
     const onSample = Math.round(start * sampleRate) / sampleRate;
-    source.connect(context.destination);
+    source.connect(new GainNode(context, { gain: this.volume })).connect(context.destination);
     source.start(onSample);
     this.end = onSample + buffer.duration;
   }

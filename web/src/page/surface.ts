@@ -1,4 +1,4 @@
-// Where pictures go: a video element where the browser can feed one, and otherwise a canvas.
+// Where pictures go: a video element where the browser can feed one and scale it well, and otherwise a canvas.
 import type { Image } from "../terms";
 import { element } from "./dom";
 import { PlanesPainter } from "./planes_painter";
@@ -6,65 +6,105 @@ import { PlanesPainter } from "./planes_painter";
 declare const MediaStreamTrackGenerator:
   (new (init: { kind: "video" }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> }) | undefined;
 
+// Browsers shrink moving pictures by reading two pixels for each that they draw, and pass over the rest.
+// Up to this ratio a line of one pixel keeps at least half its ink, and at exactly 2 it keeps all.
+const maxShrink = 1.7;
+
+function contextOf(
+  canvas: HTMLCanvasElement,
+  width: number,
+  height: number,
+): CanvasRenderingContext2D | null {
+  if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+  return canvas.getContext("2d", { alpha: false });
+}
+
 export class Surface {
   private readonly frame = element("picture", HTMLElement);
   private readonly canvas = element("canvas", HTMLCanvasElement);
   private readonly video = element("video", HTMLVideoElement);
-  private readonly context = this.canvas.getContext("2d", { alpha: false });
   private readonly planes = element("planes", HTMLCanvasElement);
   private readonly painter = "VideoFrame" in self ? undefined : PlanesPainter.on(this.planes);
+  private readonly halves: HTMLCanvasElement[] = [];
   private feed: WritableStreamDefaultWriter<VideoFrame> | undefined;
+  private box = { width: Infinity, height: Infinity };
+  /** While the system shows the picture at a size that the page cannot see. */
+  keepsFullSize = false;
   width = 0;
   height = 0;
 
   constructor() {
-    addEventListener("resize", this.publishSize.bind(this));
+    new ResizeObserver(() => (this.box = this.frame.getBoundingClientRect())).observe(this.frame);
   }
 
   canShow(): boolean {
     return "VideoFrame" in self || this.painter !== undefined;
   }
 
-  /** Without a GPU, Chromium spends twice as long on a picture in a canvas as on one in a video element. */
   show(image: Image): void {
-    const { displayWidth: width, displayHeight: height } = image;
+    [this.width, this.height] = [image.displayWidth, image.displayHeight];
+    const halvings = this.halvings();
     if ("bytes" in image) {
-      this.use(this.planes, width, height);
       this.painter?.paint(image);
-      return;
+      if (halvings === 0) this.use(this.planes);
+      else this.shrink(this.planes, halvings);
+    } else if (halvings === 0 && !this.keepsFullSize && typeof MediaStreamTrackGenerator !== "undefined") {
+      this.play(image, MediaStreamTrackGenerator);
+    } else {
+      this.shrink(image, halvings);
     }
-    if (typeof MediaStreamTrackGenerator === "undefined") {
-      this.draw(width, height, (context) => context.drawImage(image, 0, 0));
-      return;
-    }
-    if (!this.feed) {
-      const track = new MediaStreamTrackGenerator({ kind: "video" });
-      this.video.srcObject = new MediaStream([track]);
-      this.feed = track.writable.getWriter();
-    }
-    this.use(this.video, width, height);
-    // A media key can pause the element, and the picture would then be frozen unnoticed.
-    if (this.video.paused) this.video.play().catch(console.warn);
-    // Frames with no timestamp are shown as they come. The core has already chosen the moment.
-    void this.feed.write(new VideoFrame(image, { timestamp: 0 }));
   }
 
   draw(width: number, height: number, paint: (context: CanvasRenderingContext2D) => void): void {
-    this.use(this.canvas, width, height);
-    if (this.context) paint(this.context);
+    [this.width, this.height] = [width, height];
+    this.use(this.canvas);
+    const context = contextOf(this.canvas, width, height);
+    if (context) paint(context);
   }
 
-  private use(target: HTMLElement, width: number, height: number): void {
-    if (!target.hidden && width === this.width && height === this.height) return;
-    for (const each of [this.canvas, this.planes, this.video]) each.hidden = each !== target;
-    if (target instanceof HTMLCanvasElement) Object.assign(target, { width, height });
-    Object.assign(this, { width, height });
-    this.publishSize();
+  /** What is painted at full size from now on. */
+  capture(): MediaStream {
+    return (this.painter ? this.planes : this.canvas).captureStream();
   }
 
-  /** At actual size, one pixel of the lecture is one pixel of the display. */
-  private publishSize(): void {
-    this.frame.style.setProperty("--actual-width", `${this.width / devicePixelRatio}px`);
-    this.frame.style.setProperty("--actual-height", `${this.height / devicePixelRatio}px`);
+  /** How often the picture must be halved before the browser may be left to scale it. */
+  private halvings(): number {
+    const { box, width, height } = this;
+    const shownWidth = Math.min(box.width, (box.height * width) / height) * devicePixelRatio;
+    if (this.keepsFullSize || shownWidth < 1 || Math.abs(width - 2 * shownWidth) < 0.25) return 0;
+    return Math.max(Math.ceil(Math.log2(width / shownWidth / maxShrink)), 0);
+  }
+
+  /** Each halving averages four pixels, so every one of them counts. */
+  private shrink(source: CanvasImageSource, halvings: number): void {
+    let [width, height] = [this.width, this.height];
+    for (let step = Math.min(halvings, 1); step <= halvings; step++) {
+      if (step > 0) [width, height] = [width / 2, height / 2];
+      const target =
+        step === halvings ? this.canvas : (this.halves[step] ??= document.createElement("canvas"));
+      const context = contextOf(target, Math.max(Math.floor(width), 1), Math.max(Math.floor(height), 1));
+      context?.drawImage(source, 0, 0, width, height);
+      [source, width, height] = [target, target.width, target.height];
+    }
+    this.use(this.canvas);
+  }
+
+  /** Without a GPU, Chromium spends twice as long on a picture in a canvas as on one in a video element. */
+  private play(image: VideoFrame, Generator: NonNullable<typeof MediaStreamTrackGenerator>): void {
+    if (!this.feed) {
+      const track = new Generator({ kind: "video" });
+      this.video.srcObject = new MediaStream([track]);
+      this.feed = track.writable.getWriter();
+    }
+    this.use(this.video);
+    // A media key can pause the element, and the picture would then be frozen unnoticed.
+    if (this.video.paused) this.video.play().catch(console.warn);
+    // Frames with no timestamp are shown as they come. The moment has already been chosen.
+    void this.feed.write(new VideoFrame(image, { timestamp: 0 }));
+  }
+
+  private use(target: HTMLElement): void {
+    if (target.hidden)
+      for (const each of [this.canvas, this.planes, this.video]) each.hidden = each !== target;
   }
 }

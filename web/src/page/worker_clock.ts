@@ -12,7 +12,10 @@ export class WorkerClock {
     if (message.type === "picture") {
       const { picture } = message;
       picture.readyAt += this.offsetMs;
-      for (const frame of new Set([picture.frame, ...picture.decoded])) frame.orderedAt += this.offsetMs;
+      for (const frame of new Set([picture.frame, ...picture.decoded])) {
+        frame.orderedAt += this.offsetMs;
+        frame.showAt += this.offsetMs;
+      }
     }
     return message;
   }

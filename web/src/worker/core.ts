@@ -1,6 +1,7 @@
 // The C++ viewer core, as src/wasm/bindings.cpp exposes it.
 import { carriers, codecs, frameKinds, refusalReasons, viewerStates } from "../terms";
 import type { Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
+import { download } from "./download";
 
 /** ViewerHost in C++. No method may call the core, and bytes are valid only during the call. */
 export interface Host {
@@ -62,7 +63,7 @@ export class Core {
 
   static async load(host: Host): Promise<Core> {
     const core = new Core();
-    const { instance } = await WebAssembly.instantiateStreaming(fetch("viewer.wasm"), {
+    const { instance } = await WebAssembly.instantiate(await download("viewer.wasm"), {
       host: core.hostImports(host),
       wasi_snapshot_preview1: core.libcImports(),
     });
@@ -185,6 +186,7 @@ export class Core {
           display: display !== 0,
           delayMs,
           orderedAt: performance.now(),
+          showAt: performance.now(),
         };
         host.decode(frame, this.bytes(address, bytes));
       },

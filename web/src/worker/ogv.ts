@@ -1,8 +1,9 @@
 // Runs a decoder of the package ogv without that package's script, which copies each picture twice.
 // The one-letter names are those of the build that cmake/decoders.cmake pins.
+import { download, NotFound } from "./download";
 
 /** The relay was built without this decoder. */
-export class AbsentDecoder extends Error {}
+export { NotFound as AbsentDecoder };
 
 export interface Layout {
   /** The names of the C library's imports. */
@@ -20,11 +21,10 @@ export class OgvDecoder {
 
   /** `callbacks` are the imports through which it hands over what it has decoded. */
   static async load(url: string, layout: Layout, callbacks: WebAssembly.ModuleImports): Promise<OgvDecoder> {
-    const response = await fetch(url);
-    if (response.status === 404) throw new AbsentDecoder(url);
+    const code = await download(url);
     const decoder = new OgvDecoder();
     const imports = { a: { ...decoder.libc(layout.imports), ...callbacks } };
-    const { exports } = (await WebAssembly.instantiateStreaming(response, imports)).instance;
+    const { exports } = (await WebAssembly.instantiate(code, imports)).instance;
     decoder.memory = exports[layout.exports.memory] as WebAssembly.Memory;
     decoder.call = (name, ...args) => (exports[layout.exports[name]] as Call)(...args);
     decoder.call("construct");

@@ -1,0 +1,60 @@
+// What outlives a reload. History keeps it even where the browser blocks storage, but a frame loses its history
+// when the course page around it is reloaded. So a page that goes also leaves a note in the tab's storage.
+import type { Seat } from "../terms";
+
+export interface Memory {
+  pass?: string;
+  reloadedToUpdate?: boolean;
+  seat?: Seat;
+}
+
+interface Note extends Memory {
+  /** The ticket that the pass was given for. */
+  ticket: string | null;
+}
+
+const noteKey = "holdfast";
+
+export function ticketInLink(): string | null {
+  const inFragment = new URLSearchParams(location.hash.slice(1)).get("ticket");
+  return inFragment ?? new URLSearchParams(location.search).get("ticket");
+}
+
+export function recall(): Memory {
+  return (history.state as Memory | null) ?? {};
+}
+
+export function remember(change: Memory): void {
+  history.replaceState({ ...recall(), ...change }, "");
+}
+
+function withStorage<Result>(use: (storage: Storage) => Result): Result | undefined {
+  try {
+    return use(sessionStorage);
+  } catch {
+    return undefined;
+  }
+}
+
+function takeNote(storage: Storage): Note | null {
+  const text = storage.getItem(noteKey);
+  storage.removeItem(noteKey);
+  return JSON.parse(text ?? "null") as Note | null;
+}
+
+/** Takes over from the page before. A duplicated tab has the same history, and must not take the first one's seat. */
+export function inherit(): void {
+  const ticket = ticketInLink();
+  const note = withStorage(takeNote);
+  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  const { seat, pass } = recall();
+  remember({
+    seat: note?.seat ?? (navigation?.type === "reload" ? seat : undefined),
+    pass: pass ?? (note?.ticket === ticket ? note.pass : undefined),
+  });
+  addEventListener("pagehide", () => {
+    withStorage((storage) =>
+      storage.setItem(noteKey, JSON.stringify({ ...recall(), ticket } satisfies Note)),
+    );
+  });
+}

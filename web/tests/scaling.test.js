@@ -1,0 +1,50 @@
+// What reaches the eye when the picture is larger than its frame.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { scopedTest } from "./rig/checks.js";
+import { openAsDevice, startEngine, withoutWebCodecs } from "./rig/device.js";
+import { startFleet } from "./rig/fleet.js";
+import { makeFolder } from "./rig/processes.js";
+
+const [width, height, lines, pitch] = [2560, 1440, 60, 41];
+
+function makeLines(scope) {
+  const file = `${makeFolder(scope)}/lines.png`;
+  const source = `color=white:size=${width}x${height},format=gray,geq='255*gt(mod(X,${pitch}),0)'`;
+  execFileSync("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", source, "-frames:v", "1", file]);
+  return file;
+}
+
+/** The share of its ink that the faintest line has on the screen. */
+async function faintestLine(page, shownWidth) {
+  const toGray = ["-v", "error", "-i", "-", "-f", "rawvideo", "-pix_fmt", "gray", "-"];
+  const gray = execFileSync("ffmpeg", toGray, { input: await page.screenshot(), maxBuffer: 1 << 24 });
+  const row = gray.subarray(100 * shownWidth, 101 * shownWidth);
+  const [white, scale] = [Math.max(...row), shownWidth / width];
+  const inks = Array.from({ length: lines }, (_, line) => {
+    const middle = Math.round((line + 1) * pitch * scale);
+    return row.subarray(middle - 2, middle + 3).reduce((ink, shade) => ink + white - shade, 0);
+  });
+  return Math.min(...inks) / (255 * scale);
+}
+
+for (const [engine, how, everywhere, widths] of [
+  ["chromium", "", [], [960, 1280, 1344, 1520, 400]],
+  ["firefox", "", [], [960, 1344, 400]],
+  ["chromium", " without WebCodecs", [withoutWebCodecs], [960]],
+]) {
+  scopedTest(`${engine}${how} shows every line of one pixel in a smaller frame`, async (scope, note) => {
+    const [fleet, browser] = await Promise.all([
+      startFleet(scope, { encoderArgs: ["--input", makeLines(scope)] }),
+      startEngine(scope, engine, how ? { args: ["--enable-unsafe-swiftshader"] } : {}),
+    ]);
+    const tab = await openAsDevice(scope, browser, fleet.url, { everywhere });
+    for (const shownWidth of widths) {
+      await tab.page.setViewport({ width: shownWidth, height: (shownWidth * height) / width });
+      await tab.watch(8);
+      const ink = await faintestLine(tab.page, shownWidth);
+      note(`${ink.toFixed(2)} of its ink at ${shownWidth} pixels`);
+      assert.ok(ink > 0.45, `a line has ${ink} of its ink at ${shownWidth} pixels`);
+    }
+  });
+}
