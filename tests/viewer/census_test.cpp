@@ -1,0 +1,31 @@
+#include "spare_fixture.h"
+
+namespace holdfast {
+namespace {
+
+class Counted : public Watching {
+ protected:
+  Census census() { return fleet.relay(1).status(fleet.now()).census; }
+};
+
+TEST_F(Counted, AViewerThatAloneFallsSilentIsAGuest) {
+  start(1);
+  ASSERT_EQ(census().members, 1U);
+  is_offline = true;
+  fleet.run(3s);
+  EXPECT_EQ(census().viewers, 1U);
+  EXPECT_EQ(census().guests(), 1U);
+}
+
+TEST_F(Counted, ViewersWhoCannotReachTheirRelayAreNotCountedThere) {
+  start(2);
+  fleet.add_viewer(1);
+  fleet.run(5s);
+  ASSERT_EQ(census().viewers, 2U);
+  unreachable = {1};
+  fleet.run(4s);
+  EXPECT_EQ(census().viewers, 0U);
+}
+
+}  // namespace
+}  // namespace holdfast
