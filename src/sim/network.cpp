@@ -41,6 +41,10 @@ BodyCache& Station::bodies() {
   return shard_->bodies_;
 }
 
+TrueTime Station::calm_until() const {
+  return shard_->network_.viewer_limit_;
+}
+
 void Shard::deliver(std::uint32_t member, Packet&& packet) {
   wake(member, packet.at);
   members_[member].station->inbox_.push(std::move(packet));

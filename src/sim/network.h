@@ -29,6 +29,8 @@ class Station {
   // For `packet.to`, where it arrives at `packet.at`.
   void post(Packet&& packet);
   BodyCache& bodies();
+  // No fault begins before this.
+  [[nodiscard]] TrueTime calm_until() const;
 
  protected:
   PacketQueue& inbox() { return inbox_; }

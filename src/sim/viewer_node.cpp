@@ -13,8 +13,7 @@ class ViewerNode::Connection final : public EndpointHost {
         number(++node.connections_made_),
         endpoint(node.setting_.make_endpoint(Side::kViewer, tcp, node.plan_.index, relay, node.now(), *this)),
         node_(node),
-        relay_(relay),
-        propagation_(node.setting_.propagation(node.plan_.index, relay)) {}
+        relay_(relay) {}
 
   void transmit(Packet&& packet) override {
     packet.from = Party::viewer(node_.plan_.index);
@@ -22,10 +21,15 @@ class ViewerNode::Connection final : public EndpointHost {
     packet.connection = number;
     packet.keys = keys;
     packet.address = node_.address_;
-    Arrivals arrivals = node_.link_.up(node_.now(), packet.shape(), relay_);
-    arrivals.delay(propagation_);
-    for_each_arrival(std::move(packet), arrivals,
-                     [this](Packet&& copy) { node_.station_.post(std::move(copy)); });
+    const Arrivals arrivals = node_.link_.up(node_.now(), packet.shape(), relay_);
+    for_each_arrival(std::move(packet), arrivals, [this](Packet&& copy) {
+      if (copy.at < node_.station_.calm_until()) {
+        node_.send_up(std::move(copy));
+      } else {
+        copy.order = node_.arrivals_++;
+        node_.leaving_.push(std::move(copy));
+      }
+    });
   }
 
   void occupy_link(std::size_t payload_bytes) override {
@@ -55,7 +59,6 @@ class ViewerNode::Connection final : public EndpointHost {
  private:
   ViewerNode& node_;
   RelayId relay_;
-  Duration propagation_;
 };
 
 ViewerNode::ViewerNode(const Setting& setting, std::uint32_t index, Station& station, ViewerLog& log)
@@ -84,6 +87,24 @@ void ViewerNode::receive(Packet&& packet) {
   });
 }
 
+void ViewerNode::send_up(Packet&& packet) {
+  packet.at += setting_.propagation(plan_.index, RelayId{packet.to.index});
+  station_.post(std::move(packet));
+}
+
+// The queue's first packet, unless a fault that began while it was in the link drops it or holds it.
+std::optional<Packet> ViewerNode::take_from_link(PacketQueue& queue, Direction way) {
+  Packet packet = queue.pop();
+  const Party relay = way == Direction::kIn ? packet.from : packet.to;
+  const std::optional<TrueTime> out = link_.come_out(packet.at, way, RelayId{relay.index});
+  if (out == packet.at) return packet;
+  if (out) {
+    packet.at = *out;
+    queue.push(std::move(packet));
+  }
+  return std::nullopt;
+}
+
 void ViewerNode::prefetch() const {
   prefetch_bytes(this, sizeof(*this));
   arrived_.prefetch();
@@ -92,8 +113,10 @@ void ViewerNode::prefetch() const {
 
 void ViewerNode::run(TrueTime horizon) {
   for (TrueTime due = next_due(); due < horizon; due = next_due()) {
-    if (due < halted_until()) {
-      backlog_.add(arrived_.pop());
+    if (due == leaving_.next()) {
+      if (auto packet = take_from_link(leaving_, Direction::kOut)) send_up(*std::move(packet));
+    } else if (due < halted_until()) {
+      if (auto packet = take_from_link(arrived_, Direction::kIn)) backlog_.add(*std::move(packet));
     } else {
       step(due);
     }
@@ -104,7 +127,9 @@ void ViewerNode::step(TrueTime at) {
   log_.stamp.set(at);
   begin_step(at);
   for (const Packet& packet : backlog_.take()) handle(packet);
-  while (arrived_.next() <= at) handle(arrived_.pop());
+  while (arrived_.next() <= at) {
+    if (const auto packet = take_from_link(arrived_, Direction::kIn)) handle(*packet);
+  }
   // By index, since the core may add connections meanwhile.
   for (std::size_t index = 0; index < connections_.size(); ++index) {
     Endpoint& endpoint = *connections_[index]->endpoint;

@@ -22,7 +22,7 @@ class ViewerNode final : Spectator {
   void receive(Packet&& packet);
   void run(TrueTime horizon);
   void prefetch() const;
-  [[nodiscard]] TrueTime next_due() const { return std::min(arrived_.next(), due_); }
+  [[nodiscard]] TrueTime next_due() const { return std::min({arrived_.next(), leaving_.next(), due_}); }
   void suffer(const Fault& fault);
   [[nodiscard]] bool admitted(TrueTime at) const { return status(at).value_or(ViewerStatus{}).seated; }
   [[nodiscard]] const std::vector<LifeNote>& lives() const { return lives_; }
@@ -39,6 +39,8 @@ class ViewerNode final : Spectator {
   void on_new_address() override { ++address_; }
 
   void step(TrueTime at);
+  void send_up(Packet&& packet);
+  std::optional<Packet> take_from_link(PacketQueue& queue, Direction way);
   void handle(const Packet& packet);
   Connection* find(ConnectionId id);
 
@@ -51,6 +53,7 @@ class ViewerNode final : Spectator {
   std::uint32_t connections_made_ = 0;
   std::uint64_t arrivals_ = 0;
   PacketQueue arrived_;
+  PacketQueue leaving_;  // those in the uplink that a fault may yet catch
   std::vector<std::unique_ptr<Connection>> connections_;
   Backlog backlog_;
   ViewerLink link_;

@@ -157,6 +157,11 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     const auto onward = [&](const Arrivals& arrivals, Leg leg) {
       under_way_.add(arrivals, {}, {leg, packet.label.binding}, std::move(packet.bytes));
     };
+    const auto comes_out = [&](Direction way, Duration past_link) {
+      const std::optional<TrueTime> out = device_.link.come_out(packet.at - past_link, way, relay_);
+      if (out && *out + past_link > packet.at) onward(Arrivals(*out + past_link), packet.label.leg);
+      return out == packet.at - past_link;
+    };
     switch (packet.label.leg) {
       case Leg::kAtSharedLink:
         if (const auto out = device_.shared_link->pass(packet.at, shape))
@@ -167,14 +172,15 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
         onward(device_.link.down(packet.at, shape, relay_), Leg::kAtViewer);
         break;
       case Leg::kAtViewer:
-        if (alive_ && packet.label.binding == binding_ &&
+        if (comes_out(Direction::kIn, {}) && alive_ && packet.label.binding == binding_ &&
             device_.stall.takes(packet.at, packet.bytes.size())) {
           prefetch_bytes(packet.bytes.data(), packet.bytes.size());
           inbox_.push_back(std::move(packet.bytes));
         }
         break;
       case Leg::kAtGate:
-        onward(gate_.receive(packet.at, shape, self()), Leg::kAtRelay);
+        if (comes_out(Direction::kOut, propagation_))
+          onward(gate_.receive(packet.at, shape, self()), Leg::kAtRelay);
         break;
       case Leg::kAtRelay:
         (*socket_)->send(address_, packet.bytes);

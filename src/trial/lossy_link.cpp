@@ -58,12 +58,21 @@ void LossyLink::take(const Label& label, ByteView packet) {
 Instant LossyLink::forward() {
   while (under_way_.next_due() <= lone_.clock.now()) {
     auto packet = under_way_.take();
-    UdpSocket& socket = packet.label.upward ? socket_of(packet.label.client) : front_;
-    socket.send(packet.label.upward ? target_ : packet.label.client, packet.bytes);
-    socket.flush();
+    if (comes_out(packet.at)) {
+      UdpSocket& socket = packet.label.upward ? socket_of(packet.label.client) : front_;
+      socket.send(packet.label.upward ? target_ : packet.label.client, packet.bytes);
+      socket.flush();
+    }
     pool_.give_back(std::move(packet.bytes));
   }
   return lone_.clock.instant(under_way_.next_due());
+}
+
+// The commands cut both directions, and hold nothing.
+bool LossyLink::comes_out(TrueTime arrival) {
+  const std::scoped_lock lock(lone_.mutex);
+  const Duration past_link = lone_.world.propagation(lone_.world.viewers().front(), {});
+  return lone_.link->come_out(arrival - past_link, Direction::kIn, {}).has_value();
 }
 
 UdpSocket& LossyLink::socket_of(const Address& client) {

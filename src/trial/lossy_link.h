@@ -36,6 +36,7 @@ class LossyLink {
   };
 
   void take(const Label& label, ByteView packet);
+  bool comes_out(TrueTime arrival);
   UdpSocket& socket_of(const Address& client);
   void forget(std::map<Address, Client>::iterator client);
   void disrupt(Fault fault, Duration length);

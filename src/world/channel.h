@@ -46,6 +46,8 @@ class Bottleneck {
     return TrueTime{static_cast<std::int64_t>(done_us) + 1};
   }
 
+  [[nodiscard]] Duration depth() const { return Duration{static_cast<std::int64_t>(depth_us_)}; }
+
  private:
   double depth_us_;
   double free_us_ = 0;

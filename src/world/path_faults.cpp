@@ -37,17 +37,26 @@ Duration PathFaults::bloat(TrueTime now, Direction way) const {
   return extra;
 }
 
+std::optional<TrueTime> PathFaults::meet_cuts(TrueTime now, Direction way, Party other) const {
+  TrueTime goes_on = now;
+  for (const Fault& fault : faults_) {
+    if (!fault.active(now) || !fault.acts_on(way)) continue;
+    if (fault.kind == Disruption::kOutage || fault.kind == Disruption::kSleep) return std::nullopt;
+    if (fault.kind != Disruption::kPartition || !fault.peers.contains(other)) continue;
+    if (fault.effect == Effect::kDrop || fault.until == kForever) return std::nullopt;
+    goes_on = std::max(goes_on, fault.until);
+  }
+  return goes_on;
+}
+
 Arrivals PathFaults::filter(TrueTime now, Direction way, Party other, const Arrivals& unharmed) {
-  TrueTime held_until{};
+  const std::optional<TrueTime> held_until = meet_cuts(now, way, other);
+  if (!held_until) return {};
   Duration extra{};
   std::optional<Duration> again_after;
   for (const Fault& fault : faults_) {
     if (!fault.active(now) || !fault.acts_on(way)) continue;
-    if (fault.kind == Disruption::kOutage || fault.kind == Disruption::kSleep) return {};
-    if (fault.kind == Disruption::kPartition && fault.peers.contains(other)) {
-      if (fault.effect == Effect::kDrop || fault.until == kForever) return {};
-      held_until = std::max(held_until, fault.until);
-    } else if (fault.kind == Disruption::kDegrade && other.is_server()) {
+    if (fault.kind == Disruption::kDegrade && other.is_server()) {
       if (random_.unit() < fault.loss) return {};
       extra += fault.delay;
     } else if (fault.kind == Disruption::kReplay) {
@@ -56,8 +65,8 @@ Arrivals PathFaults::filter(TrueTime now, Direction way, Party other, const Arri
   }
   Arrivals harmed;
   for (const TrueTime at : unharmed) {
-    harmed.add(std::max(at, held_until) + extra);
-    if (again_after) harmed.add(std::max(at, held_until) + extra + *again_after);
+    harmed.add(std::max(at, *held_until) + extra);
+    if (again_after) harmed.add(std::max(at, *held_until) + extra + *again_after);
   }
   return harmed;
 }

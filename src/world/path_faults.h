@@ -20,6 +20,8 @@ class PathFaults {
   [[nodiscard]] double rate(TrueTime now, double mbps) const;
   // The extra delay of a `bloat`.
   [[nodiscard]] Duration bloat(TrueTime now, Direction way) const;
+  // When a packet that is here at `now` goes on, or nothing if an outage, a sleep or a partition drops it.
+  [[nodiscard]] std::optional<TrueTime> meet_cuts(TrueTime now, Direction way, Party other) const;
   // Applies outage, sleep, partition, degrade and replay to a packet that is here at `now`.
   Arrivals filter(TrueTime now, Direction way, Party other, const Arrivals& unharmed);
 

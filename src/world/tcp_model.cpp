@@ -198,7 +198,14 @@ void TcpOverLink::transmit(TrueTime now) {
 
 void TcpOverLink::arrive(TrueTime now, Leg leg, TcpSegment segment) {
   if (leg != Leg::kToLink) {
-    (leg == Leg::kToViewer ? viewer_end_ : relay_end_).on_segment(now, std::move(segment));
+    const bool is_down = leg == Leg::kToViewer;
+    const Duration past_link = is_down ? Duration{} : propagation_;
+    const auto out = link_.come_out(now - past_link, is_down ? Direction::kIn : Direction::kOut, relay_);
+    if (out && *out + past_link > now) {
+      under_way_.emplace(*out + past_link, std::pair{leg, std::move(segment)});
+    } else if (out) {
+      (is_down ? viewer_end_ : relay_end_).on_segment(now, std::move(segment));
+    }
     return;
   }
   const std::optional<TrueTime> passed = shared_ != nullptr ? shared_->pass(now, segment.shape()) : now;

@@ -36,17 +36,22 @@ ViewerLink::ViewerLink(const World& world, std::uint32_t viewer)
   duplicate_chance_ = spec.duplicate_pct.draw(draws) / 100;
 }
 
-// When the packet goes on, or nothing if a break drops it. Held packets go on at the link's rate.
-std::optional<TrueTime> ViewerLink::meet_breaks(Lane& lane, TrueTime now, PacketShape packet) const {
+// When the packet goes on, or nothing if a break drops it. A break holds as much as the link's queue does,
+// and that goes on at the link's rate.
+std::optional<TrueTime> ViewerLink::meet_breaks(Lane& lane, TrueTime entered, TrueTime now,
+                                                Duration sending) const {
   for (const BreakPlan& each : plan_.breaks) {
     if (now < each.first) continue;
     const Duration into = (now - each.first) % each.every;
     if (into >= each.length) continue;
     if (each.effect == Effect::kDrop) return std::nullopt;
-    lane.backlog_ends = std::max(lane.backlog_ends, now - into + each.length);
+    lane.hold_ends = std::max(lane.hold_ends, now - into + each.length);
   }
+  lane.backlog_ends = std::max(lane.backlog_ends, lane.hold_ends);
   if (lane.backlog_ends <= now) return now;
-  return lane.backlog_ends += from_seconds(static_cast<double>(packet.wire_bytes) * 8e-6 / lane.mbps);
+  const Duration ahead = lane.backlog_ends - std::max(entered, lane.hold_ends);
+  if (ahead > Duration{} && ahead + sending > lane.queue.depth()) return std::nullopt;
+  return lane.backlog_ends += sending;
 }
 
 Arrivals ViewerLink::pass(Lane& lane, Direction way, TrueTime now, PacketShape packet, RelayId relay) {
@@ -55,7 +60,10 @@ Arrivals ViewerLink::pass(Lane& lane, Direction way, TrueTime now, PacketShape p
   const double mbps = quiet || way == Direction::kOut ? lane.mbps : faults_.rate(now, lane.mbps);
   // A packet that is then lost has still used the link.
   std::optional<TrueTime> leaves = lane.queue.pass(now, packet.wire_bytes, mbps);
-  if (leaves && !plan_.breaks.empty()) leaves = meet_breaks(lane, *leaves, packet);
+  if (leaves && !plan_.breaks.empty()) {
+    leaves =
+        meet_breaks(lane, now, *leaves, from_seconds(static_cast<double>(packet.wire_bytes) * 8e-6 / mbps));
+  }
   if (!leaves || lane.loss.loses(*leaves)) return {};
   const double core_loss = world_.core_loss(plan_, relay);
   if (core_loss > 0 && lane.packets.unit() < core_loss) return {};

@@ -44,6 +44,11 @@ class ViewerLink {
   Arrivals up(TrueTime now, PacketShape packet, RelayId to) {
     return pass(up_, Direction::kOut, now, packet, to);
   }
+  // A fault may begin while a packet is in the link. So ask again at each time that down() or up() gave: the
+  // packet is lost, or comes out then, or is held until a later time at which to ask once more.
+  [[nodiscard]] std::optional<TrueTime> come_out(TrueTime at, Direction way, RelayId relay) const {
+    return faults_.quiet(at) ? at : faults_.meet_cuts(at, way, Party::relay(relay));
+  }
 
  private:
   struct Lane {
@@ -55,11 +60,12 @@ class ViewerLink {
     Jitter jitter;
     Random packets;
     TrueTime last_arrival{};
+    TrueTime hold_ends{};     // of the last break that held
     TrueTime backlog_ends{};  // of packets that a break held
   };
 
   Arrivals pass(Lane& lane, Direction way, TrueTime now, PacketShape packet, RelayId relay);
-  std::optional<TrueTime> meet_breaks(Lane& lane, TrueTime now, PacketShape packet) const;
+  std::optional<TrueTime> meet_breaks(Lane& lane, TrueTime entered, TrueTime now, Duration sending) const;
 
   const World& world_;
   const ViewerPlan& plan_;

@@ -52,6 +52,21 @@ TEST(Simulation, OneSeedGivesTheSameRecordsOnAnyNumberOfThreads) {
   EXPECT_FALSE(bytes_of(alone.records) == bytes_of(SimulatedRun(scenario, 2).records));
 }
 
+TEST(Simulation, AnOutageDropsWhatIsAlreadyInTheLink) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 12,
+      "cohorts": [{"name": "one", "link": "plain", "count": 1, "relays": [0, 0], "joins": [{"from_s": 1, "to_s": 1, "count": 1}]}],
+      "events": [{"at_s": 10, "kind": "outage", "who": {"cohort": "one", "pick": 1}, "for_s": 1}],
+      "links": {"plain": {"jitter_ms": {"median": 150, "p99": 150, "max": 150}}}})"));
+  for (const EventKind kind : {EventKind::kConfirmed, EventKind::kHeard}) {
+    const auto count_between = [&](TrueTime from, TrueTime until) {
+      return std::ranges::count_if(run.events(kind),
+                                   [&](const auto& each) { return from < each.at && each.at < until; });
+    };
+    EXPECT_GT(count_between(9s, 10s), 0);
+    EXPECT_EQ(count_between(10020ms, 11s), 0);
+  }
+}
+
 TEST(Simulation, RealQuicIsRepeatableToo) {
   const Scenario scenario =
       small_scenario(R"({"duration_s": 8, "links": {"plain": {"down": {"loss": {"pct": 5}}}}})");

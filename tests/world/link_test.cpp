@@ -104,6 +104,29 @@ TEST(ViewerLink, ABreakDropsOrHolds) {
   EXPECT_EQ(*holds.up(third + 20ms).begin(), third + 302ms);
 }
 
+TEST(ViewerLink, ABreakHoldsNoMoreThanTheQueue) {
+  OneLink one(R"("breaks": [{"every_s": 5, "ms": 900, "effect": "hold"}])");
+  const TrueTime start = one.world.viewers()[0].breaks[0].first;
+  for (int sent = 1; sent <= 100; ++sent)
+    ASSERT_EQ(*one.up(start + sent * 2ms).begin(), start + 900ms + sent * 1ms);
+  EXPECT_TRUE(one.up(start + 800ms).empty());
+  EXPECT_FALSE(one.up(start + 902ms).empty());
+}
+
+TEST(ViewerLink, AFaultCatchesWhatIsAlreadyInTheLink) {
+  OneLink one;
+  one.link.apply({.kind = Disruption::kOutage, .from = 1s, .until = 2s, .direction = Direction::kOut});
+  EXPECT_EQ(one.link.come_out(1s, Direction::kOut, one.home()), std::nullopt);
+  EXPECT_EQ(one.link.come_out(1s, Direction::kIn, one.home()), 1s);
+  EXPECT_EQ(one.link.come_out(2s, Direction::kOut, one.home()), 2s);
+  one.link.apply({.kind = Disruption::kPartition,
+                  .from = 3s,
+                  .until = 4s,
+                  .effect = Effect::kHold,
+                  .peers = {.listed = {Party::relay(one.home())}}});
+  EXPECT_EQ(one.link.come_out(3s, Direction::kIn, one.home()), 4s);
+}
+
 TEST(ViewerLink, EventsActInTheirDirectionAndSpan) {
   OneLink one;
   one.link.apply({.kind = Disruption::kOutage, .from = 1s, .until = 2s, .direction = Direction::kOut});
