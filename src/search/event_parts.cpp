@@ -3,9 +3,6 @@
 namespace holdfast::search {
 namespace {
 
-// Check 6 allows 10 s after the last fault, and then asks for a picture every 2 s.
-constexpr double kSettlingS = 14;
-
 // Brief, near the 1.3 s and 1.5 s limits, or long.
 double random_length(Dice& dice) {
   const Range span = dice.one_of<Range>({{0.02, 0.3}, {0.3, 1.2}, {1.2, 1.9}, {1.9, 6}});

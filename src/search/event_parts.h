@@ -7,6 +7,8 @@ namespace holdfast::search {
 
 // No event starts in this last part of a run, so that the fleet has time to heal.
 inline constexpr double kHealingS = 12;
+// Check 6 allows 10 s after the last fault, and then asks for a picture every 2 s.
+inline constexpr double kSettlingS = 14;
 inline constexpr double kLongestKeyWaitS = 4.3;
 
 int relay_count(const Json& scenario);

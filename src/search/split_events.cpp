@@ -9,6 +9,7 @@ namespace {
 
 // By then the early viewers are watching.
 constexpr double kFirstSplitS = 7;
+constexpr double kKeyIsOldS = 30;
 
 // Relays that are in neither list reach both sides, and so are a bridge.
 struct Split {
@@ -114,13 +115,17 @@ class SplitPlan {
   bool has_standby_;
 };
 
-// Only a joiner shows whether a key can still be made. Some runs have none, since its key may cure the
-// others.
+// Only a joiner shows whether a key can still be made, and only one that comes when the relays can no longer
+// replay from the last key. Some runs have none, since its key may cure the others.
 void add_latecomer(Dice& dice, Json& scenario) {
+  const bool is_anything_lost =
+      std::ranges::any_of(scenario["events"], [](const Json& event) { return event["for_s"].is_null(); });
+  const double from_s =
+      last_change_s(scenario) + (dice.chance(is_anything_lost ? 0.6 : 0.03) ? kKeyIsOldS : 0);
   Json& cohort = scenario["cohorts"][0];
-  const double at_s = last_change_s(scenario);
   cohort["count"] = cohort["count"].get<int>() + 1;
-  cohort["joins"].push_back({{"from_s", at_s}, {"to_s", dice.between(at_s, at_s + 2)}, {"count", 1}});
+  cohort["joins"].push_back({{"from_s", from_s}, {"to_s", from_s + 2}, {"count", 1}});
+  scenario["duration_s"] = std::max(scenario["duration_s"].get<double>(), std::ceil(from_s + kSettlingS));
 }
 
 }  // namespace
@@ -131,7 +136,7 @@ void add_split_events(Dice& dice, Json& scenario) {
   double at_s = dice.between(kFirstSplitS, last_event_s(scenario));
   for (int left = dice.whole(1, 3) - (loses_site ? 1 : 0); left > 0; --left) at_s = plan.add_split(at_s);
   if (loses_site) plan.lose_site(at_s);
-  if (dice.chance(0.6)) add_latecomer(dice, scenario);
+  if (dice.chance(loses_site ? 0.9 : 0.6)) add_latecomer(dice, scenario);
 }
 
 }  // namespace holdfast::search
