@@ -41,7 +41,7 @@ void Audience::judge(const Subject& subject) {
     judge_pace(watch, pace, Check::kNoHiding, findings_);
     judge_server_faults(watch);
   } else if (!subject.lives.empty()) {
-    entitled = SpanSet({{subject.lives.front().born, watch.until}});
+    entitled = key_need(watch);
   }
   count(watch, entitled);
   links_[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace);

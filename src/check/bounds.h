@@ -36,11 +36,11 @@ inline constexpr Duration kLongestSeatedFault = 30s;
 
 // Where the promises give no number. docs/promises.md gives the reasons.
 inline constexpr Duration kFeedingPause = 250ms;
-inline constexpr Duration kOnItsWay = 1s;
+
 inline constexpr Duration kSameMoment = 100ms;
-inline constexpr Duration kMaxLeftOut = 1500ms;
+
 inline constexpr Duration kKeyCauseLasts = 4s;
-inline constexpr Duration kShortestRatedWatch = 2s;
+inline constexpr Duration kShortestRatedWatch = 1s;
 inline constexpr Duration kServedWithin = 1s;
 inline constexpr Duration kUnknownRoundTrip = 250ms;
 

@@ -1,6 +1,7 @@
 #include "check/key_checks.h"
 
 #include "check/bounds.h"
+#include "check/losses.h"
 
 namespace holdfast::check {
 namespace {
@@ -14,47 +15,9 @@ TimeSpan until_settled(const Watch& watch, TimeSpan upset) {
   return {upset.from - error, std::min(member_again, watch.until) + error};
 }
 
-// When a relay was killed, or blocked for 1,500 ms. Blocks that come close together are joined.
-std::vector<TimeSpan> losses_of(const Watch& watch, const Session& session) {
-  const Evidence& evidence = watch.evidence;
-  std::vector<Block> blocks = watch.blocks_via(session.relay);
-  for (const auto* more :
-       {&evidence.fleet.report_blocks_of(session.relay), &evidence.fleet.source_blocks()}) {
-    blocks.insert(blocks.end(), more->begin(), more->end());
-  }
-  const Duration slack = kJoinedBlocks + evidence.world.round_trip(session.parent, session.relay) - 1us;
-  std::vector<TimeSpan> losses;
-  for (Block& block : blocks) {
-    // One that is killed while it is paused has been dead since the pause began.
-    const bool is_fatal_pause = block.fault->kind == FaultKind::kPause && block.fault->from == session.died &&
-                                block.fault->until < evidence.world.run.until;
-    // A fault above it counts whole, however soon it found another parent.
-    if (block.fault->kind == FaultKind::kKill || is_fatal_pause || length(span_of(*block.fault)) >= kLease) {
-      losses.push_back(block.span);
-    }
-    block.span.until += slack;
-  }
-  const SpanSet joined = spans_of(blocks);
-  for (const TimeSpan& span : joined.spans()) {
-    if (length(span) - slack >= kLease) {
-      losses.push_back({span.from, span.until - slack});
-    }
-  }
-  return losses;
-}
-
 // For each loss of the relay that counted the viewer, when the one key that check 4 demands may come.
 std::vector<TimeSpan> demanded_keys(const Watch& watch) {
-  std::vector<TimeSpan> losses;
-  for (const Membership* membership : watch.memberships) {
-    for (const TimeSpan& loss : losses_of(watch, *membership->session)) {
-      if (meets(loss, {membership->span.from, membership->span.until + kSameMoment})) {
-        losses.push_back(
-            {loss.from, std::max(loss.from + 1us, std::min(loss.until, membership->span.until + kLease))});
-      }
-    }
-  }
-  std::vector<TimeSpan> windows = SpanSet(std::move(losses)).spans();
+  std::vector<TimeSpan> windows = counting_losses(watch).spans();
   for (TimeSpan& window : windows) {
     window = until_settled(watch, window);
   }
@@ -84,7 +47,18 @@ SpanSet key_entitlement(const Watch& watch) {
   }
   for (const Gap& gap : watch.gaps) {
     if (gap.is_return()) {
-      spans.push_back(until_settled(watch, gap.span));
+      spans.push_back({gap.span.from - error, gap.span.until + error + 1us});
+    }
+  }
+  return SpanSet(std::move(spans));
+}
+
+SpanSet key_need(const Watch& watch) {
+  std::vector<TimeSpan> spans = watch.member.holes({watch.subject.lives.front().born, watch.until});
+  std::ranges::copy(key_entitlement(watch).spans(), std::back_inserter(spans));
+  for (const Gap& gap : watch.gaps) {
+    if (length(gap.span) > kMaxNetGap) {
+      spans.push_back(gap.span);
     }
   }
   return SpanSet(std::move(spans));

@@ -5,6 +5,7 @@
 #include "check/bounds.h"
 #include "check/key_checks.h"
 #include "check/pace.h"
+#include "check/timing_checks.h"
 
 namespace holdfast::check {
 namespace {
@@ -37,13 +38,21 @@ void judge_descent(const Watch& own, const Life& life, const SpanSet& entitled, 
 
 void judge_masked(const Watch& watch, const Watch& own, Findings& findings) {
   for (std::size_t index = 0; index < own.gaps.size(); ++index) {
-    if (const Gap& gap = own.gaps[index]; !gap.is_return() && gap.net > kMaxNetGap) {
+    if (const Gap& gap = own.gaps[index];
+        gap.is_return() ? overdue_return(own, gap) > Duration{} : gap.net > kMaxNetGap) {
       findings.add(Rule::kMaskedGap, gap.span.from, "a gap of {} ms, its own blocks aside: {}",
                    whole_ms(gap.net), watch.describe_gap(index));
     }
   }
   judge_pace(own, measure_pace(own), Check::kMasked, findings);
-  const SpanSet entitled = key_entitlement(own);
+  // A key that was on its way, or that lets it catch up, is confirmed after the wait is over.
+  std::vector<TimeSpan> waits = key_entitlement(own).spans();
+  for (const Gap& gap : own.gaps) {
+    if (gap.is_return()) {
+      waits.push_back({gap.span.until, gap.span.until + kCatchUp});
+    }
+  }
+  const SpanSet entitled(std::move(waits));
   for (const Life& life : own.subject.lives) {
     judge_descent(own, life, entitled, findings);
   }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "check/bounds.h"
+#include "check/losses.h"
 
 namespace holdfast::check {
 namespace {
@@ -25,11 +26,8 @@ class CountingJudge {
       : evidence_(evidence), subject_(subject), holdings_(holdings), findings_(findings) {
     for (const Trace* trace : life.at_relays) {
       for (const Membership& membership : trace->memberships) {
-        const TrueTime lost = std::min(ended_unheard(membership),
-                                       cut_off_since(membership, limit(membership), membership.span.until));
-        // A relay demotes or hands over its members, and ends their session, in any order.
-        if (lost != kForever && lost <= membership.span.until + kSameMoment &&
-            !was_handed_over(membership, *trace)) {
+        const TrueTime lost = lost_since(membership, *trace);
+        if (lost != kForever && !is_member_elsewhere(life, *trace, lost)) {
           drops_.push_back({&membership, lost});
         }
       }
@@ -55,7 +53,7 @@ class CountingJudge {
       if (subject_.keeps_records()) {
         judge_holdings(membership, declaration, allowed);
         if (!std::exchange(key_judged, true)) {
-          judge_return(membership, declaration.at, allowed);
+          judge_return(membership, declaration.at);
         }
       }
     }
@@ -67,11 +65,34 @@ class CountingJudge {
            evidence_.clock_error;
   }
 
-  // A change of parent or encoder drops nobody if the relay is heard again in time.
-  [[nodiscard]] TrueTime ended_unheard(const Membership& membership) const {
+  // When the loss of its relay began, if that ended the membership. A change of parent or encoder drops
+  // nobody whose relay is heard again in time.
+  [[nodiscard]] TrueTime lost_since(const Membership& membership, const Trace& trace) const {
     const Session& session = *membership.session;
+    const Duration allowed =
+        kMaxTrail + evidence_.world.round_trip(kRoot, session.relay) + evidence_.clock_error;
+    TrueTime since = cut_off_since(membership, allowed, membership.span.until);
     const TrueTime last_heard = std::max(session.heard.until, session.attached);
-    return session.heard_again - last_heard <= limit(membership) ? kForever : session.ended;
+    // A relay demotes its members and ends their session in any order.
+    if (session.heard_again - last_heard > allowed && session.ended != kForever &&
+        session.ended <= membership.span.until + kSameMoment && !is_drained(membership, trace)) {
+      since =
+          std::min(since, session.died <= session.ended ? session.died : std::min(last_heard, session.ended));
+      for (const Block& block : evidence_.fleet.report_blocks_of(session.relay)) {
+        if (cuts_off(block) && meets(block.span, {session.ended - kSameMoment, session.ended})) {
+          since = std::min(since, std::max(block.span.from, membership.span.from));
+        }
+      }
+    }
+    return since;
+  }
+
+  static bool is_member_elsewhere(const Life& life, const Trace& here, TrueTime at) {
+    return std::ranges::any_of(life.at_relays, [&](const Trace* trace) {
+      return trace != &here && std::ranges::any_of(trace->memberships, [&](const Membership& other) {
+               return other.span.from <= at && at < other.span.until;
+             });
+    });
   }
 
   // The start of the first fault between its promotion and `until` that kept its relay from the encoder for
@@ -88,11 +109,23 @@ class CountingJudge {
     return since;
   }
 
-  static bool was_handed_over(const Membership& membership, const Trace& trace) {
-    return std::ranges::any_of(trace.steps, [&](const Step& step) {
-      return step.kind == EventKind::kHandedOver && step.at >= membership.span.from &&
-             step.at <= membership.span.until + kSameMoment;
-    });
+  // A relay that stops with no fault on it has drained. Only its own record tells that in a run with no
+  // notes.
+  [[nodiscard]] bool is_drained(const Membership& membership, const Trace& trace) const {
+    const Session& session = *membership.session;
+    if (!evidence_.world.is_described()) {
+      return std::ranges::any_of(trace.steps, [&](const Step& step) {
+        return step.kind == EventKind::kHandedOver && step.at >= membership.span.from &&
+               step.at <= membership.span.until + kSameMoment;
+      });
+    }
+    const Duration error = evidence_.clock_error;
+    return session.died - session.ended < kLease &&
+           std::ranges::none_of(
+               evidence_.world.faults_of(session.relay),
+               [&](const FaultNote* fault) {
+                 return meets(span_of(*fault), {session.ended - error, session.died + kSameMoment + error});
+               });
   }
 
   void judge_holdings(const Membership& membership, const Declaration& declaration, Duration allowed) {
@@ -113,11 +146,10 @@ class CountingJudge {
     }
   }
 
-  // A session ends one lease after the fault, and a key from within that lease is a key after the fault.
-  void judge_return(const Membership& membership, TrueTime first_counted, Duration allowed) {
+  void judge_return(const Membership& membership, TrueTime first_counted) {
     for (const Drop& drop : drops_) {
-      const TrueTime since = std::max(drop.membership->span.from - evidence_.clock_error, drop.at - allowed);
-      if (drop.membership != &membership && membership.span.from > since &&
+      const TrueTime since = drop.at - evidence_.clock_error;
+      if (drop.membership != &membership && membership.span.from > drop.at + evidence_.clock_error &&
           !holdings_.confirmed_key({since + 1us, first_counted + evidence_.clock_error})) {
         findings_.add(Rule::kNoKey, first_counted,
                       "{} was dropped with relay {}, and counts again at relay {} without a key frame",
@@ -134,30 +166,21 @@ class CountingJudge {
   std::vector<Drop> drops_;
 };
 
-// A spare keeps the pictures coming through a fault on the path that counts the viewer. The 5 s start again
-// when such a fault begins, and do not run while the viewer's pictures still come from behind it.
+// A spare keeps the pictures coming through the loss of the relay that counts the viewer, which then needs a
+// key. The 5 s start again after such a loss.
 SpanSet counting_upsets(const Watch& watch) {
-  std::vector<TimeSpan> upsets;
-  for (const Membership* membership : watch.memberships) {
-    const RelayId relay = membership->session->relay;
-    std::vector<Block> blocks = watch.partitions_from(relay);
-    // Through a shorter one, a viewer that a spare feeds must stay a member.
-    std::erase_if(blocks, [](const Block& block) { return length(block.span) < kLease; });
-    std::ranges::copy(watch.evidence.fleet.report_blocks_of(relay), std::back_inserter(blocks));
-    for (const Block& block : blocks) {
-      if (!meets(block.span, {membership->span.from, membership->span.until + kSameMoment})) {
-        continue;
-      }
-      upsets.push_back({block.span.from - kSameMoment, block.span.from + 1us});
-      for (std::size_t index = watch.gap_at(block.span.from);
-           index < watch.gaps.size() && watch.gaps[index].span.from < block.span.until; ++index) {
-        if (watch.evidence.numbering.id_of(watch.pictures[index].relay) == relay) {
-          upsets.push_back(watch.gaps[index].span);
-        }
-      }
-    }
+  std::vector<TimeSpan> upsets = counting_losses(watch).spans();
+  for (TimeSpan& upset : upsets) {
+    upset.from -= kSameMoment;
   }
   return SpanSet(std::move(upsets));
+}
+
+// While two encoders lead, each counts only its own viewers.
+bool is_watching_run(const Watch& watch, const Declaration& declaration) {
+  const Stream& stream = watch.evidence.stream;
+  const std::size_t index = std::min(watch.gap_at(declaration.at), watch.pictures.size() - 1);
+  return stream.runs[stream.frames[watch.pictures[index].frame].run].log == declaration.log;
 }
 
 void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<bool>& counted,
@@ -175,14 +198,12 @@ void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<
     return;
   }
   const std::vector<Declaration>& declarations = watch.evidence.stream.declarations;
-  TrueTime left_out = kForever;
   for (auto declaration = std::ranges::lower_bound(declarations, settled.from, {}, &Declaration::at);
        declaration != declarations.end() && declaration->at <= settled.until; ++declaration) {
-    left_out = counted[declaration - declarations.begin()] ? kForever : std::min(left_out, declaration->at);
-    if (declaration->at - left_out > kMaxLeftOut) {
-      findings.add(Rule::kLeftOut, left_out,
-                   "{} is a member at its relay, but no declaration counted it for over {} ms",
-                   watch.subject.name, whole_ms(kMaxLeftOut));
+    if (!counted[declaration - declarations.begin()] && is_watching_run(watch, *declaration)) {
+      findings.add(Rule::kLeftOut, declaration->at,
+                   "{} is a member at its relay, but the declaration of frame {} left it out",
+                   watch.subject.name, watch.evidence.stream.frames[declaration->frame].id);
       return;
     }
   }

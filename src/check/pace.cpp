@@ -13,33 +13,23 @@ bool is_live(const Watch& watch, const Picture& picture) {
   return picture.at - picture.captured <= kLive + watch.evidence.clock_error;
 }
 
-// The first from then on, but for those that were on their way before the block, if there is one.
-auto first_picture(const Watch& watch, TrueTime from, const Block* block) {
-  auto picture = std::ranges::lower_bound(watch.pictures, from, {}, &Picture::at);
-  while (picture != watch.pictures.end() && block != nullptr &&
-         picture->predates(*block, watch.evidence.clock_error)) {
-    ++picture;
-  }
-  return picture;
-}
-
 // The first picture of each life, and the one that follows each block, as indexes.
 std::vector<std::size_t> fresh_starts(const Watch& watch) {
   const std::vector<Picture>& pictures = watch.pictures;
   std::vector<std::size_t> starts;
-  const auto add_first = [&](TrueTime from, const Block* block) {
-    const auto picture = first_picture(watch, from, block);
+  const auto add_first = [&](TrueTime from) {
+    const auto picture = std::ranges::lower_bound(pictures, from, {}, &Picture::at);
     if (picture != pictures.end()) {
       starts.push_back(picture - pictures.begin());
     }
   };
   for (const Wait& wait : watch.waits) {
     if (wait.got_picture) {
-      add_first(wait.span.until, nullptr);
+      add_first(wait.span.until);
     }
   }
   for (const Block& block : watch.blocks) {
-    add_first(block.span.until, &block);
+    add_first(block.span.until);
   }
   std::ranges::sort(starts);
   starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
@@ -113,27 +103,19 @@ Pace measure_pace(const Watch& watch) {
   for (const std::size_t start : fresh_starts(watch)) {
     left_out.push_back(catch_up(watch, start, pace));
   }
-  // What a block held up arrives just after it, and is the start of catching up.
-  std::vector<TimeSpan> held_up;
-  for (const Block& block : watch.blocks) {
-    const auto fresh = first_picture(watch, block.span.until, &block);
-    if (fresh != watch.pictures.end() && watch.blocked.outside({block.span.until, fresh->at}) <= kCatchUp) {
-      held_up.push_back({block.span.until, fresh->at});
-    }
-  }
   for (const Gap& gap : watch.gaps) {
     if (gap.is_return()) {
       left_out.push_back({gap.span.from + 1us, gap.span.until});
     }
   }
   const SpanSet unjudged(std::move(left_out));
-  const SpanSet may_be_late(std::move(held_up));
+
   for (std::size_t index = 0; index < watch.pictures.size(); ++index) {
     const Picture& picture = watch.pictures[index];
     pace.time += unjudged.outside(watch.gaps[index].span);
     if (!unjudged.contains(picture.at) && !watch.gaps[index].is_return()) {
       ++pace.frames;
-      if (!is_live(watch, picture) && !may_be_late.contains(picture.at) && pace.late_frames++ == 0) {
+      if (!is_live(watch, picture) && pace.late_frames++ == 0) {
         pace.first_late = picture.at;
       }
     }

@@ -105,10 +105,17 @@ void judge_common_age(const Evidence& evidence, Findings& findings) {
   }
   std::ranges::sort(renewals);
   std::vector<TimeSpan> excused = evidence.fleet.populated().holes({-kForever, kForever});
-  for (const auto& [server, faults] : evidence.world.server_faults) {
-    for (const FaultNote* fault : faults) {
-      excused.push_back({fault->from - evidence.clock_error, fault->until + evidence.clock_error});
+  std::set<std::uint32_t> lost_encoders;
+  for (const FaultNote* fault : evidence.world.all_server_faults) {
+    // A server that is lost for good is no longer one of the fleet's, unless it was the last encoder.
+    const bool is_lost =
+        fault->until == kForever && (fault->kind == FaultKind::kKill || fault->kind == FaultKind::kPause);
+    if (is_lost && fault->target == FaultTarget::kEncoder) {
+      lost_encoders.insert(fault->id);
     }
+    const bool is_replaced = is_lost && lost_encoders.size() < evidence.world.start->encoders;
+    excused.push_back({fault->from - evidence.clock_error,
+                       (is_replaced ? fault->from + kMaxCommonAge : fault->until) + evidence.clock_error});
   }
   const SpanSet unjudged(std::move(excused));
   TrueTime newest = -kForever;

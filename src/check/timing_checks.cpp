@@ -13,14 +13,8 @@ Duration overdue_return(const Watch& watch, TimeSpan span, TrueTime from) {
 
 bool is_late(const Watch& watch, TimeSpan wait) {
   const std::vector<const Block*> touched = watch.touching(wait);
-  // A new encoder must wait 2 s for its first key (check 9), so no system could keep the first J.
-  TimeSpan judged = wait;
-  for (const Block* block : touched) {
-    if (block->fault->kind == FaultKind::kKill && block->fault->target == FaultTarget::kEncoder) {
-      judged.from = std::clamp(block->span.until + watch.evidence.clock_error, judged.from, wait.until);
-    }
-  }
-  if (watch.blocked.outside(judged) > watch.join_bound(wait)) {
+  if (watch.blocked.outside(wait) >
+      watch.join_bound(wait) + (touched.empty() ? Duration{} : watch.evidence.clock_error)) {
     return true;
   }
   // A block that never ends does not excuse the wait for ever: check 6 bounds it.
@@ -32,17 +26,25 @@ bool was_blocked_lately(const Watch& watch, TrueTime at) {
   return !watch.touching({at - kSettled, at + 1us}).empty();
 }
 
-// The relay let go of a seat that a healthy viewer still held, when it had no other to give.
-void judge_releases(const Watch& watch, ViewerId life, const Trace& trace, Findings& findings) {
-  const auto relay = watch.evidence.world.relays.find(trace.relay);
-  if (relay == watch.evidence.world.relays.end()) {
-    return;
+// Whether the relay seats anyone else at about that time, or has no other seat to give and is not draining.
+bool makes_room(const Watch& watch, ViewerId life, const Trace& trace, const Step& release) {
+  const auto note = watch.evidence.world.relays.find(trace.relay);
+  if (note != watch.evidence.world.relays.end() && release.seats_taken >= note->second->max_viewers &&
+      trace.relay_died - release.at > kSettled) {
+    return true;
   }
+  return std::ranges::any_of(watch.evidence.fleet.relays().at(trace.relay).logs, [&](const ScannedLog* log) {
+    return std::ranges::any_of(log->admitted, [&](const auto& admission) {
+      return admission.first != life && std::chrono::abs(admission.second - release.at) <= kServedWithin;
+    });
+  });
+}
+
+// The relay let go of the only seat of a healthy viewer.
+void judge_releases(const Watch& watch, ViewerId life, const Trace& trace, Findings& findings) {
   const Duration error = watch.evidence.clock_error;
-  bool handed_over = false;
   for (const Step& step : trace.steps) {
-    handed_over = step.kind == EventKind::kHandedOver || (handed_over && step.kind != EventKind::kAdmitted);
-    if (step.kind != EventKind::kReleased || handed_over || step.seats_taken < relay->second->max_viewers) {
+    if (step.kind != EventKind::kReleased) {
       continue;
     }
     const auto is_held = [&](const Seat& seat) {
@@ -52,14 +54,18 @@ void judge_releases(const Watch& watch, ViewerId life, const Trace& trace, Findi
     if (std::ranges::any_of(watch.seats, is_held) &&
         std::ranges::count_if(watch.seats,
                               [&](const Seat& seat) { return meets({step.at, step.at}, seat.span); }) == 1 &&
-        !was_blocked_lately(watch, step.at)) {
-      findings.add(Rule::kEvicted, step.at, "relay {} was full, and took the seat of {}", raw(trace.relay),
-                   watch.subject.name);
+        !was_blocked_lately(watch, step.at) && makes_room(watch, life, trace, step)) {
+      findings.add(Rule::kEvicted, step.at, "relay {} took the only seat of {} to make room",
+                   raw(trace.relay), watch.subject.name);
     }
   }
 }
 
 }  // namespace
+
+Duration overdue_return(const Watch& watch, const Gap& gap) {
+  return overdue_return(watch, watch.up_to_refusal(gap.span), gap.returns_from);
+}
 
 void judge_gaps(const Watch& watch, Findings& findings) {
   for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
@@ -68,15 +74,12 @@ void judge_gaps(const Watch& watch, Findings& findings) {
     findings.looked_at(gap.is_return() ? Check::kReturn : Check::kRecovery);
     if (gap.is_return()) {
       const TimeSpan wait = watch.up_to_refusal(gap.span);
-      if (const Duration overdue = overdue_return(watch, wait, gap.returns_from); overdue > Duration{}) {
+      if (const Duration overdue = overdue_return(watch, gap); overdue > Duration{}) {
         findings.add(Rule::kLateReturn, gap.span.from,
                      "no picture or refusal for {} ms, {} ms past the bound: {}", whole_ms(length(wait)),
                      whole_ms(overdue), watch.describe_gap(index));
       }
-      // Long after the encoder's block, a stale picture still runs check 6's clock but excuses no gap.
-      if (!watch.touching({gap.span.from - kOnItsWay, gap.span.until}).empty()) {
-        continue;
-      }
+      continue;
     }
     if (gap.net > kMaxNetGap + (gap.is_touched ? watch.evidence.clock_error : Duration{})) {
       findings.add(Rule::kGap, gap.span.from, "a net gap of {} ms: {}", whole_ms(gap.net),

@@ -4,6 +4,9 @@
 
 namespace holdfast::check {
 
+// How far past check 6's bound the wait in that gap ran.
+Duration overdue_return(const Watch& watch, const Gap& gap);
+
 // The gaps of checks 5 and 6.
 void judge_gaps(const Watch& watch, Findings& findings);
 

@@ -181,6 +181,9 @@ class LogScan {
   void take_seat_change(TrueTime at, const Event& event) {
     add_step(trace_of(event), {.at = at, .seats_taken = seats_taken_, .kind = event.kind});
     seats_taken_ += event.kind == EventKind::kAdmitted ? 1 : -1;
+    if (event.kind == EventKind::kAdmitted) {
+      out_.admitted.emplace_back(event.viewer, at);
+    }
   }
 
   void take_demotion(TrueTime at, const Event& event) {

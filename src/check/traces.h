@@ -125,7 +125,8 @@ struct ScannedLog {
   Duration clock_step{};  // the largest
   std::unordered_map<ViewerId, Trace> traces;
   std::vector<std::pair<ViewerId, TrueTime>> sent_away;  // redirected or refused
-  std::multimap<SessionId, Session> sessions;            // a spare session can be counted more than once
+  std::vector<std::pair<ViewerId, TrueTime>> admitted;
+  std::multimap<SessionId, Session> sessions;  // a spare session can be counted more than once
   std::vector<ParentEvent> as_parent;
   std::vector<Feed> feeds;
   std::vector<UpwardMessage> sent_upward;

@@ -29,21 +29,7 @@ TrueTime end_of_watch(const World& world, const Subject& subject) {
   return until;
 }
 
-// One fault can block a viewer in several stretches, and a picture captured between two is a fresh one. An
-// encoder's block is not over for a viewer until it shows something that was captured since.
-bool was_on_its_way(const Picture& picture, const Block& block, Duration clock_error) {
-  return picture.predates({span_of(*block.fault), block.fault}, clock_error) &&
-         (block.fault->target == FaultTarget::kEncoder ||
-          picture.at - kOnItsWay - clock_error <= block.span.until);
-}
-
 }  // namespace
-
-bool is_severe(const FaultNote& fault) {
-  return length(span_of(fault)) > kShortBlock || fault.kind == FaultKind::kKill ||
-         fault.kind == FaultKind::kReload || fault.kind == FaultKind::kRebind ||
-         fault.kind == FaultKind::kSleep || fault.kind == FaultKind::kDecoderReset;
-}
 
 Watch::Watch(const Evidence& known, const Subject& viewer)
     : evidence(known), subject(viewer), until(end_of_watch(known.world, viewer)) {
@@ -314,12 +300,24 @@ void Watch::find_blocks() {
   }
 }
 
+bool Watch::is_severe(const FaultNote& fault) const {
+  return blocked_by_.at(&fault).inside({-kForever, kForever}) > kShortBlock ||
+         fault.kind == FaultKind::kKill || fault.kind == FaultKind::kReload ||
+         fault.kind == FaultKind::kRebind || fault.kind == FaultKind::kSleep ||
+         fault.kind == FaultKind::kDecoderReset;
+}
+
 void Watch::index_blocks() {
   latest_ends_.clear();
   std::ranges::stable_sort(blocks, {}, [](const Block& block) { return block.span.from; });
   std::vector<TimeSpan> all;
   std::vector<TimeSpan> ending;
+  std::map<const FaultNote*, std::vector<TimeSpan>> by_fault;
   for (const Block& block : blocks) {
+    // One that a refusal or the viewer's leaving cut short would have lasted as long as its fault.
+    const bool is_cut_short =
+        block.span.until == until || std::ranges::binary_search(refusals, block.span.until);
+    by_fault[block.fault].push_back({block.span.from, is_cut_short ? block.fault->until : block.span.until});
     all.push_back(block.span);
     latest_ends_.push_back(
         std::max(block.span.until, latest_ends_.empty() ? -kForever : latest_ends_.back()));
@@ -327,22 +325,22 @@ void Watch::index_blocks() {
       ending.push_back(block.span);
     }
   }
+  for (auto& [fault, spans] : by_fault) {
+    blocked_by_[fault] = SpanSet(std::move(spans));
+  }
   blocked = SpanSet(std::move(all));
   blocked_for_a_while = SpanSet(std::move(ending));
 }
 
-std::vector<const Block*> Watch::touching(TimeSpan span, const Picture* opening) const {
+std::vector<const Block*> Watch::touching(TimeSpan span) const {
   std::vector<const Block*> found;
   const TimeSpan widened{span.from - evidence.clock_error, span.until + evidence.clock_error};
-  const TrueTime earliest =
-      opening == nullptr ? widened.from : std::min(widened.from, opening->captured - evidence.clock_error);
-  const auto long_over = std::ranges::lower_bound(latest_ends_, earliest) - latest_ends_.begin();
+  const auto long_over = std::ranges::lower_bound(latest_ends_, widened.from) - latest_ends_.begin();
   for (const Block& block : std::span(blocks).subspan(long_over)) {
     if (block.span.from >= widened.until) {
       break;
     }
-    if (meets(block.span, widened) || (opening != nullptr && is_severe(*block.fault) &&
-                                       was_on_its_way(*opening, block, evidence.clock_error))) {
+    if (meets(block.span, widened)) {
       found.push_back(&block);
     }
   }
@@ -354,10 +352,14 @@ TrueTime Watch::return_start(const std::vector<const Block*>& touched, TimeSpan 
   TrueTime start = -kForever;
   std::set<const FaultNote*> endless;  // each starts once, however often the viewer comes back to it
   for (const Block* block : touched) {
+    if (!is_severe(*block->fault)) {
+      continue;
+    }
     if (block->fault->until != kForever) {
-      start = is_severe(*block->fault) ? std::max(start, block->span.until) : start;
+      start = std::max(start, block->span.until);
     } else if (endless.insert(block->fault).second) {
-      const bool is_stale = opening != nullptr && opening->predates(*block, -evidence.clock_error);
+      // A picture that was already on its way does not put that start off.
+      const bool is_stale = opening != nullptr && opening->captured < block->span.from - evidence.clock_error;
       start = std::max(start, is_stale ? block->span.from : std::max(block->span.from, span.from));
     }
   }
@@ -366,8 +368,8 @@ TrueTime Watch::return_start(const std::vector<const Block*>& touched, TimeSpan 
   }
   std::vector<TimeSpan> whole;
   for (const Block* block : touched) {
-    whole.push_back(span_of(*block->fault));
-    if (whole.size() > 1 && SpanSet(whole).inside({-kForever, kForever}) > kShortBlock) {
+    std::ranges::copy(blocked_by_.at(block->fault).spans(), std::back_inserter(whole));
+    if (SpanSet(whole).inside({-kForever, kForever}) > kShortBlock) {
       return block->span.until;
     }
   }
@@ -381,12 +383,11 @@ void Watch::find_gaps() {
     const Picture& picture = pictures[index];
     const TimeSpan span = gap_after(index);
     // A refusal ends the wait, so what blocks a later request cannot excuse it.
-    const std::vector<const Block*> touched = touching(up_to_refusal(span), &picture);
+    const std::vector<const Block*> touched = touching(up_to_refusal(span));
     // Nothing was owed before it asked.
     const TrueTime returns_from = std::max(return_start(touched, span, &picture), picture.asked);
-    const bool is_raw =
-        std::ranges::none_of(first_refusal(span) == kForever ? touched : touching(span, &picture),
-                             [](const Block* block) { return is_own(*block); });
+    const bool is_raw = std::ranges::none_of(first_refusal(span) == kForever ? touched : touching(span),
+                                             [](const Block* block) { return is_own(*block); });
     gaps.push_back({span, blocked.outside(span), returns_from, !touched.empty(), is_raw});
   }
 }
@@ -428,7 +429,7 @@ std::string Watch::describe_gap(std::size_t index) const {
       frames[picture.frame].id,
       index + 1 < pictures.size() ? fmt::to_string(frames[pictures[index + 1].frame].id) : "the end");
   std::set<const FaultNote*> named;
-  for (const Block* block : touching(gaps[index].span, &picture)) {
+  for (const Block* block : touching(gaps[index].span)) {
     const FaultNote& fault = *block->fault;
     if (named.size() < 3 && named.insert(&fault).second) {
       text += fmt::format(

@@ -15,13 +15,6 @@ struct Picture {
   FrameIndex frame = kNoFrame;
   RelayIndex relay = 0;
   bool opens_life = false;
-
-  // Whether it can have been on its way when the block began. Of the blocks before a join, only the encoder's
-  // matter.
-  [[nodiscard]] bool predates(const Block& block, Duration clock_error) const {
-    const bool is_on_source = block.fault->target == FaultTarget::kEncoder;
-    return (is_on_source ? captured : std::max(captured, asked)) < block.span.from + clock_error;
-  }
 };
 
 // From one picture to the next, or to the end of the watch.
@@ -69,9 +62,7 @@ class Watch {
   // The index of the first gap that ends after `at`, or the number of gaps.
   [[nodiscard]] std::size_t gap_at(TrueTime at) const;
 
-  // The blocks that touch `span`. A severe one also touches the gaps that open with an older picture than
-  // itself, since what was already on its way is still shown.
-  [[nodiscard]] std::vector<const Block*> touching(TimeSpan span, const Picture* opening = nullptr) const;
+  [[nodiscard]] std::vector<const Block*> touching(TimeSpan span) const;
   // When check 6's time starts for a span that these blocks touch, or kForever if they are short and mild.
   [[nodiscard]] TrueTime return_start(const std::vector<const Block*>& touched, TimeSpan span,
                                       const Picture* opening = nullptr) const;
@@ -109,14 +100,13 @@ class Watch {
   void add_only_seats(const Picture& opening, TimeSpan gap, std::vector<Seat>& found) const;
   [[nodiscard]] SpanSet unable_to_feed(RelayId relay) const;
   [[nodiscard]] SpanSet fed_by_others(RelayId relay, TimeSpan span) const;
+  [[nodiscard]] bool is_severe(const FaultNote& fault) const;
   void find_blocks();
   void index_blocks();
   void find_gaps();
 
-  std::vector<TrueTime> latest_ends_;  // of `blocks` up to each one
+  std::map<const FaultNote*, SpanSet> blocked_by_;  // for how long each fault blocked this viewer
+  std::vector<TrueTime> latest_ends_;               // of `blocks` up to each one
 };
-
-// Too long or too hard for check 5, by itself.
-bool is_severe(const FaultNote& fault);
 
 }  // namespace holdfast::check

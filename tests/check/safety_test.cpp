@@ -203,6 +203,15 @@ TEST_F(Safety, TheCommonFrameStaysUnderFourSecondsOldUnlessAServerIsBlocked) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Safety, AServerThatIsLostForGoodExcusesAnOldCommonFrameOnlyForAWhile) {
+  erase_declarations(105, 209);
+  start.encoders = 2;
+  fault(FaultKind::kKill, FaultTarget::kEncoder, 1, 3300ms, kForever);
+  EXPECT_THAT(failing(), fails());
+  faults[0].from = 3200ms;
+  EXPECT_THAT(failing(), fails("common"));
+}
+
 TEST_F(Safety, AMemberMayTrailByTheLimitAndNoMore) {
   erase([](const Line& line) { return line.event.viewer == kAnn && raw(line.event.frame) > 140; });
   viewers[0].leaves = captured(141);
@@ -223,12 +232,38 @@ TEST_F(Safety, ADeadRelaysViewersCountForTheLimitAndNoMore) {
   EXPECT_THAT(failing(), fails("membership"));
 }
 
-TEST_F(Safety, AViewerDroppedWithItsRelayNeedsAKeyOrAHandover) {
+TEST_F(Safety, AViewerDroppedWithItsRelayNeedsAKeyWhateverThatRelaySays) {
   fail_over();
-  EXPECT_THAT(failing(), fails("membership"));
-  add(kEncoder, 4989ms, {.kind = kSessionEnded, .session = kSession0});
   add(kRelay0, 4990ms, {.kind = kHandedOver, .viewer = kAnn});
-  EXPECT_THAT(failing(), fails());
+  EXPECT_THAT(failing(), fails("membership"));
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 1U);
+}
+
+TEST_F(Safety, ADrainIsNoFaultAndNeedsNoKey) {
+  fail_over();
+  faults.clear();
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
+  is_described = false;
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 1U) << "with no notes, it may have been killed";
+  add(kRelay0, 4990ms, {.kind = kHandedOver, .viewer = kAnn});
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
+}
+
+TEST_F(Safety, AKeyFromBeforeTheDropDoesNotCount) {
+  fail_over();
+  make_join_key(145);
+  send_join_key(kRelay1, 145);
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 1U);
+  make_join_key(153);
+  send_join_key(kRelay1, 153);
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
+}
+
+TEST_F(Safety, AViewerThatAnotherRelayAlreadyCountsIsNotDropped) {
+  fail_over();
+  add(kRelay1, 4s, {.kind = kPromoted, .viewer = kAnn, .session = kSession1, .view = 121});
+  add(kRelay1, 6s, {.kind = kDemoted, .viewer = kAnn, .session = kSession1, .view = 180});
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
 }
 
 TEST_F(Safety, AViewerIsAMemberUntilItsRelayIsStopped) {
@@ -260,9 +295,9 @@ TEST_F(Safety, ACoveredViewerIsAMemberAfterFiveSeconds) {
 }
 
 TEST_F(Safety, MembersThatNoDeclarationCountsAreNoMembers) {
-  stop_citing(kSession0, 10s, 11500ms);
+  stop_citing(kSession0, 4s, 5s);
   EXPECT_THAT(failing(), fails());
-  stop_citing(kSession0, 10s, 12s);
+  stop_citing(kSession0, 10s, 10200ms);
   EXPECT_THAT(failing(), fails("membership"));
 }
 

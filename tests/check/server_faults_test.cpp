@@ -177,6 +177,16 @@ TEST_F(Masked, ItsOwnSevereBlockLeavesTheGapToCheck6) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Masked, AServersFaultDoesNotLengthenThatBound) {
+  fault(kRebind, kViewer, 0, 5100ms, 5100ms);
+  fault(kPause, kRelay, 0, 6s, 7s);
+  Script in_time = *this;
+  in_time.freeze(150, 4100ms);
+  EXPECT_THAT(in_time.failing(), fails());
+  freeze(150, 4101ms);
+  EXPECT_THAT(failing(), fails("masked"));
+}
+
 TEST_F(Masked, AServersFaultExcusesNoLowFrameRate) {
   erase(
       [](const Line& line) { return is(kDisplayed, kAnn, 60, 540)(line) && raw(line.event.frame) % 2 == 0; });

@@ -154,6 +154,28 @@ TEST_F(Spares, LosingTheRelayThatCountsItEarnsOneKey) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
+TEST_F(Spares, AKillAboveThatRelayEarnsAKeyOnlyIfItBlocksFor1500ms) {
+  give_key(217);
+  count_ann_at_relay_1(6500ms);
+  add(kRelay2, 0s, {.kind = kAttached, .relay = kRoot, .session = SessionId{0x52}});
+  edit(during(kRelay1, 0s, 1us), [](Line& line) { line.event.relay = RelayId{2}; });
+  fault(kKill, kRelay, 2, 5s, 6500ms);
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 0U);
+  faults[0].until -= 1ms;
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U);
+}
+
+TEST_F(Spares, AShortFaultOnTheWayOfItsReportsLeavesAViewerAMember) {
+  edit(during(kRelay0, 0s, 1us), [](Line& line) { line.event.relay = RelayId{1}; });
+  feed_relay_0(kRoot, 0s);
+  add(kRelay0, 10100ms, {.kind = kDemoted, .viewer = kAnn, .session = kSession0, .view = 304});
+  add(kRelay0, 12s, {.kind = kPromoted, .viewer = kAnn, .session = kSession0, .view = 360});
+  fault(kPause, kRelay, 1, 10s, 11500ms);
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 0U);
+  faults[0].until -= 1ms;
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 1U);
+}
+
 TEST_F(Spares, TheKeyOfALostRelayExcusesNoGap) {
   give_key(193);
   fault(kKill, kRelay, 1, 5s, 6s);
@@ -174,7 +196,7 @@ TEST_F(Spares, BlocksCloseTogetherAreJoinedToEarnThatKey) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
-// The last report of the old session is heard at 9,927 ms, and the limit is 1,760 ms.
+// The last report of the old session is heard at 9,927 ms, and the limit is 1,750 ms.
 TEST_F(Spares, AChangeOfParentKeepsMembersIfTheRelayIsHeardInTime) {
   change_session(11500ms);
   EXPECT_THAT(failing(), fails());
@@ -183,6 +205,8 @@ TEST_F(Spares, AChangeOfParentKeepsMembersIfTheRelayIsHeardInTime) {
 TEST_F(Spares, MembersOfARelayThatIsHeardLaterNeedAKey) {
   change_session(11700ms);
   EXPECT_THAT(failing(), fails("membership"));
+  viewers[0].round_trip = viewers[1].round_trip = 300ms;
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 2U) << "a viewer's own distance gives its relay no time";
 }
 
 TEST_F(Spares, ASessionMayBeCountedTwice) {

@@ -158,46 +158,33 @@ TEST_F(Timing, CatchingUpIsJudgedWhileTheLostRelayStaysLost) {
   EXPECT_THAT(failing(), testing::Contains("no_hiding"));
 }
 
-TEST_F(Timing, PicturesAlreadyOnTheirWayDoNotEndAHardBlock) {
+TEST_F(Timing, AHardBlockExcusesOnlyTheGapThatItTouches) {
   freeze(150, 2s);
-  block_ann(kRebind, 5010ms, 5010ms);
+  block_ann(kRebind, 5030ms, 5030ms);
   EXPECT_THAT(failing(), fails());
-  faults[0].from = faults[0].until = 4990ms;
+  faults[0].from = faults[0].until = 5029ms;
+  EXPECT_THAT(failing(), fails("recovery"));
+  faults[0] = {kKill, FaultTarget::kEncoder, 0, 5010ms, 5029ms};
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
-TEST_F(Timing, APictureShownOverASecondAfterAHardBlockWasNotOnItsWay) {
-  block_ann(kRebind, 5010ms, 5010ms);
-  erase(is(kDisplayed, kAnn, 151, 210));
-  for (const FaultKind kind : {kRebind, kKill}) {
-    faults[0].kind = kind;
-    faults[0].target = kind == kKill ? FaultTarget::kEncoder : FaultTarget::kViewer;
-    edit(is(kDisplayed, kAnn, 150, 150), [](Line& line) { line.at = 6010ms; });
-    EXPECT_THAT(failing(), fails());
-    edit(is(kDisplayed, kAnn, 150, 150), [](Line& line) { line.at += 1us; });
-    EXPECT_THAT(failing(), testing::Contains("recovery"));
-  }
+TEST_F(Timing, ABlockIsAsLongAsItActsOnThisViewer) {
+  edit(during(kRelay0, 0s, 1us), [](Line& line) { line.event.relay = RelayId{1}; });
+  freeze(150, 3s);
+  fault(kPause, FaultTarget::kRelay, 1, 5100ms, 8100ms);
+  add(kRelay0, 0s, {.kind = kFedBy, .relay = RelayId{1}, .count = 1});
+  add(kRelay0, 6401ms, {.kind = kFedBy, .relay = kRoot, .count = 1});
+  EXPECT_EQ(judge().violations(Rule::kGap), 0U);
+  lines.back().at -= 1ms;
+  EXPECT_EQ(judge().violations(Rule::kGap), 1U);
 }
 
-TEST_F(Timing, APictureCapturedAfterAFaultBeganWasNotOnItsWayThoughTheBlockCameLater) {
-  move(160, captured(160) + 21ms);
-  lag(160, 161, 100ms);  // relay 1 carries her stream from 5,433 ms
-  erase(is(kDisplayed, kAnn, 162, 185));
-  fault(kKill, FaultTarget::kRelay, 1, captured(161) + 1us, 5440ms);
-  const auto long_gaps = [&] { return judge().violations(Check::kRecovery); };
-  const auto excused = long_gaps();
-  faults[0].from -= 1us;
-  EXPECT_EQ(long_gaps(), excused + 1);
-}
-
-TEST_F(Timing, AJoinersStalePictureIsExcusedOnlyByTheEncoder) {
-  join_late(captured(97) + 1ms, 97);
-  freeze(97, 2s);
-  block_ann(kRebind, captured(97) + 1us, captured(97) + 2us);
-  EXPECT_THAT(failing(), fails("recovery"));
-  faults[0].kind = kKill;
-  faults[0].target = FaultTarget::kEncoder;
-  EXPECT_THAT(failing(), fails());
+TEST_F(Timing, AJoinerWhoseFirstPictureIsOlderThanAKillMustCatchUp) {
+  join_late(3s, 97);
+  fault(kKill, FaultTarget::kEncoder, 0, captured(97) + 5ms, 4s);
+  erase(is(kDisplayed, kAnn, 98, kFrames));
+  edit(is(kDisplayed, kAnn), [](Line& line) { line.at = 5s; });
+  EXPECT_EQ(judge().violations(Rule::kCatchUp), 1U);
 }
 
 TEST_F(Timing, ARefusalAnswersABlockForGood) {
@@ -217,9 +204,17 @@ TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
   EXPECT_EQ(report.violations(Check::kRecovery), 2U) << "it is sent one, and causes one";
   EXPECT_EQ(report.key_bytes_to_members, 1000U);
   faults[0].kind = kSleep;
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U) << "the gap that the block touched is over";
+  erase(is(kDisplayed, kAnn, 151, 192));
   EXPECT_THAT(failing(), fails());
-  faults[0].from = faults[0].until = 1s;
-  EXPECT_THAT(failing(), fails("recovery"));
+}
+
+TEST_F(Timing, AnUncoveredViewerExplainsAKeyOnlyWhileItNeedsOne) {
+  viewers[0].covered = false;
+  make_join_key(193);
+  EXPECT_EQ(judge().violations(Rule::kKeyCaused), 1U);
+  freeze(150, 501ms);
+  EXPECT_THAT(failing(), fails());
 }
 
 TEST_F(Timing, AJoinMayTakeJ) {
@@ -237,6 +232,7 @@ TEST_F(Timing, ASevereBlockAddsOnlyItsOwnTimeToAJoin) {
   const TrueTime asked = captured(193) + 30ms - 2830ms - 1400ms;
   join_late(asked, 193);
   const std::vector<FaultNote> each{{.kind = kPause, .target = FaultTarget::kEncoder},
+                                    {.kind = kKill, .target = FaultTarget::kEncoder},
                                     {.kind = kKill, .target = FaultTarget::kRelay},
                                     {.kind = kSleep, .target = FaultTarget::kViewer}};
   for (const FaultNote& one : each) {
@@ -247,15 +243,6 @@ TEST_F(Timing, ASevereBlockAddsOnlyItsOwnTimeToAJoin) {
     faults[0].until -= 1ms;
     EXPECT_THAT(failing(), testing::Contains("join"));
   }
-}
-
-TEST_F(Timing, JStartsAgainWhenAKilledEncoderIsBack) {
-  join_late(1s, 193);
-  const TrueTime back = captured(193) + 30ms - 2830ms;
-  fault(kKill, FaultTarget::kEncoder, 0, back - 100ms, back);
-  EXPECT_THAT(failing(), fails());
-  faults[0].until -= 1ms;
-  EXPECT_THAT(failing(), fails("join"));
 }
 
 TEST_F(Timing, AnEndlessBlockLeavesAJoinTheBoundOfCheck6) {
@@ -353,6 +340,15 @@ TEST_F(Timing, AFullRelayMayNotTakeASeatBack) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Timing, NoRelayMayTakeASeatToAdmitAnotherWhateverItsLimit) {
+  relays[0].max_viewers = 100;
+  add(kRelay0, captured(599) + 30ms, {.kind = kHandedOver, .viewer = kAnn});
+  add(kRelay0, captured(599) + 31ms, {.kind = kReleased, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails());
+  add(kRelay0, captured(599) + 32ms, {.kind = kAdmitted, .viewer = ViewerId{0xc0}});
+  EXPECT_EQ(judge().violations(Rule::kEvicted), 1U);
+}
+
 TEST_F(Timing, ReleasingTheSeatOfAnEarlierLifeIsNoEviction) {
   const ViewerId earlier{0xa1};
   lives.push_back({.number = 0, .viewer = earlier, .born = -1s});
@@ -389,6 +385,21 @@ TEST_F(Timing, PicturesThatABlockHeldUpArePartOfCatchingUp) {
   EXPECT_THAT(failing(), fails("no_hiding"));
   block_ann(kOutage, captured(311), captured(301) + 1000ms);
   EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Timing, CatchingUpStartsWithThePictureThatFollowsABlock) {
+  lag(1, kFrames, 1000ms - 1us);
+  block_ann(kOutage, captured(330) - 10ms, captured(330) - 9ms);  // frame 300 follows it
+  edit(is(kDisplayed, kAnn, 410, 419), [](Line& line) { line.at += 1ms; });
+  EXPECT_THAT(failing(), fails());
+  edit(is(kDisplayed, kAnn, 421, 430), [](Line& line) { line.at += 1ms; });
+  EXPECT_THAT(failing(), fails("no_hiding"));
+}
+
+TEST_F(Timing, OneSecondOfWatchingHasAFrameRate) {
+  erase([](const Line& line) { return is(kDisplayed, kAnn)(line) && raw(line.event.frame) % 2 == 0; });
+  viewers[0].leaves = captured(1) + 1030ms;
+  EXPECT_EQ(judge().violations(Rule::kFrameRate), 1U);
 }
 
 TEST_F(Timing, ADelayOfOneSecondPassesCheck8ButIsNotFresh) {
