@@ -6,6 +6,7 @@
 
 #include "fleet/envelope.h"
 #include "fleet/timing.h"
+#include "fleet/upward.h"
 
 namespace holdfast {
 namespace {
@@ -95,7 +96,8 @@ void RollCaller::on_turn(Instant now, const RelayStatus& status, std::span<const
     call_.to_second = place == 1;
     const wire::Writer message = wire::write(call_);
     recorder_.record({.kind = EventKind::kSentUpward,
-                      .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size())});
+                      .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size()),
+                      .peer = peer_label(encoders[place])});
     send_in_session(port_, encoders[place], SessionId{}, message.view());
   }
 }

@@ -134,8 +134,8 @@ void Child::limit_key_rate(Instant now, double bytes_per_second) {
   if (!is_follower()) sender_.limit_key_rate(now, bytes_per_second);
 }
 
-void Child::send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place,
-                        Directory& directory) {
+std::size_t Child::send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place,
+                               Directory& directory) {
   next_beacon_at_ = now + (is_follower() ? kFollowerBeaconInterval : kBeaconInterval);
   wire::Beacon beacon{.sequence = sender_.number_message(now),
                       .stamp = stamp(now),
@@ -145,8 +145,10 @@ void Child::send_beacon(Instant now, const wire::Bulletin& bulletin, const wire:
                       .place = place};
   if (is_counted() && beacons_++ % 2 == 0)
     beacon.offers = directory.pick(wire::kMaxOffers, attach_.relay, locate(attach_.site, place.from_root));
-  send(wire::write(beacon).view(), {});
+  const wire::Writer message = wire::write(beacon);
+  send(message.view(), {});
   if (is_leaving_) send(wire::write(wire::Dismissal{.handover = true}).view(), {});
+  return message.view().size();
 }
 
 void Child::send_pieces(Instant now) {

@@ -29,8 +29,9 @@ class Child final : private PieceSink {
   void ask_to_move() { is_leaving_ = true; }
 
   [[nodiscard]] bool is_beacon_due(Instant now) const { return now >= next_beacon_at_; }
-  void send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place,
-                   Directory& directory);
+  // Returns its size.
+  std::size_t send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place,
+                          Directory& directory);
   void send_pieces(Instant now);
   [[nodiscard]] Instant deadline() const;
   void send(ByteView head, ByteView body) override;

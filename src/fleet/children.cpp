@@ -103,16 +103,16 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     granted = children_.insert(children_.end(), std::make_unique<Child>(now, session, from, attach, port_));
     deadline_ = std::min(deadline_, (*granted)->deadline());
   }
-  note_sent_to(**granted);
-  (*granted)->send(wire::write((*granted)->grant(now, self_)).view(), {});
+  const wire::Writer grant = wire::write((*granted)->grant(now, self_));
+  note_sent_to(**granted, grant.view().size());
+  (*granted)->send(grant.view(), {});
 }
 
 // Only the frames that an encoder asked for are exempt from the limit on messages to it.
-void Children::note_sent_to(const Child& child) {
-  constexpr std::uint32_t kLargestBeaconWithoutOffers = 240;
+void Children::note_sent_to(const Child& child, std::size_t bytes) {
   if (!child.is_follower()) return;
   recorder_.record({.kind = EventKind::kSentUpward,
-                    .bytes = kLargestBeaconWithoutOffers,
+                    .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + bytes),
                     .peer = peer_label(child.address())});
 }
 
@@ -151,8 +151,7 @@ void Children::send_beacon(Instant now, Child& child, const wire::Bulletin& bull
     if (self_ == kRoot) place.spare = pick_sibling(now, children_, child, false, random_);
     if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);
   }
-  note_sent_to(child);
-  child.send_beacon(now, bulletin, place, directory_);
+  note_sent_to(child, child.send_beacon(now, bulletin, place, directory_));
 }
 
 void Children::poll(Instant now, const wire::Bulletin& bulletin, const wire::Place& own) {

@@ -65,7 +65,7 @@ class Children {
   void dismiss(const Child& child);
   void on_stranger(Instant now, const Address& from, const Envelope& envelope);
   void send_beacon(Instant now, Child& child, const wire::Bulletin& bulletin, wire::Place place);
-  void note_sent_to(const Child& child);
+  void note_sent_to(const Child& child, std::size_t bytes);
   [[nodiscard]] Placement placement_of(Instant now, const wire::Attach& attach) const;
 
   Instant began_at_;
