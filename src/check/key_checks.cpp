@@ -15,12 +15,29 @@ TimeSpan until_settled(const Watch& watch, TimeSpan upset) {
   return {upset.from - error, std::min(member_again, watch.until) + error};
 }
 
-// For each loss of the relay that counted the viewer, when the one key that check 4 demands may come.
-std::vector<TimeSpan> demanded_keys(const Watch& watch) {
-  std::vector<TimeSpan> windows = counting_losses(watch).spans();
-  for (TimeSpan& window : windows) {
-    window = until_settled(watch, window);
+bool was_sent_key(const Watch& watch, TimeSpan span) {
+  return std::ranges::any_of(watch.keys_sent,
+                             [&](const KeySent& key) { return meets({key.at, key.at}, span); });
+}
+
+// Each span allows one key while the viewer has pictures. One is check 4's, after the loss of the relay that
+// counted it. The other is the key that check 6 lets it wait for, if its pictures came back sooner without
+// one.
+std::vector<TimeSpan> single_keys(const Watch& watch) {
+  const SpanSet losses = counting_losses(watch);
+  std::vector<TimeSpan> windows;
+  for (const TimeSpan& loss : losses.spans()) {
+    windows.push_back(until_settled(watch, loss));
   }
+  std::vector<TimeSpan> waits;
+  for (const Gap& gap : watch.gaps) {
+    if (gap.is_return() && losses.inside(gap.span) == Duration{} && !was_sent_key(watch, gap.span)) {
+      const Duration bound =
+          watch.join_bound({gap.span.from, gap.returns_from + kJoinBase + kReturnExtra}) + kReturnExtra;
+      waits.push_back({gap.span.until, gap.returns_from + bound + watch.evidence.clock_error});
+    }
+  }
+  std::ranges::copy(SpanSet(std::move(waits)).spans(), std::back_inserter(windows));
   return windows;
 }
 
@@ -66,7 +83,7 @@ SpanSet key_need(const Watch& watch) {
 
 SpanSet judge_keys(const Watch& watch, Findings& findings) {
   const SpanSet entitled = key_entitlement(watch);
-  std::vector<TimeSpan> owed = demanded_keys(watch);
+  std::vector<TimeSpan> owed = single_keys(watch);
   std::vector<TimeSpan> unused = owed;
   for (const KeySent& key : watch.keys_sent) {
     if (!key.is_join_key || key.at >= watch.until || entitled.contains(key.at)) {

@@ -359,7 +359,9 @@ TrueTime Watch::return_start(const std::vector<const Block*>& touched, TimeSpan 
       start = std::max(start, block->span.until);
     } else if (endless.insert(block->fault).second) {
       // A picture that was already on its way does not put that start off.
-      const bool is_stale = opening != nullptr && opening->captured < block->span.from - evidence.clock_error;
+      const bool is_stale = opening != nullptr &&
+                            opening->captured < block->span.from - evidence.clock_error &&
+                            opening->at < block->span.from + kLive;
       start = std::max(start, is_stale ? block->span.from : std::max(block->span.from, span.from));
     }
   }
