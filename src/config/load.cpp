@@ -256,6 +256,10 @@ Settings load_settings(const Sources& sources) {
   Settings overrides;
   apply_overrides(bind_keys(overrides), sources);
   Settings settings = merge(file, sources, {overrides.relay.id, overrides.encoder.id});
+  for (std::uint32_t id = 1; id <= settings.relay.encoders.size(); ++id) {
+    const EncoderSettings encoder = merge(file, sources, {.encoder = id}).encoder;
+    settings.relay.encoder_inputs.push_back({encoder.input, encoder.input_passphrase});
+  }
   for (const RelaySettings& relay : relays) {
     settings.encoder.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
   }

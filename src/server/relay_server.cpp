@@ -40,6 +40,19 @@ HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening
                                     : parse_advertised(settings.advertise, listening_port).value();
 }
 
+std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings) {
+  if (settings.input.empty()) return nullptr;
+  std::vector<CopyTarget> targets;
+  for (const auto& [input, passphrase] : settings.encoder_inputs)
+    targets.push_back(
+        {parse_host_port(settings.encoders.at(targets.size())).value().host, input, passphrase});
+  auto splitter = SrtSplitter::open(settings.input, targets, [](const std::string& text) {
+    log_event(LogLevel::kInfo, "input", {{"notice", text}});
+  });
+  if (!splitter) throw std::runtime_error("relay.input: " + splitter.error());
+  return *std::move(splitter);
+}
+
 }  // namespace
 
 RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread)
@@ -61,6 +74,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
       gauge_({.at = monotonic_now()}, settings.threads),
+      splitter_(open_splitter(settings)),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
     throw std::runtime_error("advertise: the host name is " +

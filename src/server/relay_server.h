@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "input/srt_splitter.h"
 #include "net/addresses.h"
 #include "server/address_book.h"
 #include "server/cpu_gauge.h"
@@ -75,6 +76,7 @@ class RelayServer final : private RelayHost {
   Instant drain_deadline_ = kNever;
   Instant drained_at_ = kNever;
   bool terminated_ = false;
+  std::unique_ptr<SrtSplitter> splitter_;  // if the presenter calls this relay
   Snapshot<Published> published_;
   AdminListener admin_;
 };

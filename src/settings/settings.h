@@ -56,6 +56,12 @@ struct EncoderSettings {
   std::vector<ListedRelay> relays;  // those that the fleet should have
 };
 
+// An encoder's input, as far as a relay that copies the source to it needs it.
+struct ListedInput {
+  std::string input;
+  std::string passphrase;
+};
+
 struct RelaySettings {
   ServerSettings server;
   AccessSettings access;
@@ -72,6 +78,8 @@ struct RelaySettings {
   double egress_mbps = 0;                        // zero for default_egress_mbps()
   std::uint32_t threads = 1;
   double drain_timeout_s = 20;
+  std::string input;                        // an SRT listener, whose caller is copied to each encoder
+  std::vector<ListedInput> encoder_inputs;  // in the order of `encoders`
 };
 
 }  // namespace holdfast
