@@ -27,16 +27,36 @@ if(NOT EXISTS ${dav1d_wasm})
   holdfast_fetch_ogv()
 endif()
 
+# What a relay serves as /licenses.txt.
+set(player_licenses ${CMAKE_BINARY_DIR}/licenses.txt)
+set(notices "")
+function(holdfast_add_notice title file)
+  file(READ ${file} text)
+  set(notices "${notices}==== ${title} ====\n\n${text}\n" PARENT_SCOPE)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+endfunction()
+holdfast_add_notice("Holdfast" ${PROJECT_SOURCE_DIR}/LICENSE)
+
 if(EXISTS ${dav1d_wasm})
   install(FILES ${ogv_files}/COPYING DESTINATION share/doc/holdfast RENAME copyright.ogv)
-  foreach(library dav1d ogg opus)
+  holdfast_add_notice("ogv.js" ${ogv_files}/COPYING)
+  foreach(library ogg opus dav1d)
     install(FILES ${ogv_files}/COPYING-${library}.txt DESTINATION share/doc/holdfast RENAME copyright.${library})
+    holdfast_add_notice(${library} ${ogv_files}/COPYING-${library}.txt)
   endforeach()
 else()
   # A host that reaches only Debian's packages must still be able to build.
-  message(WARNING "ogv ${ogv_version} could not be had from npm, so this build's player has no decoders of its own. "
+  list(APPEND holdfast_lacks "the player's decoders could not be had from npm")
+  message(WARNING "ogv ${ogv_version} could not be had from npm, so this build's player has no decoders of its own, "
+    "and it cannot be packaged. "
     "Browsers without AV1 in WebCodecs, as most Apple devices are, will not be able to watch.")
   set(dav1d_wasm ${ogv_root}/absent)
   set(opus_wasm ${ogv_root}/absent)
   file(CONFIGURE OUTPUT ${ogv_root}/absent CONTENT "")
 endif()
+
+# The patent grant for AV1 holds only where this text goes with libaom and dav1d.
+set(aom_patent_license ${PROJECT_SOURCE_DIR}/third_party/aom-patent-license.txt)
+install(FILES ${aom_patent_license} DESTINATION share/doc/holdfast RENAME patents.libaom-and-dav1d)
+holdfast_add_notice("AV1 patents, for dav1d" ${aom_patent_license})
+file(CONFIGURE OUTPUT ${player_licenses} CONTENT "@notices@" @ONLY)

@@ -17,6 +17,10 @@ install(DIRECTORY docs/ TYPE DOC OPTIONAL)
 install(FILES CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 
+# A build may do without these, and a package may not.
+list(JOIN holdfast_lacks "; " CPACK_HOLDFAST_LACKS)
+set(CPACK_PROJECT_CONFIG_FILE ${PROJECT_SOURCE_DIR}/cmake/package_guard.cmake)
+set(CPACK_VERBATIM_VARIABLES ON)
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Holdfast project")

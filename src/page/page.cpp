@@ -9,6 +9,7 @@ namespace holdfast {
 namespace embedded {
 std::string_view player_html(), player_html_gz();
 std::string_view player_css(), player_css_gz();
+std::string_view licenses_txt(), licenses_txt_gz();
 std::string_view player_icon(), player_icon_gz();
 std::string_view player_js(), player_js_gz();
 std::string_view worker_js(), worker_js_gz();
@@ -39,6 +40,10 @@ std::optional<PageAsset> find_page_asset(std::string_view path, bool gzip) {
       PageFile{"/", "text/html; charset=utf-8", {embedded::player_html()}, {embedded::player_html_gz()}},
       PageFile{
           "/player.css", "text/css; charset=utf-8", {embedded::player_css()}, {embedded::player_css_gz()}},
+      PageFile{"/licenses.txt",
+               "text/plain; charset=utf-8",
+               {embedded::licenses_txt()},
+               {embedded::licenses_txt_gz()}},
       PageFile{"/icon.svg", "image/svg+xml", {embedded::player_icon()}, {embedded::player_icon_gz()}},
       PageFile{"/player.js",
                "text/javascript; charset=utf-8",

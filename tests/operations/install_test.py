@@ -1,11 +1,13 @@
 """The installed program needs nothing from the checkout."""
 
 import json
+import os
 import re
+import shutil
 import signal
 import unittest
 
-from rig import HOLDFAST, ProcessTest, get, write_small_scenario
+from rig import HOLDFAST, SOURCE, ProcessTest, free_port, get, write_small_scenario
 
 
 class InstallTest(ProcessTest):
@@ -18,6 +20,25 @@ class InstallTest(ProcessTest):
         version = self.run_to_end(self.program, "--version").split()[1]
         changelog = (self.folder / "share/doc/holdfast/CHANGELOG.md").read_text()
         self.assertEqual(re.search(r"^## (\S+)", changelog, re.M)[1], version)
+
+    def test_the_patent_licence_goes_with_the_codecs_and_with_the_player(self):
+        licence = (self.folder / "share/doc/holdfast/patents.libaom-and-dav1d").read_text()
+        self.assertRegex(licence, r"(?s)^Alliance for Open Media Patent License 1.0\n.*\n2.12. Specification")
+        relay = self.start(self.program, "relay", "--listen", "127.0.0.1:0", "--encoder", f"127.0.0.1:{free_port()}")
+        notices = get(json.loads(relay.stdout.readline())["viewer_port"], "/licenses.txt")[1]
+        self.assertIn(licence, notices)
+        for notice in (self.folder / "share/doc/holdfast").glob("copyright*"):
+            if notice.suffix != ".libaom":
+                self.assertIn(notice.read_text(), notices)
+
+    def test_a_build_that_could_fetch_nothing_goes_on_but_cannot_be_packaged(self):
+        (self.folder / "npm").symlink_to(shutil.which("false"))
+        offline = os.environ | {"PATH": f"{self.folder}:{os.environ['PATH']}"}
+        build = self.folder / "offline"
+        self.run_to_end("cmake", "-S", SOURCE, "-B", build, "-G", "Ninja", "-DBUILD_TESTING=OFF", env=offline)
+        refusal = " ".join(self.run_to_end("cpack", cwd=build, code=1).split())
+        self.assertRegex(refusal, "cannot be packaged: libaom .* the player's decoders")
+        self.assertEqual(list(build.glob("*.deb")), [])
 
     def test_it_runs_the_demo(self):
         demo = self.start(self.program, "demo", cwd="/")
