@@ -21,10 +21,7 @@ RESTART_S = 1  # as the packaged service does
 RECONNECT_S = 2
 SCREEN = ("ffmpeg -v quiet -re -f lavfi -i testsrc=size=1280x720:rate=30 -pix_fmt yuv420p "
           "-c:v libx264 -preset veryfast -tune zerolatency -g 60").split()
-# As in docs/operations.md.
-TEE = ("-map 0 -f tee -use_fifo 1 -fifo_options "
-       "attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1").split()
-WAYS = {"both": "to both at once",
+WAYS = {"relay": "to a relay, which copies it to both",
         "either": "to one, then to the other once it notices; the first stays down",
         "first": "only ever to the first, which restarts"}
 
@@ -39,6 +36,7 @@ class Run(ExitStack):
         super().__init__()
         self.program, self.folder = program, folder
         self.inputs = [f"srt://127.0.0.1:{free_port()}" for _ in range(2)]
+        self.relays_input = f"srt://127.0.0.1:{free_port()}"
         self.relays = [f"127.0.0.1:{free_port()}" for _ in range(RELAYS)]
         encoders = [f"127.0.0.1:{free_port()}" for _ in range(2)]
         lines = ["[fleet]", 'log_level = "off"', f"encoder = {json.dumps(encoders)}"]
@@ -46,6 +44,7 @@ class Run(ExitStack):
             lines += [f"[encoders.{number}]", f'listen = "{listen}"', f'input = "{url}?mode=listener"']
         for number, listen in enumerate(self.relays):
             lines += [f"[relays.{number}]", f'listen = "{listen}"']
+        lines += [f'input = "{self.relays_input}?mode=listener"']
         (folder / "fleet.toml").write_text("\n".join(lines))
 
     def start(self, *command: object) -> "subprocess.Popen[bytes]":
@@ -60,8 +59,8 @@ class Run(ExitStack):
                           "--records", self.folder / "records")
 
     def send(self, way: str, attempt: int) -> "subprocess.Popen[bytes]":
-        if way == "both":
-            return self.start(*SCREEN, *TEE, "|".join("[f=mpegts]" + url for url in self.inputs))
+        if way == "relay":
+            return self.start(*SCREEN, "-f", "mpegts", self.relays_input)
         return self.start(*SCREEN, "-f", "mpegts", self.inputs[attempt % 2 if way == "either" else 0])
 
     def watch(self, seconds: int) -> "subprocess.Popen[bytes]":

@@ -43,9 +43,10 @@ HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening
 std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings) {
   if (settings.input.empty()) return nullptr;
   std::vector<CopyTarget> targets;
-  for (const auto& [input, passphrase] : settings.encoder_inputs)
-    targets.push_back(
-        {parse_host_port(settings.encoders.at(targets.size())).value().host, input, passphrase});
+  for (const auto& [input, passphrase] : settings.encoder_inputs) {
+    const HostPort encoder = parse_host_port(settings.encoders.at(targets.size())).value();
+    targets.push_back({encoder.host, input, passphrase});
+  }
   auto splitter = SrtSplitter::open(settings.input, targets, [](const std::string& text) {
     log_event(LogLevel::kInfo, "input", {{"notice", text}});
   });
