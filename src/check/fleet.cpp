@@ -39,12 +39,18 @@ void close_log(ScannedLog& log, TrueTime died) {
 }
 
 void link_sessions(ScannedLog& log) {
+  std::vector<Session*> newest_first;
   for (auto& [id, session] : log.sessions) {
-    for (const auto& [later_id, later] : log.sessions) {
-      if (later.attached > session.attached) {
-        session.heard_again = std::min(session.heard_again, later.heard.from);
-      }
+    newest_first.push_back(&session);
+  }
+  std::ranges::sort(newest_first, std::greater(), &Session::attached);
+  TrueTime heard = kForever;
+  auto later = newest_first.begin();
+  for (Session* session : newest_first) {
+    for (; (*later)->attached > session->attached; ++later) {
+      heard = std::min(heard, (*later)->heard.from);
     }
+    session->heard_again = heard;
   }
 }
 

@@ -12,6 +12,7 @@ namespace holdfast::check {
 struct RelayHistory {
   std::vector<ScannedLog*> logs;
   std::vector<const Session*> sessions;  // oldest first
+  std::vector<Feed> counted_parents;     // one after another
   std::vector<Feed> feeds;               // by their start, with no time between them
   // On it, on the relays above it, and on the links between them.
   std::vector<Block> blocks;         // of the stream, while they act on every parent's path

@@ -1,9 +1,19 @@
 #include "check/paths.h"
 
+#include <span>
+
 namespace holdfast::check {
 namespace {
 
 using Relays = std::map<RelayId, RelayHistory>;
+
+// Of feeds that follow one another, those that meet `span`.
+std::span<const Feed> overlapping(const std::vector<Feed>& feeds, TimeSpan span) {
+  const auto first =
+      std::ranges::upper_bound(feeds, span.from, {}, [](const Feed& feed) { return feed.span.until; });
+  return {first,
+          std::find_if(first, feeds.end(), [&](const Feed& feed) { return feed.span.from >= span.until; })};
+}
 
 // An encoder leads from the first frame of a run that reached a viewer until that of the next such run.
 std::vector<Feed> find_leaders(const Stream& stream, const Relays& relays) {
@@ -15,7 +25,9 @@ std::vector<Feed> find_leaders(const Stream& stream, const Relays& relays) {
     });
     if (was_sent) {
       const Run& run = stream.runs[index];
-      const TrueTime from = leaders.empty() ? -kForever : (leaders.back().span.until = run.began);
+      const TrueTime from = leaders.empty()
+                                ? -kForever
+                                : (leaders.back().span.until = std::max(run.began, leaders.back().span.from));
       leaders.push_back({encoder_id(run.log->owner.encoder), {from, kForever}});
     }
   }
@@ -39,7 +51,7 @@ std::vector<Feed> feeding_parents(const RelayHistory& relay) {
     feeds.insert(feeds.end(), log->feeds.begin(), log->feeds.end());
   }
   if (feeds.empty()) {
-    return counted_parents(relay);
+    return relay.counted_parents;
   }
   feeds.push_back({kRoot, {-kForever, -kForever}});
   std::ranges::stable_sort(feeds, {}, [](const Feed& feed) { return feed.span.from; });
@@ -64,7 +76,7 @@ std::vector<Feed> ways_up(const RelayHistory& relay, TimeSpan span, const std::v
     }
   }
   for (const TimeSpan& unfed : SpanSet(std::move(fed)).holes(span)) {
-    for (const auto& [parent, counted] : counted_parents(relay)) {
+    for (const auto& [parent, counted] : overlapping(relay.counted_parents, unfed)) {
       if (const TimeSpan during = clip(unfed, counted); during.from < during.until) {
         ways.push_back({std::ranges::count(below, parent) == 0 ? parent : kRoot, during});
       }
@@ -101,7 +113,7 @@ class Tracer {
       return;
     }
     add_own(relay, span, out);
-    for (const Feed& parent : counted_parents(history->second)) {
+    for (const Feed& parent : overlapping(history->second.counted_parents, span)) {
       if (const TimeSpan during = clip(span, parent.span); during.from < during.until) {
         add_cuts(parent.parent, relay, during, out);
         add_report_blocks(parent.parent, during, depth + 1, out);
@@ -137,7 +149,7 @@ class Tracer {
                                                   const std::vector<RelayId>& below) const {
     std::vector<Block> found;
     if (is_encoder(parent)) {
-      for (const Feed& leader : leaders_) {
+      for (const Feed& leader : overlapping(leaders_, during)) {
         add_cuts(leader.parent, below.back(), clip(leader.span, during), found);
       }
     } else {
@@ -173,6 +185,7 @@ class Tracer {
 
 std::vector<Block> trace_blocks(const World& world, const Stream& stream, Relays& relays) {
   for (auto& [id, relay] : relays) {
+    relay.counted_parents = counted_parents(relay);
     relay.feeds = feeding_parents(relay);
   }
   const Tracer tracer(world, relays, find_leaders(stream, relays));

@@ -48,11 +48,18 @@ Frame as_frame(const StampedEvent& made, TrueTime captured) {
 // By their start, except that the terms of one epoch keep their order.
 void sort_runs(std::vector<MadeRun>& runs) {
   std::ranges::stable_sort(runs, {}, [](const MadeRun& made) { return made.run.began; });
-  for (auto one = runs.begin(); one != runs.end(); ++one) {
-    for (auto other = std::next(one); other != runs.end(); ++other) {
-      if (other->run.epoch == one->run.epoch && other->run.term < one->run.term) {
-        std::iter_swap(one, other);
-      }
+  std::map<Epoch, std::vector<std::size_t>> places;
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    places[runs[index].run.epoch].push_back(index);
+  }
+  for (const auto& [epoch, own] : places) {
+    std::vector<MadeRun> of_epoch;
+    for (const std::size_t place : own) {
+      of_epoch.push_back(std::move(runs[place]));
+    }
+    std::ranges::stable_sort(of_epoch, {}, [](const MadeRun& made) { return made.run.term; });
+    for (std::size_t index = 0; index < own.size(); ++index) {
+      runs[own[index]] = std::move(of_epoch[index]);
     }
   }
 }
@@ -159,11 +166,16 @@ void Stream::lay_out(Reading& reading, Findings& findings) {
     }
     std::ranges::sort(std::span(frames).subspan(run.first), {}, picture_of);
     run.end = static_cast<FrameIndex>(frames.size());
+    runs_by_term_.emplace(std::pair(run.epoch, run.term), runs.size());
     runs.push_back(run);
   }
 }
 
 void Stream::link_frames() {
+  std::vector<TrueTime> earliest_start(runs.size() + 1, kForever);  // of each run and all later ones
+  for (std::size_t index = runs.size(); index-- > 0;) {
+    earliest_start[index] = std::min(runs[index].began, earliest_start[index + 1]);
+  }
   for (FrameIndex index = 0; index < frames.size(); ++index) {
     Frame& frame = frames[index];
     const Run& own = runs[frame.run];
@@ -173,6 +185,9 @@ void Stream::link_frames() {
       frame.reference = find(own.epoch, frame.reference_id, frame.reference_version);
     }
     for (const Run& run : std::span(runs).subspan(frame.run)) {
+      if (frame.next != kNoFrame && frames[frame.next].made <= earliest_start[&run - runs.data()]) {
+        break;
+      }
       const auto end = frames.begin() + run.end;
       const auto next = &run == &own
                             ? std::ranges::upper_bound(frames.begin() + index, end, frame.id, {}, &Frame::id)
@@ -212,8 +227,9 @@ void Stream::add_declarations(Reading& reading, Findings& findings) {
 
 FrameIndex Stream::find(Epoch epoch, FrameId id, std::uint8_t version) const {
   const std::pair wanted(id, version);
-  for (const Run& run : runs) {
-    if (run.epoch != epoch || run.term != term_of(id) || run.first == run.end) {
+  for (auto [entry, last] = runs_by_term_.equal_range({epoch, term_of(id)}); entry != last; ++entry) {
+    const Run& run = runs[entry->second];
+    if (run.first == run.end) {
       continue;
     }
     // With no skipped capture and one version of each, a frame is at the place that its id gives.

@@ -96,6 +96,7 @@ class Stream {
   void add_join_key(const StoredLog& log, const StampedEvent& made, Findings& findings);
   void add_declarations(Reading& reading, Findings& findings);
 
+  std::multimap<std::pair<Epoch, Term>, std::uint32_t> runs_by_term_;
   RunningCost chain_;
 };
 

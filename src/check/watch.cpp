@@ -206,15 +206,19 @@ SpanSet Watch::unable_to_feed(RelayId relay) const {
   return SpanSet(std::move(spans));
 }
 
-// A relay feeds a viewer between two sends that come close together.
-SpanSet Watch::fed_by_others(RelayId relay, TimeSpan span) const {
+// A relay feeds a viewer between two sends that come close together. `unable` keeps what unable_to_feed()
+// said.
+SpanSet Watch::fed_by_others(RelayId relay, TimeSpan span, std::map<RelayId, SpanSet>& unable) const {
   std::vector<TimeSpan> fed;
   for (const Life& life : subject.lives) {
     for (const Trace* trace : life.at_relays) {
       if (trace->relay == relay) {
         continue;
       }
-      const SpanSet cut = unable_to_feed(trace->relay);
+      if (!unable.contains(trace->relay)) {
+        unable[trace->relay] = unable_to_feed(trace->relay);
+      }
+      const SpanSet& cut = unable[trace->relay];
       TrueTime last = -kForever;
       for (auto step = std::ranges::lower_bound(trace->steps, span.from - kFeedingPause, {}, &Step::at);
            step != trace->steps.end() && step->at < span.until + kFeedingPause; ++step) {
@@ -290,11 +294,16 @@ void Watch::find_blocks() {
   for (const Block& block : evidence.fleet.source_blocks()) {
     add(block, always);
   }
+  std::map<RelayId, SpanSet> unable;
+  std::map<RelayId, std::vector<Block>> via;
   for (const Seat& carrier : carriers()) {
-    for (const Block& block : blocks_via(carrier.relay)) {
+    if (!via.contains(carrier.relay)) {
+      via[carrier.relay] = blocks_via(carrier.relay);
+    }
+    for (const Block& block : via[carrier.relay]) {
       if (meets(block.span, carrier.span)) {
         const TimeSpan span = clip(block.span, carrier.span);
-        add_outside(fed_by_others(carrier.relay, span), {span, block.fault}, blocks);
+        add_outside(fed_by_others(carrier.relay, span, unable), {span, block.fault}, blocks);
       }
     }
   }

@@ -99,7 +99,7 @@ class Watch {
   [[nodiscard]] std::vector<Seat> carriers() const;
   void add_only_seats(const Picture& opening, TimeSpan gap, std::vector<Seat>& found) const;
   [[nodiscard]] SpanSet unable_to_feed(RelayId relay) const;
-  [[nodiscard]] SpanSet fed_by_others(RelayId relay, TimeSpan span) const;
+  [[nodiscard]] SpanSet fed_by_others(RelayId relay, TimeSpan span, std::map<RelayId, SpanSet>& unable) const;
   [[nodiscard]] bool is_severe(const FaultNote& fault) const;
   void find_blocks();
   void index_blocks();
