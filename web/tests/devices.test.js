@@ -95,6 +95,27 @@ scopedTest("a decoder that keeps failing is replaced in mid-lecture", async (sco
   await assertExact();
 });
 
+function failOnRequest() {
+  const { decode } = VideoDecoder.prototype;
+  VideoDecoder.prototype.decode = function (chunk) {
+    if (self.isBroken) throw new DOMException("The hardware failed.", "EncodingError");
+    decode.call(this, chunk);
+  };
+}
+
+scopedTest("the player's decoder comes from another relay once the page's own has died", async (scope) => {
+  const [fleet, browser] = await Promise.all([
+    startFleet(scope, { relays: 2, encoderArgs: ["--input", picture] }),
+    startEngine(scope, "chromium"),
+  ]);
+  const tab = await openAsDevice(scope, browser, fleet.url, { inWorker: [failOnRequest] });
+  await tab.watch(5);
+  await fleet.relays[0].stop("SIGKILL");
+  await tab.inWorker(() => (self.isBroken = true));
+  await tab.until("the change of decoder", async () => (await tab.decoder()) === "WebAssembly");
+  await tab.watch(10);
+});
+
 /** Runs in the decoder's Worker. */
 function takeAWhile() {
   addEventListener("message", () => {

@@ -3,7 +3,7 @@
 import type { Image, Planes } from "../terms";
 import { planeLayout, transferable } from "../terms";
 import type { Answer, Chunk } from "../worker/av1_decoder";
-import { AbsentDecoder, OgvDecoder } from "../worker/ogv";
+import { OgvDecoder } from "../worker/ogv";
 import type { Layout } from "../worker/ogv";
 
 type Decoded = [number, number, number, number, number, number, ...number[]];
@@ -62,16 +62,15 @@ function decode(chunk: Chunk): void {
   dav1d.give("decode", chunk.data);
 }
 
-const early: Chunk[] = [];
-self.onmessage = ({ data }: MessageEvent<Chunk>) => early.push(data);
-
-OgvDecoder.load("dav1d.wasm", names, { g: onPicture })
-  .then((loaded) => {
-    dav1d = loaded;
-    self.onmessage = ({ data }: MessageEvent<Chunk>) => decode(data);
-    early.splice(0).forEach(decode);
-  })
-  .catch((error: unknown) => {
-    if (error instanceof AbsentDecoder) self.postMessage("absent" satisfies Answer);
-    else reportError(error);
-  });
+// The first message is dav1d's code, and each later one is a chunk.
+self.onmessage = ({ data: code }: MessageEvent<ArrayBuffer>) => {
+  const early: Chunk[] = [];
+  self.onmessage = ({ data }: MessageEvent<Chunk>) => early.push(data);
+  OgvDecoder.start(code, names, { g: onPicture })
+    .then((started) => {
+      dav1d = started;
+      self.onmessage = ({ data }: MessageEvent<Chunk>) => decode(data);
+      early.forEach(decode);
+    })
+    .catch((error: unknown) => reportError(error));
+};

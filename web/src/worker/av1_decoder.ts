@@ -1,5 +1,6 @@
 // The two AV1 decoders: the browser's, and the player's own.
 import type { Image } from "../terms";
+import { download, NotFound } from "./download";
 
 /** One temporal unit. */
 export interface Chunk {
@@ -10,7 +11,10 @@ export interface Chunk {
 }
 
 /** What the player's own decoder says. It gives no image where none will be displayed. */
-export type Answer = { timestamp: number; image: Image | undefined } | "absent";
+export interface Answer {
+  timestamp: number;
+  image: Image | undefined;
+}
 
 export interface Av1Decoder {
   decode(chunk: Chunk): void;
@@ -46,23 +50,37 @@ export function openBrowserDecoder(listener: Av1Listener): Av1Decoder {
   };
 }
 
+/** A Worker's script must be the page's own or a blob, and this one may come from any relay. */
+async function startOwnDecoder(): Promise<Worker> {
+  const [script, dav1d] = await Promise.all([download("decoder.js"), download("dav1d.wasm")]);
+  const worker = new Worker(URL.createObjectURL(new Blob([script], { type: "text/javascript" })));
+  worker.postMessage(dav1d, [dav1d]);
+  return worker;
+}
+
 /** It takes chunks at once, and keeps them until it has been fetched. */
 export function openOwnDecoder(listener: Av1Listener, onAbsent: () => void): Av1Decoder {
-  const worker = new Worker("decoder.js");
-  worker.onmessage = ({ data }: MessageEvent<Answer>) => {
-    if (data === "absent") onAbsent();
-    else listener.output(data.timestamp, data.image);
-  };
-  worker.onerror = (event) => {
-    event.preventDefault();
-    listener.error(new Error(event.message));
-  };
+  const started = startOwnDecoder().then(
+    (worker) => {
+      worker.onmessage = ({ data }: MessageEvent<Answer>) => listener.output(data.timestamp, data.image);
+      worker.onerror = (event) => {
+        event.preventDefault();
+        listener.error(new Error(event.message));
+      };
+      return worker;
+    },
+    (error: unknown) => {
+      if (error instanceof NotFound) onAbsent();
+      else listener.error(error);
+      return undefined;
+    },
+  );
   return {
     decode(chunk) {
       const data = chunk.data.slice();
-      worker.postMessage({ ...chunk, data }, [data.buffer]);
+      void started.then((worker) => worker?.postMessage({ ...chunk, data }, [data.buffer]));
     },
-    close: () => worker.terminate(),
+    close: () => void started.then((worker) => worker?.terminate()),
   };
 }
 

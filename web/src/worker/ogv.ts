@@ -21,7 +21,14 @@ export class OgvDecoder {
 
   /** `callbacks` are the imports through which it hands over what it has decoded. */
   static async load(url: string, layout: Layout, callbacks: WebAssembly.ModuleImports): Promise<OgvDecoder> {
-    const code = await download(url);
+    return OgvDecoder.start(await download(url), layout, callbacks);
+  }
+
+  static async start(
+    code: ArrayBuffer,
+    layout: Layout,
+    callbacks: WebAssembly.ModuleImports,
+  ): Promise<OgvDecoder> {
     const decoder = new OgvDecoder();
     const imports = { a: { ...decoder.libc(layout.imports), ...callbacks } };
     const { exports } = (await WebAssembly.instantiate(code, imports)).instance;
