@@ -1,7 +1,8 @@
 // The player's own AV1 decoder on a real clip, in a browser whose AV1 has been taken away. It prints a line of JSON.
-//   node bench/browser/devices.mjs pace  chromium|firefox|webkit CLIP [--slowness 4] [--core N]
+//   node bench/browser/devices.mjs pace  chromium|firefox|webkit CLIP [--slowness 4] [--core N] [--webcodecs] [--width N]
 //   node bench/browser/devices.mjs join  chromium|firefox|webkit CLIP
 // `--slowness` stretches each decode. `--core` puts the whole browser on one core, drawing included.
+// `--webcodecs` leaves the browser its AV1. `--width` is that of the window, which is otherwise 1280.
 // `join` times first pictures with each decoder, 100 ms away and with nothing cached.
 import { execFileSync, spawnSync } from "node:child_process";
 import { basename } from "node:path";
@@ -58,15 +59,19 @@ function pinTree(pid, core) {
  * @param {Scope} scope
  * @param {string} engine
  * @param {string} clip
- * @param {{slowness?: string, core?: string}} options
+ * @param {{slowness?: string, core?: string, webcodecs?: boolean, width?: string}} options
  * @returns {Promise<object>}
  */
-async function pace(scope, engine, clip, { slowness = "1", core }) {
+async function pace(scope, engine, clip, { slowness = "1", core, webcodecs, width }) {
   const browser = await startEngine(scope, engine);
   const stream = keepStream(scope);
   const fleet = await startFleet(scope, { encoderArgs: [...looping(scope, clip, 45), ...stream.args()] });
   const inDecoder = [`self.slowness = ${Number(slowness)};`, slowDecoder];
-  const tab = await openAsDevice(scope, browser, fleet.url, { everywhere: [withoutAv1], inDecoder });
+  const tab = await openAsDevice(scope, browser, fleet.url, {
+    everywhere: webcodecs ? [] : [withoutAv1],
+    inDecoder,
+  });
+  if (width) await tab.page.setViewport({ width: Number(width), height: (width * 9) / 16 });
   await tab.watch(1);
   if (core) pinTree(browser.pid, core);
   await sleep(settleMs);
@@ -86,14 +91,17 @@ async function pace(scope, engine, clip, { slowness = "1", core }) {
   const made = (await fleet.events("made")).filter(
     ({ at_us }) => at_us > 1000 * from && at_us < 1000 * (from + sampleMs),
   );
+  const gaps = shown.slice(1).map(({ at }, index) => at - shown[index].at);
   const perSecond = (count) => Number(((1000 * count) / sampleMs).toFixed(1));
   return {
+    decoder: await tab.decoder(),
     slowness: Number(slowness),
     one_core: Boolean(core),
     made_fps: perSecond(new Set(made.map(({ frame }) => frame)).size),
     sent_fps: perSecond(after.framesVerified - before.framesVerified),
     fps: perSecond(shown.length),
     delay_ms: { p50: Math.round(percentile(delays, 0.5)), max: Math.round(Math.max(...delays)) },
+    gap_ms: { p50: percentile(gaps, 0.5), p99: percentile(gaps, 0.99), max: Math.max(...gaps) },
     keys: after.keys - before.keys,
     compared: displayed.length,
     wrong: (await wrongPictures(tab, displayed, stream)).length,
@@ -130,7 +138,12 @@ async function join(scope, engine, clip) {
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
-  options: { slowness: { type: "string" }, core: { type: "string" } },
+  options: {
+    slowness: { type: "string" },
+    core: { type: "string" },
+    webcodecs: { type: "boolean" },
+    width: { type: "string" },
+  },
 });
 const [mode, engine, clip] = positionals;
 const figures = await withScope((scope) => ({ pace, join })[mode](scope, engine, clip, values));

@@ -5,6 +5,8 @@ import type { Picture } from "../terms";
 
 // Half a refresh at 60 Hz.
 const earlyMs = 8;
+// Moments that lie midway between two refreshes would go to each in turn, so a picture leans as the last one did.
+const maxLeanMs = 4;
 // A frame that is scrolled out of view gets no refreshes and few timers, and is still live.
 const noRefreshMs = 50;
 // Enough for the longest wait for the sound. A 1440p picture takes 5.5 MB.
@@ -19,6 +21,7 @@ export class PictureQueue {
   private readonly held: Held[] = [];
   private refresh: number | undefined;
   private askedAt = 0;
+  private leanMs = 0;
 
   /** The image is valid only during the call of `show`. */
   constructor(private readonly show: (picture: Picture, dueAt: number) => void) {}
@@ -42,11 +45,13 @@ export class PictureQueue {
   private showDue(): void {
     cancelAnimationFrame(this.refresh ?? 0);
     this.refresh = undefined;
-    const isDue = (held: Held | undefined) => held !== undefined && held.dueAt <= performance.now() + earlyMs;
+    const now = performance.now();
+    const isDue = (held: Held | undefined) => held !== undefined && held.dueAt + this.leanMs <= now + earlyMs;
     while (isDue(this.held[2])) this.passOver();
     const next = isDue(this.held[0]) || this.held.length > maxHeld ? this.held.shift() : undefined;
     this.wait();
     if (!next) return;
+    this.leanMs = Math.max(-maxLeanMs, Math.min(now - next.dueAt, maxLeanMs));
     try {
       this.show(next.picture, next.dueAt);
     } finally {

@@ -11,7 +11,7 @@ import type {
   ViewerStatus,
 } from "../terms";
 
-const maxUntaken = { picture: 1, sound: 25, status: 1 };
+const maxUntaken = { picture: 4, sound: 25, status: 1 };
 const maxDecodedNotes = 64;
 
 function post(message: FromWorker, transfer: Transferable[] = []): void {
