@@ -21,13 +21,14 @@ a sceptic would, unless no system could pass it. `docs/promises.md` states the r
 | Is the p99 delay over all viewers? | yes | for each viewer | one viewer in a hundred always late |
 | Is a folder with no lab notes a pass? | yes, on safety | an error, unless `--safety-only` | deleting one file to pass checks 5 to 8 |
 
-## Where the letter could not stand
+## Where the letter seemed not to stand
+
+Two of these were later [taken back](checker-to-the-letter.md).
 
 - **Pictures in flight.** A `rebind` takes no time, and the playout buffer goes on for 100 ms or more after it. By the letter, the gap that follows is
-  touched by no block and owes 500 ms, while check 6 is met by a stale picture. Both halves are wrong. A severe block now touches each gap that opens with
-  a picture captured before it, and check 6 wants a fresh one.
-- **J starts again when a killed encoder is back.** A joiner that has waited 2 s when the encoder is killed must wait 2 s more for the first key of the
-  next run, whatever the system does. At first any severe block gave a join the bound of check 6, and that hid a real fault after a pause of the encoder.
+  touched by no block and owes 500 ms. So a severe block was made to touch each gap that opened with a picture captured before it.
+- **J started again when a killed encoder was back.** A joiner that has waited 2 s when the encoder is killed may have to wait 2 s more for the first key of the
+  next run. At first any severe block gave a join the bound of check 6, and that hid a real fault after a pause of the encoder.
 - **A viewer that loses its own relay while a second one feeds it** sees no gap, so check 5 would forbid the key that check 4 demands. At first a severe block on any
   relay where it had a seat earned it any number. The promise now settles this: one key, and only for the relay that counted it.
 - **A viewer that is stalled or offline for good** can be shown nothing, and counts as having left.
@@ -64,7 +65,7 @@ across runs, and the captures that two leaders share must be paid for once, or `
 
 ## Against the second checker
 
-Both checkers judged one simulated run of each of the 24 scenarios in `tools/outside_check`. Where the second one still finds more, the reason is one of these:
+Both checkers judged one simulated run of each of the 24 scenarios in `tools/outside_check`. Where the second one found more, the reason was one of these. The first two have since been mended.
 
 | its clause | why `holdfast check` passes |
 |---|---|

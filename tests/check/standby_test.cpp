@@ -10,7 +10,7 @@ using testing::Contains;
 constexpr std::uint32_t kFirstOfTerm = 305;
 
 FrameId in_term(std::uint32_t capture) {
-  return frame_id(Term{2}, capture);
+  return frame_id(Term{4'000'000'000}, capture);  // terms come from a clock
 }
 
 Match in_standby(EventKind kind, FrameId frame) {

@@ -49,6 +49,19 @@ TEST(Version1, EveryKeyMadeCountsAsAccepted) {
   EXPECT_EQ(check_records(records).violations(Check::kKeyFrames), 1U);
 }
 
+// Release 0.3.0 wrote them, with two terms and up to three versions of a capture. The figures are its own.
+TEST(Version2, OpensWholeAndGivesTheSameFigures) {
+  const Report report = check_records(read_records(HOLDFAST_SOURCE_DIR "/tests/check/version-2"));
+  EXPECT_TRUE(report.passed());
+  EXPECT_EQ(report.events, 7923U);
+  EXPECT_EQ(report.key_frames, 1U);
+  EXPECT_EQ(report.all.frames_displayed, 666U);
+  EXPECT_EQ(report.all.chain_bytes, 4020994U);
+  EXPECT_EQ(report.all.failover_ms.max, 110);
+  EXPECT_GT(report.judged[raw(Check::kSeats)], 0U);
+  EXPECT_FALSE(report.server_sent_bytes);
+}
+
 // One process's WallClock, on a host whose wall clock is set back an hour at 1 ms.
 struct SteppedClock final : TrueClock {
   static constexpr Duration kStep = -1h;

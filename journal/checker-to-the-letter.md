@@ -1,0 +1,48 @@
+# Taking the checker's excuses away
+
+A review of release 0.3.0 found some two dozen places where a run could pass although it broke the text of the promises. Most had been added one at a time, each to silence
+what looked like a false alarm. Together they let a viewer stay a minute behind, or freeze for good, with checks 7, 8 and 11 content.
+
+## Method
+
+The cores were held at 0.3.0, and about 90 runs were recorded once: the fault search's kept scenarios, the known faults, and fifth-size lectures. Every excuse was then removed
+at once, and the same records were judged before and after. The timelines of a sample of the new failures were read, to tell the system's faults from the checker's.
+
+The guess was that the literal reading would fail nearly every run with a fault in it. That was wrong.
+
+| excuse removed | runs that it had hidden a failure in |
+|---|---|
+| a severe block also touched the gaps after pictures that were on their way, and was as long as its whole event | 5, with gaps of 543 to 1,819 ms |
+| any number of keys for 5 s after a return, and keys for a kill of any server above | 10, and `faults.json` with 10 keys |
+| declarations could leave a healthy member out for 1,500 ms | 1, in which two encoders depose each other. Later also `distant-campus`, where the root skips a whole relay for one slow member. |
+| a first picture older than a kill never had to be live | 1, in which ten joiners stay 58 s behind |
+| a relay's own word that it had handed a viewer over | none of those, and 1 of 160 searched seeds |
+| J started again with a killed encoder | none of those. In `small-fleet.json`, with the other mends, late joins rose from 44 to 99. |
+
+Dropping the rule on pictures in flight deleted more code than any mend added to checks 5 and 8. It had existed so that a stale picture could not satisfy check 6. The new rule that
+nobody is stuck does that job directly.
+
+## The one excuse that came back
+
+With keys allowed only inside a gap of check 6, 13 of 160 searched seeds failed (commit dd3155d). Most had one shape. A viewer sleeps, or its relay is killed before it has been counted. It is
+fed deltas by another relay at once, and a key follows 1.5 s later so that it may count. Had it waited for that key with a frozen screen, it would have passed.
+
+A checker that prefers the longer freeze would push the cores the wrong way. So a severe block earns one key, within the J + 1,500 ms that check 6 allows for it, and only if
+none was sent in the gap. `faults.json` then holds, and 6 of the 10 runs still fail, among them keys after a voluntary move and after a pause of under 1,500 ms.
+
+## Stuck, and calm
+
+A route is worked out from the scenario's faults alone, by a search over the pairs that no partition cuts. Using the tree that the relays had built was rejected, since a fleet
+that fails to find the one way through would then excuse itself. The search runs only for a wait of 10 s or more, and once for each calm, so it costs nothing in a healthy run.
+
+Check 11 had been switched off by four pauses of 10 ms, which joined all faults into one of over 30 s. The promise now asks for a second pass in which brief faults are not joined. It does not say what a
+brief fault in the middle of a long one owes. Judged wholly by itself it would demand a picture before the long one has ended, so its wait starts when that does.
+
+## Holes in the sound
+
+"A wait of over 25 ms between two packets" can mean 25 ms of silence, or 25 ms from start to start, which is 5 ms of silence. A listener hears 5 ms as a click, so the stricter one was taken.
+
+## Thousands of takeovers
+
+A run of 1,400 s with 2,890 takeovers took 33 s of CPU to judge, on a busy machine. The profile had three causes: each frame was found by scanning all runs (37%), each block sorted its relay's
+blocks again (30%), and each frame looked for its successor in every later run (7%). With an index and two caches it takes 4 s, and the report is the same byte for byte.
