@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { fileURLToPath } from "node:url";
 import { launch, Tab } from "./rig/browser.js";
 import { assertFaithful, longestGapMs, scopedTest } from "./rig/checks.js";
 import { cleanLink, lossyLink, startFleet } from "./rig/fleet.js";
@@ -111,6 +112,15 @@ for (const name of ["chromium", "firefox"]) {
     await assertFaithful(fleet, tab);
   });
 }
+
+scopedTest("Chromium keeps to WebTransport on the lecture's far link", async (scope) => {
+  const scenario = fileURLToPath(new URL("../../scenarios/lecture.json", import.meta.url));
+  const fleet = await startFleet(scope, { link: ["--scenario", scenario, "--link", "far"] });
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  await tab.until("WebTransport", async () => (await tab.status())?.carrier === "WebTransport");
+  await tab.watch(90);
+  await assertFaithful(fleet, tab);
+});
 
 scopedTest("it falls back on a path too narrow for the browser's own handshake", async (scope) => {
   const fleet = await startFleet(scope, { link: [...cleanLink, "--mtu-bytes", 1200] });
