@@ -1,6 +1,6 @@
 # The random fault search
 
-The runs up to commit 1e7ecc0, and the causes traced in them, are of version 0.2.0 and earlier. Seeds now make other scenarios, and
+The runs up to commit 1e7ecc0, and the causes traced in them, are of version 0.2.0 and earlier. Those under "With spares and a standby" are of 0.3.0. Seeds now make other scenarios, and
 [a spare relay](spare-relay.md) and [one capacity](one-capacity.md) replaced the failover and the admission that those causes name.
 
 Written scenarios hold the faults that someone thought of. The search is for the others. `docs/scenarios.md` says how to run it.
@@ -17,12 +17,12 @@ Written scenarios hold the faults that someone thought of. The search is for the
   within 2 s of the one before. Every event starts 12 s or more before the end, or a little less if it is aimed or waits for a key, so that the fleet is seen to heal.
 - **Masked seeds are drawn by their own plan.** Marking a random seed as masked whenever its faults happen to have spares would give almost none,
   since half of all events overlap. The plan keeps the 5 s of rest that `rough-day.json` gives, and lets only a relay and an encoder fail together.
-- **Shrinking is greedy, and asked for.** It drops one event or cohort at a time while the same check fails first. Dropping one changes the draws of
+- **Shrinking is greedy, and asked for.** It drops one event or cohort at a time while the same rule fails first. Dropping one changes the draws of
   the later ones, so the result is small but not the least. It takes ten to twenty runs, too many to pay for every failure while failures are common.
 
 ## What it found
 
-No seed has broken checks 1, 2, 9 or 10, or made a frame common that a member lacked. `journal/mutants.md` shows that the checker would see it. The failures were of timing and
+Until [splits were drawn](#splits-lost-sites-and-restarts-behind-a-cut), no seed broke checks 1, 2, 9 or 10, or made a frame common that a member lacked. `journal/mutants.md` shows that the checker would see it. The failures were of timing and
 liveness, and few of them show in the six standard scenarios.
 
 | found in the cores | how it showed |
@@ -174,3 +174,70 @@ The counts below are rough, and are of the 7,600 earlier seeds, up to about 211,
 
 A relay that starts with no encoder answers newcomers that it is unavailable, for up to 35 s, since seats may be owed. They see "joining" and not "not started", and
 dial another relay every 0.8 s. With the encoder 15 s late, all were seated within 0.7 s of its taking the lead.
+
+## Splits, lost sites and restarts behind a cut
+
+A review of 0.3.0 found three ways to freeze viewers for good, which 10,020 seeds had missed. Each is now a file in `scenarios/cases/`. The generator could not
+make them. Only relay 0 could be lost for good, no partition put an encoder on each side, and a run could end 6 s after its last fault.
+
+### Choices
+
+- **A split is drawn whole.** A partition in the format has one `who` and one `peer`, so a split with an encoder on each side takes four events with the same times.
+  Independent events would almost never line up like that. So a split seed first puts each relay with the leader, with the standby or with both, and then writes the partitions.
+- **Restarts are tied to a split.** They come early in it, at any time in it, or as it heals, and take an encoder, its side's relays or both. The generator knows
+  nothing of terms or epochs. It only makes servers forget at the times when nobody else can remind them.
+- **Every run lasts 14 s past its last fault.** Check 6 allows 10 s, and then asks for a picture every 2 s.
+- **A joiner may come 30 s late.** We first let one join within 2 s of the last fault, and guessed that it would show a fleet that can make no key. In about 350 split
+  seeds it never did, because relays keep 30 s of frames and replayed to it from the old key. Making every run that long would double the cost, so the wait is
+  drawn mostly where something is lost for good. Some runs have no late joiner, since its key could cure those who are stuck.
+- **Machines take seeds in turn.** With `--shards`, each is given the same range and its own index. Their logs add up with `grep`, so there is no format to merge.
+
+### What it finds on the cores of 0.3.0
+
+We built commit b9402d4 with the checker of d6d2f73 and the search and link model of d73960a, leaving out the draws of `sound` and `playout_ms`, which those
+cores lack. `holdfast search --seeds 1500`, with no other choice of seeds, failed 113. In 23 of them a viewer was stuck.
+
+For the first stuck viewer of each, a script read from the records which epoch and term each leader began, which ones that viewer displayed, and when keys were made.
+
+| fault | what the records show | seeds | rate |
+|---|---|---|---|
+| a lost term (`lost-term.json`) | its last picture is of a higher term than the one in which the leader goes on, in the same epoch | 450, 809, 814, 898, 952, 1083, 1321, 1322, 1393 | 1 in 170 |
+| an old epoch returns (`old-epoch-returns.json`) | it displayed one epoch and then another, and the leader goes on in the first | 354, 614, 853, 916, 1274, 1302 | 1 in 250 |
+| no key can be made (`first-site-is-lost.json`) | a site and an encoder are lost for good, and no key follows | 39, 899, 1249 | 1 in 500 |
+| none of these | it shows nothing more, although none of the above holds | 129, 138, 858 | 1 in 500 |
+| stuck for over 10 s, but not for good | not traced | 517, 1473 | 1 in 750 |
+
+One of each of the first three, in full:
+
+- **Seed 952.** The standby takes the lead in term 1 at 10.0 s, behind a one-way split. At 14.1 s it restarts, with the one relay that it fed. The other encoder goes on in term 0.
+  Viewer 0 displayed term 1 until 14.2 s, and nothing from then to the end at 31 s.
+- **Seed 853.** A lone encoder restarts twice behind cuts, and begins a new epoch each time. Viewer 2 displays the newest. After a third restart the encoder goes on with the first epoch, at 19.6 s.
+  The viewer displays nothing after 17.3 s, while eight join keys are made in the last 20 s.
+- **Seed 39.** One of two sites is lost at 16.6 s, with the leading encoder. The other encoder leads and makes frames to the end at 65 s, but the last key was made at 14.7 s.
+  The viewer that joins late displays one picture, at 54.1 s, and is never refused.
+
+It also found faults that the review had not. Seed 1274 breaks check 2: after an old epoch returns, a viewer displays an earlier run's frames after a later run's.
+In seed 129 the viewer's relay is lost with its site, and it reaches no other although 46 are well. In 138 and 858 a split never heals. Our guess for all three is that
+the few relays that the viewer knows are on the wrong side. Seeds 820, 1149 and 1259 are the paused leader's late key, as in `late-key.json`.
+
+### Cost
+
+Those 1,500 seeds took 2,133 s of CPU, or 1.4 s each, on a machine that was busy with twice as many jobs as cores. So 10,000 seeds take 4 core hours, and 100,000 take 40.
+
+### The link model
+
+It had two kindnesses that the scenario format does not allow. A fault was judged only as a packet entered a viewer's link, so all that was in its queue, its jitter or its
+bloat still came through. And a break that holds packets held any number.
+
+A link cannot be told of a fault in advance, since the targets are picked as it fires. So each driver asks the link again as a packet comes out. In `sim` an upward packet
+is handed to the relay's thread at once, and cannot be called back. A viewer therefore keeps only those packets that would leave its link after the next fault may begin,
+and a run with no events keeps none.
+
+| scenario, seed 1 | net gap in ms, p99.9 and longest, before | after | violations |
+|---|---|---|---|
+| `lecture-small.json` | 110, 173 | 110, 177 | none |
+| `dips.json` | 150, 395 | 150, 395 | none |
+| `outages.json` | 140, 304 | 139, 508 | none before, and now that one gap, which was not traced |
+
+Two small ones remain. A packet in a server's own queue, which is 50 ms at most, escapes a partition of what that server sends if it begins meanwhile. And a packet that is
+already queued when a `rate` begins leaves at the old rate.
