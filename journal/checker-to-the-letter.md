@@ -19,12 +19,12 @@ The guess was that the literal reading would fail nearly every run with a fault 
 | a relay's own word that it had handed a viewer over | none of those, and 1 of 160 searched seeds |
 | J started again with a killed encoder | none of those. In `small-fleet.json`, with the other mends, late joins rose from 44 to 99. |
 
-Dropping the rule on pictures in flight deleted more code than any mend added to checks 5 and 8. It had existed so that a stale picture could not satisfy check 6. The new rule that
+The rule on pictures in flight had also existed so that a stale picture could not satisfy check 6. The new rule that
 nobody is stuck does that job directly.
 
 ## The one excuse that came back
 
-With keys allowed only inside a gap of check 6, 13 of 160 searched seeds failed (commit dd3155d). Most had one shape. A viewer sleeps, or its relay is killed before it has been counted. It is
+With keys allowed only inside a gap of check 6, 13 of 160 searched seeds failed (commit dd3155d). Three of the five that were read had one shape. A viewer sleeps, or its relay is killed before it has been counted. It is
 fed deltas by another relay at once, and a key follows 1.5 s later so that it may count. Had it waited for that key with a frozen screen, it would have passed.
 
 A checker that prefers the longer freeze would push the cores the wrong way. So a severe block earns one key, within the J + 1,500 ms that check 6 allows for it, and only if
@@ -44,5 +44,5 @@ brief fault in the middle of a long one owes. Judged wholly by itself it would d
 
 ## Thousands of takeovers
 
-A run of 1,400 s with 2,890 takeovers took 33 s of CPU to judge, on a busy machine. The profile had three causes: each frame was found by scanning all runs (37%), each block sorted its relay's
+A run of 1,400 s with 2,890 takeovers took the checker of 0.3.0 43 s of CPU on a busy machine, and 33 s after the mends above. The profile had three causes: each frame was found by scanning all runs (37%), each block sorted its relay's
 blocks again (30%), and each frame looked for its successor in every later run (7%). With an index and two caches it takes 4 s, and the report is the same byte for byte.

@@ -137,8 +137,9 @@ class Bench:
                               capture_output=True, text=True, timeout=600)
         if done.returncode not in (0, 1):
             raise RuntimeError(f"it stopped before the checker could judge it: {done.stderr[-300:]}")
-        found: list[Table] = json.loads(report.read_text())["first_violations"].get(mutant["check"], [])
-        return [violation for violation in found if re.search(mutant.get("says", ""), violation["what"])]
+        found: list[Table] = json.loads(report.read_text())["first_violations"].get(mutant["check"].split(".")[0], [])
+        return [violation for violation in found
+                if violation["rule"].startswith(mutant["check"]) and mutant.get("says", "") in violation["what"]]
 
     def judge(self, mutant: Table) -> tuple[bool, str]:
         """It is caught if, on one seed, the check fails with it and holds without it."""
