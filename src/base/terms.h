@@ -8,7 +8,7 @@
 // Terms that the cores share with whatever drives them.
 namespace holdfast {
 
-inline constexpr std::uint8_t kProtocolVersion = 2;
+inline constexpr std::uint8_t kProtocolVersion = 3;
 
 // With QUIC's or the fleet's envelope this fits an IPv6 path of 1,280 bytes.
 inline constexpr std::size_t kMaxMessageBytes = 1180;
@@ -35,7 +35,15 @@ enum class CodecId : std::uint8_t { kSynthetic, kAv1 };
 
 enum class SourceState : std::uint8_t { kNotStarted, kLive, kDisconnected, kEnded };
 
-enum class RefusalReason : std::uint8_t { kVersion, kUnknownStream, kSeats, kEgress, kCpu, kUnavailable };
+enum class RefusalReason : std::uint8_t {
+  kVersion,
+  kUnknownStream,
+  kSeats,
+  kEgress,
+  kCpu,
+  kUnavailable,
+  kNoKey
+};
 
 enum class VisitEnd : std::uint8_t { kLeft, kClosed, kSilent, kReplaced, kMalformed, kFlooded };
 

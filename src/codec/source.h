@@ -36,6 +36,7 @@ struct Encoded {
   bool is_join_key = false;
   Bytes payload;
   std::uint8_t version = 0;
+  bool is_wrong = false;  // a decoder would not get the picture that the encoder has, so it must not be sent
 };
 
 // A key or a spine frame of the stream, whichever encoder made it.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "encoder/producer.h"
+#include "encoder/rivalry.h"
 #include "fleet/recent_audience.h"
 #include "fleet/timing.h"
 
@@ -24,7 +25,7 @@ class Encoder::Core {
         random_(config_.seed),
         directory_(random_.fork(1)),
         children_(now, kRoot, config_.stream, random_.fork(2), cache_, directory_, port, recorder),
-        fence_(now, random_.fork(3).next() | 1U, config_.peer, config_.voters, children_, port),
+        fence_(now, random_.fork(3).next() | 1U, config_, children_, port),
         replica_(source, cache_, recorder) {
     if (config_.peer) children_.set_voters(config_.voters);
     stand_by(now);
@@ -40,34 +41,40 @@ class Encoder::Core {
     }
   }
 
-  void set_peer(const Address& peer) {
-    config_.peer = peer;
-    fence_.set_peer(peer);
-  }
+  void set_peer(const Address& peer) { config_.peer = peer; }
+  bool declare_peer_dead(Instant now) { return fence_.declare_peer_dead(now); }
 
   Instant poll(Instant now) {
-    fence_.limiter().on_clock_read(now);
-    if (!standby_ && is_deposed(now, children_, cache_.epoch(), producer_->term())) {
-      record_term(EventKind::kSteppedDown);
+    fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
+    if (!standby_ && is_needless(now, children_, run(), has_input())) {
+      producer_->record_term(EventKind::kSteppedDown);
       stand_by(now);
     }
     if (standby_) poll_standby(now);
+    fence_.poll(now, run());
     if (!standby_) {
       producer_->poll(now);
       replica_.poll(now, true);
     }
     if (now >= children_.deadline()) {
-      children_.poll(now, bulletin(now), {.cut_off = standby_.has_value(), .lag_limit = kRootLagLimit});
+      const wire::Bulletin news = bulletin(now);
+      const bool has_leader = standby_ && standby_->hears_of_leader();
+      children_.set_welcome({.leader = has_leader ? config_.peer : std::nullopt,
+                             .bridge = pick_bridge(now, children_, news, random_),
+                             .own_run = news.run});
+      children_.poll(now, news, {.cut_off = standby_.has_value(), .lag_limit = kRootLagLimit});
     }
-    if (fence_.limiter().awaits_clock()) return now + 1us;
-    return std::min(
-        {children_.deadline(), source_.deadline(), standby_ ? standby_->deadline() : producer_->deadline()});
+    return std::min({children_.deadline(), source_.deadline(), fence_.deadline(),
+                     standby_ ? standby_->deadline() : producer_->deadline()});
   }
 
   [[nodiscard]] EncoderStatus status(Instant now) const {
     EncoderStatus status = counts_;
     status.leads = !standby_;
     status.ready = standby_ && standby_->is_ready();
+    status.keys_blocked = fence_.is_blocked(now);
+    status.voters_differ = fence_.do_voters_differ();
+    status.peer_declared_dead = fence_.is_peer_declared_dead();
     status.term = standby_ ? term_of(cache_.newest()) : producer_->term();
     status.epoch = cache_.epoch();
     status.source = source_.state();
@@ -90,10 +97,12 @@ class Encoder::Core {
   }
 
  private:
+  [[nodiscard]] Run run() const { return standby_ ? Run{} : Run{cache_.epoch(), producer_->term()}; }
+  [[nodiscard]] bool has_input() const { return source_.state() == SourceState::kLive; }
+
   void stand_by(Instant now) {
     standby_.emplace(now, config_, Random(random_.next()), children_, cache_, replica_, port_);
     children_.set_feeding(now, false);
-    fence_.set_leading(std::nullopt);
   }
 
   void poll_standby(Instant now) {
@@ -102,9 +111,7 @@ class Encoder::Core {
       newest_capture_ = capture;
     while (source_.take_audio(now)) continue;
     replica_.poll(now, false);
-    const std::optional<Inheritance> inheritance =
-        standby_->poll(now, source_.state() == SourceState::kLive, !producer_);
-    children_.set_welcome({.leader = standby_->hears_of_leader() ? config_.peer : std::nullopt});
+    const std::optional<Inheritance> inheritance = standby_->poll(now, has_input(), !producer_);
     if (inheritance) lead(now, *inheritance);
   }
 
@@ -112,23 +119,15 @@ class Encoder::Core {
     standby_.reset();
     if (!inheritance.source_now) cache_ = FrameCache(Epoch{random_.next() | 1U});
     if (newest_capture_ && now - newest_capture_->at > kFreshCapture) newest_capture_.reset();
-    // A source may offer a capture from just before.
-    const Instant origin = now - inheritance.source_now.value_or(1s);
-    producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, recorder_, counts_},
+
+    const Instant origin = now - inheritance.source_now.value_or(Producer::kFirstSourceTime);
+    producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, replica_, recorder_, counts_},
                       config_.max_mbps, inheritance, origin, std::exchange(newest_capture_, {}));
     recent_audience_.update(now, {.members = inheritance.recent_audience});
     keys_before_term_ = counts_.keys;
-    record_term(EventKind::kLed);
-    children_.set_welcome({});
+    producer_->record_term(EventKind::kLed);
+    children_.set_welcome({.own_run = run()});
     children_.set_feeding(now, true);
-    fence_.set_leading(std::pair(cache_.epoch(), inheritance.term));
-  }
-
-  void record_term(EventKind kind) {
-    recorder_.record({.kind = kind,
-                      .epoch = cache_.epoch(),
-                      .frame = frame_id(producer_->term(), 0),
-                      .count = config_.index});
   }
 
   [[nodiscard]] wire::Bulletin bulletin(Instant now) {
@@ -137,12 +136,14 @@ class Encoder::Core {
                             .fleet = fleet,
                             .recent_audience = recent_audience_.update(now, fleet)};
     if (standby_) return bulletin;
-    bulletin.epoch = cache_.epoch();
-    bulletin.term = producer_->term();
+    bulletin.run = run();
+    bulletin.standing = audience_of(now, children_, run());
+    bulletin.standing.has_input = has_input();
+    bulletin.standing.is_elected = producer_->is_elected(now);
     bulletin.beat = bulletin.source_now = producer_->source_time(now);
-    bulletin.has_input = source_.state() == SourceState::kLive;
+    bulletin.keys_blocked = fence_.is_blocked(now);
     bulletin.source =
-        bulletin.has_input && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source_.state();
+        has_input() && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source_.state();
     // Its own last key needs no mention: relays have it, or are about to.
     if (counts_.keys == keys_before_term_)
       bulletin.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
@@ -184,6 +185,10 @@ void Encoder::on_server_message(Instant now, const Address& from, ByteView messa
 
 void Encoder::set_peer(const Address& peer) {
   core_->set_peer(peer);
+}
+
+bool Encoder::declare_peer_dead(Instant now) {
+  return core_->declare_peer_dead(now);
 }
 
 Instant Encoder::poll(Instant now) {

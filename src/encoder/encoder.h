@@ -19,7 +19,7 @@ struct EncoderConfig {
   double max_mbps = kDefaultMaxMbps;  // captures are skipped to stay under it
   std::uint32_t index = 0;            // 0 or 1. Of two that start together, 0 leads.
   std::optional<Address> peer;        // the other encoder
-  std::vector<RelayId> voters;        // from choose_voters(), and the same for both
+  std::vector<RelayId> voters;        // sorted, and at most wire::kMaxVoters
   std::optional<Duration> playout;    // the delay from capture to display that the operator asks for
 };
 
@@ -36,6 +36,10 @@ struct ChildStatus {
 struct EncoderStatus {
   bool leads = true;
   bool ready = false;  // as a standby, it has the newest picture and could go on from it
+  bool keys_blocked =
+      false;  // it leads, and hears neither the other encoder nor most voters, so joiners are refused
+  bool voters_differ = false;  // the other encoder names other voters
+  bool peer_declared_dead = false;
   Term term{};
   Epoch epoch{};
   SourceState source{};
@@ -44,6 +48,7 @@ struct EncoderStatus {
   std::uint64_t skipped_captures = 0;
   std::uint64_t anchors = 0;
   std::uint64_t keys = 0;
+  std::uint64_t wrong_pictures = 0;  // that the source's own check kept from being sent
   std::uint64_t frame_bytes = 0;
   std::uint64_t reports = 0;
   Load fleet;
@@ -60,6 +65,9 @@ class Encoder {
   void on_server_message(Instant now, const Address& from, ByteView message);
   // After its name has been resolved again.
   void set_peer(const Address& peer);
+  // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it
+  // has heard that one lately.
+  bool declare_peer_dead(Instant now);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 

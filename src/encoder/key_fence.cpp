@@ -6,52 +6,124 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kClaimInterval = 60ms;
+constexpr Duration kHelloInterval = 200ms;
+// Several hellos, and the round trip between two distant encoders.
+constexpr Duration kPeerSilence = 1200ms;
+// Longer than it takes the relays to find a new leader.
+constexpr Duration kBlockedAfter = 1s;
 
 }  // namespace
 
-KeyFence::KeyFence(Instant now, std::uint64_t run, std::optional<Address> peer, std::vector<RelayId> voters,
-                   const Children& children, ServerPort& port)
+KeyFence::KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config, const Children& children,
+                   ServerPort& port)
     : began_at_(now),
-      run_(run),
-      peer_(peer),
-      voters_(std::move(voters)),
+      life_(life),
+      config_(config),
       children_(children),
       port_(port),
       limiter_(now),
-      own_vote_(now) {}
+      own_vote_(now),
+      electorates_{{config.voters, kNever}},
+      had_quorum_at_(now) {}
 
 void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
-  wire::dispatch<wire::KeyClaim>(message, [&](const wire::KeyClaim& claim) {
-    if (peer_ && !leading_ && claim.run != run_ && own_vote_.consent(now, claim.run))
-      send_in_session(port_, from, {}, wire::write(wire::KeyConsent{claim.run, claim.stamp}).view());
-  });
+  if (!config_.peer) return;
+  wire::dispatch<wire::KeyClaim>(message, [&](const auto& claim) { on_peer_claim(now, from, claim); });
   wire::dispatch<wire::KeyConsent>(message, [&](const wire::KeyConsent& consent) {
-    const bool has_vote = consent.voter == kRoot || std::ranges::count(voters_, consent.voter) > 0;
-    if (!has_vote || consent.run != run_ || began_at_ + consent.stamp > now) return;
+    if (consent.life != life_ || began_at_ + consent.stamp > now) return;
     Instant& newest = consents_.try_emplace(consent.voter, kLongAgo).first->second;
     newest = std::max(newest, began_at_ + consent.stamp);
+    if (consent.voter != kRoot && consent.others != config_.voters) electorates_[consent.others] = now;
   });
 }
 
-bool KeyFence::may_publish(Instant now) {
-  if (now < limiter_.opens_at()) return false;
-  if (!peer_) return true;
-  std::erase_if(consents_, [&](const auto& each) { return now - each.second > kConsentLife; });
-  if (consents_.contains(kRoot) || 2 * consents_.size() > voters_.size()) return true;
-  if (now < next_claim_at_) return false;
+void KeyFence::on_peer_claim(Instant now, const Address& from, const wire::KeyClaim& claim) {
+  if (claim.life == life_ || (claim.life == peer_.life && claim.stamp < peer_.stamp)) return;
+  const Instant echoed_at = began_at_ + claim.echo;
+  const bool is_fresh = claim.echoed_life == life_ && echoed_at <= now && now - echoed_at < kPeerSilence;
+  // Any claim is returned while the other encoder is silent, since it may be the first of a new life.
+  if (is_fresh || now - peer_heard_at_ > 2 * kHelloInterval) peer_ = claim;
+  if (!is_fresh) return;
+  peer_heard_at_ = std::max(peer_heard_at_, echoed_at);
+  is_peer_declared_dead_ = false;
+  // A relay may remember an older file of the other encoder's, and its word counts for as long as it is
+  // repeated.
+  std::erase_if(electorates_, [&](const auto& each) { return each.second < now - kPeerSilence; });
+  if (claim.voters != config_.voters) electorates_[claim.voters] = now;
+  if (claim.wants_vote && led_ == Run{} && own_vote_.consent(now, claim.life))
+    send_in_session(port_, from, {}, wire::write(wire::KeyConsent{claim.life, claim.stamp}).view());
+}
 
-  next_claim_at_ = now + kClaimInterval;
+void KeyFence::poll(Instant now, const Run& led) {
+  if (std::exchange(led_, led) == Run{}) had_quorum_at_ = now;
+  if (now < next_hello_at_) return;
+  next_hello_at_ = now + kHelloInterval;
+  if (is_quorum(votes_within_reach(now))) had_quorum_at_ = now;
+  if (config_.peer) send_claim(now, *config_.peer, false);
+  for (const auto& child : children_.list()) send_claim(now, child->address(), false);
+}
+
+bool KeyFence::claim(Instant now) {
+  if (!config_.peer) return true;
   // One that hears nobody could not use the votes, and would keep them from its successor.
   const auto is_heard = [&](const auto& child) { return child->is_responsive(now); };
-  if (std::ranges::none_of(children_.list(), is_heard) || !own_vote_.consent(now, run_)) return false;
-  const wire::Writer claim =
-      wire::write(wire::KeyClaim{run_, now - began_at_, leading_->first, leading_->second});
-  send_in_session(port_, *peer_, {}, claim.view());
-  for (const auto& child : children_.list()) {
-    if (std::ranges::count(voters_, child->attach().relay) > 0 && !consents_.contains(child->attach().relay))
-      send_in_session(port_, child->address(), {}, claim.view());
+  if (now >= next_claim_at_) {
+    next_claim_at_ = now + kClaimInterval;
+    if (std::ranges::none_of(children_.list(), is_heard) || !own_vote_.consent(now, life_)) return false;
+    send_claim(now, *config_.peer, true);
+    for (const auto& child : children_.list()) {
+      const auto has_child = [&](const auto& each) {
+        return std::ranges::count(each.first, child->attach().relay) > 0;
+      };
+      if (std::ranges::any_of(electorates_, has_child)) send_claim(now, child->address(), true);
+    }
   }
-  return false;
+  std::vector<RelayId> votes;
+  for (const auto& [voter, claimed_at] : consents_) {
+    if (now - claimed_at <= kConsentLife) votes.push_back(voter);
+  }
+  return now >= own_vote_.free_at(life_) && is_quorum(votes);
+}
+
+void KeyFence::send_claim(Instant now, const Address& to, bool wants_vote) {
+  const wire::KeyClaim claim{.life = life_,
+                             .stamp = now - began_at_,
+                             .echoed_life = peer_.life,
+                             .echo = peer_.stamp,
+                             .index = static_cast<std::uint8_t>(config_.index),
+                             .run = led_,
+                             .wants_vote = wants_vote,
+                             .voters = config_.voters};
+  send_in_session(port_, to, {}, wire::write(claim).view());
+}
+
+bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
+  const auto has_voted = [&](RelayId voter) { return std::ranges::count(votes, voter) > 0; };
+  const auto has_majority = [&](const auto& each) {
+    return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first);
+  };
+  return !config_.peer || is_peer_declared_dead_ || has_voted(kRoot) ||
+         std::ranges::all_of(electorates_, has_majority);
+}
+
+std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
+  std::vector<RelayId> votes;
+  if (now - peer_heard_at_ < kPeerSilence && peer_.run == Run{}) votes.push_back(kRoot);
+  for (const auto& child : children_.list()) {
+    if (child->is_heard(now) && child->progress()->run == led_) votes.push_back(child->attach().relay);
+  }
+  return votes;
+}
+
+bool KeyFence::declare_peer_dead(Instant now) {
+  // Its last key is then old enough, too.
+  is_peer_declared_dead_ =
+      config_.peer && now - std::max(peer_heard_at_, began_at_) > kPeerSilence + kKeySpacing;
+  return is_peer_declared_dead_;
+}
+
+bool KeyFence::is_blocked(Instant now) const {
+  return led_ != Run{} && now - had_quorum_at_ > kBlockedAfter;
 }
 
 }  // namespace holdfast

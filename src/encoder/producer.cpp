@@ -12,6 +12,10 @@ namespace {
 // Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
 constexpr Duration kLongestSkip = 400ms;
 constexpr Duration kStaleKey = 3s;
+// By then every relay that can hear a new leader has come to it, and been counted.
+constexpr Duration kElectionLasts = 1s;
+// However often it is asked for.
+constexpr Duration kShortestTerm = 1s;
 // The frame after a shared key pays for all that has changed since.
 constexpr Duration kLongestHold = 700ms;
 // The share of the stream's bytes that requested anchors may add.
@@ -25,9 +29,11 @@ Producer::Producer(const Parts& parts, double max_mbps, const Inheritance& inher
       cache_(parts.cache),
       children_(parts.children),
       fence_(parts.fence),
+      replica_(parts.replica),
       recorder_(parts.recorder),
       counts_(parts.counts),
       inheritance_(inheritance),
+      term_(inheritance.term),
       origin_(origin),
       max_bytes_per_second_(max_mbps * 1e6 / 8),
       planner_(tree_shape(source_.format().fps)),
@@ -35,8 +41,12 @@ Producer::Producer(const Parts& parts, double max_mbps, const Inheritance& inher
       first_capture_(capture) {}
 
 void Producer::poll(Instant now) {
+  if (is_key_unaccepted_) escort_key(now);
   while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
-    if (encoded->is_join_key || (!encoding_.empty() && is_key(encoding_.front().kind))) {
+    if (encoded->is_wrong) {
+      ++counts_.wrong_pictures;
+      discard(*encoded);
+    } else if (encoded->is_join_key || (!encoding_.empty() && is_key(encoding_.front().kind))) {
       held_key_ = std::move(encoded);
       held_since_ = now;
     } else {
@@ -51,7 +61,23 @@ void Producer::poll(Instant now) {
 }
 
 Instant Producer::deadline() const {
-  return held_key_ ? fence_.deadline() : kNever;
+  if (is_key_unaccepted_) return fence_.next_claim_at();
+  if (!held_key_) return kNever;
+  return std::max(fence_.limiter().opens_at(), fence_.has_peer() ? fence_.next_claim_at() : kLongAgo);
+}
+
+void Producer::record_term(EventKind kind) {
+  recorder_.record(
+      {.kind = kind, .epoch = cache_.epoch(), .frame = frame_id(term_, 0), .count = raw(term_) % 2});
+}
+
+bool Producer::is_elected(Instant now) const {
+  return inheritance_.is_elected && source_time(now) - *inheritance_.source_now < kElectionLasts;
+}
+
+bool Producer::is_key_on_its_way() const {
+  const auto awaits = [&](const auto& child) { return child->awaits_key(cache_); };
+  return is_key_unaccepted_ && std::ranges::any_of(children_.list(), awaits);
 }
 
 bool Producer::wind_down(Instant now) {
@@ -71,7 +97,8 @@ bool Producer::is_making_key() const {
 
 void Producer::take_captures(Instant now) {
   std::optional<Capture> newest = std::exchange(first_capture_, {});
-  while (const std::optional<Capture> capture = source_.take_capture(now)) {
+  while (std::optional<Capture> capture = source_.take_capture(now)) {
+    if (has_begun_ && is_term_too_low(now)) renew_term(now, *capture);
     newest = capture;
     if (has_begun_) note_capture(now, *capture);
   }
@@ -102,7 +129,7 @@ void Producer::begin_term(Instant now, Capture& capture) {
     number = capture_of(inheritance_.newest_known) +
              static_cast<std::uint32_t>(std::clamp(std::round(elapsed), 1.0, 1e9));
   }
-  capture.id = frame_id(inheritance_.term, number);
+  capture.id = frame_id(term_, number);
   capture.needs_key = false;
   source_.renumber(capture.id);
   note_capture(now, capture);
@@ -113,6 +140,26 @@ void Producer::begin_term(Instant now, Capture& capture) {
   serial_ = picture->serial;
   slot_checksums_[slot] = inheritance_.picture_checksum;
   planner_.resume(picture->id, slot);
+}
+
+bool Producer::is_term_too_low(Instant now) const {
+  return children_.requests(now, {}).least_term > term_;
+}
+
+// Like any other run, the new one goes on only from a picture that it has decoded.
+void Producer::renew_term(Instant now, Capture& capture) {
+  const std::optional<FrameHeader> picture = replica_.picture();
+  const bool has_picture = needs_shared_key_ || (picture && picture->id == cache_.newest_spine());
+  const bool is_young =
+      source_time(now) >= start_of(term_) && source_time(now) - start_of(term_) < kShortestTerm;
+  if (!has_picture || is_young || is_making_key()) return;
+  record_term(EventKind::kSteppedDown);
+  if (!needs_shared_key_) recorder_.record(verification_of(*picture, replica_.checksum()));
+  term_ = next_term(source_time(now), children_.requests(now, {}).least_term, raw(term_) % 2);
+  record_term(EventKind::kLed);
+  capture.id = frame_id(term_, capture_of(capture.id));
+  source_.renumber(capture.id);
+  children_.hurry_beacons(now);
 }
 
 void Producer::note_capture(Instant now, const Capture& capture) {
@@ -156,6 +203,7 @@ void Producer::start_join_key(Instant now) {
     return;
   }
   const FrameHeader& spine = cache_.spine().back()->header();
+  if (term_of(spine.id) != term_ || is_term_too_low(now)) return;
   keying_ = {.epoch = spine.epoch,
              .id = spine.id,
              .serial = spine.serial,
@@ -172,11 +220,29 @@ void Producer::release_key(Instant now) {
   const bool is_stale = held_key_->is_join_key ? source_time(now) - keying_->captured > kStaleKey
                                                : now - held_since_ > kLongestHold;
   if (is_stale) {
-    needs_shared_key_ = needs_shared_key_ || !held_key_->is_join_key;
-    take_header(*std::exchange(held_key_, {}));
-  } else if (fence_.may_publish(now)) {
+    discard(*std::exchange(held_key_, {}));
+  } else if (now >= fence_.limiter().opens_at() && fence_.claim(now)) {
     publish(now, *std::exchange(held_key_, {}));
   }
+}
+
+// A key needs its votes until a relay has it. If they lapse, as in a pause, the other encoder may have made
+// one since.
+void Producer::escort_key(Instant now) {
+  const auto has_it = [&](const auto& child) { return child->has_key(cache_); };
+  if (std::ranges::any_of(children_.list(), has_it)) {
+    is_key_unaccepted_ = false;
+  } else if (!fence_.claim(now)) {
+    is_key_unaccepted_ = false;
+    needs_shared_key_ = needs_shared_key_ || cache_.newest_key()->header().kind == FrameKind::kSharedKey;
+    cache_.forget_key();
+    children_.set_feeding(now, true);
+  }
+}
+
+void Producer::discard(const Encoded& encoded) {
+  take_header(encoded);
+  needs_shared_key_ = needs_shared_key_ || !encoded.is_join_key;
 }
 
 FrameHeader Producer::take_header(const Encoded& encoded) {
@@ -210,6 +276,7 @@ void Producer::publish(Instant now, const Encoded& encoded) {
                     .reference_version = header.reference_version});
   if (is_key(header.kind)) {
     fence_.limiter().on_published();
+    is_key_unaccepted_ = true;
     ++counts_.keys;
   }
   if (!encoded.is_join_key) account(now, frame);

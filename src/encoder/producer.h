@@ -11,17 +11,21 @@
 
 namespace holdfast {
 
-// Makes the frames of one term, and declares which of them are common.
+// Makes the frames while this encoder leads, and declares which of them are common.
 class Producer {
  public:
   // Someone waits for every key, so it is begun in time to be ready when it may go out.
   static constexpr Duration kKeyLead = 400ms;
+
+  // An epoch's clock begins here, since a source may offer a capture from just before.
+  static constexpr SourceTime kFirstSourceTime = 1s;
 
   struct Parts {
     Source& source;
     FrameCache& cache;
     Children& children;
     KeyFence& fence;
+    const Replica& replica;
     Recorder& recorder;
     EncoderStatus& counts;
   };
@@ -37,7 +41,12 @@ class Producer {
   // In place of poll(), once it is deposed. True when the source has finished all that it was asked for.
   bool wind_down(Instant now);
 
-  [[nodiscard]] Term term() const { return inheritance_.term; }
+  void record_term(EventKind kind);
+
+  [[nodiscard]] Term term() const { return term_; }
+  [[nodiscard]] bool is_elected(Instant now) const;
+  // The newest key is being sent, and no relay is known to have it.
+  [[nodiscard]] bool is_key_on_its_way() const;
   [[nodiscard]] FrameId common() const { return newest_common_; }
   [[nodiscard]] Duration spine_period() const;
   [[nodiscard]] SourceTime source_time(Instant at) const { return std::max(at - origin_, SourceTime{}); }
@@ -45,10 +54,14 @@ class Producer {
  private:
   void take_captures(Instant now);
   void begin_term(Instant now, Capture& capture);
+  [[nodiscard]] bool is_term_too_low(Instant now) const;
+  void renew_term(Instant now, Capture& capture);
   void note_capture(Instant now, const Capture& capture);
   void start_frame(Instant now, const Capture& capture, const std::vector<Plan>& plans);
   void start_join_key(Instant now);
   void release_key(Instant now);
+  void escort_key(Instant now);
+  void discard(const Encoded& encoded);
   void publish(Instant now, const Encoded& encoded);
   FrameHeader take_header(const Encoded& encoded);
   void account(Instant now, const Frame& frame);
@@ -60,9 +73,11 @@ class Producer {
   FrameCache& cache_;
   Children& children_;
   KeyFence& fence_;
+  const Replica& replica_;
   Recorder& recorder_;
   EncoderStatus& counts_;
   Inheritance inheritance_;
+  Term term_;
   Instant origin_;
   double max_bytes_per_second_;
   ReferencePlanner planner_;
@@ -80,6 +95,7 @@ class Producer {
   std::optional<FrameHeader> keying_;
   std::optional<Encoded> held_key_;  // until the fence lets it out
   Instant held_since_ = kLongAgo;
+  bool is_key_unaccepted_ = false;  // it is out, and no relay has said that it has it
   std::array<std::uint64_t, kSlotCount> slot_checksums_{};
   wire::Sound sound_;
 };

@@ -3,6 +3,16 @@
 #include "base/invariant.h"
 
 namespace holdfast {
+namespace {
+
+// A key takes about as long to decode as this much of the spine.
+constexpr Duration kWorthAKey = 5s;
+
+}  // namespace
+
+Event verification_of(const FrameHeader& frame, std::uint64_t checksum) {
+  return {.kind = EventKind::kVerified, .epoch = frame.epoch, .frame = frame.id, .frame_kind = frame.kind, .reference = frame.reference, .checksum = checksum};
+}
 
 void Replica::poll(Instant now, bool leads) {
   if (decoding_) {
@@ -18,7 +28,7 @@ void Replica::poll(Instant now, bool leads) {
   }
   if (epoch_ != cache_.epoch()) {
     epoch_ = cache_.epoch();
-    position_ = undecodable_ = {};
+    forget();
   }
   if (const SharedFrame frame = next_frame()) decode(now, *frame);
 }
@@ -26,6 +36,9 @@ void Replica::poll(Instant now, bool leads) {
 // The newest frame that can be decoded, as an anchor or a new term may bypass others.
 SharedFrame Replica::next_frame() {
   const auto& spine = cache_.spine();
+  const SharedFrame key =
+      cache_.newest_key_id() > std::max(position_, undecodable_) ? cache_.newest_key() : nullptr;
+  if (key && cache_.spine_trail(position_, key->header().captured) > kWorthAKey) return key;
   bool has_passed_reference = false;
   for (auto frame = spine.rbegin(); position_ != FrameId{} && frame != spine.rend(); ++frame) {
     const FrameHeader& header = (*frame)->header();
@@ -52,12 +65,7 @@ void Replica::decode(Instant now, const CutFrame& cut) {
   }
   position_ = header.id;
   checksum_ = picture.checksum;
-  decoding_ = {.kind = EventKind::kVerified,
-               .epoch = header.epoch,
-               .frame = header.id,
-               .frame_kind = header.kind,
-               .reference = header.reference,
-               .checksum = picture.checksum};
+  decoding_ = verification_of(header, picture.checksum);
   source_.follow(now, {.kind = header.kind, .payload = frame->payload(), .id = header.id});
 }
 

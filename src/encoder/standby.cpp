@@ -2,7 +2,9 @@
 
 #include <tuple>
 
+#include "base/saturating.h"
 #include "encoder/producer.h"
+#include "fleet/leadership.h"
 #include "fleet/timing.h"
 
 namespace holdfast {
@@ -17,22 +19,14 @@ constexpr Duration kLongestCatchUp = kKeySpacing - Producer::kKeyLead - 2 * kRev
 constexpr Duration kDeference = 400ms;
 constexpr Duration kStalledFetch = 150ms;
 
-// A stream that has a leader comes before any that has none.
-bool is_behind(const wire::Progress& left, const wire::Progress& right) {
-  const auto rank = [](const wire::Progress& each) {
-    return std::tuple(!each.starved, each.epoch != Epoch{}, each.term, each.newest_spine);
-  };
-  return rank(left) < rank(right);
-}
-
-bool is_heard(Instant now, const Child& child) {
-  return child.progress() && child.is_responsive(now);
-}
+constexpr Duration kReadyWithin = 4500ms;
+// By then the pace of a replay is known, and there is still time to get a key instead.
+constexpr Duration kReplayTrial = 1500ms;
 
 }  // namespace
 
 Standby::Standby(Instant now, const EncoderConfig& config, Random random, const Children& children,
-                 FrameCache& cache, const Replica& replica, ServerPort& port)
+                 FrameCache& cache, Replica& replica, ServerPort& port)
     : config_(config),
       random_(random),
       children_(children),
@@ -41,6 +35,7 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
       upward_(port, unrecorded_),
       began_at_(now),
       progressed_at_(now),
+      ready_at_(now),
       deadline_(now) {}
 
 bool Standby::on_message(Instant now, const Address& from, const Envelope& envelope) {
@@ -73,29 +68,43 @@ std::optional<Inheritance> Standby::poll(Instant now, bool has_input, bool may_l
   return std::nullopt;
 }
 
+// Terms do not compare across epochs, and the highest may be one that has died. So it goes by which leader a
+// relay heard last.
+void Standby::choose_run(Instant now) {
+  Run run;
+  Instant heard_at = kLongAgo;
+  for (const auto& child : children_.list()) {
+    if (!child->is_heard(now) || child->progress()->run == Run{}) continue;
+    const Instant at = child->progress_at() - child->progress()->silence;
+    if (at > std::exchange(heard_at, std::max(heard_at, at))) run = child->progress()->run;
+  }
+  survey_ = {.newest = {.run = run}};
+  if (run == Run{} || (run.epoch == cache_.epoch() && run.term >= term_of(cache_.newest()))) return;
+  cache_ = FrameCache(run.epoch);
+  replica_.forget();
+  clock_ = {};
+  feed_.reset();
+}
+
 void Standby::take_survey(Instant now, bool has_input) {
-  survey_ = {.newest = {.starved = true}};
+  choose_run(now);
   for (const auto& child : children_.list()) {
-    if (is_heard(now, *child)) survey_.newest = std::max(survey_.newest, *child->progress(), is_behind);
-  }
-  if (survey_.newest.epoch != Epoch{} && survey_.newest.epoch != cache_.epoch()) {
-    cache_ = FrameCache(survey_.newest.epoch);
-    clock_ = {};
-    highest_term_ = {};
-    feed_.reset();
-  }
-  for (const auto& child : children_.list()) {
-    if (!is_heard(now, *child)) continue;
+    if (!child->is_heard(now)) continue;
     const wire::Progress& its = *child->progress();
     survey_.heard += its.relays;
     if (is_witness(now, *child)) {
       survey_.witnesses += its.relays;
-      if (its.starved || its.cut_off || (has_input && !its.has_input)) survey_.leaderless += its.relays;
+      if (needs_leader(its, has_input)) survey_.leaderless += its.relays;
     }
     survey_.fleet = std::max<std::uint64_t>(survey_.fleet, its.fleet_relays);
     survey_.recent_audience = std::max(survey_.recent_audience, its.recent_audience);
-    if (its.epoch != cache_.epoch() || its.epoch == Epoch{}) continue;
-    highest_term_ = std::max(highest_term_, its.term);
+    if (its.run.epoch != cache_.epoch() || its.run == Run{}) continue;
+    survey_.highest_term = std::max(survey_.highest_term, its.run.term);
+    if (its.run.term > survey_.newest.run.term) continue;
+    if (its.newest_spine > survey_.newest.newest_spine) {
+      survey_.newest.newest_spine = its.newest_spine;
+      survey_.newest.spine_captured = its.spine_captured;
+    }
     clock_.observe(child->progress_at(), its.source_now);
     if (its.newest_spine > replica_.position()) survey_.ahead += its.relays;
     if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor))
@@ -127,6 +136,7 @@ void Standby::fetch(Instant now) {
   const bool is_stalled =
       donor != nullptr && now - progressed_at_ > kStalledFetch + 2 * donor->path().round_trip();
   const bool is_hopeless = donor != nullptr && !leads_on(*donor);
+  if (donor == nullptr || donor->progress()->newest_spine == FrameId{} || is_ready()) ready_at_ = now;
   if (feed_ && (now >= feed_->lease_end() || (is_stalled && !is_hopeless && !replica_.is_busy()))) {
     feed_->close(now);
     feed_.reset();
@@ -141,8 +151,17 @@ void Standby::fetch(Instant now) {
   }
   if (!feed_) return;
   feed_->poll(
-      now, {.key = is_stalled && is_hopeless},
-      {.epoch = cache_.epoch(), .newest_key = cache_.newest_key_id(), .newest_spine = replica_.position()});
+      now, {.key = (is_stalled && is_hopeless) || is_replay_too_slow(now)},
+      {.run = {cache_.epoch()}, .newest_key = cache_.newest_key_id(), .newest_spine = replica_.position()});
+}
+
+bool Standby::is_replay_too_slow(Instant now) const {
+  const Duration spent = now - ready_at_;
+  if (spent < kReplayTrial) return false;
+  const wire::Progress& donor = *survey_.donor->progress();
+  const std::int64_t done = minus_or_zero(capture_of(replica_.position()), capture_of(donor.newest_key));
+  const std::int64_t whole = minus_or_zero(capture_of(donor.newest_spine), capture_of(donor.newest_key));
+  return spent * whole > kReadyWithin * done;
 }
 
 // A few relays may be a frame ahead. Their viewers still hold the one before it.
@@ -150,34 +169,30 @@ bool Standby::is_ready() const {
   return replica_.picture() && 2 * survey_.ahead < survey_.heard;
 }
 
+bool Standby::is_elected() const {
+  return 2 * survey_.leaderless > survey_.fleet && is_ready();
+}
+
 bool Standby::should_lead(Instant now) const {
   if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
   const Duration waited = now - leaderless_since_ - config_.index * kDeference;
   const bool is_first = survey_.heard > 0 && survey_.newest.newest_spine == FrameId{} && waited >= kRollCall;
-  return (2 * survey_.leaderless > survey_.fleet && is_ready()) || is_first || waited >= kLongestCatchUp;
+  return is_elected() || is_first || waited >= kLongestCatchUp;
 }
 
-// The two encoders take even and odd terms, so that they never share one.
 Inheritance Standby::inheritance(Instant now) const {
-  if (cache_.epoch() == Epoch{}) return {.term = Term{config_.index}};
-  const std::uint32_t next = raw(std::max(highest_term_, term_of(cache_.newest()))) + 1;
+  if (cache_.epoch() == Epoch{}) return {.term = next_term(Producer::kFirstSourceTime, {}, config_.index)};
+  const SourceTime source_now = std::max(clock_.at(now), cache_.newest_captured() + 1ms);
   const bool is_ahead = cache_.newest() > survey_.newest.newest_spine;
-  return {.term = Term{next + (next + config_.index) % 2},
-          .source_now = std::max(clock_.at(now), cache_.newest_captured() + 1ms),
-          .picture = is_ready() ? replica_.picture() : std::nullopt,
-          .picture_checksum = replica_.checksum(),
-          .newest_known = is_ahead ? cache_.newest() : survey_.newest.newest_spine,
-          .newest_captured = is_ahead ? cache_.newest_captured() : survey_.newest.spine_captured,
-          .recent_audience = survey_.recent_audience};
-}
-
-bool is_deposed(Instant now, const Children& children, Epoch epoch, Term term) {
-  return std::ranges::any_of(children.list(), [&](const auto& child) {
-    if (!child->progress() || child->progress()->epoch == Epoch{}) return false;
-    const wire::Progress& its = *child->progress();
-    if (its.epoch == epoch) return its.term > term;
-    return is_heard(now, *child) && !its.starved && std::pair(its.term, its.epoch) > std::pair(term, epoch);
-  });
+  return {
+      .term = next_term(source_now, std::max(survey_.highest_term, term_of(cache_.newest())), config_.index),
+      .is_elected = is_elected(),
+      .source_now = source_now,
+      .picture = is_ready() ? replica_.picture() : std::nullopt,
+      .picture_checksum = replica_.checksum(),
+      .newest_known = is_ahead ? cache_.newest() : survey_.newest.newest_spine,
+      .newest_captured = is_ahead ? cache_.newest_captured() : survey_.newest.spine_captured,
+      .recent_audience = survey_.recent_audience};
 }
 
 }  // namespace holdfast

@@ -13,6 +13,7 @@ namespace holdfast {
 // What an encoder starts its term with.
 struct Inheritance {
   Term term{};
+  bool is_elected = false;               // by most of the fleet, and not for want of any other leader
   std::optional<SourceTime> source_now;  // none for a new epoch
   std::optional<FrameHeader> picture;    // the spine frame to go on from; without it, a shared key is needed
   std::uint64_t picture_checksum = 0;
@@ -27,7 +28,7 @@ struct Inheritance {
 class Standby {
  public:
   Standby(Instant now, const EncoderConfig& config, Random random, const Children& children,
-          FrameCache& cache, const Replica& replica, ServerPort& port);
+          FrameCache& cache, Replica& replica, ServerPort& port);
 
   // Returns false if the message is not from the relay that feeds it.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
@@ -47,16 +48,20 @@ class Standby {
     std::uint64_t ahead = 0;  // of this encoder's picture
     std::uint64_t fleet = 0;
     std::uint32_t recent_audience = 0;
-    wire::Progress newest;
+    wire::Progress newest;  // of the run that was heard last
+    Term highest_term{};
     const Child* donor = nullptr;  // the best to fetch from; valid during poll()
   };
 
+  void choose_run(Instant now);
   void take_survey(Instant now, bool has_input);
   [[nodiscard]] bool is_witness(Instant now, const Child& child) const;
   // Whether that relay's cache can bring this encoder to its newest frame.
   [[nodiscard]] bool leads_on(const Child& child) const;
   [[nodiscard]] std::tuple<bool, FrameId, Duration> donor_rank(const Child& child) const;
   void fetch(Instant now);
+  [[nodiscard]] bool is_replay_too_slow(Instant now) const;
+  [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool should_lead(Instant now) const;
   [[nodiscard]] Inheritance inheritance(Instant now) const;
 
@@ -64,22 +69,19 @@ class Standby {
   Random random_;
   const Children& children_;
   FrameCache& cache_;
-  const Replica& replica_;
+  Replica& replica_;
   NullRecorder unrecorded_;
   Upward upward_;
   std::optional<ParentLink> feed_;
   Assembler assembler_;
   SourceClock clock_;
   Survey survey_;
-  Term highest_term_{};
   Instant leaderless_since_ = kNever;
   Instant polled_at_ = kLongAgo;
   Instant began_at_;
   Instant progressed_at_;
+  Instant ready_at_;  // when it last was, or had nothing to fetch
   Instant deadline_;
 };
-
-// Whether any relay knows of a leader that this one must give way to.
-bool is_deposed(Instant now, const Children& children, Epoch epoch, Term term);
 
 }  // namespace holdfast

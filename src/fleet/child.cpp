@@ -59,6 +59,10 @@ void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
   if (!progress_) next_beacon_at_ = now;
   // A follower may have to begin again.
   if (is_follower() && progress_ && progress.newest_spine < progress_->newest_spine) stop_feeding();
+  // It discards the frames of a run that it is not in, and a new term may take it off the line that it had.
+  if (progress_ &&
+      (progress.run != progress_->run || term_of(progress.newest_spine) != term_of(progress_->newest_spine)))
+    is_fed_ = false;
   progress_ = progress;
   progress_at_ = now;
   requests_ = receipt.requests;
@@ -80,7 +84,7 @@ bool Child::on_stamps(Instant now, Duration its_stamp, Duration echo) {
 bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) const {
   const FrameHeader& header = frame.header();
   if (header.epoch != cache.epoch()) return false;
-  const wire::Progress has = progress_->epoch == header.epoch ? *progress_ : wire::Progress{};
+  const wire::Progress has = progress_->run.epoch == header.epoch ? *progress_ : wire::Progress{};
   if (&frame == cache.newest_key().get() && header.id > has.newest_key) return true;
   if (header.kind == FrameKind::kJoinKey) return false;
   if (is_follower()) return header.on_spine() && header.id >= has.newest_spine && header.id <= replayed_to_;
@@ -99,7 +103,7 @@ void Child::on_frame(const SharedFrame& frame, const FrameCache& cache) {
 
 // A follower is sent the key alone, and then the spine as fast as it decodes it.
 void Child::extend_replay(const FrameCache& cache) {
-  if (progress_->epoch != cache.epoch() || progress_->newest_spine == FrameId{}) return;
+  if (progress_->run.epoch != cache.epoch() || progress_->newest_spine == FrameId{}) return;
   const auto& spine = cache.spine();
   auto frame = std::ranges::lower_bound(spine, progress_->newest_spine, {},
                                         [](const auto& each) { return each->header().id; });
@@ -121,7 +125,11 @@ void Child::backfill(const FrameCache& cache) {
 }
 
 bool Child::awaits_key(const FrameCache& cache) const {
-  return progress_->newest_key < cache.newest_key_id() && sender_.find(cache.newest_key()->tag()) != nullptr;
+  return cache.newest_key() && !has_key(cache) && sender_.find(cache.newest_key()->tag()) != nullptr;
+}
+
+bool Child::has_key(const FrameCache& cache) const {
+  return progress_ && progress_->run.epoch == cache.epoch() && progress_->newest_key == cache.newest_key_id();
 }
 
 void Child::stop_feeding() {

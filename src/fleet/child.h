@@ -51,10 +51,13 @@ class Child final : private PieceSink {
   [[nodiscard]] Instant lease_end() const;
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }
   [[nodiscard]] bool is_responsive(Instant now) const;
+  // Its progress is known, and is recent.
+  [[nodiscard]] bool is_heard(Instant now) const { return progress_ && is_responsive(now); }
   [[nodiscard]] wire::Requests requests(Instant now) const;
   [[nodiscard]] const wire::Offer& offer() const { return offer_; }
   // The newest key is on its way to it.
   [[nodiscard]] bool awaits_key(const FrameCache& cache) const;
+  [[nodiscard]] bool has_key(const FrameCache& cache) const;
   [[nodiscard]] bool is_sending_key() const { return sender_.owes_key(); }
   void limit_key_rate(Instant now, double bytes_per_second);
   [[nodiscard]] const Path& path() const { return sender_.path(); }

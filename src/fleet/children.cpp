@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "fleet/holdings.h"
+#include "fleet/leadership.h"
 #include "fleet/timing.h"
 #include "fleet/upward.h"
 
@@ -69,9 +70,12 @@ void Children::on_stranger(Instant now, const Address& from, const Envelope& env
 
 Placement Children::placement_of(Instant now, const wire::Attach& attach) const {
   const bool has_room = children_.size() < 4 * kMaxChildren;
+  if (attach.relay == self_) return {};
   if (attach.role == wire::ChildRole::kFollower) return {.here = welcome_.followers && has_room};
   if (attach.role == wire::ChildRole::kSpare) return {.here = welcome_.spares && has_room};
-  if (!welcome_.counted) return {};
+  const bool is_rivals =
+      welcome_.own_run && attach.fed_by != Run{} && !have_same_encoder(attach.fed_by, *welcome_.own_run);
+  if (!welcome_.counted || is_rivals) return {};
   if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
   return place(now, children_, attach, self_ == kRoot);
 }
@@ -86,7 +90,7 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     send_in_session(port_, from, {}, wire::write(wire::Referral{.nonce = attach.nonce, .to = to}).view());
   };
   if (attach.role == wire::ChildRole::kCounted && welcome_.leader) {
-    refer(*welcome_.leader);
+    refer(attach.is_stranded && welcome_.bridge.port != 0 ? welcome_.bridge : *welcome_.leader);
     return;
   }
   auto granted = std::find_if(children_.begin(), children_.end(),
@@ -138,6 +142,12 @@ void Children::set_feeding(Instant now, bool feeding) {
   for (const auto& child : children_) {
     child->stop_feeding();
     if (feeding) child->backfill(cache_);
+  }
+  hurry_beacons(now);
+}
+
+void Children::hurry_beacons(Instant now) {
+  for (const auto& child : children_) {
     child->hurry_beacon(now);
     deadline_ = std::min(deadline_, child->deadline());
   }
@@ -152,6 +162,9 @@ void Children::send_beacon(Instant now, Child& child, const wire::Bulletin& bull
     if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);
   }
   note_sent_to(child, child.send_beacon(now, bulletin, place, directory_));
+  // A relay that has only just been starved may be the first of all, and the bridge the next.
+  if (bulletin.run != Run{} || child.progress()->silence > 2 * kStarvedAfter) place.bridge = welcome_.bridge;
+  note_sent_to(child, child.send_beacon(now, bulletin, place, directory_));
 }
 
 void Children::poll(Instant now, const wire::Bulletin& bulletin, const wire::Place& own) {
@@ -161,6 +174,10 @@ void Children::poll(Instant now, const wire::Bulletin& bulletin, const wire::Pla
     if (Child* misplaced = misplaced_child(now, children_, voters_)) misplaced->ask_to_move();
   }
   key_pace_.update(now, children_);
+  // The wait for the next key begins when one relay has this one.
+  const auto first = std::ranges::find_if(
+      children_, [&](const auto& child) { return child->is_counted() && child->is_heard(now); });
+  const Child* unpaced = self_ == kRoot && first != children_.end() ? first->get() : nullptr;
   deadline_ = kNever;
   for (std::size_t at = 0; at < children_.size();) {
     Child& child = *children_[at];
@@ -169,7 +186,7 @@ void Children::poll(Instant now, const wire::Bulletin& bulletin, const wire::Pla
       continue;
     }
     const std::uint64_t sent_before = child.sent_bytes();
-    child.limit_key_rate(now, key_pace_.bytes_per_second());
+    child.limit_key_rate(now, &child == unpaced ? KeyPace::kMost : key_pace_.bytes_per_second());
     if (child.is_beacon_due(now)) send_beacon(now, child, bulletin, own);
     child.send_pieces(now);
     sent_bytes_ += child.sent_bytes() - sent_before;
@@ -226,15 +243,6 @@ void Children::record_citations(const Tally& tally) const {
   }
 }
 
-Term Children::highest_term() const {
-  Term highest{};
-  for (const auto& child : children_) {
-    if (child->is_counted() && child->progress() && child->progress()->epoch == cache_.epoch())
-      highest = std::max(highest, child->progress()->term);
-  }
-  return highest;
-}
-
 Load Children::load(Instant now) const {
   Load sum;
   for (const auto& child : children_) {
@@ -245,9 +253,10 @@ Load Children::load(Instant now) const {
 
 wire::Requests Children::requests(Instant now, wire::Requests own) const {
   for (const auto& child : children_) {
-    // Spares may feed each other in a ring, around which a request would go for ever.
-    if (!child->progress() || child->attach().role == wire::ChildRole::kSpare) continue;
     const wire::Requests its = child->requests(now);
+    own.least_term = std::max(own.least_term, its.least_term);
+    // Spares may feed each other in a ring, around which these would go for ever.
+    if (child->attach().role == wire::ChildRole::kSpare) continue;
     own.key = own.key || (its.key && !child->awaits_key(cache_));
     own.anchor = own.anchor || its.anchor;
   }

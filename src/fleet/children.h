@@ -35,12 +35,16 @@ class Children {
     bool spares = true;
     bool followers = false;
     std::optional<Address> leader;  // where to send those who want to be counted
+    Address bridge;                 // the same, for those who cannot reach the leader
+    std::optional<Run> own_run;     // of an encoder, which counts no relay that the other one feeds
   };
   void set_welcome(const Welcome& welcome) { welcome_ = welcome; }
   // They are never sent further down, since both encoders must reach them.
   void set_voters(std::vector<RelayId> voters) { voters_ = std::move(voters); }
   // An encoder that does not lead keeps its sessions, and sends no frames in them.
   void set_feeding(Instant now, bool feeding);
+  // After a change of run, since a child takes no frame of a run that its parent has not named.
+  void hurry_beacons(Instant now);
   void ask_all_to_move();
   void ask_counted_to_move();
   void dismiss_counted();
@@ -49,7 +53,6 @@ class Children {
   [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const;
   void record_citations(const Tally& tally) const;
 
-  [[nodiscard]] Term highest_term() const;
   [[nodiscard]] Load load(Instant now) const;
   // Adds the children's requests to `own`, except those for a key that is already on its way to them.
   [[nodiscard]] wire::Requests requests(Instant now, wire::Requests own) const;

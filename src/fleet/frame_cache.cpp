@@ -1,5 +1,7 @@
 #include "fleet/frame_cache.h"
 
+#include <utility>
+
 namespace holdfast {
 namespace {
 
@@ -38,18 +40,35 @@ void FrameCache::add(const SharedFrame& frame) {
     inner_.pop_front();
   if (!header.on_spine()) return;
 
-  if (term_of(header.reference) != term_of(header.id) && header.id > resumed_at_) {
-    resumed_at_ = header.id;
-    resumed_from_ = header.reference;
-    if (is_abandoned(newest_key_id())) newest_key_ = nullptr;
-  }
   spine_bytes_ += frame->bytes();
+  if (term_of(header.reference) != term_of(header.id) && header.id > resumed_at_) resume(header);
   evict();
   chain_from_ = newest_spine();
   for (auto each = spine_.rbegin(); each != spine_.rend(); ++each) {
     const FrameHeader& link = (*each)->header();
     if (link.id == chain_from_ && !is_key(link.kind)) chain_from_ = link.reference;
   }
+}
+
+// A replay would follow an abandoned line to its end.
+void FrameCache::resume(const FrameHeader& first) {
+  resumed_at_ = first.id;
+  resumed_from_ = first.reference;
+  if (is_abandoned(newest_key_id())) newest_key_ = nullptr;
+  erase_spine(resumed_from_, resumed_at_);
+}
+
+void FrameCache::forget_key() {
+  const FrameHeader key = std::exchange(newest_key_, nullptr)->header();
+  if (key.kind == FrameKind::kSharedKey) erase_spine(FrameId{raw(key.id) - 1}, FrameId{raw(key.id) + 1});
+}
+
+void FrameCache::erase_spine(FrameId after, FrameId before) {
+  std::erase_if(spine_, [&](const SharedFrame& frame) {
+    const bool goes = frame->header().id > after && frame->header().id < before;
+    if (goes) spine_bytes_ -= frame->bytes();
+    return goes;
+  });
 }
 
 void FrameCache::evict() {
@@ -64,7 +83,8 @@ void FrameCache::evict() {
 
 bool FrameCache::has(const wire::FrameTag& tag) const {
   if (newest_key_ && newest_key_->tag() == tag) return true;
-  if (tag.kind == FrameKind::kJoinKey) return tag.id < newest_key_id() || is_abandoned(tag.id);
+  if (tag.kind != FrameKind::kInner && is_abandoned(tag.id)) return true;
+  if (tag.kind == FrameKind::kJoinKey) return tag.id < newest_key_id();
   return find(tag.kind == FrameKind::kInner ? inner_ : spine_, tag.id, tag.version) != nullptr;
 }
 

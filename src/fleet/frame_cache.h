@@ -17,10 +17,13 @@ class FrameCache {
   explicit FrameCache(Epoch epoch = {}) : epoch_(epoch) {}
 
   void add(const SharedFrame& frame);
+  void forget_key();
   // Keeps the spine back to the newest key, within the cap on bytes, so that an encoder can replay it.
   void keep_replay(bool keeps) { keeps_replay_ = keeps; }
   [[nodiscard]] bool has(const wire::FrameTag& tag) const;
 
+  // Whether a later term went on from before this frame.
+  [[nodiscard]] bool is_abandoned(FrameId id) const { return id > resumed_from_ && id < resumed_at_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] const std::deque<SharedFrame>& spine() const { return spine_; }
   [[nodiscard]] const std::deque<SharedFrame>& inner() const { return inner_; }
@@ -48,8 +51,8 @@ class FrameCache {
   [[nodiscard]] std::vector<const FrameHeader*> live_spine(FrameId common) const;
 
  private:
-  // Whether a later term went on from before this frame.
-  [[nodiscard]] bool is_abandoned(FrameId id) const { return id > resumed_from_ && id < resumed_at_; }
+  void resume(const FrameHeader& first);
+  void erase_spine(FrameId after, FrameId before);
   void evict();
 
   Epoch epoch_;

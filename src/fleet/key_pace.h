@@ -11,6 +11,8 @@ namespace holdfast {
 // which no one child's controller sees in time, and live frames would wait behind them.
 class KeyPace {
  public:
+  static constexpr double kMost = 100e6 / 8;
+
   void update(Instant now, const ChildList& children) {
     if (now < next_update_at_) return;
     next_update_at_ = now + 50ms;
@@ -23,7 +25,7 @@ class KeyPace {
     const auto middle = queues.begin() + static_cast<std::ptrdiff_t>((queues.size() - 1) / 2);
     std::nth_element(queues.begin(), middle, queues.end());
     const double factor = *middle > 8ms ? 0.7 : *middle < 3ms ? 1.15 : 1;
-    bytes_per_second_ = std::clamp(bytes_per_second_ * factor, 3e6 / 8, 60e6 / 8);
+    bytes_per_second_ = std::clamp(bytes_per_second_ * factor, 3e6 / 8, kMost);
   }
 
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }

@@ -10,24 +10,24 @@ inline constexpr Duration kKeySpacing = 2030ms;  // clocks drift
 // A key may go out only this soon after the claim that was consented to.
 inline constexpr Duration kConsentLife = 250ms;
 
-// One voter's part in keeping two encoders' keys apart. Having consented to one run's key, it consents to no
-// other run's until that key is 2 s old.
+// One voter's part in keeping two encoders' keys apart. Having consented to one encoder's key, it consents to
+// no other's until that key is 2 s old.
 class KeyVote {
  public:
   // It may have consented just before it restarted.
   explicit KeyVote(Instant now) : bound_until_(now + kConsentLife + kKeySpacing) {}
 
-  bool consent(Instant now, std::uint64_t run) {
-    if (run == 0 || now < free_at(run)) return false;
-    run_ = run;
+  bool consent(Instant now, std::uint64_t life) {
+    if (life == 0 || now < free_at(life)) return false;
+    life_ = life;
     bound_until_ = now + kConsentLife + kKeySpacing;
     return true;
   }
 
-  [[nodiscard]] Instant free_at(std::uint64_t run) const { return run == run_ ? kLongAgo : bound_until_; }
+  [[nodiscard]] Instant free_at(std::uint64_t life) const { return life == life_ ? kLongAgo : bound_until_; }
 
  private:
-  std::uint64_t run_ = 0;
+  std::uint64_t life_ = 0;
   Instant bound_until_;
 };
 

@@ -1,5 +1,6 @@
 #include "fleet/parent_link.h"
 
+#include "fleet/leadership.h"
 #include "fleet/timing.h"
 
 namespace holdfast {
@@ -62,14 +63,12 @@ bool ParentLink::on_beacon(Instant now, const wire::Beacon& beacon) {
 
 SharedFrame ParentLink::on_piece(Instant now, const wire::Piece& piece, Assembler& assembler,
                                  FrameCache& cache) {
-  heard_at_ = now;
-  // It will be sent again, by when a beacon may have named its epoch.
-  if (piece.frame.epoch != wire::epoch_tag(cache.epoch())) return nullptr;
-  arrivals_.add(now, piece.sequence);
-  if (cache.has(piece.frame)) {
-    receipt_timer_.request(now + FeedbackTimer::kLongestWait);
+  if (piece.frame.epoch != wire::epoch_tag(cache.epoch()) || cache.has(piece.frame)) {
+    discard(now, piece);
     return nullptr;
   }
+  heard_at_ = now;
+  arrivals_.add(now, piece.sequence);
   receipt_timer_.on_piece(now);
   const std::optional<Frame> frame = assembler.add(piece);
   if (!frame || frame->header().epoch != cache.epoch()) return nullptr;
@@ -79,11 +78,19 @@ SharedFrame ParentLink::on_piece(Instant now, const wire::Piece& piece, Assemble
   return cut;
 }
 
+void ParentLink::discard(Instant now, const wire::Piece& piece) {
+  heard_at_ = now;
+  arrivals_.add(now, piece.sequence);
+  receipt_timer_.request(now + FeedbackTimer::kLongestWait);
+}
+
 void ParentLink::poll(Instant now, const wire::Requests& requests, const wire::Progress& progress) {
   if (now < deadline()) return;
   if (!is_granted()) {
     if (tries_left_-- <= 0) asked_ = servers_[++turn_ % servers_.size()];
     attach_due_ = now + kAttachInterval;
+    attach_.fed_by = is_starved(progress) ? Run{} : progress.run;
+    attach_.is_stranded = is_starved(progress) && stamp(now) > kCutOffAfter;
     if (now >= upward_->ready_at(asked_)) upward_->send(now, asked_, {}, attach_);
     return;
   }

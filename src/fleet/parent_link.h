@@ -22,6 +22,8 @@ class ParentLink {
   bool on_beacon(Instant now, const wire::Beacon& beacon);
   // Adds the frame that this piece completes to the cache, and returns it.
   SharedFrame on_piece(Instant now, const wire::Piece& piece, Assembler& assembler, FrameCache& cache);
+  // A piece that is not wanted, and is not to be sent again.
+  void discard(Instant now, const wire::Piece& piece);
   void request_receipt(Instant by) { receipt_timer_.request(by); }
 
   void poll(Instant now, const wire::Requests& requests, const wire::Progress& progress);

@@ -157,7 +157,9 @@ bool Audience::is_of_use(Instant now, const wire::Hello& hello) const {
   const Stream& stream = hall_.stream;
   const Confirmations& confirmed = hello.report.confirmed;
   if (!hello.has_seat) return true;
-  if (!hello.stalled || confirmed.epoch != stream.cache.epoch() || confirmed.newest == FrameId{})
+  const bool is_in_other_run =
+      confirmed.epoch != stream.cache.epoch() || term_of(confirmed.newest) > stream.bulletin.run.term;
+  if (!hello.stalled || is_in_other_run || confirmed.newest == FrameId{})
     return !stream.is_cut_off(now) && !stream.is_starved(now);
   // A hello that has waited in the viewer's own uplink shows what has stalled the frames.
   const SourceTime source_now = stream.clock.at(now);
@@ -209,6 +211,7 @@ void Audience::replan(Instant now) {
 void Audience::after_plan(Instant now, Connection& connection) {
   const Seat& seat = *connection.seat;
   requests_.key = requests_.key || seat.feed().wants_new_key();
+  requests_.least_term = std::max(requests_.least_term, seat.least_term(now));
   requests_.anchor = requests_.anchor || (seat.is_member() && seat.feed().wants_anchor());
   queue(now, connection);
 }

@@ -10,6 +10,8 @@ constexpr Duration kOldestKey = 3200ms;
 // A change of encoder can put the next key off by 2 s more, and a first picture is promised within 2.5 s.
 constexpr Duration kLongestKeyWait = 1900ms;
 constexpr Duration kAgingKey = 2200ms;
+// No replay begins further back, so its picture would stay for ever.
+constexpr Duration kOldestStandInKey = 20s;
 
 }  // namespace
 
@@ -50,8 +52,9 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
   // Nobody waits for two keys in a row.
   if (passed_over && cache.newest_key_id() > *passed_over && known.may_use_cached_key)
     known.may_use_next_key = false;
+  wants_.impossible_key =
+      view.stream.bulletin.keys_blocked && !can_replay && known.may_use_next_key && !known.may_use_cached_key;
   if (!is_present(view)) return;
-
   switch (choose_remedy(known)) {
     case Remedy::kReplay:
       break;
@@ -77,13 +80,18 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
       key ? RecoveryCase::Key{view.source_now - key->header().captured, static_cast<double>(key->bytes())}
           : RecoveryCase::Key{.age = kOldestKey};
   // Only lost ground counts, so one that is still catching up from a key is not sent another.
-  const bool is_owed_key = view.position == FrameId{} || behind > least_behind_ + kAlwaysReplayed;
+  const bool is_lost = view.position == FrameId{} || (!can_replay && cache.is_abandoned(view.position));
+  const bool is_owed_key = is_lost || behind > least_behind_ + kAlwaysReplayed;
   const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
   const Duration key_wait = std::max(view.stream.bulletin.first_key_at - view.source_now, Duration{});
+  const bool is_cached_key_of_use = key && key->header().id > view.position &&
+                                    (view.gate.report().confirmed.epoch == cache.epoch() ||
+                                     term_of(key->header().id) >= view.gate.report().least_term);
   const bool is_next_key_late =
-      blank_since_ < view.now + key_wait - kLongestKeyWait && key &&
+      blank_since_ < view.now + key_wait - kLongestKeyWait && is_cached_key_of_use &&
+      cached.age < kOldestStandInKey &&
       key->header().id >= std::max(view.stream.bulletin.newest_key, cache.chain_from());
   return {.round_trip = view.sender.path().round_trip(),
           .bytes_per_second = view.sender.bytes_per_second(),
@@ -92,8 +100,8 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
           .cached_key = cached,
           .behind = can_replay ? std::optional(behind) : std::nullopt,
           .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.bulletin.common),
-          .may_use_cached_key = may_use_key && (cached.age < kOldestKey || is_next_key_late) &&
-                                cache.newest_key_id() > view.position,
+          .may_use_cached_key =
+              may_use_key && (cached.age < kOldestKey || is_next_key_late) && is_cached_key_of_use,
           .may_use_next_key = may_use_key && !is_next_key_late};
 }
 

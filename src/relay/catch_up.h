@@ -16,6 +16,7 @@ class CatchUp {
     bool new_key = false;
     bool anchor = false;
     bool faster_link = false;
+    bool impossible_key = false;  // only a new key would do, and none can be made
   };
 
   void review_key(const FeedView& view) { keys_.review(view.stream.cache.epoch(), view.gate, view.sender); }

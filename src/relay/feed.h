@@ -20,6 +20,7 @@ class Feed {
 
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }
   [[nodiscard]] bool wants_anchor() const { return catch_up_.wants().anchor; }
+  [[nodiscard]] bool lacks_key() const { return catch_up_.wants().impossible_key; }
   [[nodiscard]] bool is_too_slow() const { return catch_up_.wants().faster_link; }
 
  private:

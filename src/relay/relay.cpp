@@ -4,10 +4,10 @@
 
 #include "fleet/children.h"
 #include "fleet/holdings.h"
-#include "fleet/key_vote.h"
 #include "fleet/timing.h"
 #include "relay/audience.h"
 #include "relay/uplink.h"
+#include "relay/voter.h"
 
 namespace holdfast {
 namespace {
@@ -29,7 +29,7 @@ class Relay::Core final : private Uplink::Listener {
         children_(now, config_.id, config_.stream, Random(config_.seed).fork(2), stream_.cache, directory_,
                   host, recorder),
         uplink_(config_, stream_, directory_, *this, upward_, host, recorder),
-        vote_(now) {
+        voter_(now, config_.id) {
     update_welcome(now);
   }
 
@@ -44,12 +44,8 @@ class Relay::Core final : private Uplink::Listener {
     const std::optional<Envelope> envelope = Envelope::open(message);
     if (!envelope || uplink_.on_message(now, from, *envelope)) return;
     wire::dispatch<wire::KeyClaim>(envelope->message, [&](const wire::KeyClaim& claim) {
-      // A deposed leader that hears nothing would bind the votes for ever.
-      if (claim.epoch != stream_.cache.epoch() || claim.term < stream_.term()) return;
-      if (now >= upward_.ready_at(from, Upward::kUrgent) && vote_.consent(now, claim.run)) {
-        upward_.send(now, from, {},
-                     wire::KeyConsent{.run = claim.run, .stamp = claim.stamp, .voter = config_.id});
-      }
+      const std::optional<wire::KeyConsent> consent = voter_.on_claim(now, claim, stream_.bulletin.run);
+      if (consent && now >= upward_.ready_at(from, Upward::kUrgent)) upward_.send(now, from, {}, *consent);
     });
     children_.on_message(now, from, *envelope);
     requests_changed_ = true;
@@ -148,6 +144,7 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   void on_new_epoch() override { membership_.end_epoch(audience_.seats()); }
+  void on_new_run(Instant now) override { children_.hurry_beacons(now); }
 
   void update_welcome(Instant now) {
     children_.set_welcome(
@@ -177,7 +174,7 @@ class Relay::Core final : private Uplink::Listener {
     admission_.review(now, audience_.seats().size(), children_.list().size());
     stream_.deepest_level = admission_.deepest_level();
     update_welcome(now);
-    uplink_.set_subtree(children_.load(now).relays + 1, children_.highest_term());
+    uplink_.set_subtree(children_.load(now).relays + 1);
     if (!uplink_.is_attached()) return;
     if (uplink_.has_lost_members(now)) {
       membership_.drop_all(audience_.seats());
@@ -222,7 +219,7 @@ class Relay::Core final : private Uplink::Listener {
   Upward upward_;
   Children children_;
   Uplink uplink_;
-  KeyVote vote_;
+  Voter voter_;
   Instant next_review_at_ = kLongAgo;
   Instant last_report_at_ = kLongAgo;
   Instant next_vacancy_at_ = kLongAgo;

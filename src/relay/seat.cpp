@@ -9,6 +9,10 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kTakeover = 3s;
+// A viewer that turns to its spare for less than this is still fed by its own leader.
+constexpr Duration kBriefHelp = 500ms;
+// A viewer's word moves the term no further ahead of the clock, which may have stood still.
+constexpr Duration kLongestSuspension = 24h;
 constexpr Duration kLongestKey = 2s;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
@@ -41,7 +45,7 @@ bool was_keyed_in(const wire::Hello& hello, const Stream& stream) {
 
 auto standing(const wire::Notice& notice) {
   return std::tuple(notice.keyed_in, notice.epoch, notice.source, notice.starved, notice.cut_off,
-                    notice.leave, notice.too_slow, notice.member);
+                    notice.leave, notice.too_slow, notice.member, notice.no_key);
 }
 
 }  // namespace
@@ -77,9 +81,9 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
 // Twice, because the viewer ignores pieces until it has been welcomed.
 void Seat::welcome(Instant now) {
   next_notice_at_ = offered_at_ = kLongAgo;
+  replan(now);
   notify(now);
   on_hello_again();
-  replan(now);
 }
 
 // A voucher is taken once, since it earns nothing in a later session.
@@ -121,6 +125,12 @@ Instant Seat::deadline() const {
   return std::min({next_notice_at_, sender_.last_sent_at() + kKeepAlive, sender_.deadline()});
 }
 
+Term Seat::least_term(Instant now) const {
+  const Term least = gate_.report().least_term;
+  if (least <= hall_.stream.bulletin.run.term || now - admitted_at_ < kBriefHelp) return {};
+  return start_of(least) < hall_.stream.clock.at(now) + kLongestSuspension ? least : Term{};
+}
+
 void Seat::notify(Instant now) {
   const Stream& stream = hall_.stream;
   const bool starved = stream.is_starved(now);
@@ -141,7 +151,8 @@ void Seat::notify(Instant now) {
                       .cut_off = stream.is_cut_off(now),
                       .leave = hall_.draining || lets_go,
                       .too_slow = feed_.is_too_slow(),
-                      .member = member_};
+                      .member = member_,
+                      .no_key = feed_.lacks_key()};
   const bool is_news = standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;

@@ -39,6 +39,9 @@ class Seat final : private PieceSink {
   void serve(Instant now);
   [[nodiscard]] Instant deadline() const;
 
+  // The term that the leader must reach before this viewer can follow it.
+  [[nodiscard]] Term least_term(Instant now) const;
+
   [[nodiscard]] ViewerId viewer() const { return viewer_; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const Feed& feed() const { return feed_; }

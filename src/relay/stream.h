@@ -22,7 +22,6 @@ struct Stream {
   std::uint64_t received_bytes = 0;
   std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
 
-  [[nodiscard]] Term term() const { return std::max(bulletin.term, term_of(cache.newest())); }
   // Nothing of the leading encoder reaches this relay.
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
   void hear(Instant now) {

@@ -3,6 +3,7 @@
 #include <tuple>
 #include <utility>
 
+#include "fleet/leadership.h"
 #include "fleet/timing.h"
 
 namespace holdfast {
@@ -15,10 +16,8 @@ bool is_fresh(Instant now, const ParentLink& link) {
   return now - link.echoed_at() < kCutOffAfter;
 }
 
-// Of two encoders that both lead, the higher is followed.
-auto rank(const wire::Bulletin& bulletin) {
-  return std::tuple(bulletin.epoch != Epoch{}, bulletin.term, bulletin.epoch);
-}
+// By then a relay that was to stand in for the root has answered, or never will.
+constexpr Duration kStandInSilence = 300ms;
 
 }  // namespace
 
@@ -81,29 +80,44 @@ void Uplink::on_session_message(Instant now, Slot& slot, ByteView message) {
 void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon) {
   if (!link.on_beacon(now, beacon)) return;
   const wire::Bulletin& news = beacon.bulletin;
-  const bool is_counted = link.session() == stream_.session;
-  if (is_counted && news.epoch != Epoch{} && news.epoch != stream_.cache.epoch()) begin_epoch(news.epoch);
-  if (is_counted) on_counted_beacon(now, beacon);
-  if (news.epoch != stream_.cache.epoch()) return;
   wire::Bulletin& bulletin = stream_.bulletin;
-  if (news.epoch == Epoch{}) {
+  const bool is_counted = link.session() == stream_.session;
+  const bool changes_run = offers_better_run(now, link) &&
+                           (news.run.epoch != bulletin.run.epoch || news.run.term > bulletin.run.term);
+  if (changes_run) {
+    if (news.run.epoch != bulletin.run.epoch) begin_epoch(news.run.epoch);
+    bulletin.run = news.run;
+    bulletin.beat = {};
+    settling_until_ = now + kFleetSettles;
+    listener_.on_new_run(now);
+  }
+  if (is_counted) on_counted_beacon(now, beacon);
+  if (news.run != bulletin.run) return;
+  if (news.run == Run{}) {
     if (is_counted) bulletin = news;
     return;
   }
-  if (news.term < stream_.term() ||
-      std::pair(news.term, news.beat) <= std::pair(bulletin.term, bulletin.beat))
-    return;
-
-  if (news.term != bulletin.term) settling_until_ = now + kFleetSettles;
+  if (news.beat <= bulletin.beat) return;
   const wire::Bulletin before = std::exchange(bulletin, news);
   bulletin.common = std::max(bulletin.common, before.common);
   if (now < settling_until_ && news.fleet.relays < before.fleet.relays) bulletin.fleet = before.fleet;
-  if (!is_fresh(now, link)) return;
+  if (!is_fresh(now, link) || beacon.place.starved) return;
   stream_.hear(now);
   // It was sent after the stamp that it returns. If it seems older, the encoder's machine was suspended.
   if (stream_.clock.at(now) - news.source_now > link.stamp(now) - beacon.echo + kClockStep)
     stream_.clock = {};
   stream_.clock.observe(now, news.source_now);
+}
+
+bool Uplink::offers_better_run(Instant now, const ParentLink& link) const {
+  if (!link.beacon() || link.beacon()->bulletin.run == Run{} || is_in_own_run(link)) return false;
+  const wire::Beacon& beacon = *link.beacon();
+  const bool is_live = is_fresh(now, link) && now - link.heard_at() < kStarvedAfter && !beacon.place.starved;
+  return is_live && (stream_.is_starved(now) || outranks(beacon.bulletin, stream_.bulletin));
+}
+
+bool Uplink::is_in_own_run(const ParentLink& link) const {
+  return link.beacon() && link.beacon()->bulletin.run == stream_.bulletin.run;
 }
 
 void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
@@ -121,7 +135,7 @@ void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
   }
   if (place_.cut_off) {
     stream_.fresh_until = kLongAgo;
-  } else {
+  } else if (is_in_own_run(*counted_)) {
     counted_at_ = now;
     if (now - awaited_since_ < stream_.lag_limit) stream_.fresh_until = counted_->echoed_at() + kCutOffAfter;
   }
@@ -138,14 +152,15 @@ void Uplink::begin_epoch(Epoch epoch) {
   assembler_ = {};
   awaited_spine_ = {};
   newest_sound_ = {};
-  subtree_term_ = {};
   listener_.on_new_epoch();
 }
 
-// The fence: frames of an old term are taken only from a parent that knows of the new one.
+// Frames of any term are taken only from a parent that is in this relay's run.
 void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
-  const Term known_to_parent = link.beacon() ? link.beacon()->bulletin.term : Term{};
-  if (std::max(term_of(piece.frame.id), known_to_parent) < stream_.term()) return;
+  if (!is_in_own_run(link) || term_of(piece.frame.id) > stream_.bulletin.run.term) {
+    if (link.beacon()) link.discard(now, piece);
+    return;
+  }
   const SharedFrame frame = link.on_piece(now, piece, assembler_, stream_.cache);
   if (!frame) return;
   const FrameHeader& header = frame->header();
@@ -190,7 +205,11 @@ void Uplink::poll(Instant now) {
   const wire::Progress told = progress(now);
   const Instant starves_at = stream_.heard_at + kStarvedAfter;
   for (Slot* slot : slots()) {
-    if (*slot) (*slot)->poll(now, requests_, told);
+    if (!*slot) continue;
+    wire::Requests requests = requests_;
+    // Only a lower term can have kept it from that run.
+    if (offers_better_run(now, **slot)) requests.least_term = stream_.bulletin.run.term;
+    (*slot)->poll(now, requests, told);
   }
   for (Slot& slot : encoders_) {
     if (slot && starves_at > now) slot->request_receipt(starves_at);
@@ -202,37 +221,49 @@ void Uplink::poll(Instant now) {
 }
 
 void Uplink::follow_the_leader(Instant now) {
+  if (stream_.bulletin.run == Run{} || (counted_ && (!counted_->beacon() || is_in_own_run(*counted_))))
+    return;
   for (Slot& slot : encoders_) {
-    if (!slot || !slot->beacon() || slot->beacon()->bulletin.epoch == Epoch{} || !is_fresh(now, *slot))
-      continue;
-    if (counted_ &&
-        (!counted_->beacon() || rank(counted_->beacon()->bulletin) >= rank(slot->beacon()->bulletin)))
-      continue;
+    if (!slot || !is_in_own_run(*slot) || !is_fresh(now, *slot)) continue;
     count_through(now, slot);
-    const wire::Beacon beacon = *counted_->beacon();
-    on_beacon(now, *counted_, beacon);
+    on_counted_beacon(now, *counted_->beacon());
+    return;
   }
 }
 
-// When the whole fleet is starved, the fault is the encoder's and no other parent is any better.
-void Uplink::find_successor(Instant now) {
-  const bool is_parent_failing =
-      is_failing(now) && !(stream_.is_starved(now) && (parent_ == kRoot || is_fresh(now, *counted_)));
-  // A relay at the top cannot ask the root for another parent, so it is counted through its spare for a
-  // while.
-  const bool borrows = is_parent_failing && parent_ == kRoot && !must_move_;
-  if (borrows != std::exchange(borrows_, borrows)) successor_.reset();
-  if (counted_ && !must_move_ && !is_parent_failing) {
-    successor_.reset();
-  } else if (!successor_ && (!borrows || is_spare_counted(now))) {
-    dial(now, successor_, borrows ? std::vector{spare_->address()} : config_.encoders,
-         wire::ChildRole::kCounted);
+// A relay at the top cannot ask the root for another parent, so it is counted through another relay for a
+// while: its spare, or else one that an encoder names. When the whole fleet is starved there is neither,
+// since the fault is the leader's.
+Address Uplink::stand_in(Instant now) {
+  Address bridge;
+  for (const Slot* slot : slots()) {
+    if (!*slot || !(*slot)->beacon()) continue;
+    if (offers_better_run(now, **slot)) return {};
+    const Address& named = (*slot)->beacon()->place.bridge;
+    if (named.port != 0 && is_fresh(now, **slot) && (stream_.is_starved(now) || is_in_own_run(**slot)))
+      bridge = named;
   }
+  const bool needs_spare =
+      is_failing(now) && parent_ == kRoot && !stream_.is_starved(now) && is_spare_counted(now);
+  return needs_spare ? spare_->address() : bridge;
+}
+
+void Uplink::find_successor(Instant now) {
+  const Address relay = stand_in(now);
+  const bool borrows = relay.port != 0;
+  const bool is_hub_failing =
+      parent_ != kRoot && is_failing(now) && !(stream_.is_starved(now) && is_fresh(now, *counted_));
+  const bool needs_parent = borrows || !counted_ || must_move_ || is_hub_failing;
+  const bool is_unanswered = borrows && successor_ && successor_->stamp(now) > kStandInSilence;
+  if (borrows != std::exchange(borrows_, borrows) || !needs_parent || is_unanswered) successor_.reset();
+  if (needs_parent && !successor_)
+    dial(now, successor_, borrows ? std::vector{relay} : config_.encoders, wire::ChildRole::kCounted);
 }
 
 // If the root has stopped hearing everyone, the spare's beacons say so a moment after this relay knows it.
 bool Uplink::is_spare_counted(Instant now) const {
-  return has_spare() && !spare_->beacon()->place.cut_off && now - stream_.fresh_until > 3 * kBeaconInterval;
+  return has_spare() && is_in_own_run(*spare_) && !spare_->beacon()->place.cut_off &&
+         now - stream_.fresh_until > 3 * kBeaconInterval;
 }
 
 // A spare is no deeper than the counted parent, or else is a sibling at the top. So each relay has two paths
@@ -241,7 +272,8 @@ void Uplink::keep_spare(Instant now) {
   if (!counted_ || stream_.is_cut_off(now)) return;
   if (spare_ && spare_->beacon()) {
     const wire::Place& its = spare_->beacon()->place;
-    const bool is_failing = its.cut_off && !stream_.is_starved(now) && now - attached_at_ > kCutOffAfter;
+    const bool is_failing = (its.cut_off || !is_in_own_run(*spare_)) && !stream_.is_starved(now) &&
+                            now - attached_at_ > kCutOffAfter;
     if (is_failing || spare_->parent() == parent_ || its.depth > std::max<std::uint8_t>(place_.depth, 1))
       close(now, spare_);
   }
@@ -333,6 +365,7 @@ void Uplink::record_feed(const ParentLink& link, bool feeds) {
 wire::Place Uplink::place(Instant now) const {
   return {.depth = static_cast<std::uint8_t>(std::min(place_.depth + 1, UINT8_MAX)),
           .cut_off = stream_.is_cut_off(now),
+          .starved = stream_.is_starved(now),
           .lag_limit = stream_.lag_limit,
           .spare = place_.sibling,
           .from_root = place_.from_root};
@@ -340,16 +373,15 @@ wire::Place Uplink::place(Instant now) const {
 
 wire::Progress Uplink::progress(Instant now) const {
   const FrameCache& cache = stream_.cache;
-  return {.epoch = cache.epoch(),
-          .term = std::max(stream_.term(), subtree_term_),
+  return {.run = stream_.bulletin.run,
+          .standing = stream_.bulletin.standing,
           .newest_key = cache.newest_key_id(),
           .newest_spine = cache.newest_spine(),
           .spine_captured = cache.spine().empty() ? SourceTime{} : cache.spine().back()->header().captured,
           .chain_from = cache.chain_from(),
           .source_now = stream_.clock.at(now),
-          .starved = stream_.is_starved(now),
+          .silence = std::min<Duration>(now - stream_.heard_at, 24h),
           .cut_off = stream_.is_cut_off(now),
-          .has_input = stream_.bulletin.has_input,
           .relays = subtree_,
           .fleet_relays = stream_.bulletin.fleet.relays,
           .recent_audience = stream_.bulletin.recent_audience};
@@ -361,6 +393,8 @@ void Uplink::set_requests(Instant now, const wire::Requests& requests) {
     deadline_ = now;
   }
   requests_ = requests;
+  // A request that has been met goes no further, so it cannot go round a ring of spares for ever.
+  if (requests.least_term <= stream_.bulletin.run.term) requests_.least_term = {};
 }
 
 wire::Writer Uplink::seal_report(Instant now, wire::Report& report, std::uint32_t view,

@@ -23,6 +23,7 @@ class Uplink {
     virtual void on_moved(Instant now) = 0;
     virtual void on_detached(Instant now) = 0;
     virtual void on_new_epoch() = 0;
+    virtual void on_new_run(Instant now) = 0;
     virtual void on_frame(Instant now, const SharedFrame& frame) = 0;
     virtual void on_sound(Instant now, ByteView message) = 0;
   };
@@ -42,11 +43,8 @@ class Uplink {
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   void set_requests(Instant now, const wire::Requests& requests);
-  // A leader must learn of any term above its own, since a relay that knows one takes none of its frames.
-  void set_subtree(std::uint32_t relays, Term highest) {
-    subtree_ = relays;
-    subtree_term_ = highest;
-  }
+  void set_subtree(std::uint32_t relays) { subtree_ = relays; }
+
   // Numbers the report and records it; `cite` then records what it counts, and the report is sent.
   template <typename Cite>
   void send_report(Instant now, wire::Report report, std::uint32_t view, std::size_t citations, Cite cite) {
@@ -77,9 +75,12 @@ class Uplink {
   void on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon);
   void on_counted_beacon(Instant now, const wire::Beacon& beacon);
   void on_piece(Instant now, ParentLink& link, const wire::Piece& piece);
+  [[nodiscard]] bool offers_better_run(Instant now, const ParentLink& link) const;
+  [[nodiscard]] bool is_in_own_run(const ParentLink& link) const;
   void begin_epoch(Epoch epoch);
 
   void follow_the_leader(Instant now);
+  [[nodiscard]] Address stand_in(Instant now);
   void find_successor(Instant now);
   void keep_spare(Instant now);
   void keep_standby(Instant now);
@@ -111,7 +112,7 @@ class Uplink {
   RelayId parent_ = kRoot;
   wire::Place place_;
   bool must_move_ = false;
-  bool borrows_ = false;  // the successor is the spare parent
+  bool borrows_ = false;  // the successor is a relay that stands in for the root
   Instant attached_at_ = kLongAgo;
   Instant counted_at_ = kLongAgo;   // when a parent last said that it was being counted itself
   Instant reported_at_ = kLongAgo;  // when the newest report that a parent has heard was sent
@@ -122,7 +123,6 @@ class Uplink {
   std::uint32_t reports_ = 0;
   std::uint32_t failed_parents_ = 0;
   std::uint32_t subtree_ = 1;
-  Term subtree_term_{};
   wire::Requests requests_;
   SourceTime newest_sound_{};
   Assembler assembler_;

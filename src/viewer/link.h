@@ -17,6 +17,8 @@ struct Seating {
     lost_since = holes_since = 0;
   }
 
+  [[nodiscard]] SourceTime source_now(Instant now) const { return notice.source_now + (now - noticed_at); }
+
   [[nodiscard]] bool has_begun(FrameId id) const {
     return std::ranges::find(begun, id, &wire::FrameTag::id) != begun.end();
   }

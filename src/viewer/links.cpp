@@ -94,6 +94,10 @@ void Links::on_standby(Instant now, Link& link, const wire::Standby& standby) {
 
 void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (notice.sequence < link.seat.notice.sequence) return;
+  if (notice.no_key) {
+    on_no_key(now, link);
+    return;
+  }
   if (link.state == State::kAsking && !set_.is_at_seat(link) && is_handover_under_way(now)) {
     set_.wait(now, link);
     alarm_.set(now);
@@ -157,6 +161,17 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   for (const wire::Offer& offer : std::views::reverse(refusal.offers))
     dialer_.contacts().add(now, offer.contact);
   if (redirects_++ == 0 && need_ != Need::kFrames) chase_until_ = now + Link::kPatience;
+  dialer_.begin_search(now);
+}
+
+// Another relay may be on the side of a split that can make keys.
+void Links::on_no_key(Instant now, Link& link) {
+  link.on_answer(now);
+  set_.wait(now, link);
+  link.refused_at = now;
+  alarm_.set(now);
+  const Instant first_at = refused_ ? refused_->at : now;
+  refused_ = {RefusalReason::kNoKey, first_at, first_at + Link::kPatience, 3s};
   dialer_.begin_search(now);
 }
 
@@ -445,21 +460,19 @@ void Links::say_hello(Instant now, Link& link) {
   const bool waits = link.state == State::kWaiting;
   const Link* primary = set_.primary();
   const bool hears_primary = primary != nullptr && now - primary->heard_at < Link::kSilence;
-  const wire::Hello hello{
-      .stream = config_.stream,
-      .viewer = config_.id,
-      .sequence_base = link.sequence_base,
-      .round_trip = link.round_trip,
-      .kbps = kbps_,
-      .source_now =
-          hears_primary ? primary->seat.notice.source_now + (now - primary->seat.noticed_at) : SourceTime{},
-      .keyed_in = keyed_in_,
-      .standby = waits,
-      .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
-      .watching = playout_.counts().displayed > 0,
-      .has_seat = primary != nullptr,
-      .stalled = waits ? need_ == Need::kFrames : need_ != Need::kMove,
-      .report = next_report(link)};
+  const wire::Hello hello{.stream = config_.stream,
+                          .viewer = config_.id,
+                          .sequence_base = link.sequence_base,
+                          .round_trip = link.round_trip,
+                          .kbps = kbps_,
+                          .source_now = hears_primary ? primary->seat.source_now(now) : SourceTime{},
+                          .keyed_in = keyed_in_,
+                          .standby = waits,
+                          .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
+                          .watching = playout_.counts().displayed > 0,
+                          .has_seat = primary != nullptr,
+                          .stalled = waits ? need_ == Need::kFrames : need_ != Need::kMove,
+                          .report = next_report(now, link)};
   host_.send(link.id, wire::write(hello).view());
   // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be
   // waiting at a full relay, and must not ask faster when it slows down.
@@ -474,7 +487,7 @@ void Links::say_hello(Instant now, Link& link) {
   alarm_.set(link.next_hello_at);
 }
 
-wire::ViewerReport Links::next_report(const Link& link) {
+wire::ViewerReport Links::next_report(Instant now, const Link& link) {
   const bool is_primary = set_.primary() == nullptr ? !has_voucher_ : set_.is_at_primary(link);
   const bool is_handing_over = set_.helper() != nullptr && set_.helper()->seat.is_vouched_for;
   wire::ViewerReport report{
@@ -485,6 +498,8 @@ wire::ViewerReport Links::next_report(const Link& link) {
       .dropped = link.seat.has_vouched && !is_handing_over,
       .wants_offers = is_primary ? !has_spare_ : is_leaving_ && !has_spare_};
   playout_.describe(report);
+  if (link.state == State::kSeated)
+    report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
   return report;
 }
 

@@ -29,7 +29,7 @@ class Links {
 
   void poll(Instant now);
   [[nodiscard]] Instant deadline() const { return alarm_.at(); }
-  wire::ViewerReport next_report(const Link& link);
+  wire::ViewerReport next_report(Instant now, const Link& link);
 
   [[nodiscard]] std::list<Link>& all() { return set_.all(); }
   // The seat that the pictures are coming from, as far as it can tell.
@@ -54,6 +54,7 @@ class Links {
     Duration advised_wait;
   };
 
+  void on_no_key(Instant now, Link& link);
   void settle_seats(Instant now);
   bool is_primary_given_up(Instant now, const Link& primary, const Link& helper);
   void hold_refusal(Instant now);

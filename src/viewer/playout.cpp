@@ -6,6 +6,8 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kFreeze = 250ms;
+// A run is dated by its term, and by clock readings that were on their way for a while.
+constexpr Duration kAgeError = 500ms;
 constexpr Duration kLongestBacklog = 5s;
 constexpr std::size_t kMaxQueued = 160;
 
@@ -15,7 +17,17 @@ Playout::Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder)
     : viewer_(viewer), host_(host), recorder_(recorder), store_(viewer, recorder), presenter_(store_) {}
 
 void Playout::on_source_clock(Instant now, Epoch epoch, SourceTime reading, Duration round_trip) {
-  if (!store_.is_retired(epoch)) presenter_.on_source_clock(now, epoch, reading, round_trip);
+  if (epoch != Epoch{} && (epoch == store_.run().epoch || store_.run() == Run{}))
+    presenter_.on_source_clock(now, epoch, reading, round_trip);
+}
+
+// The terms of two epochs do not compare, but the ages of their runs do.
+Term Playout::least_term(Instant now, Epoch epoch, SourceTime source_now) const {
+  const Run own = store_.run();
+  if (own == Run{} || epoch == Epoch{}) return {};
+  if (epoch == own.epoch) return own.term;
+  const Duration age = presenter_.source_now(now) - start_of(own.term);
+  return term_at(source_now - std::max(age - kAgeError, Duration{}));
 }
 
 bool Playout::accept(Instant now, Frame frame, RelayId from) {

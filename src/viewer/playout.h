@@ -26,6 +26,9 @@ class Playout {
     presenter_.on_clock_step(now, epoch, reading);
   }
   [[nodiscard]] bool wants(const wire::FrameTag& tag) const { return store_.wants(tag); }
+  // The lowest term of that epoch whose run began after the one that it is in. `source_now` is by that
+  // epoch's clock.
+  [[nodiscard]] Term least_term(Instant now, Epoch epoch, SourceTime source_now) const;
   // Returns true if the frame was confirmed.
   bool accept(Instant now, Frame frame, RelayId from);
   void on_sound(Instant now, const wire::Sound& sound);
@@ -40,6 +43,7 @@ class Playout {
 
   // Fills in all that a relay needs to know of the frames.
   void describe(wire::ViewerReport& report) const;
+  [[nodiscard]] Epoch epoch() const { return store_.run().epoch; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
   [[nodiscard]] Instant last_displayed_at() const { return presenter_.displayed_at(); }
   [[nodiscard]] std::uint32_t withdrawals() const { return store_.confirmed().withdrawals; }

@@ -38,6 +38,7 @@ class Presenter {
   [[nodiscard]] std::optional<Instant> sound_time(Instant now, SourceTime captured) const;
   // An estimate of the time since its capture.
   [[nodiscard]] Duration age(Instant now, const FrameHeader& header) const;
+  [[nodiscard]] SourceTime source_now(Instant now) const { return clock_.at(now); }
   [[nodiscard]] Epoch clock_epoch() const { return clock_epoch_; }
   [[nodiscard]] Instant displayed_at() const { return displayed_at_; }
 

@@ -1,11 +1,6 @@
 #include "viewer/reference_store.h"
 
 namespace holdfast {
-namespace {
-
-constexpr std::size_t kMaxRetired = 16;
-
-}  // namespace
 
 bool ReferenceStore::wants(const wire::FrameTag& tag) const {
   return is_key(tag.kind) ||
@@ -37,10 +32,8 @@ ReferenceStore::Outcome ReferenceStore::accept(Frame frame, RelayId from) {
 // A key that is no newer than the spine is only for earning membership: decoding it would go back in time.
 ReferenceStore::Outcome ReferenceStore::accept_key(Frame frame, RelayId from) {
   const FrameHeader& header = frame.header();
-  if (is_retired(header.epoch)) return Outcome::kRejected;
   if (header.epoch != confirmed_.epoch) {
-    if (retired_.size() == kMaxRetired) retired_.erase(retired_.begin());
-    retired_.push_back(confirmed_.epoch);
+    newest_term_ = {};
     forget_pictures();
     confirmed_.epoch = header.epoch;
   }
@@ -66,10 +59,6 @@ bool ReferenceStore::holds_reference_of(const FrameHeader& header) const {
   return slot.id == header.reference && slot.checksum == header.reference_checksum;
 }
 
-bool ReferenceStore::is_retired(Epoch epoch) const {
-  return epoch == Epoch{} || std::find(retired_.begin(), retired_.end(), epoch) != retired_.end();
-}
-
 void ReferenceStore::record_confirmation(const Frame& frame) {
   const FrameHeader& header = frame.header();
   recorder_.record({.kind = EventKind::kConfirmed,
@@ -87,6 +76,7 @@ void ReferenceStore::enqueue(Frame frame, RelayId from) {
   const FrameId id = frame.header().id;
   record_confirmation(frame);
   confirmed_.add(id, frame.header().version);
+  newest_term_ = std::max(newest_term_, term_of(id));
   if (frame.header().on_spine()) newest_spine_ = id;
   const auto later = std::find_if(queue_.begin(), queue_.end(),
                                   [&](const Queued& each) { return each.frame.header().id > id; });

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/run.h"
 #include "wire/frame.h"
 #include "wire/viewer_messages.h"
 
@@ -40,8 +41,9 @@ class ReferenceStore {
   // Whether a frame that was made before the first is missing.
   [[nodiscard]] bool has_hole() const;
 
-  [[nodiscard]] bool is_retired(Epoch epoch) const;
   [[nodiscard]] const Confirmations& confirmed() const { return confirmed_; }
+  // The latest of which it has confirmed a frame. It outlasts a withdrawal.
+  [[nodiscard]] Run run() const { return {confirmed_.epoch, newest_term_}; }
   [[nodiscard]] FrameId newest_spine() const { return newest_spine_; }
   [[nodiscard]] FrameId decoded() const { return decoded_; }
 
@@ -61,9 +63,9 @@ class ReferenceStore {
   ViewerId viewer_;
   Recorder& recorder_;
   Confirmations confirmed_;
-  std::vector<Epoch> retired_;
   std::deque<Queued> queue_;
   std::array<Slot, kSlotCount> slots_{};
+  Term newest_term_{};
   FrameId newest_spine_{};
   FrameId decoded_{};
   std::uint64_t decoded_serial_ = 0;

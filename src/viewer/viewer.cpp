@@ -192,9 +192,13 @@ class Viewer::Core {
       link.seat.finished_key_at = now;
     }
     if (frame->header().on_spine()) link.seat.on_passage(now);
+    const bool changes_epoch = frame->header().epoch != playout_.epoch();
+    if (changes_epoch && !is_of_later_run(now, link.seat, frame->header())) return;
     links_.on_frame(now, link, piece.frame.id);
     const bool is_leaf = frame->header().is_leaf();
     playout_.accept(now, std::move(*frame), link.seat.notice.relay);
+    if (changes_epoch)
+      playout_.on_source_clock(now, link.seat.notice.epoch, link.seat.source_now(now), link.round_trip);
     assembler_.drop_if([&](const wire::FrameTag& tag) {
       return is_key(tag.kind) ? is_key(piece.frame.kind) : !playout_.wants(tag);
     });
@@ -205,6 +209,11 @@ class Viewer::Core {
       link.seat.feedback.on_sent();
       link.seat.feedback.request(std::max(link.seat.told_at + kIdleFeedback, now + kProbeSpacing));
     }
+  }
+
+  [[nodiscard]] bool is_of_later_run(Instant now, const Seating& seat, const FrameHeader& frame) const {
+    return frame.epoch == seat.notice.epoch &&
+           term_of(frame.id) >= playout_.least_term(now, frame.epoch, seat.source_now(now));
   }
 
   void record_first_piece(Link& link, const wire::FrameTag& tag) {
@@ -237,7 +246,7 @@ class Viewer::Core {
   }
 
   void send_feedback(Instant now, Link& link) {
-    const wire::ViewerReport report = links_.next_report(link);
+    const wire::ViewerReport report = links_.next_report(now, link);
     host_.send(link.id, wire::write(wire::Feedback{report, link.seat.arrivals.describe(now)}).view());
     link.seat.asked_fps = report.decode_fps;
     link.seat.feedback.on_sent();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/ids.h"
 #include "base/invariant.h"
 #include "base/terms.h"
 #include "base/time.h"
@@ -26,6 +27,12 @@ class Writer {
     auto rest = static_cast<std::uint64_t>(value);
     for (; rest >= 0x80; rest >>= 7) put(static_cast<std::uint8_t>(rest | 0x80));
     put(static_cast<std::uint8_t>(rest));
+  }
+
+  // In two halves, since each is far smaller than its field.
+  void number(FrameId id) {
+    number(term_of(id));
+    number(capture_of(id));
   }
 
   template <typename T>
@@ -91,6 +98,14 @@ class Reader {
     }
     if (sum > static_cast<std::uint64_t>(limit)) ok_ = false;
     value = static_cast<T>(ok_ ? sum : 0);
+  }
+
+  void number(FrameId& id) {
+    Term term{};
+    std::uint32_t capture = 0;
+    number(term);
+    number(capture);
+    id = frame_id(term, capture);
   }
 
   template <typename T>

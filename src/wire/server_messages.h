@@ -2,6 +2,7 @@
 
 #include "base/address.h"
 #include "base/load.h"
+#include "base/run.h"
 #include "wire/link_messages.h"
 
 // Between a relay and its parent. Each datagram is a SessionId (zero before there is one), then a message.
@@ -22,6 +23,8 @@ struct Attach {
   RelayId relay{};
   std::string site;
   ChildRole role{};
+  Run fed_by;                // none if it is starved. A leader does not count a relay that its rival feeds.
+  bool is_stranded = false;  // it is starved, and has been asking for a while
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.version);
@@ -30,6 +33,8 @@ struct Attach {
     io.number(self.relay);
     io.text(self.site, kMaxNameBytes);
     io.number(self.role, ChildRole::kFollower);
+    Run::fields(io, self.fed_by);
+    io.flags(self.is_stranded);
   }
 };
 
@@ -98,12 +103,29 @@ void load_fields(auto& io, auto& load) {
   io.number(load.overloaded);
 }
 
+// What a leader delivers. Of two that are alive, relays follow the greater.
+struct Standing {
+  bool has_input = false;  // its source is live, though it may have made no picture yet
+  bool is_elected =
+      false;  // most relays have only just lost the last leader, and are on their way to this one
+  std::uint32_t viewers = 0;
+  std::uint32_t relays = 0;
+
+  friend auto operator<=>(const Standing&, const Standing&) = default;
+
+  static void fields(auto& io, auto& self) {
+    io.flags(self.has_input, self.is_elected);
+    io.number(self.viewers);
+    io.number(self.relays);
+  }
+};
+
 // What the leading encoder tells the whole fleet.
 struct Bulletin {
-  Epoch epoch{};  // zero from an encoder that does not lead
-  Term term{};
-  SourceTime beat{};       // when the leader said this. Relays pass it on unchanged.
-  bool has_input = false;  // its source is live, though it may have made no picture yet
+  Run run;  // none from an encoder that does not lead
+  Standing standing;
+  SourceTime beat{};          // when the leader said this. Relays pass it on unchanged.
+  bool keys_blocked = false;  // it is out of touch with those who must consent to a key
   SourceState source{};
   SourceTime source_now{};
   SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
@@ -117,10 +139,10 @@ struct Bulletin {
   std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
 
   static void fields(auto& io, auto& self) {
-    io.fixed(self.epoch);
-    io.number(self.term);
+    Run::fields(io, self.run);
+    Standing::fields(io, self.standing);
     io.duration(self.beat);
-    io.flags(self.has_input);
+    io.flags(self.keys_blocked);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
     io.duration(self.first_key_at);
@@ -145,20 +167,32 @@ void located_offer_fields(auto& io, auto& offer) {
 struct Place {
   std::uint8_t depth = 0;  // of the parent; an encoder's is 0
   bool cut_off = false;    // the parent is not being counted itself
+  bool starved = false;    // nothing of its leader reaches the parent
   Duration lag_limit{};    // how far behind anyone whom the child counts may be
   Address spare;           // who could be the child's spare parent
   Address sibling;         // who could be that for the child's own children
+  Address bridge;          // from an encoder: a relay that has a better stream than the child has
   Duration from_root{};    // the child's round trip to the encoder
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.depth);
-    io.flags(self.cut_off);
+    io.flags(self.cut_off, self.starved);
     io.duration(self.lag_limit);
     address_fields(io, self.spare);
     address_fields(io, self.sibling);
+    address_fields(io, self.bridge);
     io.duration(self.from_root);
   }
 };
+
+// The relays whose majority lets an encoder make a key while the other is out of reach. A lone encoder has
+// none.
+using Voters = std::vector<RelayId>;
+inline constexpr std::size_t kMaxVoters = 9;
+
+void voter_list(auto& io, auto& voters) {
+  io.list(voters, kMaxVoters, [&](auto& voter) { io.number(voter); });
+}
 
 // Each side returns the other's newest stamp. So it judges freshness by its own clock alone, and a message
 // that waited in a queue, or is played again, renews nothing.
@@ -218,34 +252,35 @@ struct Report {
 struct Requests {
   bool key = false;
   bool anchor = false;
+  Term least_term{};  // someone has seen a later run than the leader's, and can follow none before this
 };
 
 // What a child has of the stream. Parents feed it from there, and encoders judge by it who should lead.
 struct Progress {
-  Epoch epoch{};
-  Term term{};
+  Run run;
+  Standing standing;  // as that run's leader last said
   FrameId newest_key{};
   FrameId newest_spine{};
   SourceTime spine_captured{};
   FrameId chain_from{};  // it has the spine that leads from this frame to the newest
   SourceTime source_now{};
-  bool starved = false;      // it hears nothing of a leader
+  Duration silence{};        // since it last heard anything of that leader
   bool cut_off = false;      // no leader hears it
-  bool has_input = false;    // as the leader last said
   std::uint32_t relays = 0;  // in its subtree
   // As the leader last told them.
   std::uint32_t fleet_relays = 0;
   std::uint32_t recent_audience = 0;
 
   static void fields(auto& io, auto& self) {
-    io.fixed(self.epoch);
-    io.number(self.term);
+    Run::fields(io, self.run);
+    Standing::fields(io, self.standing);
     io.number(self.newest_key);
     io.number(self.newest_spine);
     io.duration(self.spine_captured);
     io.number(self.chain_from);
     io.duration(self.source_now);
-    io.flags(self.starved, self.cut_off, self.has_input);
+    io.duration(self.silence);
+    io.flags(self.cut_off);
     io.number(self.relays);
     io.number(self.fleet_relays);
     io.number(self.recent_audience);
@@ -264,32 +299,54 @@ struct Receipt {
     io.duration(self.stamp);
     io.duration(self.echo);
     io.flags(self.requests.key, self.requests.anchor);
+    io.number(self.requests.least_term);
     Progress::fields(io, self.progress);
     Arrivals::fields(io, self.arrivals);
   }
 };
 
-// One of two encoders asks to publish a key, and a voter consents by returning the same fields.
-// Neither belongs to a session.
-template <std::uint8_t Type>
-struct KeyBallot {
-  static constexpr std::uint8_t kType = Type;
-  std::uint64_t run = 0;  // drawn at random when the encoder starts
+// An encoder's request to publish a key. With no `wants_vote` it only tells the other encoder and the relays
+// of its voters, and shows that it lives. Neither this nor its answer belongs to a session.
+struct KeyClaim {
+  static constexpr std::uint8_t kType = 25;
+
+  std::uint64_t life = 0;  // drawn at random when the encoder starts
   Duration stamp{};
-  Epoch epoch{};
-  Term term{};
-  RelayId voter = kRoot;  // in a consent; kRoot is the other encoder
+  // The same of the newest claim that it has had from the other encoder, who thus knows a replay.
+  std::uint64_t echoed_life = 0;
+  Duration echo{};
+  std::uint8_t index = 0;
+  Run run;  // none if it does not lead
+  bool wants_vote = false;
+  Voters voters;
 
   static void fields(auto& io, auto& self) {
-    io.fixed(self.run);
+    io.fixed(self.life);
     io.duration(self.stamp);
-    io.fixed(self.epoch);
-    io.number(self.term);
-    io.number(self.voter);
+    io.fixed(self.echoed_life);
+    io.duration(self.echo);
+    io.number(self.index, std::uint8_t{1});
+    Run::fields(io, self.run);
+    io.flags(self.wants_vote);
+    voter_list(io, self.voters);
   }
 };
-using KeyClaim = KeyBallot<25>;
-using KeyConsent = KeyBallot<26>;
+
+struct KeyConsent {
+  static constexpr std::uint8_t kType = 26;
+
+  std::uint64_t life = 0;  // as in the claim
+  Duration stamp{};
+  RelayId voter = kRoot;  // kRoot is the other encoder
+  Voters others;  // the other encoder's voters, as this relay last heard them, or else the claim's own
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.life);
+    io.duration(self.stamp);
+    io.number(self.voter);
+    voter_list(io, self.others);
+  }
+};
 
 // One relay of the sender's subtree, itself included, that others may send viewers to.
 struct Vacancy {

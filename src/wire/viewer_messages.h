@@ -12,6 +12,7 @@ struct ViewerReport {
   Confirmations confirmed;
   FrameId newest_spine{};
   FrameId decoded{};  // nothing up to this frame is of use any more
+  Term least_term{};  // of this relay's epoch: any earlier run began before one that it has shown
   std::uint32_t keys_verified = 0;
   std::uint32_t freezes = 0;
   std::uint32_t decode_fps = 0;  // what its decoder manages; zero while it keeps up
@@ -29,6 +30,7 @@ struct ViewerReport {
     io.fixed(self.confirmed.bits);
     io.number(self.newest_spine);
     io.number(self.decoded);
+    io.number(self.least_term);
     io.number(self.keys_verified);
     io.number(self.freezes);
     io.number(self.decode_fps);
@@ -115,6 +117,7 @@ struct Notice {
   bool leave = false;      // the viewer is to move, and needs no key at its next relay if `keyed_in` is set
   bool too_slow = false;
   bool member = false;
+  bool no_key = false;  // the viewer needs a key, and none can be made
   std::vector<Offer> offers;
 
   static void fields(auto& io, auto& self) {
@@ -128,7 +131,7 @@ struct Notice {
     io.duration(self.playout);
     io.duration(self.round_trip);
     io.number(self.kbps);
-    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.member);
+    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.member, self.no_key);
     offer_list(io, self.offers);
   }
 };

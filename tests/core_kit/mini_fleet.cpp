@@ -144,13 +144,13 @@ struct MiniFleet::ViewerNode final : ViewerHost {
   Instant due = kLongAgo;
 };
 
-MiniFleet::MiniFleet(const ScreenModel& screen, std::uint32_t encoders) {
-  for (std::uint32_t index = 0; index < encoders; ++index) {
-    EncoderConfig config{.seed = 1 + index, .index = index};
-    if (encoders > 1) {
-      config.peer = address_of((1 - index) * kSecondEncoder);
-      config.voters = {RelayId{1}, RelayId{2}};
-    }
+MiniFleet::MiniFleet(const ScreenModel& screen, std::uint32_t encoders)
+    : MiniFleet(screen, std::vector(encoders, encoders > 1 ? std::vector{RelayId{1}, RelayId{2}} : std::vector<RelayId>{})) {}
+
+MiniFleet::MiniFleet(const ScreenModel& screen, const std::vector<std::vector<RelayId>>& voters) {
+  for (std::uint32_t index = 0; index < voters.size(); ++index) {
+    EncoderConfig config{.seed = 1 + index, .index = index, .voters = voters[index]};
+    if (voters.size() > 1) config.peer = address_of((1 - index) * kSecondEncoder);
     encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, config));
   }
 }

@@ -43,6 +43,8 @@ class MiniFleet final : private Recorder {
 
   // Between two encoders, relays 1 and 2 are the voters.
   explicit MiniFleet(const ScreenModel& screen, std::uint32_t encoders = 1);
+  // One encoder for each list of voters.
+  MiniFleet(const ScreenModel& screen, const std::vector<std::vector<RelayId>>& voters);
   ~MiniFleet() override;
 
   // Each returns the newcomer's number.

@@ -47,12 +47,6 @@ TEST(Encoder, HasItsFirstKeyReadyWhenTheLimiterOpens) {
   EXPECT_EQ(fleet.events(EventKind::kMade).front().at - began, KeyLimiter::kSpacing);
 }
 
-TEST(Encoder, ReadsItsClockStraightAfterAKeySoThatAPauseDoesNotPutOffTheNext) {
-  MiniFleet fleet(steady_screen(4000));
-  fleet.run(KeyLimiter::kSpacing);
-  EXPECT_LE(fleet.encoder().poll(fleet.now()), fleet.now() + 1us);
-  EXPECT_EQ(fleet.encoder().status(fleet.now()).keys, 1U);
-}
 
 TEST(Encoder, SkipsCapturesToStayUnderItsCap) {
   MiniFleet fleet(steady_screen(40'000));

@@ -11,17 +11,19 @@ TEST(KeyLimiter, ANewEncoderWaitsAsIfItsPredecessorHadJustMadeAKey) {
 
 TEST(KeyLimiter, StaysShutFromAKeyUntilTheClockIsRead) {
   KeyLimiter limiter(Instant{});
-  limiter.on_clock_read(Instant{60s});
+  limiter.on_clock_read(Instant{60s}, false);
   limiter.on_published();
   EXPECT_EQ(limiter.opens_at(), kNever);
 }
 
-TEST(KeyLimiter, CountsFromTheFirstReadingOfTheClockAfterAKeyWentOut) {
+TEST(KeyLimiter, CountsFromTheFirstReadingOfTheClockAfterARelayHasTheKey) {
   KeyLimiter limiter(Instant{});
-  limiter.on_clock_read(Instant{3s});
+  limiter.on_clock_read(Instant{3s}, false);
   limiter.on_published();
-  limiter.on_clock_read(Instant{9s});
-  limiter.on_clock_read(Instant{10s});
+  limiter.on_clock_read(Instant{4s}, true);
+  EXPECT_EQ(limiter.opens_at(), kNever);
+  limiter.on_clock_read(Instant{9s}, false);
+  limiter.on_clock_read(Instant{10s}, false);
   EXPECT_EQ(limiter.opens_at(), Instant{9s} + KeyLimiter::kSpacing);
 }
 

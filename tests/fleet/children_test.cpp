@@ -113,7 +113,7 @@ TEST_F(Root, FeedsANewChildTheRecentSpineOnceItHasAnswered) {
 TEST_F(Root, FeedsANewChildOnlyWhatItLacks) {
   receipt(
       attach(1),
-      {.epoch = kEpoch, .newest_key = FrameId{1}, .newest_spine = FrameId{41}, .chain_from = FrameId{17}});
+      {.run = {kEpoch}, .newest_key = FrameId{1}, .newest_spine = FrameId{41}, .chain_from = FrameId{17}});
   EXPECT_EQ(fed, ids(1, 9, 17, 49, 57));
 }
 

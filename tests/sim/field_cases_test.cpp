@@ -24,7 +24,7 @@ TEST(FieldCases, TheLastChangeBeforeAStillSpellIsLostAndSoIsTheFeedback) {
   EXPECT_EQ(run.failures(), "");
   std::map<ViewerId, TrueTime> first_shown;
   for (const auto& [at, event] : run.events(EventKind::kDisplayed)) {
-    if (event.frame >= FrameId{301}) first_shown.emplace(event.viewer, at);
+    if (capture_of(event.frame) >= 301) first_shown.emplace(event.viewer, at);
   }
   EXPECT_EQ(first_shown.size(), 10);
   for (const auto& [viewer, at] : first_shown) {

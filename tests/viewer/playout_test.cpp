@@ -87,10 +87,17 @@ TEST_F(ThePlayout, AfterAWithdrawalNeedsAKeyAndDoesNotGoBackInTime) {
   EXPECT_EQ(displayed, ids(1, 5, 6));
 }
 
-TEST_F(ThePlayout, NeverReturnsToAnEncoderRunThatItHasLeft) {
+TEST_F(ThePlayout, TakesAnotherEpochOnlyFromARunThatBeganAfterItsOwn) {
+  wait(10s);
+  const Term least = playout.least_term(now, Epoch{8}, 60s);
+  EXPECT_GT(least, term_at(50s)) << "its own began 10 s ago";
+  EXPECT_LE(least, term_at(51s));
+  EXPECT_EQ(playout.least_term(now, Epoch{8}, 5s), Term{});
+}
+
+TEST_F(ThePlayout, TakesNoFrameOfAnEpochThatItHasLeft) {
   EXPECT_TRUE(accept(shared_key(1, Epoch{8})));
   EXPECT_FALSE(accept(leaf));
-  EXPECT_FALSE(accept(join_key(spine)));
 }
 
 TEST_F(ThePlayout, TakesNoFrameOfATermThatItHasLeft) {
