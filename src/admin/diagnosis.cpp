@@ -156,7 +156,7 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
 std::string name_limit(Verdicts relays) {
   std::map<RefusalReason, std::size_t> bound;
   for (const RelayVerdict& verdict : relays) {
-    if (verdict.relay->is_present() && !verdict.relay->call.draining)
+    if (verdict.relay->is_present() && !verdict.relay->call.draining && !verdict.relay->takes_no_viewers())
       ++bound[verdict.relay->call.capacity.limit];
   }
   if (bound.empty()) return "Add a relay.";

@@ -90,6 +90,9 @@ struct WatchedRelay : WatchedServer<wire::RelayCall> {
   Streak overloaded;
   Streak trailing;  // most of its viewers are guests
   Streak freezing;  // most of its viewers have frozen
+
+  // It is there to vote, or to feed other relays.
+  [[nodiscard]] bool takes_no_viewers() const { return call.capacity == Capacity{0, RefusalReason::kSeats}; }
 };
 
 // The evidence on a fleet over time: rates, a short history, and every server that it should have.

@@ -151,7 +151,8 @@ RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) 
   for (const auto judge : {judge_present_fault, judge_past_fault, judge_jam, judge_by_viewers}) {
     if (std::optional<RelayVerdict> verdict = judge(watch, relay)) return std::move(*verdict);
   }
-  return {.state = relay.call.attached ? "good" : "attaching", .finding = {.area = "relays"}};
+  return {.state = relay.call.attached ? "good" : "attaching",
+          .finding = {"relays", kGood, relay.takes_no_viewers() ? "It takes no viewers." : ""}};
 }
 
 }  // namespace

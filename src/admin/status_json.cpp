@@ -61,6 +61,7 @@ json describe(const RelayVerdict& verdict) {
                                         : json(raw(call.parent))},
       {"load", is_present ? describe(call.census, 1, call.free_seats) : describe({}, 1, 0)},
       {"capacity", is_present ? describe(call.capacity) : json()},
+      {"takes_viewers", !is_present || !relay.takes_no_viewers()},
       {"round_trip_ms", relay.round_trip ? json(to_tenths(to_seconds(*relay.round_trip) * 1000)) : json()},
       {"queue_ms", is_present
                        ? json{{"outward", relay.queues.outward / 1ms}, {"inward", relay.queues.inward / 1ms}}

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "net/places.h"
 
 namespace holdfast {
@@ -37,6 +39,12 @@ void require_fit(const EncoderSettings& settings) {
     throw std::invalid_argument(
         "two encoders need the relays listed as [relays.N], since some of them vote on key frames");
   }
+  for (const std::uint32_t voter : settings.voters) {
+    if (std::ranges::count(settings.relays, voter, &ListedRelay::id) == 0) {
+      throw std::invalid_argument(
+          fmt::format("fleet.voters names relay {0}, which has no [relays.{0}] section", voter));
+    }
+  }
   require_credential("encoder.admin_listen", server.admin_listen, "fleet.admin_token",
                      !server.admin_token.empty());
 }
@@ -59,7 +67,8 @@ void require_fit(const RelaySettings& settings) {
   require_together(is_wildcard(parse_host_port(settings.listen).value()), "relay.listen on every address",
                    !settings.advertise.empty(), "relay.advertise");
   // The fleet would count its seats, and send students to their own machines.
-  if (settings.advertise.empty() && is_loopback(parse_host_port(settings.listen).value()) &&
+  if (settings.max_viewers != 0 && settings.advertise.empty() &&
+      is_loopback(parse_host_port(settings.listen).value()) &&
       !is_loopback(parse_host_port(settings.encoders.front()).value())) {
     throw std::invalid_argument(
         fmt::format("students cannot reach relay.listen = {}; give --id N for a [relays.N] section that has "

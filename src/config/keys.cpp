@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <sstream>
 
 #include "base/terms.h"
 #include "net/places.h"
@@ -13,6 +14,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMinSecretBytes = 32;
+constexpr std::size_t kMostVoters = 9;
 
 void require(bool holds, const std::string& cause) {
   if (!holds) throw std::invalid_argument(cause);
@@ -63,6 +65,13 @@ void check_form(Form form, std::string_view text) {
   }
 }
 
+// Not a number if it is none.
+double read_number(std::string_view text) {
+  double number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc{} && end == text.end() ? number : NAN;
+}
+
 }  // namespace
 
 std::vector<Key> bind_keys(Settings& settings) {
@@ -75,6 +84,7 @@ std::vector<Key> bind_keys(Settings& settings) {
       {"fleet", "url", &settings.url, kUrl, "The one address that students open"},
       {"fleet", "encoder", &relay.encoders, kPeer,
        "HOST:PORT where relays reach the encoder; two, with a comma, for a standby"},
+      {"fleet", "voters", &encoder.voters, kAny, "", 0, 4'294'967'294},
       {"fleet", "secret", &relay.server.fleet_secret, kSecret},
       {"fleet", "admin_token", &relay.server.admin_token, kSecret},
       {"fleet", "log_level", &relay.server.log_level, kLevel, "debug, info, warn, error or off"},
@@ -89,6 +99,7 @@ std::vector<Key> bind_keys(Settings& settings) {
 
       {"encoder", "id", &encoder.id, kAny, "Which of two encoders this is, which selects [encoders.ID]", 1,
        2},
+      {"encoder", "site", &encoder.site, kLabel},
       {"encoder", "listen", &encoder.listen, kListen, "HOST:PORT for relays, on UDP"},
       {"encoder", "admin_listen", &encoder.server.admin_listen, kListen,
        "HOST:PORT for the fleet page and metrics"},
@@ -139,14 +150,21 @@ bool Key::is_list() const {
 }
 
 bool Key::is_number() const {
-  return !is_list() && !std::holds_alternative<std::string*>(field);
+  return !is_list() && !is_id_list() && !std::holds_alternative<std::string*>(field);
+}
+
+bool Key::is_id_list() const {
+  return std::holds_alternative<std::vector<std::uint32_t>*>(field);
 }
 
 void Key::set(std::string_view text) const {
   if (is_number()) {
-    double number = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-    set_number(error == std::errc{} && end == text.end() ? number : NAN);
+    set_number(read_number(text));
+  } else if (is_id_list()) {
+    std::vector<double> numbers;
+    std::istringstream items{std::string(text)};
+    for (std::string item; std::getline(items >> std::ws, item, ',');) numbers.push_back(read_number(item));
+    set_ids(numbers);
   } else if (is_list()) {
     std::vector<std::string> texts(1);
     for (const char c : text) {
@@ -174,6 +192,19 @@ void Key::set_number(double number) const {
   } else {
     *std::get<std::optional<std::uint32_t>*>(field) = static_cast<std::uint32_t>(number);
   }
+}
+
+void Key::set_ids(const std::vector<double>& numbers) const {
+  std::vector<std::uint32_t> ids;
+  for (const double number : numbers) {
+    require(number >= least && number <= most && number == std::floor(number),
+            "must be a list of relays' numbers, as in [1, 2, 3]");
+    ids.push_back(static_cast<std::uint32_t>(number));
+  }
+  require(!ids.empty() && ids.size() <= kMostVoters, fmt::format("must name 1 to {} relays", kMostVoters));
+  std::ranges::sort(ids);
+  require(std::ranges::adjacent_find(ids) == ids.end(), "names one relay twice");
+  *std::get<std::vector<std::uint32_t>*>(field) = ids;
 }
 
 void Key::set_list(const std::vector<std::string>& texts) const {

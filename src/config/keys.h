@@ -34,7 +34,7 @@ struct Key {
   std::string_view section;
   std::string_view name;
   std::variant<std::string*, std::vector<std::string>*, std::uint32_t*, std::optional<std::uint32_t>*,
-               double*>
+               double*, std::vector<std::uint32_t>*>
       field;
   Form form{};
   std::string_view help;  // a key without it has no flag: secrets must stay out of process lists
@@ -47,9 +47,11 @@ struct Key {
 
   [[nodiscard]] bool is_list() const;
   [[nodiscard]] bool is_number() const;
+  [[nodiscard]] bool is_id_list() const;
   // Each throws std::invalid_argument with the cause, which never quotes a secret.
   void set(std::string_view text) const;
   void set_number(double number) const;
+  void set_ids(const std::vector<double>& numbers) const;
   void set_list(const std::vector<std::string>& texts) const;
 };
 

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "config/dotted_keys.h"
+#include "config/voters.h"
 
 namespace holdfast {
 namespace {
@@ -176,6 +177,13 @@ class ConfigFile {
     if (key.is_number()) {
       if (value.is_string()) throw std::invalid_argument("must be a number, with no quotes");
       key.set_number(value.is_number() ? value.value_or<double>(NAN) : NAN);
+    } else if (key.is_id_list()) {
+      std::vector<double> numbers(value.is_array() ? 0 : 1, NAN);
+      if (const toml::array* items = value.as_array()) {
+        for (const toml::node& item : *items)
+          numbers.push_back(item.is_number() ? item.value_or<double>(NAN) : NAN);
+      }
+      key.set_ids(numbers);
     } else if (key.is_list() && (value.is_array() || key.form != Form::kPeer)) {
       if (!value.is_array()) throw std::invalid_argument(R"(must be a list, as in ["one", "two"])");
       std::vector<std::string> texts;
@@ -263,6 +271,7 @@ Settings load_settings(const Sources& sources) {
   for (const RelaySettings& relay : relays) {
     settings.encoder.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
   }
+  if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;
 }
 

@@ -11,6 +11,7 @@
 #include "access/secrets.h"
 #include "base/terms.h"
 #include "config/load.h"
+#include "config/voters.h"
 #include "net/descriptor.h"
 #include "net/places.h"
 
@@ -27,7 +28,7 @@ stream = {stream}
 url = {url}
 # Where relays reach the encoder, on UDP. A list of two gives it a standby.
 encoder = {encoder}
-# Servers take nothing from a server that lacks this.
+{voters}# Servers take nothing from a server that lacks this.
 secret = "{secret}"
 # Opens the fleet page (as the password, with any user name), the metrics and `holdfast status`.
 admin_token = "{admin_token}"
@@ -106,6 +107,17 @@ std::string standby_section(const HostPort& encoder, const HostPort& standby) {
       listen_for(standby), standby.host == encoder.host ? "admin_listen = \"127.0.0.1:7399\"\n" : "");
 }
 
+std::string voters_lines(std::size_t relay_count) {
+  std::vector<ListedRelay> relays;
+  for (std::uint32_t id = 1; id <= relay_count; ++id) relays.push_back({.id = id});
+  return fmt::format(
+      "# While one encoder is lost, the other needs most of these relays to let students join. Spread them "
+      "over\n"
+      "# three sites, and give both encoders the same list. `holdfast doctor` checks both.\n"
+      "voters = [{}]\n",
+      fmt::join(spread_voters(relays), ", "));
+}
+
 std::string starter_text(const FleetPlan& plan) {
   if (plan.encoder.empty() != plan.relays.empty()) {
     throw std::invalid_argument("--encoder and --relay go together");
@@ -136,6 +148,7 @@ std::string starter_text(const FleetPlan& plan) {
       fmt::arg("encoder", standby ? fmt::format("[{}, {}]", quote(format_host_port(encoder)),
                                                 quote(format_host_port(*standby)))
                                   : quote(format_host_port(encoder))),
+      fmt::arg("voters", standby ? voters_lines(relays.size()) : ""),
       fmt::arg("encoder_listen", listen_for(encoder)), fmt::arg("secret", make_secret()),
       fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
       fmt::arg("max_mbps", kDefaultMaxMbps),

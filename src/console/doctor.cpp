@@ -12,6 +12,7 @@
 #include "console/admin_client.h"
 #include "console/console.h"
 #include "console/http_client.h"
+#include "console/layout.h"
 #include "console/local_network.h"
 #include "console/probes.h"
 #include "net/certificate.h"
@@ -169,6 +170,10 @@ Checkup check_relay(const RelaySettings& relay, bool is_selected, const std::str
   if (!check_fit(checkup, relay)) return checkup;
   check_certificate_file(checkup, relay);
   if (is_selected) check_attachment(checkup, relay);
+  if (relay.max_viewers == 0) {
+    checkup.skip("page", "it takes no viewers");
+    return checkup;
+  }
   const HostPort listen = parse_host_port(relay.listen).value();
   const HostPort place =
       relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();
@@ -272,6 +277,7 @@ Checkup check_file(const Sources& sources, const Settings& settings) {
   } else {
     checkup.ok("file", sources.file.string());
   }
+  if (const auto warning = layout_warning(load_listed_encoders(sources))) checkup.warn("layout", *warning);
   try {
     const Keyring keys(settings.relay.access);
   } catch (const std::runtime_error& error) {

@@ -47,7 +47,7 @@ void print_relay_table(const json& relays, std::ostream& out) {
   for (json relay : relays) {
     if (relay.at("capacity").is_null()) {
       relay["capacity"] = {{"seats", nullptr}, {"limit", nullptr}};
-    } else {
+    } else if (relay.at("takes_viewers") == true) {
       remedies.emplace(text(relay["capacity"]["limit"]), text(relay["capacity"]["how_to_raise"]));
     }
     out << fill(

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "fleet/voters.h"
 #include "net/clock.h"
 #include "server/log.h"
 
@@ -35,9 +34,8 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
                        .index = settings.index(),
                        .peer = only_address(peer)};
   if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
-  std::map<RelayId, std::string> site_of_relay;
-  for (const ListedRelay& relay : settings.relays) site_of_relay[RelayId{relay.id}] = relay.site;
-  if (config.peer) config.voters = choose_voters(site_of_relay);
+  if (!config.peer) return config;
+  for (const std::uint32_t voter : settings.voters) config.voters.push_back(RelayId{voter});
   return config;
 }
 

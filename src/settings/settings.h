@@ -53,7 +53,9 @@ struct EncoderSettings {
   std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
   double max_mbps = kDefaultMaxMbps;
   std::optional<std::uint32_t> playout_ms;
-  std::vector<ListedRelay> relays;  // those that the fleet should have
+  std::string site;
+  std::vector<std::uint32_t> voters;  // sorted; among `relays`
+  std::vector<ListedRelay> relays;    // those that the fleet should have
 };
 
 // An encoder's input, as far as a relay that copies the source to it needs it.

@@ -603,6 +603,18 @@ TEST_F(DiagnosisTest, SoundThatIsSilentOrAbsentIsAWarningAndAMetric) {
   EXPECT_THAT(metrics(), HasSubstr("\nholdfast_sound_absent 1\n"));
 }
 
+TEST_F(DiagnosisTest, AVoterWithNoViewersIsNoFaultAndNoLimitToRaise) {
+  start_fleet(2);
+  relays[0].status = {.attached = true, .capacity = {0}};
+  relays[1].status.capacity.limit = RefusalReason::kEgress;
+  pass(20s);
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  EXPECT_TRUE(is_well());
+  relays[1].status.own.free_seats = 0;
+  pass(2s);
+  EXPECT_THAT(blamed(), only("The limit on 1 relay is \"egress\""));
+}
+
 // This encoder leads, and the other stands by.
 class PairTest : public DiagnosisTest {
  protected:

@@ -94,6 +94,37 @@ TEST_F(ConfigTest, EncodersThatCouldNotAgreeAreRefused) {
   EXPECT_THAT(refusal("[fleet]\nencoder = ['127.0.0.1:1', '127.0.0.1:2']"), HasSubstr("[relays.N]"));
 }
 
+TEST_F(ConfigTest, VotersAreListedRelaysAndByDefaultComeFromEachSite) {
+  const std::string relays =
+      "[relays]\n1.site = 'a'\n2.site = 'a'\n3.site = 'a'\n4.site = 'a'\n5.site = 'a'\n9.site = 'b'\n";
+  EXPECT_THAT(load(relays).encoder.voters, ElementsAre(1, 2, 3, 4, 9));
+  EXPECT_THAT(load("fleet.voters = [9, 1, 5]\n" + relays).encoder.voters, ElementsAre(1, 5, 9));
+  for (const auto& [list, cause] :
+       std::map<std::string, std::string>{{"[1, 7]", "relay 7, which has no [relays.7]"},
+                                          {"[1, 1]", "twice"},
+                                          {"[]", "1 to 9 relays"},
+                                          {"[0,1,2,3,4,5,6,7,8,9]", "1 to 9 relays"},
+                                          {"3", "as in [1, 2, 3]"},
+                                          {"['1']", "as in [1, 2, 3]"},
+                                          {"[true]", "as in [1, 2, 3]"},
+                                          {"[-1]", "as in [1, 2, 3]"}}) {
+    EXPECT_THAT(refusal(std::string("fleet.voters = ").append(list).append("\n").append(relays)),
+                HasSubstr(cause));
+  }
+  sources.variables["HOLDFAST_FLEET_VOTERS"] = "2, 3,9";
+  EXPECT_THAT(load(relays).encoder.voters, ElementsAre(2, 3, 9));
+}
+
+TEST_F(ConfigTest, ARelayThatIsAddedToAStarterFileChangesNoVoter) {
+  write_starter_config(sources.file, {.encoder = "a", .standby = "b", .relays = {"r1", "r2", "r3"}});
+  std::ofstream(sources.file, std::ios::app) << "[relays.4]\nsite = 'far'\nmax_viewers = 0\n";
+  sources.flags["relay.id"] = "4";
+  const Settings settings = load_settings(sources);
+  EXPECT_THAT(settings.encoder.voters, ElementsAre(1, 2, 3));
+  EXPECT_EQ(complaint([&] { require_fit(settings.relay); }), "accepted")
+      << "it needs no address for students";
+}
+
 TEST_F(ConfigTest, BothServersShareTheFleetSectionOnly) {
   const Settings settings =
       load("fleet.stream = 'optics'\nrelay.admin_listen = '127.0.0.1:9'\nencoder.max_mbps = 3");

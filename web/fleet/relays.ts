@@ -81,8 +81,8 @@ export function drawTiles(relays: Relay[]): HTMLElement[] {
 
 /** For each limit that is in force somewhere, the setting that raises it. */
 export function drawRemedies(relays: Relay[]): HTMLElement[] {
-  const remedies = relays.flatMap(({ capacity }) =>
-    capacity ? [`To lift the limit “${capacity.limit}”, ${capacity.how_to_raise}.`] : [],
+  const remedies = relays.flatMap(({ capacity, takes_viewers }) =>
+    capacity && takes_viewers ? [`To lift the limit “${capacity.limit}”, ${capacity.how_to_raise}.`] : [],
   );
   return [...new Set(remedies)].map((remedy) => element("p", "", remedy));
 }

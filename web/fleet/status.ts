@@ -67,6 +67,7 @@ export interface Relay {
   load: Load;
   /** None while the relay is not heard. */
   capacity: { seats: number; limit: string; how_to_raise: string } | null;
+  takes_viewers: boolean;
   round_trip_ms: number | null;
   loss_pct: number | null;
   recent_freezes: number;
