@@ -1,11 +1,9 @@
 // Replays a clip through the planner and the codec under a cap, and compares each picture with the original.
-// With two versions, it counts what a viewer gets who always takes the chain.
-// Usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS VERSIONS
+// Usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS
 
 #include <algorithm>
 #include <cmath>
 #include <cstdio>
-#include <ctime>
 #include <numeric>
 #include <string>
 #include <vector>
@@ -14,9 +12,10 @@
 #include "av1/change_guess.h"
 #include "av1/dav1d_decoder.h"
 #include "av1/frame_coder.h"
+#include "av1/join_key_coder.h"
 #include "av1_kit/fidelity.h"
+#include "av1_kit/planning.h"
 #include "base/token_bucket.h"
-#include "encoder/reference_planner.h"
 #include "input/demuxer.h"
 #include "input/track.h"
 #include "net/clock.h"
@@ -47,10 +46,9 @@ class Clip {
   PictureConverter converter_;
 };
 
-void replay(Clip clip, Clip originals, double max_mbps, int versions) {
-  FrameCoder coder(max_mbps, versions);
-  ReferencePlanner planner(tree_shape(kCapturesPerSecond));
-  planner.set_versions(static_cast<std::size_t>(versions));
+void replay(Clip clip, Clip originals, double max_mbps) {
+  FrameCoder coder(max_mbps);
+  Planning planning;
   TokenBucket budget(max_mbps * 1e6 / 8, max_mbps * 1e6 / 8);
   Dav1dDecoder viewer;
   std::vector<double> sizes;
@@ -62,29 +60,21 @@ void replay(Clip clip, Clip originals, double max_mbps, int versions) {
     const SharedPicture original = originals.next();
     const Instant now{kCapturePeriod * std::ssize(sizes)};
     const Capture capture{.id = FrameId{sizes.size() + 1},
-                          .change_bytes = before ? guess_change_bytes(*before, *picture) : 0};
+                          .change_bytes = before ? guess_change_bytes(*before, *picture) : 0,
+                          .needs_key = !before};
     before = picture;
-    planner.on_capture(capture);
     sizes.push_back(0);
-    if (budget.tokens(now) <= 0) continue;
-    std::vector<EncodeRequest> requests;
-    for (const Plan& plan :
-         sizes.size() == 1 ? std::vector{planner.plan_shared_key(capture)} : planner.plan(capture, false))
-      requests.push_back(plan.request);
-    std::array<Bytes, kMaxVersions> payloads;
-    const Instant begun = monotonic_now();
-    coder.encode(now, picture, requests, [&](const EncodeRequest& request, CodedFrame frame) {
-      payloads[request.version] = std::move(frame.payload);
-    });
-    times.push_back(to_seconds(monotonic_now() - begun) * 1000);
-    Fidelity fidelity;
-    for (const EncodeRequest& request : requests) {
-      const Bytes& payload = payloads[request.version];
-      if (request.kind != FrameKind::kInner) planner.on_spine_made(payload.size());
-      budget.spend(now, static_cast<double>(payload.size()));
-      sizes.back() = static_cast<double>(payload.size());
-      fidelity = compare(*original, viewer.decode(payload).value());
+    if (budget.tokens(now) <= 0) {
+      planning.planner.on_capture(capture);
+      continue;
     }
+    const Instant begun = monotonic_now();
+    const Bytes payload = coder.encode(now, picture, planning.next(capture)).value();
+    times.push_back(to_seconds(monotonic_now() - begun) * 1000);
+    planning.on_made(payload.size());
+    sizes.back() = static_cast<double>(payload.size());
+    budget.spend(now, sizes.back());
+    const Fidelity fidelity = compare(*original, viewer.decode(payload).value());
     error += std::pow(10, -fidelity.whole / 10);
     worst_block = std::min(worst_block, fidelity.worst_block);
   }
@@ -108,10 +98,9 @@ void replay(Clip clip, Clip originals, double max_mbps, int versions) {
 }  // namespace holdfast
 
 int main(int count, char** arguments) {
-  if (count != 5) {
-    std::fputs("usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS VERSIONS\n", stderr);
+  if (count != 4) {
+    std::fputs("usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS\n", stderr);
     return 2;
   }
-  holdfast::replay(holdfast::Clip(arguments[1]), holdfast::Clip(arguments[2]), std::stod(arguments[3]),
-                   std::stoi(arguments[4]));
+  holdfast::replay(holdfast::Clip(arguments[1]), holdfast::Clip(arguments[2]), std::stod(arguments[3]));
 }

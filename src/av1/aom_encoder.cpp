@@ -12,8 +12,8 @@
 namespace holdfast {
 namespace {
 
-constexpr unsigned kThreads = 4;
-constexpr unsigned kMostThreads = 16;
+constexpr unsigned kFewestThreads = 4;
+constexpr unsigned kMostThreads = 8;
 // Never binds, since each frame's quantizer is pinned.
 constexpr int kNominalKbps = 6000;
 
@@ -28,12 +28,11 @@ aom_image_t wrap(const Picture& picture) {
 
 }  // namespace
 
-AomEncoder::AomEncoder(PictureSize size, Parallelism parallelism) {
+AomEncoder::AomEncoder(PictureSize size) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
   config_.g_w = static_cast<unsigned>(size.width);
   config_.g_h = static_cast<unsigned>(size.height);
-  config_.g_threads =
-      parallelism == Parallelism::kWide ? std::clamp(usable_cores(), kThreads, kMostThreads) : kThreads;
+  config_.g_threads = std::clamp(usable_cores(), kFewestThreads, kMostThreads);
   config_.g_timebase = {1, 30};
   config_.g_lag_in_frames = 0;
   // A join key restores pixels only, so no frame may inherit its reference's probabilities.
@@ -43,7 +42,7 @@ AomEncoder::AomEncoder(PictureSize size, Parallelism parallelism) {
   config_.rc_target_bitrate = kNominalKbps;
   config_.rc_dropframe_thresh = 0;
   check(aom_codec_enc_init(&codec_, aom_codec_av1_cx(), &config_, 0));
-  choose_tools(parallelism);
+  choose_tools();
 }
 
 AomEncoder::~AomEncoder() {
@@ -59,15 +58,13 @@ void AomEncoder::check(aom_codec_err_t result) const {
             codec_.err_detail != nullptr ? codec_.err_detail : aom_codec_err_to_string(result));
 }
 
-void AomEncoder::choose_tools(Parallelism parallelism) {
-  const bool is_wide = parallelism == Parallelism::kWide;
+void AomEncoder::choose_tools() {
   const std::initializer_list<std::pair<int, int>> controls = {
       {AOME_SET_CPUUSED, 7},
       {AV1E_SET_TUNE_CONTENT, AOM_CONTENT_SCREEN},
       {AV1E_SET_ENABLE_PALETTE, 1},
       {AV1E_SET_ROW_MT, 1},
-      {AV1E_SET_TILE_COLUMNS, is_wide ? 2 : 1},  // logarithms
-      {AV1E_SET_TILE_ROWS, is_wide ? 1 : 0},
+      {AV1E_SET_TILE_COLUMNS, 1},  // a logarithm
       {AV1E_SET_SUPERBLOCK_SIZE, AOM_SUPERBLOCK_SIZE_64X64},
       {AV1E_SET_AQ_MODE, 0},
       {AV1E_SET_DELTAQ_MODE, 0},
@@ -120,17 +117,20 @@ void AomEncoder::choose_slots(const EncodeRequest& request) {
     if (request.refresh_slot != kNoSlot) {
       slots.ref_idx[1] = request.refresh_slot;  // unused, but libaom refreshes only slots that are named
       slots.refresh[request.refresh_slot] = 1;
+    } else {
+      // This slot is not named, so it stays. But libaom now filters its own copy, which can then be checked.
+      slots.refresh[(request.read_slot + 1) % kSlotCount] = 1;
     }
   }
   check(aom_codec_control(&codec_, AV1E_SET_SVC_REF_FRAME_CONFIG, &slots));
 }
 
-Bytes AomEncoder::encode(const Picture& picture, const EncodeRequest& request, int quantizer, int speed) {
-  const bool lossless = quantizer == kLosslessQuantizer;
+Bytes AomEncoder::encode(const Picture& picture, const EncodeRequest& request, Effort effort) {
+  const bool lossless = effort.quantizer == kLosslessQuantizer;
   if (std::exchange(is_lossless_, lossless) != lossless)
     check(aom_codec_control(&codec_, AV1E_SET_LOSSLESS, lossless ? 1 : 0));
-  check(aom_codec_control(&codec_, AOME_SET_CPUUSED, speed));
-  declare_layers(quantizer);
+  check(aom_codec_control(&codec_, AOME_SET_CPUUSED, effort.speed));
+  declare_layers(effort.quantizer);
   choose_slots(request);
 
   const aom_image_t image = wrap(picture);
@@ -145,14 +145,12 @@ Bytes AomEncoder::encode(const Picture& picture, const EncodeRequest& request, i
   return {data, data + packet->data.frame.sz};
 }
 
-Picture AomEncoder::decoded(std::uint8_t slot) {
-  av1_ref_frame_t reference{.idx = slot};
-  check(aom_codec_control(&codec_, AV1_GET_REFERENCE, &reference));
-  Picture picture(size());
-  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
-    picture.fill_plane(plane, reference.img.planes[plane], reference.img.stride[plane]);
-  }
-  return picture;
+PictureView AomEncoder::reconstruction() {
+  aom_image_t image{};
+  check(aom_codec_control(&codec_, AV1_GET_NEW_FRAME_IMAGE, &image));
+  return {size(),
+          {image.planes[0], image.planes[1], image.planes[2]},
+          {image.stride[0], image.stride[1], image.stride[2]}};
 }
 
 void AomEncoder::load(std::uint8_t slot, const Picture& picture) {

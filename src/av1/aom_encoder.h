@@ -14,28 +14,30 @@ namespace holdfast {
 inline constexpr int kLosslessQuantizer = 0;
 inline constexpr int kCoarsestQuantizer = 63;
 
-// More threads and tiles finish a large frame sooner, and cost a small one CPU time and bytes.
-enum class Parallelism : std::uint8_t { kNarrow, kWide };
+struct Effort {
+  int quantizer = 0;
+  int speed = 0;
+};
 
 // libaom in real-time screen mode, for one picture size. It decides nothing: the caller names each frame's
 // slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
 class AomEncoder {
  public:
-  AomEncoder(PictureSize size, Parallelism parallelism);
+  explicit AomEncoder(PictureSize size);
   ~AomEncoder();
   AomEncoder(const AomEncoder&) = delete;
   AomEncoder& operator=(const AomEncoder&) = delete;
 
   [[nodiscard]] PictureSize size() const;
 
-  Bytes encode(const Picture& picture, const EncodeRequest& request, int quantizer, int speed);
-  // The picture that a decoder has in that slot.
-  [[nodiscard]] Picture decoded(std::uint8_t slot);
+  Bytes encode(const Picture& picture, const EncodeRequest& request, Effort effort);
+  // Of the last frame, and valid until the next.
+  [[nodiscard]] PictureView reconstruction();
   // Overwrites that slot's pixels, and so those of every slot that holds the same frame. A key must be first.
   void load(std::uint8_t slot, const Picture& picture);
 
  private:
-  void choose_tools(Parallelism parallelism);
+  void choose_tools();
   void declare_layers(int quantizer);
   void choose_slots(const EncodeRequest& request);
   void check(aom_codec_err_t result) const;

@@ -1,11 +1,9 @@
 #include "av1/av1_source.h"
 
 #include <utility>
-#include <vector>
 
 #include "av1/wait.h"
 #include "base/invariant.h"
-#include "base/usable_cores.h"
 #include "net/clock.h"
 
 namespace holdfast {
@@ -17,14 +15,17 @@ constexpr std::size_t kMaxUntakenAudio = 50;
 constexpr Duration kMaxFrameTime = 1s;
 constexpr Duration kMaxKeyTime = 3s;
 
+Encoded to_encoded(FrameId id, bool is_join_key, std::optional<Bytes> payload) {
+  Encoded encoded{.id = id, .is_join_key = is_join_key};
+  encoded.is_wrong = !payload;
+  if (payload) encoded.payload = *std::move(payload);
+  return encoded;
+}
+
 }  // namespace
 
 Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
-    : wake_(std::move(wake)),
-      versions_(usable_cores()),
-      frames_(max_mbps, versions_.most()),
-      capturer_(wake_),
-      follower_(wake_) {}
+    : wake_(std::move(wake)), frames_(max_mbps), capturer_(wake_), follower_(wake_) {}
 
 void Av1Source::show(SharedPicture picture, Instant at) {
   state_ = SourceState::kLive;
@@ -68,8 +69,8 @@ Instant Av1Source::deadline() const {
   return hung_at > monotonic_now() ? hung_at : kNever;
 }
 
-std::optional<Capture> Av1Source::take_capture(Instant /*now*/) {
-  std::optional<Capturer::Taken> taken = capturer_.take();
+std::optional<Capture> Av1Source::take_capture(Instant until) {
+  std::optional<Capturer::Taken> taken = capturer_.take(until);
   if (!taken || state_ == SourceState::kEnded) return std::nullopt;
   taken_ = std::move(*taken);
   if (captured_size_.exchange(taken_.picture->size()) != taken_.picture->size()) {
@@ -82,20 +83,18 @@ std::optional<Capture> Av1Source::take_capture(Instant /*now*/) {
 }
 
 void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requests) {
-  slots_.apply(requests);
-  invariant(taken_.picture && requests[0].id == taken_.capture.id,
-            "the capture encoded is the one taken last");
-  const bool key = is_key(requests[0].kind);
+  invariant(requests.size() == 1, "a capture has one version");
+  const EncodeRequest& request = requests[0];
+  slots_.apply(request);
+  invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
+  const bool key = is_key(request.kind);
   invariant(key || has_reference_, "a picture of a new size gets a key");
   has_reference_ = true;
   const Instant hung_at = hung_at_ = now + (key ? kMaxKeyTime : kMaxFrameTime);
-  frame_thread_.post([this, now, hung_at, requests = std::vector(requests.begin(), requests.end()),
-                      picture = taken_.picture] {
-    frames_.encode(now, picture, requests, [this](const EncodeRequest& request, CodedFrame frame) {
-      finish({{.id = request.id, .payload = std::move(frame.payload), .version = request.version},
-              request.kind == FrameKind::kInner ? Spine{} : frames_.spine()});
-    });
-    if (requests[0].kind == FrameKind::kInner) versions_.on_inner_capture(monotonic_now() - now);
+  frame_thread_.post([this, now, hung_at, request, picture = taken_.picture] {
+    std::optional<Bytes> payload = frames_.encode(now, picture, request);
+    const bool is_new_spine = payload && request.kind != FrameKind::kInner;
+    finish({to_encoded(request.id, false, std::move(payload)), is_new_spine ? frames_.spine() : Spine{}});
     Instant own = hung_at;  // the next encode may have been asked for already
     hung_at_.compare_exchange_strong(own, kNever);
   });
@@ -103,9 +102,8 @@ void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requ
 
 void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
   invariant(spine != FrameId{} && spine == spine_id_, "a join key is of the newest finished spine frame");
-  join_key_thread_.post([this, spine, from = spine_] {
-    finish({{.id = spine, .is_join_key = true, .payload = join_keys_.encode(from)}});
-  });
+  join_key_thread_.post(
+      [this, spine, from = spine_] { finish({to_encoded(spine, true, join_keys_.encode(from))}); });
 }
 
 void Av1Source::follow(Instant /*now*/, const FollowedFrame& frame) {

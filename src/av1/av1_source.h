@@ -11,7 +11,6 @@
 #include "av1/frame_coder.h"
 #include "av1/job_thread.h"
 #include "av1/join_key_coder.h"
-#include "av1/version_limit.h"
 #include "codec/slot_table.h"
 #include "codec/source.h"
 
@@ -32,13 +31,11 @@ class Av1Source : public Source {
   // Blocks until the first frame has been encoded or followed, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
-  [[nodiscard]] SourceFormat format() const override {
-    return {CodecId::kAv1, kCapturesPerSecond, versions_.now()};
-  }
+  [[nodiscard]] SourceFormat format() const override { return {CodecId::kAv1, kCapturesPerSecond}; }
   // An encode that hangs counts as a lost input, so that a standby takes over.
   [[nodiscard]] SourceState state() const override;
 
-  std::optional<Capture> take_capture(Instant now) override;
+  std::optional<Capture> take_capture(Instant until) override;
   void encode_versions(Instant now, std::span<const EncodeRequest> requests) override;
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
@@ -59,13 +56,12 @@ class Av1Source : public Source {
   void note_streaming();
 
   std::function<void()> wake_;
-  VersionLimit versions_;
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
   std::atomic<PictureSize> captured_size_;
 
   std::mutex mutex_;
-  std::deque<Finished> finished_;  // one capture's versions and a join key at most
+  std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;
   bool is_streaming_ = false;
   std::condition_variable_any streaming_;

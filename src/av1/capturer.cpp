@@ -12,6 +12,8 @@ namespace {
 
 // Past this the oldest is dropped, and the next one answers for its change.
 constexpr std::size_t kMaxUntaken = 64;
+// Half a second, for a new leader to code what the old one never sent. At 2560x1440 they take up to 88 MB.
+constexpr std::size_t kMaxPictures = 16;
 
 }  // namespace
 
@@ -30,12 +32,13 @@ void Capturer::stop() {
   thread_.request_stop();
 }
 
-std::optional<Capturer::Taken> Capturer::take() {
+std::optional<Capturer::Taken> Capturer::take(Instant until) {
   const std::scoped_lock lock(mutex_);
-  if (untaken_.empty()) return std::nullopt;
-  const Capture capture = untaken_.front();
+  if (untaken_.empty() || untaken_.front().made > until) return std::nullopt;
+  const Taken taken{untaken_.front().capture,
+                    untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)].picture};
   untaken_.pop_front();
-  return Taken{capture, captured_};
+  return taken;
 }
 
 void Capturer::run(const std::stop_token& stop) {
@@ -71,10 +74,11 @@ void Capturer::run(const std::stop_token& stop) {
 void Capturer::offer(Capture capture, SharedPicture picture) {
   {
     const std::scoped_lock lock(mutex_);
-    captured_ = std::move(picture);
-    untaken_.push_back(capture);
+    untaken_.push_back({{capture, std::move(picture)}, std::min(capture.at, monotonic_now())});
+    if (untaken_.size() > kMaxPictures) untaken_[untaken_.size() - kMaxPictures - 1].picture = nullptr;
     if (untaken_.size() > kMaxUntaken) {
-      untaken_[1].change_bytes = std::max(untaken_[0].change_bytes, untaken_[1].change_bytes);
+      std::uint32_t& change_bytes = untaken_[1].capture.change_bytes;
+      change_bytes = std::max(untaken_[0].capture.change_bytes, change_bytes);
       untaken_.pop_front();
     }
   }

@@ -21,16 +21,21 @@ class Capturer {
  public:
   struct Taken {
     Capture capture;
-    SharedPicture picture;  // the newest captured: older ones are never queued
+    SharedPicture picture;  // a later capture's, if this one was left for over half a second
   };
 
   explicit Capturer(std::function<void()> wake);
 
   void show(SharedPicture picture, Instant at);
   void stop();
-  std::optional<Taken> take();
+  // The oldest, if it was made by `until`.
+  std::optional<Taken> take(Instant until);
 
  private:
+  struct Untaken : Taken {
+    Instant made;  // never in the future, as an input's own times may be
+  };
+
   void run(const std::stop_token& stop);
   void offer(Capture capture, SharedPicture picture);
 
@@ -40,8 +45,7 @@ class Capturer {
   SharedPicture fresh_;  // shown, and not yet captured
   Instant fresh_at_;
   Instant fresh_shown_;
-  SharedPicture captured_;
-  std::deque<Capture> untaken_;
+  std::deque<Untaken> untaken_;
   std::jthread thread_;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "av1/obu.h"
-#include "av1/version_coder.h"
+#include "av1/slot_coder.h"
 
 namespace holdfast {
 
@@ -40,7 +40,7 @@ void Follower::decode(FrameKind kind, ByteView payload) {
 void Follower::check_header(ByteView header, PictureSize size) {
   if (std::ranges::equal(header, header_)) return;
   header_.assign(header.begin(), header.end());
-  is_own_header_ = std::ranges::equal(header, VersionCoder(size).header());
+  is_own_header_ = std::ranges::equal(header, sequence_header(SlotCoder(size).blank_key()));
 }
 
 }  // namespace holdfast

@@ -107,16 +107,24 @@ std::size_t most_bytes(const Page& page) {
   return std::min(kMaxGrowth * bytes, kMaxFrameBytes);
 }
 
+std::optional<Picture> decode(ByteView key) {
+  return Dav1dDecoder(kCheckingThreads).decode(key);
+}
+
 void append(Bytes& payload, ByteView frame) {
   payload.insert(payload.end(), frame.begin(), frame.end());
 }
 
 }  // namespace
 
-Bytes JoinKeyCoder::encode(const Spine& spine) {
-  fit(coder_, spine.decoded.picture->size());
-  if (std::optional<Bytes> replayed = replay(spine)) return *std::move(replayed);
-  return coder_->encode_key(spine.decoded.picture, kLosslessQuantizer).payload;
+std::optional<Bytes> JoinKeyCoder::encode(const Spine& spine) {
+  const SharedPicture& picture = spine.decoded.picture;
+  if (!coder_ || coder_->size() != picture->size()) coder_.emplace(picture->size());
+  if (std::optional<Bytes> replayed = replay(spine)) return replayed;
+  Bytes key = coder_->encode_key(picture, kLosslessQuantizer);
+  if (decode(key) == *picture) return key;
+  coder_.reset();
+  return std::nullopt;
 }
 
 std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {
@@ -126,17 +134,17 @@ std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {
     replayed_ = {page[0]};
     replay_ = begin(*page[0]);
   }
-  while (replay_ && replayed_.size() < page.size()) {
+  if (!replay_) return std::nullopt;
+  while (replayed_.size() < page.size()) {
     const PageFrame& frame = *replayed_.emplace_back(page[replayed_.size()]);
-    if (correct(*replay_, frame.reference)) {
-      replay_->add(frame);
-    } else {
-      replay_.reset();
-    }
+    correct(*replay_, frame.reference);
+    replay_->add(frame);
   }
-  std::optional<Replay> whole = replay_;
-  if (whole && correct(*whole, spine.decoded) && whole->payload.size() <= most_bytes(page))
-    return std::move(whole->payload);
+  Replay whole = *replay_;
+  correct(whole, spine.decoded);
+  // A correction may be inexact, since libaom skips blocks even when it is to lose nothing.
+  if (whole.payload.size() <= most_bytes(page) && decode(whole.payload) == *spine.decoded.picture)
+    return std::move(whole.payload);
   replay_.reset();
   return std::nullopt;
 }
@@ -153,23 +161,21 @@ std::optional<JoinKeyCoder::Replay> JoinKeyCoder::begin(const PageFrame& flip) {
     return replay;
   }
   const SharedPicture kept = without_what_went(*flip.reference.picture, *flip.decoded.picture);
-  replay.payload = coder_->encode_key(kept, kLosslessQuantizer).payload;
+  replay.payload = coder_->encode_key(kept, kLosslessQuantizer);
   replay.add(flip);
-  std::optional<Picture> nearly = Dav1dDecoder().decode(replay.payload);
+  std::optional<Picture> nearly = decode(replay.payload);
   if (!nearly) return std::nullopt;
   replay.shown.picture = std::make_shared<Picture>(*std::move(nearly));
   return replay;
 }
 
-// Fails if libaom has skipped a block that it should not have.
-bool JoinKeyCoder::correct(Replay& replay, const SlotPicture& target) {
+void JoinKeyCoder::correct(Replay& replay, const SlotPicture& target) {
   const SlotPicture shown = std::exchange(replay.shown, target);
-  if (shown.slot == target.slot && shown.picture == target.picture) return true;
-  const CodedFrame frame = coder_->predict(
-      target.picture, {.kind = FrameKind::kSpine, .read_slot = shown.slot, .refresh_slot = target.slot},
-      {shown.picture, shown.picture}, {kLosslessQuantizer}, false);
-  append(replay.payload, frame.payload);
-  return *frame.decoded == *target.picture;
+  if (shown.slot == target.slot && shown.picture == target.picture) return;
+  coder_->start_from(shown.slot, shown.picture);
+  const EncodeRequest request{
+      .kind = FrameKind::kSpine, .read_slot = shown.slot, .refresh_slot = target.slot};
+  append(replay.payload, coder_->predict(target.picture, request, {kLosslessQuantizer}, false));
 }
 
 }  // namespace holdfast

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "av1/slot_coder.h"
 #include "av1/spine.h"
-#include "av1/version_coder.h"
 
 namespace holdfast {
 
@@ -12,7 +12,8 @@ namespace holdfast {
 // picture of a join key is shown.
 class JoinKeyCoder {
  public:
-  Bytes encode(const Spine& spine);
+  // Gives nothing if dav1d does not arrive at that picture.
+  std::optional<Bytes> encode(const Spine& spine);
 
  private:
   struct Replay {
@@ -24,9 +25,9 @@ class JoinKeyCoder {
 
   std::optional<Bytes> replay(const Spine& spine);
   std::optional<Replay> begin(const PageFrame& flip);
-  bool correct(Replay& replay, const SlotPicture& target);
+  void correct(Replay& replay, const SlotPicture& target);
 
-  std::optional<VersionCoder> coder_;
+  std::optional<SlotCoder> coder_;
   // A page is often joined many times, so its replay is kept. It is empty if it proved too large.
   Page replayed_;
   std::optional<Replay> replay_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -16,12 +17,36 @@ struct PictureSize {
   friend bool operator==(const PictureSize&, const PictureSize&) = default;
 };
 
+// A picture in a codec's own buffers. Two are equal if their pixels are.
+struct PictureView {
+  PictureSize size;
+  std::array<const std::uint8_t*, 3> planes{};
+  std::array<std::ptrdiff_t, 3> strides{};
+
+  friend bool operator==(const PictureView& one, const PictureView& other) {
+    if (one.size != other.size) return false;
+    for (std::size_t plane = 0; plane < one.planes.size(); ++plane) {
+      const int halve = plane == 0 ? 0 : 1;
+      for (int y = 0; y < one.size.height >> halve; ++y) {
+        const std::uint8_t* row = one.planes[plane] + (y * one.strides[plane]);
+        if (!std::equal(row, row + (one.size.width >> halve),
+                        other.planes[plane] + (y * other.strides[plane])))
+          return false;
+      }
+    }
+    return true;
+  }
+};
+
 // Tightly packed 8-bit I420 in BT.709's limited range. Both sides are even.
 class Picture {
  public:
   static constexpr int kPlanes = 3;
 
   explicit Picture(PictureSize size) : size_(size), bytes_(offset(kPlanes)) {}
+  explicit Picture(const PictureView& view) : Picture(view.size) {
+    for (int plane = 0; plane < kPlanes; ++plane) fill_plane(plane, view.planes[plane], view.strides[plane]);
+  }
 
   [[nodiscard]] PictureSize size() const { return size_; }
   [[nodiscard]] int width(int plane) const { return plane == 0 ? size_.width : size_.width / 2; }

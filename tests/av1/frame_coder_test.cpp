@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
 #include <vector>
 
 #include "av1/change_guess.h"
@@ -12,47 +11,13 @@
 #include "av1/self_test.h"
 #include "av1_kit/fidelity.h"
 #include "av1_kit/pictures.h"
-#include "av1_kit/reference_tree.h"
+#include "av1_kit/stream.h"
 #include "base/random.h"
 #include "input/picture_converter.h"
 
 namespace holdfast {
 
 namespace {
-
-constexpr Duration kPeriod = 33333us;
-
-// Every frame that a coder made, with the picture that a viewer who lost nothing sees.
-struct Stream {
-  struct Frame {
-    EncodeRequest request;
-    CodedFrame coded;
-    Picture shown;
-    Spine spine;
-  };
-
-  explicit Stream(double max_mbps = 8) : coder(max_mbps) {}
-
-  [[nodiscard]] FrameId next_id() const { return FrameId{frames.size() + 1}; }
-
-  const Frame& add(const SharedPicture& picture, const EncodeRequest& request) {
-    CodedFrame coded = coder.encode(Instant{kPeriod * std::ssize(frames)}, picture, request);
-    Picture shown = decoder.decode(coded.payload).value();
-    return frames.emplace_back(request, std::move(coded), std::move(shown), coder.spine());
-  }
-  const Frame& add(const SharedPicture& picture) { return add(picture, tree.next(next_id())); }
-
-  [[nodiscard]] std::size_t bytes(std::size_t from, std::size_t count) const {
-    return std::accumulate(
-        &frames[from], &frames[from] + count, std::size_t{0},
-        [](std::size_t sum, const Frame& frame) { return sum + frame.coded.payload.size(); });
-  }
-
-  FrameCoder coder;
-  ReferenceTree tree;
-  Dav1dDecoder decoder;
-  std::vector<Frame> frames;
-};
 
 // Decodes a frame only if its reference is in its slot, as the viewer core does.
 struct Watcher {
@@ -65,7 +30,7 @@ struct Watcher {
     } else if (request.refresh_slot != kNoSlot) {
       held[request.refresh_slot] = request.id;
     }
-    EXPECT_TRUE(decoder.decode(frame.coded.payload) == frame.shown) << "frame " << raw(request.id);
+    EXPECT_TRUE(decoder.decode(frame.payload) == frame.shown) << "frame " << raw(request.id);
     return true;
   }
 
@@ -95,7 +60,8 @@ TEST_P(OfSize, AnySlotsDecodeExactlyThroughRandomLoss) {
     const bool kept = kind != FrameKind::kInner || random.below(2) == 0;
     const auto& frame = stream.add(picture, {id, kind, held[read], read, kept ? refresh : kNoSlot});
     if (kept) held[refresh] = id;
-    EXPECT_TRUE(kind == FrameKind::kInner || *frame.coded.decoded == frame.shown) << "the encoder drifted";
+    EXPECT_TRUE(kind == FrameKind::kInner || *frame.spine.decoded.picture == frame.shown)
+        << "the encoder drifted";
   }
 
   std::size_t decoded = 0;
@@ -112,13 +78,14 @@ TEST_P(OfSize, AJoinKeyOfAnySpineFrameLeadsOnExactly) {
   Stream stream(1);
   for (const SharedPicture& picture : varied_pictures(GetParam())) stream.add(picture);
   JoinKeyCoder join_keys;
-  for (std::size_t spine = 0; spine < stream.frames.size(); spine += 8) {
+  for (std::size_t spine = 0; spine < stream.frames.size(); ++spine) {
     const auto& keyed = stream.frames[spine];
-    const Bytes key = join_keys.encode(keyed.spine);
+    if (keyed.request.kind == FrameKind::kInner) continue;
+    const Bytes key = join_keys.encode(keyed.spine).value();
     // A temporal delimiter, then the sequence header and its length. A browser restarts if it differs.
-    EXPECT_TRUE(std::equal(key.begin(), key.begin() + 4 + key[3], stream.frames[0].coded.payload.begin()));
+    EXPECT_TRUE(std::equal(key.begin(), key.begin() + 4 + key[3], stream.frames[0].payload.begin()));
     Watcher joiner;
-    joiner.see({{.id = keyed.request.id, .kind = FrameKind::kJoinKey}, {key}, keyed.shown});
+    joiner.see({{.id = keyed.request.id, .kind = FrameKind::kJoinKey}, key, keyed.shown});
     for (std::size_t later = spine + 1; later < stream.frames.size(); ++later) {
       EXPECT_TRUE(joiner.see(stream.frames[later]));
     }
@@ -129,29 +96,34 @@ TEST(Av1, AnAnchorRescuesAViewerThatMissedAllSinceItsReference) {
   Stream stream;
   const auto pictures = varied_pictures({640, 360});
   Watcher watcher;
-  for (std::size_t index = 0; index < 70; ++index) {
-    const auto& frame = index == 48 ? stream.add(pictures[index], stream.tree.anchor(stream.next_id()))
-                                    : stream.add(pictures[index]);
-    if (index > 8 && index < 48) continue;
-    EXPECT_TRUE(watcher.see(frame)) << index;
-  }
-  EXPECT_GT(compare(*pictures[48], stream.frames[48].shown).worst_block, 28) << "it left a block stale";
+  EXPECT_TRUE(watcher.see(stream.add(pictures[0])));
+  stream.planning.confirm(FrameId{1});
+  std::size_t index = 1;
+  while (stream.add_planned(pictures[index], {}, index >= 36).request.kind != FrameKind::kAnchor ||
+         index < 36)
+    ASSERT_LT(++index, 56);
+  EXPECT_TRUE(watcher.see(stream.frames.back()));
+  EXPECT_GT(compare(*pictures[index], stream.frames.back().shown).worst_block, 28) << "it left a block stale";
+  while (++index < 70) EXPECT_TRUE(watcher.see(stream.add(pictures[index]))) << index;
 }
 
 TEST(Av1, AFullSizeDesktopStaysLegibleAndCanBeJoined) {
   Stream stream;
   for (const Duration start : {9700ms, 19700ms}) {
     for (int step = 0; step < 17; ++step) {
-      const SharedPicture picture = desktop_at(start + (step * kPeriod));
+      const SharedPicture picture = desktop_at(start + (step * kCapturePeriod));
       const Fidelity fidelity = compare(*picture, stream.add(picture).shown);
       EXPECT_GT(fidelity.whole, 42);
       EXPECT_GT(fidelity.worst_block, 26);
     }
   }
-  const auto& keyed = stream.frames[24];
+  std::size_t spine = 24;
+  while (stream.frames[spine].request.kind == FrameKind::kInner) --spine;
+  const auto& keyed = stream.frames[spine];
   Watcher joiner;
-  joiner.see({{keyed.request.id, FrameKind::kJoinKey}, {JoinKeyCoder().encode(keyed.spine)}, keyed.shown});
-  for (std::size_t later = 25; later < stream.frames.size(); ++later)
+  joiner.see(
+      {{keyed.request.id, FrameKind::kJoinKey}, JoinKeyCoder().encode(keyed.spine).value(), keyed.shown});
+  for (std::size_t later = spine + 1; later < stream.frames.size(); ++later)
     EXPECT_TRUE(joiner.see(stream.frames[later]));
 }
 
@@ -165,12 +137,12 @@ TEST(Av1, AJoinKeyIsExactAndSmallerThanALosslessKeyWhileAPageStays) {
   JoinKeyCoder join_keys;
   const auto join = [&] {
     const auto& frame = stream.frames.back();
-    const Bytes key = join_keys.encode(frame.spine);
+    const Bytes key = join_keys.encode(frame.spine).value();
     EXPECT_TRUE(Dav1dDecoder().decode(key) == frame.shown);
-    return std::pair(key, JoinKeyCoder().encode({frame.spine.decoded}).size());
+    return std::pair(key, JoinKeyCoder().encode({frame.spine.decoded}).value().size());
   };
   for (const SharedPicture& page : {pages[0], pages[1], pages[0]}) {
-    stream.add(page, stream.tree.next(stream.next_id(), ReferenceTree::kLargeChange));
+    stream.add_to_spine(page);
     for (unsigned step = 0; step < 5; ++step) {
       const auto [key, lossless] = join();
       EXPECT_TRUE(is_old || key.size() < lossless * 3 / 4) << "frame " << stream.frames.size();
@@ -178,29 +150,32 @@ TEST(Av1, AJoinKeyIsExactAndSmallerThanALosslessKeyWhileAPageStays) {
       for (const ByteView unit : temporal_units(key)) EXPECT_TRUE(joiner.decode(unit));
       auto typed = std::make_shared<Picture>(*page);
       for (int y = 700; y < 712; ++y) std::fill_n(typed->row(0, y), 8 * step, 128);
-      for (int frame = 0; frame < 8; ++frame) {
+      do {
         const auto& next = stream.add(typed);
-        EXPECT_TRUE(joiner.decode(next.coded.payload) == next.shown);
-      }
+        EXPECT_TRUE(joiner.decode(next.payload) == next.shown);
+      } while (stream.frames.back().request.kind == FrameKind::kInner);
     }
   }
   // A scroll leaves nothing of the page, and a jump down it is a large change that needs the picture before.
-  stream.add(pages[1], stream.tree.next(stream.next_id(), ReferenceTree::kLargeChange));
+  stream.add_to_spine(pages[1]);
   for (const int stride : {6, 30}) {
     for (int step = 1; step <= 8; ++step) stream.add(part_of(*code, 0, step * stride, kSize));
+    stream.add_to_spine(stream.last);
     const auto [key, lossless] = join();
     EXPECT_TRUE(is_old || key.size() <= lossless);
   }
   // Nor does sharpening what a scroll brought make it the page that came before.
-  stream.add(pages[1], stream.tree.key(stream.next_id()));
+  stream.add_planned(pages[1], {.needs_key = true});
   for (int step = 1; step <= 88; ++step)
     stream.add(part_of(*code, 0, std::min(step, 60) * 11 / 2 * 2, kSize));
+  stream.add_to_spine(stream.last);
   const auto [key, lossless] = join();
   EXPECT_LE(key.size(), lossless);
 }
 
 TEST(Av1, TheJoinKeyOfTheLargestNoisiestPictureFitsAFrame) {
-  EXPECT_LT(JoinKeyCoder().encode({{0, noise(streamed_size({2560, 1600}), 1, 256)}}).size(), kMaxFrameBytes);
+  EXPECT_LT(JoinKeyCoder().encode({{0, noise(streamed_size({2560, 1600}), 1, 256)}}).value().size(),
+            kMaxFrameBytes);
 }
 
 TEST(Av1, ABusyPictureIsHeldUnderTheCap) {
@@ -224,42 +199,10 @@ TEST(Av1, AStillPictureSharpensAndThenCostsNextToNothing) {
   Stream stream;
   stream.add(noise({640, 360}, 1, 1));
   const SharedPicture page = part_of(*handout, 100, 200, {640, 360});
-  const double at_first =
-      compare(*page, stream.add(page, stream.tree.next(stream.next_id(), ReferenceTree::kLargeChange)).shown)
-          .whole;
+  const double at_first = compare(*page, stream.add_to_spine(page).shown).whole;
   for (int step = 0; step < 90; ++step) stream.add(page);
   EXPECT_GT(compare(*page, stream.frames.back().shown).whole, at_first + 3);
-  EXPECT_LT(stream.bytes(62, 30), 30 * 100);
-}
-
-TEST_P(OfSize, VersionsMayReadEachOthersSlots) {
-  const auto pictures = varied_pictures(GetParam());
-  FrameCoder coder(8, 3);
-  Dav1dDecoder decoder;
-  decoder.decode(coder.encode({}, pictures[0], {.kind = FrameKind::kSharedKey}).payload);
-  Random random(3);
-  for (std::size_t index = 1; index < 70; ++index) {
-    // One decoder takes every version, so those of a capture read one half of the slots and refresh the
-    // other.
-    const auto slot = [&](std::size_t half, std::uint64_t place) {
-      return static_cast<std::uint8_t>((half % 2 * 4) + place);
-    };
-    std::vector<EncodeRequest> requests(1 + random.below(3));
-    for (std::size_t version = 0; version < requests.size(); ++version) {
-      requests[version] = {.kind = FrameKind::kInner,
-                           .read_slot = slot(index, random.below(2)),
-                           .refresh_slot = slot(index + 1, version),
-                           .version = static_cast<std::uint8_t>(version)};
-    }
-    std::vector<CodedFrame> frames(requests.size());
-    coder.encode(
-        Instant{kPeriod * index}, pictures[index], requests,
-        [&](const EncodeRequest& request, CodedFrame frame) { frames[request.version] = std::move(frame); });
-    for (const CodedFrame& frame : frames) {
-      EXPECT_TRUE(decoder.decode(frame.payload) == *frame.decoded) << index;
-      EXPECT_FALSE(compare(*pictures[index], *frame.decoded).worst_block < 24) << index;
-    }
-  }
+  EXPECT_LT(stream.bytes(stream.frames.size() - 30, 30), 30 * 100);
 }
 
 TEST(Av1, SmallTextThatCameAtTheCoarsestQuantizerEndsNearlyAsSharpAsAny) {
@@ -268,7 +211,7 @@ TEST(Av1, SmallTextThatCameAtTheCoarsestQuantizerEndsNearlyAsSharpAsAny) {
   const auto flip = [&](int busy_frames) {
     Stream stream(2);
     for (int step = 0; step < 8; ++step) stream.add(noise(kSize, step, step < busy_frames ? 120 : 1));
-    const double at_first = compare(*page, stream.add(page).shown).whole;
+    const double at_first = compare(*page, stream.add_to_spine(page).shown).whole;
     for (int step = 0; step < 120; ++step) stream.add(page);
     return std::pair(at_first, compare(*page, stream.frames.back().shown).whole);
   };
@@ -305,11 +248,12 @@ TEST(Av1, TheFirstScrollAfterTheFirstKeyIsFollowed) {
 TEST(Av1, ATakeoverInMidScrollCostsAboutWhatTheLeaderWouldHavePaid) {
   const auto pictures = varied_pictures({1280, 720});
   Stream stream;
-  for (std::size_t index = 0; index <= 16; ++index) stream.add(pictures[index]);
-  const auto& own = stream.frames[16];
+  std::size_t index = 0;
+  while (stream.add(pictures.at(index)).request.kind == FrameKind::kInner || index < 16) ++index;
+  const auto& own = stream.frames.back();
   FrameCoder standby(8);
-  standby.resume(own.request.read_slot, stream.frames[8].coded.decoded);
-  EXPECT_LT(standby.encode({}, pictures[16], own.request).payload.size(), own.coded.payload.size() * 3 / 2);
+  standby.resume(own.request.read_slot, stream.frames[raw(own.request.reference) - 1].spine.decoded.picture);
+  EXPECT_LT(standby.encode({}, pictures[index], own.request).value().size(), own.payload.size() * 3 / 2);
 }
 
 TEST(Av1, TheInstalledLibrariesPassTheSelfTest) {
@@ -320,7 +264,7 @@ TEST(Av1, AKeyMayChangeTheSize) {
   Stream stream;
   Watcher watcher;
   for (const PictureSize size : {PictureSize{320, 180}, PictureSize{642, 482}, PictureSize{64, 64}}) {
-    watcher.see(stream.add(noise(size, 1, 20), stream.tree.key(stream.next_id())));
+    watcher.see(stream.add(noise(size, 1, 20)));
     EXPECT_EQ(stream.add(noise(size, 2, 20)).shown.size(), size);
     EXPECT_TRUE(watcher.see(stream.frames.back()));
   }

@@ -8,62 +8,31 @@
 #include "av1/obu.h"
 #include "av1_kit/fidelity.h"
 #include "av1_kit/pictures.h"
-#include "av1_kit/reference_tree.h"
-#include "net/clock.h"
+#include "av1_kit/planning.h"
+#include "av1_kit/station.h"
 
 namespace holdfast {
 namespace {
-
-template <typename Poll>
-auto wait_for(Poll poll) {
-  for (;; std::this_thread::sleep_for(1ms)) {
-    if (auto result = poll()) return result;
-  }
-}
-
-struct Station : Av1Source {
-  Station() : Av1Source(8, [] {}) {}
-
-  Capture capture(const SharedPicture& picture) {
-    const Instant shown = monotonic_now();
-    show(picture, shown);
-    // The first capture since then may have been under way already, with the picture before.
-    Capture taken;
-    for (int since = 0; since < 2; since += taken.at >= shown ? 1 : 0) {
-      taken = *wait_for([&] { return take_capture(monotonic_now()); });
-    }
-    return taken;
-  }
-
-  Bytes result() {
-    return wait_for([&] { return take_encoded(monotonic_now()); })->payload;
-  }
-
-  Following see(FrameKind kind, ByteView payload) {
-    follow(monotonic_now(), {kind, payload});
-    wait_for([&] { return following(monotonic_now()) != Following::kBusy; });
-    return following(monotonic_now());
-  }
-};
 
 // One stream, made by whichever station leads, and watched by viewers who each began at some key.
 class Takeover : public testing::TestWithParam<PictureSize> {
  protected:
   struct Spine {
     EncodeRequest request;
-    Picture shown{{}};
+    Picture shown{PictureSize{}};
   };
 
-  FrameId capture(Station& station) {
-    station.capture(pictures.at(captures));
-    const FrameId id = frame_id(Term{term}, ++captures);
-    station.renumber(id);
-    return id;
+  Capture capture(Station& station) {
+    Capture taken = station.capture(pictures.at(captures));
+    taken.id = frame_id(Term{term}, ++captures);
+    station.renumber(taken.id);
+    return taken;
   }
 
   std::size_t send(const EncodeRequest& request) {
     leader->encode(monotonic_now(), request);
-    const Bytes payload = leader->result();
+    const Bytes payload = leader->result().payload;
+    planning.on_made(payload.size());
     const Picture shown = viewers[0].decode(payload).value();
     for (Dav1dDecoder& viewer : viewers | std::views::drop(1)) {
       EXPECT_TRUE(viewer.decode(payload) == shown) << "capture " << captures;
@@ -77,13 +46,13 @@ class Takeover : public testing::TestWithParam<PictureSize> {
   }
 
   void lead(int frames) {
-    for (int frame = 0; frame < frames; ++frame) send(tree.next(capture(*leader)));
+    for (int frame = 0; frame < frames; ++frame) send(planning.next(capture(*leader)));
   }
 
   // It is made from the encoder's own picture, so it shows whether that has drifted from the viewers'.
   Bytes join() {
     leader->encode_join_key(monotonic_now(), spine.request.id);
-    Bytes key = leader->result();
+    Bytes key = leader->result().payload;
     EXPECT_TRUE(viewers.emplace_back().decode(key) == spine.shown) << "capture " << captures;
     return key;
   }
@@ -91,10 +60,11 @@ class Takeover : public testing::TestWithParam<PictureSize> {
   std::size_t take_over(Station& station) {
     ++term;
     leader = &station;
-    const FrameId id = capture(station);
+    const FrameId id = capture(station).id;
     const std::uint8_t slot = is_key(spine.request.kind) ? 0 : spine.request.refresh_slot;
     EXPECT_TRUE(station.resume(monotonic_now(), spine.request.id, slot));
-    return send(tree.resume(id, spine.request.id, slot));
+    planning.planner.resume(spine.request.id, slot);
+    return send(planning.next({.id = id}));
   }
 
   std::vector<SharedPicture> pictures = varied_pictures(GetParam());
@@ -103,7 +73,7 @@ class Takeover : public testing::TestWithParam<PictureSize> {
   Station* leader = &first;
   std::vector<Station*> followers{&first};
   std::deque<Dav1dDecoder> viewers{1};
-  ReferenceTree tree;
+  Planning planning;
   Spine spine;
   std::uint32_t term = 0;
   std::uint32_t captures = 0;
@@ -142,7 +112,7 @@ TEST_P(Takeover, AStandbyThatBeganAtAJoinKeyBeforeItHadAnInputContinuesExactly) 
 class Resuming : public testing::Test {
  protected:
   static Bytes key_of(const SharedPicture& picture) {
-    return FrameCoder(8).encode({}, picture, {.kind = FrameKind::kSharedKey}).payload;
+    return FrameCoder(8).encode({}, picture, {.kind = FrameKind::kSharedKey}).value();
   }
   bool resume() { return station.resume(monotonic_now(), FrameId{1}, 0); }
 
@@ -179,16 +149,37 @@ TEST_F(Resuming, IsRefusedUnderAnotherSequenceHeader) {
   EXPECT_FALSE(resume());
 }
 
+TEST(Backlog, AStandbyCodesHalfASecondOfOldCapturesEachWithItsOwnPicture) {
+  Station station;
+  std::vector<Instant> times;
+  for (int shade = 0; shade < 12; ++shade, std::this_thread::sleep_for(kCapturePeriod)) {
+    auto picture = std::make_shared<Picture>(PictureSize{64, 64});
+    std::fill_n(picture->row(0, 0), picture->bytes().size(), 20 + (shade * 16));
+    station.show(picture, times.emplace_back(monotonic_now()));
+  }
+  EXPECT_FALSE(station.take_capture(times[0] - 1s));
+  int own = 0;
+  while (const std::optional<Capture> capture = station.take_capture(times[9])) {
+    EXPECT_LE(capture->at, times[9]);
+    const auto shade = std::ranges::find(times, capture->at);
+    if (shade == times.end()) continue;  // a repeat
+    station.encode(monotonic_now(), {.id = capture->id, .kind = FrameKind::kSharedKey});
+    const int luma = Dav1dDecoder().decode(station.result().payload).value().row(0, 0)[0];
+    own += std::abs(luma - (20 + ((shade - times.begin()) * 16))) < 8 ? 1 : 0;
+  }
+  EXPECT_GE(own, 5);
+}
+
 TEST(HungEncode, IsNotLiveUntilItEnds) {
   std::atomic<bool> is_held = false;
   Av1Source source(8, [&] { is_held.wait(true); });
   source.show(noise({64, 64}, 1, 50), monotonic_now());
-  const auto next = [&] { return wait_for([&] { return source.take_capture(monotonic_now()); })->id; };
-  ReferenceTree tree;
-  source.encode(monotonic_now(), tree.next(next()));
+  const auto next = [&] { return wait_for([&] { return source.take_capture(monotonic_now()); }).value(); };
+  Planning planning;
+  source.encode(monotonic_now(), planning.next(next()));
   wait_for([&] { return source.take_encoded(monotonic_now()); });
 
-  const EncodeRequest request = tree.next(next());
+  const EncodeRequest request = planning.next(next());
   is_held = true;  // stops the encoding thread as it hands the frame over
   const Instant asked = monotonic_now();
   source.encode(asked, request);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "av1/wait.h"
+#include "base/invariant.h"
 #include "net/clock.h"
 
 namespace holdfast {
@@ -54,11 +55,13 @@ void SourceDriver::poll() {
   const Instant now = monotonic_now();
   while (auto packet = source_->take_audio(now)) audio.push_back(std::move(*packet));
   while (auto encoded = source_->take_encoded(now)) {
+    invariant(!encoded->is_wrong, "every frame passes its check");
     Frame frame = encoded->is_join_key
                       ? Frame{.request = {encoded->id, FrameKind::kJoinKey}, .begun = join_key_begun_}
                       : *std::exchange(unfinished_, std::nullopt);
     frame.payload = std::move(encoded->payload);
     frame.finished = now;
+    if (!encoded->is_join_key) planning_.on_made(frame.payload.size());
     if (!encoded->is_join_key && frame.request.kind != FrameKind::kInner) spine_ = encoded->id;
     (encoded->is_join_key ? join_keys : frames).push_back(std::move(frame));
   }
@@ -71,10 +74,9 @@ void SourceDriver::poll() {
     change_bytes += capture->change_bytes;
   }
   if (captures.size() == before) return;
-  const Capture& last = captures.back();
-  unfinished_ = Frame{.capture = last,
-                      .request = last.needs_key ? tree_.key(last.id) : tree_.next(last.id, change_bytes),
-                      .begun = now};
+  Capture last = captures.back();
+  last.change_bytes = change_bytes;
+  unfinished_ = Frame{.capture = last, .request = planning_.next(last), .begun = now};
   source_->encode(now, unfinished_->request);
 }
 

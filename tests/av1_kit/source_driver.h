@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "av1_kit/reference_tree.h"
+#include "av1_kit/planning.h"
 #include "input/open_input.h"
 
 namespace holdfast {
@@ -49,7 +49,7 @@ class SourceDriver {
   std::condition_variable woken_;
   bool has_news_ = false;
   std::string notices_;
-  ReferenceTree tree_;
+  Planning planning_;
   std::optional<Frame> unfinished_;
   Instant join_key_begun_;
   FrameId spine_{};

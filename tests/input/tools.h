@@ -78,7 +78,7 @@ class InputTest : public testing::Test {
  private:
   std::filesystem::path folder_;
   Dav1dDecoder decoder_;
-  Picture shown_{{2, 2}};
+  Picture shown_{PictureSize{2, 2}};
 };
 
 }  // namespace holdfast
