@@ -1,9 +1,11 @@
 // Replays a clip through the planner and the codec under a cap, and compares each picture with the original.
+// It makes a join key every 2 s. Each spread is the median, the 95th percentile and the largest.
 // Usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS
 
 #include <algorithm>
 #include <cmath>
 #include <cstdio>
+#include <ctime>
 #include <numeric>
 #include <string>
 #include <vector>
@@ -17,7 +19,7 @@
 #include "av1_kit/planning.h"
 #include "base/token_bucket.h"
 #include "input/demuxer.h"
-#include "input/track.h"
+#include "input/picture_converter.h"
 #include "net/clock.h"
 
 namespace holdfast {
@@ -25,9 +27,13 @@ namespace {
 
 class Clip {
  public:
+  // It decodes on the caller's thread alone, which keeps it out of the encoder's CPU time.
   explicit Clip(const std::string& path)
-      : place_(parse_input(path, "").value()), demuxer_(Demuxer::open(place_, {}).value()) {
-    decoder_ = std::move(Track::open_decoder(*demuxer_->context().streams[0], place_).value()->codec);
+      : demuxer_(Demuxer::open(parse_input(path, "").value(), {}).value()) {
+    const AVCodecParameters* stream = demuxer_->context().streams[0]->codecpar;
+    decoder_.reset(avcodec_alloc_context3(avcodec_find_decoder(stream->codec_id)));
+    avcodec_parameters_to_context(decoder_.get(), stream);
+    avcodec_open2(decoder_.get(), nullptr, nullptr);
   }
 
   // Null at the end.
@@ -39,60 +45,102 @@ class Clip {
   }
 
  private:
-  InputPlace place_;
   std::unique_ptr<Demuxer> demuxer_;
   Owned<AVCodecContext> decoder_;
   Owned<AVFrame> frame_{av_frame_alloc()};
   PictureConverter converter_;
 };
 
-void replay(Clip clip, Clip originals, double max_mbps) {
-  FrameCoder coder(max_mbps);
-  Planning planning;
-  TokenBucket budget(max_mbps * 1e6 / 8, max_mbps * 1e6 / 8);
-  Dav1dDecoder viewer;
-  std::vector<double> sizes;
-  std::vector<double> times;
-  double error = 0;  // as a share of the peak's power
-  double worst_block = 99;
-  SharedPicture before;
-  while (const SharedPicture picture = clip.next()) {
-    const SharedPicture original = originals.next();
-    const Instant now{kCapturePeriod * std::ssize(sizes)};
-    const Capture capture{.id = FrameId{sizes.size() + 1},
-                          .change_bytes = before ? guess_change_bytes(*before, *picture) : 0,
-                          .needs_key = !before};
-    before = picture;
-    sizes.push_back(0);
-    if (budget.tokens(now) <= 0) {
-      planning.planner.on_capture(capture);
-      continue;
-    }
-    const Instant begun = monotonic_now();
-    const Bytes payload = coder.encode(now, picture, planning.next(capture)).value();
-    times.push_back(to_seconds(monotonic_now() - begun) * 1000);
-    planning.on_made(payload.size());
-    sizes.back() = static_cast<double>(payload.size());
-    budget.spend(now, sizes.back());
-    const Fidelity fidelity = compare(*original, viewer.decode(payload).value());
-    error += std::pow(10, -fidelity.whole / 10);
-    worst_block = std::min(worst_block, fidelity.worst_block);
+void print_spread(const char* what, std::vector<double> values) {
+  std::ranges::sort(values);
+  std::printf("; %s %.0f/%.0f/%.0f", what, values[values.size() / 2], values[values.size() * 95 / 100],
+              values.back());
+}
+
+struct Stopwatch {
+  [[nodiscard]] double ms() const { return to_seconds(monotonic_now() - begun) * 1000; }
+  [[nodiscard]] double cpu_ms() const {
+    return 1000 * static_cast<double>(std::clock() - cpu) / CLOCKS_PER_SEC;
   }
 
-  sizes[0] = times[0] = 0;  // the key
-  double worst_second = 0;
-  for (auto from = sizes.begin(); from + kCapturesPerSecond <= sizes.end(); ++from)
-    worst_second = std::max(worst_second, std::reduce(from, from + kCapturesPerSecond));
-  const double seconds = static_cast<double>(sizes.size()) / kCapturesPerSecond;
-  const auto made = static_cast<double>(times.size());
-  std::ranges::sort(times);
-  std::printf(
-      "%.2f Mbit/s, worst second %.2f, largest frame %3.0f kB; %.1f frames/s; %.2f dB, worst block %.1f; "
-      "ms p50 %.0f, p95 %.0f, max %.0f\n",
-      std::reduce(sizes.begin(), sizes.end()) * 8e-6 / seconds, worst_second * 8e-6,
-      std::ranges::max(sizes) / 1000, made / seconds, -10 * std::log10(error / made), worst_block,
-      times[times.size() / 2], times[times.size() * 95 / 100], times.back());
-}
+  Instant begun = monotonic_now();
+  std::clock_t cpu = std::clock();
+};
+
+// The key that starts the stream counts only toward the fidelity.
+class Replay {
+ public:
+  explicit Replay(double max_mbps) : coder_(max_mbps), budget_(max_mbps * 1e6 / 8, max_mbps * 1e6 / 8) {}
+
+  void add(const SharedPicture& picture, const Picture& original) {
+    const Instant now{kCapturePeriod * std::ssize(sizes_)};
+    const Capture capture{.id = FrameId{sizes_.size() + 1},
+                          .change_bytes = before_ ? guess_change(*before_, *picture).bytes : 0,
+                          .needs_key = !before_};
+    before_ = picture;
+    sizes_.push_back(0);
+    if (budget_.tokens(now) <= 0) {
+      planning_.planner.on_capture(capture);
+      return;
+    }
+    const Stopwatch watch;
+    const Bytes payload = coder_.encode(now, picture, planning_.next(capture)).value();
+    if (!capture.needs_key) {
+      times_.push_back(watch.ms());
+      cpu_times_.push_back(watch.cpu_ms());
+      sizes_.back() = static_cast<double>(payload.size());
+    }
+    planning_.on_made(payload.size());
+    budget_.spend(now, static_cast<double>(payload.size()));
+
+    const Stopwatch checking;
+    const PictureView shown = viewer_.show(payload).value();
+    check_times_.push_back(checking.ms());
+    const Fidelity fidelity = compare(original, Picture(shown));
+    error_ += std::pow(10, -fidelity.whole / 10);
+    worst_block_ = std::min(worst_block_, fidelity.worst_block);
+  }
+
+  void join() {
+    const Stopwatch making;
+    const Bytes key = join_keys_.encode(coder_.spine()).value();
+    join_times_.push_back(making.ms());
+    join_sizes_.push_back(static_cast<double>(key.size()) / 1000);
+    const Stopwatch following;
+    Dav1dDecoder().show(key);
+    follow_times_.push_back(following.ms());
+  }
+
+  void print() const {
+    double worst_second = 0;
+    for (auto from = sizes_.begin(); from + kCapturesPerSecond <= sizes_.end(); ++from)
+      worst_second = std::max(worst_second, std::reduce(from, from + kCapturesPerSecond));
+    const double seconds = static_cast<double>(sizes_.size()) / kCapturesPerSecond;
+    const auto made = static_cast<double>(check_times_.size());
+    std::printf(
+        "%.2f Mbit/s, worst second %.2f, largest frame %.0f kB; %.1f frames/s; %.2f dB, worst block %.1f",
+        std::reduce(sizes_.begin(), sizes_.end()) * 8e-6 / seconds, worst_second * 8e-6,
+        std::ranges::max(sizes_) / 1000, made / seconds, -10 * std::log10(error_ / made), worst_block_);
+    print_spread("ms", times_);
+    print_spread("CPU ms", cpu_times_);
+    print_spread("dav1d ms", check_times_);
+    print_spread("join kB", join_sizes_);
+    print_spread("made in ms", join_times_);
+    print_spread("decoded in ms", follow_times_);
+    std::puts("");
+  }
+
+ private:
+  FrameCoder coder_;
+  JoinKeyCoder join_keys_;
+  Planning planning_;
+  TokenBucket budget_;
+  Dav1dDecoder viewer_{kCheckingThreads};
+  SharedPicture before_;
+  double error_ = 0;  // as a share of the peak's power
+  double worst_block_ = 99;
+  std::vector<double> sizes_, times_, cpu_times_, check_times_, join_sizes_, join_times_, follow_times_;
+};
 
 }  // namespace
 }  // namespace holdfast
@@ -102,5 +150,12 @@ int main(int count, char** arguments) {
     std::fputs("usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS\n", stderr);
     return 2;
   }
-  holdfast::replay(holdfast::Clip(arguments[1]), holdfast::Clip(arguments[2]), std::stod(arguments[3]));
+  holdfast::Clip clip(arguments[1]);
+  holdfast::Clip originals(arguments[2]);
+  holdfast::Replay replay(std::stod(arguments[3]));
+  for (int number = 1; const holdfast::SharedPicture picture = clip.next(); ++number) {
+    replay.add(picture, *originals.next());
+    if (number % (2 * holdfast::kCapturesPerSecond) == 0) replay.join();
+  }
+  replay.print();
 }

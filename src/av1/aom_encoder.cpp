@@ -62,7 +62,6 @@ void AomEncoder::choose_tools() {
   const std::initializer_list<std::pair<int, int>> controls = {
       {AOME_SET_CPUUSED, 7},
       {AV1E_SET_TUNE_CONTENT, AOM_CONTENT_SCREEN},
-      {AV1E_SET_ENABLE_PALETTE, 1},
       {AV1E_SET_ROW_MT, 1},
       {AV1E_SET_TILE_COLUMNS, 1},  // a logarithm
       {AV1E_SET_SUPERBLOCK_SIZE, AOM_SUPERBLOCK_SIZE_64X64},
@@ -130,6 +129,7 @@ Bytes AomEncoder::encode(const Picture& picture, const EncodeRequest& request, E
   if (std::exchange(is_lossless_, lossless) != lossless)
     check(aom_codec_control(&codec_, AV1E_SET_LOSSLESS, lossless ? 1 : 0));
   check(aom_codec_control(&codec_, AOME_SET_CPUUSED, effort.speed));
+  check(aom_codec_control(&codec_, AV1E_SET_ENABLE_PALETTE, effort.has_palette ? 1 : 0));
   declare_layers(effort.quantizer);
   choose_slots(request);
 

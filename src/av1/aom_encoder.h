@@ -17,6 +17,7 @@ inline constexpr int kCoarsestQuantizer = 63;
 struct Effort {
   int quantizer = 0;
   int speed = 0;
+  bool has_palette = true;
 };
 
 // libaom in real-time screen mode, for one picture size. It decides nothing: the caller names each frame's

@@ -65,7 +65,7 @@ void Capturer::run(const std::stop_token& stop) {
     const bool comparable = last != nullptr && last->size() == picture->size();
     offer({.id = FrameId{static_cast<std::uint64_t>(period) + 1},
            .at = last_at,
-           .change_bytes = comparable ? guess_change_bytes(*last, *picture) : 0},
+           .change_bytes = comparable ? guess_change(*last, *picture).bytes : 0},
           picture);
     last = std::move(picture);
   }

@@ -1,6 +1,7 @@
 #include "av1/change_guess.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <vector>
 
@@ -9,25 +10,41 @@ namespace {
 
 constexpr int kSide = 32;
 constexpr int kPixels = kSide * kSide / 2;  // every other row is read
-constexpr std::size_t kMaxSearchedBlocks = 96;
+constexpr std::size_t kPricedBlocks = 96;
+constexpr std::size_t kVotingBlocks = 16;
 // About as far as libaom's real-time search follows a scroll.
-constexpr int kScrollReach = 128;
+constexpr int kScrollReach = 512;
 constexpr int kDriftReach = 4;
 // A mean difference this small is quantized away.
 constexpr int kNoise = 2 * kPixels;
 // Fitted to browser recordings at the usual quantizer.
 constexpr double kBytesPerMovedBlock = 1;
 constexpr double kBytesPerDifference = 5.0 / kPixels;
+// Text loses more without a palette than a photograph of the same size does with one.
+constexpr int kPhotoRatio = 3;
+constexpr std::size_t kSmallestPhoto = 40;  // blocks
 
 struct Block {
   int x = 0;
   int y = 0;
 };
 
-int difference(const Picture& one, Block here, const Picture& other, Block there) {
-  const std::uint8_t* first = one.row(0, here.y) + here.x;
-  const std::uint8_t* second = other.row(0, there.y) + there.x;
-  const std::ptrdiff_t step = std::ptrdiff_t{2} * one.width(0);
+// Where a pixel was in an earlier picture, from where it is now.
+struct Shift {
+  int right = 0;
+  int down = 0;
+
+  friend bool operator==(const Shift&, const Shift&) = default;
+};
+
+// Of a block of `after`, and the one at that shift in `from`. It is the most possible if that is outside.
+int difference(const Picture& after, Block block, const Picture& from, Shift shift = {}) {
+  const Block there{block.x + shift.right, block.y + shift.down};
+  if (there.x < 0 || there.y < 0 || there.x + kSide > from.width(0) || there.y + kSide > from.height(0))
+    return kPixels * 255;
+  const std::uint8_t* first = after.row(0, block.y) + block.x;
+  const std::uint8_t* second = from.row(0, there.y) + there.x;
+  const std::ptrdiff_t step = std::ptrdiff_t{2} * after.width(0);
   int sum = 0;
   for (int row = 0; row < kSide; row += 2, first += step, second += step) {
     for (int x = 0; x < kSide; ++x) sum += std::abs(first[x] - second[x]);
@@ -35,47 +52,103 @@ int difference(const Picture& one, Block here, const Picture& other, Block there
   return sum;
 }
 
-// What is left of a block after the best prediction: by a scroll, a slight drift, or its own neighbours.
-int residue(const Picture& before, const Picture& after, Block block) {
-  int least = kPixels * 255;
-  const auto consider = [&](const Picture& from, int right, int down) {
-    const Block there{block.x + right, block.y + down};
-    if (least > kNoise && there.x >= 0 && there.y >= 0 && there.x + kSide <= from.width(0) &&
-        there.y + kSide <= from.height(0)) {
-      least = std::min(least, difference(after, block, from, there));
+// What is left of a block when it is predicted from its own neighbours.
+int detail(const Picture& picture, Block block) {
+  return difference(picture, block, picture, {block.x == 0 ? 2 : -2, block.y == 0 ? 2 : -2});
+}
+
+// Spread over the list, and out of step with the picture's rows.
+std::vector<Block> sample(const std::vector<Block>& blocks, std::size_t most) {
+  const std::size_t count = std::min(blocks.size(), most);
+  std::vector<Block> chosen;
+  for (std::size_t at = 0; at < count; ++at)
+    chosen.push_back(blocks[(at * blocks.size() / count) + (at * 37 % (blocks.size() / count))]);
+  return chosen;
+}
+
+Shift best_scroll(const Picture& before, const Picture& after, Block block) {
+  Shift best;
+  int least = difference(after, block, before);
+  for (int distance = 1; distance <= kScrollReach && least > 0; ++distance) {
+    for (const Shift shift : {Shift{0, distance}, {0, -distance}, {distance, 0}, {-distance, 0}}) {
+      const int left = difference(after, block, before, shift);
+      if (left < least) best = shift;
+      least = std::min(least, left);
     }
-  };
-  consider(after, block.x == 0 ? 2 : -2, block.y == 0 ? 2 : -2);
-  for (int down = -kDriftReach; down <= kDriftReach; ++down) {
-    for (int right = -kDriftReach; right <= kDriftReach; ++right) consider(before, right, down);
   }
-  for (int shift = -kScrollReach; shift <= kScrollReach; ++shift) {
-    consider(before, 0, shift);
-    consider(before, shift, 0);
+  return best;
+}
+
+// Blocks with detail vote, and a quarter of them must agree.
+Shift find_scroll(const Picture& before, const Picture& after, std::vector<Block> blocks) {
+  std::erase_if(blocks, [&](Block block) { return detail(after, block) <= kNoise; });
+  std::vector<Shift> votes;
+  for (const Block block : sample(blocks, kVotingBlocks)) votes.push_back(best_scroll(before, after, block));
+  const auto support = [&](Shift shift) {
+    return static_cast<std::size_t>(std::ranges::count(votes, shift));
+  };
+  const auto winner = std::ranges::max_element(votes, {}, support);
+  return winner != votes.end() && support(*winner) >= kVotingBlocks / 4 ? *winner : Shift{};
+}
+
+// What is left of a block after the best prediction: by the scroll, a slight drift, or its own neighbours.
+int residue(const Picture& before, const Picture& after, Block block, Shift scroll) {
+  int least = std::min(detail(after, block), difference(after, block, before, scroll));
+  for (int down = -kDriftReach; down <= kDriftReach && least > kNoise; ++down) {
+    for (int right = -kDriftReach; right <= kDriftReach; ++right)
+      least = std::min(least, difference(after, block, before, {right, down}));
   }
   return least;
 }
 
+enum class Look : std::uint8_t { kPlain, kDrawn, kPhoto };
+
+// Text and drawings have a plain ground, and strokes far from its shade.
+Look look_of(const Picture& picture, Block block) {
+  constexpr int kShadesInBin = 8;
+  constexpr int kStrokeContrast = 96;
+  constexpr int kPlainContrast = 3;
+  std::array<int, 256 / kShadesInBin> counts{};
+  std::uint8_t darkest = 255;
+  std::uint8_t lightest = 0;
+  for (int y = block.y; y < block.y + kSide; y += 2) {
+    for (const std::uint8_t luma : ByteView(picture.row(0, y) + block.x, kSide)) {
+      ++counts[luma / kShadesInBin];
+      darkest = std::min(darkest, luma);
+      lightest = std::max(lightest, luma);
+    }
+  }
+  if (lightest - darkest <= kPlainContrast) return Look::kPlain;
+  const bool has_ground = std::ranges::max(counts) * 3 >= kPixels;
+  return has_ground && lightest - darkest >= kStrokeContrast ? Look::kDrawn : Look::kPhoto;
+}
+
 }  // namespace
 
-std::uint32_t guess_change_bytes(const Picture& before, const Picture& after) {
-  if (&before == &after) return 0;
+Change guess_change(const Picture& before, const Picture& after) {
+  if (&before == &after) return {};
   std::vector<Block> changed;
   for (int y = 0; y + kSide <= after.height(0); y += kSide) {
     for (int x = 0; x + kSide <= after.width(0); x += kSide) {
-      if (difference(after, {x, y}, before, {x, y}) > kNoise) changed.push_back({x, y});
+      if (difference(after, {x, y}, before) > kNoise) changed.push_back({x, y});
     }
   }
-  if (changed.empty()) return 0;
+  if (changed.empty()) return {};
 
-  const std::size_t samples = std::min(changed.size(), kMaxSearchedBlocks);
+  const std::vector<Block> priced = sample(changed, kPricedBlocks);
+  const Shift scroll = find_scroll(before, after, priced);
   double bytes = 0;
-  for (std::size_t sample = 0; sample < samples; ++sample) {
-    const int left = residue(before, after, changed[sample * changed.size() / samples]);
-    bytes += kBytesPerMovedBlock + (kBytesPerDifference * std::max(0, left - kNoise));
+  std::vector<Look> looks;
+  for (const Block block : priced) {
+    const int left = std::max(0, residue(before, after, block, scroll) - kNoise);
+    bytes += kBytesPerMovedBlock + (kBytesPerDifference * left);
+    looks.push_back(look_of(after, block));
   }
-  return static_cast<std::uint32_t>(bytes * static_cast<double>(changed.size()) /
-                                    static_cast<double>(samples));
+  const double scale = static_cast<double>(changed.size()) / static_cast<double>(priced.size());
+  return {.bytes = static_cast<std::uint32_t>(bytes * scale),
+          .is_photo =
+              changed.size() >= kSmallestPhoto && std::ranges::count(looks, Look::kPhoto) >
+                                                      kPhotoRatio * std::ranges::count(looks, Look::kDrawn)};
 }
 
 }  // namespace holdfast

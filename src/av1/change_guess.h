@@ -6,8 +6,13 @@
 
 namespace holdfast {
 
-// Roughly what `after` costs when predicted from `before`, in bytes. It tells a scroll, which changes every
-// pixel and is cheap, from a new slide, in about a millisecond. The pictures have one size.
-std::uint32_t guess_change_bytes(const Picture& before, const Picture& after);
+struct Change {
+  std::uint32_t bytes = 0;
+  bool is_photo = false;  // it is nearly all photograph or film, with little text or drawing
+};
+
+// Roughly what `after` costs when predicted from `before`. It tells a scroll, which changes every pixel and
+// is cheap, from a new slide, in about a millisecond. The pictures have one size.
+Change guess_change(const Picture& before, const Picture& after);
 
 }  // namespace holdfast

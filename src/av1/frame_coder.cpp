@@ -6,7 +6,6 @@
 namespace holdfast {
 namespace {
 
-constexpr std::uint32_t kLargeFrameBytes = 4000;
 // A change this large is taken for a new page.
 constexpr std::uint32_t kFlipBytes = 30000;
 // Each takes a joiner some 20 ms to decode, and so does the correction before it.
@@ -35,11 +34,10 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   prepare(picture->size());
   const bool key = is_key(request.kind);
   if (!key && !has_slots_) return std::nullopt;
-  const std::uint32_t guessed_bytes =
-      key ? 0 : guess_change_bytes(coder_->original(request.read_slot), *picture);
-  const Quality quality = quantizer_.choose(now, request, guessed_bytes);
+  const Change change = key ? Change{} : guess_change(coder_->original(request.read_slot), *picture);
+  const Quality quality = quantizer_.choose(now, request, change.bytes);
   Bytes payload = key ? coder_->encode_key(picture, quality.quantizer)
-                      : coder_->predict(picture, request, quality, guessed_bytes >= kLargeFrameBytes);
+                      : coder_->predict(picture, request, quality, change);
 
   const std::optional<PictureView> shown = viewer_.show(payload);
   has_slots_ = shown == coder_->reconstruction();
@@ -49,7 +47,7 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   }
   quantizer_.spend(payload.size());
   if (request.kind != FrameKind::kInner) {
-    extend_spine(request, *shown, payload, guessed_bytes, quality);
+    extend_spine(request, *shown, payload, change.bytes, quality);
   } else if (request.refresh_slot != kNoSlot) {
     spine_pictures_[request.refresh_slot] = nullptr;
   }

@@ -175,7 +175,7 @@ void JoinKeyCoder::correct(Replay& replay, const SlotPicture& target) {
   coder_->start_from(shown.slot, shown.picture);
   const EncodeRequest request{
       .kind = FrameKind::kSpine, .read_slot = shown.slot, .refresh_slot = target.slot};
-  append(replay.payload, coder_->predict(target.picture, request, {kLosslessQuantizer}, false));
+  append(replay.payload, coder_->predict(target.picture, request, {kLosslessQuantizer}, {}));
 }
 
 }  // namespace holdfast

@@ -10,10 +10,10 @@ namespace holdfast {
 namespace {
 
 // The rest of the cap is room for bursts, so that the core seldom has to skip a capture.
-constexpr double kSustainedShare = 0.7;
+constexpr double kSustainedShare = 0.9;
 // Backlogs: up to the first the quantizer is the usual one, and at the second it is the coarsest.
-constexpr double kEasyBacklog = 0.15;
-constexpr double kFullBacklog = 0.55;
+constexpr double kEasyBacklog = 0.3;
+constexpr double kFullBacklog = 0.9;
 // Sharpening is wasted on a picture that is about to move. It takes one step, since small steps
 // cost more bytes and end less sharp.
 constexpr std::uint32_t kStillBytes = 1500;

@@ -8,7 +8,6 @@ namespace {
 constexpr int kUsualSpeed = 7;
 // At the usual speed a large frame outlasts its period, and the next one then has further to predict.
 constexpr int kBriskSpeed = 8;
-constexpr int kHurriedSpeed = 9;
 constexpr int kFastestSpeed = 10;
 
 constexpr EncodeRequest kKey{.kind = FrameKind::kSharedKey};
@@ -40,16 +39,19 @@ Bytes SlotCoder::encode_key(const SharedPicture& picture, int quantizer) {
 }
 
 Bytes SlotCoder::predict(const SharedPicture& picture, const EncodeRequest& request, Quality quality,
-                         bool is_large) {
+                         const Change& change) {
   const Picture& reference = original(request.read_slot);
   // libaom tries a palette, which suits text, only on blocks that it believes have changed.
   if (quality.is_afresh) compare_with(std::make_shared<Picture>(size()), request.read_slot);
   // In a hurry libaom skips blocks that match the input that it compares with, which leaves them stale unless
   // the reference was made from that.
   const bool may_hurry = compared_input(request.read_slot).get() == &reference && !quality.is_sharper;
-  const int fastest = may_hurry ? kHurriedSpeed : kBriskSpeed;
+  // A palette makes a photograph up to six times as large, and takes twice the time.
+  Effort effort{quality.quantizer, kUsualSpeed, !change.is_photo || quality.is_sharper};
+  if (change.bytes >= kLargeFrameBytes || change.is_photo)
+    effort.speed = may_hurry ? kFastestSpeed : kBriskSpeed;
   if (request.refresh_slot != kNoSlot) originals_[request.refresh_slot] = picture;
-  return encode(picture, request, {quality.quantizer, is_large ? fastest : kUsualSpeed});
+  return encode(picture, request, effort);
 }
 
 // libaom has no call that sets the input to compare with, so this encodes it and drops the frame.

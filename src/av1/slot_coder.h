@@ -3,11 +3,15 @@
 #include <array>
 
 #include "av1/aom_encoder.h"
+#include "av1/change_guess.h"
 #include "av1/picture.h"
 #include "av1/quantizer.h"
 #include "codec/source.h"
 
 namespace holdfast {
+
+// A smaller frame takes little time, and draws little.
+inline constexpr std::uint32_t kLargeFrameBytes = 4000;
 
 // libaom is written for a chain of frames. This makes it predict well from any slot, and from a picture that
 // another process made.
@@ -26,7 +30,8 @@ class SlotCoder {
   // Makes that picture the only reference. Slots may share a buffer in libaom, so the others are lost.
   void start_from(std::uint8_t slot, const SharedPicture& decoded);
   Bytes encode_key(const SharedPicture& picture, int quantizer);
-  Bytes predict(const SharedPicture& picture, const EncodeRequest& request, Quality quality, bool is_large);
+  Bytes predict(const SharedPicture& picture, const EncodeRequest& request, Quality quality,
+                const Change& change);
 
  private:
   void compare_with(const SharedPicture& input, std::uint8_t slot);

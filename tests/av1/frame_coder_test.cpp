@@ -272,10 +272,10 @@ TEST(Av1, AKeyMayChangeTheSize) {
 
 TEST(ChangeGuess, TellsANewPageFromAScroll) {
   const SharedPicture page = desktop_at(20s);
-  EXPECT_EQ(guess_change_bytes(*page, Picture(*page)), 0);
-  const std::uint32_t scroll = guess_change_bytes(*page, *desktop_at(20100ms));
+  EXPECT_EQ(guess_change(*page, Picture(*page)).bytes, 0);
+  const std::uint32_t scroll = guess_change(*page, *desktop_at(20100ms)).bytes;
   EXPECT_GT(scroll, 0);
-  EXPECT_GT(guess_change_bytes(*desktop_at(0s), *page), 8 * scroll);
+  EXPECT_GT(guess_change(*desktop_at(0s), *page).bytes, 8 * scroll);
 }
 
 }  // namespace

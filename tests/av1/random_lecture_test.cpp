@@ -113,7 +113,7 @@ TEST_P(RandomLecture, EveryViewerSeesTheEncodersPicture) {
     SCOPED_TRACE("capture " + std::to_string(number));
     const SharedPicture picture = presenter.next();
     Capture capture{.id = FrameId{number}, .needs_key = !before || before->size() != picture->size()};
-    if (!capture.needs_key) capture.change_bytes = guess_change_bytes(*before, *picture);
+    if (!capture.needs_key) capture.change_bytes = guess_change(*before, *picture).bytes;
     before = picture;
     if (number > 1 && random.below(50) == 0) take_over();
     send(capture, picture);

@@ -10,7 +10,5 @@ struct Fidelity {
   double worst_block = 0;  // of 32 by 32 pixels: a stale block hides in the figure for the whole
 };
 Fidelity compare(const Picture& original, const Picture& decoded);
-// SSIM of luma, over windows of 8 by 8 pixels that do not keep to the codec's grid.
-double similarity(const Picture& original, const Picture& decoded);
 
 }  // namespace holdfast

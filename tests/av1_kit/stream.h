@@ -33,7 +33,7 @@ struct Stream {
   const Frame& add_planned(const SharedPicture& picture, Capture capture, bool anchor_wanted = false) {
     capture.id = next_id();
     capture.needs_key = capture.needs_key || !last || last->size() != picture->size();
-    if (!capture.needs_key) capture.change_bytes += guess_change_bytes(*last, *picture);
+    if (!capture.needs_key) capture.change_bytes += guess_change(*last, *picture).bytes;
     const Frame& frame = add(picture, planning.next(capture, anchor_wanted));
     planning.on_made(frame.payload.size());
     return frame;
