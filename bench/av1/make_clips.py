@@ -66,9 +66,9 @@ def still(picture: Path) -> list[str | Path]:
 def record(clip: Path, inputs: list[str | Path], graph: str) -> None:
     ffmpeg(*inputs, "-filter_complex", f"{graph},{TO_VIDEO}", "-r", "30", "-t", str(SECONDS), "-c:v", "libx264",
            "-qp", "0", "-preset", "ultrafast", "-colorspace", "bt709", "-color_range", "tv", clip)
-    ffmpeg("-i", clip, "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-b:v", "20M", "-maxrate", "20M",
-           "-bufsize", "20M", "-g", "60", "-threads", "8", "-colorspace", "bt709", "-color_range", "tv",
-           clip.with_suffix(".ts"))
+    ffmpeg("-i", clip, "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-b:v", "20M",
+           "-maxrate", "20M", "-bufsize", "20M", "-g", "60", "-threads", "8", "-colorspace", "bt709", "-color_range",
+           "tv", clip.with_suffix(".ts"))
 
 
 def held(index: int, height: int = HEIGHT, frames: int = 30 * SECONDS, width: int = WIDTH) -> str:
@@ -96,7 +96,8 @@ def scrolling(work: Path, clip: Path, body: str, clicks: int = 8, pointer: bool 
              "[bar][text]vstack")
     if pointer:
         graph += ("[page];color=black:24x32:30,format=rgba,geq=r='255*lt(X+2,Y*0.7)*gt(X,1)*lt(Y,30)':"
-                  "g='255*lt(X+2,Y*0.7)*gt(X,1)*lt(Y,30)':b='255*lt(X+2,Y*0.7)*gt(X,1)*lt(Y,30)':a='255*lt(X,Y*0.7)'[arrow];"
+                  "g='255*lt(X+2,Y*0.7)*gt(X,1)*lt(Y,30)':b='255*lt(X+2,Y*0.7)*gt(X,1)*lt(Y,30)':"
+                  "a='255*lt(X,Y*0.7)'[arrow];"
                   "[page][arrow]overlay=x='900+700*sin(t*1.3)':y='700+400*sin(t*2.1)':format=rgb")
     record(clip, still(page) * 2, graph)
 
@@ -154,7 +155,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="where the clips go")
     parser.add_argument("film", type=Path, help="any video, such as cockatoo.mp4 of Debian's python3-imageio")
-    parser.add_argument("photos", type=Path, nargs=4, help="four photographs, such as those of Debian's mate-backgrounds")
+    parser.add_argument("photos", type=Path, nargs=4, help="photographs, such as those of Debian's mate-backgrounds")
     parser.add_argument("--prose", type=Path, default=Path("/usr/share/common-licenses/GPL-3"))
     parser.add_argument("--code", type=Path, default=Path("/usr/lib/python3.11/textwrap.py"))
     options = parser.parse_args()

@@ -16,10 +16,8 @@ constexpr Duration kMaxFrameTime = 1s;
 constexpr Duration kMaxKeyTime = 3s;
 
 Encoded to_encoded(FrameId id, bool is_join_key, std::optional<Bytes> payload) {
-  Encoded encoded{.id = id, .is_join_key = is_join_key};
-  encoded.is_wrong = !payload;
-  if (payload) encoded.payload = *std::move(payload);
-  return encoded;
+  if (!payload) return {.id = id, .is_join_key = is_join_key, .is_wrong = true};
+  return {.id = id, .is_join_key = is_join_key, .payload = *std::move(payload)};
 }
 
 }  // namespace

@@ -35,8 +35,8 @@ void Capturer::stop() {
 std::optional<Capturer::Taken> Capturer::take(Instant until) {
   const std::scoped_lock lock(mutex_);
   if (untaken_.empty() || untaken_.front().made > until) return std::nullopt;
-  const Taken taken{untaken_.front().capture,
-                    untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)].picture};
+  Taken taken{untaken_.front().capture,
+              untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)].picture};
   untaken_.pop_front();
   return taken;
 }

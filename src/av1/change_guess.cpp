@@ -22,7 +22,9 @@ constexpr double kBytesPerMovedBlock = 1;
 constexpr double kBytesPerDifference = 5.0 / kPixels;
 // Text loses more without a palette than a photograph of the same size does with one.
 constexpr int kPhotoRatio = 3;
-constexpr std::size_t kSmallestPhoto = 40;  // blocks
+// In blocks: a few words.
+constexpr std::size_t kSmallChange = 40;
+constexpr int kStrokeContrast = 96;
 
 struct Block {
   int x = 0;
@@ -106,7 +108,6 @@ enum class Look : std::uint8_t { kPlain, kDrawn, kPhoto };
 // Text and drawings have a plain ground, and strokes far from its shade.
 Look look_of(const Picture& picture, Block block) {
   constexpr int kShadesInBin = 8;
-  constexpr int kStrokeContrast = 96;
   constexpr int kPlainContrast = 3;
   std::array<int, 256 / kShadesInBin> counts{};
   std::uint8_t darkest = 255;
@@ -123,6 +124,17 @@ Look look_of(const Picture& picture, Block block) {
   return has_ground && lightest - darkest >= kStrokeContrast ? Look::kDrawn : Look::kPhoto;
 }
 
+bool has_stroke(const Picture& before, const Picture& after) {
+  std::uint8_t most = 0;
+  for (int y = 0; y < after.height(0); ++y) {
+    const ByteView one(before.row(0, y), static_cast<std::size_t>(before.width(0)));
+    const std::uint8_t* other = after.row(0, y);
+    for (std::size_t x = 0; x < one.size(); ++x)
+      most = std::max<std::uint8_t>(most, std::max(one[x], other[x]) - std::min(one[x], other[x]));
+  }
+  return most >= kStrokeContrast;
+}
+
 }  // namespace
 
 Change guess_change(const Picture& before, const Picture& after) {
@@ -133,7 +145,9 @@ Change guess_change(const Picture& before, const Picture& after) {
       if (difference(after, {x, y}, before) > kNoise) changed.push_back({x, y});
     }
   }
-  if (changed.empty()) return {};
+  const bool is_small = changed.size() < kSmallChange;
+  Change change{.is_edit = is_small && has_stroke(before, after)};
+  if (changed.empty()) return change;
 
   const std::vector<Block> priced = sample(changed, kPricedBlocks);
   const Shift scroll = find_scroll(before, after, priced);
@@ -145,10 +159,12 @@ Change guess_change(const Picture& before, const Picture& after) {
     looks.push_back(look_of(after, block));
   }
   const double scale = static_cast<double>(changed.size()) / static_cast<double>(priced.size());
-  return {.bytes = static_cast<std::uint32_t>(bytes * scale),
-          .is_photo =
-              changed.size() >= kSmallestPhoto && std::ranges::count(looks, Look::kPhoto) >
-                                                      kPhotoRatio * std::ranges::count(looks, Look::kDrawn)};
+  change.bytes = static_cast<std::uint32_t>(bytes * scale);
+  const auto drawn = std::ranges::count(looks, Look::kDrawn);
+  // Text that scrolls in is not sharpened until the scroll stops, so it needs the palette at once.
+  change.is_photo = !is_small && std::ranges::count(looks, Look::kPhoto) > kPhotoRatio * drawn &&
+                    (drawn == 0 || scroll == Shift{});
+  return change;
 }
 
 }  // namespace holdfast

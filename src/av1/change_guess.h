@@ -9,6 +9,7 @@ namespace holdfast {
 struct Change {
   std::uint32_t bytes = 0;
   bool is_photo = false;  // it is nearly all photograph or film, with little text or drawing
+  bool is_edit = false;   // it is small, and has a bold stroke, such as a letter or a pointer
 };
 
 // Roughly what `after` costs when predicted from `before`. It tells a scroll, which changes every pixel and

@@ -35,7 +35,7 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   const bool key = is_key(request.kind);
   if (!key && !has_slots_) return std::nullopt;
   const Change change = key ? Change{} : guess_change(coder_->original(request.read_slot), *picture);
-  const Quality quality = quantizer_.choose(now, request, change.bytes);
+  const Quality quality = quantizer_.choose(now, request, change);
   Bytes payload = key ? coder_->encode_key(picture, quality.quantizer)
                       : coder_->predict(picture, request, quality, change);
 

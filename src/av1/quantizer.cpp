@@ -10,10 +10,10 @@ namespace holdfast {
 namespace {
 
 // The rest of the cap is room for bursts, so that the core seldom has to skip a capture.
-constexpr double kSustainedShare = 0.9;
+constexpr double kSustainedShare = 0.85;
 // Backlogs: up to the first the quantizer is the usual one, and at the second it is the coarsest.
-constexpr double kEasyBacklog = 0.3;
-constexpr double kFullBacklog = 0.9;
+constexpr double kEasyBacklog = 0.25;
+constexpr double kFullBacklog = 0.8;
 // Sharpening is wasted on a picture that is about to move. It takes one step, since small steps
 // cost more bytes and end less sharp.
 constexpr std::uint32_t kStillBytes = 1500;
@@ -32,7 +32,8 @@ int inner_offset(const EncodeRequest& request) {
 
 }  // namespace
 
-Quality Quantizer::choose(Instant now, const EncodeRequest& request, std::uint32_t guessed_bytes) {
+Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Change& change) {
+  const std::uint32_t guessed_bytes = change.bytes;
   backlog_ = std::max(0.0, backlog_ - (kSustainedShare * to_seconds(now - drained_)));
   drained_ = now;
   if (is_key(request.kind)) {
@@ -47,8 +48,10 @@ Quality Quantizer::choose(Instant now, const EncodeRequest& request, std::uint32
   if (is_moving) moved_ = now;
   if (request.kind != FrameKind::kInner) return choose_for_spine(now, guessed_bytes, is_moving);
   // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
-  return {
-      std::min(kCoarsestQuantizer, std::max(affordable(guessed_bytes), of_spine_) + inner_offset(request))};
+  const int quantizer = std::max(affordable(guessed_bytes), of_spine_);
+  // A coarser one would save next to nothing on typing, and would drop a full stop.
+  if (change.is_edit) return {quantizer};
+  return {std::min(kCoarsestQuantizer, quantizer + inner_offset(request))};
 }
 
 int Quantizer::affordable(std::uint32_t guessed_bytes) const {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "av1/change_guess.h"
 #include "base/time.h"
 #include "codec/source.h"
 
@@ -23,7 +24,7 @@ class Quantizer {
 
   explicit Quantizer(double max_mbps) : bytes_per_second_(max_mbps * 1e6 / 8) {}
 
-  Quality choose(Instant now, const EncodeRequest& request, std::uint32_t guessed_bytes);
+  Quality choose(Instant now, const EncodeRequest& request, const Change& change);
   void spend(std::size_t bytes);
 
  private:

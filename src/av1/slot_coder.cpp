@@ -8,6 +8,7 @@ namespace {
 constexpr int kUsualSpeed = 7;
 // At the usual speed a large frame outlasts its period, and the next one then has further to predict.
 constexpr int kBriskSpeed = 8;
+constexpr int kHurriedSpeed = 9;
 constexpr int kFastestSpeed = 10;
 
 constexpr EncodeRequest kKey{.kind = FrameKind::kSharedKey};
@@ -46,10 +47,10 @@ Bytes SlotCoder::predict(const SharedPicture& picture, const EncodeRequest& requ
   // In a hurry libaom skips blocks that match the input that it compares with, which leaves them stale unless
   // the reference was made from that.
   const bool may_hurry = compared_input(request.read_slot).get() == &reference && !quality.is_sharper;
+  const int fastest = change.is_photo ? kFastestSpeed : kHurriedSpeed;
   // A palette makes a photograph up to six times as large, and takes twice the time.
   Effort effort{quality.quantizer, kUsualSpeed, !change.is_photo || quality.is_sharper};
-  if (change.bytes >= kLargeFrameBytes || change.is_photo)
-    effort.speed = may_hurry ? kFastestSpeed : kBriskSpeed;
+  if (change.bytes >= kLargeFrameBytes || change.is_photo) effort.speed = may_hurry ? fastest : kBriskSpeed;
   if (request.refresh_slot != kNoSlot) originals_[request.refresh_slot] = picture;
   return encode(picture, request, effort);
 }

@@ -58,7 +58,7 @@ class InputSource final : public Av1Source {
 
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = Av1Source::take_encoded(now);
-    if (encoded && !encoded->is_join_key && (encoded->version == 0 || saves_versions_))
+    if (encoded && !encoded->is_join_key && !encoded->is_wrong && (encoded->version == 0 || saves_versions_))
       save(encoded->id, encoded->payload);
     return encoded;
   }

@@ -9,9 +9,9 @@
 #include "av1/join_key_coder.h"
 #include "av1/obu.h"
 #include "av1/self_test.h"
+#include "av1_kit/coded_stream.h"
 #include "av1_kit/fidelity.h"
 #include "av1_kit/pictures.h"
-#include "av1_kit/stream.h"
 #include "base/random.h"
 #include "input/picture_converter.h"
 
@@ -21,7 +21,7 @@ namespace {
 
 // Decodes a frame only if its reference is in its slot, as the viewer core does.
 struct Watcher {
-  bool see(const Stream::Frame& frame) {
+  bool see(const CodedStream::Frame& frame) {
     const EncodeRequest& request = frame.request;
     if (is_key(request.kind)) {
       held.fill(request.id);
@@ -44,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Av1, OfSize,
                          [](const auto& each) { return std::to_string(each.param.width); });
 
 TEST_P(OfSize, AnySlotsDecodeExactlyThroughRandomLoss) {
-  Stream stream;
+  CodedStream stream;
   Random random(1);
   std::array<FrameId, kSlotCount> held{};
   for (const SharedPicture& picture : varied_pictures(GetParam())) {
@@ -75,7 +75,7 @@ TEST_P(OfSize, AnySlotsDecodeExactlyThroughRandomLoss) {
 }
 
 TEST_P(OfSize, AJoinKeyOfAnySpineFrameLeadsOnExactly) {
-  Stream stream(1);
+  CodedStream stream(1);
   for (const SharedPicture& picture : varied_pictures(GetParam())) stream.add(picture);
   JoinKeyCoder join_keys;
   for (std::size_t spine = 0; spine < stream.frames.size(); ++spine) {
@@ -93,7 +93,7 @@ TEST_P(OfSize, AJoinKeyOfAnySpineFrameLeadsOnExactly) {
 }
 
 TEST(Av1, AnAnchorRescuesAViewerThatMissedAllSinceItsReference) {
-  Stream stream;
+  CodedStream stream;
   const auto pictures = varied_pictures({640, 360});
   Watcher watcher;
   EXPECT_TRUE(watcher.see(stream.add(pictures[0])));
@@ -108,7 +108,7 @@ TEST(Av1, AnAnchorRescuesAViewerThatMissedAllSinceItsReference) {
 }
 
 TEST(Av1, AFullSizeDesktopStaysLegibleAndCanBeJoined) {
-  Stream stream;
+  CodedStream stream;
   for (const Duration start : {9700ms, 19700ms}) {
     for (int step = 0; step < 17; ++step) {
       const SharedPicture picture = desktop_at(start + (step * kCapturePeriod));
@@ -133,7 +133,7 @@ TEST(Av1, AJoinKeyIsExactAndSmallerThanALosslessKeyWhileAPageStays) {
   const bool is_old = aom_codec_version() < (3 << 16 | 14 << 8);
   const SharedPicture code = small_text({1280, 1400});
   const std::array pages{part_of(*desktop_at(20s), 100, 200, kSize), part_of(*code, 0, 0, kSize)};
-  Stream stream;
+  CodedStream stream;
   JoinKeyCoder join_keys;
   const auto join = [&] {
     const auto& frame = stream.frames.back();
@@ -181,8 +181,8 @@ TEST(Av1, TheJoinKeyOfTheLargestNoisiestPictureFitsAFrame) {
 TEST(Av1, ABusyPictureIsHeldUnderTheCap) {
   const SharedPicture grain = noise({1280, 720}, 1, 40);
   Random random(2);
-  Stream capped(2);
-  Stream lavish(1000);
+  CodedStream capped(2);
+  CodedStream lavish(1000);
   for (int step = 0; step < 90; ++step) {
     const auto jump = [&] { return static_cast<int>(random.below(180)) * 2; };
     const SharedPicture picture = part_of(*grain, jump(), jump(), {640, 360});
@@ -196,7 +196,7 @@ TEST(Av1, ABusyPictureIsHeldUnderTheCap) {
 
 TEST(Av1, AStillPictureSharpensAndThenCostsNextToNothing) {
   const SharedPicture handout = desktop_at(20s);
-  Stream stream;
+  CodedStream stream;
   stream.add(noise({640, 360}, 1, 1));
   const SharedPicture page = part_of(*handout, 100, 200, {640, 360});
   const double at_first = compare(*page, stream.add_to_spine(page).shown).whole;
@@ -209,7 +209,7 @@ TEST(Av1, SmallTextThatCameAtTheCoarsestQuantizerEndsNearlyAsSharpAsAny) {
   constexpr PictureSize kSize{1280, 720};
   const SharedPicture page = small_text(kSize);
   const auto flip = [&](int busy_frames) {
-    Stream stream(2);
+    CodedStream stream(2);
     for (int step = 0; step < 8; ++step) stream.add(noise(kSize, step, step < busy_frames ? 120 : 1));
     const double at_first = compare(*page, stream.add_to_spine(page).shown).whole;
     for (int step = 0; step < 120; ++step) stream.add(page);
@@ -224,7 +224,7 @@ TEST(Av1, SmallTextThatCameAtTheCoarsestQuantizerEndsNearlyAsSharpAsAny) {
 TEST(Av1, TextSharpensWhileAFilmPlaysBesideIt) {
   const SharedPicture page = small_text({1280, 720});
   const auto text_of = [](const Picture& picture) { return part_of(picture, 0, 128, {1280, 592}); };
-  Stream stream;
+  CodedStream stream;
   for (unsigned step = 0; step < 40; ++step) {
     auto picture = std::make_shared<Picture>(*page);
     const SharedPicture film = noise({256, 96}, step, 60);
@@ -232,7 +232,7 @@ TEST(Av1, TextSharpensWhileAFilmPlaysBesideIt) {
       std::copy_n(film->row(0, y), film->width(0), picture->row(0, y));
     stream.add(picture);
   }
-  const auto fidelity = [&](const Stream::Frame& frame) {
+  const auto fidelity = [&](const CodedStream::Frame& frame) {
     return compare(*text_of(*page), *text_of(frame.shown)).whole;
   };
   EXPECT_GT(fidelity(stream.frames.back()), fidelity(stream.frames[8]) + 2);
@@ -240,14 +240,14 @@ TEST(Av1, TextSharpensWhileAFilmPlaysBesideIt) {
 
 TEST(Av1, TheFirstScrollAfterTheFirstKeyIsFollowed) {
   const SharedPicture page = small_text({2560, 1500});
-  Stream stream;
+  CodedStream stream;
   for (const int top : {0, 24}) stream.add(part_of(*page, 0, top, {2560, 1440}));
   EXPECT_LT(stream.bytes(1, 1), stream.bytes(0, 1) / 4);
 }
 
 TEST(Av1, ATakeoverInMidScrollCostsAboutWhatTheLeaderWouldHavePaid) {
   const auto pictures = varied_pictures({1280, 720});
-  Stream stream;
+  CodedStream stream;
   std::size_t index = 0;
   while (stream.add(pictures.at(index)).request.kind == FrameKind::kInner || index < 16) ++index;
   const auto& own = stream.frames.back();
@@ -261,7 +261,7 @@ TEST(Av1, TheInstalledLibrariesPassTheSelfTest) {
 }
 
 TEST(Av1, AKeyMayChangeTheSize) {
-  Stream stream;
+  CodedStream stream;
   Watcher watcher;
   for (const PictureSize size : {PictureSize{320, 180}, PictureSize{642, 482}, PictureSize{64, 64}}) {
     watcher.see(stream.add(noise(size, 1, 20)));

@@ -24,7 +24,7 @@ class Presenter {
     if (left_-- <= 0) choose();
     if (doing_ == Doing::kScrolling) top_ = (top_ + 14) % 600;
     if (doing_ == Doing::kTyping) ++typed_;
-    auto picture = std::make_shared<Picture>(*part_of(*kPages[page_], 0, top_, size_));
+    auto picture = std::make_shared<Picture>(*part_of(*pages_[page_], 0, top_, size_));
     for (int mark = 0; mark < typed_; ++mark) {
       for (int y = 20; y < 32; ++y)
         std::fill_n(picture->row(0, y) + (mark % 40 * 12), 9, 60 + (mark * 37 % 150));
@@ -39,14 +39,14 @@ class Presenter {
     doing_ = static_cast<Doing>(random_.below(4));
     left_ = doing_ == Doing::kTurning ? 0 : static_cast<int>(random_.below(14));
     if (doing_ != Doing::kTurning) return;
-    page_ = (page_ + 1 + random_.below(kPages.size() - 1)) % kPages.size();
+    page_ = (page_ + 1 + random_.below(pages_.size() - 1)) % pages_.size();
     top_ = typed_ = 0;
     if (random_.below(8) == 0) size_ = size_.width == 640 ? PictureSize{770, 322} : PictureSize{640, 360};
   }
 
   // Dense enough for a turn to count as a large change.
-  const std::array<SharedPicture, 3> kPages{noise({800, 1000}, 1, 60), small_text({800, 1000}),
-                                            part_of(*desktop_at(20s), 100, 200, {800, 1000})};
+  std::array<SharedPicture, 3> pages_{noise({800, 1000}, 1, 60), small_text({800, 1000}),
+                                      part_of(*desktop_at(20s), 100, 200, {800, 1000})};
   Random random_;
   Doing doing_{};
   int left_ = 0;
@@ -74,7 +74,6 @@ class RandomLecture : public testing::TestWithParam<int> {
     if (request.kind == FrameKind::kInner) return;
     spine_id = request.id;
     spine = {is_key(request.kind) ? std::uint8_t{0} : request.refresh_slot, shown};
-    anchors += request.kind == FrameKind::kAnchor ? 1 : 0;
   }
 
   // As a restarted standby also does. The inner frames that follow need what came since the spine frame.
@@ -100,7 +99,6 @@ class RandomLecture : public testing::TestWithParam<int> {
   std::deque<Dav1dDecoder> viewers{1};
   FrameId spine_id{};
   SlotPicture spine;
-  int anchors = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(Av1, RandomLecture, testing::Range(1, 13));
@@ -120,7 +118,6 @@ TEST_P(RandomLecture, EveryViewerSeesTheEncodersPicture) {
     if (spine_id == capture.id && random.below(5) == 0) join();
     if (number > lag) planning.confirm(FrameId{number - lag});
   }
-  RecordProperty("anchors", anchors);
 }
 
 }  // namespace

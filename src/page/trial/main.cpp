@@ -53,8 +53,8 @@ class Trial {
   // A join key in two steps, both lossless. It leaves `last` in `slot`.
   void join(const Picture& first, const Picture& last, std::uint8_t slot) {
     const EncodeRequest key{.kind = FrameKind::kSharedKey};
-    add(joiner_.encode(first, key, kLosslessQuantizer, kSpeed), key.kind);
-    add(joiner_.encode(last, delta(0, slot), kLosslessQuantizer, kSpeed), FrameKind::kSpine);
+    add(joiner_.encode(first, key, {kLosslessQuantizer, kSpeed}), key.kind);
+    add(joiner_.encode(last, delta(0, slot), {kLosslessQuantizer, kSpeed}), FrameKind::kSpine);
   }
 
   // The frame before the join key, once more, from the slot that the key has restored.
@@ -64,7 +64,7 @@ class Trial {
 
  private:
   Bytes code(const EncodeRequest& request) {
-    return lecture_.encode(pattern(step_++), request, kQuantizer, kSpeed);
+    return lecture_.encode(pattern(step_++), request, {kQuantizer, kSpeed});
   }
 
   Picture add(const Bytes& frame, FrameKind kind) {
@@ -74,8 +74,8 @@ class Trial {
     return *std::move(picture);
   }
 
-  AomEncoder lecture_{kSize, Parallelism::kNarrow};
-  AomEncoder joiner_{kSize, Parallelism::kNarrow};
+  AomEncoder lecture_{kSize};
+  AomEncoder joiner_{kSize};
   Dav1dDecoder decoder_;
   nlohmann::json frames_ = nlohmann::json::array();
   int step_ = 0;

@@ -11,7 +11,7 @@
 namespace holdfast {
 
 // Every frame that a coder made, with the picture that a viewer who lost nothing sees.
-struct Stream {
+struct CodedStream {
   struct Frame {
     EncodeRequest request;
     Bytes payload;
@@ -19,7 +19,7 @@ struct Stream {
     Spine spine;
   };
 
-  explicit Stream(double max_mbps = 8) : coder(max_mbps) {}
+  explicit CodedStream(double max_mbps = 8) : coder(max_mbps) {}
 
   [[nodiscard]] FrameId next_id() const { return FrameId{frames.size() + 1}; }
 
