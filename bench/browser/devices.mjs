@@ -46,13 +46,28 @@ function looping(scope, clip, seconds) {
 
 /**
  * @param {number | string} pid
- * @param {string} core
- * @returns {void}
+ * @returns {string[]} It and its descendants.
  */
-function pinTree(pid, core) {
-  spawnSync("taskset", ["--all-tasks", "--pid", "--cpu-list", core, String(pid)]);
+function treeOf(pid) {
   const children = spawnSync("pgrep", ["--parent", String(pid)], { encoding: "utf8" }).stdout;
-  for (const child of children.split("\n").filter(Boolean)) pinTree(child, core);
+  return [String(pid), ...children.split("\n").filter(Boolean).flatMap(treeOf)];
+}
+
+/**
+ * @param {string[]} pids
+ * @returns {number} Their user and system time so far, in milliseconds.
+ */
+function cpuMs(pids) {
+  const stats = spawnSync(
+    "cat",
+    pids.map((pid) => `/proc/${pid}/stat`),
+    { encoding: "utf8" },
+  ).stdout;
+  const ticks = stats
+    .trim()
+    .split("\n")
+    .flatMap((line) => line.split(") ").at(-1).split(" ").slice(11, 13));
+  return 10 * ticks.reduce((sum, count) => sum + Number(count), 0);
 }
 
 /**
@@ -73,11 +88,12 @@ async function pace(scope, engine, clip, { slowness = "1", core, webcodecs, widt
   });
   if (width) await tab.page.setViewport({ width: Number(width), height: (width * 9) / 16 });
   await tab.watch(1);
-  if (core) pinTree(browser.pid, core);
+  const pids = treeOf(browser.pid);
+  if (core) pids.forEach((pid) => spawnSync("taskset", ["--all-tasks", "--pid", "--cpu-list", core, pid]));
   await sleep(settleMs);
-  const [from, before] = [Date.now(), await tab.status()];
+  const [from, before, cpuBefore] = [Date.now(), await tab.status(), cpuMs(pids)];
   await sleep(sampleMs);
-  const after = await tab.status();
+  const [after, cpuAfter] = [await tab.status(), cpuMs(pids)];
   const shown = (await tab.pictures()).filter(({ at }) => at > from && at < from + sampleMs);
 
   // Hashing takes the browser's time, so it comes after the sample.
@@ -102,6 +118,7 @@ async function pace(scope, engine, clip, { slowness = "1", core, webcodecs, widt
     fps: perSecond(shown.length),
     delay_ms: { p50: Math.round(percentile(delays, 0.5)), max: Math.round(Math.max(...delays)) },
     gap_ms: { p50: percentile(gaps, 0.5), p99: percentile(gaps, 0.99), max: Math.max(...gaps) },
+    cpu_ms_a_picture: Math.round((cpuAfter - cpuBefore) / shown.length),
     keys: after.keys - before.keys,
     compared: displayed.length,
     wrong: (await wrongPictures(tab, displayed, stream)).length,

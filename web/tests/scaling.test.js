@@ -15,11 +15,16 @@ function makeLines(scope) {
   return file;
 }
 
+async function screenPixels(page, format) {
+  const convert = ["-v", "error", "-i", "-", "-f", "rawvideo", "-pix_fmt", format, "-"];
+  return execFileSync("ffmpeg", convert, { input: await page.screenshot(), maxBuffer: 1 << 24 });
+}
+
 /** The share of its ink that the faintest line has on the screen. */
 async function faintestLine(page, shownWidth) {
-  const toGray = ["-v", "error", "-i", "-", "-f", "rawvideo", "-pix_fmt", "gray", "-"];
-  const gray = execFileSync("ffmpeg", toGray, { input: await page.screenshot(), maxBuffer: 1 << 24 });
-  const row = gray.subarray(100 * shownWidth, 101 * shownWidth);
+  const gray = await screenPixels(page, "gray");
+  const start = 100 * (await page.evaluate(() => innerWidth));
+  const row = gray.subarray(start, start + shownWidth);
   const [white, scale] = [Math.max(...row), shownWidth / width];
   const inks = Array.from({ length: lines }, (_, line) => {
     const middle = Math.round((line + 1) * pitch * scale);
@@ -31,6 +36,7 @@ async function faintestLine(page, shownWidth) {
 for (const [engine, how, everywhere, widths] of [
   ["chromium", "", [], [960, 1280, 1344, 1520, 400]],
   ["firefox", "", [], [960, 1344, 400]],
+  ["webkit", "", [], [720, 400]],
   ["chromium", " without WebCodecs", [withoutWebCodecs], [960]],
 ]) {
   scopedTest(`${engine}${how} shows every line of one pixel in a smaller frame`, async (scope, note) => {
@@ -48,3 +54,27 @@ for (const [engine, how, everywhere, widths] of [
     }
   });
 }
+
+scopedTest("a picture of an awkward size keeps its colours when it is halved", async (scope) => {
+  const input = "lavfi:color=white:s=1366x770:r=30,drawbox=1166:570:200:200:0xc86432:fill";
+  const [fleet, browser] = await Promise.all([
+    startFleet(scope, { encoderArgs: ["--input", input] }),
+    startEngine(scope, "chromium"),
+  ]);
+  const tab = await openAsDevice(scope, browser, fleet.url);
+  async function cornerAt(width, halvedWidth) {
+    await tab.page.setViewport({ width, height: Math.round((width * 770) / 1366) });
+    await tab.page.$eval("#bar", (bar) => (bar.hidden = true));
+    const isHalved = (wanted) => document.getElementById("video").videoWidth === wanted;
+    await tab.until(`a picture ${halvedWidth} wide`, () => tab.page.evaluate(isHalved, halvedWidth));
+    await tab.watch(5);
+    return [...(await screenPixels(tab.page, "rgb24")).subarray(-3 * (3 * width + 4)).subarray(0, 3)];
+  }
+  const whole = await cornerAt(1366, 1366);
+  assert.ok(whole[0] > 190 && whole[2] < 60, `${whole} is not orange`);
+  for (const halved of [await cornerAt(600, 683), await cornerAt(180, 170)])
+    assert.ok(
+      halved.every((value, channel) => Math.abs(value - whole[channel]) <= 2),
+      `${halved} is not ${whole}`,
+    );
+});

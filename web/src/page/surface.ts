@@ -1,6 +1,7 @@
-// Where pictures go: a video element where the browser can feed one and scale it well, and otherwise a canvas.
+// Where pictures go: a video element where the browser can feed one, and otherwise a canvas.
 import type { Image } from "../terms";
 import { element } from "./dom";
+import { Halver } from "./halver";
 import { PlanesPainter } from "./planes_painter";
 
 declare const MediaStreamTrackGenerator:
@@ -26,6 +27,8 @@ export class Surface {
   private readonly planes = element("planes", HTMLCanvasElement);
   private readonly painter = "VideoFrame" in self ? undefined : PlanesPainter.on(this.planes);
   private readonly halves: HTMLCanvasElement[] = [];
+  private readonly halver = new Halver();
+  private fed = Promise.resolve();
   private feed: WritableStreamDefaultWriter<VideoFrame> | undefined;
   private box = { width: Infinity, height: Infinity };
   /** While the system shows the picture at a size that the page cannot see. */
@@ -48,8 +51,12 @@ export class Surface {
       this.painter?.paint(image);
       if (halvings === 0) this.use(this.planes);
       else this.shrink(this.planes, halvings);
-    } else if (halvings === 0 && !this.keepsFullSize && typeof MediaStreamTrackGenerator !== "undefined") {
-      this.play(image, MediaStreamTrackGenerator);
+    } else if (
+      image.format === "I420" &&
+      !this.keepsFullSize &&
+      typeof MediaStreamTrackGenerator !== "undefined"
+    ) {
+      this.play(image, halvings, MediaStreamTrackGenerator);
     } else {
       this.shrink(image, halvings);
     }
@@ -72,7 +79,8 @@ export class Surface {
     const { box, width, height } = this;
     const shownWidth = Math.min(box.width, (box.height * width) / height) * devicePixelRatio;
     if (this.keepsFullSize || shownWidth < 1 || Math.abs(width - 2 * shownWidth) < 0.25) return 0;
-    return Math.max(Math.ceil(Math.log2(width / shownWidth / maxShrink)), 0);
+    const needed = Math.ceil(Math.log2(width / shownWidth / maxShrink));
+    return Math.max(Math.min(needed, Math.floor(Math.log2(Math.min(width, height)))), 0);
   }
 
   /** Each halving averages four pixels, so every one of them counts. */
@@ -90,7 +98,11 @@ export class Surface {
   }
 
   /** Without a GPU, Chromium spends twice as long on a picture in a canvas as on one in a video element. */
-  private play(image: VideoFrame, Generator: NonNullable<typeof MediaStreamTrackGenerator>): void {
+  private play(
+    image: VideoFrame,
+    halvings: number,
+    Generator: NonNullable<typeof MediaStreamTrackGenerator>,
+  ): void {
     if (!this.feed) {
       const track = new Generator({ kind: "video" });
       this.video.srcObject = new MediaStream([track]);
@@ -100,7 +112,11 @@ export class Surface {
     // A media key can pause the element, and the picture would then be frozen unnoticed.
     if (this.video.paused) this.video.play().catch(console.warn);
     // Frames with no timestamp are shown as they come. The moment has already been chosen.
-    void this.feed.write(new VideoFrame(image, { timestamp: 0 }));
+    const [feed, whole] = [this.feed, new VideoFrame(image, { timestamp: 0 })];
+    this.fed = this.fed
+      .then(async () => feed.write(halvings === 0 ? whole : await this.halver.halve(whole, halvings)))
+      .catch(console.error)
+      .finally(() => whole.close());
   }
 
   private use(target: HTMLElement): void {

@@ -22,6 +22,15 @@ export async function launchWebKit(scope) {
   const page = {
     evaluate: (script, ...args) =>
       ask("POST", `${session}/execute/sync`, { script: `return (${script})(...arguments)`, args }),
+    screenshot: async () => Buffer.from(await ask("GET", `${session}/screenshot`), "base64"),
+    /** With no window manager the window cannot be sized, so the player is. */
+    setViewport: (size) =>
+      page.evaluate(({ width, height }) => {
+        Object.assign(document.getElementById("player").style, {
+          width: `${width}px`,
+          height: `${height}px`,
+        });
+      }, size),
   };
   return {
     pid: driver.pid,
