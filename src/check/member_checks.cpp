@@ -27,7 +27,11 @@ class CountingJudge {
     for (const Trace* trace : life.at_relays) {
       for (const Membership& membership : trace->memberships) {
         const TrueTime lost = lost_since(membership, *trace);
-        if (lost != kForever && !is_member_elsewhere(life, *trace, lost)) {
+        // A relay that is cut off can still let a viewer go in good order, before its lease is out.
+        const bool left_in_time =
+            membership.end_view != Membership::kNoView && membership.span.until - lost < kLease;
+        if (lost != kForever && !is_member_elsewhere(life, *trace, lost) &&
+            !(left_in_time && is_member_elsewhere(life, *trace, membership.span.until))) {
           drops_.push_back({&membership, lost});
         }
       }

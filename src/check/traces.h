@@ -44,9 +44,11 @@ struct Session;
 
 // One viewer's unbroken stay among the members of one session.
 struct Membership {
+  static constexpr std::uint32_t kNoView = std::numeric_limits<std::uint32_t>::max();
+
   const Session* session = nullptr;
   std::uint32_t first_view = 0;
-  std::uint32_t end_view = std::numeric_limits<std::uint32_t>::max();
+  std::uint32_t end_view = kNoView;
   TimeSpan span;
 };
 

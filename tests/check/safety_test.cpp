@@ -266,6 +266,20 @@ TEST_F(Safety, AViewerThatAnotherRelayAlreadyCountsIsNotDropped) {
   EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
 }
 
+TEST_F(Safety, AViewerThatMovesWithNoBreakInTheLeaseOfACutOffRelayIsNotDropped) {
+  fault(FaultKind::kPartition, FaultTarget::kRelay, 0, 5s, 9s).peer_servers = {kRoot};
+  viewers[1].covered = false;
+  const auto needs_key = [&](TrueTime promoted, TrueTime demoted) {
+    Script copy = *this;
+    copy.move(160, promoted);
+    copy.add(kRelay0, demoted, {.kind = kDemoted, .viewer = kAnn, .session = kSession0, .view = 160});
+    return copy.judge().violations(Rule::kNoKey) != 0;
+  };
+  EXPECT_FALSE(needs_key(6s, 6499ms));
+  EXPECT_TRUE(needs_key(6s, 6500ms));
+  EXPECT_TRUE(needs_key(6s, 5999ms));
+}
+
 TEST_F(Safety, AViewerIsAMemberUntilItsRelayIsStopped) {
   end.at = 12s;
   erase([](const Line& line) { return line.log != kEncoder && line.at > captured(300) + 30ms; });
