@@ -100,7 +100,8 @@ class InputSource final : public Av1Source {
 
 tl::expected<std::unique_ptr<Source>, std::string> open_input(const InputOptions& options) {
   std::error_code ignored;
-  if (std::filesystem::equivalent(options.url, options.save_stream, ignored)) {
+  if (std::filesystem::equivalent(options.url, options.save_stream, ignored) ||
+      std::filesystem::equivalent(options.audio_url, options.save_stream, ignored)) {
     return tl::unexpected<std::string>("cannot save the stream over its own input");
   }
   if (!encoder_and_decoder_agree()) {

@@ -160,6 +160,7 @@ TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {
       {{.url = path("notes.mp4")}, "notes.mp4: "},
       {{.url = voice}, "it has no video"},
       {{.url = voice, .save_stream = voice}, "over its own input"},
+      {{.url = "lavfi:color", .audio_url = voice, .save_stream = voice}, "over its own input"},
       {{.url = "lavfi:color", .audio_url = "lavfi:color"}, "it has no sound"},
       {{.url = "lavfi:nonesuch"}, "No such filter"},
       {{.url = "v4l2:" + path("camera")}, "No such file"},
