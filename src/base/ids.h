@@ -21,6 +21,15 @@ enum class SessionId : std::uint64_t {};
 // One viewer connection, as named by whoever opened or accepted it. Never reused.
 enum class ConnectionId : std::uint64_t {};
 
+// Shows that the fleet has seated its bearer. A page keeps it through a reload, so `holder` is the first of
+// its lives. A proof of zero is "none".
+struct SeatPass {
+  ViewerId holder{};
+  std::uint64_t proof = 0;
+
+  friend bool operator==(const SeatPass&, const SeatPass&) = default;
+};
+
 // Stands for the encoder where a parent is named.
 inline constexpr RelayId kRoot{0xffffffff};
 

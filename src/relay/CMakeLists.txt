@@ -1,2 +1,3 @@
 find_package(Boost 1.81 REQUIRED)
-holdfast_library(holdfast_fleet Boost::headers)
+pkg_check_modules(gnutls REQUIRED IMPORTED_TARGET GLOBAL gnutls)
+holdfast_library(holdfast_fleet Boost::headers PRIVATE PkgConfig::gnutls)

@@ -1,5 +1,10 @@
 #include "relay/admission.h"
 
+#include <gnutls/crypto.h>
+
+#include <cstring>
+
+#include "base/invariant.h"
 #include "base/saturating.h"
 
 namespace holdfast {
@@ -16,10 +21,23 @@ constexpr double kToleratedExcess = 1.1;
 Admission::Admission(const RelayConfig& config, const Stream& stream, Directory& directory)
     : config_(config), stream_(stream), directory_(directory), recent_free_seats_(kReviewsToTheRootAndBack) {}
 
-std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, std::size_t seated) {
+SeatPass Admission::pass_for(ViewerId holder) const {
+  const std::string text = "holdfast seat pass " + std::to_string(raw(holder)) + " " + config_.stream;
+  const std::string& key = config_.fleet_secret;
+  std::array<std::uint8_t, 32> digest{};
+  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(), text.data(), text.size(),
+                             digest.data()) == 0,
+            "GnuTLS signs a pass");
+  SeatPass pass{holder};
+  std::memcpy(&pass.proof, digest.data(), sizeof(pass.proof));
+  return pass;
+}
+
+std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,
+                                              std::size_t seated) {
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   claims_.on_viewer_heard(now);
-  const bool is_watcher = was_watching(hello);
+  const bool is_watcher = pass != SeatPass{};
   const Decision decision = decide(room(seated), is_watcher);
   if (decision != Decision::kAdmit) {
     return wire::Refusal{capacity().limit, kRetryAfter,
@@ -27,7 +45,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   }
   if (!is_watcher && must_newcomers_wait(now)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
-  claims_.on_admitted(now, hello.viewer, is_watcher);
+  claims_.on_admitted(now, pass.holder, is_watcher);
   return std::nullopt;
 }
 
@@ -36,22 +54,6 @@ bool Admission::must_newcomers_wait(Instant now) const {
   // Out of touch with the fleet, it gives away only the seats that it knew were owed to nobody.
   const bool stood_still = now - reviewed_at_ > kCutOffAfter;
   return (claims_.is_blind() || stood_still) && open_seats_ == 0;
-}
-
-void Admission::on_sent_away(Instant now, const wire::Hello& hello, bool is_redirect) {
-  if (!is_redirect) ++refusals_;
-  if (was_watching(hello)) claims_.add(now, hello.viewer);
-}
-
-void Admission::on_waiting(Instant now, const wire::Hello& hello) {
-  claims_.on_viewer_heard(now);
-  if (hello.has_seat && !hello.stalled) claims_.remove(hello.viewer);
-  if (!hello.has_seat && was_watching(hello)) claims_.add(now, hello.viewer);
-}
-
-// A viewer that is done with its seat says so.
-void Admission::on_released(Instant now, ViewerId viewer, VisitEnd end) {
-  if (end == VisitEnd::kSilent || end == VisitEnd::kClosed) claims_.add(now, viewer);
 }
 
 void Admission::review(Instant now, std::size_t seated, std::size_t children) {
@@ -129,14 +131,6 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
           .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
           .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
           .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U};
-}
-
-// An epoch is 64 random bits that only a seat reveals, so a newcomer cannot name it.
-bool Admission::was_watching(const wire::Hello& hello) const {
-  const Epoch held = hello.report.confirmed.epoch;
-  const bool is_known = held == stream_.cache.epoch() || held == stream_.earlier_epoch;
-  const bool has_proof = hello.watching && held != Epoch{} && (is_known || claims_.is_young());
-  return hello.stream == config_.stream && (has_proof || claims_.has(hello.viewer));
 }
 
 }  // namespace holdfast

@@ -17,14 +17,12 @@ class Admission {
  public:
   Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
 
-  // Nothing if it is admitted. A refusal with offers is a redirect.
-  std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, std::size_t seated);
-  void on_sent_away(Instant now, const wire::Hello& hello, bool is_redirect);
-  // One that was redirected has found a seat, or waits at another relay.
-  void on_moved_on(ViewerId viewer) { claims_.remove(viewer); }
-  // A hello that only keeps a connection open.
-  void on_waiting(Instant now, const wire::Hello& hello);
-  void on_released(Instant now, ViewerId viewer, VisitEnd end);
+  [[nodiscard]] SeatPass pass_for(ViewerId holder) const;
+  // Nothing if it is admitted. A refusal with offers is a redirect. `pass` is genuine, or none.
+  std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
+                                     std::size_t seated);
+  void on_turned_away() { ++refusals_; }
+  [[nodiscard]] Claims& claims() { return claims_; }
 
   // `children` are all the relays that it feeds.
   void review(Instant now, std::size_t seated, std::size_t children);
@@ -47,7 +45,6 @@ class Admission {
   [[nodiscard]] Room room(std::size_t seated) const;
   [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
   [[nodiscard]] bool must_newcomers_wait(Instant now) const;
-  [[nodiscard]] bool was_watching(const wire::Hello& hello) const;
 
   const RelayConfig& config_;
   const Stream& stream_;

@@ -16,6 +16,8 @@ constexpr std::size_t kMaxUnseated = 8192;
 // Beyond a round trip: the time to code a large frame.
 constexpr Duration kOverdue = 60ms;
 constexpr Duration kStaleHello = 1200ms;
+// A page that runs is heard more often than this, and one that reloads is away for longer.
+constexpr Duration kPageGone = 200ms;
 constexpr double kMessagesPerSecond = 500;
 constexpr double kMessagesBurst = 2000;
 constexpr std::uint64_t kPacketOverheadBytes = 60;
@@ -68,21 +70,25 @@ void Audience::on_message(Instant now, ConnectionId id, ByteView message) {
 
 void Audience::on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye) {
   // Its seat is then held for it, as if the connection had broken.
-  if (goodbye.may_return && connection.seat)
-    admission_.on_released(now, connection.seat->viewer(), VisitEnd::kClosed);
+  if (goodbye.may_return && connection.seat) hold_seat(now, connection);
   drop(now, connection, VisitEnd::kLeft);
 }
 
 void Audience::on_closed(Instant now, ConnectionId id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
-  if (found->second->redirected) admission_.on_moved_on(*found->second->redirected);
   drop(now, *found->second, VisitEnd::kClosed);
 }
 
 void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& hello) {
-  if (hello.report.number < connection.newest_hello) return;
+  if (hello.report.number < connection.newest_hello ||
+      hello.viewer != connection.viewer.value_or(hello.viewer))
+    return;
   connection.newest_hello = hello.report.number;
+  connection.viewer = hello.viewer;
+  if (connection.pass == SeatPass{} && hello.pass != SeatPass{} &&
+      hello.pass == admission_.pass_for(hello.pass.holder))
+    connection.pass = hello.pass;
   if (hello.standby) {
     stand_by(now, connection, hello);
     return;
@@ -96,28 +102,52 @@ void Audience::on_hello(Instant now, Connection& connection, const wire::Hello& 
     }
     return;
   }
-  if (connection.seat && connection.seat->viewer() != hello.viewer) return;
   // A viewer that comes back takes its own seat over, even in a full house.
   if (const auto former = by_viewer_.find(hello.viewer); former != by_viewer_.end()) {
     take_over(now, connection, *former->second, hello);
-  } else if (!is_of_use(now, hello)) {
-    refuse(now, connection, hello, {RefusalReason::kUnavailable});
-  } else if (const std::optional<wire::Refusal> refusal = admission_.judge(now, hello, seats_.size())) {
-    refuse(now, connection, hello, *refusal);
+  } else if (is_of_use(now, hello)) {
+    admit(now, connection, hello);
   } else {
-    hall_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
-    connection.answered_request = hello.sequence_base;
-    connection.seat.emplace(now, connection.id, connection.carrier, hello, hall_);
-    by_viewer_[hello.viewer] = &connection;
-    seated_.push_back(&connection);
-    seats_.push_back(&*connection.seat);
-    after_plan(now, connection);
+    refuse(now, connection, hello, {RefusalReason::kUnavailable});
+  }
+}
+
+void Audience::admit(Instant now, Connection& connection, const wire::Hello& hello) {
+  if (connection.pass != SeatPass{}) end_former_life(now, connection);
+  if (const auto refusal = admission_.judge(now, hello, connection.pass, seats_.size())) {
+    refuse(now, connection, hello, *refusal);
+    return;
+  }
+  hall_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
+  if (connection.pass == SeatPass{}) connection.pass = admission_.pass_for(hello.viewer);
+  connection.answered_request = hello.sequence_base;
+  connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass, hall_);
+  by_viewer_[hello.viewer] = &connection;
+  seated_.push_back(&connection);
+  seats_.push_back(&*connection.seat);
+  after_plan(now, connection);
+}
+
+// A pass is good for one seat. If the page that used it here has gone, this is that page after a reload.
+// Otherwise it is a copy, and a newcomer.
+void Audience::end_former_life(Instant now, Connection& connection) {
+  const auto former = std::ranges::find(seated_, connection.pass, &Connection::pass);
+  if (former == seated_.end()) return;
+  if (now - (*former)->heard_at >= kPageGone) {
+    drop(now, **former, VisitEnd::kReplaced);
+  } else {
+    admission_.claims().on_hung_up(std::exchange(connection.pass, {}).holder, connection.id);
   }
 }
 
 void Audience::stand_by(Instant now, Connection& connection, const wire::Hello& hello) {
   release(now, connection, VisitEnd::kLeft);
-  admission_.on_waiting(now, hello);
+  Claims& claims = admission_.claims();
+  claims.on_viewer_heard(now);
+  if (connection.pass != SeatPass{}) {
+    if (hello.has_seat && !hello.stalled) claims.remove(connection.pass.holder);
+    if (!hello.has_seat) claims.on_waiting(now, connection.pass.holder, connection.id);
+  }
   wire::Standby standby{.hello = hello.report.number,
                         .ready = !hall_.draining && !hall_.stream.is_cut_off(now) && !is_overbooked()};
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
@@ -143,6 +173,7 @@ void Audience::take_over(Instant now, Connection& connection, Connection& former
     const auto at = std::ranges::find(seated_, &former) - seated_.begin();
     seats_[at] = &connection.seat.emplace(std::move(*former.seat));
     by_viewer_[hello.viewer] = seated_[at] = &connection;
+    admission_.claims().on_hung_up(std::exchange(connection.pass, former.pass).holder, connection.id);
     vacate(former);
   }
   connection.answered_request = hello.sequence_base;
@@ -177,10 +208,10 @@ void Audience::refuse(Instant now, Connection& connection, const wire::Hello& he
   if (refusal.reason == RefusalReason::kUnavailable) return;
   connection.answered_request = hello.sequence_base;
   connection.refusal = refusal;
-  const bool is_redirect = !refusal.offers.empty();
-  admission_.on_sent_away(now, hello, is_redirect);
-  connection.redirected = is_redirect ? std::optional(hello.viewer) : std::nullopt;
-  if (!is_redirect) {
+  if (connection.pass != SeatPass{})
+    admission_.claims().on_waiting(now, connection.pass.holder, connection.id);
+  if (refusal.offers.empty()) {
+    admission_.on_turned_away();
     hall_.recorder.record(
         {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
   } else {
@@ -268,13 +299,18 @@ void Audience::sweep(Instant now) {
   for (const ConnectionId id : silent) drop(now, *connections_.at(id), VisitEnd::kSilent);
 }
 
+void Audience::hold_seat(Instant now, const Connection& connection) {
+  admission_.claims().on_vanished(now, connection.pass.holder, now - connection.seat->admitted_at());
+}
+
 void Audience::release(Instant now, Connection& connection, VisitEnd end) {
   if (!connection.seat) return;
   Seat& seat = *connection.seat;
   membership_.demote(seat);
   hall_.recorder.record({.kind = EventKind::kReleased, .viewer = seat.viewer(), .count = raw(end)});
   hall_.host.visit_ended(seat.visit(now, end));
-  admission_.on_released(now, seat.viewer(), end);
+  // A viewer that is done with its seat says so.
+  if (end == VisitEnd::kSilent || end == VisitEnd::kClosed) hold_seat(now, connection);
   by_viewer_.erase(seat.viewer());
   std::erase(seated_, &connection);
   std::erase(seats_, &seat);
@@ -289,6 +325,7 @@ void Audience::vacate(Connection& connection) {
 
 void Audience::drop(Instant now, Connection& connection, VisitEnd end) {
   release(now, connection, end);
+  if (end != VisitEnd::kSilent) admission_.claims().on_hung_up(connection.pass.holder, connection.id);
   if (end == VisitEnd::kMalformed || end == VisitEnd::kFlooded) ++dropped_;
   const ConnectionId id = connection.id;
   connections_.erase(id);

@@ -44,13 +44,16 @@ class Audience {
     std::uint64_t newest_hello = 0;
     std::optional<std::uint64_t> answered_request;  // by its sequence base, with the seat or the refusal
     wire::Refusal refusal;
-    std::optional<ViewerId> redirected;
+    std::optional<ViewerId> viewer;  // its first hello's, and it may name no other
+    SeatPass pass;                   // the first genuine one that it showed, or that of its seat
     Instant queued_for = kNever;
     std::optional<Seat> seat;
   };
   using Turn = std::pair<Instant, ConnectionId>;
 
   void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
+  void admit(Instant now, Connection& connection, const wire::Hello& hello);
+  void end_former_life(Instant now, Connection& connection);
   void stand_by(Instant now, Connection& connection, const wire::Hello& hello);
   [[nodiscard]] bool is_overbooked() const;
   void take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello);
@@ -60,6 +63,7 @@ class Audience {
   void refuse(Instant now, Connection& connection, const wire::Hello& hello, const wire::Refusal& refusal);
   void after_plan(Instant now, Connection& connection);
   void queue(Instant now, Connection& connection);
+  void hold_seat(Instant now, const Connection& connection);
   void release(Instant now, Connection& connection, VisitEnd end);
   void drop(Instant now, Connection& connection, VisitEnd end);
   void sweep(Instant now);

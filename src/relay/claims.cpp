@@ -18,28 +18,43 @@ constexpr Duration kBetweenReturns = 1s;
 
 }  // namespace
 
-void Claims::add(Instant now, ViewerId viewer) {
-  if (named_.size() < kMaxClaims || has(viewer)) named_[viewer] = now;
+void Claims::add(ViewerId holder, Claim claim) {
+  if (named_.size() < kMaxClaims || named_.contains(holder)) named_[holder] = claim;
 }
 
-void Claims::on_admitted(Instant now, ViewerId viewer, bool was_watching) {
+void Claims::on_waiting(Instant now, ViewerId holder, ConnectionId connection) {
+  add(holder, {now, kClaimLife, connection});
+}
+
+void Claims::on_hung_up(ViewerId holder, ConnectionId connection) {
+  const auto claim = named_.find(holder);
+  if (claim != named_.end() && claim->second.connection == connection) named_.erase(claim);
+}
+
+void Claims::on_vanished(Instant now, ViewerId holder, Duration used) {
+  add(holder, {now, std::min(used, kClaimLife)});
+}
+
+void Claims::on_admitted(Instant now, ViewerId holder, bool was_watching) {
   if (was_watching && (is_blind_ || is_counting_returns(now))) returned_at_ = now;
-  remove(viewer);
-  if (!was_watching) ++newcomers_admitted_;
+  if (was_watching) {
+    remove(holder);
+  } else {
+    ++newcomers_admitted_;
+  }
 }
 
 void Claims::review(Instant now, const wire::Bulletin* bulletin) {
   if (!started_at_) started_at_ = heard_at_ = informed_at_ = now;
-  is_young_ = now - *started_at_ < kLongestFault;
   watch_fleet(now, bulletin);
 
   // While it hears no viewer at all the fault may be its own, and claims do not age.
   if (now - heard_at_ > kDeafAfter && now - heard_at_ < kLongestFault) deaf_at_ = now;
-  const auto has_lapsed = [&](Instant renewed_at) {
-    return now - std::max(renewed_at, deaf_at_) > kClaimLife;
+  const auto has_lapsed = [&](const Claim& claim) {
+    return now - std::max(claim.renewed_at, deaf_at_) > claim.life;
   };
   boost::unordered::erase_if(named_, [&](const auto& claim) { return has_lapsed(claim.second); });
-  if (bulletin != nullptr && has_lapsed(back_since_)) expected_ = 0;
+  if (bulletin != nullptr && has_lapsed({back_since_, kClaimLife})) expected_ = 0;
 }
 
 void Claims::watch_fleet(Instant now, const wire::Bulletin* bulletin) {
@@ -61,7 +76,8 @@ void Claims::watch_fleet(Instant now, const wire::Bulletin* bulletin) {
 }
 
 bool Claims::is_counting_returns(Instant now) const {
-  return is_young_ && !knows_audience_.value_or(false) && now - returned_at_ < kBetweenReturns;
+  const bool is_young = now - started_at_.value_or(now) < kLongestFault;
+  return is_young && !knows_audience_.value_or(false) && now - returned_at_ < kBetweenReturns;
 }
 
 // The fleet's count is a moment old, and so may lack those that are seated here.

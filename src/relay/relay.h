@@ -22,6 +22,7 @@ struct RelayConfig {
   std::vector<Address> encoders;  // one or two
   std::uint32_t max_viewers = 1000;
   double egress_mbps = 10000;
+  std::string fleet_secret;  // signs seat passes
 };
 
 struct CpuBudget {

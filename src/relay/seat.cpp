@@ -50,9 +50,11 @@ auto standing(const wire::Notice& notice) {
 
 }  // namespace
 
-Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello, Hall& hall)
+Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello, SeatPass pass,
+           Hall& hall)
     : hall_(hall),
       viewer_(hello.viewer),
+      pass_(pass),
       connection_(connection),
       carrier_(carrier),
       admitted_at_(now),
@@ -147,6 +149,7 @@ void Seat::notify(Instant now) {
                       .playout = stream.bulletin.playout,
                       .round_trip = path().round_trip(),
                       .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
+                      .pass = pass_,
                       .starved = starved,
                       .cut_off = stream.is_cut_off(now),
                       .leave = hall_.draining || lets_go,
@@ -194,7 +197,7 @@ void Seat::send(ByteView head, ByteView body) {
 }
 
 Visit Seat::visit(Instant now, VisitEnd end) const {
-  return {.viewer = viewer_,
+  return {.viewer = pass_.holder,
           .connection = connection_,
           .carrier = carrier_,
           .length = now - admitted_at_,

@@ -24,7 +24,8 @@ struct Hall {
 // One admitted viewer.
 class Seat final : private PieceSink {
  public:
-  Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello, Hall& hall);
+  Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello, SeatPass pass,
+       Hall& hall);
 
   // The viewer has come by another connection. It stays a member if it is one.
   void relink(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello);
@@ -43,6 +44,7 @@ class Seat final : private PieceSink {
   [[nodiscard]] Term least_term(Instant now) const;
 
   [[nodiscard]] ViewerId viewer() const { return viewer_; }
+  [[nodiscard]] Instant admitted_at() const { return admitted_at_; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const Feed& feed() const { return feed_; }
   [[nodiscard]] const Path& path() const { return sender_.path(); }
@@ -76,6 +78,7 @@ class Seat final : private PieceSink {
 
   Hall& hall_;
   ViewerId viewer_;
+  SeatPass pass_;
   ConnectionId connection_;
   Carrier carrier_;
   Instant admitted_at_;

@@ -10,7 +10,6 @@ namespace holdfast {
 // What a relay knows of the stream.
 struct Stream {
   FrameCache cache;
-  Epoch earlier_epoch{};  // the last before the cache's that had a picture
   SourceClock clock;
   wire::Bulletin bulletin;        // the newest
   SessionId session{};            // the counted one

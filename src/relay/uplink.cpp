@@ -144,7 +144,6 @@ void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
 }
 
 void Uplink::begin_epoch(Epoch epoch) {
-  if (stream_.cache.newest() != FrameId{}) stream_.earlier_epoch = stream_.cache.epoch();
   stream_.cache = FrameCache(epoch);
   stream_.clock = {};
   // Only what is known of the fleet outlasts an epoch. The rest would mislead this relay's children.

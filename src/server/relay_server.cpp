@@ -90,7 +90,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                              .contact = contact(),
                              .encoders = encoders_.addresses(),
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
-                             .egress_mbps = egress_mbps_},
+                             .egress_mbps = egress_mbps_,
+                             .fleet_secret = settings.server.fleet_secret},
                  static_cast<RelayHost&>(*this), basics_.recorder());
   roll_.emplace(monotonic_now(), draw_seed(), id_, settings.site, contact(), fleet_, basics_.recorder());
   relay_->set_cpu_budget({.seats = gauge_.seats()});

@@ -33,6 +33,10 @@ void Spectator::apply(const Fault& fault) {
       decoder_lost_ = true;
       break;
     case Disruption::kReload:
+      if (const auto last = status(now_); last && last->seated) {
+        kept_pass_ = core_->pass();
+        kept_contact_ = last->contact;
+      }
       vanish();
       born_at_ = std::max(fault.until, plan_.join_at);
       break;
@@ -80,12 +84,14 @@ void Spectator::follow_plan() {
 }
 
 void Spectator::begin_life() {
-  const ViewerConfig config{.id = viewer_id(plan_.index, lives_),
-                            .seed = world_.node_seed(Party::viewer(plan_.index), lives_),
-                            .stream = stream_name(),
-                            .contacts = contacts(),
-                            .retry_min = plan_.retry_min,
-                            .retry_max = plan_.retry_max};
+  ViewerConfig config{.id = viewer_id(plan_.index, lives_),
+                      .pass = kept_pass_,
+                      .seed = world_.node_seed(Party::viewer(plan_.index), lives_),
+                      .stream = stream_name(),
+                      .contacts = contacts(),
+                      .retry_min = plan_.retry_min,
+                      .retry_max = plan_.retry_max};
+  if (!kept_contact_.empty()) config.contacts.insert(config.contacts.begin(), kept_contact_);
   ++lives_;
   on_born(config.id);
   clock_.restart(config.seed);

@@ -64,6 +64,9 @@ class Spectator : public ViewerHost {
   OwnClock clock_;
   Speaker speaker_{recorder_};
   std::optional<Viewer> core_;
+  // All that a page keeps through a reload.
+  SeatPass kept_pass_;
+  std::string kept_contact_;
   DialThrottle throttle_{Random(0)};
   std::vector<ConnectionId> refused_dials_;
   std::uint32_t lives_ = 0;

@@ -22,7 +22,6 @@ constexpr Duration kRefusalMemory = 750ms;
 constexpr Duration kFreezeBeforeRefusal = 2s;
 // When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
 constexpr Duration kLongestChase = 3s;
-constexpr std::uint32_t kFewSeats = 8;
 // By then a relay has freed the seat, and a browser has given up the handshake.
 constexpr Duration kGiveUp = 10s;
 
@@ -54,7 +53,7 @@ Links::Links(const ViewerConfig& config, const Playout& playout, ViewerHost& hos
       random_(config.seed),
       set_(config.id, host, recorder),
       dialer_(config, set_, alarm_),
-      reports_(std::uint64_t{config.reloads} << 32) {}
+      pass_(config.pass) {}
 
 void Links::on_opened(Instant now, Link& link) {
   if (link.state != State::kDialing) return;
@@ -104,6 +103,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     return;
   }
   link.seat.notice = notice;
+  pass_ = notice.pass;
   link.seat.noticed_at = now;
   link.unanswered_since = kNever;
   link.round_trip = notice.round_trip;
@@ -146,20 +146,20 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   link.refused_at = now;
   link.next_hello_at = now + kPing;
   alarm_.set(now);
-  // The last seats may be gone before the viewer gets there, or be at a relay that it cannot reach.
+  // Offered seats may be gone before the viewer gets there, or be held for others, so a chase has an end.
   const bool is_final = refusal.offers.empty();
-  const bool is_room_scarce =
-      refusal.offers.size() < 3 ||
-      std::ranges::all_of(refusal.offers, [](const auto& offer) { return offer.free_seats < kFewSeats; });
   const Instant first_at = refused_ ? refused_->at : now;
-  if (is_final || (is_room_scarce && redirects_ > 0))
+  if (is_final || redirects_ > 0)
     refused_ = {refusal.reason, first_at, is_final ? now : chase_until_, refusal.retry_after};
   if (is_final) {
     dialer_.begin_search(now + kRefusalMemory + kPing);
     return;
   }
-  for (const wire::Offer& offer : std::views::reverse(refusal.offers))
-    dialer_.contacts().add(now, offer.contact);
+  // Two full relays may still offer each other.
+  for (const wire::Offer& offer : std::views::reverse(refusal.offers)) {
+    if (!dialer_.contacts().was_dialed_since(offer.contact, now - kRefusalMemory))
+      dialer_.contacts().add(now, offer.contact);
+  }
   if (redirects_++ == 0 && need_ != Need::kFrames) chase_until_ = now + Link::kPatience;
   dialer_.begin_search(now);
 }
@@ -221,8 +221,7 @@ void Links::poll(Instant now) {
       doubted_until_ = now + set_.primary()->round_trip + Link::kStall / 2;
     ask_next(now);
     dialer_.search(now);
-  } else if (playout_.counts().displayed > 0 &&
-             !set_.any([&](const Link& link) { return link.answers(now); })) {
+  } else if (pass_ != SeatPass{} && !set_.any([&](const Link& link) { return link.answers(now); })) {
     // A connection that answers is its place in the queue.
     dialer_.search(now);
   }
@@ -467,9 +466,9 @@ void Links::say_hello(Instant now, Link& link) {
                           .kbps = kbps_,
                           .source_now = hears_primary ? primary->seat.source_now(now) : SourceTime{},
                           .keyed_in = keyed_in_,
+                          .pass = pass_,
                           .standby = waits,
                           .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
-                          .watching = playout_.counts().displayed > 0,
                           .has_seat = primary != nullptr,
                           .stalled = waits ? need_ == Need::kFrames : need_ != Need::kMove,
                           .report = next_report(now, link)};

@@ -38,6 +38,7 @@ class Links {
   [[nodiscard]] bool is_being_replaced(Instant now, const Link& link) const;
   [[nodiscard]] bool has_spare() const { return has_spare_; }
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return answer_; }
+  [[nodiscard]] SeatPass pass() const { return pass_; }
   [[nodiscard]] Instant retry_at() const { return retry_at_; }
 
  private:
@@ -94,7 +95,8 @@ class Links {
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
   Instant retry_at_ = kLongAgo;
   bool must_record_asking_ = true;
-  std::uint64_t reports_;
+  std::uint64_t reports_ = 0;
+  SeatPass pass_;
   SessionId keyed_in_{};
   std::uint32_t kbps_ = 0;
   bool left_ = false;

@@ -330,6 +330,10 @@ void Viewer::leave(Instant /*now*/, bool may_return) {
   core_->links().leave(may_return);
 }
 
+SeatPass Viewer::pass() const {
+  return core_->links().pass();
+}
+
 ViewerStatus Viewer::status(Instant now) const {
   return core_->status(now);
 }

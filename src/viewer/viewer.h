@@ -10,7 +10,7 @@ namespace holdfast {
 
 struct ViewerConfig {
   ViewerId id{};
-  std::uint32_t reloads = 0;  // a page that reloads keeps its id, and so its seat
+  SeatPass pass;  // of the page before it reloaded, whose relay is then the first contact
   std::uint64_t seed = 0;
   std::string stream = "lecture";
   std::vector<std::string> contacts;  // from the join endpoint: the home relay, then a few others
@@ -78,6 +78,7 @@ class Viewer {
   void leave(Instant now, bool may_return = false);
 
   [[nodiscard]] ViewerStatus status(Instant now) const;
+  [[nodiscard]] SeatPass pass() const;
 
  private:
   class Core;

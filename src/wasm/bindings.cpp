@@ -118,11 +118,11 @@ FOR_HOST(gatherContact) void gather_contact(std::size_t size) {
 }
 
 FOR_HOST(start)
-void start(double now, std::uint64_t id, std::uint32_t reloads, std::uint64_t seed, bool has_webtransport,
-           bool has_websocket) {
+void start(double now, std::uint64_t id, std::uint64_t holder, std::uint64_t proof, std::uint64_t seed,
+           bool has_webtransport, bool has_websocket) {
   Module& self = module();
   self.config.id = ViewerId{id};
-  self.config.reloads = reloads;
+  self.config.pass = {ViewerId{holder}, proof};
   self.config.seed = seed;
   self.config.has_webtransport = has_webtransport;
   self.config.has_websocket = has_websocket;
@@ -137,7 +137,8 @@ FOR_HOST(addContacts) void add_contacts() {
 
 // Leaves the code in the mailbox, and returns its size.
 FOR_HOST(supportCode) std::size_t mail_support_code() {
-  const std::string code = support_code(module().config.id);
+  const SeatPass pass = module().viewer().pass();
+  const std::string code = support_code(pass == SeatPass{} ? module().config.id : pass.holder);
   std::ranges::copy(code, module().mailbox.begin());
   return code.size();
 }
@@ -147,6 +148,14 @@ FOR_HOST(contact) std::size_t mail_contact(double now) {
   const std::string contact = module().viewer().status(to_instant(now)).contact;
   std::ranges::copy(contact, module().mailbox.begin());
   return contact.size();
+}
+
+FOR_HOST(passHolder) std::uint64_t pass_holder() {
+  return raw(module().viewer().pass().holder);
+}
+
+FOR_HOST(passProof) std::uint64_t pass_proof() {
+  return module().viewer().pass().proof;
 }
 
 FOR_HOST(onOpened) void on_opened(double now, double connection) {

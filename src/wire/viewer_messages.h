@@ -38,6 +38,11 @@ struct ViewerReport {
   }
 };
 
+void pass_fields(auto& io, auto& pass) {
+  io.fixed(pass.holder);
+  io.fixed(pass.proof);
+}
+
 // Asks for a seat, or waits without one. Its type and version bytes are the same in every version.
 struct Hello {
   static constexpr std::uint8_t kType = 1;
@@ -50,9 +55,9 @@ struct Hello {
   std::uint32_t kbps = 0;   // what its last relay found that its link carries; zero if it had none
   SourceTime source_now{};  // by its primary, if it still hears that; otherwise zero
   SessionId keyed_in{};     // the session in which it last earned membership
+  SeatPass pass;            // from its last notice; it then comes before newcomers
   bool standby = false;     // it only waits, and gives up any seat that this connection has
   bool padded = false;      // the answer is to be as large as a message can be
-  bool watching = false;    // has been watching, and so comes before newcomers
   bool has_seat = false;    // elsewhere, so this relay is of use only if it does better
   bool stalled = false;     // it asks because frames have stopped, and not in order to move
   ViewerReport report;
@@ -66,7 +71,8 @@ struct Hello {
     io.number(self.kbps);
     io.duration(self.source_now);
     io.fixed(self.keyed_in);
-    io.flags(self.standby, self.padded, self.watching, self.has_seat, self.stalled);
+    pass_fields(io, self.pass);
+    io.flags(self.standby, self.padded, self.has_seat, self.stalled);
     ViewerReport::fields(io, self.report);
   }
 };
@@ -112,9 +118,10 @@ struct Notice {
   Duration playout{};  // as in the bulletin
   Duration round_trip{};
   std::uint32_t kbps = 0;  // what the viewer's link carries
-  bool starved = false;    // nothing is coming from the encoder just now
-  bool cut_off = false;    // the relay is not being counted
-  bool leave = false;      // the viewer is to move, and needs no key at its next relay if `keyed_in` is set
+  SeatPass pass;
+  bool starved = false;  // nothing is coming from the encoder just now
+  bool cut_off = false;  // the relay is not being counted
+  bool leave = false;    // the viewer is to move, and needs no key at its next relay if `keyed_in` is set
   bool too_slow = false;
   bool member = false;
   bool no_key = false;  // the viewer needs a key, and none can be made
@@ -131,6 +138,7 @@ struct Notice {
     io.duration(self.playout);
     io.duration(self.round_trip);
     io.number(self.kbps);
+    pass_fields(io, self.pass);
     io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.member, self.no_key);
     offer_list(io, self.offers);
   }

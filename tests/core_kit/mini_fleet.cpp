@@ -6,6 +6,9 @@
 #include "base/invariant.h"
 
 namespace holdfast {
+
+// Added to the id of a viewer that has reloaded.
+constexpr std::uint64_t kNextLife = std::uint64_t{1} << 32;
 namespace {
 
 constexpr unsigned kViewerShift = 32;
@@ -110,7 +113,7 @@ struct MiniFleet::RelayNode final : RelayHost {
 
 struct MiniFleet::ViewerNode final : ViewerHost {
   ViewerNode(MiniFleet& owner, const ViewerConfig& config)
-      : fleet(owner), number(raw(config.id)), core(owner.now_, config, *this, owner) {}
+      : fleet(owner), number(raw(config.id) % kNextLife), core(owner.now_, config, *this, owner) {}
 
   void connect(ConnectionId connection, std::string_view contact, Carrier carrier) override {
     for (const auto& relay : fleet.relays_) {
@@ -182,8 +185,9 @@ std::size_t MiniFleet::add_viewer(std::size_t relay) {
 }
 
 void MiniFleet::reload_viewer(std::size_t number, std::size_t relay) {
+  const SeatPass pass = viewer(number).pass();
   viewers_.at(number) = std::make_unique<ViewerNode>(
-      *this, ViewerConfig{.id = ViewerId{number}, .reloads = 1, .contacts = {contact_of(relay)}});
+      *this, ViewerConfig{.id = ViewerId{number + kNextLife}, .pass = pass, .contacts = {contact_of(relay)}});
 }
 
 void MiniFleet::run(Duration span) {

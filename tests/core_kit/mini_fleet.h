@@ -51,7 +51,7 @@ class MiniFleet final : private Recorder {
   std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100});
   std::size_t add_viewer(std::size_t relay);
 
-  // A new core with the same id takes its place.
+  // A new core with the same seat pass takes its place.
   void reload_viewer(std::size_t number, std::size_t relay);
 
   void set_decode_time(std::size_t viewer, Duration each);

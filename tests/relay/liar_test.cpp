@@ -251,7 +251,7 @@ TEST_F(BadViewer, ThatTalksAndNeverReadsIsSentAlmostNothing) {
 
 TEST_F(BadViewer, ThatAsksForAnotherStreamReservesNoSeats) {
   for (std::uint64_t id = 100; id < 400; ++id) {
-    say(connect(), wire::Hello{.stream = "other", .viewer = ViewerId{id}, .watching = true});
+    say(connect(), wire::Hello{.stream = "other", .viewer = ViewerId{id}, .pass = fleet.viewer(bad).pass()});
   }
   fleet.run(1s);
   const std::size_t newcomer = fleet.add_viewer(2);
@@ -271,7 +271,7 @@ TEST(BadViewers, ThatNeverWatchedCannotReserveSeatsAsIfTheyHad) {
   for (std::uint64_t id = 100; id < 200; ++id) {
     for (const bool waits : {false, true}) {
       const wire::Hello hello{
-          .stream = "lecture", .viewer = ViewerId{id}, .standby = waits, .watching = true};
+          .stream = "lecture", .viewer = ViewerId{id}, .pass = {ViewerId{id}, id}, .standby = waits};
       fleet.send({.hop = Hop::kViewerToRelay,
                   .viewer = bad,
                   .connection = ConnectionId{id},

@@ -30,7 +30,7 @@ class Members : public testing::Test, private RelayHost {
   Seat& seat(const std::vector<FrameId>& held, bool is_keyed = true) {
     wire::Hello hello{.report = report_of(held)};
     hello.report.handed_over = is_keyed;
-    return *seats.emplace_back(&owned.emplace_back(now, ConnectionId{}, Carrier{}, hello, hall));
+    return *seats.emplace_back(&owned.emplace_back(now, ConnectionId{}, Carrier{}, hello, SeatPass{}, hall));
   }
 
   void confirm(Seat& seat, const std::vector<FrameId>& held) { seat.on_feedback(now, {report_of(held)}); }

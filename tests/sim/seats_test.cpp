@@ -24,6 +24,18 @@ TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
   EXPECT_GE(run.report.all.join_ms.samples, 30);
 }
 
+TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {
+  const SimulatedRun run(known_case("reload-in-full-fleet"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.report.all.join_ms.samples, 136 + 40);
+  EXPECT_EQ(run.events(EventKind::kRefused).size(), 0U);
+}
+
+TEST(Seats, ThatAreOfferedButHeldSendNobodyRoundInCircles) {
+  const SimulatedRun run(known_case("crowded-door"));
+  EXPECT_EQ(run.failures(), "");
+}
+
 // Twelve watchers fill the fleet. They are slow to ask again, and the twelve who wait for a seat are quick.
 SimulatedRun full_fleet(int relays, std::string_view events, std::string_view watchers_leave = "",
                         std::string_view checks = R"({"refusals": "required"})") {

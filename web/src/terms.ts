@@ -64,8 +64,8 @@ export interface ViewerStatus {
 
 /** What a page needs to get its seat back after a reload. */
 export interface Seat {
-  viewer: string;
-  reloads: number;
+  holder: string;
+  proof: string;
   contact: string;
 }
 

@@ -24,7 +24,8 @@ interface Exports {
   start(
     now: number,
     id: bigint,
-    reloads: number,
+    holder: bigint,
+    proof: bigint,
     seed: bigint,
     hasWebTransport: boolean,
     hasWebSocket: boolean,
@@ -32,6 +33,8 @@ interface Exports {
   addContacts(): void;
   supportCode(): number;
   contact(now: number): number;
+  passHolder(): bigint;
+  passProof(): bigint;
   onOpened(now: number, connection: number): void;
   onMessage(now: number, connection: number, size: number): void;
   onClosed(now: number, connection: number): void;
@@ -58,7 +61,6 @@ function hex(value: bigint): string {
 
 export class Core {
   private wasm!: Exports;
-  private identity = { viewer: "", reloads: 0 };
   private readonly statusFields = new Map<string, number>();
 
   static async load(host: Host): Promise<Core> {
@@ -73,15 +75,14 @@ export class Core {
   }
 
   start(invitation: Invitation, former: Seat | undefined): void {
-    const [newId = 0n, seed = 0n] = crypto.getRandomValues(new BigUint64Array(2));
-    const id = former ? BigInt(`0x${former.viewer}`) : newId;
-    const reloads = former ? former.reloads + 1 : 0;
-    this.identity = { viewer: hex(id), reloads };
+    const [id = 0n, seed = 0n] = crypto.getRandomValues(new BigUint64Array(2));
+    const holder = BigInt(`0x${former?.holder ?? "0"}`);
+    const proof = BigInt(`0x${former?.proof ?? "0"}`);
     const stream = utf8.encoder.encode(invitation.stream);
     if (this.mail(stream)) this.wasm.setStream(stream.length);
     if (former) this.gather([former.contact]);
     this.gather(invitation.contacts);
-    this.wasm.start(performance.now(), id, reloads, seed, "WebTransport" in self, "WebSocket" in self);
+    this.wasm.start(performance.now(), id, holder, proof, seed, "WebTransport" in self, "WebSocket" in self);
   }
 
   addContacts(contacts: string[]): void {
@@ -132,7 +133,8 @@ export class Core {
       starved: fields.starved !== 0,
       supportCode: this.text(this.wasm.mailbox(), this.wasm.supportCode()),
       seat: {
-        ...this.identity,
+        holder: hex(this.wasm.passHolder()),
+        proof: hex(this.wasm.passProof()),
         contact: this.text(this.wasm.mailbox(), this.wasm.contact(performance.now())),
       },
     };
