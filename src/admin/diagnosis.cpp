@@ -6,6 +6,7 @@
 #include <span>
 
 #include "admin/encoder_verdict.h"
+#include "base/saturating.h"
 #include "net/addresses.h"
 
 namespace holdfast {
@@ -168,12 +169,14 @@ std::string name_limit(Verdicts relays) {
 
 Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
   const std::uint64_t refusals = watch.recent(&FleetSample::refusals);
-  const bool is_tight = watch.free_seats() * 9 < watch.census().viewers;
+  const bool is_tight =
+      minus_or_zero(watch.free_seats(), watch.status().fleet.displaced) * 9 < watch.census().viewers;
   Finding finding{"capacity", is_tight ? kWarning : kGood, count_of(watch.free_seats(), "free seat") + '.'};
   if (refusals > 0)
     add(finding, is_tight ? kBad : kWarning, fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
   if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0)
-    add(finding, kGood, fmt::format("{} kept for viewers who lost theirs.", count_of(owed, "seat")));
+    add(finding, kGood,
+        fmt::format("{} kept for viewers who lost theirs, or who need resends.", count_of(owed, "seat")));
   const auto overloaded = select(relays, [](const RelayVerdict& each) { return each.state == "overloaded"; });
   if (!overloaded.empty()) add(finding, kWarning, fmt::format("Overloaded: {}.", name_relays(overloaded)));
   if (is_tight || !overloaded.empty()) add(finding, kGood, name_limit(is_tight ? relays : overloaded));

@@ -7,6 +7,13 @@
 
 namespace holdfast {
 
+// The bandwidth that a seat reserves, over the stream's cap. Each frame is due at all viewers at once, so a
+// link should be only 80% full. An audience on mixed links then fits, with its parity, resends and headers.
+inline constexpr double kSeatToCap = 1.45;
+// An audience that all loses 8% still fits, but is late. So a relay keeps one seat empty for this many such
+// viewers.
+inline constexpr std::uint32_t kLossyViewersPerEmptySeat = 5;
+
 // How many viewers a relay can carry, and which of its limits is the lowest.
 struct Capacity {
   std::uint32_t seats = 0;
@@ -34,7 +41,7 @@ struct Load {
   std::uint32_t members = 0;
   std::uint32_t guests = 0;
   std::uint32_t free_seats = 0;
-  std::uint32_t displaced = 0;  // were watching, were refused a new seat lately, and come before newcomers
+  std::uint32_t displaced = 0;  // seats that are kept from newcomers, for those who were or are watching
   std::uint32_t refusals = 0;   // since each relay started
   std::uint32_t freezes = 0;    // as told by viewers, since each relay started
   std::uint32_t lossy = 0;      // viewers whose link now loses over 5%

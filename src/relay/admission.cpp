@@ -56,7 +56,8 @@ bool Admission::must_newcomers_wait(Instant now) const {
   return (claims_.is_blind() || stood_still) && open_seats_ == 0;
 }
 
-void Admission::review(Instant now, std::size_t seated, std::size_t children) {
+void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children) {
+  lossy_ = lossy;
   children_ = children;
   if (seated > 0) claims_.on_viewer_heard(now);
   claims_.review(now, stream_.is_cut_off(now) ? nullptr : &stream_.bulletin);
@@ -111,13 +112,19 @@ std::uint32_t Admission::awaited(std::size_t seated) const {
   return std::min({missing, share_of(std::uint64_t{2} * missing, seated), free_seats(seated)});
 }
 
+// From newcomers only. Losses waver, and one who was watching must find the seat that it had.
+std::uint32_t Admission::kept_empty(std::size_t seated) const {
+  const Capacity with_losses = capacity_with(children_ + lossy_ / kLossyViewersPerEmptySeat);
+  return std::min(capacity().seats - with_losses.seats, free_seats(seated));
+}
+
 Room Admission::room(std::size_t seated) const {
   const Load& fleet = stream_.bulletin.fleet;
   // Alone, it knows better than the root.
   const bool is_alone = fleet.relays <= 1;
-  const std::uint32_t owed = std::max(is_alone ? 0 : fleet.displaced, claims_.named());
+  const std::uint32_t owed = std::max(is_alone ? 0 : fleet.displaced, claims_.named() + kept_empty(seated));
   return {.free_here = free_seats(seated),
-          .held_here = std::max(share_of(owed, seated), awaited(seated)),
+          .held_here = std::max({share_of(owed, seated), awaited(seated), kept_empty(seated)}),
           .free_in_fleet = fleet.free_seats,
           .held_in_fleet = owed};
 }
@@ -126,7 +133,7 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
   const RefusalReason limit = capacity().limit;
   return {.relays = 1,
           .free_seats = free_seats(seated),
-          .displaced = std::max(claims_.named(), awaited(seated)) + surplus(seated),
+          .displaced = std::max(claims_.named(), awaited(seated)) + surplus(seated) + kept_empty(seated),
           .refusals = refusals_,
           .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
           .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,

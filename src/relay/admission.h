@@ -25,7 +25,7 @@ class Admission {
   [[nodiscard]] Claims& claims() { return claims_; }
 
   // `children` are all the relays that it feeds.
-  void review(Instant now, std::size_t seated, std::size_t children);
+  void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void close() { closed_ = true; }
 
@@ -42,6 +42,7 @@ class Admission {
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t awaited(std::size_t seated) const;
+  [[nodiscard]] std::uint32_t kept_empty(std::size_t seated) const;
   [[nodiscard]] Room room(std::size_t seated) const;
   [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
   [[nodiscard]] bool must_newcomers_wait(Instant now) const;
@@ -52,6 +53,7 @@ class Admission {
   Claims claims_;
   CpuBudget cpu_;
   std::size_t children_ = 0;
+  std::size_t lossy_ = 0;
   boost::circular_buffer<std::uint32_t> recent_free_seats_;
   Instant reviewed_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew

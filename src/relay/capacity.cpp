@@ -5,16 +5,13 @@
 namespace holdfast {
 namespace {
 
-// Each frame is due at all viewers at once, so a fuller link makes the last of them late.
-constexpr double kFullestLink = 0.8;
 // Sums over the fleet must not overflow.
 constexpr std::uint32_t kMostSeats = 100'000;
 
 }  // namespace
 
 Capacity capacity_of(const Limits& limits) {
-  const double streams =
-      kFullestLink * limits.egress_mbps / (limits.stream_cap_mbps * kWireBytesPerStreamByte);
+  const double streams = limits.egress_mbps / (limits.stream_cap_mbps * kSeatToCap);
   const double egress_seats = std::max(0.0, streams - static_cast<double>(limits.children));
   Capacity lowest{std::min(limits.max_viewers, kMostSeats), RefusalReason::kSeats};
   if (egress_seats < lowest.seats)

@@ -7,9 +7,6 @@
 // How many viewers a relay takes, and who gets a seat. Both are pure functions.
 namespace holdfast {
 
-// What is sent for each byte of the stream at 8% loss, with parity, resends and packet headers.
-inline constexpr double kWireBytesPerStreamByte = 1.4;
-
 struct Limits {
   std::uint32_t max_viewers = 0;
   std::uint32_t cpu_seats = 0;

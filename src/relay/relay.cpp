@@ -171,7 +171,7 @@ class Relay::Core final : private Uplink::Listener {
 
   void review(Instant now) {
     next_review_at_ = now + kReportInterval;
-    admission_.review(now, audience_.seats().size(), children_.list().size());
+    admission_.review(now, audience_.seats().size(), own_load(now).lossy, children_.list().size());
     stream_.deepest_level = admission_.deepest_level();
     update_welcome(now);
     uplink_.set_subtree(children_.load(now).relays + 1);

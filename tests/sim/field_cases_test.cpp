@@ -129,9 +129,9 @@ TEST(FieldCases, ANatChangesThePortAndNoKeyIsNeeded) {
   }
 }
 
-// A seat takes 14 Mbit/s: the cap of 8, times 1.4 for parity, on 80% of the link.
+// A seat takes 11.6 Mbit/s, which is 1.45 times the cap of 8.
 TEST(FieldCases, LoadPassesWhatTheRelaysLinkCarries) {
-  for (const auto& [mbps, seats] : {std::pair{80, 5}, {111, 7}, {112, 8}}) {
+  for (const auto& [mbps, seats] : {std::pair{80, 6}, {92, 7}, {93, 8}}) {
     const SimulatedRun run(small_scenario(fmt::format(
         R"({{"duration_s": 25,
       "sites": [{{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 1000, "egress_mbps": {}}}],
