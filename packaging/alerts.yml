@@ -25,6 +25,23 @@ groups:
         labels: { severity: page }
         annotations:
           summary: An encoder hangs, no single one leads, or the leader's link is failing. The fleet page says which.
+      - alert: HoldfastKeysBlocked
+        expr: holdfast_keys_blocked == 1
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} lacks the votes to make key frames, so nobody can join. See `holdfast declare-dead`."
+      - alert: HoldfastVotersDiffer
+        expr: holdfast_voters_differ == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} and the other encoder name different voters."
+      - alert: HoldfastWrongPictures
+        expr: increase(holdfast_wrong_pictures_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has made a wrong picture, and held it back. Please report it."
       - alert: HoldfastRelayMissing
         expr: max by (relay) (holdfast_fleet_relay_missing and on (instance) holdfast_encoder_leads == 1) == 1
         for: 2m

@@ -19,6 +19,14 @@ std::string to_hex(const Digest& digest) {
   return text;
 }
 
+std::string prove(std::string_view secret, const std::string& purpose) {
+  Digest digest;
+  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, secret.data(), secret.size(), purpose.data(), purpose.size(),
+                             digest.data()) == 0,
+            "GnuTLS has HMAC-SHA-256");
+  return to_hex(digest);
+}
+
 }  // namespace
 
 std::string make_secret() {
@@ -28,12 +36,11 @@ std::string make_secret() {
 }
 
 std::string drain_proof(std::string_view fleet_secret, std::string_view life) {
-  const std::string purpose = "drain " + std::string(life);
-  Digest digest;
-  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, fleet_secret.data(), fleet_secret.size(), purpose.data(),
-                             purpose.size(), digest.data()) == 0,
-            "GnuTLS has HMAC-SHA-256");
-  return to_hex(digest);
+  return prove(fleet_secret, "drain " + std::string(life));
+}
+
+std::string death_proof(std::string_view fleet_secret, std::string_view challenge) {
+  return prove(fleet_secret, "declare-dead " + std::string(challenge));
 }
 
 bool same_secret(std::string_view one, std::string_view other) {

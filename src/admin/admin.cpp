@@ -34,8 +34,8 @@ HttpResponse plain(int status, const std::string& line) {
 // Samples on a thread of its own, so that the page has a history to show to whoever opens it after a fault.
 class EncoderAdmin {
  public:
-  EncoderAdmin(std::string stream, EncoderHooks hooks)
-      : stream_(std::move(stream)), hooks_(std::move(hooks)), watch_(first_watch()) {}
+  EncoderAdmin(ServerSettings settings, EncoderHooks hooks)
+      : settings_(std::move(settings)), hooks_(std::move(hooks)), watch_(first_watch()) {}
 
   HttpResponse handle(const HttpRequest& request) {
     const std::string route = request.method + ' ' + std::string(request.path());
@@ -48,12 +48,27 @@ class EncoderAdmin {
                                                           : plain(503, "the source is not live");
     }
     const std::lock_guard lock(mutex_);
-    if (route == "GET /status") return answer(kJson, encoder_status_json(stream_, watch_, hooks_.peer_host));
-    if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(stream_, watch_, hooks_));
+    if (route == "GET /status")
+      return answer(kJson, encoder_status_json(settings_.stream, watch_, hooks_, challenge_));
+    if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(settings_.stream, watch_, hooks_));
+    if (route == "POST /declare-dead" && watch_.peer()) return declare_peer_dead(request);
     return plain(404, "no such page");
   }
 
  private:
+  HttpResponse declare_peer_dead(const HttpRequest& request) {
+    if (!same_secret(request.header("x-holdfast-command"), death_proof(settings_.fleet_secret, challenge_)))
+      return plain(403, "this needs fleet.secret; use `holdfast declare-dead`");
+    challenge_ = make_secret();
+    if (watch_.now() - std::max(watch_.own().started_at, watch_.own().pause.ended_at) < kSettling ||
+        watch_.is_hung())
+      return plain(409, "this encoder has not yet listened for the other for 5 s; try again");
+    if (watch_.peer()->is_present() || !hooks_.declare_peer_dead())
+      return plain(409,
+                   "encoder " + std::to_string(watch_.peer_id()) + " is still heard, or was a moment ago");
+    return plain(200, "declared dead");
+  }
+
   [[nodiscard]] FleetWatch first_watch() const {
     FleetWatch watch(monotonic_now(), hooks_.relays, hooks_.id);
     watch.observe(monotonic_now(), hooks_.status(), hooks_.news());
@@ -67,7 +82,8 @@ class EncoderAdmin {
       watch_.observe(monotonic_now(), hooks_.status(), hooks_.news());
   }
 
-  std::string stream_;
+  ServerSettings settings_;
+  std::string challenge_ = make_secret();
   EncoderHooks hooks_;
   std::mutex mutex_;
   FleetWatch watch_;
@@ -82,7 +98,7 @@ HttpResponse readiness(const RelayStatus& status) {
 }  // namespace
 
 HttpHandler encoder_admin(const ServerSettings& settings, EncoderHooks hooks) {
-  const auto admin = std::make_shared<EncoderAdmin>(settings.stream, std::move(hooks));
+  const auto admin = std::make_shared<EncoderAdmin>(settings, std::move(hooks));
   return guarded(settings.admin_token,
                  [admin](const HttpRequest& request) { return admin->handle(request); });
 }

@@ -29,7 +29,9 @@ struct EncoderHooks {
   std::vector<ListedRelay> relays;
   std::function<std::vector<Figure>()> figures;  // optional
   std::uint32_t id = 1;                          // which of the encoders it is
-  std::string peer_host;                         // the other one's, if any
+  std::vector<std::uint32_t> voters;
+  std::function<bool()> declare_peer_dead;  // false if it is refused; optional
+  std::string peer_host;                    // the other one's, if any
 };
 
 struct RelayHooks {

@@ -172,6 +172,8 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
   const bool is_tight =
       minus_or_zero(watch.free_seats(), watch.status().fleet.displaced) * 9 < watch.census().viewers;
   Finding finding{"capacity", is_tight ? kWarning : kGood, count_of(watch.free_seats(), "free seat") + '.'};
+  if (watch.are_keys_blocked())
+    add(finding, kBad, "Nobody can take one until the encoder can make key frames.");
   if (refusals > 0)
     add(finding, is_tight ? kBad : kWarning, fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
   if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0)

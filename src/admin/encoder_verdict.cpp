@@ -103,6 +103,34 @@ bool judge_pair(const FleetWatch& watch, Finding& finding) {
   return peer.is_present() && judge_standby(watch, finding);
 }
 
+void judge_keys(const FleetWatch& watch, Finding& finding) {
+  if (watch.are_keys_blocked()) {
+    const std::uint32_t other = watch.status().keys_blocked ? watch.peer_id() : watch.own().id;
+    add(finding, kBad,
+        fmt::format(
+            "No key frame can be made, so nobody can join: the leader has the vote of neither encoder {0} "
+            "nor most voters. If encoder {0} is off for good, run `holdfast declare-dead {0}`.",
+            other));
+  }
+  if (watch.status().peer_declared_dead) {
+    add(finding, kWarning,
+        fmt::format("Encoder {} has been declared dead, so key frames need no votes.", watch.peer_id()));
+  }
+  if (watch.do_voters_differ()) {
+    add(finding, kBad,
+        "The two encoders name different voters. Give both the same fleet.voters, and restart the one that "
+        "was wrong.");
+  }
+  if (const std::uint64_t wrong = watch.recent(&FleetSample::wrong_pictures, kFaultMemory / kWatchPeriod);
+      wrong > 0) {
+    add(finding, kWarning,
+        fmt::format(
+            "In the last minute the leader's own check found {}, and held back each. That is a fault of "
+            "Holdfast or of that host; please report it.",
+            count_of(wrong, "wrong picture")));
+  }
+}
+
 void judge_stops(const FleetWatch& watch, Finding& finding) {
   const auto recall = [&](const Outage& outage, std::string_view what) {
     const Duration ago = watch.now() - outage.ended_at;
@@ -159,6 +187,7 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
   EncoderVerdict verdict{.finding = {"encoder"}};
   Finding& finding = verdict.finding;
   if (watch.peer()) verdict.can_fail_over = judge_pair(watch, finding);
+  judge_keys(watch, finding);
   judge_stops(watch, finding);
   judge_link(watch, relays, finding);
   if (finding.text.empty()) {

@@ -52,6 +52,7 @@ void add_made(FleetSample& sample, const wire::MadeCounts& before, const wire::M
   sample.skipped += after.skipped - before.skipped;
   sample.anchors += after.anchors - before.anchors;
   sample.keys += after.keys - before.keys;
+  sample.wrong_pictures += after.wrong_pictures - before.wrong_pictures;
   sample.fps += static_cast<double>(after.frames - before.frames) / seconds;
   sample.mbps += static_cast<double>(after.bytes - before.bytes) * 8 / 1e6 / seconds;
 }

@@ -27,6 +27,7 @@ struct FleetSample {
   std::uint64_t skipped = 0;
   std::uint64_t anchors = 0;
   std::uint64_t keys = 0;
+  std::uint64_t wrong_pictures = 0;
   std::uint64_t freezes = 0;
   std::uint64_t refusals = 0;
 };
@@ -148,12 +149,22 @@ class FleetWatch {
   [[nodiscard]] std::optional<std::uint32_t> leader_id() const;
   // There is a standby, with the newest picture and a live source.
   [[nodiscard]] bool can_take_over() const;
+  // By the word of either encoder.
+  [[nodiscard]] bool are_keys_blocked() const {
+    return says_either(status_.keys_blocked, &wire::EncoderCall::keys_blocked);
+  }
+  [[nodiscard]] bool do_voters_differ() const {
+    return says_either(status_.voters_differ, &wire::EncoderCall::voters_differ);
+  }
   [[nodiscard]] const Jam& leaders_jam() const { return leaders_jam_; }
   [[nodiscard]] const Streak& standby_without_source() const { return standby_without_source_; }
   [[nodiscard]] const Streak& standby_unready() const { return standby_unready_; }
   [[nodiscard]] const Streak& no_single_leader() const { return no_single_leader_; }
 
  private:
+  [[nodiscard]] bool says_either(bool own, bool wire::EncoderCall::* peers) const {
+    return own || (peer_ && peer_->is_present() && peer_->call.*peers);
+  }
   [[nodiscard]] FleetSample sample_stream(Instant now, const EncoderStatus& status,
                                           const RollNews& news) const;
   void remember(const FleetSample& sample, Duration since_last);

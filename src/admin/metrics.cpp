@@ -78,6 +78,12 @@ void add_encoders(Sheet& sheet, const FleetWatch& watch) {
   const auto& peer = watch.peer();
   sheet.add("fleet_encoders", "Encoders in the config", peer ? 2 : 1);
   sheet.add("standby_ready", "1 while a standby could take over", watch.can_take_over());
+  sheet.add("keys_blocked", "1 while it leads, and lacks the votes to make key frames", status.keys_blocked);
+  sheet.add("voters_differ", "1 while the two encoders name different voters", watch.do_voters_differ());
+  sheet.add("peer_declared_dead", "1 while it takes the other encoder for dead, on an operator's word",
+            status.peer_declared_dead);
+  sheet.add("wrong_pictures_total", "Frames that its own check found wrong, and held back",
+            status.wrong_pictures);
   sheet.add("leader_link_queue_seconds",
             "The longest queue on the leader's own link while it is full; else 0",
             watch.leaders_jam().goes_on(watch.now()) ? to_seconds(watch.leaders_jam().longest_queue()) : 0);

@@ -190,6 +190,8 @@ void RollKeeper::on_turn(Instant now, const EncoderStatus& status, const std::op
                                  .echo = peers_reply_.echo(),
                                  .leads = status.leads,
                                  .ready = ready,
+                                 .keys_blocked = status.keys_blocked,
+                                 .voters_differ = status.voters_differ,
                                  .source = status.source,
                                  .sound = sound.state,
                                  .pause = pauses_.last_pause().as_told(now),
@@ -221,7 +223,8 @@ RollNews RollKeeper::take_news() {
 }
 
 wire::MadeCounts made_by(const EncoderStatus& status) {
-  return {status.frames, status.frame_bytes, status.skipped_captures, status.anchors, status.keys};
+  return {status.frames,  status.frame_bytes, status.skipped_captures,
+          status.anchors, status.keys,        status.wrong_pictures};
 }
 
 }  // namespace holdfast

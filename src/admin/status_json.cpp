@@ -91,14 +91,19 @@ json describe_other(const FleetWatch& watch, const std::string& peer_host) {
   return other;
 }
 
-json describe_encoders(const FleetWatch& watch, const std::string& peer_host) {
+json describe_encoders(const FleetWatch& watch, const EncoderHooks& hooks) {
   const EncoderStatus& status = watch.status();
   return {{"id", watch.own().id},
           {"leads", status.leads},
           {"leader", watch.leader_id() ? json(*watch.leader_id()) : json()},
           {"ready", status.ready},
           {"term", raw(status.term)},
-          {"other", watch.peer() ? describe_other(watch, peer_host) : json()}};
+          {"voters", watch.peer() ? json(hooks.voters) : json::array()},
+          {"voters_differ", watch.do_voters_differ()},
+          {"keys_blocked", status.keys_blocked},
+          {"peer_declared_dead", status.peer_declared_dead},
+          {"wrong_pictures", status.wrong_pictures},
+          {"other", watch.peer() ? describe_other(watch, hooks.peer_host) : json()}};
 }
 
 json describe(const SoundReading& sound) {
@@ -138,14 +143,15 @@ std::string finish(json status, const std::string& stream, SourceState source, D
 
 }  // namespace
 
-std::string encoder_status_json(const std::string& stream, const FleetWatch& watch,
-                                const std::string& peer_host) {
+std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks,
+                                const std::string& challenge) {
   const EncoderStatus& status = watch.status();
   const Diagnosis diagnosis = diagnose(watch);
   json all{{"role", "encoder"},
            {"well", diagnosis.is_well},
            {"age_ms", std::max(watch.now() - watch.own().awake_at, Duration{}) / 1ms},
-           {"encoder", describe_encoders(watch, peer_host)},
+           {"encoder", describe_encoders(watch, hooks)},
+           {"challenge", challenge},
            {"sound", describe(watch.own().sound)},
            {"fleet", describe(watch.census(), watch.attached_relays(), watch.free_seats())},
            {"anchors", watch.anchors()},

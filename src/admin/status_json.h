@@ -8,8 +8,8 @@
 namespace holdfast {
 
 // What GET /status gives, for the fleet page and `holdfast status`.
-std::string encoder_status_json(const std::string& stream, const FleetWatch& watch,
-                                const std::string& peer_host);
+std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks,
+                                const std::string& challenge);
 std::string relay_status_json(const std::string& stream, const RelayHooks& relay, const std::string& life);
 
 // Why a relay should get no viewers now, in a few words. Empty if it is ready.

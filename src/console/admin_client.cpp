@@ -56,4 +56,8 @@ void AdminClient::start_drain() const {
   std::ignore = call("/drain", drain_proof(server_.fleet_secret, status().value("life", "")));
 }
 
+void AdminClient::declare_peer_dead(const std::string& challenge) const {
+  std::ignore = call("/declare-dead", death_proof(server_.fleet_secret, challenge));
+}
+
 }  // namespace holdfast

@@ -20,6 +20,7 @@ class AdminClient {
   // Throws ServerError if another than the selected relay answers.
   [[nodiscard]] nlohmann::json status() const;
   void start_drain() const;
+  void declare_peer_dead(const std::string& challenge) const;
 
  private:
   [[nodiscard]] std::string call(const std::string& path, const std::string& command) const;

@@ -28,6 +28,9 @@ bool show_status(const Sources& sources, const StatusOptions& options, std::ostr
 // Returns once the relay has handed its viewers over and stopped.
 bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out);
 
+// Tells the other encoder that `dead` is. Throws ServerError if that one still hears it.
+void declare_dead(const Sources& sources, std::uint32_t dead, const std::string& admin, std::ostream& out);
+
 // Checks the relay that the settings select, or else every listed one, as a student would reach it.
 bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream& out);
 

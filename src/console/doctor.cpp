@@ -220,6 +220,25 @@ void check_pair(Checkup& checkup, const json& status) {
                                      : "it stands by, but does not have the newest picture");
 }
 
+void check_voters(Checkup& checkup, const json& own, const std::vector<std::uint32_t>& in_file) {
+  const std::string voters = own.at("voters").dump();
+  if (own.at("voters_differ") == true) {
+    checkup.fail("voters",
+                 fmt::format("it has {}, and the other encoder has others; give both the same fleet.voters, "
+                             "and restart the one that was wrong",
+                             voters));
+  } else if (own["voters"] != json(in_file)) {
+    checkup.fail("voters",
+                 fmt::format("it has {}, and this file gives {}, so a restart of one encoder would make the "
+                             "two differ; set fleet.voters = {}, or restart both",
+                             voters, json(in_file).dump(), voters));
+  } else {
+    checkup.ok("voters", voters);
+  }
+  if (own.at("keys_blocked") == true)
+    checkup.fail("voters", "too few answer, so nobody can join; see `holdfast declare-dead --help`");
+}
+
 void check_roster(Checkup& checkup, const Settings& settings, const std::vector<RelaySettings>& relays) {
   const json status = AdminClient(settings, "").status();
   const bool is_same_protocol = status.value("protocol", 0) == kProtocolVersion;
@@ -233,7 +252,10 @@ void check_roster(Checkup& checkup, const Settings& settings, const std::vector<
   if (status.at("encoder").at("id") != settings.encoder.index() + 1) {
     return checkup.skip("fleet", "needs its admin listener; run `holdfast doctor` on its host too");
   }
-  if (settings.encoder.encoders.size() == 2) check_pair(checkup, status);
+  if (settings.encoder.encoders.size() == 2) {
+    check_pair(checkup, status);
+    check_voters(checkup, status["encoder"], settings.encoder.voters);
+  }
   for (const RelaySettings& relay : relays) {
     const auto is_it = [&](const json& seen) { return seen["id"] == *relay.id && seen["present"] == true; };
     if (relay.id && std::ranges::none_of(status.at("relays"), is_it)) {

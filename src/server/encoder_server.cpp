@@ -1,12 +1,15 @@
 #include "server/encoder_server.h"
 
 #include <algorithm>
+#include <future>
 
 #include "net/clock.h"
 #include "server/log.h"
 
 namespace holdfast {
 namespace {
+
+constexpr Duration kLongestCommand = 1s;
 
 // Logs each relay of `these` that is not among `those`.
 void log_difference(std::string_view event, const EncoderStatus& these, const EncoderStatus& those) {
@@ -75,7 +78,22 @@ EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
       .relays = settings.relays,
       .figures = [this] { return std::vector{refused_datagrams_figure(published_.get().refused_datagrams)}; },
       .id = settings.index() + 1,
+      .voters = settings.voters,
+      .declare_peer_dead = [this] { return declare_peer_dead(); },
       .peer_host = others.empty() ? "" : parse_host_port(others.front()).value().host};
+}
+
+bool EncoderServer::declare_peer_dead() {
+  const auto outcome = std::make_shared<std::promise<bool>>();
+  std::future<bool> is_declared = outcome->get_future();
+  const Instant deadline = monotonic_now() + kLongestCommand;
+  basics_.loop().post([this, outcome, deadline] {
+    // An operator who has been told no must not be obeyed later.
+    const bool is_done = monotonic_now() < deadline && encoder_.declare_peer_dead(basics_.clock().now());
+    if (is_done) log_event(LogLevel::kWarn, "other encoder declared dead");
+    outcome->set_value(is_done);
+  });
+  return is_declared.wait_for(2 * kLongestCommand) == std::future_status::ready && is_declared.get();
 }
 
 void EncoderServer::run() {
@@ -101,6 +119,12 @@ void EncoderServer::keep_house(Instant now) {
   EncoderStatus status = encoder_.status(now);
   log_difference("relay joined", status, before);
   log_difference("relay left", before, status);
+  if (status.keys_blocked != before.keys_blocked) {
+    status.keys_blocked ? log_event(LogLevel::kError, "keys blocked")
+                        : log_event(LogLevel::kInfo, "keys unblocked");
+  }
+  if (status.wrong_pictures > before.wrong_pictures)
+    log_event(LogLevel::kError, "wrong picture held back", {{"count", status.wrong_pictures}});
   roll_.on_turn(monotonic_now(), status, only_address(peer_),
                 sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
   published_.publish({std::move(status), fleet_.refused_datagrams()});

@@ -37,6 +37,8 @@ class EncoderServer {
   };
 
   EncoderHooks admin_hooks(const EncoderSettings& settings);
+  // From the admin listener's thread.
+  bool declare_peer_dead();
   void keep_house(Instant now);
 
   ServerBasics basics_;

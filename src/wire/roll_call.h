@@ -120,9 +120,11 @@ struct MadeCounts {
   std::uint64_t skipped = 0;
   std::uint64_t anchors = 0;
   std::uint64_t keys = 0;
+  std::uint64_t wrong_pictures = 0;
 
   static void fields(auto& io, auto& self) {
-    for (auto* count : {&self.frames, &self.bytes, &self.skipped, &self.anchors, &self.keys})
+    for (auto* count :
+         {&self.frames, &self.bytes, &self.skipped, &self.anchors, &self.keys, &self.wrong_pictures})
       io.number(*count);
   }
 };
@@ -134,6 +136,8 @@ struct EncoderCall {
   ReplyEcho echo;
   bool leads = false;
   bool ready = false;
+  bool keys_blocked = false;
+  bool voters_differ = false;
   SourceState source{};
   SoundState sound{};
   Spell pause;
@@ -145,7 +149,7 @@ struct EncoderCall {
   static void fields(auto& io, auto& self) {
     CallStamp::fields(io, self.stamp);
     ReplyEcho::fields(io, self.echo);
-    io.flags(self.leads, self.ready);
+    io.flags(self.leads, self.ready, self.keys_blocked, self.voters_differ);
     io.number(self.source, SourceState::kEnded);
     io.number(self.sound, SoundState::kAbsent);
     Spell::fields(io, self.pause);

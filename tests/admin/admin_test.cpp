@@ -74,6 +74,20 @@ TEST_F(AdminTest, ADrainNeedsTheFleetSecretAndCannotBeReplayedAfterARestart) {
   EXPECT_EQ(ask(first, "GET", "/readyz").status, 503);
 }
 
+TEST_F(AdminTest, DeclaringAnEncoderDeadNeedsTheFleetSecretAndEachProofIsGoodOnce) {
+  const HttpHandler encoder = encoder_admin(settings, {.status = [] { return EncoderStatus(); },
+                                                       .news = [] { return RollNews{.has_peer = true}; }});
+  const std::string challenge = nlohmann::json::parse(ask(encoder, "GET", "/status").body).at("challenge");
+  for (const std::string& proof :
+       {death_proof(settings.admin_token, challenge), drain_proof(settings.fleet_secret, challenge)}) {
+    headers["x-holdfast-command"] = proof;
+    EXPECT_EQ(ask(encoder, "POST", "/declare-dead").status, 403);
+  }
+  headers["x-holdfast-command"] = death_proof(settings.fleet_secret, challenge);
+  EXPECT_THAT(ask(encoder, "POST", "/declare-dead").body, HasSubstr("has not yet listened"));
+  EXPECT_EQ(ask(encoder, "POST", "/declare-dead").status, 403);
+}
+
 TEST_F(AdminTest, ADetachedRelayIsHealthyButNotReady) {
   status.attached = false;
   EXPECT_EQ(ask(relay(), "GET", "/healthz").status, 200);
@@ -85,7 +99,7 @@ TEST_F(AdminTest, ASitesNameStaysText) {
   FleetWatch watch({}, {{.site = site}});
   watch.observe({}, {.children = {{.site = site}}}, {});
   EXPECT_THAT(encoder_metrics("lecture", watch, {}), HasSubstr("site=\"a\\\"} 1\\n\\\\\uFFFD\"} 0\n"));
-  EXPECT_EQ(nlohmann::json::parse(encoder_status_json("lecture", watch, {}))["relays"][0]["site"],
+  EXPECT_EQ(nlohmann::json::parse(encoder_status_json("lecture", watch, {}, ""))["relays"][0]["site"],
             "a\"} 1\n\\\uFFFD");
 }
 

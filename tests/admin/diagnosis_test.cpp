@@ -129,7 +129,7 @@ class DiagnosisTest : public testing::Test {
     for (const Bytes& call : std::vector(calls)) keeper->on_datagram(now, {.port = 9999}, call);
   }
   [[nodiscard]] nlohmann::json status_json(const std::string& peer_host = "second.example.edu") const {
-    return nlohmann::json::parse(encoder_status_json("lecture", *watch, peer_host));
+    return nlohmann::json::parse(encoder_status_json("lecture", *watch, {.peer_host = peer_host}, ""));
   }
   [[nodiscard]] std::string metrics() const { return encoder_metrics("lecture", *watch, {}); }
 
@@ -646,6 +646,35 @@ TEST_F(PairTest, AStandbyWithNoSourceIsAWarningOnBothPages) {
   EXPECT_THAT(blamed(), only("The standby, encoder 1, has no source"));
   EXPECT_FALSE(is_well());
   EXPECT_THAT(metrics(), HasSubstr("\nholdfast_standby_ready 0\n"));
+}
+
+TEST_F(PairTest, BlockedKeysAreAFaultOfTheEncoderAndLeaveNoCapacity) {
+  status.keys_blocked = true;
+  pass(1s);
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("encoder bad"), HasSubstr("`holdfast declare-dead 2`")),
+                                    HasSubstr("capacity bad: 200 free seats. Nobody can take one")));
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_keys_blocked 1\n"));
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(PairTest, VotersThatDifferAreAFaultOnEitherEncodersWord) {
+  peer_status.voters_differ = true;
+  pass(1s);
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("encoder bad"), HasSubstr("different voters"))));
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_voters_differ 1\n"));
+}
+
+TEST_F(PairTest, AWrongPictureIsOnBothPagesForAMinute) {
+  status.wrong_pictures = 2;
+  pass(50s);
+  EXPECT_THAT(blamed(), only("found 2 wrong pictures"));
+  pass(15s);
+  EXPECT_THAT(blamed(), IsEmpty());
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_wrong_pictures_total 2\n"));
+  swap_roles();
+  peer_status.wrong_pictures = 1;
+  pass(2s);
+  EXPECT_THAT(blamed(), only("found 1 wrong picture,"));
 }
 
 TEST_F(PairTest, AStandbyWhoseSourceAloneLacksSoundIsAWarning) {

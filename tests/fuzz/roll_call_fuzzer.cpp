@@ -33,7 +33,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (message.empty()) pass_period();
   }
   pass_period();
-  encoder_status_json("lecture", watch, "localhost");
+  encoder_status_json("lecture", watch, {.peer_host = "localhost"}, "");
   encoder_metrics("lecture", watch, {});
   return 0;
 }

@@ -170,3 +170,33 @@ tests:
             exp_annotations: { summary: "Students are watching, and the source's sound is silent or absent." }
           - exp_labels: { instance: b, severity: warning }
             exp_annotations: { summary: "Students are watching, and the source's sound is silent or absent." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_keys_blocked{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_keys_blocked{instance="b"}', values: 0x40 }
+    alert_rule_test:
+      - alertname: HoldfastKeysBlocked
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations: { summary: "a lacks the votes to make key frames, so nobody can join. See `holdfast declare-dead`." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_voters_differ{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_voters_differ{instance="b"}', values: 0x40 }
+    alert_rule_test:
+      - alertname: HoldfastVotersDiffer
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a and the other encoder name different voters." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_wrong_pictures_total{instance="a"}', values: 0x20 1x20 }
+      - { series: 'holdfast_wrong_pictures_total{instance="b"}', values: 3x40 }
+    alert_rule_test:
+      - alertname: HoldfastWrongPictures
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a has made a wrong picture, and held it back. Please report it." }

@@ -6,7 +6,7 @@ import tomllib
 import unittest
 from typing import Any
 
-from rig import HOLDFAST, ProcessTest, free_port, get, until
+from rig import HOLDFAST, SWARM_SIZE, ProcessTest, free_port, get, until, write_small_scenario
 
 
 class StandbyTest(ProcessTest):
@@ -61,6 +61,47 @@ class StandbyTest(ProcessTest):
         self.start_encoder(1)
         self.await_pair(leader=2)
         self.assertRegex(self.holdfast("doctor"), r"ok +encoder 1 +standby +it stands by, and is ready")
+
+    def start_relay(self, number: int) -> "subprocess.Popen[str]":
+        relay: subprocess.Popen[str] = self.start(HOLDFAST, "relay", "--config", self.config, "--id", number)
+        return relay
+
+    def test_an_encoder_that_is_lost_with_most_voters_can_be_declared_dead(self) -> None:
+        first = self.start_encoder(1)
+        self.start_encoder(2)
+        relays = [self.start_relay(number) for number in (1, 2, 3)]
+        self.await_pair(leader=1)
+        until("a refusal of a living encoder's death", lambda: "still heard" in self.holdfast("declare-dead", "1", code=1))
+        for server in (first, *relays[:2]):
+            server.kill()
+        until("the keys to be blocked", lambda: self.standing(2)["encoder"]["keys_blocked"])
+        self.assertRegex(self.holdfast("status", code=1), r"(?s)encoder +bad .*declare-dead 1.*capacity +bad")
+        self.assertRegex(self.holdfast("doctor", code=1), r"FAIL +encoder 2 +voters +too few answer")
+        until("the loss to be seen", lambda: not self.standing(2)["encoder"]["other"]["present"])
+        seconds_admin = f"127.0.0.1:{self.admin_ports[2]}"
+        self.assertIn("is not encoder 1", self.holdfast("declare-dead", "2", "--admin", seconds_admin, code=1))
+        self.assertIn("with no votes", self.holdfast("declare-dead", "1"))
+        until("the keys to be free", lambda: not self.standing(2)["encoder"]["keys_blocked"])
+        self.assertIn("Encoder 1 has been declared dead", self.holdfast("status", code=1))
+
+        last_relay = tomllib.loads(self.config.read_text())["relays"]["3"]["listen"]
+        self.start(HOLDFAST, "swarm", write_small_scenario(self.folder, 600), "--relay", f"{last_relay},{last_relay}",
+                   "--ticket", self.holdfast("ticket", "--bare").strip())
+        until("joiners to get in", lambda: self.standing(2)["fleet"]["members"] == SWARM_SIZE)
+        self.start_encoder(1)
+        until("the declaration to end", lambda: not self.standing(2)["encoder"]["peer_declared_dead"])
+
+    def test_doctor_fails_on_voters_that_differ_and_names_a_weak_layout(self) -> None:
+        self.start_encoder(1)
+        self.config.write_text(self.config.read_text().replace("voters = [1, 2, 3]", "voters = [1, 2]"))
+        self.start_encoder(2)
+        for number in (1, 2, 3):
+            self.start_relay(number)
+        until("both to notice", lambda: all(self.standing(each)["encoder"]["voters_differ"] for each in (1, 2)))
+        report = self.holdfast("doctor", code=1)
+        self.assertRegex(report, r"FAIL +encoder 1 +voters +it has \[1,2,3\], and the other encoder has others")
+        self.assertRegex(report, r"warn +config +layout .* loss of relay 1 .* set fleet.voters = \[1, 2, 3\]")
+        self.assertIn("different voters", self.holdfast("status", code=1))
 
 
 if __name__ == "__main__":
