@@ -36,7 +36,7 @@ async function faintestLine(page, shownWidth) {
 for (const [engine, how, everywhere, widths] of [
   ["chromium", "", [], [960, 1280, 1344, 1520, 400]],
   ["firefox", "", [], [960, 1344, 400]],
-  ["webkit", "", [], [720, 400]],
+  ["webkit", "", [], [720, 400, 1000]],
   ["chromium", " without WebCodecs", [withoutWebCodecs], [960]],
 ]) {
   scopedTest(`${engine}${how} shows every line of one pixel in a smaller frame`, async (scope, note) => {

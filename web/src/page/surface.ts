@@ -10,6 +10,8 @@ declare const MediaStreamTrackGenerator:
 // Browsers shrink moving pictures by reading two pixels for each that they draw, and pass over the rest.
 // Up to this ratio a line of one pixel keeps at least half its ink, and at exactly 2 it keeps all.
 const maxShrink = 1.7;
+// A narrower box has not been laid out yet, or shows nothing.
+const leastWidth = 32;
 
 function contextOf(
   canvas: HTMLCanvasElement,
@@ -46,19 +48,18 @@ export class Surface {
 
   show(image: Image): void {
     [this.width, this.height] = [image.displayWidth, image.displayHeight];
-    const halvings = this.halvings();
     if ("bytes" in image) {
       this.painter?.paint(image);
-      if (halvings === 0) this.use(this.planes);
-      else this.shrink(this.planes, halvings);
+      if (this.shownWidth() === this.width) this.use(this.planes);
+      else this.shrink(this.planes);
     } else if (
       image.format === "I420" &&
       !this.keepsFullSize &&
       typeof MediaStreamTrackGenerator !== "undefined"
     ) {
-      this.play(image, halvings, MediaStreamTrackGenerator);
+      this.play(image, this.halvings(), MediaStreamTrackGenerator);
     } else {
-      this.shrink(image, halvings);
+      this.shrink(image);
     }
   }
 
@@ -74,25 +75,32 @@ export class Surface {
     return (this.painter ? this.planes : this.canvas).captureStream();
   }
 
-  /** How often the picture must be halved before the browser may be left to scale it. */
-  private halvings(): number {
+  /** In the display's pixels, and no more than the picture has. */
+  private shownWidth(): number {
     const { box, width, height } = this;
-    const shownWidth = Math.min(box.width, (box.height * width) / height) * devicePixelRatio;
-    if (this.keepsFullSize || shownWidth < 1 || Math.abs(width - 2 * shownWidth) < 0.25) return 0;
-    const needed = Math.ceil(Math.log2(width / shownWidth / maxShrink));
-    return Math.max(Math.min(needed, Math.floor(Math.log2(Math.min(width, height)))), 0);
+    const shown = Math.min(box.width, (box.height * width) / height) * devicePixelRatio;
+    return this.keepsFullSize || shown < leastWidth ? width : Math.min(shown, width);
   }
 
-  /** Each halving averages four pixels, so every one of them counts. */
-  private shrink(source: CanvasImageSource, halvings: number): void {
-    let [width, height] = [this.width, this.height];
-    for (let step = Math.min(halvings, 1); step <= halvings; step++) {
-      if (step > 0) [width, height] = [width / 2, height / 2];
+  /** How often the picture must be halved before the browser may be left to scale it. */
+  private halvings(): number {
+    if (Math.abs(this.width - 2 * this.shownWidth()) < 0.25) return 0;
+    return Math.max(Math.ceil(Math.log2(this.width / this.shownWidth() / maxShrink)), 0);
+  }
+
+  /** Each halving averages four pixels. The last step is drawn too, since WebKit would take only the nearest pixel. */
+  private shrink(source: CanvasImageSource): void {
+    const widths = Array.from({ length: this.halvings() }, (_, step) => this.width / 2 ** (step + 1));
+    if (this.shownWidth() < (widths.at(-1) ?? Infinity)) widths.push(this.shownWidth());
+    for (const [step, exactWidth] of widths.entries()) {
       const target =
-        step === halvings ? this.canvas : (this.halves[step] ??= document.createElement("canvas"));
-      const context = contextOf(target, Math.max(Math.floor(width), 1), Math.max(Math.floor(height), 1));
-      context?.drawImage(source, 0, 0, width, height);
-      [source, width, height] = [target, target.width, target.height];
+        step === widths.length - 1 ? this.canvas : (this.halves[step] ??= document.createElement("canvas"));
+      const [width, height] = [
+        Math.round(exactWidth),
+        Math.max(Math.round((exactWidth * this.height) / this.width), 1),
+      ];
+      contextOf(target, width, height)?.drawImage(source, 0, 0, width, height);
+      source = target;
     }
     this.use(this.canvas);
   }
