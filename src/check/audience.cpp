@@ -76,9 +76,13 @@ void Audience::count(const Watch& watch, const SpanSet& entitled) {
   for (std::size_t index = 0; index < served_.size(); ++index) {
     served_[index] += is_served(watch, start.min_admitted[index].at) ? 1 : 0;
   }
+  explain_keys(entitled);
+}
+
+void Audience::explain_keys(const SpanSet& owed) {
   for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
     const TrueTime made = evidence_->stream.keys[index].made;
-    if (entitled.inside({made - kKeyCauseLasts, made + evidence_->clock_error}) > Duration{}) {
+    if (owed.inside({made - kKeyCauseLasts, made + evidence_->clock_error}) > Duration{}) {
       key_has_cause_[index] = true;
     }
   }

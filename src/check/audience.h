@@ -16,6 +16,8 @@ class Audience {
   explicit Audience(const Evidence& evidence);
 
   void judge(const Subject& subject);
+  // Someone was owed a key during those times, so one that follows soon has a cause.
+  void explain_keys(const SpanSet& owed);
   void merge(const Audience& other);
   // Once all viewers are in.
   void conclude(Findings& findings, Report& report) const;

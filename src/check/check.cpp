@@ -44,7 +44,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
 
   const check::Fleet fleet(world, stream, logs, options.clock_error, findings);
   const check::Evidence evidence{world, stream, numbering, fleet, options.clock_error};
-  check::judge_encoders(stream, options.clock_error, findings);
+  const check::SpanSet standby_behind = check::judge_encoders(stream, options.clock_error, findings);
   check::judge_servers(evidence, findings);
   check::describe_servers(evidence, report);
 
@@ -61,6 +61,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
   for (const check::Audience& audience : std::span(audiences).subspan(1)) {
     audiences.front().merge(audience);
   }
+  audiences.front().explain_keys(standby_behind);
   audiences.front().conclude(findings, report);
   findings.write_to(report);
   return report;

@@ -37,6 +37,8 @@ class EncoderJudge {
     }
   }
 
+  [[nodiscard]] bool is_behind(TrueTime at) const { return !leads_ && at - newest_captured_ > kKeySpacing; }
+
  private:
   void take_verified(TrueTime at, const Event& event) {
     const FrameIndex index = stream_.find(event);
@@ -104,6 +106,7 @@ class EncoderJudge {
   void hold(FrameIndex index, FrameKind kind) {
     const Frame& frame = stream_.frames[index];
     held_[index] = true;
+    newest_captured_ = std::max(newest_captured_, frame.captured);
     if (is_key(kind)) {
       slots_.fill(index);
     } else if (frame.refresh_slot < slots_.size()) {
@@ -118,19 +121,25 @@ class EncoderJudge {
   std::vector<TrueTime> common_from_;
   std::array<FrameIndex, kMaxReferences> slots_{};
   FrameId newest_spine_{};
+  TrueTime newest_captured_ = -kForever;
   bool leads_ = false;
 };
 
 }  // namespace
 
-void judge_encoders(const Stream& stream, Duration clock_error, Findings& findings) {
+SpanSet judge_encoders(const Stream& stream, Duration clock_error, Findings& findings) {
+  std::vector<TimeSpan> behind;
   for (const StoredLog* log : stream.logs) {
     EncoderJudge judge(stream, *log, clock_error, findings);
     EventReader reader(*log);
     for (StampedEvent stamped; reader.next(stamped);) {
+      if (stream.logs.size() > 1 && judge.is_behind(stamped.at)) {
+        behind.push_back({stamped.at, stamped.at + 1us});
+      }
       judge.take(stamped.at, stamped.event);
     }
   }
+  return SpanSet(std::move(behind));
 }
 
 }  // namespace holdfast::check

@@ -122,6 +122,13 @@ TEST_F(Standby, OnlyTheEncoderThatLeadsBlocks) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Standby, ExplainsAKeyOnlyWhileItIsBehind) {
+  make_join_key(193);
+  EXPECT_EQ(judge().violations(Rule::kKeyCaused), 1U);
+  edit(is(kVerified, {}, 1, 185), [](Line& line) { line.at = 6300ms; });
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(Standby, CapturesAreCountedAcrossTerms) {
   const auto predict_from = [&](std::uint64_t reference) {
     Script copy = *this;
