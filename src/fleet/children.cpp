@@ -161,7 +161,6 @@ void Children::send_beacon(Instant now, Child& child, const wire::Bulletin& bull
     if (self_ == kRoot) place.spare = pick_sibling(now, children_, child, false, random_);
     if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);
   }
-  note_sent_to(child, child.send_beacon(now, bulletin, place, directory_));
   // A relay that has only just been starved may be the first of all, and the bridge the next.
   if (bulletin.run != Run{} || child.progress()->silence > 2 * kStarvedAfter) place.bridge = welcome_.bridge;
   note_sent_to(child, child.send_beacon(now, bulletin, place, directory_));
