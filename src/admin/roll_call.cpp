@@ -157,13 +157,16 @@ bool RollKeeper::on_datagram(Instant now, const Address& from, ByteView datagram
          wire::dispatch<wire::CallReply>(*message, on_reply);
 }
 
-// Its calls cannot be read, but a request to attach begins alike in every version.
+// Its calls cannot be read, but a request to attach has begun alike in every version so far.
 void RollKeeper::note_other_version(Instant now, const Address& from, ByteView message) {
   if (message.size() < 2 || message[0] != wire::Attach::kType || message[1] == kProtocolVersion) return;
   OtherVersion other{.at = now, .from = from, .protocol = message[1]};
-  wire::dispatch<wire::Attach>(message, [&](const wire::Attach& attach) {
-    if (attach.role != wire::ChildRole::kFollower) other.relay = attach.relay;
-  });
+  wire::Attach attach;
+  wire::Reader reader(message.subspan(2));
+  reader.fixed(attach.nonce);
+  reader.text(attach.stream, kMaxNameBytes);
+  reader.number(attach.relay);
+  if (reader.ok() && attach.relay != kRoot) other.relay = attach.relay;
   const std::scoped_lock lock(mutex_);
   if (news_.other_versions.size() < kMostOtherVersions) news_.other_versions.insert_or_assign(from, other);
 }

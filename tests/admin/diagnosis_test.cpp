@@ -577,7 +577,8 @@ TEST_F(DiagnosisTest, NamesTheVersionOfARelayThatSpeaksAnotherProtocol) {
   start_encoder();
   wire::Writer datagram;
   datagram.fixed(SessionId{});
-  datagram.rest(wire::write(wire::Attach{.version = 1, .relay = RelayId{2}}).view());
+  // As protocols 1 and 2 have it: a nonce, the stream "a", relay 2, no site, and a role.
+  datagram.rest(Bytes{wire::Attach::kType, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 'a', 2, 0, 0});
   for (int second = 0; second < 8; ++second) {
     EXPECT_FALSE(keeper->on_datagram(now, {}, datagram.view())) << "the core must refuse it";
     pass(1s);

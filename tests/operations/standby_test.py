@@ -71,7 +71,7 @@ class StandbyTest(ProcessTest):
         self.start_encoder(2)
         relays = [self.start_relay(number) for number in (1, 2, 3)]
         self.await_pair(leader=1)
-        until("a refusal of a living encoder's death", lambda: "still heard" in self.holdfast("declare-dead", "1", code=1))
+        until("a refusal", lambda: "still heard" in self.holdfast("declare-dead", "1", code=1))
         for server in (first, *relays[:2]):
             server.kill()
         until("the keys to be blocked", lambda: self.standing(2)["encoder"]["keys_blocked"])
