@@ -3,6 +3,7 @@
 
 #include "commands.h"
 #include "config/load.h"
+#include "config/sizing.h"
 #include "config/starter.h"
 
 namespace holdfast {
@@ -17,10 +18,13 @@ std::function<int()> declare_init(CLI::App& app) {
                  "HOST[:PORT] of a second encoder, which takes over if the first fails");
   app.add_option("--relay", plan->relays, "HOST[:PORT] where students reach a relay; once for each");
   app.add_option("--url", plan->url, "The one address that students open; by default, the first relay");
+  app.add_option("--class-size", plan->class_size, "The most students that will watch at once")
+      ->check(CLI::Range(1, 100'000'000));
   app.add_option("--stream", plan->stream, "The lecture's name")->capture_default_str();
   return [file, plan] {
     write_starter_config(*file, *plan);
     std::cout << "Wrote " << *file << " with new credentials. Read it, and copy it to every server.\n";
+    std::cout << "As it stands, " << size_fleet({.file = *file}).text << ".\n";
     return 0;
   };
 }

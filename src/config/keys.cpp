@@ -82,6 +82,7 @@ std::vector<Key> bind_keys(Settings& settings) {
   return {
       {"fleet", "stream", &relay.server.stream, kName, "The lecture's name"},
       {"fleet", "url", &settings.url, kUrl, "The one address that students open"},
+      {"fleet", "class_size", &settings.class_size, kAny, "", 0, 100'000'000},
       {"fleet", "encoder", &relay.encoders, kPeer,
        "HOST:PORT where relays reach the encoder; two, with a comma, for a standby"},
       {"fleet", "voters", &encoder.voters, kAny, "", 0, 4'294'967'294},

@@ -10,7 +10,8 @@
 namespace holdfast {
 
 struct Settings {
-  std::string url;  // the one address that students open
+  std::string url;               // the one address that students open
+  std::uint32_t class_size = 0;  // the most viewers that are expected; zero if it is not known
   EncoderSettings encoder;
   RelaySettings relay;
 };

@@ -26,6 +26,8 @@ constexpr std::string_view kTemplate =
 stream = {stream}
 # The one address that students open. Any relay, or a name for several, will do.
 url = {url}
+# The most students that will watch at once. `holdfast doctor` says whether the relays seat them.
+{class_size}
 # Where relays reach the encoder, on UDP. A list of two gives it a standby.
 encoder = {encoder}
 {voters}# Servers take nothing from a server that lacks this.
@@ -60,7 +62,7 @@ max_mbps = {max_mbps:g}
 admin_listen = "127.0.0.1:7402"
 {transport}
 # A relay seats as many viewers as its link and its CPU can serve at encoder.max_mbps.
-# Its link is taken to carry 1000 Mbit/s, which is about 70 viewers. Say so if it carries more.
+# Its link is taken to carry 1000 Mbit/s, which is about 80 viewers. Say so if it carries more.
 # egress_mbps = 10000
 # max_viewers = 500
 )";
@@ -151,6 +153,8 @@ std::string starter_text(const FleetPlan& plan) {
       fmt::arg("voters", standby ? voters_lines(relays.size()) : ""),
       fmt::arg("encoder_listen", listen_for(encoder)), fmt::arg("secret", make_secret()),
       fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
+      fmt::arg("class_size",
+               plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size) : "# class_size = 300"),
       fmt::arg("max_mbps", kDefaultMaxMbps),
       fmt::arg("transport", is_local ? std::string(kOnLoopback)
                                      : fmt::format(kWithCertificate, listen_everywhere(encoder, 7403))));

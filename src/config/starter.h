@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@ struct FleetPlan {
   std::string standby;              // HOST[:PORT] of a second encoder, if any
   std::vector<std::string> relays;  // HOST[:PORT] of each, numbered from 1
   std::string url;                  // by default, the first relay
+  std::uint32_t class_size = 0;
 };
 
 // Writes a commented config with fresh credentials, which others cannot read. It never replaces a file.

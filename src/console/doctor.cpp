@@ -9,6 +9,7 @@
 #include "access/ticket.h"
 #include "base/terms.h"
 #include "config/fitness.h"
+#include "config/sizing.h"
 #include "console/admin_client.h"
 #include "console/console.h"
 #include "console/http_client.h"
@@ -300,6 +301,10 @@ Checkup check_file(const Sources& sources, const Settings& settings) {
     checkup.ok("file", sources.file.string());
   }
   if (const auto warning = layout_warning(load_listed_encoders(sources))) checkup.warn("layout", *warning);
+  const Sizing sizing = size_fleet(sources);
+  sizing.fit == Sizing::Fit::kOnlyWithEveryRelay
+      ? checkup.warn("seats", sizing.text)
+      : checkup.judge(sizing.fit != Sizing::Fit::kNot, "seats", sizing.text);
   try {
     const Keyring keys(settings.relay.access);
   } catch (const std::runtime_error& error) {

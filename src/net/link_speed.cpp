@@ -6,7 +6,7 @@
 namespace holdfast {
 
 double default_egress_mbps(const std::filesystem::path& interfaces) {
-  double slowest = 1000;
+  double slowest = kDefaultEgressMbps;
   std::error_code unreadable;
   for (const auto& interface : std::filesystem::directory_iterator(interfaces, unreadable)) {
     double mbps = 0;

@@ -4,6 +4,8 @@
 
 namespace holdfast {
 
+inline constexpr double kDefaultEgressMbps = 1000;
+
 // What a host's link is taken to carry when nobody has said: 1 Gbit/s, or less if a network card is slower. A
 // card's own speed is no promise, since virtual ones claim any, and the uplink behind a real one may be
 // slower.

@@ -7,8 +7,18 @@ namespace {
 
 // Sums over the fleet must not overflow.
 constexpr std::uint32_t kMostSeats = 100'000;
+// For an audience on mixed links, with parity and resends.
+constexpr double kSentPerStreamByte = 1.15;
+// Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
+constexpr double kFewestCpuSeats = 16;
 
 }  // namespace
+
+std::uint32_t cpu_seats(double threads, double stream_cap_mbps, double slowness) {
+  const double viewer = kViewerCost + stream_cap_mbps * 1e6 / 8 * kSentPerStreamByte * kByteCost;
+  return static_cast<std::uint32_t>(
+      std::clamp(kTargetBusy * threads / (viewer * slowness), kFewestCpuSeats, 1e6));
+}
 
 Capacity capacity_of(const Limits& limits) {
   const double streams = limits.egress_mbps / (limits.stream_cap_mbps * kSeatToCap);

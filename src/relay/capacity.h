@@ -4,8 +4,17 @@
 
 #include "base/load.h"
 
-// How many viewers a relay takes, and who gets a seat. Both are pure functions.
+// How many viewers a relay takes, and who gets a seat. All are pure functions.
 namespace holdfast {
+
+// In seconds, on one thread of a server of today.
+inline constexpr double kViewerCost = 250e-6;  // each second
+inline constexpr double kByteCost = 1e-9;
+// The rest is for slide flips, handshakes, and a neighbour that slows a shared core down.
+inline constexpr double kTargetBusy = 0.8;
+
+// How many viewers of a stream at its cap keep the threads that busy, on a host `slowness` times as slow.
+std::uint32_t cpu_seats(double threads, double stream_cap_mbps, double slowness = 1);
 
 struct Limits {
   std::uint32_t max_viewers = 0;

@@ -4,17 +4,14 @@
 #include <cmath>
 
 #include "base/terms.h"
+#include "relay/capacity.h"
 
 namespace holdfast {
 namespace {
 
 // In seconds, on one thread of a server of today.
-constexpr double kUpkeep = 0.01;        // each second
-constexpr double kViewerCost = 250e-6;  // each second
-constexpr double kByteCost = 1e-9;
+constexpr double kUpkeep = 0.01;  // each second
 constexpr double kHandshakeCost = 800e-6;
-// For an audience on mixed links, with parity and resends.
-constexpr double kSentPerStreamByte = 1.15;
 constexpr double kBytesPerMegabit = 125'000;
 
 // A load this light is mostly wake-ups, and says little about the machine.
@@ -26,8 +23,6 @@ constexpr double kSaturated = 0.95;
 // A waiting crowd takes every seat that a lucky moment offers, so the busier the relay, the more slowly
 // it gives seats back.
 constexpr double kRecoverySeconds = 40;
-// Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
-constexpr double kFewestSeats = 16;
 // A longer sample spans a pause of the whole process, which says nothing of costs.
 constexpr double kLongestSampleSeconds = 2;
 
@@ -77,8 +72,7 @@ double CpuGauge::work(double viewers, double bytes_per_s, double handshakes_per_
 
 std::uint32_t CpuGauge::seats() const {
   const double cap_mbps = last_.stream_cap_mbps > 0 ? last_.stream_cap_mbps : kDefaultMaxMbps;
-  const double viewer = slowness_ * work(1, cap_mbps * kBytesPerMegabit * kSentPerStreamByte, 0);
-  return static_cast<std::uint32_t>(std::clamp(kTargetBusy / viewer, kFewestSeats, 1e6));
+  return cpu_seats(threads_, cap_mbps, slowness_);
 }
 
 }  // namespace holdfast

@@ -23,9 +23,6 @@ struct CpuSample {
 // now. How busy the relay is says little alone, since the screen may be still.
 class CpuGauge {
  public:
-  // The rest is for slide flips, handshakes, and a neighbour that slows a shared core down.
-  static constexpr double kTargetBusy = 0.8;
-
   explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1);
 
   void add(const CpuSample& sample);

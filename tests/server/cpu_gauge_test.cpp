@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/random.h"
-
+#include "relay/capacity.h"
 namespace holdfast {
 namespace {
 
@@ -63,14 +63,14 @@ class CpuGaugeAtSpeed : public testing::TestWithParam<std::tuple<double, double>
 
 TEST_P(CpuGaugeAtSpeed, FillsMostOfTheCoreAndNoMore) {
   machine.run(60s);
-  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 7 / 9);
+  EXPECT_GT(machine.demand(kCap), kTargetBusy * 7 / 9);
   EXPECT_LT(machine.demand(kCap), 1);
 }
 
 TEST_P(CpuGaugeAtSpeed, LeavesRoomForTheCapThoughAllJoinWhileTheScreenIsStill) {
   machine.stream = kStill;
   machine.run(60s);
-  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 5 / 9);
+  EXPECT_GT(machine.demand(kCap), kTargetBusy * 5 / 9);
   EXPECT_LT(machine.demand(kCap), 1);
 }
 
@@ -90,7 +90,7 @@ TEST_P(CpuGaugeAtSpeed, FillsMostOfTheBusiestOfFourThreads) {
   machine.viewer_cost /= 3.4;
   machine.byte_cost /= 3.4;
   machine.run(60s);
-  EXPECT_GT(machine.demand(kCap), CpuGauge::kTargetBusy * 7 / 9);
+  EXPECT_GT(machine.demand(kCap), kTargetBusy * 7 / 9);
   EXPECT_LT(machine.demand(kCap), 1);
 }
 
