@@ -1,7 +1,7 @@
 // What a browser shows and plays while its relays and the encoders fail: a real desktop in AV1, two encoders and
 // four relays, with the browser 100 ms away at 2% loss each way. It prints a line for each fault, then one of JSON.
 //   node bench/browser/faults.mjs chromium|firefox webtransport|websocket [--rounds 5] [--keep FOLDER]
-// A round is four faults of the relay that serves the browser just then, and one of the leading encoder.
+// It needs Debian's pulseaudio. A round is four faults of the relay that serves the browser just then, and one of the leading encoder.
 import { execFileSync } from "node:child_process";
 import { cpSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -9,9 +9,10 @@ import { parseArgs } from "node:util";
 import { launch, Tab } from "../../web/tests/rig/browser.js";
 import { assertFaithful } from "../../web/tests/rig/checks.js";
 import { startDesktop } from "../../web/tests/rig/desktop.js";
-import { percentile, watchSound } from "../../web/tests/rig/media.js";
+import { percentile } from "../../web/tests/rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "../../web/tests/rig/pixels.js";
 import { sleep, withScope } from "../../web/tests/rig/processes.js";
+import { holesIn, startSoundServer, watchSpeaker } from "../../web/tests/rig/sound.js";
 import { startStandbyFleet } from "../../web/tests/rig/standby_fleet.js";
 import { enterFarNetwork, farAddress } from "./far_network.mjs";
 
@@ -66,13 +67,13 @@ async function inflict(fleet, tab, rounds) {
 }
 
 /**
- * The time from the end of each to the start of the next.
- * @param {{at: number, ms?: number}[]} things
+ * The time from each to the next.
+ * @param {{at: number}[]} things
  * @param {number} end
  * @returns {Gap[]}
  */
 function gapsBetween(things, end) {
-  return things.map(({ at, ms = 0 }, index) => ({ at, ms: (things[index + 1]?.at ?? end) - at - ms }));
+  return things.map(({ at }, index) => ({ at, ms: (things[index + 1]?.at ?? end) - at }));
 }
 
 /**
@@ -109,7 +110,9 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
   });
   await fleet.leader();
   const url = fleet.url.replace("127.0.0.1", farAddress);
-  const tab = await Tab.open(await launch(scope, browser), url, { inPage: [hashPictures, watchSound] });
+  const running = await launch(scope, browser, { env: await startSoundServer(scope), sound: true });
+  const tab = await Tab.open(running, url, { inPage: [hashPictures, watchSpeaker] });
+  await tab.page.keyboard.press("Shift");
   await tab.watch(150);
   const quiet = { name: "no fault", at: Date.now() };
   await sleep(10_000);
@@ -117,9 +120,10 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
   const end = Date.now();
 
   const pictures = await tab.pictures();
-  const sounds = await tab.page.evaluate(() => window.sounds);
+  const sounds = await tab.page.evaluate(() => window.speaker.played);
+  const holes = holesIn(sounds, quiet.at, end);
   const gaps = longestAfterEach(faults, gapsBetween(pictures, end));
-  const silences = longestAfterEach(faults, gapsBetween(sounds, end));
+  const silences = longestAfterEach(faults, holes);
   faults.forEach(({ name, carrier = "", hasSpare = true }, index) => {
     const cells = [
       `gap ${gaps[index]} ms`,
@@ -148,6 +152,7 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
     browser,
     transport,
     gap_ms: { quiet: gaps[0], relay: spread(gaps, "relay"), encoder: spread(gaps, "encoder") },
+    holes: holes.length,
     silence_ms: {
       quiet: silences[0],
       relay: spread(silences, "relay"),

@@ -2,12 +2,13 @@
 //   node bench/browser/screen_to_screen.mjs delay|sound chromium|firefox RTT_MS LOSS_PERCENT [SECONDS]
 // `sound` needs Debian's pulseaudio and pulseaudio-utils.
 import { spawn } from "node:child_process";
-import { existsSync, openSync, readSync } from "node:fs";
+import { openSync, readSync } from "node:fs";
 import { launch, Tab } from "../../web/tests/rig/browser.js";
 import { fillDisplay, startDesktop, startDisplay } from "../../web/tests/rig/desktop.js";
 import { startFleet } from "../../web/tests/rig/fleet.js";
 import { clapOffsets, makeClapper, percentile } from "../../web/tests/rig/media.js";
-import { makeFolder, sleep, start, until, withScope } from "../../web/tests/rig/processes.js";
+import { sleep, withScope } from "../../web/tests/rig/processes.js";
+import { startSoundServer } from "../../web/tests/rig/sound.js";
 
 /** @typedef {{defer: (cleanup: () => unknown) => void}} Scope */
 /** @typedef {{name: string, framebuffer: string, width: number, height: number}} Display */
@@ -92,16 +93,7 @@ async function measureDelays(scope) {
  * @returns {Promise<number[]>}
  */
 async function measureOffsets(scope) {
-  const folder = makeFolder(scope);
-  const env = { PULSE_SERVER: `unix:${folder}/socket`, PULSE_RUNTIME_PATH: folder, PULSE_STATE_PATH: folder };
-  const modules = [
-    "module-null-sink rate=48000",
-    `module-native-protocol-unix socket=${folder}/socket auth-anonymous=1`,
-  ];
-  start(scope, "pulseaudio", ["-n", "--exit-idle-time=-1", ...modules.flatMap((name) => ["-L", name])], {
-    env,
-  });
-  await until("the sound server", () => existsSync(`${folder}/socket`));
+  const env = await startSoundServer(scope);
   const recording = [
     "-d",
     "null.monitor",

@@ -28,6 +28,8 @@ inline constexpr double kDefaultMaxMbps = 8;
 inline constexpr std::uint32_t kMaxPlayoutMs = 500;
 
 inline constexpr Duration kAudioPacketTime = 20ms;
+// Eight fit a message.
+inline constexpr std::size_t kMaxOpusBytes = 128;
 
 enum class Carrier : std::uint8_t { kWebTransport, kWebSocket };
 

@@ -53,7 +53,6 @@ struct AudioPacket {
   Instant at;  // when its first sample was captured
   Bytes opus;  // at most kMaxOpusBytes
 };
-inline constexpr std::size_t kMaxOpusBytes = 250;
 
 struct SourceFormat {
   CodecId codec{};

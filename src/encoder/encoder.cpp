@@ -4,6 +4,7 @@
 
 #include "encoder/producer.h"
 #include "encoder/rivalry.h"
+#include "encoder/sound_feed.h"
 #include "fleet/recent_audience.h"
 #include "fleet/timing.h"
 
@@ -53,6 +54,7 @@ class Encoder::Core {
     if (standby_) poll_standby(now);
     fence_.poll(now, run());
     if (!standby_) {
+      sound_.lead(now, producer_->source_time(now));
       producer_->poll(now);
       replica_.poll(now, true);
     }
@@ -109,7 +111,7 @@ class Encoder::Core {
     if (producer_ && producer_->wind_down(now)) producer_.reset();
     while (const std::optional<Capture> capture = producer_ ? std::nullopt : source_.take_capture(now))
       newest_capture_ = capture;
-    while (source_.take_audio(now)) continue;
+    sound_.stand_by(now);
     replica_.poll(now, false);
     const std::optional<Inheritance> inheritance = standby_->poll(now, has_input(), !producer_);
     if (inheritance) lead(now, *inheritance);
@@ -165,6 +167,7 @@ class Encoder::Core {
   Children children_;
   KeyFence fence_;
   Replica replica_;
+  SoundFeed sound_{source_, cache_, children_, recorder_};
   RecentAudience recent_audience_;
   EncoderStatus counts_;
   std::uint64_t keys_before_term_ = 0;

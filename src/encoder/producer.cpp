@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "fleet/timing.h"
-#include "wire/sound.h"
 
 namespace holdfast {
 namespace {
@@ -54,7 +53,6 @@ void Producer::poll(Instant now) {
     }
   }
   if (held_key_) release_key(now);
-  while (std::optional<AudioPacket> packet = source_.take_audio(now)) publish(now, std::move(*packet));
   if (std::exchange(holdings_changed_, false)) declare_common(now);
   if (encoding_.empty() || (held_key_ && !held_key_->is_join_key)) take_captures(now);
   if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key) start_join_key(now);
@@ -306,19 +304,6 @@ void Producer::account(Instant now, const Frame& frame) {
     ++counts_.anchors;
     anchor_debt_ += std::max(0.0, bytes - cache_.spine().back()->bytes());
   }
-}
-
-void Producer::publish(Instant now, AudioPacket packet) {
-  recorder_.record({.kind = EventKind::kSounded,
-                    .report = sound_number(source_time(packet.at)),
-                    .epoch = cache_.epoch(),
-                    .checksum = sound_checksum(packet.opus),
-                    .bytes = static_cast<std::uint32_t>(packet.opus.size()),
-                    .count = static_cast<std::uint32_t>(std::max(now - packet.at, Duration{}).count())});
-  if (sound_.packets.size() == wire::Sound::kMaxPackets) sound_.packets.erase(sound_.packets.begin());
-  sound_.epoch = wire::epoch_tag(cache_.epoch());
-  sound_.packets.push_back({source_time(packet.at), std::move(packet.opus)});
-  children_.broadcast(wire::write(sound_).view());
 }
 
 // With no member to ask, the newest spine frame is common, or the first viewers could never become members.

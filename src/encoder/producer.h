@@ -65,7 +65,6 @@ class Producer {
   void publish(Instant now, const Encoded& encoded);
   FrameHeader take_header(const Encoded& encoded);
   void account(Instant now, const Frame& frame);
-  void publish(Instant now, AudioPacket packet);
   void declare_common(Instant now);
   [[nodiscard]] bool is_making_key() const;
 
@@ -97,7 +96,6 @@ class Producer {
   Instant held_since_ = kLongAgo;
   bool is_key_unaccepted_ = false;  // it is out, and no relay has said that it has it
   std::array<std::uint64_t, kSlotCount> slot_checksums_{};
-  wire::Sound sound_;
 };
 
 }  // namespace holdfast

@@ -65,6 +65,7 @@ void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
     is_fed_ = false;
   progress_ = progress;
   progress_at_ = now;
+  sound_.hear(now, progress.sound);
   requests_ = receipt.requests;
   requests_at_ = granted_at_ + receipt.echo + path().round_trip();
   sender_.on_arrivals(now, stamp(now), receipt.arrivals);
@@ -161,6 +162,12 @@ std::size_t Child::send_beacon(Instant now, const wire::Bulletin& bulletin, cons
 
 void Child::send_pieces(Instant now) {
   while (sender_.deadline() <= now) sender_.send(now, *this);
+}
+
+void Child::send_sound(Instant now, const FrameCache& cache) {
+  if (!progress_ || is_follower()) return;
+  while (const auto sound = sound_.take(now, wire::epoch_tag(cache.epoch()), cache.sound(), path()))
+    send(sound->view(), {});
 }
 
 Instant Child::deadline() const {

@@ -5,7 +5,9 @@
 #include "fleet/directory.h"
 #include "fleet/envelope.h"
 #include "fleet/frame_cache.h"
+#include "fleet/timing.h"
 #include "repair/sender.h"
+#include "repair/sound_sender.h"
 
 namespace holdfast {
 
@@ -33,6 +35,7 @@ class Child final : private PieceSink {
   std::size_t send_beacon(Instant now, const wire::Bulletin& bulletin, const wire::Place& place,
                           Directory& directory);
   void send_pieces(Instant now);
+  void send_sound(Instant now, const FrameCache& cache);
   [[nodiscard]] Instant deadline() const;
   void send(ByteView head, ByteView body) override;
 
@@ -80,6 +83,7 @@ class Child final : private PieceSink {
   wire::Attach attach_;
   ServerPort& port_;
   Sender sender_;
+  SoundSender sound_{{.patience = kBeaconInterval}};
   Instant granted_at_;
   Duration its_stamp_{};
   Instant heard_at_;

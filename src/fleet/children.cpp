@@ -43,7 +43,9 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   bool is_new_report = false;
   wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
     child.on_receipt(now, receipt);
-    if (feeding_) child.backfill(cache_);
+    if (!feeding_) return;
+    child.backfill(cache_);
+    child.send_sound(now, cache_);
   });
   wire::dispatch<wire::Vacancy>(message, [&](const wire::Vacancy& vacancy) { child.on_vacancy(vacancy); });
   wire::dispatch<wire::Report>(message, [&](const wire::Report& report) {
@@ -131,10 +133,8 @@ void Children::on_frame(const SharedFrame& frame) {
   }
 }
 
-void Children::broadcast(ByteView message) {
-  for (const auto& child : children_) {
-    if (child->progress() && !child->is_follower()) child->send(message, {});
-  }
+void Children::send_sound(Instant now) {
+  for (const auto& child : children_) child->send_sound(now, cache_);
 }
 
 void Children::set_feeding(Instant now, bool feeding) {

@@ -25,7 +25,7 @@ class Children {
   // Returns true if it was a new report.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   void on_frame(const SharedFrame& frame);
-  void broadcast(ByteView message);
+  void send_sound(Instant now);
   // `own` is this server's depth, its own lag limit, and the spare that its children should have.
   void poll(Instant now, const wire::Bulletin& bulletin, const wire::Place& own);
   [[nodiscard]] Instant deadline() const { return deadline_; }

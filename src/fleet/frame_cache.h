@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "repair/cut_frame.h"
+#include "repair/sound_track.h"
 
 namespace holdfast {
 
@@ -50,6 +51,10 @@ class FrameCache {
   // The spine from `common` on, without the frames that an anchor or a shared key has bypassed.
   [[nodiscard]] std::vector<const FrameHeader*> live_spine(FrameId common) const;
 
+  // The epoch's last sound is kept beside its frames.
+  SoundTrack& sound() { return sound_; }
+  [[nodiscard]] const SoundTrack& sound() const { return sound_; }
+
  private:
   void resume(const FrameHeader& first);
   void erase_spine(FrameId after, FrameId before);
@@ -66,6 +71,7 @@ class FrameCache {
   FrameId resumed_at_{};  // the first frame of the newest term, and its reference
   FrameId resumed_from_{};
   bool keeps_replay_ = false;
+  SoundTrack sound_;
 };
 
 }  // namespace holdfast

@@ -2,6 +2,7 @@
 
 #include <opus.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/invariant.h"
@@ -9,9 +10,13 @@
 namespace holdfast {
 namespace {
 
-// Every viewer is sent each packet several times, so this is lean: clear for speech, fair for music.
+// A lossy link is sent a packet several times, so this is lean: clear for speech, fair for music.
 constexpr int kBitsPerSecond = 32000;
 constexpr Duration kMaxDrift = 30ms;
+// Timestamps are rounded, so a smaller drift may be none.
+constexpr Duration kLeastDrift = 3ms;
+// At most 0.7% faster or slower, which is not heard.
+constexpr int kCatchUpSeconds = 4;
 // The resampler's limit, which it does not check when it is given weights.
 constexpr int kMaxChannels = 64;
 
@@ -60,6 +65,7 @@ std::vector<AudioPacket> OpusPacker::pack(const AVFrame& frame, Instant at) {
   }
   if (!resampler_) return {};
 
+  follow_drift(drift(at));
   const int room = swr_get_out_samples(resampler_.get(), frame.nb_samples);
   std::vector<float> samples(2 * static_cast<std::size_t>(std::max(room, 0)));
   auto* output = reinterpret_cast<std::uint8_t*>(samples.data());
@@ -69,9 +75,21 @@ std::vector<AudioPacket> OpusPacker::pack(const AVFrame& frame, Instant at) {
   return pack(mixer_.mix(samples), at);
 }
 
+Duration OpusPacker::drift(Instant at) const {
+  return at - from_seconds(static_cast<double>(waiting_.size()) / kSampleRate) - waiting_at_;
+}
+
+// No sound card keeps the encoder's time, and each step to make up for that would be a hole.
+void OpusPacker::follow_drift(Duration drift) {
+  const Duration size = std::chrono::abs(drift);
+  if (size <= kLeastDrift || size > kMaxDrift) return;
+  const Duration excess = drift - std::clamp(drift, -kLeastDrift, kLeastDrift);
+  swr_set_compensation(resampler_.get(), static_cast<int>(excess * kSampleRate / 1s),
+                       kCatchUpSeconds * kSampleRate);
+}
+
 std::vector<AudioPacket> OpusPacker::pack(std::span<const float> samples, Instant at) {
-  const Instant start = at - from_seconds(static_cast<double>(waiting_.size()) / kSampleRate);
-  if (std::chrono::abs(start - waiting_at_) > kMaxDrift) waiting_at_ = start;
+  if (std::chrono::abs(drift(at)) > kMaxDrift) waiting_at_ += drift(at);
 
   std::vector<AudioPacket> packets;
   for (const float sample : samples) {

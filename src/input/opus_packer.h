@@ -16,8 +16,8 @@ namespace holdfast {
 inline constexpr int kSampleRate = 48000;
 inline constexpr int kPacketSamples = kSampleRate * kAudioPacketTime / 1s;
 
-// Cuts sound into mono Opus packets whose times rise by exactly kAudioPacketTime, until the input's own
-// times have moved away from them.
+// Cuts sound into mono Opus packets whose times rise by exactly kAudioPacketTime. It follows a slow drift of
+// the input's own times by resampling, and a leap by a step.
 class OpusPacker {
  public:
   OpusPacker();
@@ -27,6 +27,10 @@ class OpusPacker {
   std::vector<AudioPacket> pack(std::span<const float> samples, Instant at);
 
  private:
+  // How much later `at` is than the next sample would be.
+  [[nodiscard]] Duration drift(Instant at) const;
+  void follow_drift(Duration drift);
+
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;
   std::tuple<int, int, int> layout_{};
   Owned<SwrContext> resampler_;  // to stereo

@@ -158,9 +158,9 @@ class Relay::Core final : private Uplink::Listener {
     has_new_frame_ = true;
   }
 
-  void on_sound(Instant now, ByteView message) override {
-    children_.broadcast(message);
-    for (Seat* seat : audience_.seats()) seat->send_sound(now, message);
+  void on_sound(Instant now) override {
+    children_.send_sound(now);
+    for (Seat* seat : audience_.seats()) seat->send_sound(now);
   }
 
   void vouch_for_viewers() {

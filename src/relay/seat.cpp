@@ -19,6 +19,7 @@ constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kOffersInterval = 4s;
 // After 100 ms of silence a viewer turns to its spare, which one lost packet must not cause.
 constexpr Duration kKeepAlive = 40ms;
+constexpr Duration kSoundPatience = 110ms;  // an idle viewer's pause between reports, after a bundle's wait
 constexpr double kBytesPerKbit = 1000.0 / 8;
 
 // A viewer turns to its spare also when its own link is full, and then more frames only lengthen the queue.
@@ -86,6 +87,10 @@ void Seat::welcome(Instant now) {
   replan(now);
   notify(now);
   on_hello_again();
+  sound_ =
+      SoundSender({.patience = kSoundPatience, .reliable = carrier_ == Carrier::kWebSocket, .bundles = true});
+  sound_.hear(now, gate_.report().sound);
+  send_sound(now);
 }
 
 // A voucher is taken once, since it earns nothing in a later session.
@@ -105,6 +110,8 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
     watched_at_ = now;
   }
   sender_.on_arrivals(now, hall_.stream.clock.at(now), feedback.arrivals);
+  sound_.hear(now, feedback.report.sound);
+  send_sound(now);
   replan(now);
   // A viewer counts at one relay, so a key from a helper earns nothing.
   const bool is_helper = !feedback.report.settled && !has_taken_voucher_;
@@ -114,8 +121,11 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   if (!feed_.is_keyed()) was_dropped_elsewhere_ = is_vouched_for_ = false;
 }
 
-void Seat::send_sound(Instant now, ByteView message) {
-  if (now - sender_.reached_at() < 2s) send(message, {});
+void Seat::send_sound(Instant now) {
+  if (sender_.is_unanswered(now)) return;
+  const FrameCache& cache = hall_.stream.cache;
+  while (const auto sound = sound_.take(now, wire::epoch_tag(cache.epoch()), cache.sound(), path()))
+    send(sound->view(), {});
 }
 
 void Seat::serve(Instant now) {

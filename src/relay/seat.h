@@ -3,6 +3,7 @@
 #include "fleet/directory.h"
 #include "relay/feed.h"
 #include "relay/relay_host.h"
+#include "repair/sound_sender.h"
 
 namespace holdfast {
 
@@ -34,7 +35,7 @@ class Seat final : private PieceSink {
   void on_feedback(Instant now, const wire::Feedback& feedback);
   // After anything that may change what it is sent.
   void replan(Instant now) { feed_.plan(now, hall_.stream, gate_, sender_); }
-  void send_sound(Instant now, ByteView message);
+  void send_sound(Instant now);
 
   // Sends a notice and a burst, if they are due.
   void serve(Instant now);
@@ -87,6 +88,7 @@ class Seat final : private PieceSink {
   Instant froze_at_ = kLongAgo;
   Gate gate_;
   Sender sender_;
+  SoundSender sound_{{}};
   Feed feed_;
   bool member_ = false;
   bool is_asked_to_leave_ = false;

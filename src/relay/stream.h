@@ -27,6 +27,17 @@ struct Stream {
     if (is_starved(now)) resumed_at = now;
     heard_at = now;
   }
+  SoundTrack::News add_sound(Instant now, const wire::Sound& sound) {
+    if (sound.epoch != wire::epoch_tag(cache.epoch())) return {};
+    return cache.sound().add(now, sound, clock.at(now) - SoundTrack::kUseful - kAudioPacketTime);
+  }
+  // It names a packet's start, from which a new leader learns where packets start.
+  [[nodiscard]] wire::SoundHeld sound_held(Instant now) const {
+    if (cache.sound().by_arrival().empty()) return {};
+    const SourceTime from = clock.at(now) - SoundTrack::kUseful;
+    return cache.sound().describe(from +
+                                  within_packet(cache.sound().by_arrival().back().packet.captured - from));
+  }
   // Its reports do not reach the leading encoder, though a spare parent may still feed it.
   [[nodiscard]] bool is_cut_off(Instant now) const { return now >= fresh_until; }
 };

@@ -61,10 +61,9 @@ void Uplink::on_session_message(Instant now, Slot& slot, ByteView message) {
   wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, *slot, piece); });
   wire::dispatch<wire::Beacon>(message, [&](const wire::Beacon& beacon) { on_beacon(now, *slot, beacon); });
   wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) {
-    if (sound.epoch != wire::epoch_tag(stream_.cache.epoch()) || sound.packets.empty()) return;
-    if (sound.packets.back().captured <= newest_sound_) return;
-    newest_sound_ = sound.packets.back().captured;
-    listener_.on_sound(now, message);
+    const SoundTrack::News news = stream_.add_sound(now, sound);
+    if (news.has_hole) slot->request_receipt(now);
+    if (news.has_packets) listener_.on_sound(now);
   });
   wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal dismissal) {
     if (&slot != &counted_) {
@@ -150,7 +149,6 @@ void Uplink::begin_epoch(Epoch epoch) {
   stream_.bulletin = {.max_kbps = stream_.bulletin.max_kbps, .fleet = stream_.bulletin.fleet};
   assembler_ = {};
   awaited_spine_ = {};
-  newest_sound_ = {};
   listener_.on_new_epoch();
 }
 
@@ -379,6 +377,7 @@ wire::Progress Uplink::progress(Instant now) const {
           .spine_captured = cache.spine().empty() ? SourceTime{} : cache.spine().back()->header().captured,
           .chain_from = cache.chain_from(),
           .source_now = stream_.clock.at(now),
+          .sound = stream_.sound_held(now),
           .silence = std::min<Duration>(now - stream_.heard_at, 24h),
           .cut_off = stream_.is_cut_off(now),
           .relays = subtree_,

@@ -25,7 +25,7 @@ class Uplink {
     virtual void on_new_epoch() = 0;
     virtual void on_new_run(Instant now) = 0;
     virtual void on_frame(Instant now, const SharedFrame& frame) = 0;
-    virtual void on_sound(Instant now, ByteView message) = 0;
+    virtual void on_sound(Instant now) = 0;
   };
 
   Uplink(const RelayConfig& config, Stream& stream, Directory& directory, Listener& listener, Upward& upward,
@@ -124,7 +124,6 @@ class Uplink {
   std::uint32_t failed_parents_ = 0;
   std::uint32_t subtree_ = 1;
   wire::Requests requests_;
-  SourceTime newest_sound_{};
   Assembler assembler_;
   Instant deadline_ = kLongAgo;
 };

@@ -5,7 +5,7 @@
 namespace holdfast {
 
 void Speaker::give(TrueTime now, ViewerId viewer, const SoundOrder& order, TrueTime start) {
-  if (start < now + kNotice || start < free_at_) return;
+  if (order.opus.empty() || start < now + kNotice || start < free_at_) return;
   // The page plays a packet in no less time than this, by resampling it.
   free_at_ = start + kAudioPacketTime - (2 * kMostSoundStretch);
   queue_.push_back({start,

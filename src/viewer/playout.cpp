@@ -1,7 +1,5 @@
 #include "viewer/playout.h"
 
-#include "wire/sound.h"
-
 namespace holdfast {
 namespace {
 
@@ -41,18 +39,12 @@ bool Playout::accept(Instant now, Frame frame, RelayId from) {
   return true;
 }
 
-void Playout::on_sound(Instant now, const wire::Sound& sound) {
-  if (sound.epoch != wire::epoch_tag(presenter_.clock_epoch())) return;
-  for (const wire::Sound::Packet& packet : sound.packets) {
-    const std::optional<Instant> play_at = presenter_.sound_time(now, packet.captured);
-    if (!play_at || (sound.epoch == sound_epoch_ && packet.captured <= played_sound_)) continue;
-    sound_epoch_ = sound.epoch;
-    played_sound_ = packet.captured;
-    host_.play({presenter_.clock_epoch(), sound_number(packet.captured), packet.opus, *play_at});
-  }
+SoundBuffer::Point Playout::sound_point(Instant now) const {
+  return {presenter_.clock_epoch(), presenter_.source_now(now), presenter_.delay()};
 }
 
 void Playout::poll(Instant now) {
+  sound_.poll(now, sound_point(now));
   using enum Presenter::Action;
   // Past the cap, the decoder has stopped for good.
   if (store_.queue().size() > kMaxQueued) withdraw();
@@ -63,7 +55,7 @@ void Playout::poll(Instant now) {
     withdraw();
   }
   waits_for_decoder_ = false;
-  while (deadline(now) <= now) {
+  while (picture_deadline(now) <= now) {
     const Presenter::Action action = presenter_.action(now, pace_.is_slowest());
     if (action == kPassOver) {
       store_.pass_over();
@@ -79,6 +71,10 @@ void Playout::poll(Instant now) {
 }
 
 Instant Playout::deadline(Instant now) const {
+  return std::min(picture_deadline(now), sound_.deadline());
+}
+
+Instant Playout::picture_deadline(Instant now) const {
   return store_.queue().empty() || waits_for_decoder_ ? kNever : presenter_.due_at(now);
 }
 
@@ -125,6 +121,7 @@ void Playout::describe(wire::ViewerReport& report) const {
   report.decoded = store_.decoded();
   report.keys_verified = counts_.keys;
   report.decode_fps = pace_.fps();
+  report.sound = sound_.held();
   report.freezes = counts_.freezes;
 }
 

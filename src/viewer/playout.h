@@ -2,7 +2,7 @@
 
 #include "viewer/decoder_pace.h"
 #include "viewer/presenter.h"
-#include "viewer/viewer_host.h"
+#include "viewer/sound_buffer.h"
 
 namespace holdfast {
 
@@ -31,7 +31,8 @@ class Playout {
   [[nodiscard]] Term least_term(Instant now, Epoch epoch, SourceTime source_now) const;
   // Returns true if the frame was confirmed.
   bool accept(Instant now, Frame frame, RelayId from);
-  void on_sound(Instant now, const wire::Sound& sound);
+  // Returns true if it shows that a packet is missing.
+  bool on_sound(Instant now, const wire::Sound& sound) { return sound_.add(now, sound_point(now), sound); }
   void expect_loss(double loss) { presenter_.expect_loss(loss); }
   void withdraw() { store_.withdraw(); }
   void set_visible(bool visible) { presenter_.set_visible(visible); }
@@ -49,6 +50,8 @@ class Playout {
   [[nodiscard]] std::uint32_t withdrawals() const { return store_.confirmed().withdrawals; }
 
  private:
+  [[nodiscard]] Instant picture_deadline(Instant now) const;
+  [[nodiscard]] SoundBuffer::Point sound_point(Instant now) const;
   void decode_first(Instant now, bool display);
   void note_display(Instant now, const ReferenceStore::Queued& shown);
 
@@ -59,8 +62,7 @@ class Playout {
   Presenter presenter_;
   DecoderPace pace_;
   bool waits_for_decoder_ = false;
-  std::uint32_t sound_epoch_ = 0;
-  SourceTime played_sound_{};
+  SoundBuffer sound_{host_};
   Counts counts_;
 };
 

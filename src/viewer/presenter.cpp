@@ -14,7 +14,6 @@ constexpr Duration kLongestWait = 130ms;  // with a frame in hand
 constexpr Duration kHoleWait = 40ms;      // for a missing frame, which is lost once a later one is decoded
 constexpr Duration kNearlyLive = 900ms;
 constexpr Duration kJammed = 1900ms;
-constexpr Duration kSoundMargin = 40ms;  // for the two repeats of a lost packet
 
 }  // namespace
 
@@ -110,11 +109,6 @@ std::size_t Presenter::most_shown_in_a_row(Instant now) const {
 
 bool Presenter::is_replayed(Instant now, const FrameHeader& header) const {
   return lateness(now, header) > delay_.limit() + delay_.value();
-}
-
-std::optional<Instant> Presenter::sound_time(Instant now, SourceTime captured) const {
-  const Instant at = now + (captured - clock_.at(now)) + delay_.value() + kSoundMargin;
-  return now - at > delay_.limit() ? std::nullopt : std::optional(at);
 }
 
 Duration Presenter::age(Instant now, const FrameHeader& header) const {

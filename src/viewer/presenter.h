@@ -34,11 +34,11 @@ class Presenter {
   [[nodiscard]] Instant due_at(Instant now) const;
   [[nodiscard]] Action action(Instant now, bool may_never_catch_up) const;
 
-  // When sound of that moment is played. Empty if that is long past.
-  [[nodiscard]] std::optional<Instant> sound_time(Instant now, SourceTime captured) const;
+  // The playout point is `delay` behind the source's clock.
+  [[nodiscard]] SourceTime source_now(Instant now) const { return clock_.at(now); }
+  [[nodiscard]] Duration delay() const { return delay_.value(); }
   // An estimate of the time since its capture.
   [[nodiscard]] Duration age(Instant now, const FrameHeader& header) const;
-  [[nodiscard]] SourceTime source_now(Instant now) const { return clock_.at(now); }
   [[nodiscard]] Epoch clock_epoch() const { return clock_epoch_; }
   [[nodiscard]] Instant displayed_at() const { return displayed_at_; }
 

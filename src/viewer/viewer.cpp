@@ -91,7 +91,9 @@ class Viewer::Core {
     });
     wire::dispatch<wire::Standby>(message,
                                   [&](const auto& standby) { links_.on_standby(now, *link, standby); });
-    wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) { playout_.on_sound(now, sound); });
+    wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) {
+      if (playout_.on_sound(now, sound)) link->seat.feedback.request(now);
+    });
     wire::dispatch<wire::Refusal>(message,
                                   [&](const auto& refusal) { links_.on_refusal(now, *link, refusal); });
   }

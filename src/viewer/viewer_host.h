@@ -25,7 +25,7 @@ struct DecodeOrder {
 struct SoundOrder {
   Epoch epoch{};
   std::uint32_t number = 0;
-  ByteView opus;    // valid during the call
+  ByteView opus;    // valid during the call; empty if the packet is lost, and is to be concealed
   Instant play_at;  // when it is in step with the picture
 };
 

@@ -57,10 +57,10 @@ struct Piece {
   }
 };
 
-// The sound track: the newest Opus packets, oldest first. Each is repeated, and none is ever resent.
+// The sound track: Opus packets that are new, or may have been lost.
 struct Sound {
   static constexpr std::uint8_t kType = 4;
-  static constexpr std::size_t kMaxPackets = 3;
+  static constexpr std::size_t kMaxPackets = 8;
   struct Packet {
     SourceTime captured{};
     Bytes opus;
@@ -72,8 +72,20 @@ struct Sound {
     io.fixed(self.epoch);
     io.list(self.packets, kMaxPackets, [&](auto& packet) {
       io.duration(packet.captured);
-      io.text(packet.opus, 250);
+      io.text(packet.opus, kMaxOpusBytes);
     });
+  }
+};
+
+// Which packets of sound a receiver has. It says nothing while `from` is zero.
+struct SoundHeld {
+  static constexpr std::uint32_t kSpan = 32;
+  SourceTime from{};       // sound captured earlier would come too late even now
+  std::uint32_t bits = 0;  // the lowest is for the packet that has the number of `from`
+
+  static void fields(auto& io, auto& self) {
+    io.duration(self.from);
+    io.number(self.bits);
   }
 };
 

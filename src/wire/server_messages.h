@@ -264,6 +264,7 @@ struct Progress {
   SourceTime spine_captured{};
   FrameId chain_from{};  // it has the spine that leads from this frame to the newest
   SourceTime source_now{};
+  SoundHeld sound;           // `from` is on a packet's start
   Duration silence{};        // since it last heard anything of that leader
   bool cut_off = false;      // no leader hears it
   std::uint32_t relays = 0;  // in its subtree
@@ -279,6 +280,7 @@ struct Progress {
     io.duration(self.spine_captured);
     io.number(self.chain_from);
     io.duration(self.source_now);
+    SoundHeld::fields(io, self.sound);
     io.duration(self.silence);
     io.flags(self.cut_off);
     io.number(self.relays);

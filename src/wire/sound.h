@@ -11,6 +11,11 @@ constexpr std::uint32_t sound_number(SourceTime captured) {
   return static_cast<std::uint32_t>(captured / kAudioPacketTime);
 }
 
+// What is left over after whole packets. It is never negative.
+constexpr Duration within_packet(Duration span) {
+  return ((span % kAudioPacketTime) + kAudioPacketTime) % kAudioPacketTime;
+}
+
 // Tells apart, in the records, the packets that two encoders gave one number.
 std::uint64_t sound_checksum(ByteView opus);
 

@@ -16,10 +16,11 @@ struct ViewerReport {
   std::uint32_t keys_verified = 0;
   std::uint32_t freezes = 0;
   std::uint32_t decode_fps = 0;  // what its decoder manages; zero while it keeps up
-  bool settled = false;          // this is its primary, the relay that counts it and may send it a key
-  bool handed_over = false;      // its last primary let it go, so it is counted here with no key
-  bool leaving = false;          // it asks its primary to let it go
-  bool dropped = false;          // the relay that it was handed to is lost, so it must earn membership again
+  SoundHeld sound;
+  bool settled = false;      // this is its primary, the relay that counts it and may send it a key
+  bool handed_over = false;  // its last primary let it go, so it is counted here with no key
+  bool leaving = false;      // it asks its primary to let it go
+  bool dropped = false;      // the relay that it was handed to is lost, so it must earn membership again
   bool wants_offers = false;
 
   static void fields(auto& io, auto& self) {
@@ -34,6 +35,7 @@ struct ViewerReport {
     io.number(self.keys_verified);
     io.number(self.freezes);
     io.number(self.decode_fps);
+    SoundHeld::fields(io, self.sound);
     io.flags(self.settled, self.handed_over, self.leaving, self.dropped, self.wants_offers);
   }
 };

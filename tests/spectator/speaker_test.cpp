@@ -10,7 +10,7 @@ class SpeakerTest : public testing::Test, private Recorder {
   using Numbers = std::vector<std::uint32_t>;
 
   void give(TrueTime now, std::uint32_t number, TrueTime start) {
-    speaker_.give(now, ViewerId{1}, {.number = number}, start);
+    speaker_.give(now, ViewerId{1}, {.number = number, .opus = opus_}, start);
   }
 
   Numbers played_by(TrueTime now) {
@@ -27,6 +27,7 @@ class SpeakerTest : public testing::Test, private Recorder {
     last_age_ = Duration{event.count};
   }
 
+  Bytes opus_{1};
   Numbers played_;
 };
 

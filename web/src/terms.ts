@@ -132,6 +132,8 @@ export interface Sound {
   channels: Float32Array<ArrayBuffer>[];
   sampleRate: number;
   playAt: number;
+  /** The decoder made it up, in place of a packet that was lost. */
+  concealed: boolean;
 }
 
 /** The answer of the join endpoint. */

@@ -4,6 +4,7 @@ import { scopedTest } from "./rig/checks.js";
 import { cleanLink, startFleet } from "./rig/fleet.js";
 import { clapOffsets, makeClapper, percentile, watchClaps } from "./rig/media.js";
 import { sleep } from "./rig/processes.js";
+import { measureSteps, watchSpeaker } from "./rig/sound.js";
 
 async function listen(scope, { inWorker, inPage = [] } = {}) {
   const encoderArgs = ["--input", await makeClapper(scope, 120)];
@@ -150,3 +151,37 @@ scopedTest("a wall clock that is set back 5 h changes nothing", async (scope) =>
   assert.ok(heard.length >= seen.length - 2, `${heard.length} of ${seen.length} claps were heard`);
   assert.ok(Math.abs(percentile(clapOffsets({ seen: seen.slice(-6), heard }), 0.5)) <= 80);
 });
+
+function refuseOpus() {
+  const { configure } = AudioDecoder.prototype;
+  AudioDecoder.prototype.configure = function (config) {
+    configure.call(this, { ...config, codec: "unknown" });
+  };
+}
+
+for (const [decoder, inWorker] of Object.entries({
+  "the browser's decoder": undefined,
+  "the player's own decoder": refuseOpus,
+})) {
+  scopedTest(`a steady tone has no click where sound is lost, with ${decoder}`, async (scope, note) => {
+    const encoderArgs = ["--input", await makeClapper(scope, 120), "--audio-input", "lavfi:sine=230"];
+    const fleet = await startFleet(scope, { link: cleanLink, encoderArgs });
+    const tab = await Tab.open(await launch(scope), fleet.url, { inPage: [watchSpeaker], inWorker });
+    const read = (field) => tab.page.evaluate((name) => window.speaker[name], field);
+    async function hearASecond() {
+      const goal = (await read("played")).length + 50;
+      await tab.until("a second of sound", async () => (await read("played")).length > goal);
+    }
+    await hearASecond();
+    await tab.page.evaluate(() => Object.assign(window.speaker, { keepsSamples: true, concealed: 0 }));
+    for (const outageMs of [100, 200, 250, 300, 350, 800]) {
+      fleet.links(`outage ${outageMs}`);
+      await hearASecond();
+    }
+    const { peak, step } = await tab.page.evaluate(measureSteps);
+    const toneStep = (2 * Math.PI * 230 * peak) / 48000;
+    note(`the largest step is ${(step / toneStep).toFixed(1)} times the tone's own`);
+    assert.ok((await read("concealed")) >= 6, "lost packets are concealed");
+    assert.ok(peak > 0.05 && step < 4 * toneStep, `a step of ${step} in a tone of ${peak}`);
+  });
+}

@@ -1,38 +1,66 @@
 // Plays the lecture's sound in step with its picture. Messages drive it, not timers, so a background tab
 // plays as well as any other.
 import type { Sound } from "../terms";
+import { fadeEnds, join, stretch } from "./samples";
 
-// Packets run on without a seam while they are within this much of where they belong.
-// The core already sets sound 40 ms behind its picture, so there is more room before than after.
-const maxEarlyS = 0.035;
-const maxLateS = 0.02;
+// The core hands over a packet that it has waited for, or its stand-in, only this long before its time.
+const coreNoticeMs = 15;
+// The packet must then be decoded, and reach the page.
+const transitMs = 10;
 // The least notice that the audio thread needs.
 const noticeS = 0.015;
-// Sound that waited this long for a blocked page is history.
-const maxOverdueMs = 150;
-const maxHoldS = 0.3;
-const fadeS = 0.004;
+const seamS = 0.004;
+const maxHoldMs = 300;
+
+// Sound that has drifted from its place is stretched back to it. Only past `maxDriftS` does it wait or skip.
+const unnoticedDriftS = 0.005;
+const maxDriftS = 0.06;
+const maxStretch = 0.02;
 
 // Asked for its output's latency, Firefox on Linux can deadlock, and the page is frozen for good.
 const mayAskLatency = !/Linux.*Firefox/.test(navigator.userAgent);
 const usualLatencyMs = 40;
 
-function outputTimestamp(context: AudioContext): AudioTimestamp {
-  if (mayAskLatency) return context.getOutputTimestamp();
-  return { contextTime: context.currentTime, performanceTime: performance.now() + usualLatencyMs };
+/** How long it takes until what is at the context's current time is heard. Undefined until it is known. */
+function latencyMs(context: AudioContext, currentTime: number): number | undefined {
+  if (!mayAskLatency) return currentTime > 0 ? usualLatencyMs : undefined;
+  const { contextTime = 0, performanceTime = 0 } = context.getOutputTimestamp();
+  if (contextTime === 0) return undefined;
+  return performanceTime + 1000 * (currentTime - contextTime) - performance.now();
 }
 
-function fadeIn(samples: Float32Array, count: number): void {
-  samples.subarray(0, count).forEach((sample, index) => (samples[index] = (sample * index) / count));
+/** The mean of all values at first, and then of about the last `memory`. */
+class Average {
+  value = 0;
+  private count = 0;
+
+  constructor(private readonly memory: number) {}
+
+  add(value: number): number {
+    this.count = Math.min(this.count + 1, this.memory);
+    return (this.value += (value - this.value) / this.count);
+  }
+
+  reset(): void {
+    this.value = this.count = 0;
+  }
 }
 
 export class Speaker {
+  private output: GainNode | undefined;
   private context: AudioContext | undefined;
   private muted = false;
   private volume = 1;
-  /** The context's time at which the sound queued so far runs out. */
+  /** The sample of the context at which the sound queued so far runs out. */
   private end = 0;
-  private holdS = 0;
+  /** Each channel's last samples before `end`, which are fading out. */
+  private tails: Float32Array<ArrayBuffer>[] = [];
+  private nextPlayAt = -Infinity;
+  private holdMs = 0;
+  // Both clocks move in steps, and one slow picture says little of the next.
+  private readonly latency = new Average(32);
+  private readonly pictureLag = new Average(128);
+  private readonly drift = new Average(8);
 
   constructor(private readonly onChange: () => void) {}
 
@@ -51,65 +79,89 @@ export class Speaker {
 
   /** How long pictures must wait, if sound is to get through the loudspeaker or the earphones in time. */
   pictureHoldMs(): number {
-    return this.muted || this.needsGesture() ? 0 : 1000 * this.holdS;
+    return this.muted || this.needsGesture() ? 0 : this.holdMs;
   }
 
   wake(): void {
     if (this.needsGesture()) void this.context?.resume();
   }
 
-  setVolume(gain: number): void {
-    this.volume = gain;
-  }
-
   setMuted(muted: boolean): void {
     this.muted = muted;
+    this.applyGain();
     this.wake();
     this.onChange();
+  }
+
+  /** From 0 to 1. */
+  setVolume(gain: number): void {
+    this.volume = gain;
+    this.applyGain();
   }
 
   /** `pictureLagMs` is how long a picture takes from the core to the screen. */
   play(sound: Sound, pictureLagMs: number): void {
     const context = (this.context ??= this.open(sound.sampleRate));
-    const dueInMs = sound.playAt + pictureLagMs - performance.now();
-    if (this.muted || context.state !== "running" || dueInMs < -maxOverdueMs) return;
+    if (this.muted || context.state !== "running") return;
+    const now = context.currentTime;
+    const latency = latencyMs(context, now);
+    if (latency === undefined) return;
 
-    const { contextTime = 0, performanceTime = 0 } = outputTimestamp(context);
-    if (contextTime === 0) return;
-    const unheld = contextTime + (performance.now() - performanceTime + dueInMs) / 1000;
-    const earliest = context.currentTime + noticeS;
-    // It rises fast and falls slowly, and so follows the later packets.
-    const neededS = Math.min(Math.max(earliest - unheld, 0), maxHoldS);
-    this.holdS += (neededS - this.holdS) / (neededS > this.holdS ? 8 : 256);
-    const ideal = unheld + this.holdS;
-    if (this.end > Math.max(ideal, earliest) + maxLateS) return;
+    const leastLagMs = this.latency.add(latency) + 1000 * (noticeS + seamS) + transitMs - coreNoticeMs;
+    const lagMs = this.pictureLag.add(pictureLagMs);
+    this.holdMs = Math.min(Math.max(leastLagMs - lagMs, 0), maxHoldMs);
+    const heardInMs = sound.playAt + Math.max(lagMs, leastLagMs) - performance.now();
+    this.place(context, sound, now, now + (heardInMs - latency) / 1000);
+  }
 
-    const seamless = this.end > context.currentTime && this.end >= ideal - maxEarlyS;
-    this.schedule(context, sound, seamless ? this.end : Math.max(ideal, earliest, this.end), seamless);
+  /** `ideal` is the context's time at which the packet would be exactly in step. */
+  private place(context: AudioContext, sound: Sound, now: number, ideal: number): void {
+    const { sampleRate, playAt } = sound;
+    const length = sound.channels[0]?.length ?? 0;
+    const packetMs = (1000 * length) / sampleRate;
+    const endS = this.end / sampleRate;
+    const followsOn = Math.abs(playAt - this.nextPlayAt) < packetMs / 2 && endS - seamS > now;
+    this.nextPlayAt = playAt + packetMs;
+
+    const driftS = followsOn ? this.drift.add(endS - ideal) : Infinity;
+    if (Math.abs(driftS) < maxDriftS) {
+      const excessS = Math.sign(driftS) * Math.max(Math.abs(driftS) - unnoticedDriftS, 0);
+      const change = Math.min(Math.max(-excessS, -maxStretch), maxStretch);
+      this.queue(context, sound, this.end, Math.round(length * (1 + change)));
+      return;
+    }
+    this.drift.reset();
+    this.tails = [];
+    const start = Math.max(ideal, now + noticeS, endS);
+    // Between two samples the browser would interpolate, and each seam would tick.
+    if (start - ideal < maxDriftS / 2) this.queue(context, sound, Math.round(start * sampleRate), length);
+    else this.nextPlayAt = -Infinity;
+  }
+
+  private queue(context: AudioContext, { channels, sampleRate }: Sound, start: number, length: number): void {
+    const seam = Math.round(seamS * sampleRate);
+    const overlap = this.tails[0]?.length ?? 0;
+    const buffer = context.createBuffer(channels.length, overlap + length, sampleRate);
+    this.tails = channels.map((channel, index) => {
+      const samples = join(this.tails[index] ?? new Float32Array(overlap), stretch(channel, length));
+      buffer.copyToChannel(fadeEnds(samples, seam), index);
+      return samples.slice(-seam);
+    });
+    const source = new AudioBufferSourceNode(context, { buffer });
+    if (this.output) source.connect(this.output);
+    source.start((start - overlap) / sampleRate);
+    this.end = start + length;
   }
 
   private open(sampleRate: number): AudioContext {
     const context = new AudioContext({ sampleRate });
     context.onstatechange = this.onChange;
+    this.output = new GainNode(context, { gain: this.muted ? 0 : this.volume });
+    this.output.connect(context.destination);
     return context;
   }
 
-  private schedule(
-    context: AudioContext,
-    { channels, sampleRate }: Sound,
-    start: number,
-    seamless: boolean,
-  ): void {
-    const buffer = context.createBuffer(channels.length, channels[0]?.length ?? 1, sampleRate);
-    channels.forEach((samples, index) => {
-      if (!seamless) fadeIn(samples, fadeS * sampleRate);
-      buffer.copyToChannel(samples, index);
-    });
-    const source = new AudioBufferSourceNode(context, { buffer });
-    // Between two samples the browser would interpolate, and each seam would tick.
-    const onSample = Math.round(start * sampleRate) / sampleRate;
-    source.connect(new GainNode(context, { gain: this.volume })).connect(context.destination);
-    source.start(onSample);
-    this.end = onSample + buffer.duration;
+  private applyGain(): void {
+    this.output?.gain.setTargetAtTime(this.muted ? 0 : this.volume, this.output.context.currentTime, seamS);
   }
 }

@@ -9,14 +9,19 @@ export interface AudioListener {
   unsupported(): void;
 }
 
+type Note = Pick<Sound, "playAt" | "concealed">;
+
 const opus: AudioDecoderConfig = { codec: "opus", sampleRate: 48000, numberOfChannels: 2 };
 const maxUnfinished = 32;
+// In a packet's first byte, all but the count of its frames (RFC 6716, section 3.1).
+const modeBits = 0xfc;
 const refetchMs = 3000;
 
 export class Audio {
   private decoder: AudioDecoder | undefined;
   // Decoders make up their own timestamps across a lost packet, so the times wait here.
-  private unfinished: number[] = [];
+  private unfinished: Note[] = [];
+  private mode: number | undefined;
   private browserDecodes = "AudioDecoder" in self;
   private hasGivenSound = false;
   private ownDecoder: DecodeOpus | undefined;
@@ -24,27 +29,31 @@ export class Audio {
 
   constructor(private readonly listener: AudioListener) {}
 
-  /** `playAt` is by performance.now(). */
-  decode(packet: Uint8Array, playAt: number): void {
-    if (packet.length === 0) return;
+  /** `playAt` is by performance.now(). `bytes` is empty for a packet that was lost. */
+  decode(bytes: Uint8Array, playAt: number): void {
+    if (bytes[0] !== undefined) this.mode = bytes[0] & modeBits;
+    if (this.mode === undefined) return;
+    const note = { playAt, concealed: bytes.length === 0 };
+    // Given a frame of no bytes, an Opus decoder carries on the sound that it has, and fades it.
+    const packet = note.concealed ? Uint8Array.of(this.mode) : bytes;
     if (this.browserDecodes) {
-      this.submit(packet, playAt);
+      this.submit(packet, note);
     } else if (this.ownDecoder) {
       const channels = this.ownDecoder(packet);
-      if (channels.length > 0) this.listener.decoded({ channels, sampleRate: opus.sampleRate, playAt });
+      if (channels.length > 0) this.listener.decoded({ channels, sampleRate: opus.sampleRate, ...note });
     } else if (!this.isFetching) {
       void this.fetchOwnDecoder();
     }
   }
 
-  private submit(packet: Uint8Array, playAt: number): void {
+  private submit(packet: Uint8Array, note: Note): void {
     // What it holds is too late to play by now, and one that has hung would never make room.
     if (this.unfinished.length >= maxUnfinished && this.decoder?.state === "configured") {
       this.decoder.close();
       this.browserDecodes = this.hasGivenSound;
     }
     if (this.decoder?.state !== "configured") this.decoder = this.open();
-    this.unfinished.push(playAt);
+    this.unfinished.push(note);
     const timestamp = Math.round(performance.now() * 1000);
     this.decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data: packet }));
   }
@@ -71,8 +80,8 @@ export class Audio {
       return channel;
     });
     this.hasGivenSound = true;
-    const playAt = this.unfinished.shift();
-    if (playAt !== undefined) this.listener.decoded({ channels, sampleRate: samples.sampleRate, playAt });
+    const note = this.unfinished.shift();
+    if (note) this.listener.decoded({ channels, sampleRate: samples.sampleRate, ...note });
     samples.close();
   }
 
