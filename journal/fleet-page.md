@@ -59,6 +59,7 @@ third party's site would settle it, and would tell that party about every lectur
 - **Each freeze is told once.** A viewer tells its spare too, which doubled the count.
 - **A call from an earlier process is always a replay.** When two relays had one id and the newer died, the older would have been down for good. Only a
   call that is no newer than one already heard is dropped.
+  That let recordings of still earlier processes in; [the reply to each call](whose-link.md) replaced it.
 - **`performance.timeOrigin` relates a page's clock to its Worker's.** It is taken from the wall clock, which may be set between the starts of the two. The page
   uses the least difference between its clock and the stamps of the Worker's messages. With `Date.now()`, which came before, a step back of 5 h stopped the sound.
 - **A page can read a 401.** A browser answers the challenge with its password dialog, and the script's request waits. The page's own requests

@@ -11,5 +11,9 @@ foreach(file ${files})
   set_tests_properties(operations.${name} PROPERTIES
     LABELS operations PROCESSORS 2 SKIP_RETURN_CODE 77 ENVIRONMENT HOLDFAST=$<TARGET_FILE:holdfast>)
 endforeach()
+if(holdfast_lacks)
+  # It installs the package, which this build may not make.
+  set_tests_properties(operations.manual PROPERTIES DISABLED TRUE)
+endif()
 add_test(NAME operations.alert_rules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
 set_tests_properties(operations.alert_rules PROPERTIES LABELS operations)
