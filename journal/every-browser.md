@@ -19,11 +19,29 @@ dav1d runs in a Worker of its own. A key takes it 80 to 170 ms on a fast core, a
 Only the ability to run it is checked before the seat. The download overlaps the dial and the wait for a key, which is why the first
 picture comes about 0.1 s later and not several round trips.
 
-`isConfigSupported` cannot tell that a decoder holds pictures back, so the player decodes a sample instead.
+The decoder's Worker starts from a blob, since a script's address must be the page's own, and that relay may be dead by the time the
+browser's decoder fails.
 
 **A wrong guess.** We first made each VideoFrame straight from dav1d's memory, with a `layout` of offsets and strides. Chromium was right.
 Firefox and WebKit both drew an orange square blue. The planes are now packed first, and the tests look at a colour on the screen as well as
 at the hash.
+
+## The trial of a browser's decoder
+
+`isConfigSupported` cannot tell that a decoder holds pictures back, so the player decodes a sample. It was two small lossy keys, whose
+pixels nobody looked at. But Safari uses the hardware whatever is asked, checksums cover only what goes into a decoder, and a lecture
+does three things that a film never does: it leaves frames out, names slots freely and has lossless frames. A decoder that got one wrong
+would have shown a damaged screen, with every check holding.
+
+| way to judge | verdict |
+|---|---|
+| a hash of the planes, against dav1d's | exact, but Firefox gives only RGB, and no two browsers convert alike |
+| RGB against the right picture, with a tolerance | an error of one level passes, and such errors add up along a chain |
+| reach each picture twice, by the chain and by a lossless frame, and compare the decoder with itself | exact in any format, but blind to an error that is the same in every picture |
+
+The trial uses the first where there is a luma plane, and the third always. The build makes it with the lecture's own encoder, because a
+stored stream would go on testing last year's coding tools. It is nine pictures of 640x360 in 8 kB. The tests play decoders that get one
+pixel wrong by one level, in each kind of frame. No real hardware decoder has taken the trial.
 
 ## A slow device
 

@@ -8,8 +8,8 @@ jobs kept the load average between 30 and 60: they rank the options, and oversta
 ## Where the picture is drawn
 
 The Worker must read datagrams promptly, since the relay's gate waits on its confirmations. Drawing a 1440p frame took
-over 20 ms, so an OffscreenCanvas in the Worker was ruled out before it was built. The Worker hands each frame to the
-page, one at a time, and a newer frame replaces one that still waits. A blocked page therefore cannot grow a queue.
+over 20 ms, so an OffscreenCanvas in the Worker was ruled out before it was built. The Worker hands the page up to four frames
+that it has not yet taken, and beyond that a newer frame replaces one that still waits. A blocked page therefore cannot grow a queue.
 
 The first version drew on a 2D canvas (commit f2eaa43). Between two X displays Chromium was then 60 ms slower than Firefox,
 though we had expected the reverse: Firefox's decoder converts every frame to RGB. Chromium just pays for that conversion
@@ -27,6 +27,56 @@ later, on the page's thread. We timed the ways of showing 100 frames of 2560x144
 In two alternating pairs of runs the median screen-to-screen delay was 160 and 177 ms with the canvas, and 107 and 156 ms
 with the video element, which also showed a tenth more frames. It costs a second path of 15 lines, and one new way to
 freeze: a media key can pause the element, so each frame resumes it. Chromium gets the video element and Firefox the canvas.
+
+## Shrinking without losing lines
+
+In a frame of 960x540, 15 of 60 lines of one pixel vanished from a 1440p page, while an `<img>` kept them all. Browsers shrink a video
+or a canvas by reading two pixels for each that they draw, so beyond a ratio of 2 some are never read. We drew that page in each way
+that might help, and read the screen. The figure is the share of its ink that the faintest line kept:
+
+| way | Chromium at 960 | at 1344 | at 390 | Firefox at 960 | at 1344 | at 390 |
+|---|---|---|---|---|---|---|
+| `<img>`, for comparison | 0.84 | 0.12 | 0.82 | 1.06 | 1.01 | 1.00 |
+| video or canvas, with or without `image-rendering` | 0 | 0.18 | 0 | 0 | 0.12 | 0 |
+| a canvas of the frame's size, `imageSmoothingQuality` high | 0.84 | 0.12 | 0.82 | 0 | 0.12 | 0 |
+| `createImageBitmap` with a size | 0.83 | 0.54 | 0.85 | 1.06 | 1.01 | 1.00 |
+| halving until the ratio is under 1.5 | 0.89 | 1.00 | 0.95 | 0.84 | 0.96 | 0.93 |
+
+We had expected the browser's own "high" quality to do. Firefox ignores it, and in Chromium it fades lines just under a ratio of 2, as
+the `<img>` does. A bitmap took about twice as long as halving. Halving is done above a ratio of 1.7, where a line still keeps half its
+ink; a lower limit would blur more windows for little gain.
+
+Halving on canvases (commit 9299260) cost a Chromium with no GPU 74 ms of CPU for each picture of slides, against 27 ms unhalved, since
+the whole frame is first turned to RGB on the page's thread. So where there is a video element to feed, the page halves the luma plane
+itself and hands over I444, which takes 28 ms and keeps all of the colour. Those are single runs of
+`bench/browser/devices.mjs pace --webcodecs --width`, at a load average of 40 to 55.
+
+WebKitGTK then still lost lines at 400 pixels. It scales a canvas element by the nearest pixel at any ratio, whatever the CSS says, so
+on a canvas the last step is drawn too. Only a test that reads the screen in each engine could have shown that.
+
+## When the picture is painted
+
+A picture that is decoded at the moment it is due is late by its decode time, and that time varies most at a flip. So the core orders
+each decode ahead, and the page holds the picture for the refresh that is nearest to its moment.
+
+- Taking the nearest refresh was not enough. When the moments fall midway between two refreshes, 2 ms of jitter sent them to each in
+  turn: 119 of 299 gaps were 17 or 50 ms, in made-up time. A picture now leans up to 4 ms the way the last one did, which leaves at most one.
+- A frame that is scrolled out of view gets no refreshes. A timer was the first stand-in, but Chromium throttles timers there too, and 90
+  pictures took about 30 s. The next picture's arrival now does the timer's job.
+
+## Saying what is in the way
+
+Four different causes all read as "Joining" for ever. Each needed evidence that the page already had, or one word more from the relay:
+
+| cause | evidence |
+|---|---|
+| no encoder yet | `/join` says so. The relay's "unavailable" would not do, since it also means "wait a moment" in mid-lecture |
+| a network that passes HTTP and nothing else | `/join` keeps answering, and no connection carries a byte |
+| a sandbox with no origin | `self.origin` is "null" |
+| a file that does not come or does not run | two Workers in a row fail. Each failure used to start a timer of its own, so they multiplied; now one object owns the only timer |
+
+A seat and a pass used to live in the frame's history, which a reload of the course page throws away. `sessionStorage` outlives that, but a
+duplicated tab copies it. So the page writes its note only as it goes, and the next page removes it: there is nothing to copy while anyone watches.
 
 ## Sound
 
