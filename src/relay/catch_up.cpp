@@ -52,8 +52,8 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
   // Nobody waits for two keys in a row.
   if (passed_over && cache.newest_key_id() > *passed_over && known.may_use_cached_key)
     known.may_use_next_key = false;
-  wants_.impossible_key =
-      view.stream.bulletin.keys_blocked && !can_replay && known.may_use_next_key && !known.may_use_cached_key;
+  wants_.impossible_key = view.stream.bulletin.keys_blocked && !view.stream.is_starved(view.now) &&
+                          !can_replay && known.may_use_next_key && !known.may_use_cached_key;
   if (!is_present(view)) return;
   switch (choose_remedy(known)) {
     case Remedy::kReplay:

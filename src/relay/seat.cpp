@@ -165,7 +165,7 @@ void Seat::notify(Instant now) {
                       .leave = hall_.draining || lets_go,
                       .too_slow = feed_.is_too_slow(),
                       .member = member_,
-                      .no_key = feed_.lacks_key()};
+                      .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now)};
   const bool is_news = standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;

@@ -23,6 +23,11 @@ struct Stream {
 
   // Nothing of the leading encoder reaches this relay.
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
+  // Its leader has a picture to send, and cannot make the key for it.
+  [[nodiscard]] bool is_stopped_by_fence(Instant now) const {
+    return bulletin.keys_blocked && bulletin.standing.has_input && !is_starved(now) &&
+           clock.at(now) - cache.newest_captured() > 1s;
+  }
   void hear(Instant now) {
     if (is_starved(now)) resumed_at = now;
     heard_at = now;

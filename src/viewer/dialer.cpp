@@ -35,7 +35,7 @@ void Dialer::search(Instant now) {
   }
   // When a whole fleet is starved, or the viewer's uplink is jammed, more dials only add to the trouble.
   const bool is_heard = primary != nullptr && now - primary->heard_at < Link::kSilence;
-  search_.step(now, is_heard ? 4 * kRace : kRace, is_heard ? 4s : 4 * kRace);
+  search_.step(now, is_heard ? 4 * kRace : kRace, is_heard ? 1600ms : 4 * kRace);
   alarm_.set(search_.at);
 }
 

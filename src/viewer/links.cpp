@@ -107,7 +107,10 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   link.seat.noticed_at = now;
   link.unanswered_since = kNever;
   link.round_trip = notice.round_trip;
-  if (notice.source != SourceState::kLive) link.seat.fed_at = now;
+  // A relay that hears no leader does not know whether there is a lecture.
+  const bool is_idle =
+      notice.starved ? notice.source == SourceState::kEnded : notice.source != SourceState::kLive;
+  if (is_idle) link.seat.fed_at = now;
   if (notice.source != SourceState::kLive || notice.starved) link.seat.on_passage(now);
   link.seat.troubled_since =
       notice.starved || notice.cut_off ? std::min(link.seat.troubled_since, now) : kNever;
@@ -130,11 +133,15 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   link.on_answer(now);
   // It has nothing to give just now, which may change at any moment.
   if (refusal.reason == RefusalReason::kUnavailable) {
-    set_.close_if([&](const Link& other) {
+    // Relays with nothing take turns, since any of them may be the first to have the stream again.
+    for (Link& other : set_.all()) {
       const bool is_better = other.carrier == Carrier::kWebTransport && link.carrier != other.carrier;
-      return other.state == State::kAsking && other.id < link.id && other.heard_at > other.since &&
-             !is_better;
-    });
+      if (other.state != State::kAsking || other.since >= link.since || other.heard_at <= other.since ||
+          is_better)
+        continue;
+      set_.wait(now, other);
+      other.refused_at = now;
+    }
     return;
   }
   // It may ask again on the same connection, since nothing costs a full relay more than handshakes.
@@ -170,8 +177,8 @@ void Links::on_no_key(Instant now, Link& link) {
   set_.wait(now, link);
   link.refused_at = now;
   alarm_.set(now);
-  const Instant first_at = refused_ ? refused_->at : now;
-  refused_ = {RefusalReason::kNoKey, first_at, first_at + Link::kPatience, 3s};
+  if (no_key_since_ <= std::max(playout_.last_displayed_at(), retry_at_)) no_key_since_ = now;
+  refused_ = {RefusalReason::kNoKey, no_key_since_, no_key_since_ + Link::kPatience, 3s};
   dialer_.begin_search(now);
 }
 
@@ -464,7 +471,9 @@ void Links::say_hello(Instant now, Link& link) {
                           .sequence_base = link.sequence_base,
                           .round_trip = link.round_trip,
                           .kbps = kbps_,
-                          .source_now = hears_primary ? primary->seat.source_now(now) : SourceTime{},
+                          .source_now = hears_primary && !primary->seat.notice.starved
+                                            ? primary->seat.source_now(now)
+                                            : SourceTime{},
                           .keyed_in = keyed_in_,
                           .pass = pass_,
                           .standby = waits,

@@ -94,6 +94,7 @@ class Links {
   std::optional<Refused> refused_;
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
   Instant retry_at_ = kLongAgo;
+  Instant no_key_since_ = kLongAgo;  // it outlasts the seats that lead to no picture
   bool must_record_asking_ = true;
   std::uint64_t reports_ = 0;
   SeatPass pass_;
