@@ -21,12 +21,13 @@ const maxStretch = 0.02;
 const mayAskLatency = !/Linux.*Firefox/.test(navigator.userAgent);
 const usualLatencyMs = 40;
 
-/** How long it takes until what is at the context's current time is heard. Undefined until it is known. */
-function latencyMs(context: AudioContext, currentTime: number): number | undefined {
-  if (!mayAskLatency) return currentTime > 0 ? usualLatencyMs : undefined;
+/** How long it takes until what is at the context's current time is heard. */
+function latencyMs(context: AudioContext, currentTime: number): number {
+  if (!mayAskLatency) return usualLatencyMs;
   const { contextTime = 0, performanceTime = 0 } = context.getOutputTimestamp();
-  if (contextTime === 0) return undefined;
-  return performanceTime + 1000 * (currentTime - contextTime) - performance.now();
+  const ms = performanceTime + 1000 * (currentTime - contextTime) - performance.now();
+  // As its output starts, Chromium gives one half of the timestamp before the other.
+  return ms > 0 ? ms : usualLatencyMs;
 }
 
 /** The mean of all values at first, and then of about the last `memory`. */
@@ -102,10 +103,9 @@ export class Speaker {
   /** `pictureLagMs` is how long a picture takes from the core to the screen. */
   play(sound: Sound, pictureLagMs: number): void {
     const context = (this.context ??= this.open(sound.sampleRate));
-    if (this.muted || context.state !== "running") return;
     const now = context.currentTime;
+    if (this.muted || context.state !== "running" || now === 0) return;
     const latency = latencyMs(context, now);
-    if (latency === undefined) return;
 
     const leastLagMs = this.latency.add(latency) + 1000 * (noticeS + seamS) + transitMs - coreNoticeMs;
     const lagMs = this.pictureLag.add(pictureLagMs);
