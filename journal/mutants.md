@@ -12,7 +12,7 @@ A checker that has only ever passed proves little. Hand-built records test its c
 | **a short replacement, and only the objects that it reaches** | it must be updated when its own line changes |
 
 `tests/mutants/run.py` takes the compiler's commands and dependencies from the finished build, compiles the changed files from a copy, and links them ahead
-of the real libraries. The 49 mutants take about 370 CPU seconds, most of it compiling: 85 s with 8 jobs on a busy machine. A mutant is caught only if the *named* check fails, in the
+of the real libraries. A mutant takes about 8 CPU seconds, most of it compiling. A mutant is caught only if the *named* check fails, in the
 expected words, on a seed where the sound program passes it. A crash does not count.
 
 ## What catches what
@@ -24,12 +24,12 @@ expected words, on a seed where the sound program passes it. A crash does not co
 | 3 `common` | root takes any relay's word; anchor from an uncommon frame; guest promoted without the reported frames; report names an old view; members outlast a stuck common frame |
 | 4 `membership` | relay restarts with stale holdings; stalled viewer stays a member; moved viewer needs no key; nobody is promoted; guests hold nothing back; declaration cites nothing; root skips no session; empty relay does not abstain; nothing pinned when all abstain; oldest candidate evicted |
 | 5 `recovery` | key in place of replay; slow replay; anchor keeps bypassed candidates; key resets a live decoder; new relay fetches no spine |
-| 6 `return` | no key for a lost decoder |
+| 6 `return` | no key for a lost decoder; standby leaves everyone stuck; stream stops after twenty seconds; leader takes new terms for nothing; leader keeps a term that is too low; relays never change runs; shut fence refuses nobody |
 | 7 `join` | relay ignores its seat limit; silent refusal |
 | 8 `no_hiding` | spine only; long playout buffer; anchor of any age |
-| 9 `key_frames` | limiter forgets across a restart; key needs no votes; one relay's vote is enough; voter consents to both; restarted voter does not sit out |
+| 9 `key_frames` | limiter forgets across a restart; limiter overlooks a pause; key needs no votes; one relay's vote is enough; voter consents to both; restarted voter does not sit out |
 | 10 `merging` | relay reports too often |
-| 11 `seats` | newcomers take owed seats; restarted relay expects nobody |
+| 11 `seats` | newcomers take owed seats, with and without brief faults after the long one; restarted relay expects nobody |
 | 12 `masked` | standby never leads; takeover with a shared key; membership key replaces the picture; new term costs a viewer its pictures; no spare parent; no spare relay; spare relay is asked late |
 
 Two mutants have to invent what the cores lack. A core never sees a transport ACK, so that mutant takes each frame as acknowledged one round trip after
@@ -75,3 +75,9 @@ earlier term, and the votes stop the old leader's keys. The line stays, so that 
 
 A spare parent shows only when the viewer's own spare cannot hide its absence, so that scenario leaves the other relay no seat. The votes show only when
 the fleet is split and both sides have joiners.
+
+## Since relays choose the leader
+
+Three tries to bring back the flapping of `bridge-flap.json` all survived. In the last, one starved relay elects the standby, the higher term always wins, a leader yields to any higher term,
+and no relay is told of a bridge. Even then the lead changes twice in the first second and then stays, so no mutant of flapping is kept.
+The rule that encoders start to lead at most once is shown instead by a leader that takes a new term every second, and by the cores of 0.3.0, which start 20 times in 10 s of that case.

@@ -132,8 +132,9 @@ class Bench:
 
     def violations(self, program: Path, mutant: Table, seed: int) -> list[Table]:
         report = self.folder / f"{mutant['name']}.report"
-        scenario = self.folder / f"{mutant['scenario']}-{seed}.json"
-        done = subprocess.run([program, "sim", scenario, "--threads", "1", "--report", report],
+        name = mutant["scenario"]
+        scenario = ROOT / f"scenarios/{name}.json" if "/" in name else self.folder / f"{name}-{seed}.json"
+        done = subprocess.run([program, "sim", scenario, "--seed", str(seed), "--threads", "1", "--report", report],
                               capture_output=True, text=True, timeout=600)
         if done.returncode not in (0, 1):
             raise RuntimeError(f"it stopped before the checker could judge it: {done.stderr[-300:]}")
