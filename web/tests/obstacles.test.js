@@ -34,6 +34,12 @@ scopedTest("a sandbox or a proxy that stops the player is named, and starts few 
   await retyped.watch(5);
   await retyped.page.close();
 
+  const withoutScript = (path) => (path === "/player.js" ? [403, {}, "Blocked"] : undefined);
+  assert.match(
+    await (await Tab.open(browser, await startProxy(scope, fleet.url, withoutScript))).text("advice"),
+    /blocking/,
+  );
+
   for (const file of ["worker.js", "viewer.wasm"]) {
     let isBlocked = true;
     const block = (path) => (isBlocked && path === `/${file}` ? [403, {}, "Blocked"] : undefined);
