@@ -25,7 +25,7 @@ Json = dict[str, Any]
 
 def scenario(audience: str, cap: float, roomy_seats: int | None) -> Json:
     """The lecture's links on one relay. Only a roomy relay is at the cap while people join."""
-    lecture = json.loads((ROOT / "scenarios/lecture.json").read_text())
+    lecture: Json = json.loads((ROOT / "scenarios/lecture.json").read_text())
     total = sum(cohort["count"] for cohort in lecture["cohorts"])
     shares = {cohort["link"]: cohort["count"] / total for cohort in lecture["cohorts"]}
     counts = {link: round(share * ASKING) for link, share in shares.items()}
@@ -50,7 +50,8 @@ def simulate(program: Path, world: Json) -> Json:
         file, report = Path(folder, "scenario.json"), Path(folder, "report.json")
         file.write_text(json.dumps(world))
         subprocess.run([program, "sim", file, "--report", report], stdout=subprocess.DEVNULL, check=False)
-        return json.loads(report.read_text())
+        figures: Json = json.loads(report.read_text())
+        return figures
 
 
 def row(program: Path, audience: str, cap: float) -> str:

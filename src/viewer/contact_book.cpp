@@ -42,12 +42,6 @@ void ContactBook::add(Instant now, const std::string& contact) {
   entries_.insert(entries_.begin(), {contact, now});
 }
 
-bool ContactBook::was_dialed_since(const std::string& contact, Instant since) const {
-  return std::ranges::any_of(entries_, [&](const Entry& each) {
-    return is_same_relay(each.contact, contact) && std::ranges::max(each.dialed_at) >= since;
-  });
-}
-
 void ContactBook::start_from_home(Instant now) {
   add(now, std::string(home_));
 }

@@ -24,7 +24,6 @@ class ContactBook {
 
   void add(Instant now, const std::string& contact);
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
-  [[nodiscard]] bool was_dialed_since(const std::string& contact, Instant since) const;
   void start_from_home(Instant now);
   // The same relay, with the newest pins that are known.
   [[nodiscard]] std::string renewed(const std::string& contact) const;

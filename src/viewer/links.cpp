@@ -22,6 +22,7 @@ constexpr Duration kRefusalMemory = 750ms;
 constexpr Duration kFreezeBeforeRefusal = 2s;
 // When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
 constexpr Duration kLongestChase = 3s;
+constexpr std::uint32_t kFewSeats = 8;
 // By then a relay has freed the seat, and a browser has given up the handshake.
 constexpr Duration kGiveUp = 10s;
 
@@ -162,11 +163,12 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
     dialer_.begin_search(now + kRefusalMemory + kPing);
     return;
   }
-  // Two full relays may still offer each other.
-  for (const wire::Offer& offer : std::views::reverse(refusal.offers)) {
-    if (!dialer_.contacts().was_dialed_since(offer.contact, now - kRefusalMemory))
-      dialer_.contacts().add(now, offer.contact);
-  }
+  // Relays with a last seat or two may go on offering each other, so a second try goes where there is room.
+  std::vector<wire::Offer> offers = refusal.offers;
+  if (redirects_ > 0)
+    std::ranges::stable_partition(offers,
+                                  [](const wire::Offer& offer) { return offer.free_seats >= kFewSeats; });
+  for (const wire::Offer& offer : std::views::reverse(offers)) dialer_.contacts().add(now, offer.contact);
   if (redirects_++ == 0 && need_ != Need::kFrames) chase_until_ = now + Link::kPatience;
   dialer_.begin_search(now);
 }

@@ -36,6 +36,17 @@ TEST(Seats, ThatAreOfferedButHeldSendNobodyRoundInCircles) {
   EXPECT_EQ(run.failures(), "");
 }
 
+TEST(Seats, AreFoundThoughTheNearRelaysAreNearlyFull) {
+  Scenario scenario = known_case("crowded-door");
+  scenario.duration_s = 14;
+  scenario.events.clear();
+  scenario.checks = {.refusals = ChecksSpec::Refusals::kNone};
+  for (CohortSpec& cohort : scenario.cohorts)
+    cohort.count = cohort.joins.front().count = cohort.count * 6 / 10;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed)
+    EXPECT_EQ(SimulatedRun(scenario, seed).failures(), "") << seed;
+}
+
 // Twelve watchers fill the fleet. They are slow to ask again, and the twelve who wait for a seat are quick.
 SimulatedRun full_fleet(int relays, std::string_view events, std::string_view watchers_leave = "",
                         std::string_view checks = R"({"refusals": "required"})") {
