@@ -224,7 +224,7 @@ void FleetWatch::review(WatchedRelay& relay) {
   // A longer route looks like a queue too, but it does not begin with harm.
   if (call.census.do_most_suffer() || relay.outward_jam.was_just_seen(now_))
     relay.outward_jam.note(now_, relay.queues.outward, kFullRelaysLink);
-  if (call.uplink_loss_percent > 0 && !leaders_jam_.goes_on(now_))
+  if (call.uplink_loss_percent > 0 && !leaders_jam_.was_just_seen(now_))
     relay.inward_jam.note(now_, relay.queues.inward, kFullLeadersLink);
   if (call.attached) ++attached_relays_;
   free_seats_ += call.free_seats;

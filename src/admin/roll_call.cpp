@@ -129,7 +129,12 @@ bool RollKeeper::answer(Instant now, const Address& from, Caller& caller, const 
   if (!is_same_life) caller.gauge = {};
   caller.newest = call.stamp;
   caller.heard_at = now;
-  if (is_echo_ours)
+  // What waited for a process that stood still did not wait on a link.
+  const bool stood_still = now - news_.awake_at > kRollTick + kPauseGap ||
+                           pauses_.last_pause().ended_at > began_at_ + echo.encoder.uptime;
+  const bool caller_stood_still =
+      Outage::from(call.pause, now).ended_at + kRollTick > now - (call.stamp.uptime - echo.heard_at);
+  if (is_echo_ours && !stood_still && !caller_stood_still)
     caller.gauge.add(now, stamp(now).uptime - call.stamp.uptime, echo.heard_at - echo.encoder.uptime);
   return true;
 }

@@ -537,6 +537,17 @@ TEST_F(DiagnosisTest, NamesARelaysFullLinkAndNotItsStudents) {
   EXPECT_THAT(ever_blamed, always("Relay 1 (congested)"));
 }
 
+TEST_F(DiagnosisTest, CallsThatWaitedForAPausedEncoderAreNoQueue) {
+  calls.clear();
+  encoder_runs = false;
+  pass(9s);
+  replay_calls();
+  encoder_runs = true;
+  freeze_everyone();
+  thaw();
+  EXPECT_THAT(ever_blamed, always("This encoder"));
+}
+
 TEST_F(DiagnosisTest, ALongerRouteThatHarmsNobodyIsNoFault) {
   relays[1].queues = {40ms, 40ms};
   pass(30s);
@@ -550,8 +561,10 @@ TEST_F(DiagnosisTest, TellsAFullLinkToOneRelayFromTheLeadersOwn) {
   EXPECT_THAT(ever_blamed, always("Relay 1 (congested): The link from the encoder to it is full"));
   start_fleet(4);
   ever_blamed.clear();
-  for (StagedRelay& relay : relays) relay.queues.inward = 100ms;
+  relays[0].queues.inward = 100ms;
   relays[0].status.uplink_loss = 0.8;
+  pass(1s);
+  for (StagedRelay& relay : relays) relay.queues.inward = 100ms;
   relays[1].status.attached = false;
   freeze_everyone();
   pass(30s);
