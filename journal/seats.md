@@ -1,0 +1,90 @@
+# A pass for each seat, and what a seat reserves
+
+[One capacity](one-capacity.md) has the design that this changes. All figures are from `sim`.
+
+## One viewer could hold every seat
+
+A relay held a seat for any viewer id that a waiting hello named, if the hello also named the epoch, which every notice reveals. A review
+showed one connection holding 1,250 seats in a fleet with 999 free.
+
+| option | what is wrong with it |
+|---|---|
+| bind a connection to its first id | Each further connection still holds a seat that it was never given. So does closing and opening again, 5 s at a time. |
+| a pass for each seat, and one number at the root that rises with admissions and falls with goodbyes or after 35 s | Rejected on paper. Taking seat after seat with no goodbye holds each for 35 s, which is worse than the fault. The root would also need counts that survive restarts, takeovers and a tree that counts a relay twice, and relays would still need their shares of a number that is a moment old. |
+| a pass for each seat, and claims keyed by it (716047b) | Chosen. |
+
+A pass is an HMAC of the holder's id under the fleet's secret. A connection stands for one id and one pass, a waiting viewer's claim ends with its
+connection, and a vanished viewer's seat is held no longer than it was used. `tests/relay/seat_pass_test.cpp` tries each way round those rules.
+
+The pass replaced the epoch as proof, the memory of the epoch before, the rule that a young relay believes any epoch, the `watching` bit and the page's count of
+reloads. It did not make the code smaller: `relay` went from 3,074 lines to 3,133, with one stored flag fewer and one stored instant more.
+
+What is left:
+
+- A pass does not expire, since the cores share no clock that outlasts an epoch. A changed client can use an old pass to come before newcomers, for one seat.
+- Relays do not compare passes. One pass can hold a seat at each relay to which its bearer keeps a connection, just as those connections could each take a real seat.
+  Only personal tickets limit connections.
+
+## A reload
+
+The page already kept its id and its relay. The lab did not, because its records need a new id for each life, so 36 of 40 reloaded viewers were
+refused for 15 s. Both now do the same: a new id, the old pass, and the old relay first. None of the 40 is refused. A duplicated tab has the pass too, so a seat is
+handed over only once it has been silent for 200 ms.
+
+## Redirects that never ended
+
+A redirect turned into a refusal only if room looked scarce. With three relays that offered many seats, all held for others, a newcomer went round for as long as they were held. Seven
+hand-made fleets of up to 5,000 viewers did not show it. Of 80 random ones whose largest relay is away for 25 s, four did, all with relays of middling size.
+`scenarios/cases/crowded-door.json` is one, with 10 late joins.
+
+Now the second redirect always starts the clock for a refusal. That alone refuses viewers for whom there is room, since near relays with a last seat or two offer each other.
+
+| after the second redirect | runs of 12 that refuse someone at 90% full | of the 80 fleets: late joins | viewers who miss check 11 |
+|---|---|---|---|
+| as before, with no end to the chase | 0 | 28 | 0, by a laxer check |
+| follow the offers in order | 3 | not run | not run |
+| pass over relays that were dialed lately (716047b) | 0 | 4 | 2 |
+| try offers of 8 seats or more first (2d84859), chosen since it keeps no state | 0 | 5 | 1 |
+
+The five late joins are of viewers who asked just before the only relay with seats came back. Those that we traced were far away, and were admitted 1.5 to 2 s
+after asking. The one who missed check 11 did not reach the returned relay before its chase ended, and got its seat at the next try. Forty more fleets had neither fault.
+
+## What a seat reserves
+
+A seat reserved 1.75 times the cap: 1.4 for a viewer that loses 8%, on 80% of the link. So 40 relays of 1 Gbit/s seated 2,799.
+
+Our first plan was a lower default cap. These are the frames a second of a clean viewer, with one version of each capture:
+
+| cap, Mbit/s | 3.2 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|
+| `lecture` | 30.0 | 30.0 | 30.0 | 30.0 | 30.0 | 30.0 |
+| `heavy-content` | 20.0 | 27.4 | 29.8 | 29.8 | 29.8 | 29.8 |
+| `cases/egress-full` | | | 23.8 | 26.1 | 28.3 | 30.0 |
+| `cases/crowded-radio` | | | 15.0 | 19.3 | 24.8 | 30.1 |
+| `cases/one-far-viewer` | | | 9.5 | 16.1 | 27.7 | 30.1 |
+
+We had set 5, from the first two rows, when the tests of the last three failed. In a fast scroll each frame pays for all that has changed since its reference, so
+skipping a capture saves little, and the rate collapses. The real codec lowers its quality first, and the synthetic one cannot. The default stays 8, and `init` and `doctor` name
+the cap at which a class fits.
+
+So the reserve had to fall. A mixed audience draws 1.11 to 1.13 times the cap, and one that is all far and lossy 1.31 to 1.43, before 6% of headers. These are 60 viewers
+at the cap, as least frames a second and median delay in ms:
+
+| cap | links | ten times the link | 1.75 for each seat | 1.47 for each seat |
+|---|---|---|---|---|
+| 8 | mixed | 27.9, 123 | 28.7, 141 | 28.7, 155 |
+| 8 | `home_weak` | 28.0, 246 | 28.7, 263 | 28.8, 296 |
+| 8 | `far` | 26.4, 435 | 27.0, 469 | 26.4, 520 |
+| 3.2 | mixed | 27.8, 72 | 28.5, 107 | 28.4, 125 |
+| 3.2 | `home_weak` | 27.9, 174 | 28.5, 208 | 28.5, 230 |
+| 3.2 | `far` | 27.6, 311 | 27.2, 397 | 26.0, 530 |
+
+All twelve checks held in every run. A flat 1.45 would keep the promise, but a lossy audience would be up to 130 ms later than before. So a seat reserves 1.45, and a relay keeps one more
+seat empty for every five viewers who lose over 5%, which comes back to 1.75 if all do. The last column is what happens if losses rise only after the seats are given.
+
+Those empty seats are kept only from newcomers. Taking them off the capacity would be simpler, but measured losses waver, and a viewer who was watching could then find its seat gone.
+
+- `quarrybend.json` seats all 3,000 and holds all twelve checks on seed 1, with a worst raw gap of 288 ms.
+- `small-fleet.json` seats all 3,000 too. Its worst raw gap is 490 ms, at the relay whose link flaps, against a target of 200. One viewer there was left out of the
+  membership for 108 ms, which fails check 4.
+- Five relays of 940 Mbit/s with 749 viewers of that mix, at a cap of 3.2 for a minute, lost one relay for good. All twelve checks held, at 27.6 frames a second or more.
