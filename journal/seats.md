@@ -37,7 +37,7 @@ A redirect turned into a refusal only if room looked scarce. With three relays t
 hand-made fleets of up to 5,000 viewers did not show it. Of 80 random ones whose largest relay is away for 25 s, four did, all with relays of middling size.
 `scenarios/cases/crowded-door.json` is one, with 10 late joins.
 
-Now the second redirect always starts the clock for a refusal. That alone refuses viewers for whom there is room, since near relays with a last seat or two offer each other.
+Now any chase of two redirects or more ends in a refusal after 1.5 s. That alone refuses viewers for whom there is room, since near relays with a last seat or two offer each other.
 
 | after the second redirect | runs of 12 that refuse someone at 90% full | of the 80 fleets: late joins | viewers who miss check 11 |
 |---|---|---|---|

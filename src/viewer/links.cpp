@@ -165,9 +165,10 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   }
   // Relays with a last seat or two may go on offering each other, so a second try goes where there is room.
   std::vector<wire::Offer> offers = refusal.offers;
-  if (redirects_ > 0)
+  if (redirects_ > 0) {
     std::ranges::stable_partition(offers,
                                   [](const wire::Offer& offer) { return offer.free_seats >= kFewSeats; });
+  }
   for (const wire::Offer& offer : std::views::reverse(offers)) dialer_.contacts().add(now, offer.contact);
   if (redirects_++ == 0 && need_ != Need::kFrames) chase_until_ = now + Link::kPatience;
   dialer_.begin_search(now);
