@@ -8,6 +8,9 @@ namespace holdfast {
 
 namespace asio = boost::asio;
 
+// About one burst of pieces.
+constexpr std::size_t kBatchBytes = 10 << 10;
+
 HttpLink::HttpLink(Socket socket, asio::ssl::context* tls) : socket_(std::move(socket)) {
   if (tls != nullptr) {
     tls_.emplace(socket_, *tls);
@@ -23,7 +26,14 @@ void HttpLink::handshake(std::function<void(Error)> done) {
 }
 
 void HttpLink::write(std::string_view bytes) {
-  outbox_.append(bytes);
+  if (outbox_.empty() || outbox_.back().size() + bytes.size() > kBatchBytes) outbox_.emplace_back();
+  outbox_.back().append(bytes);
+  outbox_bytes_ += bytes.size();
+  wake_writer();
+}
+
+void HttpLink::write_urgent(std::string_view bytes) {
+  urgent_.append(bytes);
   wake_writer();
 }
 
@@ -78,18 +88,25 @@ void HttpLink::wake_writer() {
 
 void HttpLink::write_outbox() {
   writing_.clear();
-  if (outbox_.empty() || !socket_.is_open()) {
+  if (backlog() == 0 || !socket_.is_open()) {
     outbox_.clear();
+    outbox_bytes_ = 0;
+    urgent_.clear();
     writer_awake_ = false;
     if (on_drained_) {
       // An idle connection does not keep room for its largest answer.
-      outbox_.shrink_to_fit();
+      urgent_.shrink_to_fit();
       writing_.shrink_to_fit();
       std::exchange(on_drained_, nullptr)();
     }
     return;
   }
-  writing_.swap(outbox_);
+  writing_.swap(urgent_);
+  if (!outbox_.empty()) {
+    writing_.append(outbox_.front());
+    outbox_bytes_ -= outbox_.front().size();
+    outbox_.pop_front();
+  }
   Completion next = [self = shared_from_this()](Error error, std::size_t /*bytes*/) {
     if (error) {
       self->close();

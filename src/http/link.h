@@ -7,7 +7,9 @@
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/buffers_range.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -28,7 +30,10 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   void handshake(std::function<void(Error)> done);
   void write(std::string_view bytes);
-  [[nodiscard]] std::size_t backlog() const { return outbox_.size() + writing_.size(); }
+  // Goes ahead of all in the outbox but other urgent bytes. Each earlier write must have ended a message.
+  void write_urgent(std::string_view bytes);
+  [[nodiscard]] std::size_t backlog() const { return outbox_bytes_ + urgent_.size() + writing_.size(); }
+  [[nodiscard]] std::size_t urgent_backlog() const { return urgent_.size(); }
   // Calls `then` once the outbox is empty or the link has failed. Replaces an earlier call.
   void when_drained(std::function<void()> then);
   // Reads fail with message_size once they have taken this many more bytes.
@@ -51,9 +56,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   template <typename Buffers, typename Handler>
   void async_write_some(const Buffers& buffers, Handler handler) {
-    for (const boost::asio::const_buffer buffer : boost::beast::buffers_range_ref(buffers)) {
-      write({static_cast<const char*>(buffer.data()), buffer.size()});
-    }
+    write(boost::beast::buffers_to_string(buffers));
     complete({}, boost::asio::buffer_size(buffers), copyable(std::move(handler)));
   }
 
@@ -75,7 +78,9 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   Socket socket_;
   std::optional<boost::asio::ssl::stream<Socket&>> tls_;
-  std::string outbox_;
+  std::deque<std::string> outbox_;  // in batches of whole writes, between which urgent bytes may go
+  std::size_t outbox_bytes_ = 0;
+  std::string urgent_;
   std::string writing_;
   std::size_t readable_bytes_ = SIZE_MAX;
   bool writer_awake_ = false;

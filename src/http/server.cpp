@@ -34,6 +34,7 @@ struct Batch {
   struct Item {
     ConnectionId connection{};
     std::size_t size = 0;
+    bool is_urgent = false;
     bool closes = false;
   };
   std::vector<Item> items;
@@ -142,9 +143,10 @@ class HttpServer::Core {
     });
   }
 
-  void send(ConnectionId connection, ByteView head, ByteView body) {
+  void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {
     if (handed_over_bytes_.load(std::memory_order_relaxed) + batch_.bytes.size() < kMaxHandedOverBytes) {
-      batch_.items.push_back({.connection = connection, .size = head.size() + body.size()});
+      batch_.items.push_back(
+          {.connection = connection, .size = head.size() + body.size(), .is_urgent = is_urgent});
       batch_.bytes.insert(batch_.bytes.end(), head.begin(), head.end());
       batch_.bytes.insert(batch_.bytes.end(), body.begin(), body.end());
     }
@@ -222,7 +224,7 @@ class HttpServer::Core {
     ByteView rest = batch.bytes;
     for (const Batch::Item& item : batch.items) {
       if (const auto found = sessions_.find(item.connection); found != sessions_.end()) {
-        item.closes ? found->second->close() : found->second->send(rest.first(item.size));
+        item.closes ? found->second->close() : found->second->send(rest.first(item.size), item.is_urgent);
       }
       rest = rest.subspan(item.size);
     }
@@ -266,8 +268,8 @@ void HttpServer::reload_certificate() {
   core_->reload_certificate();
 }
 
-void HttpServer::send(ConnectionId connection, ByteView head, ByteView body) {
-  core_->send(connection, head, body);
+void HttpServer::send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {
+  core_->send(connection, head, body, is_urgent);
 }
 
 void HttpServer::close(ConnectionId connection) {

@@ -51,8 +51,9 @@ class HttpServer {
   void reload_certificate();
 
   // Queues one binary message, `head` then `body`, until flush(). A connection that is behind drops it.
+  // An urgent one overtakes those that wait here.
   // These three belong to one thread.
-  void send(ConnectionId connection, ByteView head, ByteView body);
+  void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent = false);
   void close(ConnectionId connection);
   void flush();
 

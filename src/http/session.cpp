@@ -42,6 +42,7 @@ constexpr int kSilentSeconds = 30;
 constexpr int kClosingSeconds = 2;
 // Past this, a message would arrive too late to help, and the relay's own repair does better.
 constexpr std::size_t kMaxQueuedBytes = 64 << 10;
+constexpr std::size_t kMaxUrgentBytes = 4 << 10;
 // Only answers to a flood of pings can pass this.
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxQueuedBytes;
 constexpr int kMessagesPerSecond = 1000;
@@ -96,16 +97,19 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   [[nodiscard]] bool is_websocket() const override { return websocket_.has_value(); }
 
   // Frames it here: Beast takes one message at a time, and a wake-up for each.
-  void send(ByteView message) override {
-    if (!open_ || link_->backlog() + message.size() > kMaxQueuedBytes) {
+  void send(ByteView message, bool is_urgent) override {
+    const bool is_behind = is_urgent ? link_->urgent_backlog() > kMaxUrgentBytes
+                                     : link_->backlog() + message.size() > kMaxQueuedBytes;
+    if (!open_ || is_behind) {
       return;
     }
     constexpr std::size_t kTwoByteLength = 126;
     const std::array<char, 4> header{'\x82', static_cast<char>(std::min(message.size(), kTwoByteLength)),
                                      static_cast<char>(message.size() >> 8),
                                      static_cast<char>(message.size())};
-    link_->write({header.data(), message.size() < kTwoByteLength ? 2 : header.size()});
-    link_->write({reinterpret_cast<const char*>(message.data()), message.size()});
+    std::string frame(header.data(), message.size() < kTwoByteLength ? 2 : header.size());
+    frame.append(reinterpret_cast<const char*>(message.data()), message.size());
+    is_urgent ? link_->write_urgent(frame) : link_->write(frame);
   }
 
   void close() override {

@@ -20,7 +20,7 @@ class HttpSession {
 
   [[nodiscard]] virtual bool is_websocket() const = 0;
   // Drops the message if the peer is behind.
-  virtual void send(ByteView message) = 0;
+  virtual void send(ByteView message, bool is_urgent) = 0;
   // Delivers what is queued first.
   virtual void close() = 0;
   virtual void abort() = 0;

@@ -6,6 +6,7 @@
 #include "net/file_limit.h"
 #include "server/log.h"
 #include "server/server_basics.h"
+#include "wire/link_messages.h"
 
 namespace holdfast {
 namespace {
@@ -59,7 +60,7 @@ void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certi
 
 void ViewerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
   if (is_websocket(connection)) {
-    http_->send(connection, head, body);
+    http_->send(connection, head, body, !head.empty() && head.front() == wire::Sound::kType);
   } else {
     door_->send(connection, head, body);
   }

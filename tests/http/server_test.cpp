@@ -279,6 +279,23 @@ TEST_F(HttpServerTest, APeerThatStopsReadingLosesMessagesAndThenGetsFreshOnes) {
   EXPECT_LT(stale, kSent / 10);
 }
 
+TEST_F(HttpServerTest, AnUrgentMessageOvertakesAFullQueue) {
+  start();
+  const ConnectionId connection = open_websocket();
+  for (int sent = 0; sent < 10'000; ++sent) {
+    server->send(connection, Bytes(1000, 1), {});
+    server->flush();
+  }
+  server->send(connection, Bytes(999, 2), {}, true);
+  server->close(connection);
+  server->flush();
+  ask(kLastRequest);
+  while (receive() == Bytes(1000, 1)) continue;
+  int overtaken = 0;
+  while (receive() == Bytes(1000, 1)) ++overtaken;
+  EXPECT_GT(overtaken, 40);
+}
+
 TEST_F(HttpServerTest, AgreesOnlyToCheapKeyExchanges) {
   write_certificate();
   start();
