@@ -28,3 +28,4 @@ Calling the encoders before a presenter comes would save that queue, but an idle
 
 The first run had a gap of 6.9 s, and failed check 2 for 3,840 displayed frames. The script kept neither logs nor records, so it was not traced. Three runs with no second encoder
 gave 7.0 to 7.1 s, so the standby had probably not started: the script picks UDP ports by trying TCP. Those runs held check 2, so that part is unexplained.
+The script now stops if a server exits by itself. With the new rule for who leads, eight of eight runs had 131 to 180 ms, and held check 2.

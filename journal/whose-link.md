@@ -45,6 +45,8 @@ address went from 80 bytes to 64.
   to 15 within 3 s and then hovered there. A limit of 20 ms at successive samples saw it for only 2 s. The limit is now 10 ms, seen three times with gaps of up to 3 s.
 - **A queue is enough.** A route that becomes longer looks the same. So a relay's jam must begin while most of its viewers suffer. It may go on
   without that, since those who stay do better once the others have left.
+- **Only a link delays a call.** After a pause of the encoder, the calls that had waited in its socket turned every relay amber. An exchange that overlaps
+  a pause at either end is now left out.
 - **A viewer on 0.5 Mbit/s has a low rate estimate.** The controller stayed over 1 Mbit/s, because it keeps to what the spine needs. That link was named by its loss.
 
 ## What it cannot see

@@ -76,14 +76,14 @@ class Run(ExitStack):
 
     def measure(self, way: str, seconds: int) -> None:
         leader = self.serve("encoder", 1)
-        self.serve("encoder", 2)
-        for number in range(RELAYS):
-            self.serve("relay", number)
+        others = [self.serve("encoder", 2), *(self.serve("relay", number) for number in range(RELAYS))]
         time.sleep(1)
         attempts = 0
         sender = self.send(way, attempts)
         swarm = self.watch(seconds)
         time.sleep(KILL_AT_S)
+        if any(server.poll() is not None for server in (leader, *others)):
+            raise RuntimeError("a server has exited by itself; another program may have had its port")
         leader.kill()
         if way != "either":
             time.sleep(RESTART_S)

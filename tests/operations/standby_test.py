@@ -6,7 +6,7 @@ import tomllib
 import unittest
 from typing import Any
 
-from rig import HOLDFAST, SWARM_SIZE, ProcessTest, free_port, get, until, write_small_scenario
+from rig import HOLDFAST, PATIENCE_S, SWARM_SIZE, ProcessTest, free_port, get, until, write_small_scenario
 
 
 class StandbyTest(ProcessTest):
@@ -66,6 +66,12 @@ class StandbyTest(ProcessTest):
         relay: subprocess.Popen[str] = self.start(HOLDFAST, "relay", "--config", self.config, "--id", number)
         return relay
 
+    def join(self, relay: int) -> None:
+        place = tomllib.loads(self.config.read_text())["relays"][str(relay)]["listen"]
+        self.start(HOLDFAST, "swarm", write_small_scenario(self.folder, 600), "--relay", f"{place},{place}",
+                   "--ticket", self.holdfast("ticket", "--bare").strip())
+        until("joiners to get in", lambda: self.standing(2)["fleet"]["members"] == SWARM_SIZE)
+
     def test_an_encoder_that_is_lost_with_most_voters_can_be_declared_dead(self) -> None:
         first = self.start_encoder(1)
         self.start_encoder(2)
@@ -84,12 +90,27 @@ class StandbyTest(ProcessTest):
         until("the keys to be free", lambda: not self.standing(2)["encoder"]["keys_blocked"])
         self.assertIn("Encoder 1 has been declared dead", self.holdfast("status", code=1))
 
-        last_relay = tomllib.loads(self.config.read_text())["relays"]["3"]["listen"]
-        self.start(HOLDFAST, "swarm", write_small_scenario(self.folder, 600), "--relay", f"{last_relay},{last_relay}",
-                   "--ticket", self.holdfast("ticket", "--bare").strip())
-        until("joiners to get in", lambda: self.standing(2)["fleet"]["members"] == SWARM_SIZE)
+        self.join(relay=3)
         self.start_encoder(1)
         until("the declaration to end", lambda: not self.standing(2)["encoder"]["peer_declared_dead"])
+
+    def test_a_voter_with_no_viewers_lets_joiners_in_after_a_site_is_lost(self) -> None:
+        text = self.config.read_text().replace("voters = [1, 2, 3]", "voters = [1, 2, 9]")
+        for site in ("north", "south", "south"):
+            text = text.replace('# site = "north"', f'site = "{site}"', 1)
+        self.config.write_text(f'{text}[relays.9]\nsite = "annex"\nmax_viewers = 0\nlisten = "127.0.0.1:0"\n'
+                               f'admin_listen = "127.0.0.1:{free_port()}"\n')
+        north = [self.start_encoder(1), self.start_relay(1)]
+        self.start_encoder(2)
+        for number in (2, 3, 9):
+            self.start_relay(number)
+        self.assertRegex(self.holdfast("status", "--wait", str(PATIENCE_S)), r"9 +annex +good .*takes no viewers")
+        self.assertNotRegex(self.holdfast("doctor"), "warn")
+        for server in north:
+            server.kill()
+        until("the takeover", lambda: self.standing(2)["encoder"]["leads"])
+        self.join(relay=2)
+        self.assertFalse(self.standing(2)["encoder"]["keys_blocked"])
 
     def test_doctor_fails_on_voters_that_differ_and_names_a_weak_layout(self) -> None:
         self.start_encoder(1)
