@@ -125,12 +125,15 @@ Look look_of(const Picture& picture, Block block) {
 }
 
 bool has_stroke(const Picture& before, const Picture& after) {
+  const ByteView one(before.row(0, 0), before.row(1, 0));
+  const std::uint8_t* other = after.row(0, 0);
   std::uint8_t most = 0;
-  for (int y = 0; y < after.height(0); ++y) {
-    const ByteView one(before.row(0, y), static_cast<std::size_t>(before.width(0)));
-    const std::uint8_t* other = after.row(0, y);
-    for (std::size_t x = 0; x < one.size(); ++x)
-      most = std::max<std::uint8_t>(most, std::max(one[x], other[x]) - std::min(one[x], other[x]));
+  for (std::size_t at = 0; at < one.size(); ++at) {
+    const std::uint8_t first = one[at];
+    const std::uint8_t second = other[at];
+    const std::uint8_t lighter = first > second ? first : second;
+    const std::uint8_t darker = first > second ? second : first;
+    most = std::max(most, static_cast<std::uint8_t>(lighter - darker));
   }
   return most >= kStrokeContrast;
 }

@@ -9,11 +9,8 @@
 namespace holdfast {
 namespace {
 
-// The rest of the cap is room for bursts, so that the core seldom has to skip a capture.
-constexpr double kSustainedShare = 0.85;
-// Backlogs: up to the first the quantizer is the usual one, and at the second it is the coarsest.
-constexpr double kEasyBacklog = 0.25;
-constexpr double kFullBacklog = 0.8;
+// Scrolling text needs nearly all of a cap up to this. Beyond it, more bytes mostly copy the input's noise.
+constexpr double kLowCapBytes = 4e6 / 8;
 // Sharpening is wasted on a picture that is about to move. It takes one step, since small steps
 // cost more bytes and end less sharp.
 constexpr std::uint32_t kStillBytes = 1500;
@@ -30,11 +27,22 @@ int inner_offset(const EncodeRequest& request) {
   return capture_of(request.id) - capture_of(request.reference) < 4 ? 8 : 4;
 }
 
+// What may be spent of a second at the cap: one share of it, or a larger share of a low cap.
+double share_of(double cap_bytes, double share, double low_cap_share) {
+  return std::max(share * cap_bytes, low_cap_share * std::min(cap_bytes, kLowCapBytes));
+}
+
 }  // namespace
+
+Quantizer::Quantizer(double max_mbps)
+    : bytes_per_second_(max_mbps * 1e6 / 8),
+      sustained_per_second_(share_of(bytes_per_second_, 0.7, 0.85)),
+      easy_backlog_(share_of(bytes_per_second_, 0.15, 0.25)),
+      full_backlog_(share_of(bytes_per_second_, 0.55, 0.8)) {}
 
 Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Change& change) {
   const std::uint32_t guessed_bytes = change.bytes;
-  backlog_ = std::max(0.0, backlog_ - (kSustainedShare * to_seconds(now - drained_)));
+  backlog_ = std::max(0.0, backlog_ - (sustained_per_second_ * to_seconds(now - drained_)));
   drained_ = now;
   if (is_key(request.kind)) {
     moved_ = now;
@@ -56,13 +64,13 @@ Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Chang
 
 int Quantizer::affordable(std::uint32_t guessed_bytes) const {
   // Half the guess counts, since a frame that is too large will be made smaller than was guessed.
-  const double expected = backlog_ + (guessed_bytes / bytes_per_second_ / 2);
-  const double pressure = std::clamp((expected - kEasyBacklog) / (kFullBacklog - kEasyBacklog), 0.0, 1.0);
+  const double expected = backlog_ + (guessed_bytes / 2.0);
+  const double pressure = std::clamp((expected - easy_backlog_) / (full_backlog_ - easy_backlog_), 0.0, 1.0);
   return kUsual + static_cast<int>(std::lround(pressure * (kCoarsestQuantizer - kUsual)));
 }
 
 Quality Quantizer::choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving) {
-  const bool sharpen = now - moved_ >= kStillTime && backlog_ < kEasyBacklog / 2;
+  const bool sharpen = now - moved_ >= kStillTime && backlog_ < easy_backlog_ / 2;
   const int before = std::exchange(of_spine_, sharpen ? kSharpest : affordable(guessed_bytes));
   if (is_moving) {
     largest_bytes_ = std::max(largest_bytes_, guessed_bytes);
@@ -78,7 +86,7 @@ Quality Quantizer::choose_for_spine(Instant now, std::uint32_t guessed_bytes, bo
 }
 
 void Quantizer::spend(std::size_t bytes) {
-  backlog_ = std::min(1.0, backlog_ + (static_cast<double>(bytes) / bytes_per_second_));
+  backlog_ = std::min(bytes_per_second_, backlog_ + static_cast<double>(bytes));
 }
 
 }  // namespace holdfast

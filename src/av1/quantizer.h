@@ -22,7 +22,7 @@ class Quantizer {
   static constexpr int kSharpest = 20;
   static constexpr int kUsual = 32;
 
-  explicit Quantizer(double max_mbps) : bytes_per_second_(max_mbps * 1e6 / 8) {}
+  explicit Quantizer(double max_mbps);
 
   Quality choose(Instant now, const EncodeRequest& request, const Change& change);
   void spend(std::size_t bytes);
@@ -32,7 +32,12 @@ class Quantizer {
   Quality choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving);
 
   double bytes_per_second_;
-  double backlog_ = 0;  // in seconds at the cap
+  // The rest of the cap is room for bursts, so that the core seldom has to skip a capture.
+  double sustained_per_second_;
+  // Backlogs in bytes: up to the first the quantizer is the usual one, and at the second it is the coarsest.
+  double easy_backlog_;
+  double full_backlog_;
+  double backlog_ = 0;
   Instant drained_ = kLongAgo;
   Instant moved_ = kLongAgo;
   int of_spine_ = kUsual;
