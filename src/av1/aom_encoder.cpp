@@ -16,6 +16,7 @@ constexpr unsigned kFewestThreads = 4;
 constexpr unsigned kMostThreads = 8;
 // Never binds, since each frame's quantizer is pinned.
 constexpr int kNominalKbps = 6000;
+constexpr int kOnlyOnReferences = 2;
 
 aom_image_t wrap(const Picture& picture) {
   aom_image_t image{};
@@ -63,7 +64,11 @@ void AomEncoder::choose_tools() {
       {AOME_SET_CPUUSED, 7},
       {AV1E_SET_TUNE_CONTENT, AOM_CONTENT_SCREEN},
       {AV1E_SET_ROW_MT, 1},
-      {AV1E_SET_TILE_COLUMNS, 1},  // a logarithm
+      {AV1E_SET_TILE_COLUMNS, 2},  // a logarithm
+      // libaom never filters its own copy of a frame that no slot keeps. If decoders did, the two could not
+      // be compared.
+      {AV1E_SET_LOOPFILTER_CONTROL, kOnlyOnReferences},
+      {AV1E_SET_ENABLE_CDEF, kOnlyOnReferences},
       {AV1E_SET_SUPERBLOCK_SIZE, AOM_SUPERBLOCK_SIZE_64X64},
       {AV1E_SET_AQ_MODE, 0},
       {AV1E_SET_DELTAQ_MODE, 0},
@@ -116,9 +121,6 @@ void AomEncoder::choose_slots(const EncodeRequest& request) {
     if (request.refresh_slot != kNoSlot) {
       slots.ref_idx[1] = request.refresh_slot;  // unused, but libaom refreshes only slots that are named
       slots.refresh[request.refresh_slot] = 1;
-    } else {
-      // This slot is not named, so it stays. But libaom now filters its own copy, which can then be checked.
-      slots.refresh[(request.read_slot + 1) % kSlotCount] = 1;
     }
   }
   check(aom_codec_control(&codec_, AV1E_SET_SVC_REF_FRAME_CONFIG, &slots));

@@ -15,6 +15,8 @@ constexpr double kLowCapBytes = 4e6 / 8;
 // cost more bytes and end less sharp.
 constexpr std::uint32_t kStillBytes = 1500;
 constexpr Duration kStillTime = 500ms;
+// A coarser one drops a typed full stop.
+constexpr int kCoarsestForEdits = 36;
 // From here on small text loses strokes and colours, which no correction restores.
 constexpr int kCoarse = 52;
 // A new page is at rest once the changes are this many times smaller, though a film or a camera plays on it.
@@ -57,8 +59,7 @@ Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Chang
   if (request.kind != FrameKind::kInner) return choose_for_spine(now, guessed_bytes, is_moving);
   // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
   const int quantizer = std::max(affordable(guessed_bytes), of_spine_);
-  // A coarser one would save next to nothing on typing, and would drop a full stop.
-  if (change.is_edit) return {quantizer};
+  if (change.is_edit) return {std::max(quantizer, kCoarsestForEdits)};
   return {std::min(kCoarsestQuantizer, quantizer + inner_offset(request))};
 }
 
