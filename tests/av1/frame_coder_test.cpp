@@ -130,7 +130,7 @@ TEST(Av1, AFullSizeDesktopStaysLegibleAndCanBeJoined) {
 TEST(Av1, AJoinKeyIsExactAndSmallerThanALosslessKeyWhileAPageStays) {
   constexpr PictureSize kSize{1280, 720};
   // Debian 12's libaom mostly fails to make an exact correction, so there only the pictures are judged.
-  const bool is_old = aom_codec_version() < (3 << 16 | 14 << 8);
+  const bool is_old = is_old_libaom();
   const SharedPicture code = small_text({1280, 1400});
   const std::array pages{part_of(*desktop_at(20s), 100, 200, kSize), part_of(*code, 0, 0, kSize)};
   CodedStream stream;

@@ -15,6 +15,20 @@
 namespace holdfast {
 namespace {
 
+// Dense enough for a turn to count as a large change, and cheap enough for an anchor to reach back over two.
+SharedPicture dense_page(std::uint64_t seed) {
+  auto page = std::make_shared<Picture>(*noise({800, 1000}, 1, 1));
+  const Random random(seed);
+  for (int y = 0; y < page->height(0); ++y) {
+    for (int x = 0; x < page->width(0); ++x) {
+      const std::uint64_t letter = random.fork(y / 16).fork(x / 8).next();
+      const bool is_ink = y % 16 < 12 && x % 8 < 6 && ((letter >> ((y % 16 / 4 * 8) + (x % 8))) & 1) != 0;
+      page->row(0, y)[x] = is_ink ? 50 : 200;
+    }
+  }
+  return page;
+}
+
 // A presenter who rests, types, scrolls, turns pages and resizes the window.
 class Presenter {
  public:
@@ -36,17 +50,15 @@ class Presenter {
   enum class Doing : std::uint8_t { kResting, kTyping, kScrolling, kTurning };
 
   void choose() {
-    doing_ = static_cast<Doing>(random_.below(4));
-    left_ = doing_ == Doing::kTurning ? 0 : static_cast<int>(random_.below(14));
+    doing_ = static_cast<Doing>(std::min<std::uint64_t>(random_.below(5), 3));
+    left_ = doing_ == Doing::kTurning ? 0 : static_cast<int>(random_.below(8));
     if (doing_ != Doing::kTurning) return;
     page_ = (page_ + 1 + random_.below(pages_.size() - 1)) % pages_.size();
     top_ = typed_ = 0;
-    if (random_.below(8) == 0) size_ = size_.width == 640 ? PictureSize{770, 322} : PictureSize{640, 360};
+    if (random_.below(10) == 0) size_ = size_.width == 640 ? PictureSize{770, 322} : PictureSize{640, 360};
   }
 
-  // Dense enough for a turn to count as a large change.
-  std::array<SharedPicture, 3> pages_{noise({800, 1000}, 1, 60), small_text({800, 1000}),
-                                      part_of(*desktop_at(20s), 100, 200, {800, 1000})};
+  std::array<SharedPicture, 4> pages_{dense_page(1), dense_page(2), dense_page(3), noise({800, 1000}, 1, 24)};
   Random random_;
   Doing doing_{};
   int left_ = 0;
@@ -101,13 +113,13 @@ class RandomLecture : public testing::TestWithParam<int> {
   SlotPicture spine;
 };
 
-INSTANTIATE_TEST_SUITE_P(Av1, RandomLecture, testing::Range(1, 13));
+INSTANTIATE_TEST_SUITE_P(Av1, RandomLecture, testing::Range(1, 25));
 
 TEST_P(RandomLecture, EveryViewerSeesTheEncodersPicture) {
   Presenter presenter(random.fork(1));
   const std::uint64_t lag = 4 + random.below(28);  // captures until a spine frame is common
   SharedPicture before;
-  for (std::uint64_t number = 1; number <= 240 && !HasFailure(); ++number) {
+  for (std::uint64_t number = 1; number <= 150 && !HasFailure(); ++number) {
     SCOPED_TRACE("capture " + std::to_string(number));
     const SharedPicture picture = presenter.next();
     Capture capture{.id = FrameId{number}, .needs_key = !before || before->size() != picture->size()};

@@ -1,9 +1,15 @@
 #include "av1_kit/fidelity.h"
 
+#include <aom/aom_codec.h>
+
 #include <algorithm>
 #include <cmath>
 
 namespace holdfast {
+
+bool is_old_libaom() {
+  return aom_codec_version() < (3 << 16 | 14 << 8);
+}
 
 Fidelity compare(const Picture& original, const Picture& decoded) {
   constexpr int kSide = 32;

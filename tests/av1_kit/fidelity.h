@@ -4,6 +4,9 @@
 
 namespace holdfast {
 
+// Debian 12's, which a build falls back on. Its pictures are as exact, but larger and softer.
+bool is_old_libaom();
+
 // The peak signal-to-noise ratio of luma, in dB.
 struct Fidelity {
   double whole = 0;
