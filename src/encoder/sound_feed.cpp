@@ -31,14 +31,14 @@ void SoundFeed::lead(Instant now, SourceTime source_now) {
   children_.send_sound(now);
 }
 
-// The clock that a new leader inherits is a little behind. Unless its packets are moved to where the old
+// The clock that a new leader inherits is a little off. Unless its packets are moved to where the old
 // leader's would have been, one may get the number of the one before, and be left out.
 Duration SoundFeed::shift_onto_fleets_packets(SourceTime captured) const {
-  constexpr Duration kMostAhead = 5ms;
+  constexpr Duration kHalf = kAudioPacketTime / 2;
   for (const auto& child : children_.list()) {
     const auto& its = child->progress();
     if (!its || its->run.epoch != cache_.epoch() || its->sound.from == SourceTime{}) continue;
-    return within_packet(its->sound.from - captured + kMostAhead) - kMostAhead;
+    return within_packet(its->sound.from - captured + kHalf) - kHalf;
   }
   return {};
 }

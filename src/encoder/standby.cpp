@@ -105,7 +105,9 @@ void Standby::take_survey(Instant now, bool has_input) {
       survey_.newest.newest_spine = its.newest_spine;
       survey_.newest.spine_captured = its.spine_captured;
     }
-    clock_.observe(child->progress_at(), its.source_now);
+    // The reading went from the leader to the relay, and came here by about as long a way.
+    const Duration way_round = child->path().is_measured() ? child->path().least_round_trip() : Duration{};
+    clock_.observe(child->progress_at(), its.source_now + way_round);
     if (its.newest_spine > replica_.position()) survey_.ahead += its.relays;
     if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor))
       survey_.donor = child.get();

@@ -11,6 +11,8 @@ constexpr Duration kBehindPicture = 30ms;
 constexpr Duration kNotice = 15ms;
 // However live the picture is asked to be, sound gets this much room after its quickest packets.
 constexpr Duration kLeastRoom = 60ms;
+// The track holds no more, so a packet that waited longer would be pushed out.
+constexpr Duration kLongestDelay = (wire::SoundHeld::kSpan - 2) * kAudioPacketTime;
 // A smaller change of the picture's delay is followed by stretching, and a larger one by a wait or a skip.
 constexpr Duration kLargestDrift = 50ms;
 // Concealment has faded to silence by then.
@@ -38,8 +40,9 @@ bool SoundBuffer::add(Instant now, const Point& point, const wire::Sound& sound)
 void SoundBuffer::poll(Instant now, const Point& point) {
   follow(point.epoch);
   if (lateness_.empty()) return;
-  const Duration least = std::min(lateness_.value(), SoundTrack::kUseful) + kNotice + kLeastRoom;
-  const Instant wanted_origin = now - point.source_now + std::max(point.delay + kBehindPicture, least);
+  const Duration least = lateness_.value() + kNotice + kLeastRoom;
+  const Instant wanted_origin =
+      now - point.source_now + std::min(std::max(point.delay + kBehindPicture, least), kLongestDelay);
   if (concealments_left_ == 0 || std::chrono::abs(wanted_origin - origin_) > kLargestDrift)
     origin_ = wanted_origin;
 

@@ -130,6 +130,14 @@ TEST_F(SoundBufferTest, FollowsALargeChangeWithOneHole) {
   EXPECT_EQ(holes(), 1);
 }
 
+TEST_F(SoundBufferTest, GoesOnAfterALossHoweverLateThePictureIs) {
+  delay_ = 900ms;
+  stream(100, 150);
+  stream(152, 300);
+  EXPECT_EQ(played_.size(), 201);
+  EXPECT_EQ(holes(), 1);
+}
+
 TEST_F(SoundBufferTest, PlaysEvenIfThePictureIsAheadOfTheQuickestPacket) {
   delay_ = 0ms;
   stream(100, 150);
