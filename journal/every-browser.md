@@ -65,8 +65,14 @@ Two faults turned up only when we looked for them:
 
 ## What is missed
 
-The aims were 28 frames a second on one core, and 10 within 1 s of live on a core four times slower. At 13 to 15 ms a frame the first has
-room, and Chromium and Firefox showed all that the encoder made. But we had no idle machine, so only slides reached 28. The second was met
-on film in Chromium and Firefox, and missed on scrolling and in WebKitGTK. Skipping frames saves less than it seems, since the frames that
-remain predict from further back and cost more. Not tried: a second run on an idle machine, dav1d's threads (which need cross-origin
-isolation, and so cannot work in most course pages), and turning off CDEF in the encoder.
+The aims were 28 frames a second on one core, and 10 within 1 s of live on a core four times slower. On a quiet core dav1d takes 13 to
+15 ms for a frame of film or scrolling, so the first has room, and in eight runs of nine the engines showed all that the encoder made.
+But we have had no idle machine, so only four of those reached 28. With the whole browser on one core, drawing in software included,
+version 0.3.0 showed 24 of 24 frames of scrolling in Chromium, 14 of 24 in Firefox and 7 of 24 in WebKitGTK.
+
+The second aim is missed: 4 to 7 frames a second, and up to 1.8 s late. One slowed run in Firefox ended with an error that we did not
+keep, and its repeat is the one reported. Version 0.3.0 had reached 10 on film, so we suspected the new encoder. Run back to back in
+Chromium, the old showed 9.0 and the new 7.8, at load averages of 41 and 60, which settles nothing. Skipping frames saves less than it
+seems, since the frames that remain predict from further back and cost more. Not tried: a run on an idle machine, a newer dav1d than
+ogv's of 2020, dav1d's threads (which need cross-origin isolation, and so cannot work in most course pages), and turning off CDEF in
+the encoder.
