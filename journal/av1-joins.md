@@ -39,3 +39,10 @@ The first join on a page takes 180 to 270 ms to make, against 100 to 150 for a l
 
 A dense page of prose misses the target, since its own frames are 220 kB. A page that was scrolled to is still joined by a lossless key of 500 to
 600 kB. Replaying the last screenful of spine frames might halve that. Sharper text beside a film made those keys a quarter larger.
+
+## A restarted standby
+
+A standby that starts late in a lecture asks for a join key in place of a replay. Nothing in a join key grows with the lecture: a page keeps at most four frames,
+so a key has at most nine pictures, and otherwise it is one lossless picture. A test checks that over 3,000 spine frames with no shared key. On ten clips from x264,
+at a load of 45 on 32 cores, the slowest key took 824 ms to make, the largest was 1.46 MB, and the slowest took 262 ms to decode. Each key is now
+[decoded before it is sent](av1-right-pixels.md), which replaced the comparison of each correction.

@@ -5,6 +5,9 @@ encoder that predicts from a frame that it did not make. One class, `VersionCode
 slot with `AV1_SET_REFERENCE`. A standby gets that picture by decoding the spine with dav1d, and a version gets it from the
 encoder beside it.
 
+Versions have since [gone](av1-one-version.md), and the class is now `SlotCoder`. The shared buffer in the table below was foreseen only by half:
+it [gave wrong pictures](av1-right-pixels.md).
+
 Times are from 2560x1440 clips on a busy host, and are good to about 25%.
 
 ## The other option: a twin
