@@ -43,6 +43,8 @@ address went from 80 bytes to 64.
 
 - **A full link has a standing queue.** The encoder's does. Behind a relay's, 30 rate controllers back off and viewers leave, so the queue went from 50 ms
   to 15 within 3 s and then hovered there. A limit of 20 ms at successive samples saw it for only 2 s. The limit is now 10 ms, seen three times with gaps of up to 3 s.
+- **Three sightings always come.** In three of five further runs they did not: one burst filled the link for under a second, the viewers backed off or left, and their links
+  then looked poor for 7 s or more. So one sighting is enough when it comes just as most of that relay's links turn poor.
 - **A queue is enough.** A route that becomes longer looks the same. So a relay's jam must begin while most of its viewers suffer. It may go on
   without that, since those who stay do better once the others have left.
 - **Only a link delays a call.** After a pause of the encoder, the calls that had waited in its socket turned every relay amber. An exchange that overlaps

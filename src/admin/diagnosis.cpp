@@ -111,12 +111,15 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   const Census& census = watch.census();
   if (census.viewers == 0) return {"links", kGood, "Nobody is watching."};
   // Behind a server's full link, every student's link looks poor.
+  // A link's loss is forgotten by the packet, which takes long on a still screen.
   const bool is_jammed =
       watch.now() - watch.leaders_jam().spell().ended_at < Census::kLately ||
       std::ranges::any_of(
           watch.relays(),
           [&](const auto& entry) {
-            return watch.now() - entry.second.outward_jam.spell().ended_at < Census::kLately;
+            const WatchedRelay& relay = entry.second;
+            return watch.now() - relay.outward_jam.spell().ended_at <
+                   (relay.poor_links.since() != kNever ? kFaultMemory : Census::kLately + kSettling);
           });
   const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
   const std::uint32_t slow = lasting(watch, &Census::on_slow_links, kLastingSamples + 1);
@@ -176,9 +179,10 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
     add(finding, kBad, "Nobody can take one until the encoder can make key frames.");
   if (refusals > 0)
     add(finding, is_tight ? kBad : kWarning, fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
-  if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0)
+  if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0) {
     add(finding, kGood,
         fmt::format("{} kept for viewers who lost theirs, or who need resends.", count_of(owed, "seat")));
+  }
   const auto overloaded = select(relays, [](const RelayVerdict& each) { return each.state == "overloaded"; });
   if (!overloaded.empty()) add(finding, kWarning, fmt::format("Overloaded: {}.", name_relays(overloaded)));
   if (is_tight || !overloaded.empty()) add(finding, kGood, name_limit(is_tight ? relays : overloaded));

@@ -59,15 +59,16 @@ void add_made(FleetSample& sample, const wire::MadeCounts& before, const wire::M
 
 }  // namespace
 
-void Jam::note(Instant now, Duration queue, Duration limit) {
+void Jam::note(Instant now, Duration queue, Duration limit, std::size_t sightings) {
   if (queue < limit) return;
   if (!was_just_seen(now)) {
     first_seen_at_ = now;
     sightings_ = 0;
   }
   last_seen_at_ = now;
-  if (++sightings_ < kLastingSamples) return;
-  longest_queue_ = sightings_ == kLastingSamples ? queue : std::max(longest_queue_, queue);
+  const bool is_known = spell_.ended_at >= first_seen_at_;
+  if (++sightings_ < sightings && !is_known) return;
+  longest_queue_ = is_known ? std::max(longest_queue_, queue) : queue;
   spell_ = {now - first_seen_at_ + kWatchPeriod, now};
 }
 
@@ -217,13 +218,18 @@ void FleetWatch::review(WatchedRelay& relay) {
   relay.unattached.note(now_, is_present && !call.attached);
   relay.lossy.note(now_, is_present && call.uplink_loss_percent > 100 * kLossyServerLink);
   relay.overloaded.note(now_, is_present && call.overloaded);
+  relay.poor_links.note(
+      now_, is_present && call.census.on_poor_links > std::max(call.census.viewers / 2, kTellingViewers - 1));
   relay.trailing.note(now_,
                       is_present && call.census.guests() > call.census.members + call.census.on_poor_links);
   relay.freezing.note(now_, is_present && call.census.frozen * 2 > call.census.viewers);
   if (!is_present) return;
   // A longer route looks like a queue too, but it does not begin with harm.
+  // Viewers back off or leave within a second, so one sighting is enough if it comes as their links turn
+  // poor.
+  const bool is_onset = relay.poor_links.since() != kNever && !relay.poor_links.has_lasted(now_, kLasting);
   if (call.census.do_most_suffer() || relay.outward_jam.was_just_seen(now_))
-    relay.outward_jam.note(now_, relay.queues.outward, kFullRelaysLink);
+    relay.outward_jam.note(now_, relay.queues.outward, kFullRelaysLink, is_onset ? 1 : kLastingSamples);
   if (call.uplink_loss_percent > 0 && !leaders_jam_.was_just_seen(now_))
     relay.inward_jam.note(now_, relay.queues.inward, kFullLeadersLink);
   if (call.attached) ++attached_relays_;

@@ -47,7 +47,8 @@ class Streak {
 // every sample.
 class Jam {
  public:
-  void note(Instant now, Duration queue, Duration limit);
+  // It is a jam once it has been seen `sightings` times.
+  void note(Instant now, Duration queue, Duration limit, std::size_t sightings = kLastingSamples);
 
   [[nodiscard]] const Outage& spell() const { return spell_; }
   [[nodiscard]] Duration longest_queue() const { return longest_queue_; }
@@ -89,8 +90,9 @@ struct WatchedRelay : WatchedServer<wire::RelayCall> {
   Streak unattached;
   Streak lossy;
   Streak overloaded;
-  Streak trailing;  // most of its viewers are guests
-  Streak freezing;  // most of its viewers have frozen
+  Streak poor_links;  // most of its viewers have them
+  Streak trailing;    // most of its viewers are guests
+  Streak freezing;    // most of its viewers have frozen
 
   // It is there to vote, or to feed other relays.
   [[nodiscard]] bool takes_no_viewers() const { return call.capacity == Capacity{0, RefusalReason::kSeats}; }

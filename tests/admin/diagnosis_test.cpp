@@ -537,6 +537,21 @@ TEST_F(DiagnosisTest, NamesARelaysFullLinkAndNotItsStudents) {
   EXPECT_THAT(ever_blamed, always("Relay 1 (congested)"));
 }
 
+TEST_F(DiagnosisTest, AShortQueueIsTheRelaysFaultIfItsViewersLinksTurnPoorJustThen) {
+  relays[1].queues.outward = 100ms;
+  relays[1].status.census = {.viewers = 50, .members = 50, .on_poor_links = 50, .frozen = 50};
+  pass(1s);
+  relays[1].queues = {};
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("relays warning: 4 relays attached. Relay 1 (congested)"));
+  pass(kFaultMemory);
+  relays[1].queues.outward = 100ms;
+  pass(500ms);
+  relays[1].queues = {};
+  pass(5s);
+  EXPECT_THAT(blamed(), only("links bad")) << "links that were poor long before are not its fault";
+}
+
 TEST_F(DiagnosisTest, CallsThatWaitedForAPausedEncoderAreNoQueue) {
   calls.clear();
   encoder_runs = false;
