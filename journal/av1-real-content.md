@@ -67,5 +67,14 @@ While the rest of the screen scrolls or plays a film, the test allows a new dot 
 
 ## What is left
 
-The cap skips no capture in any clip, but 29 frames a second on 4 idle cores was not measured. A full-screen film took about 100 ms of CPU a frame on the busy machine, where 4 cores have 133.
-Its frames that may not take the fastest speed cost twice as much as the others, but [would leave stale blocks](av1.md#speed-7-and-9-for-large-frames-when-it-is-safe) at that speed.
+The cap skips no capture in any clip, and a still of the 9 pt code in mid-scroll is readable (model-labelled). But the two heaviest clips miss 29 frames a second on 4 cores, at least on shared ones.
+These are alternating runs of `av1_live_bench` at a cap of 8 and a load of 13, with one version in both.
+
+| frames a second | 0.3.0 | now | now, on all cores |
+|---|---|---|---|
+| full-screen film | 14.1, 22.8 | 20.3, 19.0 | 29.8 |
+| scrolling prose | 29.4, 26.0 | 27.5, 21.9 | 26.0 |
+
+So scrolling pays 2 to 4 frames a second, probably for [the check](av1-right-pixels.md), which takes 15 ms on its large frames. Its median frame takes 21 to 29 ms, but each one over 33 costs a capture. A leader that coded
+captures in order while it was a little behind might hide that inside the playout delay, and was not tried. Letting every large frame take speed 9, at the risk of
+[stale blocks](av1.md#speed-7-and-9-for-large-frames-when-it-is-safe), saved only 9% of the CPU time at the 95th percentile.
