@@ -47,6 +47,8 @@ address went from 80 bytes to 64.
   then looked poor for 7 s or more. So one sighting is enough when it comes just as most of that relay's links turn poor.
 - **A queue is enough.** A route that becomes longer looks the same. So a relay's jam must begin while most of its viewers suffer. It may go on
   without that, since those who stay do better once the others have left.
+- **Loss that all relays share is seen by all at once.** It crossed the limit of 5% a second apart, both rising and falling, and for that second the relays were blamed.
+  A relay now clears the encoder only if it loses under a third of what the worst one does.
 - **Only a link delays a call.** After a pause of the encoder, the calls that had waited in its socket turned every relay amber. An exchange that overlaps
   a pause at either end is now left out.
 - **A viewer on 0.5 Mbit/s has a low rate estimate.** The controller stayed over 1 Mbit/s, because it keeps to what the spine needs. That link was named by its loss.

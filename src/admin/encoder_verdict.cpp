@@ -159,25 +159,45 @@ void judge_stops(const FleetWatch& watch, Finding& finding) {
 
 // What is wrong with all the relays that an encoder feeds is the encoder's fault.
 void judge_link(const FleetWatch& watch, std::vector<RelayVerdict>& relays, Finding& finding) {
-  if (watch.now() - watch.leaders_jam().spell().ended_at < Census::kLately) {
+  // The replies that would prove the queue are lost too, so the loss may be known first.
+  const Jam& jam = watch.leaders_jam();
+  if (jam.was_just_seen(watch.now()) || watch.now() - jam.spell().ended_at < Census::kLately) {
     for (RelayVerdict& verdict : relays) {
       if (verdict.state == "lossy" || verdict.state == "detached") verdict.finding.area = "encoder";
     }
     return;
   }
-  const auto shift_blame = [&](std::string_view state, auto is_witness, const char* sentence) {
-    const auto clears = [&](const RelayVerdict& each) { return is_witness(each) && each.state != state; };
-    if (std::ranges::count_if(relays, is_witness) < 2 || std::ranges::any_of(relays, clears)) return;
+  const auto shift_blame = [&](std::string_view state, auto is_witness, auto is_hit, const char* sentence) {
+    const auto clears = [&](const RelayVerdict& each) {
+      return is_witness(each) && !is_hit(each.relay->call);
+    };
+    const auto accuses = [&](const RelayVerdict& each) { return is_witness(each) && each.state == state; };
+    if (std::ranges::count_if(relays, is_witness) < 2 || std::ranges::any_of(relays, clears) ||
+        std::ranges::none_of(relays, accuses)) {
+      return;
+    }
     add(finding, kBad, sentence);
     for (RelayVerdict& verdict : relays) {
-      if (is_witness(verdict)) verdict.finding.area = "encoder";
+      if (accuses(verdict)) verdict.finding.area = "encoder";
     }
   };
   const auto is_present = [](const RelayVerdict& verdict) { return verdict.relay->is_present(); };
-  shift_blame("detached", is_present, "The relays run, but none hears the encoder.");
+  const auto is_fed = [&](const RelayVerdict& each) {
+    return is_present(each) && each.relay->call.parent == kRoot;
+  };
   shift_blame(
-      "lossy",
-      [&](const RelayVerdict& verdict) { return is_present(verdict) && verdict.relay->call.parent == kRoot; },
+      "detached", is_present, [](const wire::RelayCall& call) { return !call.attached; },
+      "The relays run, but none hears the encoder.");
+  // Loss that all share crosses the limit at a different moment for each.
+  double worst = 0;
+  for (const RelayVerdict& verdict : relays) {
+    if (is_fed(verdict)) worst = std::max<double>(worst, verdict.relay->call.uplink_loss_percent);
+  }
+  shift_blame(
+      "lossy", is_fed,
+      [&](const wire::RelayCall& call) {
+        return call.uplink_loss_percent > std::min(100 * kLossyServerLink, worst / 3);
+      },
       "Every relay loses packets from the encoder, so suspect the encoder's own link.");
 }
 

@@ -296,6 +296,17 @@ TEST_F(DiagnosisTest, TellsOneRelaysLinkFromTheEncoders) {
   EXPECT_THAT(blamed(), only("encoder bad: Every relay loses packets"));
 }
 
+TEST_F(DiagnosisTest, LossThatAllShareIsTheEncodersThoughItComesAndGoesUnevenly) {
+  relays[1].status.uplink_loss = 0.7;
+  pass(1s);
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0.7; });
+  pass(10s);
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0.07; });
+  relays[2].status.uplink_loss = 0.04;
+  pass(2s);
+  EXPECT_THAT(ever_blamed, always("encoder bad: Every relay loses packets"));
+}
+
 TEST_F(DiagnosisTest, BlamesARelayWhoseUplinkFlaps) {
   for (int round = 0; round < 5; ++round) {
     relays[1].status.starved = true;
