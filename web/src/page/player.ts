@@ -28,6 +28,10 @@ function announce(name: "status" | "picture", detail: unknown): void {
   dispatchEvent(new CustomEvent(`holdfast:${name}`, { detail }));
 }
 
+function hasNoLecture(status: ViewerStatus | undefined): boolean {
+  return status?.state === "ended" || status?.state === "notStarted";
+}
+
 export class Player {
   private readonly notice = new Notice();
   private readonly surface = new Surface();
@@ -107,6 +111,8 @@ export class Player {
   }
 
   private onPicture(picture: Picture, dueAt: number): void {
+    // It may have been held, or in the decoder, when the lecture ended.
+    if (hasNoLecture(this.witness.status)) return;
     const wasFresh = this.screen.isFresh();
     if (this.screen.paint(picture, dueAt, this.witness.status)) announce("picture", picture);
     if (!wasFresh) this.render();
@@ -117,7 +123,7 @@ export class Player {
     if (status.seated && JSON.stringify(status.seat) !== JSON.stringify(recall().seat))
       remember({ seat: status.seat });
     if (status.seated && recall().reloadedToUpdate) remember({ reloadedToUpdate: false });
-    if (status.state === "ended" || status.state === "notStarted") this.screen.clear();
+    if (hasNoLecture(status)) this.screen.clear();
     if (this.witness.situation().state === "outdated") this.update();
     this.statistics.update(status, {
       picture: this.screen.description,
