@@ -32,8 +32,13 @@ scopedTest("the standby's page says what it is, and status follows the leader", 
   const before = await status();
   assert.equal(before.code, 0, before.text);
   assert.match(before.text, /Encoder 1 leads. The standby, encoder 2, is ready/);
-  assert.match(before.text, new RegExp(`Encoder 2 has its page at http://127.0.0.1:${encoders[1].ports.admin}/`));
-  const [number, state] = await first.page.$$eval("#relay-1 td", (cells) => cells.map((cell) => cell.getBoundingClientRect().toJSON()));
+  assert.match(
+    before.text,
+    new RegExp(`Encoder 2 has its page at http://127.0.0.1:${encoders[1].ports.admin}/`),
+  );
+  const [number, state] = await first.page.$$eval("#relay-1 td", (cells) =>
+    cells.map((cell) => cell.getBoundingClientRect().toJSON()),
+  );
   assert.ok(number.top === state.top && state.right <= 390, "a phone shows the state beside the number");
   await first.screenshot("fleet-phone");
 
@@ -46,7 +51,10 @@ scopedTest("the standby's page says what it is, and status follows the leader", 
   assert.deepEqual(await page.blamedBeside("encoder-finding"), []);
   assert.equal((await status()).code, 1);
   const { fps } = (await encoders[1].status()).history;
-  assert.ok(fps.slice(-23, -18).every((rate) => rate > 0), `the time before the takeover is not drawn as zero: ${fps}`);
+  assert.ok(
+    fps.slice(-23, -18).every((rate) => rate > 0),
+    `the time before the takeover is not drawn as zero: ${fps}`,
+  );
 
   await encoders[0].start();
   const after = await status("--wait", 40);

@@ -56,7 +56,8 @@ export async function startStandbyFleet(scope, { relays: count = 3, encoderArgs 
   async function findReadyLeader() {
     for (const each of encoders) {
       const { encoder, findings } = await each.status();
-      if (encoder.leads && findings.some(({ text }) => /The standby, encoder \d, is ready/.test(text))) return each;
+      if (encoder.leads && findings.some(({ text }) => /The standby, encoder \d, is ready/.test(text)))
+        return each;
     }
   }
   const describe = () => encoders.map(({ run }) => run.log).join("\n");
