@@ -80,9 +80,7 @@ std::optional<Capture> Av1Source::take_capture(Instant until) {
   return taken_.capture;
 }
 
-void Av1Source::encode_versions(Instant now, std::span<const EncodeRequest> requests) {
-  invariant(requests.size() == 1, "a capture has one version");
-  const EncodeRequest& request = requests[0];
+void Av1Source::encode(Instant now, const EncodeRequest& request) {
   slots_.apply(request);
   invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
   const bool key = is_key(request.kind);

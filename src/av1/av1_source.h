@@ -36,7 +36,7 @@ class Av1Source : public Source {
   [[nodiscard]] SourceState state() const override;
 
   std::optional<Capture> take_capture(Instant until) override;
-  void encode_versions(Instant now, std::span<const EncodeRequest> requests) override;
+  void encode(Instant now, const EncodeRequest& request) override;
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio(Instant now) override;

@@ -21,8 +21,7 @@ constexpr bool is_key(FrameKind kind) {
 inline constexpr std::uint8_t kSlotCount = 8;
 inline constexpr std::uint8_t kNoSlot = 0xff;
 
-// What a node did or heard. Each comment lists the fields of Event that the kind fills. `version` goes with
-// every `frame` that names a picture, and `reference_version` with every `reference`. The numbers are part
+// What a node did or heard. Each comment lists the fields of Event that the kind fills. The numbers are part
 // of the record format, so new kinds go last.
 enum class EventKind : std::uint8_t {
   // The encoder that leads.
@@ -99,8 +98,9 @@ struct Event {
   std::uint64_t checksum = 0;
   std::uint32_t bytes = 0;
   std::uint32_t count = 0;
-  std::uint32_t peer = 0;    // a label of the address that a message went to
-  std::uint8_t version = 0;  // of the capture: a picture is an epoch, a frame and a version
+  std::uint32_t peer = 0;  // a label of the address that a message went to
+  // The format allows a capture to be coded several times over. The cores code each once, as version 0.
+  std::uint8_t version = 0;
   std::uint8_t reference_version = 0;
 };
 

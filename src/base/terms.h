@@ -17,10 +17,6 @@ inline constexpr std::size_t kMaxContactBytes = 200;
 inline constexpr std::size_t kMaxNameBytes = 32;
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{8} << 20;
 
-// A capture may be coded several times over, from different references. Only inner frames have versions
-// other than 0.
-inline constexpr std::uint8_t kMaxVersions = 4;
-
 // The stream's cap, unless the operator sets another.
 inline constexpr double kDefaultMaxMbps = 8;
 

@@ -23,16 +23,11 @@ std::function<int()> declare(CLI::App& app) {
       ->group("Testing");
   app.add_option("--save-stream", lab->save_stream, "An IVF file to write the AV1 stream to")
       ->group("Testing");
-  app.add_flag("--save-versions", lab->save_versions,
-               "Save every version of each capture, not only the first")
-      ->needs("--save-stream")
-      ->group("Testing");
   return [load, lab, synthetic] {
     EncoderSettings settings = load();
     settings.server.records = lab->server.records;
     settings.screen_started_us = lab->screen_started_us;
     settings.save_stream = lab->save_stream;
-    settings.save_versions = lab->save_versions;
     const auto clock = make_server_clock(settings.server);
     EncoderServer server(settings, *clock, [&](EventLoop& loop, const OnSound& on_sound) {
       if (settings.input.empty()) return open_synthetic_source(*synthetic, settings);

@@ -27,15 +27,12 @@ struct EncodeRequest {
   FrameId reference{};
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
-  std::uint8_t version = 0;
-  std::uint8_t reference_version = 0;
 };
 
 struct Encoded {
   FrameId id{};
   bool is_join_key = false;
   Bytes payload;
-  std::uint8_t version = 0;
   bool is_wrong = false;  // a decoder would not get the picture that the encoder has, so it must not be sent
 };
 
@@ -57,7 +54,6 @@ struct AudioPacket {
 struct SourceFormat {
   CodecId codec{};
   int fps = 30;
-  int max_versions = 1;  // of one capture, at the full frame rate; it may change as the host gets busy
 };
 
 // A screen and its codec, as the encoder core sees them. No call blocks. At most one encode() and one
@@ -72,10 +68,7 @@ class Source {
   // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
   // It takes none while an encode() is unfinished.
   virtual std::optional<Capture> take_capture(Instant now) = 0;
-  void encode(Instant now, const EncodeRequest& request) { encode_versions(now, {&request, 1}); }
-  // All read the slots as they were before the call, and no two refresh the same one. Each comes out when it
-  // is done, and the encode is unfinished until all have.
-  virtual void encode_versions(Instant now, std::span<const EncodeRequest> requests) = 0;
+  virtual void encode(Instant now, const EncodeRequest& request) = 0;
   // Makes a lossless key of the newest finished frame that is not kInner, which is `spine`.
   virtual void encode_join_key(Instant now, FrameId spine) = 0;
   virtual std::optional<Encoded> take_encoded(Instant now) = 0;

@@ -41,7 +41,7 @@ SyntheticSource::SyntheticSource(ScreenModel model, std::uint64_t seed, Instant 
 }
 
 SourceFormat SyntheticSource::format() const {
-  return {.codec = CodecId::kSynthetic, .fps = costs_.model().fps, .max_versions = kMaxVersions};
+  return {.codec = CodecId::kSynthetic, .fps = costs_.model().fps};
 }
 
 Instant SyntheticSource::next_capture_time() const {
@@ -75,17 +75,14 @@ void SyntheticSource::start(const Job& job) {
   jobs_.insert(std::ranges::upper_bound(jobs_, job.done, {}, &Job::done), job);
 }
 
-void SyntheticSource::encode_versions(Instant now, std::span<const EncodeRequest> requests) {
+void SyntheticSource::encode(Instant now, const EncodeRequest& request) {
   invariant(!is_encoding(), "one frame is encoded at a time");
-  Duration shared = kModelledVersionTime * (std::ssize(requests) - 1);
-  if (std::exchange(is_resuming_, false)) shared += kModelledResumeTime;
-  for (const EncodeRequest& request : requests) {
-    invariant(request.id == taken_, "the capture encoded is the one taken last");
-    const std::uint32_t bytes = price(request);
-    const Duration time = is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes);
-    start({now + shared + time, request.id, bytes, request.kind, request.version});
-  }
-  slots_.apply(requests);
+  invariant(request.id == taken_, "the capture encoded is the one taken last");
+  const std::uint32_t bytes = price(request);
+  Duration time = is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes);
+  if (std::exchange(is_resuming_, false)) time += kModelledResumeTime;
+  start({now + time, request.id, bytes, request.kind});
+  slots_.apply(request);
 }
 
 void SyntheticSource::encode_join_key(Instant now, FrameId spine) {
@@ -101,8 +98,8 @@ std::optional<Encoded> SyntheticSource::take_encoded(Instant now) {
   jobs_.erase(jobs_.begin());
   const bool is_join_key = job.kind == FrameKind::kJoinKey;
   if (!is_join_key && job.kind != FrameKind::kInner) newest_spine_ = job.id;
-  const Random random = payloads_.fork(raw(job.id)).fork(is_join_key ? kMaxVersions : job.version);
-  return Encoded{job.id, is_join_key, random_bytes(random, job.bytes), job.version};
+  const Random random = payloads_.fork(raw(job.id)).fork(is_join_key ? 1 : 0);
+  return Encoded{job.id, is_join_key, random_bytes(random, job.bytes)};
 }
 
 // A packet is there once its last sample has been captured.

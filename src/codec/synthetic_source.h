@@ -18,8 +18,7 @@ constexpr Duration modelled_encode_time(std::size_t bytes) {
   return 8ms + Duration{static_cast<std::int64_t>(bytes / 2)};
 }
 inline constexpr Duration kModelledKeyTime = 300ms;
-// What each further version of a capture adds to the time of all, and a takeover to its first frame's.
-inline constexpr Duration kModelledVersionTime = 3ms;
+// What a takeover adds to the time of its first frame.
 inline constexpr Duration kModelledResumeTime = 15ms;
 // Opus at 32 kbit/s.
 inline constexpr std::size_t kModelledAudioBytes = 80;
@@ -40,7 +39,7 @@ class SyntheticSource final : public Source {
   [[nodiscard]] SourceState state() const override { return SourceState::kLive; }
 
   std::optional<Capture> take_capture(Instant now) override;
-  void encode_versions(Instant now, std::span<const EncodeRequest> requests) override;
+  void encode(Instant now, const EncodeRequest& request) override;
   void encode_join_key(Instant now, FrameId spine) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio(Instant now) override;
@@ -56,7 +55,6 @@ class SyntheticSource final : public Source {
     FrameId id{};
     std::uint32_t bytes = 0;
     FrameKind kind{};
-    std::uint8_t version = 0;
   };
 
   [[nodiscard]] Instant next_capture_time() const;

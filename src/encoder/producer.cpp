@@ -45,7 +45,7 @@ void Producer::poll(Instant now) {
     if (encoded->is_wrong) {
       ++counts_.wrong_pictures;
       discard(*encoded);
-    } else if (encoded->is_join_key || (!encoding_.empty() && is_key(encoding_.front().kind))) {
+    } else if (encoded->is_join_key || (encoding_ && is_key(encoding_->kind))) {
       held_key_ = std::move(encoded);
       held_since_ = now;
     } else {
@@ -54,7 +54,7 @@ void Producer::poll(Instant now) {
   }
   if (held_key_) release_key(now);
   if (std::exchange(holdings_changed_, false)) declare_common(now);
-  if (encoding_.empty() || (held_key_ && !held_key_->is_join_key)) take_captures(now);
+  if (!encoding_ || (held_key_ && !held_key_->is_join_key)) take_captures(now);
   if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key) start_join_key(now);
 }
 
@@ -81,8 +81,8 @@ bool Producer::is_key_on_its_way() const {
 bool Producer::wind_down(Instant now) {
   if (held_key_) take_header(*std::exchange(held_key_, {}));
   while (const std::optional<Encoded> encoded = source_.take_encoded(now)) take_header(*encoded);
-  while (encoding_.empty() && source_.take_capture(now)) continue;
-  return encoding_.empty() && !keying_;
+  while (!encoding_ && source_.take_capture(now)) continue;
+  return !encoding_ && !keying_;
 }
 
 Duration Producer::spine_period() const {
@@ -90,7 +90,7 @@ Duration Producer::spine_period() const {
 }
 
 bool Producer::is_making_key() const {
-  return keying_ || (!encoding_.empty() && is_key(encoding_.front().kind));
+  return keying_ || (encoding_ && is_key(encoding_->kind));
 }
 
 void Producer::take_captures(Instant now) {
@@ -100,17 +100,14 @@ void Producer::take_captures(Instant now) {
     newest = capture;
     if (has_begun_) note_capture(now, *capture);
   }
-  if (!newest || !encoding_.empty()) return;
+  if (!newest || encoding_) return;
   if (!has_begun_) begin_term(now, *newest);
   if (needs_shared_key_) {
     if (is_making_key() || now + kKeyLead < fence_.opens_at()) return;
     needs_shared_key_ = false;
-    start_frame(now, *newest, {planner_.plan_shared_key(*newest)});
+    start_frame(now, *newest, planner_.plan_shared_key(*newest));
   } else if (byte_budget_.tokens(now) > 0 ||
              source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
-    version_budget_.watch(children_.list());
-    planner_.set_versions(std::min(version_budget_.versions(byte_budget_.tokens(now) / max_bytes_per_second_),
-                                   static_cast<std::size_t>(source_.format().max_versions)));
     const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
     start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
   }
@@ -171,33 +168,27 @@ void Producer::note_capture(Instant now, const Capture& capture) {
   if (newest_made_ != FrameId{}) ++counts_.skipped_captures;
 }
 
-void Producer::start_frame(Instant now, const Capture& capture, const std::vector<Plan>& plans) {
+void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan) {
   if (newest_made_ != FrameId{}) --counts_.skipped_captures;
-  ++serial_;
-  std::vector<EncodeRequest> requests;
-  for (const auto& [request, level] : plans) {
-    requests.push_back(request);
-    encoding_.push_back({.epoch = cache_.epoch(),
-                         .id = capture.id,
-                         .serial = serial_,
-                         .captured = source_time(capture.at),
-                         .codec = source_.format().codec,
-                         .kind = request.kind,
-                         .level = level,
-                         .reference = request.reference,
-                         .read_slot = request.read_slot,
-                         .refresh_slot = request.refresh_slot,
-                         .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot],
-                         .version = request.version,
-                         .reference_version = request.reference_version});
-  }
-  source_.encode_versions(now, requests);
+  const EncodeRequest& request = plan.request;
+  encoding_ = {.epoch = cache_.epoch(),
+               .id = capture.id,
+               .serial = ++serial_,
+               .captured = source_time(capture.at),
+               .codec = source_.format().codec,
+               .kind = request.kind,
+               .level = plan.level,
+               .reference = request.reference,
+               .read_slot = request.read_slot,
+               .refresh_slot = request.refresh_slot,
+               .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot]};
+  source_.encode(now, request);
 }
 
 // Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
 void Producer::start_join_key(Instant now) {
   if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() ||
-      (!encoding_.empty() && encoding_.front().on_spine()) || source_.state() != SourceState::kLive) {
+      (encoding_ && encoding_->on_spine()) || source_.state() != SourceState::kLive) {
     return;
   }
   const FrameHeader& spine = cache_.spine().back()->header();
@@ -244,14 +235,7 @@ void Producer::discard(const Encoded& encoded) {
 }
 
 FrameHeader Producer::take_header(const Encoded& encoded) {
-  std::optional<FrameHeader> header;
-  const auto version = std::ranges::find(encoding_, encoded.version, &FrameHeader::version);
-  if (encoded.is_join_key) {
-    header = std::exchange(keying_, {});
-  } else if (version != encoding_.end()) {
-    header = *version;
-    encoding_.erase(version);
-  }
+  const std::optional<FrameHeader> header = std::exchange(encoded.is_join_key ? keying_ : encoding_, {});
   invariant(header && header->id == encoded.id, "the source finishes what it was asked for");
   return *header;
 }
@@ -269,9 +253,7 @@ void Producer::publish(Instant now, const Encoded& encoded) {
                     .refresh_slot = header.refresh_slot,
                     .checksum = frame.picture_checksum(),
                     .bytes = static_cast<std::uint32_t>(encoded.payload.size()),
-                    .count = planner_.references_kept(),
-                    .version = header.version,
-                    .reference_version = header.reference_version});
+                    .count = planner_.references_kept()});
   if (is_key(header.kind)) {
     fence_.limiter().on_published();
     is_key_unaccepted_ = true;
@@ -291,12 +273,10 @@ void Producer::account(Instant now, const Frame& frame) {
   if (header.on_spine()) {
     planner_.on_spine_made(frame.payload().size());
     holdings_changed_ = true;
-  } else {
-    planner_.on_inner_made(frame.payload().size());
   }
 
   const auto bytes = static_cast<double>(frame.payload().size());
-  if (header.version == kTreeVersion) ++counts_.frames;
+  ++counts_.frames;
   counts_.frame_bytes += frame.payload().size();
   byte_budget_.spend(now, std::min(bytes, byte_budget_.tokens(now) + max_bytes_per_second_));
   anchor_debt_ = std::max(0.0, anchor_debt_ - kAnchorShare * bytes);

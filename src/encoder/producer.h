@@ -7,7 +7,6 @@
 #include "encoder/key_fence.h"
 #include "encoder/reference_planner.h"
 #include "encoder/standby.h"
-#include "encoder/version_budget.h"
 
 namespace holdfast {
 
@@ -57,7 +56,7 @@ class Producer {
   [[nodiscard]] bool is_term_too_low(Instant now) const;
   void renew_term(Instant now, Capture& capture);
   void note_capture(Instant now, const Capture& capture);
-  void start_frame(Instant now, const Capture& capture, const std::vector<Plan>& plans);
+  void start_frame(Instant now, const Capture& capture, const Plan& plan);
   void start_join_key(Instant now);
   void release_key(Instant now);
   void escort_key(Instant now);
@@ -81,7 +80,6 @@ class Producer {
   double max_bytes_per_second_;
   ReferencePlanner planner_;
   TokenBucket byte_budget_;
-  VersionBudget version_budget_;
   std::optional<Capture> first_capture_;
   bool has_begun_ = false;
   FrameId newest_made_{};
@@ -90,7 +88,7 @@ class Producer {
   double anchor_debt_ = 0;
   bool needs_shared_key_ = true;
   bool holdings_changed_ = false;
-  std::vector<FrameHeader> encoding_;  // the versions of one capture that are not published yet
+  std::optional<FrameHeader> encoding_;
   std::optional<FrameHeader> keying_;
   std::optional<Encoded> held_key_;  // until the fence lets it out
   Instant held_since_ = kLongAgo;

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <bitset>
 #include <vector>
 
 #include "codec/source.h"
-#include "encoder/branch.h"
+#include "encoder/tree_shape.h"
 #include "wire/frame.h"
 
 namespace holdfast {
@@ -19,18 +18,14 @@ class ReferencePlanner {
  public:
   explicit ReferencePlanner(TreeShape shape);
 
-  // How many of the shape's branches are made, from the next spine step on.
-  void set_versions(std::size_t versions) { versions_ = versions; }
   // Every capture, encoded or not.
   void on_capture(const Capture& capture);
   Plan plan_shared_key(const Capture& capture);
   // Goes on from a spine frame of an earlier term, which viewers hold in `slot`.
   void resume(FrameId spine, std::uint8_t slot);
-  // One for each version that differs from the others.
-  std::vector<Plan> plan(const Capture& capture, bool anchor_wanted);
+  Plan plan(const Capture& capture, bool anchor_wanted);
 
   void on_spine_made(std::size_t bytes);
-  void on_inner_made(std::size_t bytes);
   // Joiners hold nothing older than this, so no anchor may reach behind it.
   void on_join_key(FrameId spine) { newest_join_key_ = spine; }
   // The spine frames in the slots that could become the common frame, oldest first.
@@ -41,24 +36,26 @@ class ReferencePlanner {
   [[nodiscard]] std::uint32_t references_kept() const;
 
  private:
-  // A tree keeps two inner frames, and a chain one.
-  static constexpr std::uint8_t kSpineSlots = kSlotCount - 3;
+  // The last two slots are for the two levels of inner frames.
+  static constexpr std::uint8_t kSpineSlots = kSlotCount - 2;
+
+  struct KeptPicture {
+    FrameId id{};
+    std::uint8_t slot = 0;
+    std::size_t bytes = 0;  // of a spine frame, once it is made
+    // The running total, so that a difference bounds the cost of reaching back.
+    std::uint64_t change_before = 0;
+  };
 
   Plan plan_spine(const Capture& capture, bool anchor_wanted);
-  std::vector<Plan> plan_inner(const Capture& capture, bool is_large);
-  void begin_step();
-  void end_flat_branch();
+  Plan plan_inner(const Capture& capture, bool is_large);
   [[nodiscard]] bool can_anchor(FrameId id) const;
-  [[nodiscard]] std::uint8_t free_spine_slot() const;
-  [[nodiscard]] std::uint8_t free_inner_slot(const EncodeRequest& request,
-                                             const std::vector<Plan>& plans) const;
-  // One bit for each slot that a branch still needs.
-  [[nodiscard]] std::bitset<kSlotCount> branch_slots() const;
+  [[nodiscard]] std::uint8_t free_spine_slot(std::uint8_t after) const;
 
   TreeShape shape_;
-  std::size_t versions_ = 1;
   std::vector<KeptPicture> spine_;  // the pinned frame, if any, then the candidates
-  std::vector<Branch> branches_;
+  std::vector<KeptPicture>
+      levels_;  // for each level from the spine outward, the newest frame at it or nearer the spine
   FrameId pinned_{};
   FrameId newest_anchor_{};
   FrameId newest_join_key_{};

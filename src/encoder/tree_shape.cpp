@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "wire/frame.h"
+#include "base/time.h"
 
 namespace holdfast {
 namespace {
@@ -18,13 +18,9 @@ constexpr std::uint64_t kGroupsInShortStep = 2;
 
 TreeShape tree_shape(int fps) {
   const auto group = static_cast<std::uint64_t>(std::max(1.0, std::round(to_seconds(kGroup) * fps)));
-  TreeShape shape{.period = kGroupsInStep * group,
-                  .short_period = kGroupsInShortStep * group,
-                  .branches = std::vector<Strides>(kFlatVersion + 1)};
-  shape.branches[kTreeVersion] = group >= 4 ? Strides{group, group / 2} : Strides{group};
-  shape.branches[kChainVersion] = {1};
-  shape.branches[kFlatVersion] = {};
-  return shape;
+  return {.period = kGroupsInStep * group,
+          .short_period = kGroupsInShortStep * group,
+          .strides = group >= 4 ? std::vector{group, group / 2} : std::vector{group}};
 }
 
 }  // namespace holdfast

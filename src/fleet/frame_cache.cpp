@@ -12,12 +12,9 @@ Frames::const_iterator first_after(const Frames& frames, FrameId id) {
                               [&](const SharedFrame& frame) { return frame->header().id <= id; });
 }
 
-SharedFrame find(const Frames& frames, FrameId id, std::uint8_t version = 0) {
-  for (auto each = std::reverse_iterator(first_after(frames, id));
-       each != frames.rend() && (*each)->header().id == id; ++each) {
-    if ((*each)->header().version == version) return *each;
-  }
-  return nullptr;
+SharedFrame find(const Frames& frames, FrameId id) {
+  const auto next = first_after(frames, id);
+  return next != frames.begin() && (*std::prev(next))->header().id == id ? *std::prev(next) : nullptr;
 }
 
 Duration age_of_first_after(const Frames& frames, FrameId id, SourceTime now) {
@@ -85,7 +82,7 @@ bool FrameCache::has(const wire::FrameTag& tag) const {
   if (newest_key_ && newest_key_->tag() == tag) return true;
   if (tag.kind != FrameKind::kInner && is_abandoned(tag.id)) return true;
   if (tag.kind == FrameKind::kJoinKey) return tag.id < newest_key_id();
-  return find(tag.kind == FrameKind::kInner ? inner_ : spine_, tag.id, tag.version) != nullptr;
+  return find(tag.kind == FrameKind::kInner ? inner_ : spine_, tag.id) != nullptr;
 }
 
 SharedFrame FrameCache::find_spine(FrameId id) const {

@@ -28,8 +28,7 @@ class InputSource final : public Av1Source {
       : Av1Source(options.max_mbps, options.wake),
         notice_(options.notice),
         on_sound_(options.on_sound),
-        shown_for_(options.shown_for),
-        saves_versions_(options.save_versions) {}
+        shown_for_(options.shown_for) {}
 
   Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {
     if (url == kDemoInput) {
@@ -58,8 +57,7 @@ class InputSource final : public Av1Source {
 
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = Av1Source::take_encoded(now);
-    if (encoded && !encoded->is_join_key && !encoded->is_wrong && (encoded->version == 0 || saves_versions_))
-      save(encoded->id, encoded->payload);
+    if (encoded && !encoded->is_join_key && !encoded->is_wrong) save(encoded->id, encoded->payload);
     return encoded;
   }
 
@@ -89,7 +87,6 @@ class InputSource final : public Av1Source {
   std::function<void(const std::string&)> notice_;
   std::function<void(ByteView)> on_sound_;
   Duration shown_for_;
-  bool saves_versions_;
   FrameId newest_saved_{};
   std::optional<IvfWriter> saved_;
   std::list<Reader> readers_;

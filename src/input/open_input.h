@@ -20,7 +20,6 @@ struct InputOptions {
   std::string audio_url;              // if set, sound comes from here instead
   std::string passphrase;             // for SRT, if the URL does not hold it
   std::filesystem::path save_stream;  // if set, an IVF file of every frame, with its id as its timestamp
-  bool save_versions = false;         // or else only version 0 of each capture
   double max_mbps = kDefaultMaxMbps;
   Duration shown_for{};  // how long the drawn desktop has been running already
   // Both may be called on any thread, and never after the source is destroyed.

@@ -1,5 +1,7 @@
 #include "relay/feed.h"
 
+#include <ranges>
+
 namespace holdfast {
 namespace {
 
@@ -10,19 +12,16 @@ constexpr Duration kJammedQueue = 120ms;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
 
-// The flat version costs half as many bytes again as the tree, whose delay stays under 250 ms up to here.
-constexpr Duration kFarRoundTrip = 110ms;
-
 // By level: on a link that is falling behind, the frames that fewest others need are left out first.
 constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
 constexpr Duration kLongestSpineWait = 20ms;  // behind one inner frame
 
-// A slow decoder gets the tree, whose levels add up to 2.5, 7.5, 15 and 30 frames a second. The last level
+// For a slow decoder: the tree's levels add up to 2.5, 7.5, 15 and 30 frames a second. The last level
 // that it gets is thinned evenly to fit, except the first, whose frames form a chain.
 bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   const std::uint64_t fps = viewer.decode_fps;
   if (fps == 0) return true;
-  if (inner.version != kTreeVersion || fps < 7) return false;
+  if (fps < 7) return false;
   if (inner.level == 1) return true;
   const std::uint64_t before = inner.level == 2 ? 7 : 15;
   const std::uint64_t turn = capture_of(inner.id) / (inner.level == 2 ? 4 : 2);
@@ -103,31 +102,15 @@ bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) {
 void Feed::add_inner_frames(const FeedView& view) {
   const auto& inner = view.stream.cache.inner();
   const SourceTime oldest = view.source_now - inner_life(view) - view.stream.bulletin.spine_period;
-  for (auto first = inner.rbegin(); first != inner.rend();) {
-    const FrameHeader& header = (*first)->header();
-    if (header.id <= view.decoded || header.captured < oldest) break;
-    const auto last = std::find_if(first, inner.rend(),
-                                   [&](const SharedFrame& each) { return each->header().id != header.id; });
-    if (!view.gate.holds(header.epoch, header.id)) add_capture(view, {first, last});
-    first = last;
-  }
-}
-
-// The smallest version that the gate admits. So a viewer stays on the chain for as long as its confirmations
-// come in time, with nothing to estimate.
-void Feed::add_capture(const FeedView& view, const Versions& versions) {
-  const bool is_far = view.sender.path().least_round_trip() > kFarRoundTrip;
-  const SharedFrame* best = nullptr;
-  for (const SharedFrame& frame : versions) {
-    if (view.sender.find(frame->tag()) != nullptr) return;
+  for (const SharedFrame& frame : std::views::reverse(inner)) {
     const FrameHeader& header = frame->header();
-    const bool is_usable = (is_far || header.version != kFlatVersion) &&
-                           header.level <= view.stream.deepest_level && view.gate.is_open_to(header) &&
-                           can_decode(view.gate.report(), header) && !is_expired(view, header);
-    if (is_usable && (best == nullptr || frame->bytes() < (*best)->bytes())) best = &frame;
+    if (header.id <= view.decoded || header.captured < oldest) break;
+    if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) continue;
+    const std::optional<Clearance> clearance = view.gate.clear(frame);
+    if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&
+        !is_expired(view, header) && has_time_for(view, *frame))
+      view.sender.start(*clearance);
   }
-  if (best == nullptr || !has_time_for(view, **best)) return;
-  if (const std::optional<Clearance> clearance = view.gate.clear(*best)) view.sender.start(*clearance);
 }
 
 bool Feed::has_time_for(const FeedView& view, const CutFrame& inner) {

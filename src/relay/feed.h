@@ -24,14 +24,11 @@ class Feed {
   [[nodiscard]] bool is_too_slow() const { return catch_up_.wants().faster_link; }
 
  private:
-  using Versions = std::ranges::subrange<std::deque<SharedFrame>::const_reverse_iterator>;  // of one capture
-
   void cancel_useless(const FeedView& view);
   bool continue_spine(const FeedView& view) const;
   static double need_for(const FeedView& view, const CutFrame& spine);
   static bool leads_to_live(const FeedView& view, const FrameHeader& step);
   static void add_inner_frames(const FeedView& view);
-  static void add_capture(const FeedView& view, const Versions& versions);
   static bool has_time_for(const FeedView& view, const CutFrame& inner);
   static bool is_out_of_touch(const FeedView& view);
   static Duration inner_life(const FeedView& view);

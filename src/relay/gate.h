@@ -22,24 +22,18 @@ class Gate {
     if (withdrew) recorder_.record({.kind = EventKind::kHeardWithdrawal, .viewer = viewer_});
     const bool starts_afresh = withdrew || confirmed.epoch != heard_.confirmed.epoch;
     confirmed.for_each_beyond(starts_afresh ? Confirmations{} : heard_.confirmed, [&](FrameId id) {
-      recorder_.record({.kind = EventKind::kHeard,
-                        .viewer = viewer_,
-                        .epoch = confirmed.epoch,
-                        .frame = id,
-                        .version = confirmed.version_of(id)});
+      recorder_.record({.kind = EventKind::kHeard, .viewer = viewer_, .epoch = confirmed.epoch, .frame = id});
     });
     heard_ = report;
     return true;
   }
 
-  // In any version.
   [[nodiscard]] bool holds(Epoch epoch, FrameId id) const {
     return heard_.confirmed.epoch == epoch && heard_.confirmed.has(id);
   }
 
   [[nodiscard]] bool is_open_to(const FrameHeader& frame) const {
-    return is_key(frame.kind) || (holds(frame.epoch, frame.reference) &&
-                                  heard_.confirmed.version_of(frame.reference) == frame.reference_version);
+    return is_key(frame.kind) || holds(frame.epoch, frame.reference);
   }
 
   // The holder must cancel the transfer if a later report shuts the gate again.

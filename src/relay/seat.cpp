@@ -196,8 +196,7 @@ void Seat::on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) {
                          .epoch = header.epoch,
                          .frame = header.id,
                          .frame_kind = header.kind,
-                         .bytes = static_cast<std::uint32_t>(bytes),
-                         .version = header.version});
+                         .bytes = static_cast<std::uint32_t>(bytes)});
 }
 
 void Seat::send(ByteView head, ByteView body) {

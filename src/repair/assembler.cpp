@@ -30,7 +30,7 @@ std::optional<Frame> Assembler::add(const wire::Piece& piece) {
   partials_.pop_back();
   std::optional<Frame> frame = Frame::verify(std::move(sealed));
   if (frame && piece.frame == wire::FrameTag{wire::epoch_tag(frame->header().epoch), frame->header().id,
-                                             frame->header().kind, frame->header().version}) {
+                                             frame->header().kind}) {
     return frame;
   }
   ++checksum_failures_;

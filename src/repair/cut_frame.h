@@ -15,7 +15,7 @@ class CutFrame {
 
   [[nodiscard]] const FrameHeader& header() const { return header_; }
   [[nodiscard]] wire::FrameTag tag() const {
-    return {wire::epoch_tag(header_.epoch), header_.id, header_.kind, header_.version};
+    return {wire::epoch_tag(header_.epoch), header_.id, header_.kind};
   }
   [[nodiscard]] std::uint32_t bytes() const { return bytes_; }
   [[nodiscard]] ByteView sealed() const { return ByteView(padded_).first(bytes_); }

@@ -28,7 +28,6 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .audio_url = settings.audio_input,
        .passphrase = settings.input_passphrase,
        .save_stream = settings.save_stream,
-       .save_versions = settings.save_versions,
        .max_mbps = settings.max_mbps,
        .shown_for = shown_for(settings),
        .wake = [&loop] { loop.wake(); },

@@ -105,8 +105,7 @@ void Playout::note_display(Instant now, const ReferenceStore::Queued& shown) {
                     .relay = shown.from,
                     .epoch = header.epoch,
                     .frame = header.id,
-                    .checksum = shown.checksum,
-                    .version = header.version});
+                    .checksum = shown.checksum});
   if (const std::optional<Duration> gap = presenter_.on_displayed(now, header)) {
     counts_.longest_gap = std::max(counts_.longest_gap, *gap);
     if (*gap > kFreeze) ++counts_.freezes;

@@ -67,15 +67,13 @@ void ReferenceStore::record_confirmation(const Frame& frame) {
                     .frame = header.id,
                     .frame_kind = header.kind,
                     .reference = header.reference,
-                    .checksum = frame.picture_checksum(),
-                    .version = header.version,
-                    .reference_version = header.reference_version});
+                    .checksum = frame.picture_checksum()});
 }
 
 void ReferenceStore::enqueue(Frame frame, RelayId from) {
   const FrameId id = frame.header().id;
   record_confirmation(frame);
-  confirmed_.add(id, frame.header().version);
+  confirmed_.add(id);
   newest_term_ = std::max(newest_term_, term_of(id));
   if (frame.header().on_spine()) newest_spine_ = id;
   const auto later = std::find_if(queue_.begin(), queue_.end(),

@@ -231,8 +231,7 @@ class Viewer::Core {
                         .relay = link.seat.notice.relay,
                         .epoch = epoch,
                         .frame = tag.id,
-                        .frame_kind = tag.kind,
-                        .version = tag.version});
+                        .frame_kind = tag.kind});
       return;
     }
   }

@@ -7,29 +7,24 @@
 
 namespace holdfast {
 
-// The frames that a viewer has confirmed among the last 128 captures up to its newest, and which version of
-// each.
+// The frames that a viewer has confirmed among the last 128 captures up to its newest.
 struct Confirmations {
   static constexpr std::uint64_t kSpan = 128;
 
   std::uint32_t withdrawals = 0;  // how often it has lost every picture
   Epoch epoch{};
   FrameId newest{};
-  // Three fields of two words, in which bit n stands for the frame n captures before `newest`: whether it is
-  // confirmed, and the low and the high bit of its version.
-  std::array<std::uint64_t, 6> bits{};
+  std::array<std::uint64_t, 2> bits{};  // bit n stands for the frame n captures before `newest`
 
-  [[nodiscard]] bool has(FrameId id) const { return test(kConfirmed, id); }
-
-  [[nodiscard]] std::uint8_t version_of(FrameId id) const {
-    return (test(kVersionLow, id) ? 1 : 0) + (test(kVersionHigh, id) ? 2 : 0);
+  [[nodiscard]] bool has(FrameId id) const {
+    const std::uint64_t back = raw(newest) - raw(id);
+    return id <= newest && back < kSpan && ((bits[back / 64] >> (back % 64)) & 1U) != 0;
   }
 
-  void add(FrameId id, std::uint8_t version = 0) {
+  void add(FrameId id) {
     if (id > newest) advance_to(id);
-    set(kConfirmed, id);
-    if ((version & 1U) != 0) set(kVersionLow, id);
-    if ((version & 2U) != 0) set(kVersionHigh, id);
+    const std::uint64_t back = raw(newest) - raw(id);
+    if (back < kSpan) bits[back / 64] |= std::uint64_t{1} << (back % 64);
   }
 
   // Calls `each` with every frame that is here and not in `known`, which is of the same epoch.
@@ -46,31 +41,11 @@ struct Confirmations {
   }
 
  private:
-  // The first word of each field.
-  static constexpr std::size_t kConfirmed = 0;
-  static constexpr std::size_t kVersionLow = 2;
-  static constexpr std::size_t kVersionHigh = 4;
-
-  [[nodiscard]] bool test(std::size_t field, FrameId id) const {
-    const std::uint64_t back = raw(newest) - raw(id);
-    return id <= newest && back < kSpan && ((bits[field + back / 64] >> (back % 64)) & 1U) != 0;
-  }
-
-  void set(std::size_t field, FrameId id) {
-    const std::uint64_t back = raw(newest) - raw(id);
-    if (back < kSpan) bits[field + back / 64] |= std::uint64_t{1} << (back % 64);
-  }
-
   void advance_to(FrameId id) {
     const std::uint64_t ahead = raw(id) - raw(newest);
-    for (const std::size_t field : {kConfirmed, kVersionLow, kVersionHigh}) {
-      const std::uint64_t low = bits[field];
-      const std::uint64_t high = bits[field + 1];
-      bits[field] = ahead < 64 ? low << ahead : 0;
-      bits[field + 1] = ahead < 64      ? (high << ahead) | (low >> (64 - ahead))
-                        : ahead < kSpan ? low << (ahead - 64)
-                                        : 0;
-    }
+    const auto [low, high] = bits;
+    bits[0] = ahead < 64 ? low << ahead : 0;
+    bits[1] = ahead < 64 ? (high << ahead) | (low >> (64 - ahead)) : ahead < kSpan ? low << (ahead - 64) : 0;
     newest = id;
   }
 };

@@ -25,8 +25,6 @@ void fields(Io& io, Header& header) {
   io.number(header.reference);
   io.fixed(header.read_slot);
   io.fixed(header.refresh_slot);
-  io.number(header.version, std::uint8_t{kMaxVersions - 1});
-  io.number(header.reference_version, std::uint8_t{kMaxVersions - 1});
 }
 
 std::uint64_t hash_content(const Bytes& sealed) {
@@ -39,7 +37,6 @@ std::uint64_t chain(std::uint64_t content_hash, std::uint64_t reference) {
 
 bool is_coherent(const FrameHeader& header) {
   if (header.id == FrameId{} || header.epoch == Epoch{}) return false;
-  if (header.on_spine() && (header.version != 0 || header.reference_version != 0)) return false;
   if (is_key(header.kind)) return header.reference == FrameId{};
   return header.reference != FrameId{} && header.reference < header.id && header.read_slot < kSlotCount &&
          (header.refresh_slot < kSlotCount || header.is_leaf());

@@ -11,12 +11,6 @@ namespace holdfast {
 
 inline constexpr std::uint8_t kDeepestLevel = 4;
 
-// The ways in which the captures between two spine frames are coded. Where two agree there is one frame,
-// which has the lower version.
-inline constexpr std::uint8_t kTreeVersion = 0;   // always made
-inline constexpr std::uint8_t kChainVersion = 1;  // each from the one before: the fewest bytes
-inline constexpr std::uint8_t kFlatVersion = 2;   // each from the spine: one wait at the gate
-
 struct FrameHeader {
   Epoch epoch{};
   FrameId id{};
@@ -29,8 +23,6 @@ struct FrameHeader {
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
   std::uint64_t reference_checksum = 0;  // for a join key, that of the frame whose picture it holds
-  std::uint8_t version = 0;
-  std::uint8_t reference_version = 0;
 
   [[nodiscard]] bool on_spine() const { return kind != FrameKind::kInner; }
   [[nodiscard]] bool is_leaf() const { return kind == FrameKind::kInner && refresh_slot == kNoSlot; }

@@ -18,7 +18,6 @@ struct FrameTag {
   std::uint32_t epoch = 0;  // the low half
   FrameId id{};
   FrameKind kind{};
-  std::uint8_t version = 0;
 
   friend bool operator==(const FrameTag&, const FrameTag&) = default;
 };
@@ -49,7 +48,6 @@ struct Piece {
     io.fixed(self.frame.epoch);
     io.number(self.frame.id);
     io.number(self.frame.kind, FrameKind::kJoinKey);
-    io.number(self.frame.version, std::uint8_t{kMaxVersions - 1});
     io.number(self.frame_bytes, std::uint32_t{kMaxFrameBytes});
     io.fixed(self.block);
     io.fixed(self.index);

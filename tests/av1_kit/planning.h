@@ -11,7 +11,7 @@ class Planning {
   EncodeRequest next(const Capture& capture, bool anchor_wanted = false) {
     planner.on_capture(capture);
     const Plan plan =
-        capture.needs_key ? planner.plan_shared_key(capture) : planner.plan(capture, anchor_wanted).front();
+        capture.needs_key ? planner.plan_shared_key(capture) : planner.plan(capture, anchor_wanted);
     return last_ = plan.request;
   }
 

@@ -130,26 +130,6 @@ TEST_F(Synthetic, ResumesFromAFrameOlderThanItsFirstCaptureAndPaysForTheDistance
   EXPECT_EQ(next.at, kStart + 33333us);
 }
 
-TEST_F(Synthetic, VersionsReadTheOldSlotsAndComeOutEachWhenDone) {
-  make(key(1));
-  make({FrameId{2}, FrameKind::kInner, FrameId{1}, 0, 5, 1});
-  const FrameId id = source.take_capture(now).value().id;
-  const EncodeRequest far{id, FrameKind::kInner, FrameId{1}, 0, 5};
-  const EncodeRequest near{id, FrameKind::kInner, FrameId{2}, 5, 6, 1, 1};
-  EXPECT_DEATH(source.encode(now, {id, FrameKind::kInner, FrameId{2}, 5, 6, 1, 0}), "holds the reference");
-  EXPECT_DEATH(source.encode_versions(now, std::to_array({far, far})), "differ");
-  EXPECT_DEATH(
-      source.encode_versions(now, std::to_array({far, {id, FrameKind::kInner, FrameId{1}, 0, 5, 2}})),
-      "one slot");
-  source.encode_versions(now, std::to_array({far, near}));
-  for (const auto& [version, bytes] : {std::pair{1, 1100}, std::pair{0, 1600}}) {
-    EXPECT_EQ(source.deadline(), now + kModelledVersionTime + modelled_encode_time(bytes));
-    const Encoded encoded = source.take_encoded(source.deadline()).value();
-    EXPECT_EQ(encoded.version, version);
-    EXPECT_EQ(encoded.payload.size(), bytes);
-  }
-}
-
 TEST(SyntheticScreen, ASourceThatStartsLaterSeesTheSameScreenUnderItsOwnIds) {
   SyntheticSource first(lecture_screen(), 1, kStart);
   SyntheticSource second(lecture_screen(), 1, kStart + 19950ms, 19950ms);

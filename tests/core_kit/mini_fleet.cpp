@@ -45,9 +45,7 @@ class ResizableSource final : public Source {
     if (capture) capture->needs_key = std::exchange(resized_, false);
     return capture;
   }
-  void encode_versions(Instant now, std::span<const EncodeRequest> requests) override {
-    inner_.encode_versions(now, requests);
-  }
+  void encode(Instant now, const EncodeRequest& request) override { inner_.encode(now, request); }
   void encode_join_key(Instant now, FrameId spine) override { inner_.encode_join_key(now, spine); }
   std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
   std::optional<AudioPacket> take_audio(Instant /*now*/) override { return std::nullopt; }
@@ -148,7 +146,8 @@ struct MiniFleet::ViewerNode final : ViewerHost {
 };
 
 MiniFleet::MiniFleet(const ScreenModel& screen, std::uint32_t encoders)
-    : MiniFleet(screen, std::vector(encoders, encoders > 1 ? std::vector{RelayId{1}, RelayId{2}} : std::vector<RelayId>{})) {}
+    : MiniFleet(screen, std::vector(encoders, encoders > 1 ? std::vector{RelayId{1}, RelayId{2}}
+                                                           : std::vector<RelayId>{})) {}
 
 MiniFleet::MiniFleet(const ScreenModel& screen, const std::vector<std::vector<RelayId>>& voters) {
   for (std::uint32_t index = 0; index < voters.size(); ++index) {

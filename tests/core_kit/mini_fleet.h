@@ -98,7 +98,7 @@ class MiniFleet final : private Recorder {
   std::multimap<Instant, std::function<void()>> agenda_;
   std::map<ConnectionId, std::size_t> routes_;  // to a relay, by the name that it knows
   std::vector<Stamped> events_;
-  std::set<std::pair<FrameId, std::uint64_t>> pictures_;  // each version, by its checksum
+  std::set<std::pair<FrameId, std::uint64_t>> pictures_;  // with their checksums
   std::vector<std::unique_ptr<EncoderNode>> encoders_;
   std::vector<std::unique_ptr<RelayNode>> relays_;
   std::vector<std::unique_ptr<ViewerNode>> viewers_;

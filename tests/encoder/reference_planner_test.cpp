@@ -12,10 +12,7 @@ constexpr std::uint32_t kChange = 3000;
 // A planner after a shared key of capture 1. Its slot table aborts if a slot read does not hold the
 // reference.
 struct Planning {
-  explicit Planning(const TreeShape& shape = {8, 8, {{4, 2}}}) : planner(shape) {
-    planner.set_versions(kMaxVersions);
-    key();
-  }
+  explicit Planning(const TreeShape& shape = {8, 8, {4, 2}}) : planner(shape) { key(); }
 
   Capture capture(std::uint32_t change) {
     const Capture next{.id = FrameId{++captures}, .change_bytes = change};
@@ -26,10 +23,8 @@ struct Planning {
   void key() { slots.apply(planner.plan_shared_key(capture(kChange)).request); }
 
   EncodeRequest frame(std::uint32_t change = kChange, bool anchor_wanted = false) {
-    versions.clear();
-    for (const Plan& plan : planner.plan(capture(change), anchor_wanted)) versions.push_back(plan.request);
-    slots.apply(versions);
-    const EncodeRequest request = versions.front();
+    const EncodeRequest request = planner.plan(capture(change), anchor_wanted).request;
+    slots.apply(request);
     if (request.kind != FrameKind::kInner) planner.on_spine_made(change);
     return request;
   }
@@ -45,7 +40,6 @@ struct Planning {
   }
 
   ReferencePlanner planner;
-  std::vector<EncodeRequest> versions;  // of the newest capture
   SlotTable slots;
   std::uint64_t captures = 0;
 };
@@ -57,18 +51,15 @@ TEST(ReferencePlanner, BuildsAShallowTree) {
   EXPECT_EQ(references, ids(1, 1, 3, 1, 5, 5, 7, 1));
 }
 
-TEST(ReferencePlanner, CodesACaptureOnceForEachDifferentReference) {
-  Planning planning(tree_shape(30));
-  std::vector<std::vector<FrameId>> references;
-  for (int count = 0; count < 12; ++count) {
-    planning.frame();
-    references.emplace_back();
-    for (const EncodeRequest& version : planning.versions) references.back().push_back(version.reference);
+TEST(ReferencePlanner, LeavesEachSpineFrameInItsSlotForFiveMoreSteps) {
+  Planning planning;
+  std::set<std::uint8_t> slots;
+  for (int step = 0; step < 6; ++step) {
+    const EncodeRequest spine = planning.steps(1);
+    planning.planner.pin(spine.id);
+    slots.insert(spine.refresh_slot);
   }
-  const std::vector expected{ids(1),       ids(1, 2),     ids(3, 3, 1),   ids(1, 4),
-                             ids(5, 5, 1), ids(5, 6, 1),  ids(7, 7, 1),   ids(5, 8, 1),
-                             ids(9, 9, 1), ids(9, 10, 1), ids(11, 11, 1), ids(1)};
-  EXPECT_EQ(references, expected);
+  EXPECT_EQ(slots.size(), 6);
 }
 
 TEST(ReferencePlanner, ShortensTheStepWhileSpineFramesAreLarge) {
@@ -152,8 +143,7 @@ TEST(ReferencePlanner, InAnyHistoryReadsTheRightSlotAndAnchorsOnlyFromThePin) {
         planning.key();
         pinned = {};
         spine = FrameId{planning.captures};
-      } else if (draw < 4) {
-        planning.planner.set_versions(any_between(1, kMaxVersions));
+
       } else if (draw < 10 && !candidates.empty()) {
         planning.planner.pin(pinned = candidates[any_between(0, candidates.size() - 1)]);
       } else if (draw < 20) {
@@ -161,10 +151,6 @@ TEST(ReferencePlanner, InAnyHistoryReadsTheRightSlotAndAnchorsOnlyFromThePin) {
       } else {
         const EncodeRequest request = planning.frame(1U << any_between(0, 16), draw % 2 == 0);
         RC_ASSERT(planning.planner.references_kept() <= std::uint32_t{kSlotCount});
-        for (const EncodeRequest& writer : planning.versions) {
-          for (const EncodeRequest& reader : planning.versions)
-            RC_ASSERT(writer.version == reader.version || writer.refresh_slot != reader.read_slot);
-        }
         if (request.kind == FrameKind::kAnchor) {
           RC_ASSERT(request.reference == pinned && raw(request.id) - raw(pinned) < 60U);
         } else {

@@ -39,17 +39,6 @@ TEST_F(TheGate, ClearsAFrameOnceItsOwnReferenceIsConfirmed) {
   EXPECT_TRUE(clears(leaf));
 }
 
-TEST_F(TheGate, StaysShutForAViewerThatHoldsAnotherVersionOfTheReference) {
-  const Frame inner = predicted(11, FrameKind::kInner, spine, 5);
-  wire::ViewerReport report{.number = 1, .confirmed = {.epoch = kEpoch}};
-  report.confirmed.add(inner.header().id, 1);
-  gate.hear(report);
-  FrameHeader child = predicted(12, FrameKind::kInner, inner).header();
-  EXPECT_FALSE(gate.is_open_to(child));
-  child.reference_version = 1;
-  EXPECT_TRUE(gate.is_open_to(child));
-}
-
 TEST_F(TheGate, IgnoresAConfirmationFromAnotherEncoderRun) {
   hear(1, ids(1), 0, Epoch{8});
   EXPECT_FALSE(clears(spine));

@@ -16,31 +16,14 @@ SimulatedRun at_round_trip(int milliseconds) {
       small_scenario(fmt::format(R"({{"links": {{"plain": {{"rtt_ms": {}}}}}}})", milliseconds)));
 }
 
-// Of the frames that viewers confirmed.
-double share_of(const SimulatedRun& run, std::uint8_t version) {
-  const std::vector<StampedEvent> confirmed = run.events(EventKind::kConfirmed);
-  const auto count =
-      std::ranges::count(confirmed, version, [](const StampedEvent& each) { return each.event.version; });
-  return static_cast<double>(count) / static_cast<double>(confirmed.size());
-}
-
-TEST(Versions, GoToEachViewerByItsRoundTrip) {
+TEST(Delivery, ShowsEveryFrameAtTheSameCostNearAndFar) {
   const SimulatedRun near = at_round_trip(8);
-  const SimulatedRun middle = at_round_trip(60);
   const SimulatedRun far = at_round_trip(130);
-  for (const SimulatedRun* run : {&near, &middle, &far}) EXPECT_EQ(run->failures(), "");
-  EXPECT_GT(share_of(near, kChainVersion), 0.7);
-  EXPECT_GT(share_of(middle, kTreeVersion), 0.99);
-  EXPECT_GT(share_of(far, kFlatVersion), 0.3);
-  EXPECT_LT(*near.report.all.bytes_ratio, 0.92 * *middle.report.all.bytes_ratio);
-}
-
-TEST(Versions, AreLeftOutWhereTheEncodersLinkFitsOnlyTheTree) {
-  const SimulatedRun run(
-      small_scenario(R"({"duration_s": 30, "encoder_link": {"mbps": 200}, "links": {"plain": {"rtt_ms": 8}},
-      "sites": [{"name": "all", "relays": [0, 39], "core_rtt_ms": 2, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 1000}]})"));
-  EXPECT_EQ(run.failures(), "");
-  EXPECT_LT(share_of(run, kChainVersion), 0.3);
+  for (const SimulatedRun* run : {&near, &far}) {
+    EXPECT_EQ(run->failures(), "");
+    EXPECT_GT(*run->report.all.fps_min, 29.5);
+  }
+  EXPECT_LT(*far.report.all.bytes_ratio, 1.15 * *near.report.all.bytes_ratio);
 }
 
 TEST(OneFarViewer, ChangesNothingForTheOthers) {

@@ -15,7 +15,7 @@ void add_some(Confirmations& confirmed, Model& model) {
     const std::uint64_t reach = *rc::gen::element(3, 70, 140);
     const std::uint64_t newest = raw(confirmed.newest);
     const std::uint64_t id = any_between(newest > reach ? newest - reach : 1, newest + reach);
-    confirmed.add(FrameId{id}, static_cast<std::uint8_t>(id % 4));
+    confirmed.add(FrameId{id});
     model.insert(id);
   }
   std::erase_if(model, [&](std::uint64_t id) { return id + Confirmations::kSpan <= raw(confirmed.newest); });
@@ -29,7 +29,6 @@ TEST(Confirmations, HoldExactlyWhatWasAddedWithinTheWindow) {
     RC_ASSERT(raw(confirmed.newest) == (model.empty() ? 0 : *model.rbegin()));
     for (std::uint64_t id = 0; id < raw(confirmed.newest) + 200; ++id) {
       RC_ASSERT(confirmed.has(FrameId{id}) == model.contains(id));
-      RC_ASSERT(confirmed.version_of(FrameId{id}) == (model.contains(id) ? id % 4 : 0));
     }
   });
 }

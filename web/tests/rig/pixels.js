@@ -13,7 +13,7 @@ export const termOf = (id) => Math.floor(id / 2 ** 32);
 export function keepStream(scope) {
   const folder = makeFolder(scope);
   let runs = 0;
-  return { folder, args: () => ["--save-stream", join(folder, `${++runs}.ivf`), "--save-versions"] };
+  return { folder, args: () => ["--save-stream", join(folder, `${++runs}.ivf`)] };
 }
 
 /** Runs in the page: hashes each picture as it is painted. */
@@ -54,22 +54,20 @@ function readIvf(file) {
 }
 
 /**
- * Every version of every frame, from the first key and through each takeover. A term comes from the run that made
+ * Every frame, from the first key and through each takeover. A term comes from the run that made
  * it, and ends where the viewer left it, since a deposed leader goes on for a while.
  */
 function wholeStream(folder, displayed) {
   const runs = readdirSync(folder).map((name) => readIvf(join(folder, name)));
   const used = displayed.flatMap(({ passed }) => passed);
   const terms = [...new Set(runs.flat().map(({ id }) => termOf(id)))].sort((a, b) => a - b);
-  // Its size tells which version a picture was. A join key stands for a spine frame, which has only one.
-  const shown = new Map(displayed.map(({ id, kind, bytes }) => [id, kind === "joinKey" ? "any" : bytes]));
-  const isWanted = ({ id, payload }) => [payload.length, "any"].includes(shown.get(id));
+  const shown = new Set(displayed.map(({ id }) => id));
   return terms.flatMap((term) => {
     const parts = runs.map((frames) => frames.filter(({ id }) => termOf(id) === term));
     const [made] = parts.sort((a, b) => b.length - a.length);
     const last = Math.max(...used.filter((id) => termOf(id) === term));
     const frames = last > 0 ? made.filter(({ id }) => id <= last) : made;
-    return frames.map((frame) => ({ ...frame, wanted: isWanted(frame) }));
+    return frames.map((frame) => ({ ...frame, wanted: shown.has(frame.id) }));
   });
 }
 
