@@ -27,6 +27,9 @@ inline constexpr Duration kAudioPacketTime = 20ms;
 // Eight fit a message.
 inline constexpr std::size_t kMaxOpusBytes = 128;
 
+// From capture to display, unless the operator sets another.
+inline constexpr Duration kDefaultPlayout = 240ms;
+
 enum class Carrier : std::uint8_t { kWebTransport, kWebSocket };
 
 enum class CodecId : std::uint8_t { kSynthetic, kAv1 };

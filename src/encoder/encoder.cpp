@@ -11,8 +11,8 @@
 namespace holdfast {
 namespace {
 
-// An older capture is of a source that has since gone.
-constexpr Duration kFreshCapture = 100ms;
+// A standby leaves its captures untaken for this long, so that it can code those that the leader never sent.
+constexpr Duration kCapturesKept = 400ms;
 
 }  // namespace
 
@@ -66,7 +66,9 @@ class Encoder::Core {
                              .own_run = news.run});
       children_.poll(now, news, {.cut_off = standby_.has_value(), .lag_limit = kRootLagLimit});
     }
-    return std::min({children_.deadline(), source_.deadline(), fence_.deadline(),
+    // A standby looks at its source often enough anyway.
+    const Instant source_due = standby_ && source_.deadline() <= now ? now + 2ms : source_.deadline();
+    return std::min({children_.deadline(), source_due, fence_.deadline(),
                      standby_ ? standby_->deadline() : producer_->deadline()});
   }
 
@@ -109,8 +111,7 @@ class Encoder::Core {
 
   void poll_standby(Instant now) {
     if (producer_ && producer_->wind_down(now)) producer_.reset();
-    while (const std::optional<Capture> capture = producer_ ? std::nullopt : source_.take_capture(now))
-      newest_capture_ = capture;
+    while (!producer_ && source_.take_capture(now - kCapturesKept)) continue;
     sound_.stand_by(now);
     replica_.poll(now, false);
     const std::optional<Inheritance> inheritance = standby_->poll(now, has_input(), !producer_);
@@ -120,11 +121,10 @@ class Encoder::Core {
   void lead(Instant now, const Inheritance& inheritance) {
     standby_.reset();
     if (!inheritance.source_now) cache_ = FrameCache(Epoch{random_.next() | 1U});
-    if (newest_capture_ && now - newest_capture_->at > kFreshCapture) newest_capture_.reset();
 
     const Instant origin = now - inheritance.source_now.value_or(Producer::kFirstSourceTime);
     producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, replica_, recorder_, counts_},
-                      config_.max_mbps, inheritance, origin, std::exchange(newest_capture_, {}));
+                      config_, inheritance, origin);
     recent_audience_.update(now, {.members = inheritance.recent_audience});
     keys_before_term_ = counts_.keys;
     producer_->record_term(EventKind::kLed);
@@ -149,7 +149,7 @@ class Encoder::Core {
     // Its own last key needs no mention: relays have it, or are about to.
     if (counts_.keys == keys_before_term_)
       bulletin.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
-    if (config_.playout) bulletin.playout = std::max<Duration>(*config_.playout, 1ms);
+    bulletin.playout = config_.playout;
     bulletin.newest_key = cache_.newest_key_id();
     bulletin.common = producer_->common();
     bulletin.newest_spine = cache_.newest_spine();
@@ -173,7 +173,6 @@ class Encoder::Core {
   std::uint64_t keys_before_term_ = 0;
   std::optional<Standby> standby_;    // unless it leads
   std::optional<Producer> producer_;  // while it leads, and then until the source is idle
-  std::optional<Capture> newest_capture_;
 };
 
 Encoder::Encoder(Instant now, const EncoderConfig& config, Source& source, ServerPort& port,

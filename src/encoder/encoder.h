@@ -16,11 +16,11 @@ namespace holdfast {
 struct EncoderConfig {
   std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
   std::string stream = "lecture";
-  double max_mbps = kDefaultMaxMbps;  // captures are skipped to stay under it
-  std::uint32_t index = 0;            // 0 or 1. Of two that start together, 0 leads.
-  std::optional<Address> peer;        // the other encoder
-  std::vector<RelayId> voters;        // sorted, and at most wire::kMaxVoters
-  std::optional<Duration> playout;    // the delay from capture to display that the operator asks for
+  double max_mbps = kDefaultMaxMbps;   // captures are skipped to stay under it
+  std::uint32_t index = 0;             // 0 or 1. Of two that start together, 0 leads.
+  std::optional<Address> peer;         // the other encoder
+  std::vector<RelayId> voters;         // sorted, and at most wire::kMaxVoters
+  Duration playout = kDefaultPlayout;  // the delay from capture to display that the operator asks for
 };
 
 struct ChildStatus {

@@ -11,6 +11,8 @@ namespace {
 // Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
 constexpr Duration kLongestSkip = 400ms;
 constexpr Duration kStaleKey = 3s;
+// Two encoders' clocks differ by less.
+constexpr Duration kSameCapture = 16ms;
 // By then every relay that can hear a new leader has come to it, and been counted.
 constexpr Duration kElectionLasts = 1s;
 // However often it is asked for.
@@ -22,8 +24,8 @@ constexpr double kAnchorShare = 0.03;
 
 }  // namespace
 
-Producer::Producer(const Parts& parts, double max_mbps, const Inheritance& inheritance, Instant origin,
-                   std::optional<Capture> capture)
+Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheritance& inheritance,
+                   Instant origin)
     : source_(parts.source),
       cache_(parts.cache),
       children_(parts.children),
@@ -34,10 +36,10 @@ Producer::Producer(const Parts& parts, double max_mbps, const Inheritance& inher
       inheritance_(inheritance),
       term_(inheritance.term),
       origin_(origin),
-      max_bytes_per_second_(max_mbps * 1e6 / 8),
+      max_bytes_per_second_(config.max_mbps * 1e6 / 8),
+      playout_(config.playout),
       planner_(tree_shape(source_.format().fps)),
-      byte_budget_(max_bytes_per_second_, max_bytes_per_second_),
-      first_capture_(capture) {}
+      byte_budget_(max_bytes_per_second_, max_bytes_per_second_) {}
 
 void Producer::poll(Instant now) {
   if (is_key_unaccepted_) escort_key(now);
@@ -93,13 +95,25 @@ bool Producer::is_making_key() const {
   return keying_ || (encoding_ && is_key(encoding_->kind));
 }
 
-void Producer::take_captures(Instant now) {
-  std::optional<Capture> newest = std::exchange(first_capture_, {});
+// The oldest that can still be shown in time, or else the newest. Viewers have nothing else in hand just
+// after a takeover.
+std::optional<Capture> Producer::next_capture(Instant now) {
+  const bool is_taking_over = source_time(now) - start_of(term_) < kElectionLasts;
+  const Duration patience = is_taking_over ? playout_ * 5 / 4 : playout_ / 3;
+  std::optional<Capture> newest;
   while (std::optional<Capture> capture = source_.take_capture(now)) {
+    if (!has_begun_ && source_time(capture->at) < inheritance_.sent_until + kSameCapture) continue;
     if (has_begun_ && is_term_too_low(now)) renew_term(now, *capture);
-    newest = capture;
     if (has_begun_) note_capture(now, *capture);
+    newest = capture;
+    const bool can_be_shown = has_begun_ ? !needs_shared_key_ : inheritance_.picture.has_value();
+    if (can_be_shown && !encoding_ && byte_budget_.tokens(now) > 0 && now - capture->at < patience) break;
   }
+  return newest;
+}
+
+void Producer::take_captures(Instant now) {
+  std::optional<Capture> newest = next_capture(now);
   if (!newest || encoding_) return;
   if (!has_begun_) begin_term(now, *newest);
   if (needs_shared_key_) {
@@ -132,7 +146,7 @@ void Producer::begin_term(Instant now, Capture& capture) {
   const std::uint8_t slot = is_key(picture->kind) ? 0 : picture->refresh_slot;
   if (!source_.resume(now, picture->id, slot)) return;
   needs_shared_key_ = false;
-  serial_ = picture->serial;
+  serial_ = picture->serial + (number - capture_of(picture->id) - 1);
   slot_checksums_[slot] = inheritance_.picture_checksum;
   planner_.resume(picture->id, slot);
 }

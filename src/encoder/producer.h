@@ -29,9 +29,8 @@ class Producer {
     EncoderStatus& counts;
   };
 
-  // `origin` is when the source's clock began. `capture` was taken last, and has not been encoded.
-  Producer(const Parts& parts, double max_mbps, const Inheritance& inheritance, Instant origin,
-           std::optional<Capture> capture);
+  // `origin` is when the source's clock began.
+  Producer(const Parts& parts, const EncoderConfig& config, const Inheritance& inheritance, Instant origin);
 
   void on_report() { holdings_changed_ = true; }
   // Publishes what is ready, and begins what is due.
@@ -51,6 +50,7 @@ class Producer {
   [[nodiscard]] SourceTime source_time(Instant at) const { return std::max(at - origin_, SourceTime{}); }
 
  private:
+  std::optional<Capture> next_capture(Instant now);
   void take_captures(Instant now);
   void begin_term(Instant now, Capture& capture);
   [[nodiscard]] bool is_term_too_low(Instant now) const;
@@ -78,9 +78,9 @@ class Producer {
   Term term_;
   Instant origin_;
   double max_bytes_per_second_;
+  Duration playout_;
   ReferencePlanner planner_;
   TokenBucket byte_budget_;
-  std::optional<Capture> first_capture_;
   bool has_begun_ = false;
   FrameId newest_made_{};
   FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key

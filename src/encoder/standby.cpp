@@ -101,6 +101,7 @@ void Standby::take_survey(Instant now, bool has_input) {
     if (its.run.epoch != cache_.epoch() || its.run == Run{}) continue;
     survey_.highest_term = std::max(survey_.highest_term, its.run.term);
     if (its.run.term > survey_.newest.run.term) continue;
+    survey_.newest.newest_captured = std::max(survey_.newest.newest_captured, its.newest_captured);
     if (its.newest_spine > survey_.newest.newest_spine) {
       survey_.newest.newest_spine = its.newest_spine;
       survey_.newest.spine_captured = its.spine_captured;
@@ -194,6 +195,7 @@ Inheritance Standby::inheritance(Instant now) const {
       .picture_checksum = replica_.checksum(),
       .newest_known = is_ahead ? cache_.newest() : survey_.newest.newest_spine,
       .newest_captured = is_ahead ? cache_.newest_captured() : survey_.newest.spine_captured,
+      .sent_until = std::max(survey_.newest.newest_captured, cache_.newest_captured()),
       .recent_audience = survey_.recent_audience};
 }
 

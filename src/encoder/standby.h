@@ -19,6 +19,7 @@ struct Inheritance {
   std::uint64_t picture_checksum = 0;
   FrameId newest_known{};  // the newest frame that it or a relay has, and when it was captured
   SourceTime newest_captured{};
+  SourceTime sent_until{};  // relays have the captures up to this one
   std::uint32_t recent_audience = 0;
 };
 

@@ -12,7 +12,7 @@ namespace holdfast {
 class FrameCache {
  public:
   static constexpr Duration kSpineKept = 30s;
-  static constexpr Duration kInnerKept = 2500ms;
+  static constexpr Duration kInnerKept = 4500ms;
   static constexpr std::size_t kMaxSpineBytes = std::size_t{64} << 20;
 
   explicit FrameCache(Epoch epoch = {}) : epoch_(epoch) {}

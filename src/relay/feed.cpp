@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+
 namespace holdfast {
 namespace {
 
@@ -27,6 +28,8 @@ bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   const std::uint64_t turn = capture_of(inner.id) / (inner.level == 2 ? 4 : 2);
   return fps > before && turn * (fps - before) % (before + 1) < fps - before;
 }
+
+
 
 }  // namespace
 
@@ -62,7 +65,9 @@ void Feed::cancel_useless(const FeedView& view) {
         view.gate.holds(frame.epoch, frame.id)) {
       return true;
     }
-    if (!frame.on_spine()) return frame.id <= view.decoded || is_expired(view, frame);
+    // One that is past all that the viewer holds will be its first picture after an outage, however old.
+    if (!frame.on_spine()) return frame.id <= view.decoded ||
+             (frame.id < view.gate.report().confirmed.newest && is_expired(view, frame));
     if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
     return frame.id <= view.position || transfer.is_delivered();
   });
@@ -101,10 +106,10 @@ bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) {
 
 void Feed::add_inner_frames(const FeedView& view) {
   const auto& inner = view.stream.cache.inner();
-  const SourceTime oldest = view.source_now - inner_life(view) - view.stream.bulletin.spine_period;
+
   for (const SharedFrame& frame : std::views::reverse(inner)) {
     const FrameHeader& header = frame->header();
-    if (header.id <= view.decoded || header.captured < oldest) break;
+    if (header.id <= view.decoded || view.position == FrameId{}) break;
     if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) continue;
     const std::optional<Clearance> clearance = view.gate.clear(frame);
     if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&
@@ -116,7 +121,9 @@ void Feed::add_inner_frames(const FeedView& view) {
 bool Feed::has_time_for(const FeedView& view, const CutFrame& inner) {
   const Duration sending = from_seconds(inner.bytes() / view.sender.bytes_per_second());
   const bool holds_up_spine = view.stream.cache.newest_spine() > view.position && sending > kLongestSpineWait;
-  return !holds_up_spine && view.sender.backlog() + sending <= kBacklogLimit[inner.header().level];
+  return !holds_up_spine &&
+         view.sender.backlog() + sending <=
+             kBacklogLimit[inner.header().level];
 }
 
 // A spare adds nothing to a queue on the viewer's own link. And a hello from far behind may itself have
@@ -131,10 +138,11 @@ bool Feed::is_out_of_touch(const FeedView& view) {
 }
 
 Duration Feed::inner_life(const FeedView& view) {
-  return 300ms + 2 * view.sender.path().least_round_trip();
+  return view.stream.bulletin.playout + 160ms + 2 * view.sender.path().least_round_trip();
 }
 
-// The rest of a step hangs on the heads of its groups, so they are of use until the next step is confirmed.
+// The rest of a step hangs on the heads of its groups, so they are of use until the next step is confirmed. In a
+// replay they are the pictures that fill the wait at the gate.
 bool Feed::is_expired(const FeedView& view, const FrameHeader& inner) {
   if (term_of(inner.id) < term_of(view.position)) return true;
   return (inner.level > 1 || inner.id < view.position) && view.source_now - inner.captured > inner_life(view);

@@ -375,6 +375,7 @@ wire::Progress Uplink::progress(Instant now) const {
           .newest_key = cache.newest_key_id(),
           .newest_spine = cache.newest_spine(),
           .spine_captured = cache.spine().empty() ? SourceTime{} : cache.spine().back()->header().captured,
+          .newest_captured = cache.newest_captured(),
           .chain_from = cache.chain_from(),
           .source_now = stream_.clock.at(now),
           .sound = stream_.sound_held(now),

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+
 namespace holdfast {
 namespace {
 
@@ -10,6 +11,7 @@ constexpr std::size_t kMaxLogged = 8192;    // older packets count as lost
 constexpr Duration kLongestReordering = 80ms;
 constexpr std::size_t kEnvelopeBytes = 76;  // a piece's header, QUIC, UDP and IP
 constexpr double kPacketBytes = wire::kMaxPieceBytes + kEnvelopeBytes;
+constexpr Duration kOutage = 150ms;  // with no answer
 constexpr Duration kQueueAllowance = 120ms;
 constexpr Duration kLongestFirstRoundTrip = 400ms;
 // Past this the receiver is gone, or its answers are stuck in a queue that would make every frame stale.
@@ -193,16 +195,22 @@ void Sender::send(Instant now, PieceSink& sink) {
     Transfer& transfer = *std::find_if(transfers_.begin(), transfers_.end(), is_owed);
     emit(now, transfer, burst_pieces(transfer), sink);
   } else if (probe_due() <= now) {
-    // The newest spine frame is what the receiver needs most if the link has been down.
-    Transfer* chosen = nullptr;
-    for (Transfer& transfer : transfers_) {
-      const FrameKind kind = transfer.frame().header().kind;
-      const bool is_better = chosen == nullptr || kind == FrameKind::kSpine || kind == FrameKind::kAnchor;
-      if (awaits_answer(transfer) && is_better) chosen = &transfer;
-    }
     last_probe_at_ = now;
-    if (chosen != nullptr) emit(now, *chosen, 1, sink);
+    if (Transfer* chosen = choose_probe(now)) emit(now, *chosen, 1, sink);
   }
+}
+
+// The newest spine frame is what the receiver needs most if the link has been down. A viewer gets the newest inner frame too, which is
+// smaller and so is its first picture.
+Transfer* Sender::choose_probe(Instant now) {
+  const FrameKind wanted = is_in_outage(now) && next_sequence() % 3 == 0 ? FrameKind::kInner : FrameKind::kSpine;
+  Transfer* chosen = nullptr;
+  for (Transfer& transfer : transfers_) {
+    const FrameKind kind = transfer.frame().header().kind;
+    const bool is_wanted = (kind == FrameKind::kAnchor ? FrameKind::kSpine : kind) == wanted;
+    if (is_wanted ? !transfer.is_delivered() : chosen == nullptr && awaits_answer(transfer)) chosen = &transfer;
+  }
+  return chosen;
 }
 
 void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink) {
@@ -258,7 +266,12 @@ Instant Sender::probe_due() const {
 // A link that has never answered may be a full queue, which probes would only feed.
 Duration Sender::probe_spacing() const {
   if (!path_.is_measured()) return 60ms;
-  return std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
+  const Duration usual = std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms) ;
+  return is_in_outage(last_sent_at_) ? usual / 2 : usual;
+}
+
+bool Sender::is_in_outage(Instant at) const {
+  return !profile_.answers_leaves && path_.is_measured() && at > last_progress_at_ + kOutage;
 }
 
 bool Sender::is_unanswered(Instant at) const {

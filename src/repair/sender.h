@@ -87,6 +87,8 @@ class Sender {
   [[nodiscard]] Instant burst_due() const;
   [[nodiscard]] Instant probe_due() const;
   [[nodiscard]] Duration probe_spacing() const;
+  [[nodiscard]] Transfer* choose_probe(Instant now);
+  [[nodiscard]] bool is_in_outage(Instant at) const;
   [[nodiscard]] std::uint64_t next_sequence() const { return first_logged_ + log_.size(); }
 
   LinkProfile profile_;

@@ -1,11 +1,6 @@
 #include "repair/transfer.h"
 
 namespace holdfast {
-namespace {
-
-constexpr double kBurstLoss = 0.5;
-
-}  // namespace
 
 Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path, Stakes stakes)
     : number_(number),
@@ -60,10 +55,7 @@ void Transfer::top_up(const Path& path) {
   for (Block& block : blocks_) {
     if (block.in_flight + block.owed >= block.missing) continue;
     const double failure = tolerable_failure(frame_->header(), path, Stakes::kTopUp);
-    // A spine frame that has met a burst of loss twice is probably still in it.
-    const bool is_in_burst = frame_->header().on_spine() && !is_key(frame_->header().kind) && is_repairing();
-    owe(block,
-        pieces_to_send(block.missing, is_in_burst ? kBurstLoss : path.loss(), failure) - block.in_flight);
+    owe(block, pieces_to_send(block.missing, path.loss(), failure) - block.in_flight);
   }
 }
 

@@ -11,12 +11,17 @@ constexpr std::size_t kMaxQueued = 160;
 
 }  // namespace
 
-Playout::Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder)
-    : viewer_(viewer), host_(host), recorder_(recorder), store_(viewer, recorder), presenter_(store_) {}
+Playout::Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder, Duration decode_time)
+    : viewer_(viewer),
+      host_(host),
+      recorder_(recorder),
+      decode_time_(decode_time),
+      store_(viewer, recorder),
+      presenter_(store_) {}
 
-void Playout::on_source_clock(Instant now, Epoch epoch, SourceTime reading, Duration round_trip) {
-  if (epoch != Epoch{} && (epoch == store_.run().epoch || store_.run() == Run{}))
-    presenter_.on_source_clock(now, epoch, reading, round_trip);
+void Playout::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
+  if (notice.epoch != Epoch{} && (notice.epoch == store_.run().epoch || store_.run() == Run{}))
+    presenter_.on_notice(now, notice, carrier);
 }
 
 // The terms of two epochs do not compare, but the ages of their runs do.
@@ -35,7 +40,7 @@ bool Playout::accept(Instant now, Frame frame, RelayId from) {
   if (outcome == kRejected) return false;
   ++counts_.verified;
   if (is_key(header.kind)) ++counts_.keys;
-  if (outcome != kVerified) presenter_.on_arrival(now, header, outcome == kRestarted);
+  if (outcome != kVerified) presenter_.on_arrival(now, header);
   return true;
 }
 
@@ -75,17 +80,18 @@ Instant Playout::deadline(Instant now) const {
 }
 
 Instant Playout::picture_deadline(Instant now) const {
-  return store_.queue().empty() || waits_for_decoder_ ? kNever : presenter_.due_at(now);
+  return store_.queue().empty() || waits_for_decoder_ ? kNever : presenter_.due_at(now) - decode_time_;
 }
 
 void Playout::decode_first(Instant now, bool display) {
+  const Instant show_at = std::max(now, presenter_.due_at(now));
   const std::optional<ReferenceStore::Queued> next = store_.take();
   if (!next) {
     ++counts_.broken_chains;
     return;
   }
   const FrameHeader& header = next->frame.header();
-  if (display) note_display(now, *next);
+  if (display) note_display(show_at, *next);
   pace_.on_decode();
   host_.decode({.codec = header.codec,
                 .epoch = header.epoch,
@@ -95,10 +101,11 @@ void Playout::decode_first(Instant now, bool display) {
                 .checksum = next->checksum,
                 .payload = next->frame.payload(),
                 .display = display,
-                .delay = presenter_.age(now, header)});
+                .show_at = show_at,
+                .delay = presenter_.age(show_at, header)});
 }
 
-void Playout::note_display(Instant now, const ReferenceStore::Queued& shown) {
+void Playout::note_display(Instant at, const ReferenceStore::Queued& shown) {
   const FrameHeader& header = shown.frame.header();
   recorder_.record({.kind = EventKind::kDisplayed,
                     .viewer = viewer_,
@@ -106,12 +113,12 @@ void Playout::note_display(Instant now, const ReferenceStore::Queued& shown) {
                     .epoch = header.epoch,
                     .frame = header.id,
                     .checksum = shown.checksum});
-  if (const std::optional<Duration> gap = presenter_.on_displayed(now, header)) {
+  if (const std::optional<Duration> gap = presenter_.on_displayed(at, header)) {
     counts_.longest_gap = std::max(counts_.longest_gap, *gap);
     if (*gap > kFreeze) ++counts_.freezes;
   }
   ++counts_.displayed;
-  counts_.delay = presenter_.age(now, header);
+  counts_.delay = presenter_.age(at, header);
 }
 
 void Playout::describe(wire::ViewerReport& report) const {

@@ -19,9 +19,10 @@ class Playout {
     Duration delay{};
   };
 
-  Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder);
+  // Each decode is ordered up to `decode_time` before its picture is to be shown.
+  Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder, Duration decode_time = {});
 
-  void on_source_clock(Instant now, Epoch epoch, SourceTime reading, Duration round_trip);
+  void on_notice(Instant now, const wire::Notice& notice, Carrier carrier);
   void on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
     presenter_.on_clock_step(now, epoch, reading);
   }
@@ -33,11 +34,9 @@ class Playout {
   bool accept(Instant now, Frame frame, RelayId from);
   // Returns true if it shows that a packet is missing.
   bool on_sound(Instant now, const wire::Sound& sound) { return sound_.add(now, sound_point(now), sound); }
-  void expect_loss(double loss) { presenter_.expect_loss(loss); }
   void withdraw() { store_.withdraw(); }
   void set_visible(bool visible) { presenter_.set_visible(visible); }
   void on_woken(Instant now) { presenter_.on_woken(now); }
-  void set_source_lost(bool lost) { presenter_.set_source_lost(lost); }
 
   void poll(Instant now);
   [[nodiscard]] Instant deadline(Instant now) const;
@@ -53,11 +52,12 @@ class Playout {
   [[nodiscard]] Instant picture_deadline(Instant now) const;
   [[nodiscard]] SoundBuffer::Point sound_point(Instant now) const;
   void decode_first(Instant now, bool display);
-  void note_display(Instant now, const ReferenceStore::Queued& shown);
+  void note_display(Instant at, const ReferenceStore::Queued& shown);
 
   ViewerId viewer_;
   ViewerHost& host_;
   Recorder& recorder_;
+  Duration decode_time_;
   ReferenceStore store_;
   Presenter presenter_;
   DecoderPace pace_;

@@ -1,37 +1,29 @@
 #pragma once
 
-#include <array>
-
 #include "base/recent_minimum.h"
+#include "base/terms.h"
 
 namespace holdfast {
 
-// How long after the quickest possible arrival a frame is shown: long enough for nearly all of them on this
-// link.
+// How long after its quickest possible arrival a frame is shown: what is left of the operator's budget, or
+// more if this link needs it.
 class PlayoutDelay {
  public:
-  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
-  // Before there are samples, a lossy link is given room for a few resends.
-  void expect_loss(double loss);
-  void on_arrival(Instant now, Duration lateness);
+  void on_link(Instant now, Duration round_trip, Duration budget, Carrier carrier);
+  void on_arrival(Duration lateness);
 
-  [[nodiscard]] Duration value() const { return delay_; }
-  // Most frames arrive sooner than this.
-  [[nodiscard]] Duration usual_limit() const { return usual_; }
-  // Any later, and it is catching up rather than watching.
-  [[nodiscard]] Duration limit() const;
+  [[nodiscard]] Duration value() const;
+  // It is catching up, and not merely late.
+  [[nodiscard]] bool is_replayed(Duration lateness) const { return lateness > value() + 300ms; }
+  // Half of the frames arrive sooner than this.
+  [[nodiscard]] Duration usual() const { return median_; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_.empty() ? Duration{} : round_trip_.value(); }
 
  private:
-  void add(Duration sample);
-
-  std::array<std::int32_t, 256> samples_us_{};
-  RecentMinimum earliness_{30s};
-  std::size_t count_ = 0;
-  Duration round_trip_{};
-  Duration usual_{};
-  Duration target_{};
-  Duration delay_{};
-  Instant catching_up_until_ = kLongAgo;
+  RecentMinimum round_trip_;
+  Duration planned_{};
+  Duration median_{};
+  Duration high_{};  // nine frames in ten arrive sooner
 };
 
 }  // namespace holdfast

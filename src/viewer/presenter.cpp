@@ -5,27 +5,33 @@
 namespace holdfast {
 namespace {
 
+constexpr Duration kLongestGap = 95ms;       // with a frame in hand
 constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
-constexpr std::size_t kMaxOverdue = 3;       // frames shown in quick succession; earlier ones are passed over
-constexpr Duration kReplayInterval = 130ms;  // not a fast-forward, and slow enough to keep a frame in hand
-constexpr Duration kOverdue = 50ms;
-constexpr Duration kStretch = 110ms;
-constexpr Duration kLongestWait = 130ms;  // with a frame in hand
-constexpr Duration kHoleWait = 40ms;      // for a missing frame, which is lost once a later one is decoded
-constexpr Duration kNearlyLive = 900ms;
+constexpr Duration kFrameInterval = 33ms;
+constexpr Duration kReplayInterval = 50ms;
+constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once a later one is decoded
+constexpr Duration kBreak = 250ms;
+constexpr Duration kFirstPictureDue = 2200ms;  // a joiner is promised it in 2.5 s
 constexpr Duration kJammed = 1900ms;
+constexpr Duration kLongAsleep = 3s;
+constexpr Duration kLongestHiding = 2s;
 
 }  // namespace
 
-void Presenter::on_source_clock(Instant now, Epoch epoch, SourceTime reading, Duration round_trip) {
+void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
+  welcomed_at_ = std::min(welcomed_at_, now);
+  set_clock(now, notice.epoch, notice.source_now);
+  delay_.on_link(now, notice.round_trip, notice.playout, carrier);
+}
+
+void Presenter::set_clock(Instant now, Epoch epoch, SourceTime reading) {
   if (std::exchange(clock_epoch_, epoch) != epoch) {
     clock_ = {};
-    newest_news_ = {};
+    newest_news_ = newest_captured_ = {};
+    displayed_ = {};
   }
   newest_news_ = std::max(newest_news_, reading);
   clock_.observe(now, reading);
-  round_trip_ = round_trip;
-  delay_.set_round_trip(round_trip);
 }
 
 void Presenter::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
@@ -35,21 +41,24 @@ void Presenter::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
   newest_news_ = reading;
 }
 
-void Presenter::on_arrival(Instant now, const FrameHeader& header, bool is_restart) {
-  if (std::exchange(epoch_, header.epoch) != header.epoch) {
-    displayed_ = {};
-    on_source_clock(now, header.epoch, header.captured, round_trip_);
-  }
-  if (header.epoch == clock_epoch_) newest_news_ = std::max(newest_news_, header.captured);
-  delay_.on_arrival(now, is_restart ? Duration::max() : lateness(now, header));
+void Presenter::on_arrival(Instant now, const FrameHeader& header) {
+  if (header.epoch != clock_epoch_) set_clock(now, header.epoch, header.captured);
+  newest_news_ = std::max(newest_news_, header.captured);
+  newest_captured_ = std::max(newest_captured_, header.captured);
+  if (store_.queue().size() == 1) resumed_at_ = now;
+  delay_.on_arrival(lateness(now, header));
 }
 
-std::optional<Duration> Presenter::on_displayed(Instant now, const FrameHeader& header) {
-  const Duration gap = now - std::exchange(displayed_at_, now);
+std::optional<Duration> Presenter::on_displayed(Instant at, const FrameHeader& header) {
+  const Duration gap = at - std::exchange(displayed_at_, at);
   displayed_ = header.id;
-  displayed_lateness_ = lateness(now, header);
-  hides_replay_until_ = kLongAgo;
+  if (gap_counts_) usual_gap_ += (std::min<Duration>(gap, 500ms) - usual_gap_) / 32;
   return std::exchange(gap_counts_, true) ? std::optional(gap) : std::nullopt;
+}
+
+void Presenter::on_woken(Instant now) {
+  woken_at_ = now;
+  gap_counts_ = false;
 }
 
 void Presenter::set_visible(bool visible) {
@@ -57,28 +66,29 @@ void Presenter::set_visible(bool visible) {
   gap_counts_ = gap_counts_ && visible;
 }
 
-// A viewer that was live has no old pictures to hold back, and must not wait for word that the source is
-// back.
-void Presenter::set_source_lost(bool lost) {
-  holds_replay_ = lost && (displayed_ == FrameId{} || displayed_lateness_ > delay_.limit() + round_trip_ / 2);
-}
-
 Instant Presenter::due_at(Instant now) const {
-  const Duration late = lateness(now, first());
-  // An old picture is worth showing only on the way to a live one.
-  if (first().epoch != clock_epoch_ || (holds_replay_ && late > delay_.limit())) return kNever;
-  const Instant on_time = now + (delay_.value() - late) + (store_.has_hole() ? kHoleWait : 0ms);
-  // After a pause, the first frame in hand is shown early.
-  const Instant due = gap_counts_ ? std::min(on_time, displayed_at_ + kLongestWait) : on_time;
-  return std::max(due, displayed_at_ + spacing(now));
+  if (const std::optional<Instant> at = restart_at()) return *at;
+  // A link that carries few frames has longer holes to cover.
+  const Duration longest = std::clamp(usual_gap_ * 5 / 2, kLongestGap, kBreak);
+  const Duration spread = std::min(3 * overdue(now), longest) / std::ssize(store_.queue());
+  const Duration spacing = std::max(spread, is_replayed(now, first()) ? kReplayInterval : kRefreshInterval);
+  const Instant on_time =
+      now + delay_.value() - lateness(now, first()) + (store_.has_hole() ? kHoleWait : 0ms);
+  const Instant latest = gap_counts_ ? displayed_at_ + longest : kNever;
+  return std::max(std::min(on_time, latest), displayed_at_ + spacing);
 }
 
-// When the next frames are overdue, the last one in hand is shown in the middle of the gap that is coming.
-Duration Presenter::spacing(Instant now) const {
-  if (is_replayed(now, last())) return kReplayInterval;
-  const bool runs_dry = store_.queue().size() == 1 &&
-                        std::max(lateness(now, last()), delay_.value()) > delay_.usual_limit() + kOverdue;
-  return runs_dry ? kStretch : kRefreshInterval;
+// Nothing can follow a first frame until its confirmation has been to the relay and back, so it waits a
+// little for company.
+std::optional<Instant> Presenter::restart_at() const {
+  const Duration round_trip = delay_.round_trip();
+  const std::size_t in_hand = store_.queue().size();
+  if (displayed_ == FrameId{} && in_hand < (round_trip > 2 * kFrameInterval ? 3 : 2))
+    return std::min(resumed_at_ + round_trip + kBreak,
+                    std::min(welcomed_at_, resumed_at_) + kFirstPictureDue);
+  if (in_hand == 1 && first().on_spine() && resumed_at_ - displayed_at_ > kBreak)
+    return resumed_at_ + round_trip / 7;
+  return std::nullopt;
 }
 
 Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const {
@@ -89,34 +99,38 @@ Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const 
     spine_is_due = spine_is_due || (due > 0 && queued.frame.header().on_spine());
     ++due;
   }
-  const bool is_worth_showing = due <= most_shown_in_a_row(now) || (may_never_catch_up && first().on_spine());
+  // A replay keeps only the frames that it needs to last a round trip.
+  const auto reserve = static_cast<std::size_t>(2 + delay_.round_trip() / kReplayInterval);
+  const bool is_worth_showing =
+      !is_replayed(now, first()) || due <= reserve || (may_never_catch_up && first().on_spine());
   if (!is_hidden(now) && first().id > displayed_ && is_worth_showing) return Action::kDisplay;
   if (first().is_leaf()) return Action::kPassOver;
   return !first().on_spine() && spine_is_due ? Action::kPassOverToSpine : Action::kDecodeOnly;
 }
 
-// What trickles through a jammed link leads nowhere, since relays send nothing more until it has cleared.
 bool Presenter::is_hidden(Instant now) const {
-  const bool is_jammed = displayed_ != FrameId{} && clock_.at(now) - newest_news_ > kJammed;
-  return !visible_ || is_jammed || (now < hides_replay_until_ && lateness(now, first()) > kNearlyLive);
+  if (!visible_) return true;
+  if (displayed_ == FrameId{}) return false;
+  // What trickles through a jammed link leads nowhere, since relays send nothing more until it has cleared.
+  const bool is_jammed = clock_.at(now) - newest_news_ > kJammed;
+  // A page that wakes resumes near the live edge, and not with a fast-forward.
+  return is_jammed || (now - woken_at_ < kLongestHiding && lateness(now, first()) > kLongAsleep);
 }
 
-// A replay keeps one frame in reserve, until a live one has come.
-std::size_t Presenter::most_shown_in_a_row(Instant now) const {
-  if (!is_replayed(now, first())) return kMaxOverdue;
-  return lateness(now, last()) <= delay_.limit() ? 1 : 2;
+Duration Presenter::overdue(Instant now) const {
+  return clock_.at(now) - newest_captured_ - kFrameInterval - delay_.usual();
 }
 
 bool Presenter::is_replayed(Instant now, const FrameHeader& header) const {
-  return lateness(now, header) > delay_.limit() + delay_.value();
+  return delay_.is_replayed(lateness(now, header));
 }
 
 Duration Presenter::age(Instant now, const FrameHeader& header) const {
-  return lateness(now, header) + round_trip_ / 2;
+  return lateness(now, header) + delay_.round_trip() / 2;
 }
 
 Duration Presenter::lateness(Instant now, const FrameHeader& header) const {
-  return header.epoch == clock_epoch_ ? clock_.at(now) - header.captured : delay_.limit();
+  return clock_.at(now) - header.captured;
 }
 
 }  // namespace holdfast

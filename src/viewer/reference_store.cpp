@@ -42,9 +42,8 @@ ReferenceStore::Outcome ReferenceStore::accept_key(Frame frame, RelayId from) {
     return Outcome::kVerified;
   }
   if (header.kind == FrameKind::kJoinKey) forget_pictures();
-  const Outcome outcome = newest_spine_ == FrameId{} ? Outcome::kRestarted : Outcome::kQueued;
   enqueue(std::move(frame), from);
-  return outcome;
+  return Outcome::kQueued;
 }
 
 bool ReferenceStore::holds_reference_of(const FrameHeader& header) const {

@@ -22,7 +22,6 @@ class ReferenceStore {
     kRejected,
     kVerified,  // a key that it has passed, which only earns membership
     kQueued,
-    kRestarted,  // a key, queued in place of all that it held
   };
 
   ReferenceStore(ViewerId viewer, Recorder& recorder) : viewer_(viewer), recorder_(recorder) {}

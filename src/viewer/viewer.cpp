@@ -14,7 +14,6 @@ constexpr Duration kProbeSpacing = 10ms;
 constexpr Duration kFirstDoubt = 30ms;
 constexpr std::ptrdiff_t kManyInFlight = 9;
 constexpr Duration kOverslept = 200ms;
-constexpr Duration kLongSleep = 1500ms;
 constexpr Duration kStalePicture = 1s;
 constexpr std::size_t kLargePieceBytes = wire::kMaxPieceBytes - 48;
 
@@ -67,7 +66,7 @@ class Viewer::Core {
       : config_(std::move(config)),
         host_(host),
         recorder_(recorder),
-        playout_(config_.id, host, recorder),
+        playout_(config_.id, host, recorder, config_.decode_time),
         links_(config_, playout_, host, recorder),
         expected_at_(now) {}
 
@@ -100,11 +99,10 @@ class Viewer::Core {
 
   Instant poll(Instant now) {
     const Duration overslept = now - std::min(now, expected_at_);
-    if (overslept > kOverslept) links_.on_woken(now, expected_at_);
-    // To a joiner an old picture is better than none.
-    if (overslept > kLongSleep && playout_.counts().displayed > 0) playout_.on_woken(now);
-    const Link* serving = links_.serving();
-    playout_.set_source_lost(serving != nullptr && serving->seat.notice.starved);
+    if (overslept > kOverslept) {
+      links_.on_woken(now, expected_at_);
+      playout_.on_woken(now);
+    }
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
       told_withdrawals_ = playout_.withdrawals();
@@ -161,8 +159,7 @@ class Viewer::Core {
     if (link.state != Link::State::kSeated) return;
     link.seat.arrivals.add(now, notice.sequence);
 
-    if (is_newest && !notice.starved)
-      playout_.on_source_clock(now, notice.epoch, notice.source_now, notice.round_trip);
+    if (is_newest && !notice.starved) playout_.on_notice(now, notice, link.carrier);
   }
 
   void on_piece(Instant now, Link& link, const wire::Piece& piece) {
@@ -189,18 +186,20 @@ class Viewer::Core {
     std::optional<Frame> frame = assembler_.add(piece);
     if (!frame) return;
     if (is_key(piece.frame.kind)) {
-      playout_.expect_loss(link.seat.arrivals.loss());
       link.seat.finished_key = piece.frame;
       link.seat.finished_key_at = now;
     }
-    if (frame->header().on_spine()) link.seat.on_passage(now);
+    if (frame->header().on_spine()) {
+      link.seat.on_passage(now);
+      // A whole step waits for this confirmation, so it is never held back to spare the congestion window.
+      link.seat.resumed_at = now;
+    }
     const bool changes_epoch = frame->header().epoch != playout_.epoch();
     if (changes_epoch && !is_of_later_run(now, link.seat, frame->header())) return;
     links_.on_frame(now, link, piece.frame.id);
     const bool is_leaf = frame->header().is_leaf();
     playout_.accept(now, std::move(*frame), link.seat.notice.relay);
-    if (changes_epoch)
-      playout_.on_source_clock(now, link.seat.notice.epoch, link.seat.source_now(now), link.round_trip);
+    if (changes_epoch) playout_.on_notice(link.seat.noticed_at, link.seat.notice, link.carrier);
     assembler_.drop_if([&](const wire::FrameTag& tag) {
       return is_key(tag.kind) ? is_key(piece.frame.kind) : !playout_.wants(tag);
     });

@@ -14,6 +14,7 @@ struct ViewerConfig {
   std::uint64_t seed = 0;
   std::string stream = "lecture";
   std::vector<std::string> contacts;  // from the join endpoint: the home relay, then a few others
+  Duration decode_time{};             // each decode is ordered up to this long before its picture is due
   bool has_webtransport = true;
   bool has_websocket = true;
   // The wait after a refusal is drawn from this span. If it is zero, the relay's advice is taken.

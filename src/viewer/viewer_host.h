@@ -18,6 +18,7 @@ struct DecodeOrder {
   std::uint64_t checksum = 0;
   ByteView payload;  // valid during the call
   bool display = false;
+  Instant show_at;
   Duration delay{};  // an estimate of the time since its capture
 };
 
@@ -46,7 +47,7 @@ class ViewerHost {
 
   // While this is false the viewer orders no decode. Call poll() when it turns true.
   virtual bool decoder_ready() = 0;
-  // Decode now, in the order of the calls, and show the picture at once if `display` is set.
+  // Decode now, in the order of the calls, and show the picture at `show_at` if `display` is set.
   virtual void decode(const DecodeOrder& order) = 0;
   // Packets come in capture order, and none twice.
   virtual void play(const SoundOrder& order) = 0;

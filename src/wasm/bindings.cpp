@@ -18,7 +18,7 @@ FROM_HOST(decoderReady) bool host_decoder_ready();
 FROM_HOST(decode)
 void host_decode(int codec, std::uint64_t epoch, double frame, double reference, int kind,
                  std::uint64_t checksum, const std::uint8_t* payload, std::size_t size, bool display,
-                 double delay_ms);
+                 double show_at_ms, double delay_ms);
 FROM_HOST(play) void host_play(const std::uint8_t* opus, std::size_t size, double play_at_ms);
 FROM_HOST(statusField) void host_status_field(const char* name, std::size_t size, double value);
 
@@ -59,7 +59,7 @@ class BrowserHost final : public ViewerHost {
   void decode(const DecodeOrder& order) override {
     host_decode(raw(order.codec), raw(order.epoch), to_number(order.frame), to_number(order.reference),
                 raw(order.kind), order.checksum, order.payload.data(), order.payload.size(), order.display,
-                to_ms(order.delay));
+                to_ms(order.show_at.time_since_epoch()), to_ms(order.delay));
   }
   void play(const SoundOrder& order) override {
     host_play(order.opus.data(), order.opus.size(), to_ms(order.play_at.time_since_epoch()));
@@ -71,7 +71,8 @@ struct Module {
   std::array<std::uint8_t, kMaxMessageBytes> mailbox{};  // carries each message or text, either way
   BrowserHost host;
   NullRecorder recorder;
-  ViewerConfig config;
+  // dav1d takes up to 45 ms over a large frame here, and the page paints at the next refresh.
+  ViewerConfig config{.decode_time = 55ms};
   std::optional<Viewer> started;
 
   [[nodiscard]] ByteView mail(std::size_t size) const {

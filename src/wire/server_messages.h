@@ -133,7 +133,7 @@ struct Bulletin {
   FrameId common{};
   FrameId newest_spine{};
   Duration spine_period{};
-  Duration playout{};  // the delay that the operator asks for; zero leaves it to the viewer
+  Duration playout = kDefaultPlayout;  // from capture to display
   std::uint32_t max_kbps = 0;
   Load fleet;
   std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
@@ -262,7 +262,8 @@ struct Progress {
   FrameId newest_key{};
   FrameId newest_spine{};
   SourceTime spine_captured{};
-  FrameId chain_from{};  // it has the spine that leads from this frame to the newest
+  SourceTime newest_captured{};  // of any frame
+  FrameId chain_from{};          // it has the spine that leads from this frame to the newest
   SourceTime source_now{};
   SoundHeld sound;           // `from` is on a packet's start
   Duration silence{};        // since it last heard anything of that leader
@@ -278,6 +279,7 @@ struct Progress {
     io.number(self.newest_key);
     io.number(self.newest_spine);
     io.duration(self.spine_captured);
+    io.duration(self.newest_captured);
     io.number(self.chain_from);
     io.duration(self.source_now);
     SoundHeld::fields(io, self.sound);

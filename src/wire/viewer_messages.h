@@ -117,7 +117,7 @@ struct Notice {
   Epoch epoch{};
   SourceState source{};
   SourceTime source_now{};
-  Duration playout{};  // as in the bulletin
+  Duration playout = kDefaultPlayout;  // as in the bulletin
   Duration round_trip{};
   std::uint32_t kbps = 0;  // what the viewer's link carries
   SeatPass pass;

@@ -97,7 +97,7 @@ TEST(ARelayThatLosesCapacity, KeepsItsViewersLiveAtALowerRateAndRefusesNewcomers
   EXPECT_NEAR(static_cast<double>(run.fleet.viewer(0).status(run.fleet.now()).frames_displayed - shown), 75,
               5);
   EXPECT_LT(run.longest_gap(), 200ms);
-  EXPECT_LT(run.fleet.viewer(0).status(run.fleet.now()).delay, 150ms);
+  EXPECT_LT(run.fleet.viewer(0).status(run.fleet.now()).delay, kDefaultPlayout + 60ms);
   EXPECT_EQ(run.viewers_at(1), LosingCapacity::kViewers);
   EXPECT_FALSE(run.fleet.viewer(newcomer).status(run.fleet.now()).seated);
   EXPECT_EQ(run.fleet.events(EventKind::kTurnedAway, run.calm_until).at(0).event.count,

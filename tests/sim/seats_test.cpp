@@ -17,7 +17,10 @@ TEST(Seats, APausedRelaysViewersGetThemBack) {
 }
 
 TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
-  const SimulatedRun run(known_case("egress-full"));
+  Scenario scenario = known_case("egress-full");
+  EXPECT_EQ(SimulatedRun(scenario).failures(), "");
+  scenario.playout_ms = 64;  // or the budget would hide a queue
+  const SimulatedRun run(scenario);
   EXPECT_EQ(run.failures(), "");
   EXPECT_GE(*run.report.all.fps_min, 28);
   EXPECT_LE(*run.report.all.delay_ms.p50, 224);

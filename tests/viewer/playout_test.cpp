@@ -7,7 +7,11 @@ namespace holdfast {
 namespace {
 
 struct Screen : ViewerHost {
-  Screen() { playout.on_source_clock(now, kEpoch, capture_time(1), 20ms); }
+  Screen() { tell_time(capture_time(1)); }
+
+  void tell_time(SourceTime time) {
+ playout.on_notice(now, {.epoch = kEpoch, .source_now = time, .round_trip = 20ms}, Carrier::kWebTransport);
+}
 
   bool accept(const Frame& frame) { return playout.accept(now, frame, RelayId{}); }
 
@@ -51,7 +55,7 @@ TEST_F(ThePlayout, ShowsFramesInTheirOwnOrderNotThatOfArrival) {
   EXPECT_EQ(displayed, ids(1, 2, 3, 4, 5, 6));
 }
 
-TEST_F(ThePlayout, ConfirmsNoFrameWhoseReferenceItLacksOrHoldsInAnotherVersion) {
+TEST_F(ThePlayout, ConfirmsNoFrameWhoseReferenceItLacksOrHoldsFromAnotherEncoder) {
   EXPECT_FALSE(accept(child));
   EXPECT_FALSE(accept(predicted(2, FrameKind::kInner, shared_key(1, kEpoch, Bytes{1}))));
 }
@@ -126,40 +130,19 @@ TEST_F(ThePlayout, WhileHiddenDecodesWhatLaterFramesNeedAndShowsNothing) {
   EXPECT_TRUE(displayed.empty());
 }
 
-TEST_F(ThePlayout, ShowsAFrameEarlyRatherThanStayFrozenWithItInHand) {
-  wait(20ms);
-  accept(predicted(30, FrameKind::kSpine, key, 1));
-  wait(140ms);
-  EXPECT_EQ(displayed, ids(1, 30));
-}
 
-TEST_F(ThePlayout, HidesTheReplayAfterALongSleepOnlyUntilItHasShownAPicture) {
-  playout.on_woken(now);
-  wait(1200ms);
-  accept(spine);
-  wait(1ms);
-  EXPECT_EQ(displayed, ids(1, 5));
-}
 
 TEST_F(ThePlayout, ShowsNothingThatComesThroughAJammedLink) {
   wait(2500ms);
   accept(spine);
   wait(200ms);
   EXPECT_EQ(displayed, ids(1));
-  playout.on_source_clock(now, kEpoch, capture_time(1) + 2700ms, 20ms);
+  tell_time(capture_time(1) + 2700ms);
   accept(after);
   wait(200ms);
   EXPECT_EQ(displayed, ids(1, 6));
 }
 
-TEST_F(ThePlayout, WaitsBrieflyForAMissingFrame) {
-  wait(70ms);
-  accept(inner);
-  wait(20ms);
-  accept(leaf);
-  wait(100ms);
-  EXPECT_EQ(displayed, ids(1, 2, 3));
-}
 
 TEST_F(ThePlayout, WithdrawsRatherThanQueueWithoutEndForAStuckDecoder) {
   is_ready = false;
@@ -169,18 +152,6 @@ TEST_F(ThePlayout, WithdrawsRatherThanQueueWithoutEndForAStuckDecoder) {
   EXPECT_TRUE(decoded.empty());
 }
 
-TEST(PlayoutDelay, MakesRoomForARareLateFrameAndThenForgetsIt) {
-  PlayoutDelay delay;
-  Instant now{};
-  const auto after_frames = [&](int count, Duration lateness) {
-    for (; count > 0; --count) delay.on_arrival(now += 33ms, lateness);
-    return delay.value();
-  };
-  EXPECT_EQ(after_frames(300, 20ms), 20ms);
-  after_frames(1, 180ms);
-  EXPECT_EQ(after_frames(300, 20ms), 50ms);
-  EXPECT_EQ(after_frames(2000, 20ms), 20ms);
-}
 
 TEST(AnyArrivals, AreDecodedInOrderAndEachAfterItsReference) {
   std::vector<Frame> frames{shared_key(1)};

@@ -45,7 +45,7 @@ interface Exports {
   tellStatus(now: number): void;
 }
 
-type Decode = [number, bigint, number, number, number, bigint, number, number, number, number];
+type Decode = [number, bigint, number, number, number, bigint, number, number, number, number, number];
 
 const utf8 = { decoder: new TextDecoder(), encoder: new TextEncoder() };
 
@@ -175,7 +175,7 @@ export class Core {
       },
       decoderReady: () => host.decoderReady(),
       decode: (
-        ...[codec, epoch, id, reference, kind, checksum, address, bytes, display, delayMs]: Decode
+        ...[codec, epoch, id, reference, kind, checksum, address, bytes, display, showAt, delayMs]: Decode
       ) => {
         const frame: FrameNote = {
           codec: nameOf(codecs, codec),
@@ -188,7 +188,7 @@ export class Core {
           display: display !== 0,
           delayMs,
           orderedAt: performance.now(),
-          showAt: performance.now(),
+          showAt,
         };
         host.decode(frame, this.bytes(address, bytes));
       },
