@@ -9,7 +9,7 @@ asm(".pushsection .rodata\n"
     "holdfast_@name@_end:\n"
     ".popsection");
 extern "C" __attribute__((visibility("hidden"))) const char holdfast_@name@_begin[], holdfast_@name@_end[];
-namespace holdfast::embedded {
+namespace holdfast::inline service::embedded {
 std::string_view @name@() { return {holdfast_@name@_begin, holdfast_@name@_end}; }
 }
 ]])

@@ -1,6 +1,6 @@
-# Adds every folder directly under `parent` that has a CMakeLists.txt.
+# Adds every folder one or two levels under `parent` that has a CMakeLists.txt.
 function(holdfast_add_folders parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt ${parent}/*/*/CMakeLists.txt)
   foreach(list ${lists})
     cmake_path(GET list PARENT_PATH folder)
     add_subdirectory(${folder})
@@ -11,14 +11,28 @@ endfunction()
 # Each library gets an include root that holds itself alone, so an undeclared dependency does not compile.
 function(holdfast_library)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME name)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH layer)
+  cmake_path(GET layer FILENAME layer)
   set(root ${CMAKE_BINARY_DIR}/include/${name})
-  file(MAKE_DIRECTORY ${root})
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${root}/${name} SYMBOLIC)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(MAKE_DIRECTORY ${root}/${layer})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${root}/${layer}/${name} SYMBOLIC)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
   add_library(holdfast_${name} STATIC ${sources})
   set_target_properties(holdfast_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(holdfast_${name} PUBLIC ${root})
   target_link_libraries(holdfast_${name} PUBLIC ${ARGN})
+  holdfast_join_layer(holdfast_${name})
+endfunction()
+
+# Makes the current folder the program of its name. WITH and WITHOUT change the layers that it may use.
+function(holdfast_program)
+  cmake_parse_arguments(PARSE_ARGV 0 arg "" "" "LINKS;WITH;WITHOUT")
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE holdfast_cli ${arg_LINKS})
+  target_link_options(${name} PRIVATE LINKER:--as-needed)
+  holdfast_join_layer(${name} WITH ${arg_WITH} WITHOUT ${arg_WITHOUT})
 endfunction()
 
 # Makes the current folder the GoogleTest program <folder>_test; the arguments are what it links.

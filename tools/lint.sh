@@ -14,14 +14,16 @@ lint() {
 lint '\.(cpp|h)$' clang-format-19 --dry-run --Werror
 lint '\.sh$|^\.ci/run$|^packaging/(pre|post)|/stand_ins/' shellcheck
 tools/unique_types.py || status=1
+# Such a path would get round the check of who may use whom.
+! git grep -nE '#include ["<](/|.*\.\./)' src || status=1
 lint '\.py$' flake8 --max-line-length 120
 lint '^(tools|bench)/.*\.py$' -n 1 mypy --strict --ignore-missing-imports --no-error-summary --cache-dir build/mypy
 if printf '%s\n' "${files[@]}" | grep -E '\.ts$' >/dev/null; then
   { [[ -d web/node_modules ]] || npm --prefix web ci; } &&
     npm --prefix web run --silent lint && npm --prefix web run --silent typecheck || status=1
 fi
-# src/wasm is compiled apart, for another target.
-mapfile -t files < <(printf '%s\n' "${files[@]}" | grep -v '^src/wasm/')
+# src/apps/wasm is compiled apart, for another target.
+mapfile -t files < <(printf '%s\n' "${files[@]}" | grep -v '^src/apps/wasm/')
 lint '\.cpp$' -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 -p build --quiet --extra-arg=-fno-caret-diagnostics \
   --extra-arg=-Wno-unknown-warning-option
 exit "$status"

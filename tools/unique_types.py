@@ -2,6 +2,7 @@
 """Fails if two files define a type of the same name in the same namespace.
 
 Such a program compiles and links, and then runs one type's inline code on the other's memory.
+Each layer's namespace rules that out between layers, but not within one.
 """
 
 import re
@@ -16,7 +17,7 @@ def defined_types(file: Path) -> Iterator[str]:
     """Relies on clang-format's layout. A type in an unnamed namespace cannot clash."""
     namespaces: list[str] = []
     for line in file.read_text().splitlines():
-        if opened := re.fullmatch(r"namespace ?([\w:]*) \{", line):
+        if opened := re.fullmatch(r"namespace ?([\w: ]*) \{", line):
             namespaces.append(opened[1])
         elif line.startswith("}  // namespace"):
             namespaces.pop()

@@ -10,17 +10,17 @@
 #include <string>
 #include <vector>
 
-#include "av1/capturer.h"
-#include "av1/change_guess.h"
-#include "av1/dav1d_decoder.h"
-#include "av1/frame_coder.h"
-#include "av1/join_key_coder.h"
-#include "av1_kit/fidelity.h"
-#include "av1_kit/planning.h"
-#include "base/token_bucket.h"
-#include "input/demuxer.h"
-#include "input/picture_converter.h"
-#include "net/clock.h"
+#include "core/base/token_bucket.h"
+#include "kits/av1_kit/fidelity.h"
+#include "kits/av1_kit/planning.h"
+#include "media/av1/capturer.h"
+#include "media/av1/change_guess.h"
+#include "media/av1/dav1d_decoder.h"
+#include "media/av1/frame_coder.h"
+#include "media/av1/join_key_coder.h"
+#include "media/input/demuxer.h"
+#include "media/input/picture_converter.h"
+#include "transport/net/clock.h"
 
 namespace holdfast {
 namespace {

@@ -7,9 +7,9 @@
 #include <span>
 #include <vector>
 
-#include "av1_kit/source_driver.h"
-#include "codec/synthetic_source.h"
-#include "net/clock.h"
+#include "kits/av1_kit/source_driver.h"
+#include "media/synthetic/synthetic_source.h"
+#include "transport/net/clock.h"
 
 namespace holdfast {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include "base/random.h"
-#include "records/record_store.h"
+#include "core/base/random.h"
+#include "service/records/record_store.h"
 
 int main() {
   using namespace holdfast;

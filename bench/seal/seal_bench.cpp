@@ -5,10 +5,10 @@
 
 #include <algorithm>
 
-#include "access/seal.h"
-#include "base/terms.h"
-#include "net/clock.h"
-#include "net/gnutls_support.h"
+#include "core/base/terms.h"
+#include "service/access/seal.h"
+#include "transport/net/clock.h"
+#include "transport/net/gnutls_support.h"
 
 namespace holdfast {
 namespace {

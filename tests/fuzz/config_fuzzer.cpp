@@ -3,8 +3,8 @@
 
 #include <stdexcept>
 
-#include "base/invariant.h"
-#include "config/load.h"
+#include "core/base/invariant.h"
+#include "service/config/load.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) try {
   static const int file = memfd_create("holdfast.toml", 0);

@@ -1,5 +1,5 @@
-#include "base/invariant.h"
-#include "net/contact.h"
+#include "core/base/invariant.h"
+#include "transport/net/contact.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace holdfast;

@@ -1,7 +1,7 @@
 #include <cstdint>
 
-#include "av1/obu.h"
-#include "base/invariant.h"
+#include "core/base/invariant.h"
+#include "media/av1/obu.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   holdfast::invariant(holdfast::sequence_header({data, size}).size() <= size, "a header is part of its key");

@@ -1,7 +1,7 @@
 // What anyone can send to a relay's UDP port.
 
-#include "base/invariant.h"
-#include "quic/webtransport_server.h"
+#include "core/base/invariant.h"
+#include "transport/quic/webtransport_server.h"
 
 namespace holdfast {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "base/invariant.h"
-#include "base/terms.h"
-#include "quic/server_session.h"
+#include "core/base/invariant.h"
+#include "core/base/terms.h"
+#include "transport/quic/server_session.h"
 
-namespace holdfast::quic {
+namespace holdfast::inline transport::quic {
 namespace {
 
 struct Sink final : PacketSink {
@@ -43,7 +43,7 @@ void converse(ByteView input) {
 }
 
 }  // namespace
-}  // namespace holdfast::quic
+}  // namespace holdfast::inline transport::quic
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   holdfast::quic::converse({data, size});

@@ -1,9 +1,9 @@
 #include <sstream>
 #include <stdexcept>
 
-#include "check/check.h"
-#include "records/dump.h"
-#include "records/note_json.h"
+#include "lab/check/check.h"
+#include "service/records/dump.h"
+#include "service/records/note_json.h"
 
 using namespace holdfast;
 

@@ -1,4 +1,4 @@
-#include "core_kit/fuzz_script.h"
+#include "kits/core_kit/fuzz_script.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   holdfast::play_fuzz_script(holdfast::Hop::kViewerToRelay, {data, size});

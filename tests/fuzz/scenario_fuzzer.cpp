@@ -1,7 +1,7 @@
 #include <stdexcept>
 
-#include "base/invariant.h"
-#include "scenario/scenario.h"
+#include "core/base/invariant.h"
+#include "lab/scenario/scenario.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) try {
   holdfast::parse_scenario(std::string(data, data + size));

@@ -1,7 +1,7 @@
 #include <cstdint>
 
-#include "access/ticket.h"
-#include "base/invariant.h"
+#include "core/base/invariant.h"
+#include "service/access/ticket.h"
 
 // Nobody who lacks the key gets in, whatever they send.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <array>
 
-#include "base/invariant.h"
-#include "input/ts_gate.h"
+#include "core/base/invariant.h"
+#include "media/input/ts_gate.h"
 
 using namespace holdfast;
 

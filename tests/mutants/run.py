@@ -41,7 +41,7 @@ def apply(edits: list[Table], sources: Sources) -> Sources:
     for edit in edits:
         words = re.findall(r"\w+|\.\.\.|\S", edit["find"])
         pattern = re.compile(r"\s*".join("[^{};]*?" if word == "..." else re.escape(word) for word in words))
-        files = [*(ROOT / "src" / edit["in"]).glob("*.h"), *(ROOT / "src" / edit["in"]).glob("*.cpp")]
+        files = [*(ROOT / "src" / edit["in"]).rglob("*.h"), *(ROOT / "src" / edit["in"]).rglob("*.cpp")]
         texts = {path: sources.get(path) or path.read_text() for path in files}
         found = [(path, match) for path, text in texts.items() for match in pattern.finditer(text)]
         if len(found) != 1:
@@ -64,7 +64,7 @@ class Builder:
 
     def __init__(self, build: Path) -> None:
         self.build = build
-        commands = output_of(["ninja", "-t", "commands", "holdfast"], build).splitlines()
+        commands = output_of(["ninja", "-t", "commands", "holdfast-lab"], build).splitlines()
         self.link = [word for word in shlex.split(commands[-1]) if word not in (":", "&&")]
         self.compile = {words[words.index("-o") + 1]: words
                         for words in map(shlex.split, commands) if "-MF" in words}
@@ -81,7 +81,7 @@ class Builder:
         folder.mkdir()
         for path, text in sources.items():
             copy = folder / path.relative_to(ROOT / "src")
-            copy.parent.mkdir(exist_ok=True)
+            copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_text(text)
         objects = [self.compile_again(name, folder)
                    for name, inputs in self.inputs.items() if inputs & sources.keys()]

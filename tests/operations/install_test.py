@@ -6,8 +6,11 @@ import re
 import shutil
 import signal
 import unittest
+from pathlib import Path
 
 from rig import HOLDFAST, SOURCE, ProcessTest, free_port, get, write_small_scenario
+
+CODECS = r"lib(av[a-z]+|sw[a-z]+|aom|dav1d|opus|cairo)\.so"
 
 
 class InstallTest(ProcessTest):
@@ -39,6 +42,24 @@ class InstallTest(ProcessTest):
         refusal = " ".join(self.run_to_end("cpack", cwd=build, code=1).split())
         self.assertRegex(refusal, "cannot be packaged: libaom .* the player's decoders")
         self.assertEqual(list(build.glob("*.deb")), [])
+
+    def test_a_relays_host_needs_few_libraries_and_no_codec(self):
+        host = self.folder / "relay-host"
+        self.run_to_end("cmake", "--install", HOLDFAST.parent, "--prefix", host, "--component", "relay")
+        self.assertEqual(sorted(file.name for file in (host / "bin").iterdir()), ["holdfast", "holdfast-relay"])
+        self.assertNotRegex(self.run_to_end("ldd", host / "bin/holdfast"), CODECS)
+        self.assertRegex(self.run_to_end("ldd", self.folder / "bin/holdfast-encoder"), CODECS)
+
+        relay = self.start(host / "bin/holdfast", "relay", "--listen", "127.0.0.1:0",
+                           "--encoder", f"127.0.0.1:{free_port()}")
+        self.assertEqual(json.loads(relay.stdout.readline())["ready"], "relay")
+        libraries = set(re.findall(r"[^/]+\.so[.\d]*$", Path(f"/proc/{relay.pid}/maps").read_text(), re.M))
+        self.assertIn("libc.so.6", libraries)
+        self.assertLessEqual(len(libraries), 30, libraries)
+        self.assertNotRegex(" ".join(libraries), CODECS)
+
+        self.assertRegex(self.run_to_end(host / "bin/holdfast", "--help"), r"(?s)doctor.*encoder.*relay.*sim")
+        self.assertIn("in the package holdfast", self.run_to_end(host / "bin/holdfast", "encoder", code=2))
 
     def test_it_runs_the_demo(self):
         demo = self.start(self.program, "demo", cwd="/")

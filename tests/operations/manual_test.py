@@ -94,6 +94,8 @@ class ManualTest(ProcessTest):
                 self.open_in_browser(link[0])
                 is_watching = True
             # A person takes a moment between steps.
+            if "enable --now holdfast-encoder" in script:
+                until("the encoder to listen", lambda: '"ready"' in self.on("encoder", "cat /run/units/*.out"))
             if "relay@2" in script or (is_watching and "drain" not in script):
                 until("both relays", lambda: self.fleet()["fleet"]["relays"] == 2)
             if is_watching:

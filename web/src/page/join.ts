@@ -16,7 +16,7 @@ const timeoutMs = 4000;
 const promptMs = 2500;
 const maxReasonLength = 200;
 const maxContacts = 16;
-// As in src/access/ticket.h. A server cannot say what is wrong with a request that is too long to read.
+// As in src/service/access/ticket.h. A server cannot say what is wrong with a request that is too long to read.
 const maxTicketLength = 4096;
 
 function denialOf(status: number, code: unknown, ticket: string | null): Denial {

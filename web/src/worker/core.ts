@@ -1,4 +1,4 @@
-// The C++ viewer core, as src/wasm/bindings.cpp exposes it.
+// The C++ viewer core, as src/apps/wasm/bindings.cpp exposes it.
 import { carriers, codecs, frameKinds, refusalReasons, viewerStates } from "../terms";
 import type { Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
 import { download } from "./download";

@@ -1,0 +1,2 @@
+add_executable(endpoint_bench endpoint_bench.cpp)
+target_link_libraries(endpoint_bench PRIVATE holdfast_endpoint)

@@ -1,0 +1,10 @@
+find_package(CLI11 REQUIRED)
+holdfast_library(holdfast_config CLI11::CLI11)
+target_compile_definitions(holdfast_cli PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
+# With glibc's allocator a simulation takes half as long again. The sanitizers bring their own.
+if(NOT HOLDFAST_SANITIZE AND NOT HOLDFAST_FUZZ)
+  find_library(MIMALLOC mimalloc REQUIRED)
+  target_link_libraries(holdfast_cli PRIVATE ${MIMALLOC})
+else()
+  set_source_files_properties(out_of_memory.cpp PROPERTIES HEADER_FILE_ONLY ON)
+endif()

@@ -1,0 +1,1 @@
+holdfast_library(holdfast_cli holdfast_synthetic PRIVATE holdfast_encoder_server)

@@ -1,0 +1,67 @@
+#include "apps/encoder_command/encoder_command.h"
+
+#include "apps/cli/settings_flags.h"
+#include "media/synthetic/synthetic_source.h"
+#include "service/encoder_server/encoder_server.h"
+#include "service/encoder_server/open_source.h"
+#include "service/server/drifting_clock.h"
+#include "service/server/log.h"
+
+namespace holdfast::inline apps {
+namespace {
+
+struct SyntheticFlags {
+  std::string scenario;
+  std::optional<std::uint64_t> seed;
+};
+
+// For an encoder that has no input.
+std::unique_ptr<Source> open_synthetic_source(const SyntheticFlags& flags, ReadScenario read_scenario,
+                                              const EncoderSettings& settings) {
+  if (!settings.audio_input.empty()) throw std::runtime_error("encoder.audio_input needs encoder.input too");
+  if (!settings.save_stream.empty())
+    throw std::runtime_error("--save-stream needs an input: the synthetic stream is not AV1");
+  const SyntheticStream stream = flags.scenario.empty() ? SyntheticStream{} : read_scenario(flags.scenario);
+  return std::make_unique<SyntheticSource>(stream.screen, flags.seed.value_or(stream.seed), monotonic_now(),
+                                           shown_for(settings));
+}
+
+}  // namespace
+
+std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) {
+  const auto load = add_encoder_settings(app);
+  const auto lab = std::make_shared<EncoderSettings>();
+  const auto synthetic = std::make_shared<SyntheticFlags>();
+  app.add_option("--records", lab->server.records, "A folder of events for `holdfast check`")
+      ->group("Testing");
+  app.add_option("--scenario", synthetic->scenario, "A scenario file that sizes the synthetic stream")
+      ->group("Testing");
+  app.add_option("--seed", synthetic->seed, "The synthetic stream's seed")->group("Testing");
+  app.add_option("--screen-started-us", lab->screen_started_us,
+                 "When the synthetic or drawn screen began, in microseconds since 1970")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX))
+      ->group("Testing");
+  app.add_option("--save-stream", lab->save_stream, "An IVF file to write the AV1 stream to")
+      ->group("Testing");
+  return [load, lab, synthetic, read_scenario] {
+    EncoderSettings settings = load();
+    settings.server.records = lab->server.records;
+    settings.screen_started_us = lab->screen_started_us;
+    settings.save_stream = lab->save_stream;
+    const auto clock = make_server_clock(settings.server);
+    EncoderServer server(settings, *clock, [&](EventLoop& loop, const OnSound& on_sound) {
+      if (settings.input.empty()) return open_synthetic_source(*synthetic, read_scenario, settings);
+      if (!synthetic->scenario.empty() || synthetic->seed) {
+        throw std::runtime_error(
+            "--scenario and --seed shape the synthetic stream, so they exclude an input");
+      }
+      return open_source(settings, loop, on_sound);
+    });
+    announce(
+        {{"ready", "encoder"}, {"fleet_port", server.fleet_port()}, {"admin_port", server.admin_port()}});
+    server.run();
+    return 0;
+  };
+}
+
+}  // namespace holdfast::inline apps

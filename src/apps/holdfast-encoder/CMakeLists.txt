@@ -1,0 +1,1 @@
+holdfast_program(LINKS holdfast_encoder_command)

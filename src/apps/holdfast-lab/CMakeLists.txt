@@ -1,0 +1,1 @@
+holdfast_program(LINKS holdfast_demo holdfast_encoder_command holdfast_search holdfast_trial WITH lab)

@@ -1,0 +1,1 @@
+holdfast_program(LINKS holdfast_relay_server WITHOUT media)

@@ -1,0 +1,35 @@
+#include <iostream>
+#include <memory>
+
+#include "apps/cli/commands.h"
+#include "service/config/load.h"
+#include "service/config/sizing.h"
+#include "service/config/starter.h"
+
+namespace holdfast::inline apps {
+namespace {
+
+std::function<int()> declare_init(CLI::App& app) {
+  const auto file = std::make_shared<std::string>(kInstalledConfig);
+  const auto plan = std::make_shared<FleetPlan>();
+  app.add_option("--config", *file, "The file to write")->envname("HOLDFAST_CONFIG")->capture_default_str();
+  app.add_option("--encoder", plan->encoder, "HOST[:PORT] where relays reach the encoder");
+  app.add_option("--standby", plan->standby,
+                 "HOST[:PORT] of a second encoder, which takes over if the first fails");
+  app.add_option("--relay", plan->relays, "HOST[:PORT] where students reach a relay; once for each");
+  app.add_option("--url", plan->url, "The one address that students open; by default, the first relay");
+  app.add_option("--class-size", plan->class_size, "The most students that will watch at once")
+      ->check(CLI::Range(1, 100'000'000));
+  app.add_option("--stream", plan->stream, "The lecture's name")->capture_default_str();
+  return [file, plan] {
+    write_starter_config(*file, *plan);
+    std::cout << "Wrote " << *file << " with new credentials. Read it, and copy it to every server.\n";
+    std::cout << "As it stands, " << size_fleet({.file = *file}).text << ".\n";
+    return 0;
+  };
+}
+
+const RegisterCommand kRegistered("init", declare_init);
+
+}  // namespace
+}  // namespace holdfast::inline apps

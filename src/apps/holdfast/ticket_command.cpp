@@ -1,0 +1,30 @@
+#include <iostream>
+#include <memory>
+
+#include "apps/cli/commands.h"
+#include "apps/cli/settings_flags.h"
+#include "service/console/links.h"
+
+namespace holdfast::inline apps {
+namespace {
+
+std::function<int()> declare_ticket(CLI::App& app) {
+  const auto sources = add_operator_settings(app, {"fleet.stream", "fleet.url"});
+  const auto order = std::make_shared<LinkOrder>();
+  app.add_option("--for", order->holders,
+                 "Make a personal link for each of these students; else a course link");
+  app.add_option("--valid", order->valid, "How long it works, such as 90m, 4h or 120d")
+      ->capture_default_str();
+  app.add_option("--from", order->from, "When it starts to work, such as 2027-02-01T09:00+01:00; else now");
+  app.add_flag("--bare", order->bare, "Print the ticket alone, with no address");
+  return [sources, order] {
+    for (const std::string& link : make_links(load_settings(sources()), *order)) std::cout << link << '\n';
+    if (!std::cout.flush()) throw std::system_error(errno, std::generic_category(), "cannot write the links");
+    return 0;
+  };
+}
+
+const RegisterCommand kRegistered("ticket", declare_ticket);
+
+}  // namespace
+}  // namespace holdfast::inline apps

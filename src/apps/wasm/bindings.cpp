@@ -1,0 +1,215 @@
+// The viewer core's face toward web/src/worker/core.ts. Times cross it as milliseconds in a double.
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <optional>
+
+#include "core/base/invariant.h"
+#include "core/viewer/viewer.h"
+#include "service/page/support_code.h"
+
+#define FROM_HOST(name) extern "C" __attribute__((import_module("host"), import_name(#name)))
+#define FOR_HOST(name) extern "C" __attribute__((export_name(#name)))
+
+FROM_HOST(connect) void host_connect(double connection, const char* contact, std::size_t size, int carrier);
+FROM_HOST(send) void host_send(double connection, const std::uint8_t* message, std::size_t size);
+FROM_HOST(close) void host_close(double connection);
+FROM_HOST(decoderReady) bool host_decoder_ready();
+FROM_HOST(decode)
+void host_decode(int codec, std::uint64_t epoch, double frame, double reference, int kind,
+                 std::uint64_t checksum, const std::uint8_t* payload, std::size_t size, bool display,
+                 double show_at_ms, double delay_ms);
+FROM_HOST(play) void host_play(const std::uint8_t* opus, std::size_t size, double play_at_ms);
+FROM_HOST(statusField) void host_status_field(const char* name, std::size_t size, double value);
+
+namespace holdfast::inline apps {
+namespace {
+
+// web/src/terms.ts lists these enumerations by position.
+static_assert(raw(ViewerState::kOutdated) == 8 && raw(RefusalReason::kUnavailable) == 5 &&
+              raw(FrameKind::kJoinKey) == 4 && raw(Carrier::kWebSocket) == 1 && raw(CodecId::kAv1) == 1);
+
+Instant to_instant(double ms) {
+  return Instant{from_seconds(ms / 1e3)};
+}
+
+double to_ms(Duration span) {
+  return to_seconds(span) * 1e3;
+}
+
+ConnectionId to_connection(double number) {
+  return ConnectionId{static_cast<std::uint64_t>(number)};
+}
+
+template <typename Id>
+double to_number(Id id) {
+  return static_cast<double>(raw(id));
+}
+
+class BrowserHost final : public ViewerHost {
+ public:
+  void connect(ConnectionId connection, std::string_view contact, Carrier carrier) override {
+    host_connect(to_number(connection), contact.data(), contact.size(), raw(carrier));
+  }
+  void send(ConnectionId connection, ByteView message) override {
+    host_send(to_number(connection), message.data(), message.size());
+  }
+  void close(ConnectionId connection) override { host_close(to_number(connection)); }
+  bool decoder_ready() override { return host_decoder_ready(); }
+  void decode(const DecodeOrder& order) override {
+    host_decode(raw(order.codec), raw(order.epoch), to_number(order.frame), to_number(order.reference),
+                raw(order.kind), order.checksum, order.payload.data(), order.payload.size(), order.display,
+                to_ms(order.show_at.time_since_epoch()), to_ms(order.delay));
+  }
+  void play(const SoundOrder& order) override {
+    host_play(order.opus.data(), order.opus.size(), to_ms(order.play_at.time_since_epoch()));
+  }
+};
+
+// One instance of the module is one viewer.
+struct Module {
+  std::array<std::uint8_t, kMaxMessageBytes> mailbox{};  // carries each message or text, either way
+  BrowserHost host;
+  NullRecorder recorder;
+  // dav1d takes up to 45 ms over a large frame here, and the page paints at the next refresh.
+  ViewerConfig config{.decode_time = 55ms};
+  std::optional<Viewer> started;
+
+  [[nodiscard]] ByteView mail(std::size_t size) const {
+    invariant(size <= mailbox.size(), "mail fits the mailbox");
+    return {mailbox.data(), size};
+  }
+  [[nodiscard]] std::string mail_text(std::size_t size) const {
+    const ByteView text = mail(size);
+    return {text.begin(), text.end()};
+  }
+  Viewer& viewer() {
+    invariant(started.has_value(), "the viewer has started");
+    return *started;
+  }
+};
+
+Module& module() {
+  static Module instance;
+  return instance;
+}
+
+template <typename Number>
+void tell(std::string_view name, Number value) {
+  host_status_field(name.data(), name.size(), static_cast<double>(value));
+}
+
+}  // namespace
+
+FOR_HOST(mailbox) std::uint8_t* mailbox() {
+  return module().mailbox.data();
+}
+
+FOR_HOST(mailboxSize) std::size_t mailbox_size() {
+  return module().mailbox.size();
+}
+
+FOR_HOST(setStream) void set_stream(std::size_t size) {
+  module().config.stream = module().mail_text(size);
+}
+
+// Contacts are gathered one by one, for the next start() or addContacts().
+FOR_HOST(gatherContact) void gather_contact(std::size_t size) {
+  module().config.contacts.push_back(module().mail_text(size));
+}
+
+FOR_HOST(start)
+void start(double now, std::uint64_t id, std::uint64_t holder, std::uint64_t proof, std::uint64_t seed,
+           bool has_webtransport, bool has_websocket) {
+  Module& self = module();
+  self.config.id = ViewerId{id};
+  self.config.pass = {ViewerId{holder}, proof};
+  self.config.seed = seed;
+  self.config.has_webtransport = has_webtransport;
+  self.config.has_websocket = has_websocket;
+  self.started.emplace(to_instant(now), self.config, self.host, self.recorder);
+  self.config.contacts.clear();
+}
+
+FOR_HOST(addContacts) void add_contacts() {
+  module().viewer().add_contacts(module().config.contacts);
+  module().config.contacts.clear();
+}
+
+// Leaves the code in the mailbox, and returns its size.
+FOR_HOST(supportCode) std::size_t mail_support_code() {
+  const SeatPass pass = module().viewer().pass();
+  const std::string code = support_code(pass == SeatPass{} ? module().config.id : pass.holder);
+  std::ranges::copy(code, module().mailbox.begin());
+  return code.size();
+}
+
+// Likewise the contact of the relay that serves it.
+FOR_HOST(contact) std::size_t mail_contact(double now) {
+  const std::string contact = module().viewer().status(to_instant(now)).contact;
+  std::ranges::copy(contact, module().mailbox.begin());
+  return contact.size();
+}
+
+FOR_HOST(passHolder) std::uint64_t pass_holder() {
+  return raw(module().viewer().pass().holder);
+}
+
+FOR_HOST(passProof) std::uint64_t pass_proof() {
+  return module().viewer().pass().proof;
+}
+
+FOR_HOST(onOpened) void on_opened(double now, double connection) {
+  module().viewer().on_opened(to_instant(now), to_connection(connection));
+}
+
+FOR_HOST(onMessage) void on_message(double now, double connection, std::size_t size) {
+  module().viewer().on_message(to_instant(now), to_connection(connection), module().mail(size));
+}
+
+FOR_HOST(onClosed) void on_closed(double now, double connection) {
+  module().viewer().on_closed(to_instant(now), to_connection(connection));
+}
+
+FOR_HOST(onDecoderLost) void on_decoder_lost(double now) {
+  module().viewer().on_decoder_lost(to_instant(now));
+}
+
+FOR_HOST(poll) double poll_viewer(double now) {
+  const Instant next = module().viewer().poll(to_instant(now));
+  return next == kNever ? std::numeric_limits<double>::infinity() : to_ms(next.time_since_epoch());
+}
+
+FOR_HOST(setVisible) void set_visible(bool visible) {
+  module().viewer().set_visible(visible);
+}
+
+// A page cannot tell being closed from being reloaded.
+FOR_HOST(leave) void leave(double now) {
+  module().viewer().leave(to_instant(now), true);
+}
+
+FOR_HOST(tellStatus) void tell_status(double now) {
+  const ViewerStatus status = module().viewer().status(to_instant(now));
+  tell("state", raw(status.state));
+  tell("refusal", raw(status.refusal));
+  tell("retryInMs", to_ms(status.retry_in));
+  tell("seated", status.seated);
+  tell("member", status.member);
+  tell("hasSpare", status.has_spare);
+  tell("starved", status.starved);
+  tell("relay", raw(status.relay));
+  tell("carrier", raw(status.carrier));
+  tell("roundTripMs", to_ms(status.round_trip));
+  tell("delayMs", to_ms(status.delay));
+  tell("loss", status.loss);
+  tell("framesVerified", status.frames_verified);
+  tell("framesDisplayed", status.frames_displayed);
+  tell("checksumFailures", status.checksum_failures);
+  tell("receivedBytes", status.received_bytes);
+  tell("keys", status.keys);
+  tell("freezes", status.freezes);
+  tell("longestGapMs", to_ms(status.longest_gap));
+}
+
+}  // namespace holdfast::inline apps

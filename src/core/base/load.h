@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "core/base/terms.h"
+
+namespace holdfast::inline core {
+
+// The bandwidth that a seat reserves, over the stream's cap. Each frame is due at all viewers at once, so a
+// link should be only 80% full. An audience on mixed links then fits, with its parity, resends and headers.
+inline constexpr double kSeatToCap = 1.45;
+// An audience that all loses 8% still fits, but is late. So a relay keeps one seat empty for this many such
+// viewers.
+inline constexpr std::uint32_t kLossyViewersPerEmptySeat = 5;
+
+// How many viewers a relay can carry, and which of its limits is the lowest.
+struct Capacity {
+  std::uint32_t seats = 0;
+  RefusalReason limit = RefusalReason::kSeats;  // kSeats, kEgress or kCpu
+
+  friend bool operator==(const Capacity&, const Capacity&) = default;
+};
+
+constexpr std::string_view limit_name(RefusalReason limit) {
+  if (limit == RefusalReason::kEgress) return "egress";
+  return limit == RefusalReason::kCpu ? "CPU" : "seat limit";
+}
+
+constexpr std::string_view how_to_raise(RefusalReason limit) {
+  if (limit == RefusalReason::kEgress)
+    return "raise relay.egress_mbps if the link carries more, or lower encoder.max_mbps";
+  return limit == RefusalReason::kCpu
+             ? "raise relay.threads if there are idle cores, or lower encoder.max_mbps"
+             : "raise relay.max_viewers";
+}
+
+// A relay and all its descendants, summed.
+struct Load {
+  std::uint32_t relays = 0;
+  std::uint32_t members = 0;
+  std::uint32_t guests = 0;
+  std::uint32_t free_seats = 0;
+  std::uint32_t displaced = 0;  // seats that are kept from newcomers, for those who were or are watching
+  std::uint32_t refusals = 0;   // since each relay started
+  std::uint32_t freezes = 0;    // as told by viewers, since each relay started
+  std::uint32_t lossy = 0;      // viewers whose link now loses over 5%
+  // Relays whose limit is their egress, or their CPU. That of the rest is max_viewers.
+  std::uint32_t egress_bound = 0;
+  std::uint32_t cpu_bound = 0;
+  std::uint32_t overloaded = 0;  // relays that leave frames out, because they cannot keep up
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/event.h"
+#include "core/base/load.h"
+#include "core/base/terms.h"
+#include "core/fleet/server_port.h"
+#include "core/source/source.h"
+
+namespace holdfast::inline core {
+
+struct EncoderConfig {
+  std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
+  std::string stream = "lecture";
+  double max_mbps = kDefaultMaxMbps;   // captures are skipped to stay under it
+  std::uint32_t index = 0;             // 0 or 1. Of two that start together, 0 leads.
+  std::optional<Address> peer;         // the other encoder
+  std::vector<RelayId> voters;         // sorted, and at most wire::kMaxVoters
+  Duration playout = kDefaultPlayout;  // the delay from capture to display that the operator asks for
+};
+
+struct ChildStatus {
+  RelayId relay{};
+  std::string site;
+  std::string contact;
+  Load load;
+  bool counted = false;  // its holdings take part in the intersection
+  Duration round_trip{};
+  double loss = 0;
+};
+
+struct EncoderStatus {
+  bool leads = true;
+  bool ready = false;  // as a standby, it has the newest picture and could go on from it
+  bool keys_blocked =
+      false;  // it leads, and hears neither the other encoder nor most voters, so joiners are refused
+  bool voters_differ = false;  // the other encoder names other voters
+  bool peer_declared_dead = false;
+  Term term{};
+  Epoch epoch{};
+  SourceState source{};
+  Duration common_age{};
+  std::uint64_t frames = 0;
+  std::uint64_t skipped_captures = 0;
+  std::uint64_t anchors = 0;
+  std::uint64_t keys = 0;
+  std::uint64_t wrong_pictures = 0;  // that the source's own check kept from being sent
+  std::uint64_t frame_bytes = 0;
+  std::uint64_t reports = 0;
+  Load fleet;
+  std::vector<ChildStatus> children;
+};
+
+// An encoder, with no I/O. While it leads, it makes the frames and is the root of the fleet.
+// Give it any number of inputs, then call poll().
+class Encoder {
+ public:
+  Encoder(Instant now, const EncoderConfig& config, Source& source, ServerPort& port, Recorder& recorder);
+  ~Encoder();
+
+  void on_server_message(Instant now, const Address& from, ByteView message);
+  // After its name has been resolved again.
+  void set_peer(const Address& peer);
+  // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it
+  // has heard that one lately.
+  bool declare_peer_dead(Instant now);
+  // Does all that is due, and returns when to call it again if no input comes first.
+  Instant poll(Instant now);
+
+  [[nodiscard]] EncoderStatus status(Instant now) const;
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace holdfast::inline core

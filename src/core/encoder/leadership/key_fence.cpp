@@ -1,0 +1,133 @@
+#include "core/encoder/leadership/key_fence.h"
+
+#include <algorithm>
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kVoteRequestInterval = 60ms;
+constexpr Duration kHelloInterval = 200ms;
+// Several hellos, and the round trip between two distant encoders.
+constexpr Duration kPeerSilence = 1200ms;
+// Longer than it takes the relays to find a new leader.
+constexpr Duration kBlockedAfter = 1s;
+
+}  // namespace
+
+KeyFence::KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config, const Children& children,
+                   ServerPort& port)
+    : began_at_(now),
+      life_(life),
+      config_(config),
+      children_(children),
+      port_(port),
+      limiter_(now),
+      own_vote_(now),
+      electorates_{{config.voters, kNever}},
+      had_quorum_at_(now) {}
+
+void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
+  if (!config_.peer) return;
+  wire::dispatch<wire::VoteRequest>(
+      message, [&](const auto& vote_request) { on_peer_vote_request(now, from, vote_request); });
+  wire::dispatch<wire::KeyConsent>(message, [&](const wire::KeyConsent& consent) {
+    if (consent.life != life_ || began_at_ + consent.stamp > now) return;
+    Instant& newest = consents_.try_emplace(consent.voter, kLongAgo).first->second;
+    newest = std::max(newest, began_at_ + consent.stamp);
+    if (consent.voter != kRoot && consent.others != config_.voters) electorates_[consent.others] = now;
+  });
+}
+
+void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request) {
+  if (vote_request.life == life_ || (vote_request.life == peer_.life && vote_request.stamp < peer_.stamp))
+    return;
+  const Instant echoed_at = began_at_ + vote_request.echo;
+  const bool is_fresh =
+      vote_request.echoed_life == life_ && echoed_at <= now && now - echoed_at < kPeerSilence;
+  // Any vote request is returned while the other encoder is silent, since it may be the first of a new life.
+  if (is_fresh || now - peer_heard_at_ > 2 * kHelloInterval) peer_ = vote_request;
+  if (!is_fresh) return;
+  peer_heard_at_ = std::max(peer_heard_at_, echoed_at);
+  is_peer_declared_dead_ = false;
+  // A relay may remember an older file of the other encoder's, and its word counts for as long as it is
+  // repeated.
+  std::erase_if(electorates_, [&](const auto& each) { return each.second < now - kPeerSilence; });
+  if (vote_request.voters != config_.voters) electorates_[vote_request.voters] = now;
+  if (vote_request.wants_vote && led_ == Run{} && own_vote_.consent(now, vote_request.life))
+    send_in_session(port_, from, {},
+                    wire::write(wire::KeyConsent{vote_request.life, vote_request.stamp}).view());
+}
+
+void KeyFence::poll(Instant now, const Run& led) {
+  if (std::exchange(led_, led) == Run{}) had_quorum_at_ = now;
+  if (now < next_hello_at_) return;
+  next_hello_at_ = now + kHelloInterval;
+  if (is_quorum(votes_within_reach(now))) had_quorum_at_ = now;
+  if (config_.peer) send_vote_request(now, *config_.peer, false);
+  for (const auto& child : children_.list()) send_vote_request(now, child->address(), false);
+}
+
+bool KeyFence::seek_votes(Instant now) {
+  if (!config_.peer) return true;
+  // One that hears nobody could not use the votes, and would keep them from its successor.
+  const auto is_heard = [&](const auto& child) { return child->is_responsive(now); };
+  if (now >= next_vote_request_at_) {
+    next_vote_request_at_ = now + kVoteRequestInterval;
+    if (std::ranges::none_of(children_.list(), is_heard) || !own_vote_.consent(now, life_)) return false;
+    send_vote_request(now, *config_.peer, true);
+    for (const auto& child : children_.list()) {
+      const auto has_child = [&](const auto& each) {
+        return std::ranges::count(each.first, child->attach().relay) > 0;
+      };
+      if (std::ranges::any_of(electorates_, has_child)) send_vote_request(now, child->address(), true);
+    }
+  }
+  std::vector<RelayId> votes;
+  for (const auto& [voter, claimed_at] : consents_) {
+    if (now - claimed_at <= kConsentLife) votes.push_back(voter);
+  }
+  return now >= own_vote_.free_at(life_) && is_quorum(votes);
+}
+
+void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote) {
+  const wire::VoteRequest vote_request{.life = life_,
+                                       .stamp = now - began_at_,
+                                       .echoed_life = peer_.life,
+                                       .echo = peer_.stamp,
+                                       .index = static_cast<std::uint8_t>(config_.index),
+                                       .run = led_,
+                                       .wants_vote = wants_vote,
+                                       .voters = config_.voters};
+  send_in_session(port_, to, {}, wire::write(vote_request).view());
+}
+
+bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
+  const auto has_voted = [&](RelayId voter) { return std::ranges::count(votes, voter) > 0; };
+  const auto has_majority = [&](const auto& each) {
+    return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first);
+  };
+  return !config_.peer || is_peer_declared_dead_ || has_voted(kRoot) ||
+         std::ranges::all_of(electorates_, has_majority);
+}
+
+std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
+  std::vector<RelayId> votes;
+  if (now - peer_heard_at_ < kPeerSilence && peer_.run == Run{}) votes.push_back(kRoot);
+  for (const auto& child : children_.list()) {
+    if (child->is_heard(now) && child->progress()->run == led_) votes.push_back(child->attach().relay);
+  }
+  return votes;
+}
+
+bool KeyFence::declare_peer_dead(Instant now) {
+  // Its last key is then old enough, too.
+  is_peer_declared_dead_ =
+      config_.peer && now - std::max(peer_heard_at_, began_at_) > kPeerSilence + kKeySpacing;
+  return is_peer_declared_dead_;
+}
+
+bool KeyFence::is_blocked(Instant now) const {
+  return led_ != Run{} && now - had_quorum_at_ > kBlockedAfter;
+}
+
+}  // namespace holdfast::inline core

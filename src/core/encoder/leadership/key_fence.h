@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/encoder/encoder.h"
+#include "core/encoder/leadership/key_limiter.h"
+#include "core/fleet/children.h"
+
+namespace holdfast::inline core {
+
+// Keeps all keys of a fleet over 2 s apart. With two encoders, a key needs this encoder's own vote, and also
+// the other's or those of most voters. If the two name different voters, it needs most of each set. So any
+// two keys share a vote.
+class KeyFence {
+ public:
+  KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config, const Children& children,
+           ServerPort& port);
+
+  void on_message(Instant now, const Address& from, ByteView message);
+  // `led` is the run that it leads, or none. While it leads, it keeps its vote for itself.
+  void poll(Instant now, const Run& led);
+  [[nodiscard]] Instant deadline() const { return next_hello_at_; }
+
+  // Whether it has the votes. Call it by next_vote_request_at() from when a key is ready until a relay has
+  // that key.
+  bool seek_votes(Instant now);
+  [[nodiscard]] Instant next_vote_request_at() const { return config_.peer ? next_vote_request_at_ : kNever; }
+  // No key can go out sooner. Voters may make it later.
+  [[nodiscard]] Instant opens_at() const {
+    return std::max(limiter_.opens_at(), config_.peer ? own_vote_.free_at(life_) : kLongAgo);
+  }
+  [[nodiscard]] KeyLimiter& limiter() { return limiter_; }
+
+  // False while the other encoder is heard.
+  bool declare_peer_dead(Instant now);
+  [[nodiscard]] bool is_peer_declared_dead() const { return is_peer_declared_dead_; }
+  // For some time it has heard too few of those whose votes it needs.
+  [[nodiscard]] bool is_blocked(Instant now) const;
+  [[nodiscard]] bool do_voters_differ() const { return electorates_.size() > 1; }
+  [[nodiscard]] bool has_peer() const { return config_.peer.has_value(); }
+
+ private:
+  void on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request);
+  void send_vote_request(Instant now, const Address& to, bool wants_vote);
+  [[nodiscard]] bool is_quorum(const std::vector<RelayId>& votes) const;
+  [[nodiscard]] std::vector<RelayId> votes_within_reach(Instant now) const;
+
+  Instant began_at_;
+  std::uint64_t life_;
+  const EncoderConfig& config_;
+  const Children& children_;
+  ServerPort& port_;
+  KeyLimiter limiter_;
+  KeyVote own_vote_;
+  Run led_;
+  std::map<wire::Voters, Instant>
+      electorates_;                      // its own voters and the other's, with when each set was last named
+  std::map<RelayId, Instant> consents_;  // when the vote request that each answered was sent
+  wire::VoteRequest peer_;               // the newest from the other encoder
+  Instant peer_heard_at_ = kLongAgo;     // when the newest of our vote requests that it has returned was sent
+  bool is_peer_declared_dead_ = false;
+  Instant had_quorum_at_;
+  Instant next_vote_request_at_ = kLongAgo;
+  Instant next_hello_at_ = kLongAgo;
+};
+
+}  // namespace holdfast::inline core

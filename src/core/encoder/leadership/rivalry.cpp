@@ -1,0 +1,46 @@
+#include "core/encoder/leadership/rivalry.h"
+
+#include "core/fleet/leadership.h"
+
+namespace holdfast::inline core {
+namespace {
+
+bool is_served_by_rival(const wire::Progress& relay, const Run& own, bool has_input) {
+  return !have_same_encoder(relay.run, own) && !needs_leader(relay, has_input);
+}
+
+}  // namespace
+
+wire::Standing audience_of(Instant now, const Children& children, const Run& own) {
+  wire::Standing sum;
+  for (const auto& child : children.list()) {
+    if (!child->is_counted() || !child->is_heard(now) || !have_same_encoder(child->progress()->run, own))
+      continue;
+    const Load& load = child->report()->load;
+    sum.viewers += load.members + load.guests;
+    sum.relays += load.relays;
+  }
+  return sum;
+}
+
+bool is_needless(Instant now, const Children& children, const Run& own, bool has_input) {
+  bool hears_any = false;
+  for (const auto& child : children.list()) {
+    if (!child->is_heard(now)) continue;
+    if (!is_served_by_rival(*child->progress(), own, has_input)) return false;
+    hears_any = true;
+  }
+  return hears_any;
+}
+
+Address pick_bridge(Instant now, const Children& children, const wire::StreamStatus& own, Random& random) {
+  Address bridge;
+  std::uint64_t seen = 0;
+  for (const auto& child : children.list()) {
+    if (!child->is_heard(now) || !is_served_by_rival(*child->progress(), own.run, false)) continue;
+    if (outranks(*child->progress(), own) && random.below(++seen) == 0) bridge = child->address();
+  }
+  return bridge;
+}
+
+}  // namespace holdfast::inline core

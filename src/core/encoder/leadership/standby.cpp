@@ -1,0 +1,203 @@
+#include "core/encoder/leadership/standby.h"
+
+#include <tuple>
+
+#include "core/base/saturating.h"
+#include "core/encoder/production/producer.h"
+#include "core/fleet/leadership.h"
+#include "core/fleet/timing.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kReviewInterval = 10ms;
+// By then every relay that knows of a stream has found an encoder that has just started.
+constexpr Duration kPresenceCheck = 300ms;
+// Catching up is of use only until a key could be out instead.
+constexpr Duration kLongestCatchUp = kKeySpacing - Producer::kKeyLead - 2 * kReviewInterval;
+// So that of two that start together, the first is heard of before the second gives up on it.
+constexpr Duration kDeference = 400ms;
+constexpr Duration kStalledFetch = 150ms;
+
+constexpr Duration kReadyWithin = 4500ms;
+// By then the pace of a replay is known, and there is still time to get a key instead.
+constexpr Duration kReplayTrial = 1500ms;
+
+}  // namespace
+
+Standby::Standby(Instant now, const EncoderConfig& config, Random random, const Children& children,
+                 FrameCache& cache, Replica& replica, ServerPort& port)
+    : config_(config),
+      random_(random),
+      children_(children),
+      cache_(cache),
+      replica_(replica),
+      upward_(port, unrecorded_),
+      began_at_(now),
+      progressed_at_(now),
+      ready_at_(now),
+      deadline_(now) {}
+
+bool Standby::on_message(Instant now, const Address& from, const Envelope& envelope) {
+  if (!feed_) return false;
+  if (!feed_->owns(envelope)) return feed_->on_answer(now, from, envelope);
+  wire::dispatch<wire::Beacon>(envelope.message, [&](const auto& beacon) { feed_->on_beacon(now, beacon); });
+  wire::dispatch<wire::Piece>(envelope.message, [&](const wire::Piece& piece) {
+    feed_->on_piece(now, piece, assembler_, cache_);
+    progressed_at_ = now;
+  });
+  wire::dispatch<wire::Dismissal>(envelope.message, [&](auto /*dismissal*/) { feed_.reset(); });
+  return true;
+}
+
+std::optional<Inheritance> Standby::poll(Instant now, bool has_input, bool may_lead) {
+  take_survey(now, has_input);
+  if (survey_.witnesses > 0 || !config_.peer) {
+    const bool is_leaderless = survey_.witnesses == 0 || 2 * survey_.leaderless > survey_.witnesses;
+    leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
+  } else if (leaderless_since_ != kNever) {
+    leaderless_since_ += now - polled_at_;  // with no witness, the wait stands still
+  }
+  polled_at_ = now;
+  if (may_lead && should_lead(now)) {
+    if (feed_) feed_->close(now);
+    return inheritance(now);
+  }
+  fetch(now);
+  deadline_ = std::min(now + kReviewInterval, feed_ ? feed_->deadline() : kNever);
+  return std::nullopt;
+}
+
+// Terms do not compare across epochs, and the highest may be one that has died. So it goes by which leader a
+// relay heard last.
+void Standby::choose_run(Instant now) {
+  Run run;
+  Instant heard_at = kLongAgo;
+  for (const auto& child : children_.list()) {
+    if (!child->is_heard(now) || child->progress()->run == Run{}) continue;
+    const Instant at = child->progress_at() - child->progress()->silence;
+    if (at > std::exchange(heard_at, std::max(heard_at, at))) run = child->progress()->run;
+  }
+  survey_ = {.newest = {.run = run}};
+  if (run == Run{} || (run.epoch == cache_.epoch() && run.term >= term_of(cache_.newest()))) return;
+  cache_ = FrameCache(run.epoch);
+  replica_.forget();
+  clock_ = {};
+  feed_.reset();
+}
+
+void Standby::take_survey(Instant now, bool has_input) {
+  choose_run(now);
+  for (const auto& child : children_.list()) {
+    if (!child->is_heard(now)) continue;
+    const wire::Progress& its = *child->progress();
+    survey_.heard += its.relays;
+    if (is_witness(now, *child)) {
+      survey_.witnesses += its.relays;
+      if (needs_leader(its, has_input)) survey_.leaderless += its.relays;
+    }
+    survey_.fleet = std::max<std::uint64_t>(survey_.fleet, its.fleet_relays);
+    survey_.recent_audience = std::max(survey_.recent_audience, its.recent_audience);
+    if (its.run.epoch != cache_.epoch() || its.run == Run{}) continue;
+    survey_.highest_term = std::max(survey_.highest_term, its.run.term);
+    if (its.run.term > survey_.newest.run.term) continue;
+    survey_.newest.newest_captured = std::max(survey_.newest.newest_captured, its.newest_captured);
+    if (its.newest_spine > survey_.newest.newest_spine) {
+      survey_.newest.newest_spine = its.newest_spine;
+      survey_.newest.spine_captured = its.spine_captured;
+    }
+    // The reading went from the leader to the relay, and came here by about as long a way.
+    const Duration way_round = child->path().is_measured() ? child->path().least_round_trip() : Duration{};
+    clock_.observe(child->progress_at(), its.source_now + way_round);
+    if (its.newest_spine > replica_.position()) survey_.ahead += its.relays;
+    if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor))
+      survey_.donor = child.get();
+  }
+}
+
+// A relay that has just come back, or this encoder's successor, has had no time to be heard of. And a relay
+// that does not hear this encoder either says nothing about the other.
+bool Standby::is_witness(Instant now, const Child& child) const {
+  if (!config_.peer) return true;
+  return std::min(child.age(now), now - began_at_) >= kPresenceCheck &&
+         child.progress_at() - child.echoed_at() < child.path().least_round_trip() + kStarvedAfter;
+}
+
+bool Standby::leads_on(const Child& child) const {
+  const wire::Progress& its = *child.progress();
+  return its.chain_from <= std::max(replica_.position(), its.newest_key);
+}
+
+std::tuple<bool, FrameId, Duration> Standby::donor_rank(const Child& child) const {
+  return {leads_on(child), child.progress()->newest_spine, -child.path().least_round_trip()};
+}
+
+// It keeps its relay until another has frames that do not come.
+void Standby::fetch(Instant now) {
+  const Child* donor = survey_.donor;
+  if (donor == nullptr || donor->progress()->newest_spine <= replica_.position()) progressed_at_ = now;
+  const bool is_stalled =
+      donor != nullptr && now - progressed_at_ > kStalledFetch + 2 * donor->path().round_trip();
+  const bool is_hopeless = donor != nullptr && !leads_on(*donor);
+  if (donor == nullptr || donor->progress()->newest_spine == FrameId{} || is_ready()) ready_at_ = now;
+  if (feed_ && (now >= feed_->lease_end() || (is_stalled && !is_hopeless && !replica_.is_busy()))) {
+    feed_->close(now);
+    feed_.reset();
+  }
+  if (!feed_ && donor != nullptr) {
+    const wire::Attach attach{.nonce = random_.next(),
+                              .stream = config_.stream,
+                              .relay = kRoot,
+                              .role = wire::ChildRole::kFollower};
+    feed_.emplace(now, std::vector{donor->address()}, attach, upward_);
+    progressed_at_ = now;
+  }
+  if (!feed_) return;
+  feed_->poll(
+      now, {.key = (is_stalled && is_hopeless) || is_replay_too_slow(now)},
+      {.run = {cache_.epoch()}, .newest_key = cache_.newest_key_id(), .newest_spine = replica_.position()});
+}
+
+bool Standby::is_replay_too_slow(Instant now) const {
+  const Duration spent = now - ready_at_;
+  if (spent < kReplayTrial) return false;
+  const wire::Progress& donor = *survey_.donor->progress();
+  const std::int64_t done = minus_or_zero(capture_of(replica_.position()), capture_of(donor.newest_key));
+  const std::int64_t whole = minus_or_zero(capture_of(donor.newest_spine), capture_of(donor.newest_key));
+  return spent * whole > kReadyWithin * done;
+}
+
+// A few relays may be a frame ahead. Their viewers still hold the one before it.
+bool Standby::is_ready() const {
+  return replica_.picture() && 2 * survey_.ahead < survey_.heard;
+}
+
+bool Standby::is_elected() const {
+  return 2 * survey_.leaderless > survey_.fleet && is_ready();
+}
+
+bool Standby::should_lead(Instant now) const {
+  if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
+  const Duration waited = now - leaderless_since_ - config_.index * kDeference;
+  const bool is_first =
+      survey_.heard > 0 && survey_.newest.newest_spine == FrameId{} && waited >= kPresenceCheck;
+  return is_elected() || is_first || waited >= kLongestCatchUp;
+}
+
+Inheritance Standby::inheritance(Instant now) const {
+  if (cache_.epoch() == Epoch{}) return {.term = next_term(Producer::kFirstSourceTime, {}, config_.index)};
+  const SourceTime source_now = std::max(clock_.at(now), cache_.newest_captured() + 1ms);
+  const bool is_ahead = cache_.newest() > survey_.newest.newest_spine;
+  return {
+      .term = next_term(source_now, std::max(survey_.highest_term, term_of(cache_.newest())), config_.index),
+      .is_elected = is_elected(),
+      .source_now = source_now,
+      .picture = is_ready() ? replica_.picture() : std::nullopt,
+      .picture_checksum = replica_.checksum(),
+      .newest_known = is_ahead ? cache_.newest() : survey_.newest.newest_spine,
+      .newest_captured = is_ahead ? cache_.newest_captured() : survey_.newest.spine_captured,
+      .sent_until = std::max(survey_.newest.newest_captured, cache_.newest_captured()),
+      .recent_audience = survey_.recent_audience};
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <optional>
+#include <tuple>
+
+#include "core/encoder/encoder.h"
+#include "core/encoder/leadership/replica.h"
+#include "core/fleet/children.h"
+#include "core/fleet/parent_link.h"
+
+namespace holdfast::inline core {
+
+// What an encoder starts its term with.
+struct Inheritance {
+  Term term{};
+  bool is_elected = false;               // by most of the fleet, and not for want of any other leader
+  std::optional<SourceTime> source_now;  // none for a new epoch
+  std::optional<FrameHeader> picture;    // the spine frame to go on from; without it, a shared key is needed
+  std::uint64_t picture_checksum = 0;
+  FrameId newest_known{};  // the newest frame that it or a relay has, and when it was captured
+  SourceTime newest_captured{};
+  SourceTime sent_until{};  // relays have the captures up to this one
+  std::uint32_t recent_audience = 0;
+};
+
+// An encoder that does not lead: a standby, or a lone one that has just started. It fetches the spine from a
+// relay, and judges by what the relays say whether to take over. It never judges by its own view of the
+// leader, since it may be the one that is cut off.
+class Standby {
+ public:
+  Standby(Instant now, const EncoderConfig& config, Random random, const Children& children,
+          FrameCache& cache, Replica& replica, ServerPort& port);
+
+  // Returns false if the message is not from the relay that feeds it.
+  bool on_message(Instant now, const Address& from, const Envelope& envelope);
+  // Gives something when this encoder should lead.
+  std::optional<Inheritance> poll(Instant now, bool has_input, bool may_lead);
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+
+  [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
+  [[nodiscard]] bool is_ready() const;
+
+ private:
+  // The counts are of relays, with each child standing for its subtree.
+  struct Survey {
+    std::uint64_t heard = 0;
+    std::uint64_t witnesses = 0;  // heard for long enough to tell whether there is a leader
+    std::uint64_t leaderless = 0;
+    std::uint64_t ahead = 0;  // of this encoder's picture
+    std::uint64_t fleet = 0;
+    std::uint32_t recent_audience = 0;
+    wire::Progress newest;  // of the run that was heard last
+    Term highest_term{};
+    const Child* donor = nullptr;  // the best to fetch from; valid during poll()
+  };
+
+  void choose_run(Instant now);
+  void take_survey(Instant now, bool has_input);
+  [[nodiscard]] bool is_witness(Instant now, const Child& child) const;
+  // Whether that relay's cache can bring this encoder to its newest frame.
+  [[nodiscard]] bool leads_on(const Child& child) const;
+  [[nodiscard]] std::tuple<bool, FrameId, Duration> donor_rank(const Child& child) const;
+  void fetch(Instant now);
+  [[nodiscard]] bool is_replay_too_slow(Instant now) const;
+  [[nodiscard]] bool is_elected() const;
+  [[nodiscard]] bool should_lead(Instant now) const;
+  [[nodiscard]] Inheritance inheritance(Instant now) const;
+
+  const EncoderConfig& config_;
+  Random random_;
+  const Children& children_;
+  FrameCache& cache_;
+  Replica& replica_;
+  NullRecorder unrecorded_;
+  Upward upward_;
+  std::optional<ParentLink> feed_;
+  Assembler assembler_;
+  SourceClock clock_;
+  Survey survey_;
+  Instant leaderless_since_ = kNever;
+  Instant polled_at_ = kLongAgo;
+  Instant began_at_;
+  Instant progressed_at_;
+  Instant ready_at_;  // when it last was, or had nothing to fetch
+  Instant deadline_;
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,325 @@
+#include "core/encoder/production/producer.h"
+
+#include <cmath>
+#include <utility>
+
+#include "core/fleet/timing.h"
+
+namespace holdfast::inline core {
+namespace {
+
+// Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
+constexpr Duration kLongestSkip = 400ms;
+constexpr Duration kStaleKey = 3s;
+// Two encoders' clocks differ by less.
+constexpr Duration kSameCapture = 16ms;
+// By then every relay that can hear a new leader has come to it, and been counted.
+constexpr Duration kElectionLasts = 1s;
+// However often it is asked for.
+constexpr Duration kShortestTerm = 1s;
+// The frame after a shared key pays for all that has changed since.
+constexpr Duration kLongestHold = 700ms;
+// The share of the stream's bytes that requested anchors may add.
+constexpr double kAnchorShare = 0.03;
+
+}  // namespace
+
+Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheritance& inheritance,
+                   Instant origin)
+    : source_(parts.source),
+      cache_(parts.cache),
+      children_(parts.children),
+      fence_(parts.fence),
+      replica_(parts.replica),
+      recorder_(parts.recorder),
+      counts_(parts.counts),
+      inheritance_(inheritance),
+      term_(inheritance.term),
+      origin_(origin),
+      max_bytes_per_second_(config.max_mbps * 1e6 / 8),
+      playout_(config.playout),
+      planner_(tree_shape(source_.format().fps)),
+      byte_budget_(max_bytes_per_second_, max_bytes_per_second_) {}
+
+void Producer::poll(Instant now) {
+  if (is_key_unaccepted_) escort_key(now);
+  while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
+    if (encoded->is_wrong) {
+      ++counts_.wrong_pictures;
+      discard(*encoded);
+    } else if (encoded->is_join_key || (encoding_ && is_key(encoding_->kind))) {
+      held_key_ = std::move(encoded);
+      held_since_ = now;
+    } else {
+      publish(now, *encoded);
+    }
+  }
+  if (held_key_) release_key(now);
+  if (std::exchange(holdings_changed_, false)) declare_common(now);
+  if (!encoding_ || (held_key_ && !held_key_->is_join_key)) take_captures(now);
+  if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key) start_join_key(now);
+}
+
+Instant Producer::deadline() const {
+  if (is_key_unaccepted_) return fence_.next_vote_request_at();
+  if (!held_key_) return kNever;
+  return std::max(fence_.limiter().opens_at(), fence_.has_peer() ? fence_.next_vote_request_at() : kLongAgo);
+}
+
+void Producer::record_term(EventKind kind) {
+  recorder_.record(
+      {.kind = kind, .epoch = cache_.epoch(), .frame = frame_id(term_, 0), .count = raw(term_) % 2});
+}
+
+bool Producer::is_elected(Instant now) const {
+  return inheritance_.is_elected && source_time(now) - *inheritance_.source_now < kElectionLasts;
+}
+
+bool Producer::is_key_on_its_way() const {
+  const auto awaits = [&](const auto& child) { return child->awaits_key(cache_); };
+  return is_key_unaccepted_ && std::ranges::any_of(children_.list(), awaits);
+}
+
+bool Producer::wind_down(Instant now) {
+  if (held_key_) take_header(*std::exchange(held_key_, {}));
+  while (const std::optional<Encoded> encoded = source_.take_encoded(now)) take_header(*encoded);
+  while (!encoding_ && source_.take_capture(now)) continue;
+  return !encoding_ && !keying_;
+}
+
+Duration Producer::spine_period() const {
+  return from_seconds(static_cast<double>(planner_.period()) / source_.format().fps);
+}
+
+bool Producer::is_making_key() const {
+  return keying_ || (encoding_ && is_key(encoding_->kind));
+}
+
+// The oldest that can still be shown in time, or else the newest. Viewers have nothing else in hand just
+// after a takeover.
+std::optional<Capture> Producer::next_capture(Instant now) {
+  const bool is_taking_over = source_time(now) - start_of(term_) < kElectionLasts;
+  const Duration patience = is_taking_over ? playout_ * 5 / 4 : playout_ / 3;
+  std::optional<Capture> newest;
+  while (std::optional<Capture> capture = source_.take_capture(now)) {
+    if (!has_begun_ && source_time(capture->at) < inheritance_.sent_until + kSameCapture) continue;
+    if (has_begun_ && is_term_too_low(now)) renew_term(now, *capture);
+    if (has_begun_) note_capture(now, *capture);
+    newest = capture;
+    const bool can_be_shown = has_begun_ ? !needs_shared_key_ : inheritance_.picture.has_value();
+    if (can_be_shown && !encoding_ && byte_budget_.tokens(now) > 0 && now - capture->at < patience) break;
+  }
+  return newest;
+}
+
+void Producer::take_captures(Instant now) {
+  std::optional<Capture> newest = next_capture(now);
+  if (!newest || encoding_) return;
+  if (!has_begun_) begin_term(now, *newest);
+  if (needs_shared_key_) {
+    if (is_making_key() || now + kKeyLead < fence_.opens_at()) return;
+    needs_shared_key_ = false;
+    start_frame(now, *newest, planner_.plan_shared_key(*newest));
+  } else if (byte_budget_.tokens(now) > 0 ||
+             source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
+    const bool anchor_wanted = anchor_debt_ <= 0 && children_.requests(now, {}).anchor;
+    start_frame(now, *newest, planner_.plan(*newest, anchor_wanted));
+  }
+}
+
+// Capture numbers run on in step with time, as if one encoder had made them all.
+void Producer::begin_term(Instant now, Capture& capture) {
+  has_begun_ = true;
+  const std::optional<FrameHeader>& picture = inheritance_.picture;
+  std::uint32_t number = capture_of(capture.id);
+  if (inheritance_.newest_known != FrameId{}) {
+    const double elapsed =
+        to_seconds(source_time(capture.at) - inheritance_.newest_captured) * source_.format().fps;
+    number = capture_of(inheritance_.newest_known) +
+             static_cast<std::uint32_t>(std::clamp(std::round(elapsed), 1.0, 1e9));
+  }
+  capture.id = frame_id(term_, number);
+  capture.needs_key = false;
+  source_.renumber(capture.id);
+  note_capture(now, capture);
+  if (!picture) return;
+  const std::uint8_t slot = is_key(picture->kind) ? 0 : picture->refresh_slot;
+  if (!source_.resume(now, picture->id, slot)) return;
+  needs_shared_key_ = false;
+  serial_ = picture->serial + (number - capture_of(picture->id) - 1);
+  slot_checksums_[slot] = inheritance_.picture_checksum;
+  planner_.resume(picture->id, slot);
+}
+
+bool Producer::is_term_too_low(Instant now) const {
+  return children_.requests(now, {}).least_term > term_;
+}
+
+// Like any other run, the new one goes on only from a picture that it has decoded.
+void Producer::renew_term(Instant now, Capture& capture) {
+  const std::optional<FrameHeader> picture = replica_.picture();
+  const bool has_picture = needs_shared_key_ || (picture && picture->id == cache_.newest_spine());
+  const bool is_young =
+      source_time(now) >= start_of(term_) && source_time(now) - start_of(term_) < kShortestTerm;
+  if (!has_picture || is_young || is_making_key()) return;
+  record_term(EventKind::kSteppedDown);
+  if (!needs_shared_key_) recorder_.record(verification_of(*picture, replica_.checksum()));
+  term_ = next_term(source_time(now), children_.requests(now, {}).least_term, raw(term_) % 2);
+  record_term(EventKind::kLed);
+  capture.id = frame_id(term_, capture_of(capture.id));
+  source_.renumber(capture.id);
+  children_.hurry_beacons(now);
+}
+
+void Producer::note_capture(Instant now, const Capture& capture) {
+  recorder_.record({.kind = EventKind::kCaptured,
+                    .epoch = cache_.epoch(),
+                    .frame = capture.id,
+                    .bytes = capture.chain_bytes,
+                    .count = static_cast<std::uint32_t>((now - capture.at).count())});
+  planner_.on_capture(capture);
+  needs_shared_key_ = needs_shared_key_ || capture.needs_key;
+  if (newest_made_ != FrameId{}) ++counts_.skipped_captures;
+}
+
+void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan) {
+  if (newest_made_ != FrameId{}) --counts_.skipped_captures;
+  const EncodeRequest& request = plan.request;
+  encoding_ = {.epoch = cache_.epoch(),
+               .id = capture.id,
+               .serial = ++serial_,
+               .captured = source_time(capture.at),
+               .codec = source_.format().codec,
+               .kind = request.kind,
+               .level = plan.level,
+               .reference = request.reference,
+               .read_slot = request.read_slot,
+               .refresh_slot = request.refresh_slot,
+               .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot]};
+  source_.encode(now, request);
+}
+
+// Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
+void Producer::start_join_key(Instant now) {
+  if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() ||
+      (encoding_ && encoding_->on_spine()) || source_.state() != SourceState::kLive) {
+    return;
+  }
+  const FrameHeader& spine = cache_.spine().back()->header();
+  if (term_of(spine.id) != term_ || is_term_too_low(now)) return;
+  keying_ = {.epoch = spine.epoch,
+             .id = spine.id,
+             .serial = spine.serial,
+             .captured = spine.captured,
+             .codec = spine.codec,
+             .kind = FrameKind::kJoinKey,
+             .reference_checksum = slot_checksums_[is_key(spine.kind) ? 0 : spine.refresh_slot]};
+  planner_.on_join_key(spine.id);
+  source_.encode_join_key(now, spine.id);
+}
+
+void Producer::release_key(Instant now) {
+  // After a long wait no relay would use it, and it must not hold up the one that they need.
+  const bool is_stale = held_key_->is_join_key ? source_time(now) - keying_->captured > kStaleKey
+                                               : now - held_since_ > kLongestHold;
+  if (is_stale) {
+    discard(*std::exchange(held_key_, {}));
+  } else if (now >= fence_.limiter().opens_at() && fence_.seek_votes(now)) {
+    publish(now, *std::exchange(held_key_, {}));
+  }
+}
+
+// A key needs its votes until a relay has it. If they lapse, as in a pause, the other encoder may have made
+// one since.
+void Producer::escort_key(Instant now) {
+  const auto has_it = [&](const auto& child) { return child->has_key(cache_); };
+  if (std::ranges::any_of(children_.list(), has_it)) {
+    is_key_unaccepted_ = false;
+  } else if (!fence_.seek_votes(now)) {
+    is_key_unaccepted_ = false;
+    needs_shared_key_ = needs_shared_key_ || cache_.newest_key()->header().kind == FrameKind::kSharedKey;
+    cache_.forget_key();
+    children_.set_feeding(now, true);
+  }
+}
+
+void Producer::discard(const Encoded& encoded) {
+  take_header(encoded);
+  needs_shared_key_ = needs_shared_key_ || !encoded.is_join_key;
+}
+
+FrameHeader Producer::take_header(const Encoded& encoded) {
+  const std::optional<FrameHeader> header = std::exchange(encoded.is_join_key ? keying_ : encoding_, {});
+  invariant(header && header->id == encoded.id, "the source finishes what it was asked for");
+  return *header;
+}
+
+void Producer::publish(Instant now, const Encoded& encoded) {
+  const FrameHeader header = take_header(encoded);
+  const Frame frame = Frame::seal(header, encoded.payload);
+  invariant(frame.sealed().size() <= kMaxFrameBytes, "a frame is within the wire's limit");
+  recorder_.record({.kind = EventKind::kMade,
+                    .epoch = header.epoch,
+                    .frame = header.id,
+                    .frame_kind = header.kind,
+                    .reference = header.reference,
+                    .read_slot = header.read_slot,
+                    .refresh_slot = header.refresh_slot,
+                    .checksum = frame.picture_checksum(),
+                    .bytes = static_cast<std::uint32_t>(encoded.payload.size()),
+                    .count = planner_.references_kept()});
+  if (is_key(header.kind)) {
+    fence_.limiter().on_published();
+    is_key_unaccepted_ = true;
+    ++counts_.keys;
+  }
+  if (!encoded.is_join_key) account(now, frame);
+  const SharedFrame cut = std::make_shared<CutFrame>(frame);
+  cache_.add(cut);
+  children_.on_frame(cut);
+}
+
+void Producer::account(Instant now, const Frame& frame) {
+  const FrameHeader& header = frame.header();
+  newest_made_ = header.id;
+  if (header.kind == FrameKind::kSharedKey) slot_checksums_.fill(frame.picture_checksum());
+  if (header.refresh_slot != kNoSlot) slot_checksums_[header.refresh_slot] = frame.picture_checksum();
+  if (header.on_spine()) {
+    planner_.on_spine_made(frame.payload().size());
+    holdings_changed_ = true;
+  }
+
+  const auto bytes = static_cast<double>(frame.payload().size());
+  ++counts_.frames;
+  counts_.frame_bytes += frame.payload().size();
+  byte_budget_.spend(now, std::min(bytes, byte_budget_.tokens(now) + max_bytes_per_second_));
+  anchor_debt_ = std::max(0.0, anchor_debt_ - kAnchorShare * bytes);
+  if (header.kind == FrameKind::kAnchor) {
+    ++counts_.anchors;
+    anchor_debt_ += std::max(0.0, bytes - cache_.spine().back()->bytes());
+  }
+}
+
+// With no member to ask, the newest spine frame is common, or the first viewers could never become members.
+// But an encoder that hears no relay at all may have been replaced.
+void Producer::declare_common(Instant now) {
+  const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit);
+  if (tally.holdings.abstains && tally.skipped_some) return;
+  if (tally.cited.empty() && fence_.has_peer()) return;
+  const std::vector<FrameId>& held = tally.holdings.frames;
+  FrameId common{};
+  for (const FrameId id : planner_.candidates()) {
+    const bool is_held = tally.holdings.abstains || std::find(held.begin(), held.end(), id) != held.end();
+    if (is_held && id <= newest_made_ && term_of(id) == term()) common = id;
+  }
+  if (common == FrameId{}) return;
+  recorder_.record({.kind = EventKind::kCommonDeclared,
+                    .epoch = cache_.epoch(),
+                    .frame = common,
+                    .count = static_cast<std::uint32_t>(tally.cited.size())});
+  children_.record_citations(tally);
+  planner_.pin(common);
+  newest_common_ = common;
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/base/token_bucket.h"
+#include "core/encoder/leadership/key_fence.h"
+#include "core/encoder/leadership/standby.h"
+#include "core/encoder/production/reference_planner.h"
+
+namespace holdfast::inline core {
+
+// Makes the frames while this encoder leads, and declares which of them are common.
+class Producer {
+ public:
+  // Someone waits for every key, so it is begun in time to be ready when it may go out.
+  static constexpr Duration kKeyLead = 400ms;
+
+  // An epoch's clock begins here, since a source may offer a capture from just before.
+  static constexpr SourceTime kFirstSourceTime = 1s;
+
+  struct Parts {
+    Source& source;
+    FrameCache& cache;
+    Children& children;
+    KeyFence& fence;
+    const Replica& replica;
+    Recorder& recorder;
+    EncoderStatus& counts;
+  };
+
+  // `origin` is when the source's clock began.
+  Producer(const Parts& parts, const EncoderConfig& config, const Inheritance& inheritance, Instant origin);
+
+  void on_report() { holdings_changed_ = true; }
+  // Publishes what is ready, and begins what is due.
+  void poll(Instant now);
+  [[nodiscard]] Instant deadline() const;
+  // In place of poll(), once it is deposed. True when the source has finished all that it was asked for.
+  bool wind_down(Instant now);
+
+  void record_term(EventKind kind);
+
+  [[nodiscard]] Term term() const { return term_; }
+  [[nodiscard]] bool is_elected(Instant now) const;
+  // The newest key is being sent, and no relay is known to have it.
+  [[nodiscard]] bool is_key_on_its_way() const;
+  [[nodiscard]] FrameId common() const { return newest_common_; }
+  [[nodiscard]] Duration spine_period() const;
+  [[nodiscard]] SourceTime source_time(Instant at) const { return std::max(at - origin_, SourceTime{}); }
+
+ private:
+  std::optional<Capture> next_capture(Instant now);
+  void take_captures(Instant now);
+  void begin_term(Instant now, Capture& capture);
+  [[nodiscard]] bool is_term_too_low(Instant now) const;
+  void renew_term(Instant now, Capture& capture);
+  void note_capture(Instant now, const Capture& capture);
+  void start_frame(Instant now, const Capture& capture, const Plan& plan);
+  void start_join_key(Instant now);
+  void release_key(Instant now);
+  void escort_key(Instant now);
+  void discard(const Encoded& encoded);
+  void publish(Instant now, const Encoded& encoded);
+  FrameHeader take_header(const Encoded& encoded);
+  void account(Instant now, const Frame& frame);
+  void declare_common(Instant now);
+  [[nodiscard]] bool is_making_key() const;
+
+  Source& source_;
+  FrameCache& cache_;
+  Children& children_;
+  KeyFence& fence_;
+  const Replica& replica_;
+  Recorder& recorder_;
+  EncoderStatus& counts_;
+  Inheritance inheritance_;
+  Term term_;
+  Instant origin_;
+  double max_bytes_per_second_;
+  Duration playout_;
+  ReferencePlanner planner_;
+  TokenBucket byte_budget_;
+  bool has_begun_ = false;
+  FrameId newest_made_{};
+  FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key
+  std::uint64_t serial_ = 0;
+  double anchor_debt_ = 0;
+  bool needs_shared_key_ = true;
+  bool holdings_changed_ = false;
+  std::optional<FrameHeader> encoding_;
+  std::optional<FrameHeader> keying_;
+  std::optional<Encoded> held_key_;  // until the fence lets it out
+  Instant held_since_ = kLongAgo;
+  bool is_key_unaccepted_ = false;  // it is out, and no relay has said that it has it
+  std::array<std::uint64_t, kSlotCount> slot_checksums_{};
+};
+
+}  // namespace holdfast::inline core

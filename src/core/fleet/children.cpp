@@ -1,0 +1,282 @@
+#include "core/fleet/children.h"
+
+#include <utility>
+
+#include "core/fleet/holdings.h"
+#include "core/fleet/leadership.h"
+#include "core/fleet/timing.h"
+#include "core/fleet/upward.h"
+
+namespace holdfast::inline core {
+
+Children::Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
+                   Directory& directory, ServerPort& port, Recorder& recorder)
+    : began_at_(now),
+      self_(self),
+      stream_(std::move(stream)),
+      random_(random),
+      cache_(cache),
+      directory_(directory),
+      port_(port),
+      recorder_(recorder) {}
+
+bool Children::on_message(Instant now, const Address& from, const Envelope& envelope) {
+  const ByteView message = envelope.message;
+  if (message.size() >= 10 && message[0] == wire::Attach::kType && message[1] != kProtocolVersion) {
+    std::uint64_t nonce = 0;
+    wire::Reader(message.subspan(2)).fixed(nonce);
+    reject(from, nonce, RefusalReason::kVersion);
+    return false;
+  }
+  wire::dispatch<wire::Attach>(message, [&](const wire::Attach& attach) { on_attach(now, from, attach); });
+
+  const auto found = std::find_if(children_.begin(), children_.end(),
+                                  [&](const auto& child) { return child->session() == envelope.session; });
+  // A lease that ran out while this process stood still is not renewed by what waited in its queue.
+  if (found == children_.end() || (*found)->lease_end() <= now) {
+    on_stranger(now, from, envelope);
+    return false;
+  }
+  Child& child = **found;
+  if (wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal /*dismissal*/) { dismiss(child); }))
+    return false;
+  bool is_new_report = false;
+  wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
+    child.on_receipt(now, receipt);
+    if (!feeding_) return;
+    child.backfill(cache_);
+    child.send_sound(now, cache_);
+  });
+  wire::dispatch<wire::CapacityOffer>(
+      message, [&](const wire::CapacityOffer& capacity_offer) { child.on_capacity_offer(capacity_offer); });
+  wire::dispatch<wire::Report>(message, [&](const wire::Report& report) {
+    is_new_report = child.on_report(now, report);
+    if (!is_new_report) return;
+    recorder_.record({.kind = EventKind::kReportHeard, .session = child.session(), .report = report.number});
+    if (child.is_responsive(now)) directory_.add(now, child.offer());
+  });
+  deadline_ = std::min(deadline_, child.deadline());
+  return is_new_report;
+}
+
+// The session may be one that this server had just before it restarted, and then its members need not be
+// lost.
+void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
+  const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
+  const auto answer = [&](const auto& /*message*/) {
+    send_in_session(port_, from, envelope.session, wire::write(dismissal).view());
+  };
+  wire::dispatch<wire::Report>(envelope.message, answer);
+  // A relay's receipt may be from an encoder, to which it may send only so much.
+  if (self_ == kRoot) wire::dispatch<wire::Receipt>(envelope.message, answer);
+}
+
+Placement Children::placement_of(Instant now, const wire::Attach& attach) const {
+  const bool has_room = children_.size() < 4 * kMaxChildren;
+  if (attach.relay == self_) return {};
+  if (attach.role == wire::ChildRole::kFollower) return {.here = welcome_.followers && has_room};
+  if (attach.role == wire::ChildRole::kSpare) return {.here = welcome_.spares && has_room};
+  const bool is_rivals =
+      welcome_.own_run && attach.fed_by != Run{} && !have_same_encoder(attach.fed_by, *welcome_.own_run);
+  if (!welcome_.counted || is_rivals) return {};
+  if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
+  return place(now, children_, attach, self_ == kRoot);
+}
+
+void Children::on_attach(Instant now, const Address& from, const wire::Attach& attach) {
+  if (attach.stream != stream_) {
+    reject(from, attach.nonce, RefusalReason::kUnknownStream);
+    return;
+  }
+  if (attach.role == wire::ChildRole::kFollower && !follower_grants_.try_spend(now, 1)) return;
+  const auto refer = [&](const Address& to) {
+    send_in_session(port_, from, {}, wire::write(wire::Referral{.nonce = attach.nonce, .to = to}).view());
+  };
+  if (attach.role == wire::ChildRole::kCounted && welcome_.leader) {
+    refer(attach.is_stranded && welcome_.bridge.port != 0 ? welcome_.bridge : *welcome_.leader);
+    return;
+  }
+  auto granted = std::find_if(children_.begin(), children_.end(),
+                              [&](const auto& child) { return child->attach().nonce == attach.nonce; });
+  if (granted == children_.end()) {
+    const Placement placement = placement_of(now, attach);
+    if (placement.under != nullptr) {
+      placement.under->note_referral(now);
+      refer(placement.under->address());
+    }
+    if (!placement.here) return;
+    const SessionId session{random_.next() | 1U};
+    recorder_.record({.kind = EventKind::kSessionGranted, .relay = attach.relay, .session = session});
+    granted = children_.insert(children_.end(), std::make_unique<Child>(now, session, from, attach, port_));
+    deadline_ = std::min(deadline_, (*granted)->deadline());
+  }
+  const wire::Writer grant = wire::write((*granted)->grant(now, self_));
+  note_sent_to(**granted, grant.view().size());
+  (*granted)->send(grant.view(), {});
+}
+
+// Only the frames that an encoder asked for are exempt from the limit on messages to it.
+void Children::note_sent_to(const Child& child, std::size_t bytes) {
+  if (!child.is_follower()) return;
+  recorder_.record({.kind = EventKind::kSentUpward,
+                    .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + bytes),
+                    .peer = peer_label(child.address())});
+}
+
+void Children::reject(const Address& to, std::uint64_t nonce, RefusalReason reason) {
+  send_in_session(port_, to, {}, wire::write(wire::Rejection{.nonce = nonce, .reason = reason}).view());
+}
+
+void Children::on_frame(const SharedFrame& frame) {
+  for (const auto& child : children_) {
+    child->on_frame(frame, cache_);
+    deadline_ = std::min(deadline_, child->deadline());
+  }
+}
+
+void Children::send_sound(Instant now) {
+  for (const auto& child : children_) child->send_sound(now, cache_);
+}
+
+void Children::set_feeding(Instant now, bool feeding) {
+  feeding_ = feeding;
+  for (const auto& child : children_) {
+    child->stop_feeding();
+    if (feeding) child->backfill(cache_);
+  }
+  hurry_beacons(now);
+}
+
+void Children::hurry_beacons(Instant now) {
+  for (const auto& child : children_) {
+    child->hurry_beacon(now);
+    deadline_ = std::min(deadline_, child->deadline());
+  }
+}
+
+void Children::send_beacon(Instant now, Child& child, const wire::StreamStatus& stream_status,
+                           wire::Place place) {
+  place.lag_limit = std::max<Duration>(place.lag_limit - kLagMarginPerHop - child.path().least_round_trip(),
+                                       kLeastLagLimit);
+  place.from_root += child.path().least_round_trip();
+  if (child.is_counted()) {
+    if (self_ == kRoot) place.spare = pick_sibling(now, children_, child, false, random_);
+    if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);
+  }
+  // A relay that has only just been starved may be the first of all, and the bridge the next.
+  if (stream_status.run != Run{} || child.progress()->silence > 2 * kStarvedAfter)
+    place.bridge = welcome_.bridge;
+  note_sent_to(child, child.send_beacon(now, stream_status, place, directory_));
+}
+
+void Children::poll(Instant now, const wire::StreamStatus& stream_status, const wire::Place& own) {
+  if (now < deadline_) return;
+  if (self_ == kRoot && now >= next_tidy_at_) {
+    next_tidy_at_ = now + 20ms;
+    if (Child* misplaced = misplaced_child(now, children_, voters_)) misplaced->ask_to_move();
+  }
+  key_pace_.update(now, children_);
+  // The wait for the next key begins when one relay has this one.
+  const auto first = std::ranges::find_if(
+      children_, [&](const auto& child) { return child->is_counted() && child->is_heard(now); });
+  const Child* unpaced = self_ == kRoot && first != children_.end() ? first->get() : nullptr;
+  deadline_ = kNever;
+  for (std::size_t at = 0; at < children_.size();) {
+    Child& child = *children_[at];
+    if (child.lease_end() <= now) {
+      dismiss(child);
+      continue;
+    }
+    const std::uint64_t sent_before = child.sent_bytes();
+    child.limit_key_rate(now, &child == unpaced ? KeyPace::kMost : key_pace_.bytes_per_second());
+    if (child.is_beacon_due(now)) send_beacon(now, child, stream_status, own);
+    child.send_pieces(now);
+    sent_bytes_ += child.sent_bytes() - sent_before;
+    deadline_ = std::min(deadline_, child.deadline());
+    ++at;
+  }
+}
+
+void Children::dismiss(const Child& child) {
+  recorder_.record(
+      {.kind = EventKind::kSessionEnded, .relay = child.attach().relay, .session = child.session()});
+  send_in_session(port_, child.address(), child.session(), wire::write(wire::Dismissal{}).view());
+  std::erase_if(children_, [&](const auto& each) { return each.get() == &child; });
+}
+
+void Children::ask_all_to_move() {
+  for (const auto& child : children_) child->ask_to_move();
+}
+
+void Children::ask_counted_to_move() {
+  for (const auto& child : children_) {
+    if (child->is_counted()) child->ask_to_move();
+  }
+}
+
+void Children::dismiss_counted() {
+  for (std::size_t at = children_.size(); at-- > 0;) {
+    if (children_[at]->is_counted()) dismiss(*children_[at]);
+  }
+}
+
+Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const {
+  Tally tally{.holdings = std::move(own)};
+  for (const auto& child : children_) {
+    if (!child->report()) continue;
+    wire::Holdings holdings = child->report()->holdings;
+    holdings.staleness += child->report_age(now);
+    const bool trails =
+        holdings.slowest != FrameId{} && cache_.trail(holdings.slowest, source_now) > lag_limit;
+    if (trails || holdings.staleness > lag_limit || child->report()->epoch != cache_.epoch()) {
+      tally.skipped_some = tally.skipped_some || !holdings.abstains;
+      continue;
+    }
+    tally.holdings = merge(std::move(tally.holdings), holdings);
+    tally.cited.push_back(child.get());
+  }
+  return tally;
+}
+
+void Children::record_citations(const Tally& tally) const {
+  for (const Child* child : tally.cited) {
+    recorder_.record(
+        {.kind = EventKind::kCited, .session = child->session(), .report = child->report()->number});
+  }
+}
+
+Load Children::load(Instant now) const {
+  Load sum;
+  for (const auto& child : children_) {
+    if (child->is_counted() && child->is_responsive(now)) sum += child->report()->load;
+  }
+  return sum;
+}
+
+wire::Requests Children::requests(Instant now, wire::Requests own) const {
+  for (const auto& child : children_) {
+    const wire::Requests its = child->requests(now);
+    own.least_term = std::max(own.least_term, its.least_term);
+    // Spares may feed each other in a ring, around which these would go for ever.
+    if (child->attach().role == wire::ChildRole::kSpare) continue;
+    own.key = own.key || (its.key && !child->awaits_key(cache_));
+    own.anchor = own.anchor || its.anchor;
+  }
+  return own;
+}
+
+wire::Offer Children::pick_capacity_offer(Instant now, wire::Offer own) {
+  std::uint64_t seen = own.free_seats;
+  for (const auto& child : children_) {
+    if (!child->is_responsive(now) || child->offer().free_seats == 0) continue;
+    seen += child->offer().free_seats;
+    if (random_.below(seen) < child->offer().free_seats) own = child->offer();
+  }
+  return own;
+}
+
+std::uint64_t Children::take_sent_bytes() {
+  return std::exchange(sent_bytes_, 0);
+}
+
+}  // namespace holdfast::inline core

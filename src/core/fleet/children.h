@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/base/event.h"
+#include "core/base/token_bucket.h"
+#include "core/fleet/key_pace.h"
+
+namespace holdfast::inline core {
+
+// What the children's reports add up to.
+struct Tally {
+  wire::Holdings holdings;
+  std::vector<const Child*> cited;
+  bool skipped_some = false;
+};
+
+// The parent's part, for the root and for any relay: grants sessions, feeds them and merges their reports.
+class Children {
+ public:
+  Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
+           Directory& directory, ServerPort& port, Recorder& recorder);
+
+  // Returns true if it was a new report.
+  bool on_message(Instant now, const Address& from, const Envelope& envelope);
+  void on_frame(const SharedFrame& frame);
+  void send_sound(Instant now);
+  // `own` is this server's depth, its own lag limit, and the spare that its children should have.
+  void poll(Instant now, const wire::StreamStatus& stream_status, const wire::Place& own);
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+
+  struct Welcome {
+    bool counted = true;
+    bool spares = true;
+    bool followers = false;
+    std::optional<Address> leader;  // where to send those who want to be counted
+    Address bridge;                 // the same, for those who cannot reach the leader
+    std::optional<Run> own_run;     // of an encoder, which counts no relay that the other one feeds
+  };
+  void set_welcome(const Welcome& welcome) { welcome_ = welcome; }
+  // They are never sent further down, since both encoders must reach them.
+  void set_voters(std::vector<RelayId> voters) { voters_ = std::move(voters); }
+  // An encoder that does not lead keeps its sessions, and sends no frames in them.
+  void set_feeding(Instant now, bool feeding);
+  // After a change of run, since a child takes no frame of a run that its parent has not named.
+  void hurry_beacons(Instant now);
+  void ask_all_to_move();
+  void ask_counted_to_move();
+  void dismiss_counted();
+
+  // Merges `own` with every report that, like its slowest member, is no more than `lag_limit` behind.
+  [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const;
+  void record_citations(const Tally& tally) const;
+
+  [[nodiscard]] Load load(Instant now) const;
+  // Adds the children's requests to `own`, except those for a key that is already on its way to them.
+  [[nodiscard]] wire::Requests requests(Instant now, wire::Requests own) const;
+  // `own` or a child's offer, drawn in proportion to the free seats.
+  wire::Offer pick_capacity_offer(Instant now, wire::Offer own);
+  [[nodiscard]] const ChildList& list() const { return children_; }
+  // Bytes sent since the last call.
+  std::uint64_t take_sent_bytes();
+
+ private:
+  void on_attach(Instant now, const Address& from, const wire::Attach& attach);
+  void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
+  void dismiss(const Child& child);
+  void on_stranger(Instant now, const Address& from, const Envelope& envelope);
+  void send_beacon(Instant now, Child& child, const wire::StreamStatus& stream_status, wire::Place place);
+  void note_sent_to(const Child& child, std::size_t bytes);
+  [[nodiscard]] Placement placement_of(Instant now, const wire::Attach& attach) const;
+
+  Instant began_at_;
+  RelayId self_;
+  std::string stream_;
+  Random random_;
+  const FrameCache& cache_;
+  Directory& directory_;
+  ServerPort& port_;
+  Recorder& recorder_;
+  ChildList children_;
+  KeyPace key_pace_;
+  Welcome welcome_;
+  std::vector<RelayId> voters_;
+  TokenBucket follower_grants_{3, 1};  // they count as messages to an encoder
+  bool feeding_ = true;
+  Instant deadline_ = kNever;
+  Instant next_tidy_at_ = kLongAgo;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/random.h"
+#include "core/wire/link_messages.h"
+
+namespace holdfast::inline core {
+
+wire::Location locate(std::string_view site, Duration from_root);
+
+// Relays that had room lately. Entries age only as others are added, so a server that is cut off keeps its
+// last knowledge.
+class Directory {
+ public:
+  explicit Directory(Random random) : random_(random) {}
+
+  void add(Instant now, const wire::Offer& offer);
+  void move_to(wire::Location here) { here_ = here; }
+  [[nodiscard]] wire::Location here() const { return here_; }
+
+  // Up to `count` relays other than `except`, each drawn in proportion to its free seats. Those near `asker`
+  // come first, since a viewer stays where it lands. The last is a far one, in case all that is near fails.
+  std::vector<wire::Offer> pick(std::size_t count, RelayId except, wire::Location asker);
+  std::vector<wire::Offer> pick(std::size_t count, RelayId except) { return pick(count, except, here_); }
+
+ private:
+  struct Entry {
+    wire::Offer offer;
+    Instant heard_at;
+  };
+
+  Random random_;
+  wire::Location here_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/wire/server_messages.h"
+
+namespace holdfast::inline core {
+
+// What two groups of members hold together. The order and grouping of merges does not matter.
+inline wire::Holdings merge(wire::Holdings left, const wire::Holdings& right) {
+  if (left.abstains) {
+    left.frames = right.abstains ? std::vector<FrameId>{} : right.frames;
+  } else if (!right.abstains) {
+    std::erase_if(left.frames, [&](FrameId id) {
+      return std::find(right.frames.begin(), right.frames.end(), id) == right.frames.end();
+    });
+  }
+  left.abstains = left.abstains && right.abstains;
+  if (left.slowest == FrameId{} || (right.slowest != FrameId{} && right.slowest < left.slowest)) {
+    left.slowest = right.slowest;
+  }
+  left.staleness = std::max(left.staleness, right.staleness);
+  return left;
+}
+
+inline Load& operator+=(Load& sum, const Load& more) {
+  sum.relays += more.relays;
+  sum.members += more.members;
+  sum.guests += more.guests;
+  sum.free_seats += more.free_seats;
+  sum.displaced += more.displaced;
+  sum.refusals += more.refusals;
+  sum.freezes += more.freezes;
+  sum.lossy += more.lossy;
+  sum.egress_bound += more.egress_bound;
+  sum.cpu_bound += more.cpu_bound;
+  sum.overloaded += more.overloaded;
+  return sum;
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/time.h"
+
+namespace holdfast::inline core {
+
+inline constexpr Duration kKeySpacing = 2030ms;  // clocks drift
+// A key may go out only this soon after the vote request that was consented to.
+inline constexpr Duration kConsentLife = 250ms;
+
+// One voter's part in keeping two encoders' keys apart. Having consented to one encoder's key, it consents to
+// no other's until that key is 2 s old.
+class KeyVote {
+ public:
+  // It may have consented just before it restarted.
+  explicit KeyVote(Instant now) : bound_until_(now + kConsentLife + kKeySpacing) {}
+
+  bool consent(Instant now, std::uint64_t life) {
+    if (life == 0 || now < free_at(life)) return false;
+    life_ = life;
+    bound_until_ = now + kConsentLife + kKeySpacing;
+    return true;
+  }
+
+  [[nodiscard]] Instant free_at(std::uint64_t life) const { return life == life_ ? kLongAgo : bound_until_; }
+
+ private:
+  std::uint64_t life_ = 0;
+  Instant bound_until_;
+};
+
+}  // namespace holdfast::inline core

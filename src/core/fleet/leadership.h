@@ -1,0 +1,32 @@
+// The one rule for who leads: relays choose, and an encoder leads while relays need it.
+//
+// A relay stays with its run while that delivers frames, unless it hears a live one of greater standing. An
+// encoder starts to lead when most relays that it hears need a leader, and stops when a rival serves them
+// all. Terms only order the runs for viewers, who never go back to an earlier one. So a leader whom someone
+// cannot follow takes a new term, and goes on from its own picture.
+#pragma once
+
+#include <tuple>
+
+#include "core/fleet/timing.h"
+#include "core/wire/server_messages.h"
+
+namespace holdfast::inline core {
+
+// Each is a StreamStatus or a Progress.
+bool outranks(const auto& one, const auto& other) {
+  if (have_same_encoder(one.run, other.run)) return one.run.term > other.run.term;
+  return std::tie(one.standing, one.run.term, one.run.epoch) >
+         std::tie(other.standing, other.run.term, other.run.epoch);
+}
+
+inline bool is_starved(const wire::Progress& relay) {
+  return relay.silence >= kStarvedAfter;
+}
+
+// `has_input` is that of the encoder that asks.
+inline bool needs_leader(const wire::Progress& relay, bool has_input) {
+  return is_starved(relay) || relay.cut_off || (has_input && !relay.standing.has_input);
+}
+
+}  // namespace holdfast::inline core

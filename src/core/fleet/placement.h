@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/fleet/child.h"
+
+// The shape of the relay tree. A small fleet stays flat, for the least delay.
+// In a large one the root feeds a few hubs for each site, and they feed the rest.
+namespace holdfast::inline core {
+
+inline constexpr std::size_t kMaxChildren = 64;
+
+using ChildList = std::vector<std::unique_ptr<Child>>;
+
+struct Placement {
+  bool here = false;
+  Child* under = nullptr;  // if neither, there is no place just now
+};
+
+// These look only at counted children.
+Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root);
+
+// A child of the root that would be better off under a hub and has no members to disturb, if there is one.
+Child* misplaced_child(Instant now, const ChildList& children, std::span<const RelayId> voters);
+
+// A sibling of `child` that could feed it or its children, drawn from those that are not much farther away.
+// With `same_site`, one of another site only if there is no other.
+Address pick_sibling(Instant now, const ChildList& children, const Child& child, bool same_site,
+                     Random& random);
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "core/base/time.h"
+
+// The fleet's time limits, together because each leaves room for the next.
+namespace holdfast::inline core {
+
+inline constexpr Duration kBeaconInterval = 50ms;
+inline constexpr Duration kReportInterval = 105ms;
+// A relay whose parent has confirmed nothing newer than this tells its viewers that it is cut off.
+inline constexpr Duration kCutOffAfter = 500ms;
+// With neither a new frame nor a new beat for this long, the leader is taken to be gone.
+inline constexpr Duration kStarvedAfter = 110ms;
+// The root counts nobody who is further behind than this.
+inline constexpr Duration kRootLagLimit = 1500ms;
+// A child stops counting sooner than its parent by this and their round trip, so that its report is still
+// under the parent's limit when the next one replaces it.
+inline constexpr Duration kLagMarginPerHop = kReportInterval + 45ms;
+inline constexpr Duration kLeastLagLimit = 650ms;
+// A guest must be this far inside the limit to become a member.
+inline constexpr Duration kPromotionMargin = 350ms;
+// Either side ends a session when it has heard nothing for this long, so no longer break goes without a key.
+inline constexpr Duration kSessionSilence = 1500ms;
+// It also ends when the other side has returned no newer stamp than this, which late or replayed messages do
+// not. A break of 1,300 ms, with a beacon's and a report's wait on each side of it, must stay within them.
+inline constexpr Duration kParentLease = 1700ms;
+inline constexpr Duration kChildLease = 1800ms;
+
+// Another site is near if going through it adds no more than this to a viewer's round trip.
+inline constexpr Duration kNearDetour = 30ms;
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,145 @@
+#include "core/relay/admission/admission.h"
+
+#include <gnutls/crypto.h>
+
+#include <cstring>
+
+#include "core/base/invariant.h"
+#include "core/base/saturating.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kRetryAfter = 3s;
+// The fleet's sums are up to this many reviews old.
+constexpr std::size_t kReviewsToTheRootAndBack = 6;
+// Capacity leaves more slack than this, so a figure that wavers moves nobody.
+constexpr double kToleratedExcess = 1.1;
+
+}  // namespace
+
+Admission::Admission(const RelayConfig& config, const Stream& stream, Directory& directory)
+    : config_(config), stream_(stream), directory_(directory), recent_free_seats_(kReviewsToTheRootAndBack) {}
+
+SeatPass Admission::pass_for(ViewerId holder) const {
+  const std::string text = "holdfast seat pass " + std::to_string(raw(holder)) + " " + config_.stream;
+  const std::string& key = config_.fleet_secret;
+  std::array<std::uint8_t, 32> digest{};
+  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(), text.data(), text.size(),
+                             digest.data()) == 0,
+            "GnuTLS signs a pass");
+  SeatPass pass{holder};
+  std::memcpy(&pass.proof, digest.data(), sizeof(pass.proof));
+  return pass;
+}
+
+std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,
+                                              std::size_t seated) {
+  if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
+  reservations_.on_viewer_heard(now);
+  const bool is_watcher = pass != SeatPass{};
+  const Decision decision = decide(room(seated), is_watcher);
+  if (decision != Decision::kAdmit) {
+    return wire::Refusal{capacity().limit, kRetryAfter,
+                         directory_.pick(decision == Decision::kRedirect ? 3 : 0, config_.id)};
+  }
+  if (!is_watcher && must_newcomers_wait(now)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
+  open_seats_ = minus_or_zero(open_seats_, 1);
+  reservations_.on_admitted(now, pass.holder, is_watcher);
+  return std::nullopt;
+}
+
+bool Admission::must_newcomers_wait(Instant now) const {
+  if (reservations_.is_counting_returns(now)) return true;
+  // Out of touch with the fleet, it gives away only the seats that it knew were owed to nobody.
+  const bool stood_still = now - reviewed_at_ > kCutOffAfter;
+  return (reservations_.is_blind() || stood_still) && open_seats_ == 0;
+}
+
+void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children) {
+  lossy_ = lossy;
+  children_ = children;
+  if (seated > 0) reservations_.on_viewer_heard(now);
+  reservations_.review(now, stream_.is_cut_off(now) ? nullptr : &stream_.stream_status);
+  recent_free_seats_.push_back(free_seats(seated));
+  reviewed_at_ = now;
+  if (const Room here = room(seated); !reservations_.is_blind())
+    open_seats_ = minus_or_zero(here.free_here, here.held_here);
+  const bool is_eager = is_shedding_ || deepest_level() < kDeepestLevel;
+  is_shedding_ = static_cast<double>(seated) > capacity().seats * (is_eager ? 1 : kToleratedExcess);
+}
+
+Capacity Admission::capacity_with(std::size_t children) const {
+  // Until the root has told the stream's cap, it is taken to be the default.
+  const std::uint32_t kbps = stream_.stream_status.max_kbps;
+  return capacity_of({.max_viewers = closed_ ? 0 : config_.max_viewers,
+                      .cpu_seats = cpu_.seats,
+                      .egress_mbps = config_.egress_mbps,
+                      .stream_cap_mbps = kbps == 0 ? kDefaultMaxMbps : kbps / 1000.0,
+                      .children = children});
+}
+
+std::uint32_t Admission::free_seats(std::size_t seated) const {
+  return deepest_level() < kDeepestLevel ? 0 : minus_or_zero(capacity().seats, seated);
+}
+
+bool Admission::has_room_for_child(std::size_t seated) const {
+  const Capacity then = capacity_with(children_ + 1);
+  return !closed_ && (then.limit != RefusalReason::kEgress || then.seats >= std::max<std::size_t>(seated, 1));
+}
+
+std::uint32_t Admission::surplus(std::size_t seated) const {
+  return is_shedding_ || closed_ ? minus_or_zero(seated, capacity().seats) : 0;
+}
+
+std::size_t Admission::to_move(std::size_t seated) const {
+  return closed_ || stream_.stream_status.fleet.free_seats > 0 ? surplus(seated) : 0;
+}
+
+// The fleet's sums are a moment old, so a relay's share of what is owed follows the most seats that it has
+// had free since then. Newcomers could otherwise take them all before the next count.
+std::uint32_t Admission::share_of(std::uint64_t owed, std::size_t seated) const {
+  std::uint32_t most = free_seats(seated);
+  for (const std::uint32_t free_then : recent_free_seats_) most = std::max(most, free_then);
+  const std::uint64_t whole = std::max({stream_.stream_status.fleet.free_seats, most, 1U});
+  return static_cast<std::uint32_t>((owed * most + whole - 1) / whole);
+}
+
+// Every relay that returns misses the same viewers. It holds seats for them all unless the fleet has twice as
+// many free.
+std::uint32_t Admission::awaited(std::size_t seated) const {
+  const std::uint32_t missing = reservations_.missing(stream_.stream_status.fleet, seated);
+  return std::min({missing, share_of(std::uint64_t{2} * missing, seated), free_seats(seated)});
+}
+
+// From newcomers only. Losses waver, and one who was watching must find the seat that it had.
+std::uint32_t Admission::kept_empty(std::size_t seated) const {
+  const Capacity with_losses = capacity_with(children_ + lossy_ / kLossyViewersPerEmptySeat);
+  return std::min(capacity().seats - with_losses.seats, free_seats(seated));
+}
+
+Room Admission::room(std::size_t seated) const {
+  const Load& fleet = stream_.stream_status.fleet;
+  // Alone, it knows better than the root.
+  const bool is_alone = fleet.relays <= 1;
+  const std::uint32_t owed =
+      std::max(is_alone ? 0 : fleet.displaced, reservations_.named() + kept_empty(seated));
+  return {.free_here = free_seats(seated),
+          .held_here = std::max({share_of(owed, seated), awaited(seated), kept_empty(seated)}),
+          .free_in_fleet = fleet.free_seats,
+          .held_in_fleet = owed};
+}
+
+Load Admission::load(Instant /*now*/, std::size_t seated) const {
+  const RefusalReason limit = capacity().limit;
+  return {
+      .relays = 1,
+      .free_seats = free_seats(seated),
+      .displaced = std::max(reservations_.named(), awaited(seated)) + surplus(seated) + kept_empty(seated),
+      .refusals = refusals_,
+      .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
+      .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
+      .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U};
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <optional>
+
+#include "core/fleet/directory.h"
+#include "core/relay/admission/capacity.h"
+#include "core/relay/admission/reservations.h"
+#include "core/relay/relay.h"
+#include "core/relay/stream.h"
+#include "core/wire/viewer_messages.h"
+
+namespace holdfast::inline core {
+
+// Gathers what capacity_of() and decide() need to know, and words their answers.
+class Admission {
+ public:
+  Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
+
+  [[nodiscard]] SeatPass pass_for(ViewerId holder) const;
+  // Nothing if it is admitted. A refusal with offers is a redirect. `pass` is genuine, or none.
+  std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
+                                     std::size_t seated);
+  void on_turned_away() { ++refusals_; }
+  [[nodiscard]] Reservations& reservations() { return reservations_; }
+
+  // `children` are all the relays that it feeds.
+  void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
+  void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
+  void close() { closed_ = true; }
+
+  [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
+  [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
+  [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
+  // How many of the seated should be moving to other relays.
+  [[nodiscard]] std::size_t to_move(std::size_t seated) const;
+  [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
+  // The relay's own, less what only its seats know.
+  [[nodiscard]] Load load(Instant now, std::size_t seated) const;
+
+ private:
+  [[nodiscard]] Capacity capacity_with(std::size_t children) const;
+  [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
+  [[nodiscard]] std::uint32_t awaited(std::size_t seated) const;
+  [[nodiscard]] std::uint32_t kept_empty(std::size_t seated) const;
+  [[nodiscard]] Room room(std::size_t seated) const;
+  [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
+  [[nodiscard]] bool must_newcomers_wait(Instant now) const;
+
+  const RelayConfig& config_;
+  const Stream& stream_;
+  Directory& directory_;
+  Reservations reservations_;
+  CpuBudget cpu_;
+  std::size_t children_ = 0;
+  std::size_t lossy_ = 0;
+  boost::circular_buffer<std::uint32_t> recent_free_seats_;
+  Instant reviewed_at_ = kLongAgo;
+  std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
+  bool is_shedding_ = false;
+  bool closed_ = false;
+  std::uint32_t refusals_ = 0;
+};
+
+}  // namespace holdfast::inline core

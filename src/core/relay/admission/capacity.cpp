@@ -1,0 +1,39 @@
+#include "core/relay/admission/capacity.h"
+
+#include <algorithm>
+
+namespace holdfast::inline core {
+namespace {
+
+// Sums over the fleet must not overflow.
+constexpr std::uint32_t kMostSeats = 100'000;
+// For an audience on mixed links, with parity and resends.
+constexpr double kSentPerStreamByte = 1.15;
+// Below this the relay's own upkeep outweighs its viewers', and refusing them would save little.
+constexpr double kFewestCpuSeats = 16;
+
+}  // namespace
+
+std::uint32_t cpu_seats(double threads, double stream_cap_mbps, double slowness) {
+  const double viewer = kViewerCost + stream_cap_mbps * 1e6 / 8 * kSentPerStreamByte * kByteCost;
+  return static_cast<std::uint32_t>(
+      std::clamp(kTargetBusy * threads / (viewer * slowness), kFewestCpuSeats, 1e6));
+}
+
+Capacity capacity_of(const Limits& limits) {
+  const double streams = limits.egress_mbps / (limits.stream_cap_mbps * kSeatToCap);
+  const double egress_seats = std::max(0.0, streams - static_cast<double>(limits.children));
+  Capacity lowest{std::min(limits.max_viewers, kMostSeats), RefusalReason::kSeats};
+  if (egress_seats < lowest.seats)
+    lowest = {static_cast<std::uint32_t>(egress_seats), RefusalReason::kEgress};
+  if (limits.cpu_seats < lowest.seats) lowest = {limits.cpu_seats, RefusalReason::kCpu};
+  return lowest;
+}
+
+Decision decide(const Room& room, bool was_watching) {
+  if (room.free_here > (was_watching ? 0 : room.held_here)) return Decision::kAdmit;
+  const bool fleet_has_room = room.free_in_fleet > (was_watching ? 0 : room.held_in_fleet);
+  return fleet_has_room ? Decision::kRedirect : Decision::kRefuse;
+}
+
+}  // namespace holdfast::inline core

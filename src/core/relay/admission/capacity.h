@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+
+#include "core/base/load.h"
+
+// How many viewers a relay takes, and who gets a seat. All are pure functions.
+namespace holdfast::inline core {
+
+// In seconds, on one thread of a server of today.
+inline constexpr double kViewerCost = 250e-6;  // each second
+inline constexpr double kByteCost = 1e-9;
+// The rest is for slide flips, handshakes, and a neighbour that slows a shared core down.
+inline constexpr double kTargetBusy = 0.8;
+
+// How many viewers of a stream at its cap keep the threads that busy, on a host `slowness` times as slow.
+std::uint32_t cpu_seats(double threads, double stream_cap_mbps, double slowness = 1);
+
+struct Limits {
+  std::uint32_t max_viewers = 0;
+  std::uint32_t cpu_seats = 0;
+  double egress_mbps = 0;
+  double stream_cap_mbps = 0;
+  std::size_t children = 0;  // all the relays that it feeds
+};
+
+Capacity capacity_of(const Limits& limits);
+
+struct Room {
+  std::uint32_t free_here = 0;
+  std::uint32_t held_here = 0;  // of those, for viewers who lost their seats
+  std::uint32_t free_in_fleet = 0;
+  std::uint32_t held_in_fleet = 0;
+};
+
+enum class Decision : std::uint8_t { kAdmit, kRedirect, kRefuse };
+
+Decision decide(const Room& room, bool was_watching);
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,89 @@
+#include "core/relay/admission/reservations.h"
+
+#include <algorithm>
+
+#include "core/base/saturating.h"
+
+namespace holdfast::inline core {
+namespace {
+
+// Long enough to dial again, or for several hellos of a viewer that waits to be lost.
+constexpr Duration kReservationLife = 5s;
+constexpr std::size_t kMaxReservations = 32'768;
+constexpr Duration kDeafAfter = 1s;
+// The root needs this long to hear from all the relays, and to miss one that has gone.
+constexpr Duration kFleetGathers = 500ms;
+constexpr Duration kFirstMoments = 2s;
+constexpr Duration kBetweenReturns = 1s;
+
+}  // namespace
+
+void Reservations::add(ViewerId holder, Reservation reservation) {
+  if (named_.size() < kMaxReservations || named_.contains(holder)) named_[holder] = reservation;
+}
+
+void Reservations::on_waiting(Instant now, ViewerId holder, ConnectionId connection) {
+  add(holder, {now, kReservationLife, connection});
+}
+
+void Reservations::on_hung_up(ViewerId holder, ConnectionId connection) {
+  const auto reservation = named_.find(holder);
+  if (reservation != named_.end() && reservation->second.connection == connection) named_.erase(reservation);
+}
+
+void Reservations::on_vanished(Instant now, ViewerId holder, Duration used) {
+  add(holder, {now, std::min(used, kReservationLife)});
+}
+
+void Reservations::on_admitted(Instant now, ViewerId holder, bool was_watching) {
+  if (was_watching && (is_blind_ || is_counting_returns(now))) returned_at_ = now;
+  if (was_watching) {
+    remove(holder);
+  } else {
+    ++newcomers_admitted_;
+  }
+}
+
+void Reservations::review(Instant now, const wire::StreamStatus* stream_status) {
+  if (!started_at_) started_at_ = heard_at_ = informed_at_ = now;
+  watch_fleet(now, stream_status);
+
+  // While it hears no viewer at all the fault may be its own, and reservations do not age.
+  if (now - heard_at_ > kDeafAfter && now - heard_at_ < kLongestFault) deaf_at_ = now;
+  const auto has_lapsed = [&](const Reservation& reservation) {
+    return now - std::max(reservation.renewed_at, deaf_at_) > reservation.life;
+  };
+  boost::unordered::erase_if(named_, [&](const auto& reservation) { return has_lapsed(reservation.second); });
+  if (stream_status != nullptr && has_lapsed({back_since_, kReservationLife})) expected_ = 0;
+}
+
+void Reservations::watch_fleet(Instant now, const wire::StreamStatus* stream_status) {
+  if (stream_status == nullptr) {
+    is_blind_ = now - informed_at_ < kLongestFault;
+    back_since_ = kNever;
+    newcomers_admitted_ = 0;
+    return;
+  }
+  informed_at_ = now;
+  if (!knows_audience_) knows_audience_ = stream_status->recent_audience > 0;
+  if (!is_blind_ && !is_counting_returns(now)) knows_audience_ = true;
+  back_since_ = std::min(back_since_, now);
+  const bool is_gathering = now - back_since_ < kFleetGathers;
+  if (is_gathering) expected_ = stream_status->recent_audience;
+  const bool is_empty_house =
+      expected_ == 0 && std::max(now - *started_at_, stream_status->source_now) < kFirstMoments;
+  is_blind_ = is_gathering && !is_empty_house && (is_blind_ || back_since_ == now);
+}
+
+bool Reservations::is_counting_returns(Instant now) const {
+  const bool is_young = now - started_at_.value_or(now) < kLongestFault;
+  return is_young && !knows_audience_.value_or(false) && now - returned_at_ < kBetweenReturns;
+}
+
+// The fleet's count is a moment old, and so may lack those that are seated here.
+std::uint32_t Reservations::missing(const Load& fleet, std::size_t seated) const {
+  const std::size_t present = std::max<std::size_t>(fleet.members + fleet.guests, seated);
+  return minus_or_zero(expected_, minus_or_zero(present, newcomers_admitted_));
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+#include "core/base/ids.h"
+#include "core/base/time.h"
+#include "core/wire/server_messages.h"
+
+namespace holdfast::inline core {
+
+// The viewers that a relay knows to have lost their seats. Those that wait at it or that vanished from it are
+// known by their passes. After an absence of its own it knows only how many the fleet is missing.
+class Reservations {
+ public:
+  // The longest fault after which viewers are promised their seats, and their wait to ask again.
+  static constexpr Duration kLongestFault = 35s;
+
+  // A viewer that waits renews its reservation with each hello, and gives it up with that connection.
+  void on_waiting(Instant now, ViewerId holder, ConnectionId connection);
+  void on_hung_up(ViewerId holder, ConnectionId connection);
+  // A seat is held no longer than it was used, so that taking seat after seat gains nothing.
+  void on_vanished(Instant now, ViewerId holder, Duration used);
+  void remove(ViewerId holder) { named_.erase(holder); }
+  void on_admitted(Instant now, ViewerId holder, bool was_watching);
+  void on_viewer_heard(Instant now) { heard_at_ = now; }
+  // Only a stream status that is fresh says who is missing.
+  void review(Instant now, const wire::StreamStatus* stream_status);
+
+  [[nodiscard]] std::uint32_t named() const { return static_cast<std::uint32_t>(named_.size()); }
+  [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
+  // Every server has restarted, so only the viewers that are still coming back know that there was an
+  // audience.
+  [[nodiscard]] bool is_counting_returns(Instant now) const;
+  // It has been out of touch with the fleet, and has yet to learn whether seats are owed.
+  [[nodiscard]] bool is_blind() const { return is_blind_; }
+
+ private:
+  struct Reservation {
+    Instant renewed_at;
+    Duration life;
+    std::optional<ConnectionId> connection;
+  };
+
+  void add(ViewerId holder, Reservation reservation);
+  void watch_fleet(Instant now, const wire::StreamStatus* stream_status);
+
+  boost::unordered_flat_map<ViewerId, Reservation> named_;
+  Instant heard_at_ = kLongAgo;
+  Instant deaf_at_ = kLongAgo;
+
+  std::optional<Instant> started_at_;
+  Instant informed_at_ = kLongAgo;
+  Instant back_since_ = kNever;
+  Instant returned_at_ = kLongAgo;
+  std::optional<bool> knows_audience_;  // from the first stream status, or once no more viewers come back
+  bool is_blind_ = true;
+  std::uint32_t expected_ = 0;            // the fleet's audience before the absence
+  std::uint32_t newcomers_admitted_ = 0;  // since then
+};
+
+}  // namespace holdfast::inline core

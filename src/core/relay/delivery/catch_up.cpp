@@ -1,0 +1,129 @@
+#include "core/relay/delivery/catch_up.h"
+
+#include <utility>
+
+namespace holdfast::inline core {
+namespace {
+
+// A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
+constexpr Duration kOldestKey = 3200ms;
+// A change of encoder can put the next key off by 2 s more, and a first picture is promised within 2.5 s.
+constexpr Duration kLongestKeyWait = 1900ms;
+constexpr Duration kAgingKey = 2200ms;
+// No replay begins further back, so its picture would stay for ever.
+constexpr Duration kOldestStandInKey = 20s;
+
+}  // namespace
+
+void CatchUp::plan(const FeedView& view, bool can_replay) {
+  wants_ = {};
+  recover(view, can_replay);
+  earn_membership(view);
+}
+
+void CatchUp::give_up() {
+  wants_ = {};
+  keys_.give_up();
+}
+
+void CatchUp::recover(const FeedView& view, bool can_replay) {
+  const FrameCache& cache = view.stream.cache;
+  const bool has_picture = view.position != FrameId{};
+  const Duration behind =
+      has_picture ? cache.spine_trail(view.position, cache.newest_captured()) : Duration{};
+  if (has_picture && picture_key_ != FrameId{} && view.position >= picture_key_) {
+    picture_key_ = {};
+    // One that had to make do with an old key is still owed a new one.
+    least_behind_ = is_picture_key_old_ ? Duration{} : behind;
+  }
+  if (has_picture) least_behind_ = std::min(least_behind_, behind);
+  blank_since_ = has_picture ? kNever : std::min(blank_since_, view.now);
+  const std::optional<FrameId> passed_over = std::exchange(passed_over_key_, std::nullopt);
+  const bool has_just_begun_key = view.now - keys_.started_at() < 300ms && picture_key_ != FrameId{};
+  if (has_picture && behind == Duration{} && !has_just_begun_key) return;
+
+  RecoveryCase known = recovery_case(view, behind, can_replay);
+  wants_.faster_link = behind > 1500ms && replay_load(known) >= 1;
+  // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
+  wants_.new_key = has_just_begun_key && known.cached_key.age > kAgingKey;
+  // A link that can never keep up would ask for keys without end, so it makes do with those that others
+  // cause.
+  if (can_replay && replay_load(known) >= 1) known.may_use_next_key = false;
+  // Nobody waits for two keys in a row.
+  if (passed_over && cache.newest_key_id() > *passed_over && known.may_use_cached_key)
+    known.may_use_next_key = false;
+  wants_.impossible_key = view.stream.stream_status.keys_blocked && !view.stream.is_starved(view.now) &&
+                          !can_replay && known.may_use_next_key && !known.may_use_cached_key;
+  if (!is_present(view)) return;
+  switch (choose_remedy(known)) {
+    case Remedy::kReplay:
+      break;
+    case Remedy::kAnchor:
+      wants_.anchor = true;
+      break;
+    case Remedy::kCachedKey:
+      keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.gate, view.sender);
+      picture_key_ = cache.newest_key_id();
+      is_picture_key_old_ = known.cached_key.age >= kOldestKey;
+      break;
+    case Remedy::kNextKey:
+      passed_over_key_ = cache.newest_key_id();
+      wants_.new_key = true;
+      break;
+  }
+}
+
+RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool can_replay) const {
+  const FrameCache& cache = view.stream.cache;
+  const SharedFrame& key = cache.newest_key();
+  const RecoveryCase::Key cached =
+      key ? RecoveryCase::Key{view.source_now - key->header().captured, static_cast<double>(key->bytes())}
+          : RecoveryCase::Key{.age = kOldestKey};
+  // Only lost ground counts, so one that is still catching up from a key is not sent another.
+  const bool is_lost = view.position == FrameId{} || (!can_replay && cache.is_abandoned(view.position));
+  const bool is_owed_key = is_lost || behind > least_behind_ + kAlwaysReplayed;
+  const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
+  // An anchor saves round trips, and a queue would only grow by it.
+  const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
+  const Duration key_wait = std::max(view.stream.stream_status.first_key_at - view.source_now, Duration{});
+  const bool is_cached_key_of_use = key && key->header().id > view.position &&
+                                    (view.gate.report().confirmed.epoch == cache.epoch() ||
+                                     term_of(key->header().id) >= view.gate.report().least_term);
+  const bool is_next_key_late =
+      blank_since_ < view.now + key_wait - kLongestKeyWait && is_cached_key_of_use &&
+      cached.age < kOldestStandInKey &&
+      key->header().id >= std::max(view.stream.stream_status.newest_key, cache.chain_from());
+  return {.round_trip = view.sender.path().round_trip(),
+          .bytes_per_second = view.sender.bytes_per_second(),
+          .spine_period = view.spine_period(),
+          .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
+          .cached_key = cached,
+          .behind = can_replay ? std::optional(behind) : std::nullopt,
+          .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.stream_status.common),
+          .may_use_cached_key =
+              may_use_key && (cached.age < kOldestKey || is_next_key_late) && is_cached_key_of_use,
+          .may_use_next_key = may_use_key && !is_next_key_late};
+}
+
+// Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.
+void CatchUp::earn_membership(const FeedView& view) {
+  const FrameCache& cache = view.stream.cache;
+  const wire::ViewerReport& report = view.gate.report();
+  if (keys_.is_keyed() || !report.settled || report.leaving || view.stream.is_cut_off(view.now)) return;
+  if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
+  if (!cache.newest_key()) {
+    wants_.new_key = true;
+  } else if (keys_.may_start(view.now, KeyDelivery::Purpose::kMembership)) {
+    keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kMembership, view.gate, view.sender);
+  }
+}
+
+// A viewer that does not answer may be gone, and must cause nothing. Nor is a key of use with no stream.
+bool CatchUp::is_present(const FeedView& view) {
+  // The hello to a spare may have waited for seconds in the jammed uplink that made the viewer send it.
+  if (!view.gate.report().settled && !view.sender.path().is_measured()) return false;
+  return view.now - view.sender.reached_at() < 400ms + 2 * view.sender.path().round_trip() &&
+         !view.stream.is_starved(view.now) && view.stream.stream_status.source == SourceState::kLive;
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "core/relay/delivery/feed_view.h"
+#include "core/relay/delivery/key_delivery.h"
+#include "core/relay/delivery/recovery.h"
+
+namespace holdfast::inline core {
+
+// Gets a viewer what replay cannot give it: the remedy that choose_remedy() names, and a key for membership.
+class CatchUp {
+ public:
+  // Longer than any break after which a viewer is promised no key.
+  static constexpr Duration kAlwaysReplayed = 3s;
+
+  struct Wants {
+    bool new_key = false;
+    bool anchor = false;
+    bool faster_link = false;
+    bool impossible_key = false;  // only a new key would do, and none can be made
+  };
+
+  void review_key(const FeedView& view) { keys_.review(view.stream.cache.epoch(), view.gate, view.sender); }
+  void plan(const FeedView& view, bool can_replay);
+  void give_up();
+  void set_keyed(bool keyed) { keys_.set_keyed(keyed); }
+
+  [[nodiscard]] const KeyDelivery& keys() const { return keys_; }
+  [[nodiscard]] const Wants& wants() const { return wants_; }
+
+ private:
+  void recover(const FeedView& view, bool can_replay);
+  [[nodiscard]] RecoveryCase recovery_case(const FeedView& view, Duration behind, bool can_replay) const;
+  void earn_membership(const FeedView& view);
+  static bool is_present(const FeedView& view);
+
+  KeyDelivery keys_;
+  std::optional<FrameId> passed_over_key_;  // it is waiting for a newer one
+  FrameId picture_key_{};                   // one that it is to go on from, and has not reached
+  Duration least_behind_{};                 // since it last went on from a key
+  Instant blank_since_ = kNever;            // it has had no picture
+  bool is_picture_key_old_ = false;
+  Wants wants_;
+};
+
+}  // namespace holdfast::inline core

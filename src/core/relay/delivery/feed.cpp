@@ -1,0 +1,147 @@
+#include "core/relay/delivery/feed.h"
+
+#include <ranges>
+
+namespace holdfast::inline core {
+namespace {
+
+// From any farther back, the cache could drop the next step while the viewer fetches this one.
+constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
+constexpr Duration kOldestHello = 2s;
+constexpr Duration kJammedQueue = 120ms;
+// A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
+constexpr Duration kSpineRetry = 250ms;
+
+// By level: on a link that is falling behind, the frames that fewest others need are left out first.
+constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
+constexpr Duration kLongestSpineWait = 20ms;  // behind one inner frame
+
+// For a slow decoder: the tree's levels add up to 2.5, 7.5, 15 and 30 frames a second. The last level
+// that it gets is thinned evenly to fit, except the first, whose frames form a chain.
+bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
+  const std::uint64_t fps = viewer.decode_fps;
+  if (fps == 0) return true;
+  if (fps < 7) return false;
+  if (inner.level == 1) return true;
+  const std::uint64_t before = inner.level == 2 ? 7 : 15;
+  const std::uint64_t turn = capture_of(inner.id) / (inner.level == 2 ? 4 : 2);
+  return fps > before && turn * (fps - before) % (before + 1) < fps - before;
+}
+
+}  // namespace
+
+void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender) {
+  const FrameId position = gate.position(stream.cache.epoch());
+  const FeedView view{.now = now,
+                      .source_now = stream.clock.at(now),
+                      .stream = stream,
+                      .gate = gate,
+                      .sender = sender,
+                      .position = position,
+                      .decoded = position == FrameId{} ? FrameId{} : gate.report().decoded};
+  // What it needs is decided afresh once it answers again, or once the leader has reached a term that it can
+  // follow.
+  if (is_out_of_touch(view) || gate.report().least_term > term_of(stream.cache.newest())) {
+    sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
+    catch_up_.give_up();
+    return;
+  }
+  catch_up_.review_key(view);
+  cancel_useless(view);
+  const bool can_replay = position != FrameId{} && continue_spine(view);
+  add_inner_frames(view);
+  catch_up_.plan(view, can_replay);
+}
+
+void Feed::cancel_useless(const FeedView& view) {
+  view.sender.cancel_if([&](const Transfer& transfer) {
+    const FrameHeader& frame = transfer.frame().header();
+    if (catch_up_.keys().is_sending(transfer.frame())) return false;
+    if (frame.kind == FrameKind::kJoinKey || frame.epoch != view.stream.cache.epoch()) return true;
+    if (view.position == FrameId{} || !view.gate.is_open_to(frame) ||
+        view.gate.holds(frame.epoch, frame.id)) {
+      return true;
+    }
+    // One that is past all that the viewer holds will be its first picture after an outage, however old.
+    if (!frame.on_spine())
+      return frame.id <= view.decoded ||
+             (frame.id < view.gate.report().confirmed.newest && is_expired(view, frame));
+    if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
+    return frame.id <= view.position || transfer.is_delivered();
+  });
+}
+
+// The newest spine frame that the gate admits is the next step of a replay, or an anchor that cuts it short.
+bool Feed::continue_spine(const FeedView& view) const {
+  const auto& spine = view.stream.cache.spine();
+  for (auto frame = spine.rbegin(); frame != spine.rend() && (*frame)->header().id > view.position; ++frame) {
+    const std::optional<Clearance> clearance = view.gate.clear(*frame);
+    if (!clearance) continue;
+    if (view.gate.holds((*frame)->header().epoch, (*frame)->header().id)) return true;
+    if (!leads_to_live(view, (*frame)->header())) return false;
+    const bool is_late = view.source_now - (*frame)->header().captured > 150ms;
+    if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
+      view.sender.set_need(view.now, need_for(view, **frame));
+      view.sender.start(*clearance, is_late ? RepairPriority::kReplay : RepairPriority::kUsual);
+    }
+    return true;
+  }
+  return false;
+}
+
+// The rate that brings this spine frame in half a step, or in a quarter if the next is waiting already.
+double Feed::need_for(const FeedView& view, const CutFrame& spine) {
+  const FrameCache& cache = view.stream.cache;
+  const auto bytes = static_cast<double>(std::max<std::size_t>(spine.bytes(), cache.mean_spine_bytes()));
+  return (cache.newest_spine() > spine.header().id ? 4 : 2) * bytes / to_seconds(view.spine_period());
+}
+
+// A hole in the cache may yet be filled, so it rules out only a replay that a key could replace.
+bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) {
+  const Duration age = view.stream.cache.newest_captured() - step.captured;
+  return age <= (step.id < view.stream.cache.chain_from() ? CatchUp::kAlwaysReplayed : kFarthestReplay);
+}
+
+void Feed::add_inner_frames(const FeedView& view) {
+  const auto& inner = view.stream.cache.inner();
+
+  for (const SharedFrame& frame : std::views::reverse(inner)) {
+    const FrameHeader& header = frame->header();
+    if (header.id <= view.decoded || view.position == FrameId{}) break;
+    if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) continue;
+    const std::optional<Clearance> clearance = view.gate.clear(frame);
+    if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&
+        !is_expired(view, header) && has_time_for(view, *frame))
+      view.sender.start(*clearance);
+  }
+}
+
+bool Feed::has_time_for(const FeedView& view, const CutFrame& inner) {
+  const Duration sending = from_seconds(inner.bytes() / view.sender.bytes_per_second());
+  const bool holds_up_spine = view.stream.cache.newest_spine() > view.position && sending > kLongestSpineWait;
+  return !holds_up_spine && view.sender.backlog() + sending <= kBacklogLimit[inner.header().level];
+}
+
+// A spare adds nothing to a queue on the viewer's own link. And a hello from far behind may itself have
+// waited that long in one.
+bool Feed::is_out_of_touch(const FeedView& view) {
+  if (view.sender.is_unanswered(view.now)) return true;
+  if (view.position == FrameId{}) return false;
+  const FrameCache& cache = view.stream.cache;
+  const Path& path = view.sender.path();
+  if (!path.is_measured()) return cache.spine_trail(view.position, cache.newest_captured()) > kOldestHello;
+  return !view.gate.report().settled && path.beyond_guess() > kJammedQueue;
+}
+
+Duration Feed::inner_life(const FeedView& view) {
+  return view.stream.stream_status.playout + 160ms + 2 * view.sender.path().least_round_trip();
+}
+
+// The rest of a step hangs on the heads of its groups, so they are of use until the next step is confirmed.
+// In a replay they are the pictures that fill the wait at the gate.
+bool Feed::is_expired(const FeedView& view, const FrameHeader& inner) {
+  if (term_of(inner.id) < term_of(view.position)) return true;
+  return (inner.level > 1 || inner.id < view.position) && view.source_now - inner.captured > inner_life(view);
+}
+
+}  // namespace holdfast::inline core

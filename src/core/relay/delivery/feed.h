@@ -1,0 +1,41 @@
+#pragma once
+
+#include <ranges>
+
+#include "core/relay/delivery/catch_up.h"
+
+namespace holdfast::inline core {
+
+// Chooses what one viewer is sent: the next spine frame that its gate admits, the inner frames that can still
+// be shown, and a key only when replay cannot do.
+class Feed {
+ public:
+  // Comes after every report and every new frame, and before anything is sent.
+  void plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender);
+
+  // Whether it has earned membership in the relay's session: by a key, or by being vouched for.
+  [[nodiscard]] bool is_keyed() const { return catch_up_.keys().is_keyed(); }
+  [[nodiscard]] Instant key_started_at() const { return catch_up_.keys().started_at(); }
+  void set_keyed(bool keyed) { catch_up_.set_keyed(keyed); }
+
+  [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }
+  [[nodiscard]] bool wants_anchor() const { return catch_up_.wants().anchor; }
+  [[nodiscard]] bool lacks_key() const { return catch_up_.wants().impossible_key; }
+  [[nodiscard]] bool is_too_slow() const { return catch_up_.wants().faster_link; }
+
+ private:
+  void cancel_useless(const FeedView& view);
+  bool continue_spine(const FeedView& view) const;
+  static double need_for(const FeedView& view, const CutFrame& spine);
+  static bool leads_to_live(const FeedView& view, const FrameHeader& step);
+  static void add_inner_frames(const FeedView& view);
+  static bool has_time_for(const FeedView& view, const CutFrame& inner);
+  static bool is_out_of_touch(const FeedView& view);
+  static Duration inner_life(const FeedView& view);
+  static bool is_expired(const FeedView& view, const FrameHeader& inner);
+
+  CatchUp catch_up_;
+  Instant spine_held_until_ = kLongAgo;
+};
+
+}  // namespace holdfast::inline core

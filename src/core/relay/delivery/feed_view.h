@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/relay/delivery/gate.h"
+#include "core/relay/stream.h"
+#include "core/repair/sender.h"
+
+namespace holdfast::inline core {
+
+// What is known of the stream and of one viewer, for the length of one plan.
+struct FeedView {
+  Instant now;
+  SourceTime source_now;
+  const Stream& stream;
+  const Gate& gate;
+  Sender& sender;
+  FrameId position;  // its newest spine frame, or zero if it has no picture
+  FrameId decoded;
+
+  [[nodiscard]] Duration spine_period() const {
+    return std::max<Duration>(stream.stream_status.spine_period, 1ms);
+  }
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,49 @@
+#include "core/relay/delivery/key_delivery.h"
+
+namespace holdfast::inline core {
+namespace {
+
+// However often a viewer says that it has lost its picture.
+constexpr Duration kKeySpacing = 2s;
+// Membership can wait a second, and a whole radio's viewers may need a key at once.
+constexpr double kMembershipKeyRate = 8e6 / 8;
+constexpr double kUnlimitedKeyRate = 1e9;
+
+}  // namespace
+
+void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, const Gate& gate,
+                        Sender& sender) {
+  sender.cancel_if(
+      [&](const Transfer& each) { return &each.frame() == key.get() || is_sending(each.frame()); });
+  if (const std::optional<Clearance> clearance = gate.clear(key)) sender.start(*clearance);
+  sender.limit_key_rate(now, purpose == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate);
+  key_ = key;
+  purpose_ = purpose;
+  started_at_ = now;
+  verified_before_ = gate.report().keys_verified;
+}
+
+void KeyDelivery::review(Epoch epoch, const Gate& gate, const Sender& sender) {
+  if (!key_) return;
+  const Transfer* transfer = sender.find(key_->tag());
+  const bool is_current = key_->header().epoch == epoch;
+  const bool is_delivered = transfer != nullptr && transfer->is_delivered();
+  if (is_delivered && is_current && gate.report().keys_verified != verified_before_) keyed_ = true;
+  const bool is_passed = gate.position(epoch) >= key_->header().id;
+  const bool is_needless = is_passed ? keyed_ : purpose_ == Purpose::kMembership;
+  if (transfer == nullptr || is_delivered || !is_current || is_needless) give_up();
+}
+
+void KeyDelivery::set_keyed(bool keyed) {
+  keyed_ = keyed;
+  // A key that was begun in an earlier session earns nothing in this one.
+  if (key_) started_at_ = kLongAgo;
+  give_up();
+}
+
+bool KeyDelivery::may_start(Instant now, Purpose purpose) const {
+  if (purpose == Purpose::kPicture && purpose_ == Purpose::kMembership) return true;
+  return !key_ && now - started_at_ >= kKeySpacing;
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/relay/delivery/gate.h"
+#include "core/repair/sender.h"
+
+namespace holdfast::inline core {
+
+// The key that is on its way to one viewer, and the membership that a key earns.
+class KeyDelivery {
+ public:
+  enum class Purpose : std::uint8_t {
+    kPicture,
+    // The viewer is past this key, and only verifies it.
+    kMembership,
+  };
+
+  void start(Instant now, const SharedFrame& key, Purpose purpose, const Gate& gate, Sender& sender);
+  // Notes a key that has been verified, and gives up one that is of no more use.
+  void review(Epoch epoch, const Gate& gate, const Sender& sender);
+  void give_up() { key_ = nullptr; }
+
+  // Whether it has earned membership in the relay's session: by a key, or by being vouched for.
+  [[nodiscard]] bool is_keyed() const { return keyed_; }
+  void set_keyed(bool keyed);
+
+  [[nodiscard]] bool is_sending(const CutFrame& frame) const { return &frame == key_.get(); }
+  [[nodiscard]] bool may_start(Instant now, Purpose purpose) const;
+  [[nodiscard]] Instant started_at() const { return started_at_; }
+
+ private:
+  SharedFrame key_;
+  Purpose purpose_{};
+  std::uint32_t verified_before_ = 0;
+  Instant started_at_ = kLongAgo;
+  bool keyed_ = false;
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "core/relay/seat.h"
+
+namespace holdfast::inline core {
+
+// Who counts in a relay's session, and which spine frames they all hold.
+// Within a session it never takes back a frame that it has reported while that frame may still be used.
+class Membership {
+ public:
+  Membership(const Stream& stream, Recorder& recorder) : stream_(stream), recorder_(recorder) {}
+
+  // Demotes, promotes, and returns what the new view holds.
+  wire::Holdings review(Instant now, std::span<Seat* const> seats);
+  // For a viewer that leaves, or no longer holds what it confirmed.
+  void demote(Seat& seat);
+  // Into the session that has just replaced the last, before its members could be dropped.
+  void carry_over(std::span<Seat* const> seats);
+  void end_epoch(std::span<Seat* const> seats);
+  // Each viewer must earn its membership again.
+  void end_session(std::span<Seat* const> seats);
+  // The session goes on, but each viewer needs a key again.
+  void drop_all(std::span<Seat* const> seats);
+
+  [[nodiscard]] std::uint32_t view() const { return view_; }
+
+ private:
+  using Spine = std::vector<const FrameHeader*>;
+
+  [[nodiscard]] bool is_reported(FrameId id) const;
+  [[nodiscard]] bool keeps_up(const Seat& seat, const Spine& live, SourceTime now) const;
+  [[nodiscard]] bool holds_all_in_use(const Seat& seat, const Spine& live) const;
+  void change(Seat& seat, bool member);
+
+  const Stream& stream_;
+  Recorder& recorder_;
+  std::uint32_t view_ = 0;
+  Duration common_age_{};  // at the last review
+  std::vector<FrameId> reported_;
+  std::map<ViewerId, Instant> lagged_at_;  // those demoted for trailing, lately
+};
+
+}  // namespace holdfast::inline core

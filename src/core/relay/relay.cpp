@@ -1,0 +1,277 @@
+#include "core/relay/relay.h"
+
+#include <utility>
+
+#include "core/fleet/children.h"
+#include "core/fleet/holdings.h"
+#include "core/fleet/timing.h"
+#include "core/relay/uplink/uplink.h"
+#include "core/relay/uplink/voter.h"
+#include "core/relay/viewer_connections.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kCapacityOfferInterval = 520ms;
+
+}  // namespace
+
+class Relay::Core final : private Uplink::Listener {
+ public:
+  Core(Instant now, RelayConfig config, RelayHost& host, Recorder& recorder)
+      : config_(std::move(config)),
+        directory_(Random(config_.seed).fork(1)),
+        context_{config_.id, stream_, directory_, host, recorder},
+        admission_(config_, stream_, directory_),
+        membership_(stream_, recorder),
+        viewers_(config_, context_, admission_, membership_),
+        upward_(host, recorder),
+        children_(now, config_.id, config_.stream, Random(config_.seed).fork(2), stream_.cache, directory_,
+                  host, recorder),
+        uplink_(config_, stream_, directory_, *this, upward_, host, recorder),
+        voter_(now, config_.id) {
+    update_welcome(now);
+  }
+
+  // Every input comes through here, so that a relay that stood still past its lease acts on nothing old.
+  ViewerConnections& viewers(Instant now) {
+    uplink_.check_lease(now);
+    return viewers_;
+  }
+
+  void on_server_message(Instant now, const Address& from, ByteView message) {
+    uplink_.check_lease(now);
+    const std::optional<Envelope> envelope = Envelope::open(message);
+    if (!envelope || uplink_.on_message(now, from, *envelope)) return;
+    wire::dispatch<wire::VoteRequest>(envelope->message, [&](const wire::VoteRequest& vote_request) {
+      const std::optional<wire::KeyConsent> consent =
+          voter_.on_vote_request(now, vote_request, stream_.stream_status.run);
+      if (consent && now >= upward_.ready_at(from, Upward::kUrgent)) upward_.send(now, from, {}, *consent);
+    });
+    children_.on_message(now, from, *envelope);
+    requests_changed_ = true;
+  }
+
+  Instant poll(Instant now) {
+    census_.on_running(now);
+    uplink_.check_lease(now);
+    if (now >= children_.deadline()) {
+      wire::StreamStatus stream_status = stream_.stream_status;
+      stream_status.source_now = stream_.clock.at(now);
+      children_.poll(now, stream_status, uplink_.place(now));
+      viewers_.charge_egress(now, children_.take_sent_bytes());
+    }
+    const bool is_review_due = now >= next_review_at_;
+    if (std::exchange(has_new_frame_, false) || is_review_due) {
+      viewers_.replan(now);
+      requests_changed_ = true;
+    }
+    viewers_.poll(now);
+    if (is_review_due) review(now);
+    if (std::exchange(requests_changed_, false) || viewers_.requests().key) {
+      uplink_.set_requests(now, children_.requests(now, viewers_.requests()));
+    }
+    uplink_.poll(now);
+    if (now >= next_review_at_) review(now);  // it has just moved to another parent
+    return std::min({next_review_at_, children_.deadline(), viewers_.deadline(), uplink_.deadline()});
+  }
+
+  void set_cpu_budget(CpuBudget budget) { admission_.set_cpu_budget(budget); }
+  void set_encoders(std::vector<Address> encoders) {
+    if (std::exchange(config_.encoders, std::move(encoders)) != config_.encoders) uplink_.on_encoders_moved();
+  }
+  void set_contact(std::string contact) { config_.contact = std::move(contact); }
+
+  void drain(Instant now) {
+    uplink_.check_lease(now);
+    context_.draining = true;
+    admission_.close();
+    update_welcome(now);
+    children_.ask_all_to_move();
+    vouch_for_viewers();
+  }
+
+  [[nodiscard]] RelayStatus status(Instant now) const {
+    RelayStatus status{
+        .attached = uplink_.is_attached() && !stream_.is_cut_off(now),
+        .starved = stream_.is_starved(now),
+        .has_spare_parent = uplink_.has_spare(),
+        .draining = context_.draining,
+        .rejection = uplink_.rejection(),
+        .parent = uplink_.parent(),
+        .source = stream_.stream_status.source,
+        .common_age = stream_.cache.spine_age(stream_.stream_status.common, stream_.clock.at(now)),
+        .capacity = admission_.capacity(),
+        .own = own_load(now),
+        .fleet = stream_.stream_status.fleet,
+        .census = census_.take(now, viewers_.seats()),
+        .uplink_loss = uplink_.loss(),
+        .failed_parents = uplink_.failed_parents(),
+        .children = static_cast<std::uint32_t>(std::ranges::count_if(
+            children_.list(),
+            [](const auto& child) { return child->attach().role != wire::ChildRole::kFollower; })),
+        .connections = static_cast<std::uint32_t>(viewers_.connections()),
+        .stream_cap_mbps = stream_.stream_status.max_kbps / 1000.0,
+        .stream_bytes = stream_.received_bytes,
+        .redirects = viewers_.redirects(),
+        .sent_bytes = context_.sent_bytes,
+        .repair_bytes = context_.repair_bytes,
+        .dropped_connections = viewers_.dropped_connections()};
+    // A copy, so that looking does not change the relay's own draws.
+    for (wire::Offer& offer : Directory(directory_).pick(3, config_.id)) {
+      status.other_relays.push_back(std::move(offer.contact));
+    }
+    return status;
+  }
+
+ private:
+  void on_attached(Instant now) override {
+    update_welcome(now);
+    next_review_at_ = std::max(now, last_report_at_ + kReportInterval);
+  }
+
+  void on_moved(Instant now) override {
+    membership_.carry_over(viewers_.seats());
+    // A late referral may have led it to its own descendant, and a ring of relays would not be counted.
+    if (uplink_.parent() != kRoot) children_.ask_counted_to_move();
+    next_review_at_ = now;
+  }
+
+  // Its descendants have not been counted either.
+  void on_detached(Instant now) override {
+    update_welcome(now);
+    children_.dismiss_counted();
+    membership_.end_session(viewers_.seats());
+  }
+
+  void on_new_epoch() override { membership_.end_epoch(viewers_.seats()); }
+  void on_new_run(Instant now) override { children_.hurry_beacons(now); }
+
+  void update_welcome(Instant now) {
+    children_.set_welcome(
+        {.counted = !context_.draining && uplink_.is_attached() && !uplink_.is_failing(now),
+         .spares = !context_.draining && admission_.has_room_for_child(viewers_.seats().size()),
+         .followers = !context_.draining});
+  }
+
+  void on_frame(Instant /*now*/, const SharedFrame& frame) override {
+    children_.on_frame(frame);
+    has_new_frame_ = true;
+  }
+
+  void on_sound(Instant now) override {
+    children_.send_sound(now);
+    for (Seat* seat : viewers_.seats()) seat->send_sound(now);
+  }
+
+  void vouch_for_viewers() {
+    for (const Seat* seat : viewers_.seats()) {
+      if (seat->is_keyed())
+        context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = seat->viewer()});
+    }
+  }
+
+  void review(Instant now) {
+    next_review_at_ = now + kReportInterval;
+    admission_.review(now, viewers_.seats().size(), own_load(now).lossy, children_.list().size());
+    stream_.deepest_level = admission_.deepest_level();
+    update_welcome(now);
+    uplink_.set_subtree(children_.load(now).relays + 1);
+    if (!uplink_.is_attached()) return;
+    if (uplink_.has_lost_members(now)) {
+      membership_.drop_all(viewers_.seats());
+      children_.dismiss_counted();
+    }
+    if (now >= next_capacity_offer_at_) {
+      next_capacity_offer_at_ = now + kCapacityOfferInterval;
+      const wire::Offer own{config_.id, admission_.free_seats(viewers_.seats().size()), config_.contact,
+                            directory_.here()};
+      uplink_.send_capacity_offer(children_.pick_capacity_offer(now, own));
+    }
+    const Tally tally = children_.tally(now, stream_.clock.at(now), membership_.review(now, viewers_.seats()),
+                                        stream_.lag_limit);
+    wire::Report report{.epoch = stream_.cache.epoch(),
+                        .holdings = tally.holdings,
+                        .load = children_.load(now),
+                        .takes_children = admission_.has_room_for_child(viewers_.seats().size())};
+    report.load += own_load(now);
+    last_report_at_ = now;
+    uplink_.send_report(now, std::move(report), membership_.view(), tally.cited.size(),
+                        [&] { children_.record_citations(tally); });
+  }
+
+  [[nodiscard]] Load own_load(Instant now) const {
+    Load load = admission_.load(now, viewers_.seats().size());
+    load.freezes = context_.freezes;
+    for (const Seat* seat : viewers_.seats()) {
+      ++(seat->is_member() ? load.members : load.guests);
+      if (seat->path().whole_loss() > 0.05) ++load.lossy;
+    }
+    return load;
+  }
+
+  RelayConfig config_;
+  Stream stream_;
+  Directory directory_;
+  SeatContext context_;
+  Admission admission_;
+  Membership membership_;
+  ViewerConnections viewers_;
+  CensusTaker census_;
+  Upward upward_;
+  Children children_;
+  Uplink uplink_;
+  Voter voter_;
+  Instant next_review_at_ = kLongAgo;
+  Instant last_report_at_ = kLongAgo;
+  Instant next_capacity_offer_at_ = kLongAgo;
+  bool has_new_frame_ = false;
+  bool requests_changed_ = false;
+};
+
+Relay::Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder)
+    : core_(std::make_unique<Core>(now, config, host, recorder)) {}
+
+Relay::~Relay() = default;
+
+void Relay::on_server_message(Instant now, const Address& from, ByteView message) {
+  core_->on_server_message(now, from, message);
+}
+
+void Relay::on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier) {
+  core_->viewers(now).on_opened(now, connection, carrier);
+}
+
+void Relay::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
+  core_->viewers(now).on_message(now, connection, message);
+}
+
+void Relay::on_viewer_closed(Instant now, ConnectionId connection) {
+  core_->viewers(now).on_closed(now, connection);
+}
+
+Instant Relay::poll(Instant now) {
+  return core_->poll(now);
+}
+
+void Relay::set_cpu_budget(CpuBudget budget) {
+  core_->set_cpu_budget(budget);
+}
+
+void Relay::set_encoders(std::vector<Address> encoders) {
+  core_->set_encoders(std::move(encoders));
+}
+
+void Relay::set_contact(std::string contact) {
+  core_->set_contact(std::move(contact));
+}
+
+void Relay::drain(Instant now) {
+  core_->drain(now);
+}
+
+RelayStatus Relay::status(Instant now) const {
+  return core_->status(now);
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/event.h"
+#include "core/base/load.h"
+#include "core/relay/membership/census.h"
+#include "core/relay/relay_host.h"
+#include "core/wire/frame.h"
+
+namespace holdfast::inline core {
+
+struct RelayConfig {
+  std::uint64_t seed = 0;  // must differ at each start
+  RelayId id{};
+  std::string stream = "lecture";
+  std::string site;     // at most kMaxNameBytes
+  std::string contact;  // how viewers reach this relay; opaque to the cores, at most kMaxContactBytes
+  std::vector<Address> encoders;  // one or two
+  std::uint32_t max_viewers = 1000;
+  double egress_mbps = 10000;
+  std::string fleet_secret;  // signs seat passes
+};
+
+struct CpuBudget {
+  std::uint32_t seats = UINT32_MAX;            // with the stream at its cap
+  std::uint8_t deepest_level = kDeepestLevel;  // of the frames that there is time to send now
+};
+
+struct RelayStatus {
+  bool attached = false;  // has a session, and has heard its parent lately
+  bool starved = false;   // nothing of the leading encoder reaches it by any path
+  bool has_spare_parent = false;
+  bool draining = false;
+  std::optional<RefusalReason> rejection;  // why the root will not have it
+  RelayId parent = kRoot;
+  SourceState source{};
+  Duration common_age{};
+  Capacity capacity;
+  Load own;
+  Load fleet;
+  Census census;
+  double uplink_loss = 0;            // of packets from its parent
+  std::uint32_t failed_parents = 0;  // times that it left a parent which had stopped counting it
+  std::uint32_t children = 0;
+  std::uint32_t connections = 0;
+  double stream_cap_mbps = 0;      // zero until the root has told it
+  std::uint64_t stream_bytes = 0;  // of all frames received
+  std::uint64_t redirects = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t repair_bytes = 0;
+  std::uint64_t dropped_connections = 0;  // malformed, flooding, or past the cap on unseated ones
+  std::vector<std::string> other_relays;  // contacts of a few that have room
+};
+
+// A relay with no I/O. Give it any number of inputs, then call poll(). It belongs to one thread.
+class Relay {
+ public:
+  Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder);
+  ~Relay();
+
+  void on_server_message(Instant now, const Address& from, ByteView message);
+  void on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier);
+  void on_viewer_message(Instant now, ConnectionId connection, ByteView message);
+  void on_viewer_closed(Instant now, ConnectionId connection);
+  // Does all that is due, and returns when to call it again if no input comes first.
+  Instant poll(Instant now);
+
+  // What the CPU can carry, by the driver's measure. Lowering it evicts nobody.
+  void set_cpu_budget(CpuBudget budget);
+  // After their names have been resolved again.
+  void set_encoders(std::vector<Address> encoders);
+  // After a certificate rotates.
+  void set_contact(std::string contact);
+  // Admits nobody more, and hands viewers and child relays over. Done when status() shows none left.
+  void drain(Instant now);
+
+  [[nodiscard]] RelayStatus status(Instant now) const;
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace holdfast::inline core

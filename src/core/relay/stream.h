@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/base/source_clock.h"
+#include "core/fleet/frame_cache.h"
+#include "core/fleet/timing.h"
+#include "core/wire/server_messages.h"
+
+namespace holdfast::inline core {
+
+// What a relay knows of the stream.
+struct Stream {
+  FrameCache cache;
+  SourceClock clock;
+  wire::StreamStatus stream_status;  // the newest
+  SessionId session{};               // the counted one
+  Instant heard_at = kLongAgo;       // the last new frame or beat, by any path
+  Instant resumed_at = kLongAgo;     // when it last stopped being starved
+  Instant fresh_until = kLongAgo;
+  bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet
+  Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
+  std::uint64_t received_bytes = 0;
+  std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
+
+  // Nothing of the leading encoder reaches this relay.
+  [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
+  // Its leader has a picture to send, and cannot make the key for it.
+  [[nodiscard]] bool is_stopped_by_fence(Instant now) const {
+    return stream_status.keys_blocked && stream_status.standing.has_input && !is_starved(now) &&
+           clock.at(now) - cache.newest_captured() > 1s;
+  }
+  void hear(Instant now) {
+    if (is_starved(now)) resumed_at = now;
+    heard_at = now;
+  }
+  SoundTrack::News add_sound(Instant now, const wire::Sound& sound) {
+    if (sound.epoch != wire::epoch_tag(cache.epoch())) return {};
+    return cache.sound().add(now, sound, clock.at(now) - SoundTrack::kUseful - kAudioPacketTime);
+  }
+  // It names a packet's start, from which a new leader learns where packets start.
+  [[nodiscard]] wire::SoundHeld sound_held(Instant now) const {
+    if (cache.sound().by_arrival().empty()) return {};
+    const SourceTime from = clock.at(now) - SoundTrack::kUseful;
+    return cache.sound().describe(from +
+                                  within_packet(cache.sound().by_arrival().back().packet.captured - from));
+  }
+  // Its reports do not reach the leading encoder, though a spare parent may still feed it.
+  [[nodiscard]] bool is_cut_off(Instant now) const { return now >= fresh_until; }
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/fleet/key_vote.h"
+#include "core/wire/server_messages.h"
+
+namespace holdfast::inline core {
+
+// A relay's part in the key fence. It tells each encoder of the other's voters, since their files may differ.
+class Voter {
+ public:
+  Voter(Instant now, RelayId self) : self_(self), vote_(now) {}
+
+  // It consents only for the run that it follows, or a deposed leader that hears nothing would bind the votes
+  // for ever.
+  std::optional<wire::KeyConsent> on_vote_request(Instant now, const wire::VoteRequest& vote_request,
+                                                  const Run& followed) {
+    voters_of_.at(vote_request.index) = vote_request.voters;
+    if (!vote_request.wants_vote || vote_request.run != followed || !vote_.consent(now, vote_request.life))
+      return std::nullopt;
+    return wire::KeyConsent{vote_request.life, vote_request.stamp, self_,
+                            voters_of_.at(1 - vote_request.index).value_or(vote_request.voters)};
+  }
+
+ private:
+  RelayId self_;
+  KeyVote vote_;
+  std::array<std::optional<wire::Voters>, 2> voters_of_;
+};
+
+}  // namespace holdfast::inline core

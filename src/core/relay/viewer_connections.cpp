@@ -1,0 +1,341 @@
+#include "core/relay/viewer_connections.h"
+
+#include <utility>
+
+#include "core/base/prefetch.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kSeatSilence = 10s;
+// For a viewer on its way out, whose goodbye may have been lost.
+constexpr Duration kPassingSeatSilence = 2s;
+constexpr Duration kPresenceCheck = 1s;
+constexpr Duration kWaitingSilence = 15s;
+constexpr std::size_t kMaxUnseated = 8192;
+// Beyond a round trip: the time to code a large frame.
+constexpr Duration kOverdue = 60ms;
+constexpr Duration kStaleHello = 1200ms;
+// A page that runs is heard more often than this, and one that reloads is away for longer.
+constexpr Duration kPageGone = 200ms;
+constexpr double kMessagesPerSecond = 500;
+constexpr double kMessagesBurst = 2000;
+constexpr std::uint64_t kPacketOverheadBytes = 60;
+
+}  // namespace
+
+ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& context, Admission& admission,
+                                     Membership& membership)
+    : context_(context),
+      admission_(admission),
+      membership_(membership),
+
+      egress_(0.97 * config.egress_mbps * 1e6 / 8, 0.02 * config.egress_mbps * 1e6 / 8) {
+  context.contact = &config.contact;
+}
+
+ViewerConnections::Connection::Connection(ConnectionId own_id, Carrier own_carrier, Instant now)
+    : id(own_id), carrier(own_carrier), heard_at(now), allowance(kMessagesPerSecond, kMessagesBurst) {}
+
+void ViewerConnections::on_opened(Instant now, ConnectionId id, Carrier carrier) {
+  if (connections_.size() - seats_.size() >= kMaxUnseated) {
+    ++dropped_;
+    context_.host.close_viewer(id);
+    return;
+  }
+  connections_.try_emplace(id, std::make_unique<Connection>(id, carrier, now));
+}
+
+void ViewerConnections::on_message(Instant now, ConnectionId id, ByteView message) {
+  const auto found = connections_.find(id);
+  if (found == connections_.end()) return;
+  Connection& connection = *found->second;
+  prefetch_bytes(&connection, sizeof(connection));
+  connection.heard_at = now;
+  if (!connection.allowance.try_spend(now, 1)) {
+    drop(now, connection, VisitEnd::kFlooded);
+    return;
+  }
+  if (message.size() >= 2 && message[0] == wire::Hello::kType && message[1] != kProtocolVersion) {
+    send(connection, wire::Refusal{RefusalReason::kVersion});
+    return;
+  }
+  const bool is_well_formed =
+      wire::dispatch<wire::Feedback>(message,
+                                     [&](const auto& feedback) { on_feedback(now, connection, feedback); }) ||
+      wire::dispatch<wire::Hello>(message, [&](const auto& hello) { on_hello(now, connection, hello); }) ||
+      wire::dispatch<wire::Goodbye>(message,
+                                    [&](const auto& goodbye) { on_goodbye(now, connection, goodbye); });
+  if (!is_well_formed) drop(now, connection, VisitEnd::kMalformed);
+}
+
+void ViewerConnections::on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye) {
+  // Its seat is then held for it, as if the connection had broken.
+  if (goodbye.may_return && connection.seat) hold_seat(now, connection);
+  drop(now, connection, VisitEnd::kLeft);
+}
+
+void ViewerConnections::on_closed(Instant now, ConnectionId id) {
+  const auto found = connections_.find(id);
+  if (found == connections_.end()) return;
+  drop(now, *found->second, VisitEnd::kClosed);
+}
+
+void ViewerConnections::on_hello(Instant now, Connection& connection, const wire::Hello& hello) {
+  if (hello.report.number < connection.newest_hello ||
+      hello.viewer != connection.viewer.value_or(hello.viewer))
+    return;
+  connection.newest_hello = hello.report.number;
+  connection.viewer = hello.viewer;
+  if (connection.pass == SeatPass{} && hello.pass != SeatPass{} &&
+      hello.pass == admission_.pass_for(hello.pass.holder))
+    connection.pass = hello.pass;
+  if (hello.waits) {
+    acknowledge_wait(now, connection, hello);
+    return;
+  }
+  if (connection.answered_request == hello.sequence_base) {
+    if (connection.seat) {
+      connection.seat->on_hello_again();
+      queue(now, connection);
+    } else {
+      send(connection, connection.refusal);
+    }
+    return;
+  }
+  // A viewer that comes back takes its own seat over, even in a full house.
+  if (const auto former = by_viewer_.find(hello.viewer); former != by_viewer_.end()) {
+    take_over(now, connection, *former->second, hello);
+  } else if (is_of_use(now, hello)) {
+    admit(now, connection, hello);
+  } else {
+    refuse(now, connection, hello, {RefusalReason::kUnavailable});
+  }
+}
+
+void ViewerConnections::admit(Instant now, Connection& connection, const wire::Hello& hello) {
+  if (connection.pass != SeatPass{}) end_former_life(now, connection);
+  if (const auto refusal = admission_.judge(now, hello, connection.pass, seats_.size())) {
+    refuse(now, connection, hello, *refusal);
+    return;
+  }
+  context_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
+  if (connection.pass == SeatPass{}) connection.pass = admission_.pass_for(hello.viewer);
+  connection.answered_request = hello.sequence_base;
+  connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass, context_);
+  by_viewer_[hello.viewer] = &connection;
+  seated_.push_back(&connection);
+  seats_.push_back(&*connection.seat);
+  after_plan(now, connection);
+}
+
+// A pass is good for one seat. If the page that used it here has gone, this is that page after a reload.
+// Otherwise it is a copy, and a newcomer.
+void ViewerConnections::end_former_life(Instant now, Connection& connection) {
+  const auto former = std::ranges::find(seated_, connection.pass, &Connection::pass);
+  if (former == seated_.end()) return;
+  if (now - (*former)->heard_at >= kPageGone) {
+    drop(now, **former, VisitEnd::kReplaced);
+  } else {
+    admission_.reservations().on_hung_up(std::exchange(connection.pass, {}).holder, connection.id);
+  }
+}
+
+void ViewerConnections::acknowledge_wait(Instant now, Connection& connection, const wire::Hello& hello) {
+  release(now, connection, VisitEnd::kLeft);
+  Reservations& reservations = admission_.reservations();
+  reservations.on_viewer_heard(now);
+  if (connection.pass != SeatPass{}) {
+    if (hello.has_seat && !hello.stalled) reservations.remove(connection.pass.holder);
+    if (!hello.has_seat) reservations.on_waiting(now, connection.pass.holder, connection.id);
+  }
+  wire::WaitAck ack{.hello = hello.report.number,
+                    .ready = !context_.draining && !context_.stream.is_cut_off(now) && !is_overbooked()};
+  static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
+  if (hello.padded) ack.padding = ByteView(kZeros).subspan(wire::write(ack).view().size());
+  send(connection, ack);
+}
+
+// It could not seat twice its share of one lost relay's viewers, and most relays could do far better. Those
+// that wait then find other spares, until the rest would fit.
+bool ViewerConnections::is_overbooked() const {
+  const Load& fleet = context_.stream.stream_status.fleet;
+  const std::size_t others = std::max(fleet.relays, 2U) - 1;
+  const std::size_t free_seats = admission_.free_seats(seats_.size());
+  const std::size_t waiting = connections_.size() - seats_.size();
+  return free_seats * others <= 2 * waiting && (free_seats + 2) * 3 / 2 * others <= fleet.free_seats;
+}
+
+void ViewerConnections::take_over(Instant now, Connection& connection, Connection& former,
+                                  const wire::Hello& hello) {
+  const wire::ViewerReport& heard = former.seat->gate().report();
+  if (hello.report.number <= heard.number) return;
+  const bool withdrew = hello.report.confirmed.withdrawals != heard.confirmed.withdrawals;
+  if (&former != &connection) {
+    const auto at = std::ranges::find(seated_, &former) - seated_.begin();
+    seats_[at] = &connection.seat.emplace(std::move(*former.seat));
+    by_viewer_[hello.viewer] = seated_[at] = &connection;
+    admission_.reservations().on_hung_up(std::exchange(connection.pass, former.pass).holder, connection.id);
+    vacate(former);
+  }
+  connection.answered_request = hello.sequence_base;
+  connection.seat->relink(now, connection.id, connection.carrier, hello);
+  if (withdrew || !connection.seat->feed().is_keyed()) membership_.demote(*connection.seat);
+  after_plan(now, connection);
+}
+
+// A viewer with a seat elsewhere needs a relay that would count it, or one with a frame that it should have
+// had by now. That tells a failing relay from a pause of the stream itself.
+bool ViewerConnections::is_of_use(Instant now, const wire::Hello& hello) const {
+  const Stream& stream = context_.stream;
+  const Confirmations& confirmed = hello.report.confirmed;
+  if (!hello.has_seat) return true;
+  const bool is_in_other_run =
+      confirmed.epoch != stream.cache.epoch() || term_of(confirmed.newest) > stream.stream_status.run.term;
+  if (!hello.stalled || is_in_other_run || confirmed.newest == FrameId{})
+    return !stream.is_cut_off(now) && !stream.is_starved(now);
+  // A hello that has waited in the viewer's own uplink shows what has stalled the frames.
+  const SourceTime source_now = stream.clock.at(now);
+  const bool is_stale = hello.source_now != SourceTime{} && source_now - hello.source_now > kStaleHello;
+  // Frames that follow a pause are old when they come, and the viewer's own relay has only just got them too.
+  const Duration overdue =
+      std::min(stream.cache.trail(confirmed.newest, source_now), now - stream.resumed_at);
+  return !is_stale && !stream.is_starved(now) && overdue > hello.round_trip + kOverdue;
+}
+
+void ViewerConnections::refuse(Instant now, Connection& connection, const wire::Hello& hello,
+                               const wire::Refusal& refusal) {
+  send(connection, refusal);
+  // This one may change at any moment, so each repeat of the request is judged afresh.
+  if (refusal.reason == RefusalReason::kUnavailable) return;
+  connection.answered_request = hello.sequence_base;
+  connection.refusal = refusal;
+  if (connection.pass != SeatPass{})
+    admission_.reservations().on_waiting(now, connection.pass.holder, connection.id);
+  if (refusal.offers.empty()) {
+    admission_.on_turned_away();
+    context_.recorder.record(
+        {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
+  } else {
+    ++redirects_;
+    context_.recorder.record({.kind = EventKind::kRedirected, .viewer = hello.viewer});
+  }
+}
+
+void ViewerConnections::on_feedback(Instant now, Connection& connection, const wire::Feedback& feedback) {
+  if (!connection.seat) return;
+  Seat& seat = *connection.seat;
+  const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
+  seat.on_feedback(now, feedback);
+  if (seat.gate().report().confirmed.withdrawals != withdrawals || !seat.feed().is_keyed())
+    membership_.demote(seat);
+  after_plan(now, connection);
+}
+
+void ViewerConnections::replan(Instant now) {
+  requests_ = {};
+  for (std::size_t at = 0; at < seated_.size(); ++at) {
+    if (at + 2 < seated_.size()) prefetch_bytes(seated_[at + 2], sizeof(Connection));
+    seated_[at]->seat->replan(now);
+    after_plan(now, *seated_[at]);
+  }
+}
+
+void ViewerConnections::after_plan(Instant now, Connection& connection) {
+  const Seat& seat = *connection.seat;
+  requests_.key = requests_.key || seat.feed().wants_new_key();
+  requests_.least_term = std::max(requests_.least_term, seat.least_term(now));
+  requests_.anchor = requests_.anchor || (seat.is_member() && seat.feed().wants_anchor());
+  queue(now, connection);
+}
+
+// Nobody is queued for the past, so when the link is the limit the seats take turns.
+void ViewerConnections::queue(Instant now, Connection& connection) {
+  const Instant due = std::max(now, connection.seat->deadline());
+  if (due >= connection.queued_for) return;
+  connection.queued_for = due;
+  turns_.emplace(due, connection.id);
+}
+
+void ViewerConnections::poll(Instant now) {
+  if (now >= next_sweep_at_) sweep(now);
+  while (!turns_.empty() && turns_.top().first <= now && egress_.tokens(now) > 0) {
+    const auto [due, id] = turns_.top();
+    turns_.pop();
+    const auto found = connections_.find(id);
+    if (found == connections_.end()) continue;
+    Connection& connection = *found->second;
+    prefetch_bytes(&connection, sizeof(connection));
+    if (connection.queued_for != due) continue;
+    const auto wire_bytes = [&] {
+      return context_.sent_bytes + context_.sent_messages * kPacketOverheadBytes;
+    };
+    const std::uint64_t before = wire_bytes();
+    connection.seat->serve(now);
+    charge_egress(now, wire_bytes() - before);
+    connection.queued_for = kNever;
+    queue(now, connection);
+  }
+}
+
+Instant ViewerConnections::deadline() const {
+  return turns_.empty() ? next_sweep_at_
+                        : std::min(next_sweep_at_, std::max(turns_.top().first, egress_.ready_at(1)));
+}
+
+void ViewerConnections::sweep(Instant now) {
+  // What waited in a queue while the relay stood still does not show that a viewer is still there.
+  if (!seats_.empty() && now - next_sweep_at_ > kSeatSilence - kPresenceCheck)
+    presence_check_at_ = now + kPresenceCheck / 4;
+  next_sweep_at_ = now + 500ms;
+  // The newest are the first to be asked to move.
+  const std::size_t staying = seats_.size() - admission_.to_move(seats_.size());
+  for (std::size_t at = 0; at < seats_.size(); ++at) seats_[at]->ask_to_leave(at >= staying);
+  std::vector<ConnectionId> silent;
+  for (const auto& [id, connection] : connections_) {
+    const bool is_absent =
+        connection->heard_at < presence_check_at_ && now - presence_check_at_ > kPresenceCheck / 2;
+    const Duration silence = now - connection->heard_at;
+    const bool is_passing = connection->seat && (context_.draining || connection->seat->is_passing());
+    const Duration seat_silence = is_passing ? kPassingSeatSilence : kSeatSilence;
+    if (connection->seat ? is_absent || silence > seat_silence : silence > kWaitingSilence)
+      silent.push_back(id);
+  }
+  std::sort(silent.begin(), silent.end());
+  for (const ConnectionId id : silent) drop(now, *connections_.at(id), VisitEnd::kSilent);
+}
+
+void ViewerConnections::hold_seat(Instant now, const Connection& connection) {
+  admission_.reservations().on_vanished(now, connection.pass.holder, now - connection.seat->admitted_at());
+}
+
+void ViewerConnections::release(Instant now, Connection& connection, VisitEnd end) {
+  if (!connection.seat) return;
+  Seat& seat = *connection.seat;
+  membership_.demote(seat);
+  context_.recorder.record({.kind = EventKind::kReleased, .viewer = seat.viewer(), .count = raw(end)});
+  context_.host.visit_ended(seat.visit(now, end));
+  // A viewer that is done with its seat says so.
+  if (end == VisitEnd::kSilent || end == VisitEnd::kClosed) hold_seat(now, connection);
+  by_viewer_.erase(seat.viewer());
+  std::erase(seated_, &connection);
+  std::erase(seats_, &seat);
+  vacate(connection);
+}
+
+void ViewerConnections::vacate(Connection& connection) {
+  connection.seat.reset();
+  connection.queued_for = kNever;
+  connection.refusal = {RefusalReason::kUnavailable};
+}
+
+void ViewerConnections::drop(Instant now, Connection& connection, VisitEnd end) {
+  release(now, connection, end);
+  if (end != VisitEnd::kSilent) admission_.reservations().on_hung_up(connection.pass.holder, connection.id);
+  if (end == VisitEnd::kMalformed || end == VisitEnd::kFlooded) ++dropped_;
+  const ConnectionId id = connection.id;
+  connections_.erase(id);
+  if (end != VisitEnd::kClosed) context_.host.close_viewer(id);
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,70 @@
+#include "core/repair/arrival_log.h"
+
+#include <utility>
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr double kLossWeight = 1.0 / 256;
+// A longer hole is an outage, which says nothing about the link's usual loss.
+constexpr std::uint64_t kLongestCountedHole = 8;
+// Several messages in a row tell of each packet, and then it is forgotten, to keep them small.
+constexpr Duration kRemembered = 200ms;
+
+}  // namespace
+
+void ArrivalLog::add(Instant now, std::uint64_t sequence) {
+  if (sequence <= newest()) {
+    add_late(now, sequence);
+  } else {
+    const std::uint64_t hole = sequence - newest() - 1;
+    loss_ += kLossWeight * (static_cast<double>(std::min(hole, kLongestCountedHole)) * (1 - loss_) - loss_);
+    if (hole == 0 && !spans_.empty()) {
+      spans_.back().last = sequence;
+      spans_.back().at = now;
+    } else {
+      spans_.push_back({sequence, sequence, now});
+    }
+    newest_at_ = now;
+  }
+  while (spans_.size() > wire::Arrivals::kMaxRuns ||
+         (spans_.size() > 1 && spans_.front().at + kRemembered < now)) {
+    spans_.erase(spans_.begin());
+  }
+}
+
+void ArrivalLog::on_echo(Instant now, wire::Echo echo) {
+  if (std::exchange(echo_, echo) == echo) return;
+  const auto ticks_ago = static_cast<std::uint8_t>((now - origin_) / wire::kEchoTick - raw(echo));
+  answered_at_ = std::max(answered_at_, now - ticks_ago * wire::kEchoTick);
+}
+
+void ArrivalLog::add_late(Instant now, std::uint64_t sequence) {
+  auto above =
+      std::find_if(spans_.begin(), spans_.end(), [&](const Span& span) { return span.last >= sequence; });
+  if (above == spans_.end() || above->first <= sequence) return;
+  if (above->first == sequence + 1) {
+    above->first = sequence;
+  } else {
+    above = spans_.insert(above, {sequence, sequence, now});
+  }
+  if (above != spans_.begin() && std::prev(above)->last + 1 == sequence) {
+    above->first = std::prev(above)->first;
+    spans_.erase(std::prev(above));
+  }
+}
+
+wire::Arrivals ArrivalLog::describe(Instant now) const {
+  const auto length = [](std::uint64_t count) {
+    return static_cast<std::uint32_t>(std::min<std::uint64_t>(count, 1U << 20));
+  };
+  wire::Arrivals arrivals{.newest = newest(), .newest_at = newest_at_ - origin_, .waited = now - newest_at_};
+  arrivals.runs.reserve(spans_.size());
+  for (std::size_t at = spans_.size(); at-- > 0;) {
+    arrivals.runs.push_back({length(spans_[at].last - spans_[at].first + 1),
+                             at == 0 ? 0 : length(spans_[at].first - spans_[at - 1].last - 1)});
+  }
+  return arrivals;
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "core/base/token_bucket.h"
+#include "core/repair/clearance.h"
+#include "core/repair/rate_controller.h"
+#include "core/repair/transfer.h"
+
+namespace holdfast::inline core {
+
+// Where a Sender's pieces go.
+class PieceSink {
+ public:
+  virtual ~PieceSink() = default;
+  // Comes before the pieces that it counts.
+  virtual void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) = 0;
+  virtual void send(ByteView head, ByteView body) = 0;
+};
+
+struct LinkProfile {
+  RateLimits rate;
+  Duration round_trip;              // a guess
+  Duration feedback_delay;          // the longest that the receiver sits on news
+  bool answers_leaves = true;       // or else it tells of them with the next frame
+  bool reliable = false;            // the carrier resends by itself
+  std::uint64_t sequence_base = 0;  // added to each sequence number as it is sent, and not to the arrivals
+  std::size_t first_window = SIZE_MAX;  // the bytes that may go out before the first answer
+};
+
+// The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
+class Sender {
+ public:
+  explicit Sender(const LinkProfile& profile);
+
+  void start(const Clearance& clearance, RepairPriority priority = RepairPriority::kUsual);
+  [[nodiscard]] const Transfer* find(const wire::FrameTag& tag) const;
+
+  template <typename Predicate>
+  void cancel_if(Predicate is_unwanted) {
+    std::erase_if(transfers_, is_unwanted);
+  }
+
+  // A join key goes no faster than this, whatever the link could carry.
+  void limit_key_rate(Instant now, double bytes_per_second);
+  void set_need(Instant now, double bytes_per_second);
+  [[nodiscard]] bool owes_key() const;
+
+  void on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
+  // Numbers a message that is not a piece, so that it too shows whether the link works.
+  std::uint64_t number_message(Instant now);
+  // Sends one burst, if one is due.
+  void send(Instant now, PieceSink& sink);
+  [[nodiscard]] Instant deadline() const;
+
+  [[nodiscard]] const Path& path() const { return path_; }
+  [[nodiscard]] double bytes_per_second() const { return rate_.bytes_per_second(); }
+  // How long the pieces still owed will take to leave, join keys aside.
+  [[nodiscard]] Duration backlog() const;
+  [[nodiscard]] wire::Echo echo() const { return echo_; }
+  [[nodiscard]] Instant last_sent_at() const { return last_sent_at_; }
+  // When the newest packet known to have arrived was sent. An answer that waited in a queue does not renew
+  // it.
+  [[nodiscard]] Instant reached_at() const { return reached_at_; }
+  // No piece goes out while this holds.
+  [[nodiscard]] bool is_unanswered(Instant at) const;
+
+ private:
+  enum class Fate : std::uint8_t { kInFlight, kArrived, kLost };
+  struct Sent {
+    Instant at;
+    std::uint32_t transfer;  // zero if it is not a piece
+    std::uint16_t bytes;
+    PiecePlace place;
+    Fate fate;
+  };
+
+  std::uint64_t log(Instant now, std::uint32_t transfer, std::size_t bytes, PiecePlace place);
+  void settle(Sent& sent, Fate fate);
+  void mark_arrived(const wire::Arrivals& arrivals);
+  void learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
+  void mark_lost_tail(const wire::Arrivals& arrivals);
+  void emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink);
+  [[nodiscard]] std::size_t burst_pieces(const Transfer& transfer) const;
+  [[nodiscard]] bool awaits_answer(const Transfer& transfer) const;
+  [[nodiscard]] Instant burst_due() const;
+  [[nodiscard]] Instant probe_due() const;
+  [[nodiscard]] Duration probe_spacing() const;
+  [[nodiscard]] Transfer* choose_probe(Instant now);
+  [[nodiscard]] bool is_in_outage(Instant at) const;
+  [[nodiscard]] std::uint64_t next_sequence() const { return first_logged_ + log_.size(); }
+
+  LinkProfile profile_;
+  Path path_;
+  RateController rate_;
+  TokenBucket pacer_;
+  TokenBucket key_pacer_;
+  std::vector<Transfer> transfers_;  // the most urgent first
+  std::uint32_t transfers_started_ = 0;
+  std::deque<Sent> log_;
+  std::uint64_t first_logged_ = 1;
+  std::uint64_t newest_arrived_ = 0;
+  Instant reached_at_ = kLongAgo;
+  std::size_t bytes_in_flight_ = 0;
+  std::size_t overtaken_ = 0;
+  Instant burst_sent_at_ = kLongAgo;
+  std::size_t burst_arrived_bytes_ = 0;
+  wire::Echo echo_{};
+  Instant last_sent_at_ = kLongAgo;
+  Instant last_progress_at_ = kLongAgo;
+  Instant unanswered_since_ = kNever;  // when the oldest piece that may still matter left
+  Instant last_probe_at_ = kLongAgo;
+};
+
+}  // namespace holdfast::inline core

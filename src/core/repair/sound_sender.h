@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "core/repair/path.h"
+#include "core/repair/sound_track.h"
+
+namespace holdfast::inline core {
+
+// The sound's sending end on one link. Its messages wait behind no frame. Each has the packets that are new,
+// and again those that may have been lost and could still come in time.
+class SoundSender {
+ public:
+  struct Profile {
+    Duration patience;      // the longest that the receiver takes to say what it holds
+    bool reliable = false;  // the carrier resends by itself
+    bool bundles = false;   // a receiver with time to spare gets fewer, larger messages
+  };
+
+  explicit SoundSender(const Profile& profile) : profile_(profile) {}
+
+  void hear(Instant now, const wire::SoundHeld& held);
+  // The next message that is due. Take all there are whenever the track has news, and after hear().
+  std::optional<wire::Writer> take(Instant now, std::uint32_t epoch, const SoundTrack& track,
+                                   const Path& path);
+
+ private:
+  enum class Need : std::uint8_t { kNone, kSoon, kNow };
+
+  [[nodiscard]] Need need(Instant now, const SoundTrack::Entry& entry, bool is_newest,
+                          const Path& path) const;
+
+  Profile profile_;
+  wire::SoundHeld held_;
+  Instant heard_at_ = kLongAgo;
+  Instant sent_at_ = kLongAgo;
+  std::uint64_t sent_serial_ = 0;
+};
+
+}  // namespace holdfast::inline core

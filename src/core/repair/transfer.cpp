@@ -1,0 +1,67 @@
+#include "core/repair/transfer.h"
+
+namespace holdfast::inline core {
+
+Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path, RepairPriority priority)
+    : number_(number),
+      frame_(std::move(frame)),
+      blocks_(frame_->layout().blocks()),
+      missing_(frame_->layout().pieces()) {
+  const double failure = tolerable_failure(frame_->header(), path, priority);
+  for (std::size_t at = 0; at < blocks_.size(); ++at) {
+    blocks_[at].missing = frame_->layout().data_pieces(at);
+    owe(blocks_[at], pieces_to_send(blocks_[at].missing, path.loss(), failure));
+  }
+}
+
+PiecePlace Transfer::take_piece() {
+  std::size_t at = 0;
+  while (blocks_[at].owed == 0) ++at;
+  owe(blocks_[at], blocks_[at].owed - 1);
+  return take_from(at);
+}
+
+PiecePlace Transfer::take_probe() {
+  std::size_t at = 0;
+  while (blocks_[at].missing == 0) ++at;
+  return take_from(at);
+}
+
+PiecePlace Transfer::take_from(std::size_t at) {
+  Block& block = blocks_[at];
+  const std::size_t indexes = frame_->layout().indexes(at);
+  std::size_t index = block.next_index;
+  while (block.arrived[index]) index = (index + 1) % indexes;
+  block.next_index = (index + 1) % indexes;
+  ++block.in_flight;
+  ++sent_;
+  return {static_cast<std::uint8_t>(at), static_cast<std::uint8_t>(index)};
+}
+
+void Transfer::on_arrived(PiecePlace place, bool was_in_flight) {
+  Block& block = blocks_[place.block];
+  if (was_in_flight) --block.in_flight;
+  if (block.missing == 0 || block.arrived[place.index]) return;
+  block.arrived[place.index] = true;
+  --missing_;
+  if (--block.missing == 0) owe(block, 0);
+}
+
+void Transfer::on_lost(PiecePlace place) {
+  --blocks_[place.block].in_flight;
+}
+
+void Transfer::top_up(const Path& path) {
+  for (Block& block : blocks_) {
+    if (block.in_flight + block.owed >= block.missing) continue;
+    const double failure = tolerable_failure(frame_->header(), path, RepairPriority::kTopUp);
+    owe(block, pieces_to_send(block.missing, path.loss(), failure) - block.in_flight);
+  }
+}
+
+void Transfer::owe(Block& block, std::size_t pieces) {
+  owed_ = owed_ - block.owed + pieces;
+  block.owed = pieces;
+}
+
+}  // namespace holdfast::inline core

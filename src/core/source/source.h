@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "core/base/bytes.h"
+#include "core/base/event.h"
+#include "core/base/ids.h"
+#include "core/base/terms.h"
+#include "core/base/time.h"
+
+namespace holdfast::inline core {
+
+struct Capture {
+  FrameId id{};  // rises by one for each capture period
+  Instant at;
+  std::uint32_t change_bytes =
+      0;  // a guess, made before encoding, at the cost of the change since the last one
+  std::uint32_t chain_bytes = 0;  // its cost in a plain chain of deltas, or 0 if unknown
+  bool needs_key = false;         // no earlier picture can be its reference (the size changed)
+};
+
+struct EncodeRequest {
+  FrameId id{};      // the capture taken last
+  FrameKind kind{};  // never kJoinKey. A shared key fills every slot.
+  FrameId reference{};
+  std::uint8_t read_slot = kNoSlot;
+  std::uint8_t refresh_slot = kNoSlot;
+};
+
+struct Encoded {
+  FrameId id{};
+  bool is_join_key = false;
+  Bytes payload;
+  bool is_wrong = false;  // a decoder would not get the picture that the encoder has, so it must not be sent
+};
+
+// A key or a spine frame of the stream, whichever encoder made it.
+struct FollowedFrame {
+  FrameKind kind{};
+  ByteView payload;  // valid during the call
+  FrameId id{};
+};
+
+// How the last follow() stands. After a failure only a key can be followed.
+enum class Following : std::uint8_t { kIdle, kBusy, kFailed };
+
+struct AudioPacket {
+  Instant at;  // when its first sample was captured
+  Bytes opus;  // at most kMaxOpusBytes
+};
+
+struct SourceFormat {
+  CodecId codec{};
+  int fps = 30;
+};
+
+// A screen and its codec, as the encoder core sees them. No call blocks. At most one encode() and one
+// encode_join_key() are unfinished at a time, and they do not delay each other.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  [[nodiscard]] virtual SourceFormat format() const = 0;
+  [[nodiscard]] virtual SourceState state() const = 0;
+
+  // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
+  // It takes none while an encode() is unfinished.
+  virtual std::optional<Capture> take_capture(Instant now) = 0;
+  virtual void encode(Instant now, const EncodeRequest& request) = 0;
+  // Makes a lossless key of the newest finished frame that is not kInner, which is `spine`.
+  virtual void encode_join_key(Instant now, FrameId spine) = 0;
+  virtual std::optional<Encoded> take_encoded(Instant now) = 0;
+  virtual std::optional<AudioPacket> take_audio(Instant now) = 0;
+
+  // Decodes a frame as a viewer would, without delaying any encode, and with or without an input. A spine
+  // frame's reference must have been followed. A key may come at any time.
+  virtual void follow(Instant now, const FollowedFrame& frame) = 0;
+  virtual Following following(Instant now) = 0;
+  // The capture taken last is from now on called `id`, and later ones count on from it.
+  virtual void renumber(FrameId id) = 0;
+  // Makes the picture followed last the only reference, and the newest spine frame. No encode() may be
+  // unfinished. Fails unless following() is idle and that picture can predict the capture taken last.
+  // Success overrules the `needs_key` of the captures taken so far.
+  virtual bool resume(Instant now, FrameId reference, std::uint8_t slot) = 0;
+
+  // When a take_ call or following() next has something new. A source with its own threads wakes its driver
+  // instead.
+  [[nodiscard]] virtual Instant deadline() const = 0;
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,66 @@
+#include "core/viewer/failover/contact_book.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/base/ids.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr std::size_t kMaxContacts = 10;
+
+std::string_view address_of(std::string_view contact) {
+  return contact.substr(0, contact.find('#'));
+}
+
+std::string_view host_of(std::string_view contact) {
+  return contact.substr(0, address_of(contact).rfind(':'));
+}
+
+}  // namespace
+
+bool is_same_relay(std::string_view left, std::string_view right) {
+  return address_of(left) == address_of(right);
+}
+
+bool is_same_host(std::string_view left, std::string_view right) {
+  return host_of(left) == host_of(right);
+}
+
+ContactBook::ContactBook(const std::vector<std::string>& contacts)
+    : home_(contacts.empty() ? "" : contacts.front()) {
+  for (const std::string& contact : std::views::reverse(contacts)) add(kLongAgo, contact);
+}
+
+void ContactBook::add(Instant now, const std::string& contact) {
+  if (contact.empty()) return;
+  if (is_same_relay(contact, home_)) home_ = contact;
+  std::erase_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
+  if (entries_.size() == kMaxContacts)
+    entries_.erase(entries_.end() - (entries_.back().contact == home_ ? 2 : 1));
+  entries_.insert(entries_.begin(), {contact, now});
+}
+
+void ContactBook::start_from_home(Instant now) {
+  add(now, std::string(home_));
+}
+
+std::string ContactBook::renewed(const std::string& contact) const {
+  const auto known =
+      std::ranges::find_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
+  return known == entries_.end() ? contact : known->contact;
+}
+
+std::string ContactBook::take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits) {
+  const std::size_t by = raw(carrier);
+  Entry* best = nullptr;
+  for (Entry& entry : entries_) {
+    if (suits(entry) && (best == nullptr || entry.dialed_at.at(by) < best->dialed_at.at(by))) best = &entry;
+  }
+  if (best == nullptr) return {};
+  best->dialed_at.at(by) = now;
+  return best->contact;
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "core/base/terms.h"
+#include "core/base/time.h"
+
+namespace holdfast::inline core {
+
+// The relays that a viewer knows of, the most lately offered first.
+class ContactBook {
+ public:
+  struct Entry {
+    std::string contact;
+    Instant offered_at = kLongAgo;
+    std::array<Instant, 2> dialed_at{kLongAgo, kLongAgo};  // by carrier, since it was offered
+  };
+
+  // The first is its home, which is never forgotten.
+  explicit ContactBook(const std::vector<std::string>& contacts);
+
+  void add(Instant now, const std::string& contact);
+  [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
+  void start_from_home(Instant now);
+  // The same relay, with the newest pins that are known.
+  [[nodiscard]] std::string renewed(const std::string& contact) const;
+  // Of those that suit, the one that this carrier has left alone for longest. Empty if none suits.
+  std::string take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits);
+
+ private:
+  std::string home_;
+  std::vector<Entry> entries_;
+};
+
+// A contact is HOST:PORT#PINS, and its pins change as certificates rotate.
+bool is_same_relay(std::string_view left, std::string_view right);
+bool is_same_host(std::string_view left, std::string_view right);
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,141 @@
+#include "core/viewer/failover/dialer.h"
+
+namespace holdfast::inline core {
+namespace {
+
+using enum Carrier;
+using State = Link::State;
+
+// A lost handshake packet costs more than a second handshake, so a slow one is raced.
+constexpr Duration kRace = 200ms;
+// An offer or a dial tells how things are for about this long.
+constexpr Duration kRecent = 1s;
+constexpr std::size_t kMaxLinks = 10;
+
+}  // namespace
+
+// While nothing at all is heard, WebSocket does most of the trying, since browsers do not punish it.
+void Dialer::search(Instant now) {
+  if (!alarm_.reached(now, search_.at)) return;
+  const Link* primary = links_.primary();
+  const bool udp_works = works(now, kWebTransport);
+  const bool tcp_works = works(now, kWebSocket);
+  const bool by_udp = (udp_works || !tcp_works) && may_use_webtransport(now, !udp_works);
+  const bool is_first_of_join = primary == nullptr && search_.count == 0;
+  const bool by_tcp = config_.has_websocket && (!by_udp || (!udp_works && !is_first_of_join));
+  const bool primary_answers = primary != nullptr && primary->answers(now) && !primary->drops_large_packets();
+  // If only UDP has stopped, or the relay has restarted, the viewer's own seat is still the best.
+  const bool redials_primary = primary != nullptr && !primary_answers && now >= redial_primary_at_;
+  for (const Carrier carrier : {kWebTransport, kWebSocket}) {
+    if (!(carrier == kWebTransport ? by_udp : by_tcp)) continue;
+    const bool has_other = dial_other(now, carrier);
+    if (redials_primary && (carrier == kWebSocket || !has_other) &&
+        !is_linked(now, primary->contact, carrier))
+      dial(now, primary->contact, carrier);
+  }
+  // When a whole fleet is starved, or the viewer's uplink is jammed, more dials only add to the trouble.
+  const bool is_heard = primary != nullptr && now - primary->heard_at < Link::kSilence;
+  search_.step(now, is_heard ? 4 * kRace : kRace, is_heard ? 1600ms : 4 * kRace);
+  alarm_.set(search_.at);
+}
+
+void Dialer::find_spare(Instant now, bool has_websocket_spare) {
+  if (!alarm_.reached(now, spare_.at)) return;
+  const Link& primary = *links_.primary();
+  const bool by_udp = primary.carrier == kWebTransport && may_use_webtransport(now, false);
+  if (!by_udp && (has_websocket_spare || !config_.has_websocket)) return;
+  const Carrier carrier = by_udp ? kWebTransport : kWebSocket;
+  for (const bool shares_host : {false, true}) {
+    const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
+      return now - entry.offered_at < kRecent && !is_same_relay(entry.contact, primary.contact) &&
+             !is_linked(now, entry.contact, carrier) &&
+             is_same_host(entry.contact, primary.contact) == shares_host;
+    });
+    if (contact.empty()) continue;
+    dial(now, contact, carrier);
+    spare_.step(now, 1s, 16s);
+    return;
+  }
+}
+
+// Only the first offer is known to be near.
+bool Dialer::is_offered_another_host(Instant now) const {
+  const std::string& primary = links_.primary()->contact;
+  const auto first = std::ranges::find_if(contacts_.entries(), [&](const ContactBook::Entry& entry) {
+    return !is_same_relay(entry.contact, primary);
+  });
+  return first != contacts_.entries().end() && now - first->offered_at < kRecent &&
+         !is_same_host(first->contact, primary);
+}
+
+void Dialer::try_webtransport(Instant now, const std::string& contact) {
+  const bool udp_works = works(now, kWebTransport);
+  const bool is_under_way = links_.any([&](const Link& link) {
+    if (link.carrier != kWebTransport) return false;
+    // A handshake repeats itself, so once UDP has stopped a second one only fails beside it. At a join, a
+    // slow one is more likely unlucky, and is raced.
+    if (link.state == State::kDialing) return has_udp_worked_ && !udp_works;
+    // One that is silent although UDP works is to a process that has gone.
+    return is_same_relay(link.contact, contact) && (link.answers(now) || !udp_works);
+  });
+  if (is_under_way || is_linked(now, contact, kWebTransport) || !alarm_.reached(now, upgrade_.at) ||
+      !may_use_webtransport(now, false)) {
+    return;
+  }
+  dial(now, contact, kWebTransport);
+  upgrade_.step(now, 2s, 64s);
+}
+
+bool Dialer::works(Instant now, Carrier carrier) const {
+  if (carrier == kWebTransport && links_.any([](const Link& link) { return link.drops_large_packets(); }))
+    return false;
+  return links_.any([&](const Link& link) { return link.carrier == carrier && link.answers(now); });
+}
+
+bool Dialer::may_use_webtransport(Instant now, bool is_blind) {
+  // With no other carrier, a delayed handshake is better than none.
+  if (!config_.has_websocket) return true;
+  return config_.has_webtransport && alarm_.reached(now, budget_.next_dial_at(now, is_blind));
+}
+
+// A connection that does not answer may be to a process that has since restarted.
+bool Dialer::is_linked(Instant now, const std::string& contact, Carrier carrier) const {
+  return links_.any([&](const Link& link) {
+    const bool is_live = link.state == State::kDialing ? now - link.since < kRecent : link.answers(now);
+    return link.carrier == carrier && is_same_relay(link.contact, contact) && is_live;
+  });
+}
+
+// A relay that has already been silent on one connection is the last to be tried.
+bool Dialer::dial_other(Instant now, Carrier carrier) {
+  for (const bool is_last_resort : {false, true}) {
+    const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
+      return !is_linked(now, entry.contact, carrier) && !links_.any([&](const Link& link) {
+        if (!is_same_relay(link.contact, entry.contact) || link.state == State::kDialing) return false;
+        const bool is_primary = &link == links_.primary();
+        // One that others still offer has restarted, and may have the only free seats.
+        const bool is_offered = entry.offered_at >= link.heard_at + kRecent;
+        if (link.answers(now) || (is_primary && now < redial_primary_at_)) return true;
+        return !is_offered && (is_primary || !is_last_resort);
+      });
+    });
+    if (contact.empty()) continue;
+    dial(now, contact, carrier);
+    return true;
+  }
+  return false;
+}
+
+void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
+  if (links_.all().size() >= kMaxLinks) {
+    // Abandoning a WebTransport handshake is what browsers punish, so those go last.
+    links_.close(*std::ranges::min_element(links_.all(), {}, [](const Link& link) {
+      const bool is_costly = link.state == State::kDialing && link.carrier == kWebTransport;
+      return std::tuple(link.state == State::kSeated, is_costly, link.heard_at);
+    }));
+  }
+  links_.dial(now, contacts_.renewed(contact), carrier);
+  if (carrier == kWebTransport) budget_.on_dialed(now, links_.all().back().id);
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "core/viewer/alarm.h"
+#include "core/viewer/failover/contact_book.h"
+#include "core/viewer/failover/dial_budget.h"
+#include "core/viewer/failover/link_set.h"
+#include "core/viewer/viewer.h"
+
+namespace holdfast::inline core {
+
+// Opens connections: decides which relay to dial, by which carrier, and how often.
+class Dialer {
+ public:
+  Dialer(const ViewerConfig& config, LinkSet& links, Alarm& alarm)
+      : config_(config), links_(links), alarm_(alarm), contacts_(config.contacts) {}
+
+  [[nodiscard]] ContactBook& contacts() { return contacts_; }
+  void on_opened(const Link& link) { budget_.on_opened(link.id); }
+
+  // Frames or a seat are needed, and no open connection has given them. It dials from `from` on.
+  void begin_search(Instant from) { search_ = {.at = from}; }
+  void spare_primary_until(Instant until) { redial_primary_at_ = until; }
+  void search(Instant now);
+  // These two are in no hurry, and back off for as long as they are called.
+  void find_spare(Instant now, bool has_websocket_spare);
+  [[nodiscard]] bool is_offered_another_host(Instant now) const;
+  void try_webtransport(Instant now, const std::string& contact);
+  void on_spare_found() { spare_.count = 0; }
+  void on_webtransport_seated() {
+    upgrade_.count = 0;
+    has_udp_worked_ = true;
+  }
+
+ private:
+  struct Backoff {
+    // Waits `first` after the first try, and twice as long after each further one.
+    void step(Instant now, Duration first, Duration longest) {
+      at = now + std::min(first * (1 << std::min(count++, 16)), longest);
+    }
+
+    Instant at = kLongAgo;
+    int count = 0;
+  };
+
+  [[nodiscard]] bool works(Instant now, Carrier carrier) const;
+  bool may_use_webtransport(Instant now, bool is_blind);
+  [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
+  bool dial_other(Instant now, Carrier carrier);
+  void dial(Instant now, const std::string& contact, Carrier carrier);
+
+  const ViewerConfig& config_;
+  LinkSet& links_;
+  Alarm& alarm_;
+  ContactBook contacts_;
+  DialBudget budget_;
+  Instant redial_primary_at_ = kLongAgo;
+  Backoff search_;
+  Backoff spare_;
+  Backoff upgrade_;
+  bool has_udp_worked_ = false;
+};
+
+}  // namespace holdfast::inline core

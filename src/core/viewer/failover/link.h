@@ -1,0 +1,133 @@
+#pragma once
+
+#include <string>
+
+#include "core/repair/arrival_log.h"
+#include "core/repair/feedback_timer.h"
+#include "core/wire/viewer_messages.h"
+
+namespace holdfast::inline core {
+
+// What a viewer knows of one seat. It starts afresh with each request.
+struct Seating {
+  explicit Seating(Instant now) : arrivals(now) {}
+
+  void on_passage(Instant now) {
+    passed_at = now;
+    lost_since = holes_since = 0;
+  }
+
+  [[nodiscard]] SourceTime source_now(Instant now) const { return notice.source_now + (now - noticed_at); }
+
+  [[nodiscard]] bool has_begun(FrameId id) const {
+    return std::ranges::find(begun, id, &wire::FrameTag::id) != begun.end();
+  }
+
+  wire::Notice notice;  // the newest
+  Instant noticed_at = kLongAgo;
+  Instant fed_at = kLongAgo;      // the last piece that was wanted, or the last word that none is to be had
+  Instant resumed_at = kLongAgo;  // when packets came again after a pause
+  Instant woken_at = kLongAgo;    // before this, the viewer itself was not running
+  Instant answering_since = kNever;
+  Instant passed_at = kLongAgo;     // when a piece of full size or a spine frame last got through
+  std::uint64_t lost_since = 0;     // packets, since then
+  std::uint32_t holes_since = 0;    // runs of them
+  Instant troubled_since = kNever;  // the relay has been starved or cut off
+  std::uint32_t leads = 0;          // frames that it completed before the primary had begun them
+  Instant led_at = kLongAgo;
+  bool has_vouched = false;        // it let the viewer go, and another seat has been told so
+  bool is_vouched_for = false;     // it is that other seat
+  Instant told_at = kLongAgo;      // when feedback was last sent
+  std::array<Instant, 32> told{};  // and the times before
+  std::size_t told_count = 0;
+  std::uint32_t asked_fps = 0;  // zero for every frame
+  ArrivalLog arrivals;
+  FeedbackTimer feedback;
+  int repeats = 0;  // of the newest confirmation, still to send
+  Duration repeat_wait{};
+  std::array<wire::FrameTag, 8> begun{};  // the frames of which it last brought a first piece
+  std::size_t begun_count = 0;
+  Instant key_piece_at = kLongAgo;
+  wire::FrameTag finished_key;
+  Instant finished_key_at = kLongAgo;
+};
+
+// One of a viewer's connections.
+//
+//   kDialing -> kWaiting <-> kAsking -> kSeated -> kWaiting
+struct Link {
+  enum class State : std::uint8_t { kDialing, kWaiting, kAsking, kSeated };
+
+  // Frames that are this overdue are asked of the spare. Nothing is declared dead by it.
+  static constexpr Duration kStall = 100ms;
+  static constexpr Duration kSilence = 300ms;
+  // A relay that is back within this time has kept its session, and a viewer that waited needs no key.
+  static constexpr Duration kPatience = 1500ms;
+  // The wait for the encoder's limiter, and the time to make a key and pass it on.
+  static constexpr Duration kLongestKeyWait = 2300ms;
+
+  Link(Instant now, ConnectionId connection, std::string to, Carrier by)
+      : id(connection), contact(std::move(to)), carrier(by), since(now), heard_at(now), seat(now) {}
+
+  // From here on, the relay is late in showing that it hears this viewer.
+  [[nodiscard]] Instant answer_due_at() const {
+    return std::max(seat.arrivals.answered_at(), since) + round_trip;
+  }
+
+  // A relay that does not hear the viewer is as useless as one that the viewer does not hear.
+  [[nodiscard]] Instant answers_until() const {
+    return std::max(std::min(heard_at, answer_due_at() + 150ms), seat.woken_at);
+  }
+
+  [[nodiscard]] Instant silent_from() const {
+    if (state == State::kSeated) return answers_until() + kSilence;
+    return unanswered_since == kNever ? kNever : unanswered_since + round_trip + kSilence - kStall;
+  }
+
+  [[nodiscard]] bool answers(Instant now) const { return state != State::kDialing && now < silent_from(); }
+
+  void on_answer(Instant now) {
+    heard_at = now;
+    unanswered_since = kNever;
+  }
+
+  // Frames pause by themselves for a round trip at the gate, but only a relay that answers is given that
+  // long.
+  [[nodiscard]] Instant stalls_at(bool has_picture) const {
+    // A starved relay may still have a key to give.
+    if (seat.notice.starved && seat.notice.source != SourceState::kEnded)
+      return has_picture ? kLongAgo : seat.fed_at + kStall;
+    const Duration thinned = seat.asked_fps == 0 ? Duration{} : Duration{3s} / seat.asked_fps;
+    const Duration pause = has_picture ? round_trip + 50ms + thinned : kLongestKeyWait;
+    const Instant excused_until = std::clamp(answer_due_at() + 30ms, seat.fed_at, seat.fed_at + pause);
+    return std::max(std::min(heard_at, excused_until), seat.woken_at) + (has_picture ? kStall : kSilence);
+  }
+
+  // Small packets arrive and large ones do not, as in a tunnel that drops what it would have to split.
+  [[nodiscard]] bool drops_large_packets() const {
+    return seat.lost_since >= 32 && seat.holes_since >= 3 && heard_at - seat.passed_at > 1s;
+  }
+
+  ConnectionId id;
+  std::string contact;
+  Carrier carrier;
+  State state = State::kDialing;
+  Instant since;  // in this state
+  Instant heard_at;
+  Duration round_trip{};
+
+  // While it waits or asks.
+  std::uint64_t sequence_base = 0;
+  std::uint64_t hello = 0;  // the newest one's number
+  Instant hello_at = kLongAgo;
+  Instant unanswered_since = kNever;
+  Instant next_hello_at = kLongAgo;
+  Instant refused_at = kLongAgo;
+  bool is_ready = true;    // by the relay's word, until it says otherwise
+  bool is_probed = false;  // a message of full size has come
+  bool is_timed = false;   // its round trip is no longer a guess
+
+  Seating seat;
+};
+
+}  // namespace holdfast::inline core

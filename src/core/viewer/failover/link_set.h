@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+
+#include "core/viewer/failover/link.h"
+#include "core/viewer/viewer_host.h"
+
+namespace holdfast::inline core {
+
+// A viewer's connections, and their changes of state. At most two are seated: the primary, which counts the
+// viewer, and a helper, which only sends frames and becomes the primary when that one goes.
+class LinkSet {
+ public:
+  LinkSet(ViewerId viewer, ViewerHost& host, Recorder& recorder)
+      : viewer_(viewer), host_(host), recorder_(recorder) {}
+
+  [[nodiscard]] std::list<Link>& all() { return links_; }
+  [[nodiscard]] Link* primary() const { return primary_; }
+  [[nodiscard]] Link* helper() const { return helper_; }
+  [[nodiscard]] bool is_at_primary(const Link& link) const;
+  [[nodiscard]] bool is_at_seat(const Link& link) const;
+  Link* find(ConnectionId id);
+
+  void dial(Instant now, const std::string& contact, Carrier carrier);
+  void wait(Instant now, Link& link);
+  void ask(Instant now, Link& link);
+  // Its relay has welcomed the viewer.
+  void seat(Instant now, Link& link);
+  // Gives up its seat too.
+  void leave(Link& link, wire::Goodbye goodbye = {});
+  void close(Link& link);
+  // For one that is closed already.
+  void forget(Link& link);
+
+  template <typename Predicate>
+  [[nodiscard]] bool any(Predicate matches) const {
+    return std::any_of(links_.begin(), links_.end(), matches);
+  }
+
+  template <typename Predicate>
+  void close_if(Predicate is_unwanted) {
+    for (auto link = links_.begin(); link != links_.end();) {
+      Link& each = *link++;
+      if (is_unwanted(each)) close(each);
+    }
+  }
+
+ private:
+  void enter(Instant now, Link& link, Link::State state);
+  void unseat(const Link& link);
+
+  ViewerId viewer_;
+  ViewerHost& host_;
+  Recorder& recorder_;
+  std::list<Link> links_;
+  Link* primary_ = nullptr;
+  Link* helper_ = nullptr;
+  std::uint64_t dialed_ = 0;
+};
+
+}  // namespace holdfast::inline core

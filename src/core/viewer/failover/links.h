@@ -1,0 +1,106 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/random.h"
+#include "core/viewer/failover/dialer.h"
+#include "core/viewer/playout/playout.h"
+
+namespace holdfast::inline core {
+
+// Keeps a viewer fed and counted. Each poll compares the links with what is wanted, which is one primary and
+// one waiting spare on another relay, and takes the steps between. Who sends frames changes at once and with
+// no agreement. Who counts the viewer changes slowly, since that may cost a key.
+class Links {
+ public:
+  Links(const ViewerConfig& config, const Playout& playout, ViewerHost& host, Recorder& recorder);
+
+  Link* find(ConnectionId id) { return set_.find(id); }
+  void on_opened(Instant now, Link& link);
+  void on_closed(Instant now, Link& link);
+  void on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack);
+  void on_notice(Instant now, Link& link, const wire::Notice& notice);
+  void on_refusal(Instant now, Link& link, const wire::Refusal& refusal);
+  void on_frame(Instant now, Link& link, FrameId id);
+  // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
+  void on_woken(Instant now, Instant slept_from);
+  void add_contact(const std::string& contact) { dialer_.contacts().add(kLongAgo, contact); }
+  void leave(bool may_return);
+
+  void poll(Instant now);
+  [[nodiscard]] Instant deadline() const { return alarm_.at(); }
+  wire::ViewerReport next_report(Instant now, const Link& link);
+
+  [[nodiscard]] std::list<Link>& all() { return set_.all(); }
+  // The seat that the pictures are coming from, as far as it can tell.
+  [[nodiscard]] const Link* serving() const;
+  // Another connection has asked for its seat.
+  [[nodiscard]] bool is_being_replaced(Instant now, const Link& link) const;
+  [[nodiscard]] bool has_spare() const { return has_spare_; }
+  [[nodiscard]] std::optional<RefusalReason> refusal() const { return answer_; }
+  [[nodiscard]] SeatPass pass() const { return pass_; }
+  [[nodiscard]] Instant retry_at() const { return retry_at_; }
+
+ private:
+  enum class Need : std::uint8_t {
+    kNothing,
+    kSeat,    // it has none
+    kFrames,  // every seat that it has is stalled
+    kMove,    // its primary will not go on counting it
+  };
+  struct Refused {
+    RefusalReason reason;
+    Instant at;        // the first since it last needed nothing
+    Instant final_at;  // a redirect becomes a refusal when its time runs out
+    Duration advised_wait;
+  };
+
+  void on_no_key(Instant now, Link& link);
+  void settle_seats(Instant now);
+  bool is_primary_given_up(Instant now, const Link& primary, const Link& helper);
+  void hold_refusal(Instant now);
+  Need find_need(Instant now);
+  void record_asking();
+  void begin_search(Instant now);
+  void ask_next(Instant now);
+  void keep_one_spare(Instant now);
+  void keep_webtransport(Instant now);
+  void say_hello(Instant now, Link& link);
+
+  bool is_handover_under_way(Instant now);
+  bool is_stalled(Instant now, const Link& link);
+  bool is_lost(Instant now, const Link& link, const Link& witness);
+  bool is_silent(Instant now, const Link& link);
+  [[nodiscard]] bool is_fit_spare(Instant now, const Link& link) const;
+  [[nodiscard]] bool has_picture_of(const Link& link) const;
+
+  const ViewerConfig& config_;
+  const Playout& playout_;
+  ViewerHost& host_;
+  Recorder& recorder_;
+  Random random_;
+  Alarm alarm_;
+  LinkSet set_;
+  Dialer dialer_;
+
+  Need need_ = Need::kNothing;
+  Instant doubted_until_ = kLongAgo;  // the primary answered and had no frames, so the spare is heard out
+  Instant covered_since_ = kNever;    // the helper has been sending frames, and the primary has not
+  bool is_leaving_ = false;           // for long enough to show that the fault is the primary's
+  bool has_voucher_ = false;
+  bool has_spare_ = false;
+  Instant redirects_end_at_ = kNever;
+  std::uint32_t redirects_ = 0;
+  std::optional<Refused> refused_;
+  std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
+  Instant retry_at_ = kLongAgo;
+  Instant no_key_since_ = kLongAgo;  // it outlasts the seats that lead to no picture
+  bool must_record_asking_ = true;
+  std::uint64_t reports_ = 0;
+  SeatPass pass_;
+  SessionId keyed_in_{};
+  std::uint32_t kbps_ = 0;
+  bool left_ = false;
+};
+
+}  // namespace holdfast::inline core

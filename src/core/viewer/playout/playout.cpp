@@ -1,0 +1,134 @@
+#include "core/viewer/playout/playout.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kFreeze = 250ms;
+// A run is dated by its term, and by clock readings that were on their way for a while.
+constexpr Duration kAgeError = 500ms;
+constexpr Duration kLongestBacklog = 5s;
+constexpr std::size_t kMaxQueued = 160;
+
+}  // namespace
+
+Playout::Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder, Duration decode_time)
+    : viewer_(viewer),
+      host_(host),
+      recorder_(recorder),
+      decode_time_(decode_time),
+      store_(viewer, recorder),
+      presenter_(store_) {}
+
+void Playout::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
+  if (notice.epoch != Epoch{} && (notice.epoch == store_.run().epoch || store_.run() == Run{}))
+    presenter_.on_notice(now, notice, carrier);
+}
+
+// The terms of two epochs do not compare, but the ages of their runs do.
+Term Playout::least_term(Instant now, Epoch epoch, SourceTime source_now) const {
+  const Run own = store_.run();
+  if (own == Run{} || epoch == Epoch{}) return {};
+  if (epoch == own.epoch) return own.term;
+  const Duration age = presenter_.source_now(now) - start_of(own.term);
+  return term_at(source_now - std::max(age - kAgeError, Duration{}));
+}
+
+bool Playout::accept(Instant now, Frame frame, RelayId from) {
+  using enum ReferenceStore::Outcome;
+  const FrameHeader header = frame.header();
+  const ReferenceStore::Outcome outcome = store_.accept(std::move(frame), from);
+  if (outcome == kRejected) return false;
+  ++counts_.verified;
+  if (is_key(header.kind)) ++counts_.keys;
+  if (outcome != kVerified) presenter_.on_arrival(now, header);
+  return true;
+}
+
+SoundBuffer::Point Playout::sound_point(Instant now) const {
+  return {presenter_.clock_epoch(), presenter_.source_now(now), presenter_.delay()};
+}
+
+void Playout::poll(Instant now) {
+  sound_.poll(now, sound_point(now));
+  using enum Presenter::Action;
+  // Past the cap, the decoder has stopped for good.
+  if (store_.queue().size() > kMaxQueued) withdraw();
+  // One that cannot keep up with the spine would fall ever further behind.
+  if (pace_.is_slowest() && !store_.queue().empty() &&
+      store_.queue().back().frame.header().captured - store_.queue().front().frame.header().captured >
+          kLongestBacklog) {
+    withdraw();
+  }
+  waits_for_decoder_ = false;
+  while (picture_deadline(now) <= now) {
+    const Presenter::Action action = presenter_.action(now, pace_.is_slowest());
+    if (action == kPassOver) {
+      store_.pass_over();
+    } else if (action == kPassOverToSpine) {
+      while (!store_.queue().front().frame.header().on_spine()) store_.pass_over();
+    } else if (host_.decoder_ready()) {
+      decode_first(now, action == kDisplay);
+    } else {
+      waits_for_decoder_ = true;
+    }
+  }
+  pace_.note(now, waits_for_decoder_);
+}
+
+Instant Playout::deadline(Instant now) const {
+  return std::min(picture_deadline(now), sound_.deadline());
+}
+
+Instant Playout::picture_deadline(Instant now) const {
+  return store_.queue().empty() || waits_for_decoder_ ? kNever : presenter_.due_at(now) - decode_time_;
+}
+
+void Playout::decode_first(Instant now, bool display) {
+  const Instant show_at = std::max(now, presenter_.due_at(now));
+  const std::optional<ReferenceStore::Queued> next = store_.take();
+  if (!next) {
+    ++counts_.broken_chains;
+    return;
+  }
+  const FrameHeader& header = next->frame.header();
+  if (display) note_display(show_at, *next);
+  pace_.on_decode();
+  host_.decode({.codec = header.codec,
+                .epoch = header.epoch,
+                .frame = header.id,
+                .reference = header.reference,
+                .kind = header.kind,
+                .checksum = next->checksum,
+                .payload = next->frame.payload(),
+                .display = display,
+                .show_at = show_at,
+                .delay = presenter_.age(show_at, header)});
+}
+
+void Playout::note_display(Instant at, const ReferenceStore::Queued& shown) {
+  const FrameHeader& header = shown.frame.header();
+  recorder_.record({.kind = EventKind::kDisplayed,
+                    .viewer = viewer_,
+                    .relay = shown.from,
+                    .epoch = header.epoch,
+                    .frame = header.id,
+                    .checksum = shown.checksum});
+  if (const std::optional<Duration> gap = presenter_.on_displayed(at, header)) {
+    counts_.longest_gap = std::max(counts_.longest_gap, *gap);
+    if (*gap > kFreeze) ++counts_.freezes;
+  }
+  ++counts_.displayed;
+  counts_.delay = presenter_.age(at, header);
+}
+
+void Playout::describe(wire::ViewerReport& report) const {
+  report.confirmed = store_.confirmed();
+  report.newest_spine = store_.newest_spine();
+  report.decoded = store_.decoded();
+  report.keys_verified = counts_.keys;
+  report.decode_fps = pace_.fps();
+  report.sound = sound_.held();
+  report.freezes = counts_.freezes;
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "core/viewer/playout/decoder_pace.h"
+#include "core/viewer/playout/presenter.h"
+#include "core/viewer/playout/sound_buffer.h"
+
+namespace holdfast::inline core {
+
+// Takes whole frames, and has the host decode those that the store admits when the presenter says.
+class Playout {
+ public:
+  struct Counts {
+    std::uint64_t verified = 0;
+    std::uint64_t displayed = 0;
+    std::uint64_t broken_chains = 0;
+    std::uint32_t keys = 0;
+    std::uint32_t freezes = 0;
+    Duration longest_gap{};
+    Duration delay{};
+  };
+
+  // Each decode is ordered up to `decode_time` before its picture is to be shown.
+  Playout(ViewerId viewer, ViewerHost& host, Recorder& recorder, Duration decode_time = {});
+
+  void on_notice(Instant now, const wire::Notice& notice, Carrier carrier);
+  void on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
+    presenter_.on_clock_step(now, epoch, reading);
+  }
+  [[nodiscard]] bool wants(const wire::FrameTag& tag) const { return store_.wants(tag); }
+  // The lowest term of that epoch whose run began after the one that it is in. `source_now` is by that
+  // epoch's clock.
+  [[nodiscard]] Term least_term(Instant now, Epoch epoch, SourceTime source_now) const;
+  // Returns true if the frame was confirmed.
+  bool accept(Instant now, Frame frame, RelayId from);
+  // Returns true if it shows that a packet is missing.
+  bool on_sound(Instant now, const wire::Sound& sound) { return sound_.add(now, sound_point(now), sound); }
+  void withdraw() { store_.withdraw(); }
+  void set_visible(bool visible) { presenter_.set_visible(visible); }
+  void on_woken(Instant now) { presenter_.on_woken(now); }
+
+  void poll(Instant now);
+  [[nodiscard]] Instant deadline(Instant now) const;
+
+  // Fills in all that a relay needs to know of the frames.
+  void describe(wire::ViewerReport& report) const;
+  [[nodiscard]] Epoch epoch() const { return store_.run().epoch; }
+  [[nodiscard]] const Counts& counts() const { return counts_; }
+  [[nodiscard]] Instant last_displayed_at() const { return presenter_.displayed_at(); }
+  [[nodiscard]] std::uint32_t withdrawals() const { return store_.confirmed().withdrawals; }
+
+ private:
+  [[nodiscard]] Instant picture_deadline(Instant now) const;
+  [[nodiscard]] SoundBuffer::Point sound_point(Instant now) const;
+  void decode_first(Instant now, bool display);
+  void note_display(Instant at, const ReferenceStore::Queued& shown);
+
+  ViewerId viewer_;
+  ViewerHost& host_;
+  Recorder& recorder_;
+  Duration decode_time_;
+  ReferenceStore store_;
+  Presenter presenter_;
+  DecoderPace pace_;
+  bool waits_for_decoder_ = false;
+  SoundBuffer sound_{host_};
+  Counts counts_;
+};
+
+}  // namespace holdfast::inline core

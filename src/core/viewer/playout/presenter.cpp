@@ -1,0 +1,136 @@
+#include "core/viewer/playout/presenter.h"
+
+#include <utility>
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kLongestGap = 95ms;       // with a frame in hand
+constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
+constexpr Duration kFrameInterval = 33ms;
+constexpr Duration kReplayInterval = 50ms;
+constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once a later one is decoded
+constexpr Duration kBreak = 250ms;
+constexpr Duration kFirstPictureDue = 2200ms;  // a joiner is promised it in 2.5 s
+constexpr Duration kJammed = 1900ms;
+constexpr Duration kLongAsleep = 3s;
+constexpr Duration kLongestHiding = 2s;
+
+}  // namespace
+
+void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
+  welcomed_at_ = std::min(welcomed_at_, now);
+  set_clock(now, notice.epoch, notice.source_now);
+  delay_.on_link(now, notice.round_trip, notice.playout, carrier);
+}
+
+void Presenter::set_clock(Instant now, Epoch epoch, SourceTime reading) {
+  if (std::exchange(clock_epoch_, epoch) != epoch) {
+    clock_ = {};
+    newest_news_ = newest_captured_ = {};
+    displayed_ = {};
+  }
+  newest_news_ = std::max(newest_news_, reading);
+  clock_.observe(now, reading);
+}
+
+void Presenter::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
+  if (epoch != clock_epoch_) return;
+  clock_ = {};
+  clock_.observe(now, reading);
+  newest_news_ = reading;
+}
+
+void Presenter::on_arrival(Instant now, const FrameHeader& header) {
+  if (header.epoch != clock_epoch_) set_clock(now, header.epoch, header.captured);
+  newest_news_ = std::max(newest_news_, header.captured);
+  newest_captured_ = std::max(newest_captured_, header.captured);
+  if (store_.queue().size() == 1) resumed_at_ = now;
+  delay_.on_arrival(lateness(now, header));
+}
+
+std::optional<Duration> Presenter::on_displayed(Instant at, const FrameHeader& header) {
+  const Duration gap = at - std::exchange(displayed_at_, at);
+  displayed_ = header.id;
+  if (gap_counts_) usual_gap_ += (std::min<Duration>(gap, 500ms) - usual_gap_) / 32;
+  return std::exchange(gap_counts_, true) ? std::optional(gap) : std::nullopt;
+}
+
+void Presenter::on_woken(Instant now) {
+  woken_at_ = now;
+  gap_counts_ = false;
+}
+
+void Presenter::set_visible(bool visible) {
+  visible_ = visible;
+  gap_counts_ = gap_counts_ && visible;
+}
+
+Instant Presenter::due_at(Instant now) const {
+  if (const std::optional<Instant> at = restart_at()) return *at;
+  // A link that carries few frames has longer holes to cover.
+  const Duration longest = std::clamp(usual_gap_ * 5 / 2, kLongestGap, kBreak);
+  const Duration spread = std::min(3 * overdue(now), longest) / std::ssize(store_.queue());
+  const Duration spacing = std::max(spread, is_replayed(now, first()) ? kReplayInterval : kRefreshInterval);
+  const Instant on_time =
+      now + delay_.value() - lateness(now, first()) + (store_.has_hole() ? kHoleWait : 0ms);
+  const Instant latest = gap_counts_ ? displayed_at_ + longest : kNever;
+  return std::max(std::min(on_time, latest), displayed_at_ + spacing);
+}
+
+// Nothing can follow a first frame until its confirmation has been to the relay and back, so it waits a
+// little for company.
+std::optional<Instant> Presenter::restart_at() const {
+  const Duration round_trip = delay_.round_trip();
+  const std::size_t in_hand = store_.queue().size();
+  if (displayed_ == FrameId{} && in_hand < (round_trip > 2 * kFrameInterval ? 3 : 2))
+    return std::min(resumed_at_ + round_trip + kBreak,
+                    std::min(welcomed_at_, resumed_at_) + kFirstPictureDue);
+  if (in_hand == 1 && first().on_spine() && resumed_at_ - displayed_at_ > kBreak)
+    return resumed_at_ + round_trip / 7;
+  return std::nullopt;
+}
+
+Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const {
+  std::size_t due = 0;
+  bool spine_is_due = false;
+  for (const ReferenceStore::Queued& queued : store_.queue()) {
+    if (lateness(now, queued.frame.header()) < delay_.value()) break;
+    spine_is_due = spine_is_due || (due > 0 && queued.frame.header().on_spine());
+    ++due;
+  }
+  // A replay keeps only the frames that it needs to last a round trip.
+  const auto reserve = static_cast<std::size_t>(2 + delay_.round_trip() / kReplayInterval);
+  const bool is_worth_showing =
+      !is_replayed(now, first()) || due <= reserve || (may_never_catch_up && first().on_spine());
+  if (!is_hidden(now) && first().id > displayed_ && is_worth_showing) return Action::kDisplay;
+  if (first().is_leaf()) return Action::kPassOver;
+  return !first().on_spine() && spine_is_due ? Action::kPassOverToSpine : Action::kDecodeOnly;
+}
+
+bool Presenter::is_hidden(Instant now) const {
+  if (!visible_) return true;
+  if (displayed_ == FrameId{}) return false;
+  // What trickles through a jammed link leads nowhere, since relays send nothing more until it has cleared.
+  const bool is_jammed = clock_.at(now) - newest_news_ > kJammed;
+  // A page that wakes resumes near the live edge, and not with a fast-forward.
+  return is_jammed || (now - woken_at_ < kLongestHiding && lateness(now, first()) > kLongAsleep);
+}
+
+Duration Presenter::overdue(Instant now) const {
+  return clock_.at(now) - newest_captured_ - kFrameInterval - delay_.usual();
+}
+
+bool Presenter::is_replayed(Instant now, const FrameHeader& header) const {
+  return delay_.is_replayed(lateness(now, header));
+}
+
+Duration Presenter::age(Instant now, const FrameHeader& header) const {
+  return lateness(now, header) + delay_.round_trip() / 2;
+}
+
+Duration Presenter::lateness(Instant now, const FrameHeader& header) const {
+  return clock_.at(now) - header.captured;
+}
+
+}  // namespace holdfast::inline core

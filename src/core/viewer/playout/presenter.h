@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/source_clock.h"
+#include "core/viewer/playout/playout_delay.h"
+#include "core/viewer/playout/reference_store.h"
+#include "core/wire/viewer_messages.h"
+
+namespace holdfast::inline core {
+
+// When each frame is shown, and which are not. It only reads the store, so no mistake here can give a wrong
+// picture.
+//
+// A frame is shown a fixed delay after its capture, so several are in hand. When the next ones are overdue,
+// those in hand are spread out: with n of them left, the next waits kLongestGap / n. So a hole slows the
+// picture down and does not stop it, and the same rule speeds it up again afterwards.
+class Presenter {
+ public:
+  enum class Action : std::uint8_t { kDisplay, kDecodeOnly, kPassOver, kPassOverToSpine };
+
+  explicit Presenter(const ReferenceStore& store) : store_(store) {}
+
+  void on_notice(Instant now, const wire::Notice& notice, Carrier carrier);
+  void on_clock_step(Instant now, Epoch epoch, SourceTime reading);
+  void on_arrival(Instant now, const FrameHeader& header);
+  // Returns the gap that this ends, unless the page was hidden or asleep in it.
+  std::optional<Duration> on_displayed(Instant at, const FrameHeader& header);
+  void set_visible(bool visible);
+  void on_woken(Instant now);
+
+  // Both are about the first frame in the store's queue.
+  [[nodiscard]] Instant due_at(Instant now) const;
+  [[nodiscard]] Action action(Instant now, bool may_never_catch_up) const;
+
+  // The playout point is `delay` behind the source's clock.
+  [[nodiscard]] SourceTime source_now(Instant now) const { return clock_.at(now); }
+  [[nodiscard]] Duration delay() const { return delay_.value(); }
+  // An estimate of the time since its capture.
+  [[nodiscard]] Duration age(Instant now, const FrameHeader& header) const;
+  // How much later than usual the frame after the newest is.
+  [[nodiscard]] Duration overdue(Instant now) const;
+  [[nodiscard]] Epoch clock_epoch() const { return clock_epoch_; }
+  [[nodiscard]] Instant displayed_at() const { return displayed_at_; }
+
+ private:
+  void set_clock(Instant now, Epoch epoch, SourceTime reading);
+  [[nodiscard]] Duration lateness(Instant now, const FrameHeader& header) const;
+  [[nodiscard]] std::optional<Instant> restart_at() const;
+  [[nodiscard]] bool is_hidden(Instant now) const;
+  [[nodiscard]] bool is_replayed(Instant now, const FrameHeader& header) const;
+  [[nodiscard]] const FrameHeader& first() const { return store_.queue().front().frame.header(); }
+
+  const ReferenceStore& store_;
+  Epoch clock_epoch_{};
+  SourceClock clock_;
+  PlayoutDelay delay_;
+  SourceTime newest_news_{};  // the latest reading of the clock, or capture, that has arrived
+  SourceTime newest_captured_{};
+  Instant resumed_at_ = kLongAgo;  // when a frame last came with none in hand
+  Instant welcomed_at_ = kNever;
+  Instant woken_at_ = kLongAgo;
+  FrameId displayed_{};
+  Instant displayed_at_ = kLongAgo;
+  Duration usual_gap_{};
+  bool gap_counts_ = false;  // it has been visible and awake since the last picture
+  bool visible_ = true;
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,75 @@
+#include "core/viewer/playout/sound_buffer.h"
+
+#include <utility>
+
+namespace holdfast::inline core {
+namespace {
+
+// A picture stays for a frame's time, so sound that starts this much after it is still in step with it.
+constexpr Duration kBehindPicture = 30ms;
+// The host needs a packet this long before it is heard.
+constexpr Duration kNotice = 15ms;
+// However live the picture is asked to be, sound gets this much room after its quickest packets.
+constexpr Duration kLeastRoom = 60ms;
+// The track holds no more, so a packet that waited longer would be pushed out.
+constexpr Duration kLongestDelay = (wire::SoundHeld::kSpan - 2) * kAudioPacketTime;
+// A smaller change of the picture's delay is followed by stretching, and a larger one by a wait or a skip.
+constexpr Duration kLargestDrift = 50ms;
+// Concealment has faded to silence by then.
+constexpr int kMostConcealed = 6;
+
+}  // namespace
+
+void SoundBuffer::follow(Epoch epoch) {
+  if (std::exchange(epoch_, epoch) == epoch) return;
+  track_ = {};
+  lateness_ = RecentMinimum(1s);
+  next_ = {};
+  concealments_left_ = 0;
+  held_ = {};
+  deadline_ = kNever;
+}
+
+bool SoundBuffer::add(Instant now, const Point& point, const wire::Sound& sound) {
+  follow(point.epoch);
+  if (sound.epoch != wire::epoch_tag(epoch_) || sound.packets.empty()) return false;
+  lateness_.add(now, point.source_now - sound.packets.back().captured);
+  return track_.add(now, sound, sound_number(next_) * kAudioPacketTime).has_hole;
+}
+
+void SoundBuffer::poll(Instant now, const Point& point) {
+  follow(point.epoch);
+  if (lateness_.empty()) return;
+  const Duration least = lateness_.value() + kNotice + kLeastRoom;
+  const Instant wanted_origin =
+      now - point.source_now + std::min(std::max(point.delay + kBehindPicture, least), kLongestDelay);
+  if (concealments_left_ == 0 || std::chrono::abs(wanted_origin - origin_) > kLargestDrift)
+    origin_ = wanted_origin;
+
+  while (true) {
+    const SoundTrack::Entry* entry = track_.first_from(sound_number(next_));
+    const bool is_next = entry != nullptr && entry->number == sound_number(next_);
+    const bool conceals = !is_next && concealments_left_ > 0;
+    deadline_ = kNever;
+    if (entry == nullptr && !conceals) break;
+    const SourceTime captured = conceals ? next_ : entry->packet.captured;
+    deadline_ = origin_ + captured - kNotice;
+    if (!is_next && now < deadline_) break;
+    hand_over(now, captured, conceals ? ByteView{} : entry->packet.opus, wanted_origin);
+    concealments_left_ = conceals ? concealments_left_ - 1 : kMostConcealed;
+  }
+  held_ = track_.describe(now + kNotice - origin_);
+}
+
+void SoundBuffer::hand_over(Instant now, SourceTime captured, ByteView opus, Instant wanted_origin) {
+  origin_ = std::clamp(wanted_origin, origin_ - kMostSoundStretch, origin_ + kMostSoundStretch);
+  // A new leader's packets may lie a little off the old one's, and must still follow on.
+  if (captured != next_ && sound_number(captured) == sound_number(next_)) origin_ -= captured - next_;
+  next_ = captured + kAudioPacketTime;
+  const Instant play_at = origin_ + captured;
+  if (play_at < now || play_at < played_at_ + kAudioPacketTime - kMostSoundStretch) return;
+  played_at_ = play_at;
+  host_.play({.epoch = epoch_, .number = sound_number(captured), .opus = opus, .play_at = play_at});
+}
+
+}  // namespace holdfast::inline core

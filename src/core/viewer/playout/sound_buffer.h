@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/repair/sound_track.h"
+#include "core/viewer/viewer_host.h"
+
+namespace holdfast::inline core {
+
+// Hands the host the packets of sound in order. It waits for a missing one until its time, and then tells the
+// host to conceal it.
+class SoundBuffer {
+ public:
+  // Where the picture is.
+  struct Point {
+    Epoch epoch{};
+    SourceTime source_now{};
+    Duration delay{};  // behind the source's clock
+  };
+
+  explicit SoundBuffer(ViewerHost& host) : host_(host) {}
+
+  // True if the message shows that a packet is missing.
+  bool add(Instant now, const Point& point, const wire::Sound& sound);
+  void poll(Instant now, const Point& point);
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] const wire::SoundHeld& held() const { return held_; }
+
+ private:
+  void follow(Epoch epoch);
+  void hand_over(Instant now, SourceTime captured, ByteView opus, Instant wanted_origin);
+
+  ViewerHost& host_;
+  Epoch epoch_{};
+  SoundTrack track_;
+  RecentMinimum lateness_{1s};
+  Instant origin_;                // when sound captured at the source's time 0 would play
+  SourceTime next_{};             // the capture that follows the last packet handed over
+  Instant played_at_ = kLongAgo;  // when that packet starts
+  int concealments_left_ = 0;
+  Instant deadline_ = kNever;
+  wire::SoundHeld held_;
+};
+
+}  // namespace holdfast::inline core

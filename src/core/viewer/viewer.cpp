@@ -1,0 +1,340 @@
+#include "core/viewer/viewer.h"
+
+#include "core/repair/assembler.h"
+#include "core/viewer/failover/links.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kLongPause = 120ms;
+constexpr Duration kIdleFeedback = 75ms;
+constexpr Duration kWaitingFeedback = 20ms;  // while a frame lacks pieces
+constexpr Duration kFirstRepeat = 4ms;
+constexpr Duration kProbeSpacing = 10ms;
+constexpr Duration kFirstDoubt = 30ms;
+constexpr std::ptrdiff_t kManyInFlight = 9;
+constexpr Duration kOverslept = 200ms;
+constexpr Duration kStalePicture = 1s;
+constexpr std::size_t kLargePieceBytes = wire::kMaxPieceBytes - 48;
+
+// Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended. So the
+// longer the relay has not answered, the less often it is told, at a pace that lasts for 1.4 s.
+// A far viewer may have half of them in flight before anything is late, and so slows down sooner and further.
+Instant feedback_due(const Link& link) {
+  const Seating& seat = link.seat;
+  const Duration overdue = seat.told_at - std::max(link.answer_due_at(), seat.woken_at);
+  if (overdue < kFirstDoubt || seat.told_at < seat.resumed_at + kProbeSpacing) return seat.feedback.due();
+  if (overdue > 1500ms) return seat.told_at + 300ms;
+  const auto in_flight = std::ranges::count_if(seat.told, [&](Instant at) {
+    return at > seat.arrivals.answered_at() && at <= link.answer_due_at() + kFirstDoubt;
+  });
+  if (in_flight >= kManyInFlight && link.carrier == Carrier::kWebTransport)
+    return seat.told_at + std::min<Duration>((overdue + link.round_trip) * 2 / 5, 250ms);
+  if (overdue < 80ms) return seat.feedback.due();
+  return seat.told_at + std::min<Duration>((overdue + link.round_trip) / 4, 150ms);
+}
+
+// Makes a sequence number the seat's own. False if the packet is an earlier seat's.
+bool rebase(const Link& link, std::uint64_t& sequence) {
+  if (link.state < Link::State::kAsking || sequence <= link.sequence_base) return false;
+  sequence -= link.sequence_base;
+  return true;
+}
+
+// Only a packet newer than all before it shows that the relay lives.
+void note_packet(Instant now, Link& link, std::uint64_t sequence, wire::Echo echo) {
+  if (sequence <= link.seat.arrivals.newest()) return;
+  link.seat.arrivals.on_echo(now, echo);
+  const std::uint64_t hole = sequence - link.seat.arrivals.newest() - 1;
+  link.seat.lost_since += hole;
+  if (hole > 0) ++link.seat.holes_since;
+  if (now - link.heard_at > kLongPause) {
+    // The relay has waited a long time for this, so it is said twice.
+    link.seat.resumed_at = now;
+    link.seat.feedback.request(now);
+    link.seat.repeats = 1;
+    link.seat.repeat_wait = kFirstRepeat;
+  }
+  link.heard_at = now;
+}
+
+}  // namespace
+
+class Viewer::Core {
+ public:
+  Core(Instant now, ViewerConfig config, ViewerHost& host, Recorder& recorder)
+      : config_(std::move(config)),
+        host_(host),
+        recorder_(recorder),
+        playout_(config_.id, host, recorder, config_.decode_time),
+        links_(config_, playout_, host, recorder),
+        expected_at_(now) {}
+
+  void on_opened(Instant now, ConnectionId connection) {
+    if (Link* link = links_.find(connection)) links_.on_opened(now, *link);
+  }
+
+  void on_closed(Instant now, ConnectionId connection) {
+    if (Link* link = links_.find(connection)) links_.on_closed(now, *link);
+  }
+
+  void on_message(Instant now, ConnectionId connection, ByteView message) {
+    Link* link = links_.find(connection);
+    if (link == nullptr) return;
+    received_bytes_ += message.size();
+    wire::dispatch<wire::Piece>(message, [&](wire::Piece& piece) {
+      if (rebase(*link, piece.sequence)) on_piece(now, *link, piece);
+    });
+    wire::dispatch<wire::Notice>(message, [&](wire::Notice& notice) {
+      if (rebase(*link, notice.sequence)) on_notice(now, *link, notice);
+    });
+    wire::dispatch<wire::WaitAck>(message, [&](const auto& ack) { links_.on_wait_ack(now, *link, ack); });
+    wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) {
+      if (playout_.on_sound(now, sound)) link->seat.feedback.request(now);
+    });
+    wire::dispatch<wire::Refusal>(message,
+                                  [&](const auto& refusal) { links_.on_refusal(now, *link, refusal); });
+  }
+
+  Instant poll(Instant now) {
+    const Duration overslept = now - std::min(now, expected_at_);
+    if (overslept > kOverslept) {
+      links_.on_woken(now, expected_at_);
+      playout_.on_woken(now);
+    }
+    playout_.poll(now);
+    if (playout_.withdrawals() != told_withdrawals_) {
+      told_withdrawals_ = playout_.withdrawals();
+      announce(now);
+    }
+    links_.poll(now);
+    expected_at_ = std::min(playout_.deadline(now), links_.deadline());
+    for (Link& link : links_.all()) {
+      if (link.state != Link::State::kSeated) continue;
+      if (feedback_due(link) <= now) send_feedback(now, link);
+      expected_at_ = std::min(expected_at_, feedback_due(link));
+    }
+    return expected_at_;
+  }
+
+  Playout& playout() { return playout_; }
+  Links& links() { return links_; }
+
+  [[nodiscard]] ViewerStatus status(Instant now) const {
+    const Playout::Counts& counts = playout_.counts();
+    ViewerStatus status{.state = state(now),
+                        .refusal = links_.refusal().value_or(RefusalReason{}),
+                        .retry_in = std::max(links_.retry_at() - now, Duration{}),
+                        .delay = counts.delay,
+                        .frames_verified = counts.verified,
+                        .frames_displayed = counts.displayed,
+                        .checksum_failures = assembler_.checksum_failures() + counts.broken_chains,
+                        .received_bytes = received_bytes_,
+                        .keys = counts.keys,
+                        .freezes = counts.freezes,
+                        .longest_gap = counts.longest_gap};
+    if (const Link* link = links_.serving()) {
+      status.seated = true;
+      status.has_spare = links_.has_spare();
+      status.member = link->seat.notice.member;
+      status.starved = link->seat.notice.starved || link->seat.notice.cut_off;
+      status.relay = link->seat.notice.relay;
+      status.contact = link->contact;
+      status.carrier = link->carrier;
+      status.round_trip = link->seat.notice.round_trip;
+      status.loss = link->seat.arrivals.loss();
+    }
+    return status;
+  }
+
+ private:
+  void on_notice(Instant now, Link& link, const wire::Notice& notice) {
+    const bool is_newest = notice.sequence >= link.seat.notice.sequence;
+    note_packet(now, link, notice.sequence, notice.echo);
+    if (notice.sequence > link.seat.notice.sequence &&
+        notice.source_now + kClockStep < link.seat.notice.source_now)
+      playout_.on_clock_step(now, notice.epoch, notice.source_now);
+    links_.on_notice(now, link, notice);
+    if (link.state != Link::State::kSeated) return;
+    link.seat.arrivals.add(now, notice.sequence);
+
+    if (is_newest && !notice.starved) playout_.on_notice(now, notice, link.carrier);
+  }
+
+  void on_piece(Instant now, Link& link, const wire::Piece& piece) {
+    if (link.state != Link::State::kSeated) return;
+    note_packet(now, link, piece.sequence, piece.echo);
+    link.seat.arrivals.add(now, piece.sequence);
+    if (piece.data.size() > kLargePieceBytes) link.seat.on_passage(now);
+    record_first_piece(link, piece.frame);
+
+    const bool is_spare_key_piece =
+        piece.frame == link.seat.finished_key &&
+        link.seat.arrivals.answered_at() < link.seat.finished_key_at + 2 * wire::kEchoTick;
+    if (is_spare_key_piece || !playout_.wants(piece.frame)) {
+      // Parity trails a frame closely. Anything later is a probe, so the last feedback was lost.
+      if (now - link.seat.told_at > kProbeSpacing) link.seat.feedback.request(now + kProbeSpacing);
+      return;
+    }
+
+    link.seat.fed_at = now;
+    if (is_key(piece.frame.kind)) link.seat.key_piece_at = now;
+    // The request did not tell of this key, so finishing it here would bring a second.
+    if (is_key(piece.frame.kind) && links_.is_being_replaced(now, link)) return;
+    link.seat.feedback.on_piece(now);
+    std::optional<Frame> frame = assembler_.add(piece);
+    if (!frame) return;
+    if (is_key(piece.frame.kind)) {
+      link.seat.finished_key = piece.frame;
+      link.seat.finished_key_at = now;
+    }
+    if (frame->header().on_spine()) {
+      link.seat.on_passage(now);
+      // A whole step waits for this confirmation, so it is never held back to spare the congestion window.
+      link.seat.resumed_at = now;
+    }
+    const bool changes_epoch = frame->header().epoch != playout_.epoch();
+    if (changes_epoch && !is_of_later_run(now, link.seat, frame->header())) return;
+    links_.on_frame(now, link, piece.frame.id);
+    const bool is_leaf = frame->header().is_leaf();
+    playout_.accept(now, std::move(*frame), link.seat.notice.relay);
+    if (changes_epoch) playout_.on_notice(link.seat.noticed_at, link.seat.notice, link.carrier);
+    assembler_.drop_if([&](const wire::FrameTag& tag) {
+      return is_key(tag.kind) ? is_key(piece.frame.kind) : !playout_.wants(tag);
+    });
+    // Nothing waits for a leaf, so it is confirmed with the next frame.
+    if (!is_leaf) {
+      announce(now);
+    } else if (assembler_.empty() && link.seat.repeats == 0) {
+      link.seat.feedback.on_sent();
+      link.seat.feedback.request(std::max(link.seat.told_at + kIdleFeedback, now + kProbeSpacing));
+    }
+  }
+
+  [[nodiscard]] bool is_of_later_run(Instant now, const Seating& seat, const FrameHeader& frame) const {
+    return frame.epoch == seat.notice.epoch &&
+           term_of(frame.id) >= playout_.least_term(now, frame.epoch, seat.source_now(now));
+  }
+
+  void record_first_piece(Link& link, const wire::FrameTag& tag) {
+    if (std::find(link.seat.begun.begin(), link.seat.begun.end(), tag) != link.seat.begun.end()) return;
+    link.seat.begun[link.seat.begun_count++ % link.seat.begun.size()] = tag;
+    // A piece names only half of its epoch. The rest is known, unless the notice of a new one was lost.
+    wire::ViewerReport held;
+    playout_.describe(held);
+    for (const Epoch epoch : {link.seat.notice.epoch, held.confirmed.epoch}) {
+      if (wire::epoch_tag(epoch) != tag.epoch) continue;
+      recorder_.record({.kind = EventKind::kReceived,
+                        .viewer = config_.id,
+                        .relay = link.seat.notice.relay,
+                        .epoch = epoch,
+                        .frame = tag.id,
+                        .frame_kind = tag.kind});
+      return;
+    }
+  }
+
+  // Frames wait at the gate for a confirmation, so it is repeated where a loss is likely or slow to mend.
+  void announce(Instant now) {
+    for (Link& link : links_.all()) {
+      const double stall = link.seat.arrivals.loss() * to_seconds(link.round_trip + 30ms);
+      link.seat.feedback.request(now);
+      link.seat.repeats = link.carrier != Carrier::kWebTransport || stall < 1.5e-3 ? 0 : stall < 3e-3 ? 1 : 2;
+      link.seat.repeat_wait = kFirstRepeat;
+    }
+  }
+
+  void send_feedback(Instant now, Link& link) {
+    const wire::ViewerReport report = links_.next_report(now, link);
+    host_.send(link.id, wire::write(wire::Feedback{report, link.seat.arrivals.describe(now)}).view());
+    link.seat.asked_fps = report.decode_fps;
+    link.seat.feedback.on_sent();
+    link.seat.told_at = link.seat.told[link.seat.told_count++ % link.seat.told.size()] = now;
+    if (link.seat.repeats > 0) {
+      --link.seat.repeats;
+      link.seat.feedback.request(now + link.seat.repeat_wait);
+      link.seat.repeat_wait *= 3;
+    } else {
+      const bool is_waiting = !assembler_.empty() && link.carrier == Carrier::kWebTransport;
+      link.seat.feedback.request(now + (is_waiting ? kWaitingFeedback : kIdleFeedback));
+    }
+  }
+
+  [[nodiscard]] ViewerState state(Instant now) const {
+    const Link* link = links_.serving();
+    const bool has_watched = playout_.counts().displayed > 0;
+    if (link == nullptr && links_.refusal()) {
+      return links_.refusal() == RefusalReason::kVersion ? ViewerState::kOutdated : ViewerState::kRefused;
+    }
+    const bool is_fresh = now - playout_.last_displayed_at() < kStalePicture;
+    if (link != nullptr) {
+      const SourceState source = link->seat.notice.source;
+      if (source == SourceState::kEnded) return ViewerState::kEnded;
+      if (source == SourceState::kDisconnected) return ViewerState::kSourceDisconnected;
+      if (source == SourceState::kNotStarted) {
+        return has_watched ? ViewerState::kSourceDisconnected : ViewerState::kNotStarted;
+      }
+      if (link->seat.notice.too_slow && now - link->heard_at < kStalePicture) return ViewerState::kTooSlow;
+    }
+    if (is_fresh && playout_.counts().delay < 2 * kStalePicture) return ViewerState::kLive;
+    return has_watched && !is_fresh ? ViewerState::kReconnecting : ViewerState::kJoining;
+  }
+
+  ViewerConfig config_;
+  ViewerHost& host_;
+  Recorder& recorder_;
+  Assembler assembler_;
+  Playout playout_;
+  Links links_;
+  Instant expected_at_;
+  std::uint32_t told_withdrawals_ = 0;
+  std::uint64_t received_bytes_ = 0;
+};
+
+Viewer::Viewer(Instant now, const ViewerConfig& config, ViewerHost& host, Recorder& recorder)
+    : core_(std::make_unique<Core>(now, config, host, recorder)) {}
+
+Viewer::~Viewer() = default;
+
+void Viewer::on_opened(Instant now, ConnectionId connection) {
+  core_->on_opened(now, connection);
+}
+
+void Viewer::on_message(Instant now, ConnectionId connection, ByteView message) {
+  core_->on_message(now, connection, message);
+}
+
+void Viewer::on_closed(Instant now, ConnectionId connection) {
+  core_->on_closed(now, connection);
+}
+
+void Viewer::on_decoder_lost(Instant /*now*/) {
+  core_->playout().withdraw();
+}
+
+Instant Viewer::poll(Instant now) {
+  return core_->poll(now);
+}
+
+void Viewer::set_visible(bool visible) {
+  core_->playout().set_visible(visible);
+}
+
+void Viewer::add_contacts(const std::vector<std::string>& contacts) {
+  std::for_each(contacts.rbegin(), contacts.rend(),
+                [&](const auto& contact) { core_->links().add_contact(contact); });
+}
+
+void Viewer::leave(Instant /*now*/, bool may_return) {
+  core_->links().leave(may_return);
+}
+
+SeatPass Viewer::pass() const {
+  return core_->links().pass();
+}
+
+ViewerStatus Viewer::status(Instant now) const {
+  return core_->status(now);
+}
+
+}  // namespace holdfast::inline core

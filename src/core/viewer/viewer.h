@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/viewer/viewer_host.h"
+
+namespace holdfast::inline core {
+
+struct ViewerConfig {
+  ViewerId id{};
+  SeatPass pass;  // of the page before it reloaded, whose relay is then the first contact
+  std::uint64_t seed = 0;
+  std::string stream = "lecture";
+  std::vector<std::string> contacts;  // from the join endpoint: the home relay, then a few others
+  Duration decode_time{};             // each decode is ordered up to this long before its picture is due
+  bool has_webtransport = true;
+  bool has_websocket = true;
+  // The wait after a refusal is drawn from this span. If it is zero, the relay's advice is taken.
+  Duration retry_min{};
+  Duration retry_max{};
+};
+
+enum class ViewerState : std::uint8_t {
+  kJoining,
+  kNotStarted,
+  kLive,
+  kReconnecting,  // also any freeze of over a second that has no better name
+  kSourceDisconnected,
+  kRefused,  // and waiting to ask again
+  kTooSlow,
+  kEnded,
+  kOutdated,  // the relay speaks another protocol version
+};
+
+struct ViewerStatus {
+  ViewerState state{};
+  RefusalReason refusal{};
+  Duration retry_in{};
+  bool seated = false;
+  bool member = false;
+  bool has_spare = false;  // a second relay is ready to send it frames
+  bool starved = false;    // its relay says that nothing reaches it from the encoder
+  RelayId relay{};
+  std::string contact;  // of that relay
+  Carrier carrier{};
+  Duration round_trip{};
+  Duration delay{};
+  double loss = 0;
+  std::uint64_t frames_verified = 0;
+  std::uint64_t frames_displayed = 0;
+  std::uint64_t checksum_failures = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint32_t keys = 0;
+  std::uint32_t freezes = 0;  // gaps over 250 ms
+  Duration longest_gap{};
+};
+
+// A viewer with no I/O, which starts to join at its first poll(). Give it any number of inputs, then poll().
+class Viewer {
+ public:
+  Viewer(Instant now, const ViewerConfig& config, ViewerHost& host, Recorder& recorder);
+  ~Viewer();
+
+  void on_opened(Instant now, ConnectionId connection);
+  void on_message(Instant now, ConnectionId connection, ByteView message);
+  void on_closed(Instant now, ConnectionId connection);
+  // The decoder was reclaimed or failed: every picture is gone.
+  void on_decoder_lost(Instant now);
+  // Does all that is due, and returns when to call it again if no input comes first.
+  Instant poll(Instant now);
+
+  // A hidden viewer goes on confirming and decoding what later frames need, and displays nothing.
+  void set_visible(bool visible);
+  // More relays to try, from a fresh call of the join endpoint.
+  void add_contacts(const std::vector<std::string>& contacts);
+  // Gives up its seat and closes everything. If it may return, the seat is held for a few seconds.
+  void leave(Instant now, bool may_return = false);
+
+  [[nodiscard]] ViewerStatus status(Instant now) const;
+  [[nodiscard]] SeatPass pass() const;
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <string>
+
+#include "core/base/census.h"
+#include "core/base/ids.h"
+#include "core/base/load.h"
+#include "core/base/sound_state.h"
+#include "core/wire/link_messages.h"
+
+// What each server tells the encoders about itself, for the operator's pages alone. It goes straight to them
+// with a SessionId of zero, so it arrives whatever has become of the tree.
+namespace holdfast::inline core::wire {
+
+// A time of trouble, which is told again and again so that no loss hides it.
+struct Episode {
+  Duration length{};  // zero if there has been none
+  Duration ended_ago{};
+
+  static void fields(auto& io, auto& self) {
+    io.duration(self.length);
+    io.duration(self.ended_ago);
+  }
+};
+
+// Orders the heartbeats of one process, and tells them from those of the next.
+struct HeartbeatStamp {
+  std::uint64_t life = 0;
+  Duration uptime{};
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.life);
+    io.duration(self.uptime);
+  }
+};
+
+// An encoder's answer to each heartbeat.
+struct HeartbeatReply {
+  static constexpr std::uint8_t kType = 42;
+  HeartbeatStamp heartbeat;
+  bool to_second = false;  // as the heartbeat had it
+  bool is_taken = false;
+  HeartbeatStamp encoder;
+
+  static void fields(auto& io, auto& self) {
+    HeartbeatStamp::fields(io, self.heartbeat);
+    io.flags(self.to_second, self.is_taken);
+    HeartbeatStamp::fields(io, self.encoder);
+  }
+};
+
+// The newest reply, given back. It proves that the sender ran after that reply, and it times the way to the
+// sender.
+struct ReplyEcho {
+  HeartbeatStamp encoder;
+  Duration heard_at{};  // the sender's uptime then
+
+  static void fields(auto& io, auto& self) {
+    HeartbeatStamp::fields(io, self.encoder);
+    io.duration(self.heard_at);
+  }
+};
+
+struct RelayHeartbeat {
+  static constexpr std::uint8_t kType = 40;
+  static constexpr std::size_t kMaxAddressBytes = 64;
+  HeartbeatStamp stamp;
+  ReplyEcho echo;
+  bool to_second = false;  // of the two encoders
+  Duration interval{};     // until the next heartbeat
+  RelayId relay{};
+  RelayId parent = kRoot;
+  std::string site;
+  std::string address;
+  bool attached = false;
+  bool has_spare_parent = false;
+  bool rejected = false;
+  bool draining = false;
+  bool overloaded = false;
+  Episode pause;    // the process stood still
+  Episode starved;  // no parent fed it, or none counted it
+  std::uint8_t uplink_loss_percent = 0;
+  Census census;
+  Capacity capacity;
+  std::uint32_t free_seats = 0;
+  std::uint32_t freezes = 0;   // since it started
+  std::uint32_t refusals = 0;  // the same
+
+  static void fields(auto& io, auto& self) {
+    HeartbeatStamp::fields(io, self.stamp);
+    ReplyEcho::fields(io, self.echo);
+    io.duration(self.interval);
+    io.number(self.relay);
+    io.number(self.parent);
+    io.text(self.site, kMaxNameBytes);
+    io.text(self.address, kMaxAddressBytes);
+    io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
+             self.to_second);
+    Episode::fields(io, self.pause);
+    Episode::fields(io, self.starved);
+    io.fixed(self.uplink_loss_percent);
+    io.number(self.census.viewers);
+    io.number(self.census.members);
+    io.number(self.census.on_websocket);
+    io.number(self.census.on_poor_links);
+    io.number(self.census.frozen);
+    io.number(self.census.on_slow_links);
+    io.number(self.capacity.seats);
+    io.number(self.capacity.limit, RefusalReason::kUnavailable);
+    io.number(self.free_seats);
+    io.number(self.freezes);
+    io.number(self.refusals);
+  }
+};
+
+// What one encoder has made since it started.
+struct MadeCounts {
+  std::uint64_t frames = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t skipped = 0;
+  std::uint64_t anchors = 0;
+  std::uint64_t keys = 0;
+  std::uint64_t wrong_pictures = 0;
+
+  static void fields(auto& io, auto& self) {
+    for (auto* count :
+         {&self.frames, &self.bytes, &self.skipped, &self.anchors, &self.keys, &self.wrong_pictures})
+      io.number(*count);
+  }
+};
+
+struct EncoderHeartbeat {
+  static constexpr std::uint8_t kType = 41;
+  static constexpr std::size_t kMaxAdminBytes = 80;
+  HeartbeatStamp stamp;
+  ReplyEcho echo;
+  bool leads = false;
+  bool ready = false;
+  bool keys_blocked = false;
+  bool voters_differ = false;
+  SourceState source{};
+  SoundState sound{};
+  Episode pause;
+  Duration link_queue{};
+  Duration common_age{};
+  MadeCounts made;
+  std::string admin;  // HOST:PORT of its fleet page, as it listens; empty if it has none
+
+  static void fields(auto& io, auto& self) {
+    HeartbeatStamp::fields(io, self.stamp);
+    ReplyEcho::fields(io, self.echo);
+    io.flags(self.leads, self.ready, self.keys_blocked, self.voters_differ);
+    io.number(self.source, SourceState::kEnded);
+    io.number(self.sound, SoundState::kAbsent);
+    Episode::fields(io, self.pause);
+    io.duration(self.link_queue);
+    io.duration(self.common_age);
+    MadeCounts::fields(io, self.made);
+    io.text(self.admin, kMaxAdminBytes);
+  }
+};
+
+}  // namespace holdfast::inline core::wire

@@ -1,0 +1,363 @@
+#pragma once
+
+#include "core/base/address.h"
+#include "core/base/load.h"
+#include "core/base/run.h"
+#include "core/wire/link_messages.h"
+
+// Between a relay and its parent. Each datagram is a SessionId (zero before there is one), then a message.
+namespace holdfast::inline core::wire {
+
+enum class ChildRole : std::uint8_t {
+  kCounted,   // a relay that reports its holdings here
+  kSpare,     // a relay that is only fed. Its first report makes it counted.
+  kFollower,  // an encoder that does not lead, and is fed the spine
+};
+
+// Its type, version and nonce are the same in every version.
+struct Attach {
+  static constexpr std::uint8_t kType = 16;
+  std::uint8_t version = kProtocolVersion;
+  std::uint64_t nonce = 0;
+  std::string stream;
+  RelayId relay{};
+  std::string site;
+  ChildRole role{};
+  Run fed_by;                // none if it is starved. A leader does not count a relay that its rival feeds.
+  bool is_stranded = false;  // it is starved, and has been asking for a while
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.version);
+    io.fixed(self.nonce);
+    io.text(self.stream, kMaxNameBytes);
+    io.number(self.relay);
+    io.text(self.site, kMaxNameBytes);
+    io.number(self.role, ChildRole::kFollower);
+    Run::fields(io, self.fed_by);
+    io.flags(self.is_stranded);
+  }
+};
+
+// Its layout is the same in every version.
+struct Rejection {
+  static constexpr std::uint8_t kType = 17;
+  std::uint64_t nonce = 0;
+  RefusalReason reason{};
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.nonce);
+    io.number(self.reason, RefusalReason::kUnavailable);
+  }
+};
+
+struct Grant {
+  static constexpr std::uint8_t kType = 18;
+  std::uint64_t nonce = 0;
+  RelayId parent{};
+  Duration stamp{};
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.nonce);
+    io.number(self.parent);
+    io.duration(self.stamp);
+  }
+};
+
+void address_fields(auto& io, auto& address) {
+  io.fixed(address.ip);
+  io.fixed(address.port);
+}
+
+// Ask that server instead.
+struct Referral {
+  static constexpr std::uint8_t kType = 19;
+  std::uint64_t nonce = 0;
+  Address to;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.nonce);
+    address_fields(io, self.to);
+  }
+};
+
+// From either side: the session is over. From a parent with `handover`: it lasts until the child has found
+// another parent, and its members go with it.
+struct Dismissal {
+  static constexpr std::uint8_t kType = 20;
+  bool handover = false;
+
+  static void fields(auto& io, auto& self) { io.flags(self.handover); }
+};
+
+void load_fields(auto& io, auto& load) {
+  io.number(load.relays);
+  io.number(load.members);
+  io.number(load.guests);
+  io.number(load.free_seats);
+  io.number(load.displaced);
+  io.number(load.refusals);
+  io.number(load.freezes);
+  io.number(load.lossy);
+  io.number(load.egress_bound);
+  io.number(load.cpu_bound);
+  io.number(load.overloaded);
+}
+
+// What a leader delivers. Of two that are alive, relays follow the greater.
+struct Standing {
+  bool has_input = false;  // its source is live, though it may have made no picture yet
+  bool is_elected =
+      false;  // most relays have only just lost the last leader, and are on their way to this one
+  std::uint32_t viewers = 0;
+  std::uint32_t relays = 0;
+
+  friend auto operator<=>(const Standing&, const Standing&) = default;
+
+  static void fields(auto& io, auto& self) {
+    io.flags(self.has_input, self.is_elected);
+    io.number(self.viewers);
+    io.number(self.relays);
+  }
+};
+
+// What the leading encoder tells the whole fleet.
+struct StreamStatus {
+  Run run;  // none from an encoder that does not lead
+  Standing standing;
+  SourceTime beat{};          // when the leader said this. Relays pass it on unchanged.
+  bool keys_blocked = false;  // it is out of touch with those who must consent to a key
+  SourceState source{};
+  SourceTime source_now{};
+  SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
+  FrameId newest_key{};
+  FrameId common{};
+  FrameId newest_spine{};
+  Duration spine_period{};
+  Duration playout = kDefaultPlayout;  // from capture to display
+  std::uint32_t max_kbps = 0;
+  Load fleet;
+  std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
+
+  static void fields(auto& io, auto& self) {
+    Run::fields(io, self.run);
+    Standing::fields(io, self.standing);
+    io.duration(self.beat);
+    io.flags(self.keys_blocked);
+    io.number(self.source, SourceState::kEnded);
+    io.duration(self.source_now);
+    io.duration(self.first_key_at);
+    io.number(self.newest_key);
+    io.number(self.common);
+    io.number(self.newest_spine);
+    io.duration(self.spine_period);
+    io.duration(self.playout);
+    io.number(self.max_kbps);
+    load_fields(io, self.fleet);
+    io.number(self.recent_audience);
+  }
+};
+
+void located_offer_fields(auto& io, auto& offer) {
+  Offer::fields(io, offer);
+  io.fixed(offer.location.site);
+  io.duration(offer.location.from_root);
+}
+
+// A child's place in the tree, as its parent sees it. An address with port 0 is "none".
+struct Place {
+  std::uint8_t depth = 0;  // of the parent; an encoder's is 0
+  bool cut_off = false;    // the parent is not being counted itself
+  bool starved = false;    // nothing of its leader reaches the parent
+  Duration lag_limit{};    // how far behind anyone whom the child counts may be
+  Address spare;           // who could be the child's spare parent
+  Address sibling;         // who could be that for the child's own children
+  Address bridge;          // from an encoder: a relay that has a better stream than the child has
+  Duration from_root{};    // the child's round trip to the encoder
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.depth);
+    io.flags(self.cut_off, self.starved);
+    io.duration(self.lag_limit);
+    address_fields(io, self.spare);
+    address_fields(io, self.sibling);
+    address_fields(io, self.bridge);
+    io.duration(self.from_root);
+  }
+};
+
+// The relays whose majority lets an encoder make a key while the other is out of reach. A lone encoder has
+// none.
+using Voters = std::vector<RelayId>;
+inline constexpr std::size_t kMaxVoters = 9;
+
+void voter_list(auto& io, auto& voters) {
+  io.list(voters, kMaxVoters, [&](auto& voter) { io.number(voter); });
+}
+
+// Each side returns the other's newest stamp. So it judges freshness by its own clock alone, and a message
+// that waited in a queue, or is played again, renews nothing.
+struct Beacon {
+  static constexpr std::uint8_t kType = 21;
+  std::uint64_t sequence = 0;
+  Duration stamp{};
+  Duration echo{};
+  Duration report_echo{};  // the stamp of the newest report that it has heard, if any
+  StreamStatus stream_status;
+  Place place;
+  std::vector<Offer> offers;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.sequence);
+    io.duration(self.stamp);
+    io.duration(self.echo);
+    io.duration(self.report_echo);
+    StreamStatus::fields(io, self.stream_status);
+    Place::fields(io, self.place);
+    io.list(self.offers, kMaxOffers, [&](auto& offer) { located_offer_fields(io, offer); });
+  }
+};
+
+// What all the members behind a relay hold.
+struct Holdings {
+  static constexpr std::size_t kMaxFrames = 16;
+  bool abstains = true;         // nobody there has a say
+  std::vector<FrameId> frames;  // of the spine, oldest first
+  FrameId slowest{};            // the least of its members' newest frames; zero without members
+  Duration staleness{};         // of the oldest descendant's report that went into it
+};
+
+struct Report {
+  static constexpr std::uint8_t kType = 22;
+  std::uint32_t number = 0;
+  Duration stamp{};
+  Duration echo{};
+  Epoch epoch{};
+  Holdings holdings;
+  Load load;
+  bool takes_children = false;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.number);
+    io.duration(self.stamp);
+    io.duration(self.echo);
+    io.fixed(self.epoch);
+    io.flags(self.holdings.abstains, self.takes_children);
+    io.list(self.holdings.frames, Holdings::kMaxFrames, [&](auto& id) { io.number(id); });
+    io.number(self.holdings.slowest);
+    io.duration(self.holdings.staleness);
+    load_fields(io, self.load);
+  }
+};
+
+struct Requests {
+  bool key = false;
+  bool anchor = false;
+  Term least_term{};  // someone has seen a later run than the leader's, and can follow none before this
+};
+
+// What a child has of the stream. Parents feed it from there, and encoders judge by it who should lead.
+struct Progress {
+  Run run;
+  Standing standing;  // as that run's leader last said
+  FrameId newest_key{};
+  FrameId newest_spine{};
+  SourceTime spine_captured{};
+  SourceTime newest_captured{};  // of any frame
+  FrameId chain_from{};          // it has the spine that leads from this frame to the newest
+  SourceTime source_now{};
+  SoundHeld sound;           // `from` is on a packet's start
+  Duration silence{};        // since it last heard anything of that leader
+  bool cut_off = false;      // no leader hears it
+  std::uint32_t relays = 0;  // in its subtree
+  // As the leader last told them.
+  std::uint32_t fleet_relays = 0;
+  std::uint32_t recent_audience = 0;
+
+  static void fields(auto& io, auto& self) {
+    Run::fields(io, self.run);
+    Standing::fields(io, self.standing);
+    io.number(self.newest_key);
+    io.number(self.newest_spine);
+    io.duration(self.spine_captured);
+    io.duration(self.newest_captured);
+    io.number(self.chain_from);
+    io.duration(self.source_now);
+    SoundHeld::fields(io, self.sound);
+    io.duration(self.silence);
+    io.flags(self.cut_off);
+    io.number(self.relays);
+    io.number(self.fleet_relays);
+    io.number(self.recent_audience);
+  }
+};
+
+struct Receipt {
+  static constexpr std::uint8_t kType = 23;
+  Duration stamp{};
+  Duration echo{};
+  Requests requests;
+  Progress progress;
+  Arrivals arrivals;
+
+  static void fields(auto& io, auto& self) {
+    io.duration(self.stamp);
+    io.duration(self.echo);
+    io.flags(self.requests.key, self.requests.anchor);
+    io.number(self.requests.least_term);
+    Progress::fields(io, self.progress);
+    Arrivals::fields(io, self.arrivals);
+  }
+};
+
+// An encoder's request to publish a key. With no `wants_vote` it only tells the other encoder and the relays
+// of its voters, and shows that it lives. Neither this nor its answer belongs to a session.
+struct VoteRequest {
+  static constexpr std::uint8_t kType = 25;
+
+  std::uint64_t life = 0;  // drawn at random when the encoder starts
+  Duration stamp{};
+  // The same of the newest vote request that it has had from the other encoder, who thus knows a replay.
+  std::uint64_t echoed_life = 0;
+  Duration echo{};
+  std::uint8_t index = 0;
+  Run run;  // none if it does not lead
+  bool wants_vote = false;
+  Voters voters;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.life);
+    io.duration(self.stamp);
+    io.fixed(self.echoed_life);
+    io.duration(self.echo);
+    io.number(self.index, std::uint8_t{1});
+    Run::fields(io, self.run);
+    io.flags(self.wants_vote);
+    voter_list(io, self.voters);
+  }
+};
+
+struct KeyConsent {
+  static constexpr std::uint8_t kType = 26;
+
+  std::uint64_t life = 0;  // as in the vote request
+  Duration stamp{};
+  RelayId voter = kRoot;  // kRoot is the other encoder
+  Voters others;  // the other encoder's voters, as this relay last heard them, or else the vote request's own
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.life);
+    io.duration(self.stamp);
+    io.number(self.voter);
+    voter_list(io, self.others);
+  }
+};
+
+// One relay of the sender's subtree, itself included, that others may send viewers to.
+struct CapacityOffer {
+  static constexpr std::uint8_t kType = 24;
+  Offer offer;
+
+  static void fields(auto& io, auto& self) { located_offer_fields(io, self.offer); }
+};
+
+}  // namespace holdfast::inline core::wire

@@ -1,1 +1,0 @@
-holdfast_library(holdfast_fleet holdfast_codec)

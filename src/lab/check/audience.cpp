@@ -1,0 +1,152 @@
+#include "lab/check/audience.h"
+
+#include "lab/check/bounds.h"
+#include "lab/check/key_checks.h"
+#include "lab/check/masked_check.h"
+#include "lab/check/member_checks.h"
+#include "lab/check/timing_checks.h"
+
+namespace holdfast::inline lab::check {
+
+Audience::Audience(const Evidence& evidence)
+    : evidence_(&evidence),
+      findings_(evidence.world.run),
+      liveness_(evidence.world),
+      seats_(evidence.world),
+      key_has_cause_(evidence.stream.keys.size()),
+      served_(evidence.world.is_described() ? evidence.world.start->min_admitted.size() : 0) {}
+
+void Audience::judge(const Subject& subject) {
+  std::vector<bool> counted(evidence_->stream.declarations.size());
+  for (const Life& life : subject.lives) {
+    const Holdings holdings(*evidence_, subject, life, findings_);
+    judge_references(*evidence_, subject, life, holdings, findings_);
+    judge_countings(*evidence_, subject, life, holdings, counted, findings_);
+    occupancy_.add(life);
+  }
+  if (!subject.keeps_records()) {
+    ++counts_.unrecorded;
+    key_has_cause_.assign(key_has_cause_.size(), true);
+    return;
+  }
+  const Watch watch(*evidence_, subject);
+  const Pace pace = measure_pace(watch);
+  SpanSet entitled;
+  if (subject.is_covered()) {
+    judge_settled_membership(watch, counted, findings_);
+    judge_gaps(watch, findings_);
+    liveness_.judge(watch, findings_);
+    entitled = judge_keys(watch, findings_);
+    judge_joins(watch, findings_);
+    judge_pace(watch, pace, Check::kNoHiding, findings_);
+    judge_server_faults(watch);
+  } else if (!subject.lives.empty()) {
+    entitled = key_need(watch);
+  }
+  count(watch, entitled);
+  links_[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace);
+}
+
+// Checks 11 and 12 excuse nothing that a server does.
+void Audience::judge_server_faults(const Watch& watch) {
+  const World& world = evidence_->world;
+  if (!world.is_described() || (!world.start->masked && world.all_server_faults.empty())) {
+    return;
+  }
+  const Watch own = watch.with_own_blocks_only();
+  seats_.judge(own);
+  if (world.start->masked) {
+    judge_masked(watch, own, findings_);
+  }
+}
+
+void Audience::count(const Watch& watch, const SpanSet& entitled) {
+  seats_.count(watch);
+  counts_.asked += watch.waits.empty() ? 0 : 1;
+  counts_.admitted += watch.seats.empty() ? 0 : 1;
+  counts_.refused += watch.refusals.empty() ? 0 : 1;
+  if (!evidence_->world.is_described()) {
+    return;
+  }
+  const RunStartNote& start = *evidence_->world.start;
+  if (!start.refusals_required && !start.refusals_optional && !watch.refusals.empty()) {
+    findings_.add(Rule::kRefusals, watch.refusals.front(),
+                  "{} was refused, and the scenario allows no refusal", watch.subject.name);
+  }
+  for (std::size_t index = 0; index < served_.size(); ++index) {
+    served_[index] += is_served(watch, start.min_admitted[index].at) ? 1 : 0;
+  }
+  explain_keys(entitled);
+}
+
+void Audience::explain_keys(const SpanSet& owed) {
+  for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
+    const TrueTime made = evidence_->stream.keys[index].made;
+    if (owed.inside({made - kKeyCauseLasts, made + evidence_->clock_error}) > Duration{}) {
+      key_has_cause_[index] = true;
+    }
+  }
+}
+
+void Audience::merge(const Audience& other) {
+  findings_.merge(other.findings_);
+  occupancy_.merge(other.occupancy_);
+  seats_.merge(other.seats_);
+  for (const auto& [link, tally] : other.links_) {
+    links_[link].merge(tally);
+  }
+  for (const auto count :
+       {&ViewerCounts::asked, &ViewerCounts::admitted, &ViewerCounts::refused, &ViewerCounts::unrecorded}) {
+    counts_.*count += other.counts_.*count;
+  }
+  for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
+    key_has_cause_[index] = key_has_cause_[index] || other.key_has_cause_[index];
+  }
+  for (std::size_t index = 0; index < served_.size(); ++index) {
+    served_[index] += other.served_[index];
+  }
+}
+
+void Audience::judge_totals(Findings& findings) const {
+  const World& world = evidence_->world;
+  liveness_.judge_leaders(*evidence_, findings);
+  seats_.conclude(findings);
+  if (world.start->masked) {
+    judge_shared_keys(evidence_->stream, findings);
+  }
+  if (world.start->refusals_required && counts_.refused == 0) {
+    findings.add(Rule::kRefusals, world.run.until, "nobody was refused, and the scenario requires refusals");
+  }
+  for (std::size_t index = 0; index < served_.size(); ++index) {
+    if (const AdmissionFloor& floor = world.start->min_admitted[index]; served_[index] < floor.count) {
+      findings.add(Rule::kMinAdmitted, std::min(floor.at, world.run.until),
+                   "{} viewers were being served, not {}", served_[index], floor.count);
+    }
+  }
+  for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
+    if (const Key& key = evidence_->stream.keys[index]; !key.starts_run && !key_has_cause_[index]) {
+      findings.add(Rule::kKeyCaused, key.made,
+                   "a key frame was made though nobody was joining or returning from a long block");
+    }
+  }
+}
+
+void Audience::conclude(Findings& findings, Report& report) const {
+  findings.merge(findings_);
+  occupancy_.judge(evidence_->world, findings);
+  if (evidence_->world.is_described()) {
+    judge_totals(findings);
+    for (const std::string& link : evidence_->world.start->links) {
+      report.links[link] = Tally().figures();
+    }
+  }
+  report.viewers = counts_;
+  Tally all;
+  for (const auto& [link, tally] : links_) {
+    report.links[link] = tally.figures();
+    all.merge(tally);
+  }
+  report.all = all.figures();
+}
+
+}  // namespace holdfast::inline lab::check

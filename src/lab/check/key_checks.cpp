@@ -1,0 +1,106 @@
+#include "lab/check/key_checks.h"
+
+#include "lab/check/bounds.h"
+#include "lab/check/losses.h"
+
+namespace holdfast::inline lab::check {
+namespace {
+
+// Further short blocks can put off the key that it needs to be a member again.
+TimeSpan until_settled(const Watch& watch, TimeSpan upset) {
+  const TrueTime settled = std::min(upset.until, watch.until) + kSettled;
+  const TrueTime member_again =
+      watch.member.contains(settled) ? settled : watch.member.holes({settled, kForever}).front().until;
+  const Duration error = watch.evidence.clock_error;
+  return {upset.from - error, std::min(member_again, watch.until) + error};
+}
+
+bool was_sent_key(const Watch& watch, TimeSpan span) {
+  return std::ranges::any_of(watch.keys_sent,
+                             [&](const KeySent& key) { return meets({key.at, key.at}, span); });
+}
+
+// Each span allows one key while the viewer has pictures. One is check 4's, after the loss of the relay that
+// counted it. The other is the key that check 6 lets it wait for, if its pictures came back sooner without
+// one.
+std::vector<TimeSpan> single_keys(const Watch& watch) {
+  const SpanSet losses = counting_losses(watch);
+  std::vector<TimeSpan> windows;
+  for (const TimeSpan& loss : losses.spans()) {
+    windows.push_back(until_settled(watch, loss));
+  }
+  std::vector<TimeSpan> waits;
+  for (const Gap& gap : watch.gaps) {
+    if (gap.is_return() && losses.inside(gap.span) == Duration{} && !was_sent_key(watch, gap.span)) {
+      const Duration bound =
+          watch.join_bound({gap.span.from, gap.returns_from + kJoinBase + kReturnExtra}) + kReturnExtra;
+      waits.push_back({gap.span.until, gap.returns_from + bound + watch.evidence.clock_error});
+    }
+  }
+  std::ranges::copy(SpanSet(std::move(waits)).spans(), std::back_inserter(windows));
+  return windows;
+}
+
+}  // namespace
+
+SpanSet key_entitlement(const Watch& watch) {
+  const Duration error = watch.evidence.clock_error;
+  std::vector<TimeSpan> spans;
+  spans.reserve(watch.waits.size());
+  for (const Wait& wait : watch.waits) {
+    spans.push_back({wait.span.from - error, wait.span.until + error + 1us});
+  }
+  // A relay can take up a request after the viewer has given it up as refused.
+  for (const TrueTime refused : watch.refusals) {
+    const auto next = std::ranges::lower_bound(watch.pictures, refused, {}, &Picture::at);
+    for (const Seat& seat : watch.seats) {
+      if (seat.span.from >= refused) {
+        spans.push_back(
+            clip({refused, seat.span.until},
+                 {seat.span.from - watch.evidence.world.round_trip(watch.subject.note(), seat.relay) - error,
+                  next == watch.pictures.end() ? watch.until : next->at + error}));
+      }
+    }
+  }
+  for (const Gap& gap : watch.gaps) {
+    if (gap.is_return()) {
+      spans.push_back({gap.span.from - error, gap.span.until + error + 1us});
+    }
+  }
+  return SpanSet(std::move(spans));
+}
+
+SpanSet key_need(const Watch& watch) {
+  std::vector<TimeSpan> spans = watch.member.holes({watch.subject.lives.front().born, watch.until});
+  std::ranges::copy(key_entitlement(watch).spans(), std::back_inserter(spans));
+  for (const Gap& gap : watch.gaps) {
+    if (length(gap.span) > kMaxNetGap) {
+      spans.push_back(gap.span);
+    }
+  }
+  return SpanSet(std::move(spans));
+}
+
+SpanSet judge_keys(const Watch& watch, Findings& findings) {
+  const SpanSet entitled = key_entitlement(watch);
+  std::vector<TimeSpan> owed = single_keys(watch);
+  std::vector<TimeSpan> unused = owed;
+  for (const KeySent& key : watch.keys_sent) {
+    if (!key.is_join_key || key.at >= watch.until || entitled.contains(key.at)) {
+      continue;
+    }
+    const auto window =
+        std::ranges::find_if(unused, [&](TimeSpan span) { return meets({key.at, key.at}, span); });
+    if (window != unused.end()) {
+      unused.erase(window);
+    } else {
+      findings.add(Rule::kKeySent, key.at,
+                   "relay {} sent the join key of frame {} to {}, which had a picture and no long block",
+                   raw(key.relay), watch.evidence.stream.frames[key.frame].id, watch.subject.name);
+    }
+  }
+  owed.insert(owed.end(), entitled.spans().begin(), entitled.spans().end());
+  return SpanSet(std::move(owed));
+}
+
+}  // namespace holdfast::inline lab::check

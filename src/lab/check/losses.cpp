@@ -1,0 +1,54 @@
+#include "lab/check/losses.h"
+
+#include "lab/check/bounds.h"
+
+namespace holdfast::inline lab::check {
+namespace {
+
+std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration round_trip) {
+  const Evidence& evidence = watch.evidence;
+  std::vector<Block> blocks = watch.blocks_via(relay);
+  for (const auto* more : {&evidence.fleet.report_blocks_of(relay), &evidence.fleet.source_blocks()}) {
+    blocks.insert(blocks.end(), more->begin(), more->end());
+  }
+  const Duration slack = kJoinedBlocks + round_trip - 1us;
+  std::vector<TimeSpan> losses;
+  for (Block& block : blocks) {
+    const FaultNote& fault = *block.fault;
+    if (fault.kind == FaultKind::kKill && fault.target == FaultTarget::kRelay && RelayId{fault.id} == relay) {
+      losses.push_back(block.span);
+    }
+    block.span.until += slack;
+  }
+  const SpanSet joined = spans_of(blocks);
+  for (const TimeSpan& span : joined.spans()) {
+    if (length(span) - slack >= kLease) {
+      losses.push_back({span.from, span.until - slack});
+    }
+  }
+  return losses;
+}
+
+}  // namespace
+
+SpanSet counting_losses(const Watch& watch) {
+  std::map<std::pair<RelayId, Duration>, std::vector<TimeSpan>> known;
+  std::vector<TimeSpan> losses;
+  for (const Membership* membership : watch.memberships) {
+    const Session& session = *membership->session;
+    const Duration round_trip = watch.evidence.world.round_trip(session.parent, session.relay);
+    const auto [of_relay, is_new] = known.try_emplace({session.relay, round_trip});
+    if (is_new) {
+      of_relay->second = losses_of(watch, session.relay, round_trip);
+    }
+    for (const TimeSpan& loss : of_relay->second) {
+      if (meets(loss, {membership->span.from, membership->span.until + kSameMoment})) {
+        losses.push_back(
+            {loss.from, std::max(loss.from + 1us, std::min(loss.until, membership->span.until + kLease))});
+      }
+    }
+  }
+  return SpanSet(std::move(losses));
+}
+
+}  // namespace holdfast::inline lab::check

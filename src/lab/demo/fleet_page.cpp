@@ -1,0 +1,56 @@
+#include "lab/demo/fleet_page.h"
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "service/admin/guard.h"
+#include "service/console/http_client.h"
+
+namespace holdfast::inline lab {
+namespace {
+
+struct Button {
+  std::string_view name;
+  std::string_view label;
+  std::string (Stage::*act)();
+};
+
+constexpr std::array<Button, 7> kButtons{{{"add-loss", "Add loss", &Stage::add_loss},
+                                          {"stall-viewer", "Stall a viewer", &Stage::stall_viewer},
+                                          {"join-storm", "Start a join storm", &Stage::start_join_storm},
+                                          {"kill-relay", "Kill a relay", &Stage::kill_relay},
+                                          {"drain-relay", "Drain a relay", &Stage::drain_relay},
+                                          {"kill-encoder", "Kill the encoder", &Stage::kill_encoder},
+                                          {"kill-standby", "Kill the standby", &Stage::kill_standby}}};
+
+std::string with_buttons(const std::string& status_text) {
+  nlohmann::json status = nlohmann::json::parse(status_text);
+  for (const Button& button : kButtons)
+    status["controls"].push_back({{"name", button.name}, {"label", button.label}});
+  return status.dump();
+}
+
+}  // namespace
+
+DemoFleetPage::DemoFleetPage(Stage& stage)
+    : stage_(stage),
+      server_({.listen = loopback_address(0),
+               .handler = guarded("", [this](const HttpRequest& request) { return handle(request); })}) {}
+
+HttpResponse DemoFleetPage::handle(const HttpRequest& request) {
+  if (request.method != "GET") {
+    for (const Button& button : kButtons) {
+      if (request.path() == std::string("/control/").append(button.name))
+        return {.body = (stage_.*button.act)() + '\n'};
+    }
+    return {.status = 404, .body = "no such button\n"};
+  }
+  if (!request.path().starts_with('/')) return {.status = 404, .body = "no such page\n"};
+  const auto reply = fetch({.url = stage_.leaders_admin_url().append(request.path())});
+  if (!reply) return {.status = 502, .body = "no encoder is running\n"};
+  return {.status = static_cast<int>(reply->status),
+          .content_type = reply->content_type,
+          .body = request.path() == "/status" ? with_buttons(reply->body) : reply->body};
+}
+
+}  // namespace holdfast::inline lab

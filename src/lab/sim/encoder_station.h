@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <utility>
+
+#include "core/encoder/encoder.h"
+#include "lab/sim/server_station.h"
+#include "media/synthetic/synthetic_source.h"
+
+namespace holdfast::inline lab::sim {
+
+class EncoderStation final : public ServerStation, ServerPort, Recorder {
+ public:
+  EncoderStation(const Setting& setting, std::uint32_t index)
+      : ServerStation(setting, Party::encoder(index)) {}
+
+  void run(TrueTime horizon) override;
+  // When the key frames since the last call were made.
+  std::vector<TrueTime> take_key_frames() { return std::exchange(key_frames_, {}); }
+  [[nodiscard]] TrueTime last_made() const { return last_made_; }
+  // Real time spent on the root, the synthetic codec and their packets.
+  [[nodiscard]] std::chrono::nanoseconds busy() const { return busy_; }
+
+ private:
+  void start(std::uint64_t seed, Recorder& log) override;
+  void stop() override;
+  void handle(const Packet& packet) override;
+  TrueTime poll() override { return when(core_->poll(own_now())); }
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    send_datagram(to, head, body);
+  }
+  void record(const Event& event) override;
+
+  Recorder* log_ = nullptr;
+  std::optional<SyntheticSource> source_;
+  std::optional<Encoder> core_;
+  std::vector<TrueTime> key_frames_;
+  TrueTime last_made_{};
+  std::chrono::nanoseconds busy_{};
+};
+
+}  // namespace holdfast::inline lab::sim

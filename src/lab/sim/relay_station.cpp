@@ -1,0 +1,202 @@
+#include "lab/sim/relay_station.h"
+
+#include "core/base/invariant.h"
+#include "lab/world/tcp_model.h"
+
+namespace holdfast::inline lab::sim {
+namespace {
+
+std::uint64_t key_of(const Packet& from_viewer) {
+  return (std::uint64_t{from_viewer.from.index} << 32) | from_viewer.connection;
+}
+
+}  // namespace
+
+class RelayStation::Connection final : public EndpointHost {
+ public:
+  Connection(RelayStation& station, std::uint32_t number, const Packet& first)
+      : id(number),
+        key(key_of(first)),
+        viewer(first.from.index),
+        first_address(first.address),
+        tcp(first.is_tcp()),
+        endpoint(
+            station.setting().make_endpoint(Side::kRelay, tcp, viewer, station.id_, station.now(), *this)),
+        station_(station),
+        propagation_(station.setting().propagation(viewer, station.id_)) {}
+
+  void transmit(Packet&& packet) override {
+    packet.to = Party::viewer(viewer);
+    packet.connection = static_cast<std::uint32_t>(key);
+    packet.keys = id;
+    if (tcp) packet.address = first_address;
+    sent_bytes += packet.wire_bytes - (tcp ? kTcpHeaderBytes : kUdpHeaderBytes);
+    station_.send(std::move(packet), propagation_);
+  }
+
+  void occupy_link(std::size_t payload_bytes) override { sent_bytes += payload_bytes; }
+  BodyCache& bodies() override { return station_.bodies(); }
+
+  void on_opened() override {
+    known_to_core = true;
+    station_.core_->on_viewer_opened(station_.own_now(), ConnectionId{id},
+                                     tcp ? Carrier::kWebSocket : Carrier::kWebTransport);
+  }
+
+  void on_message(ByteView message) override {
+    if (known_to_core) station_.core_->on_viewer_message(station_.own_now(), ConnectionId{id}, message);
+  }
+
+  void on_closed() override {
+    if (std::exchange(known_to_core, false))
+      station_.core_->on_viewer_closed(station_.own_now(), ConnectionId{id});
+  }
+
+  const std::uint32_t id;
+  const std::uint64_t key;
+  const std::uint32_t viewer;
+  const std::uint16_t first_address;
+  const bool tcp;
+  bool known_to_core = false;
+  TrueTime scheduled = kForever;
+  std::uint64_t sent_bytes = 0;
+  const std::unique_ptr<Endpoint> endpoint;
+
+ private:
+  RelayStation& station_;
+  Duration propagation_;
+};
+
+RelayStation::RelayStation(const Setting& setting, RelayId id)
+    : ServerStation(setting, Party::relay(id)), id_(id), connections_(1) {}
+
+RelayStation::~RelayStation() = default;
+
+void RelayStation::add_sent_bytes(std::vector<std::uint64_t>& by_viewer) const {
+  for (const ViewerBytesNote& sent : sent_on_dropped_) by_viewer[sent.number] += sent.bytes;
+  for (const auto& connection : connections_) {
+    if (connection) by_viewer[connection->viewer] += connection->sent_bytes;
+  }
+}
+
+RelayWork RelayStation::work(TrueTime at) const {
+  if (!runs_at(at)) return {};
+  const RelayStatus status = core_->status(own_now());
+  return {status.children, status.own.members + status.own.guests};
+}
+
+void RelayStation::start(std::uint64_t seed, Recorder& log) {
+  const RelayPlan& plan = setting().world.relay(id_);
+  RelayConfig config{.seed = seed,
+                     .id = id_,
+                     .site = setting().world.scenario().sites[plan.site].name,
+                     .contact = contact_of(id_),
+                     .max_viewers = plan.max_viewers,
+                     .egress_mbps = plan.egress_mbps};
+  for (std::uint32_t encoder = 0; encoder < setting().world.encoder_count(); ++encoder) {
+    config.encoders.push_back(address_of(Party::encoder(encoder)));
+  }
+  core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);
+}
+
+void RelayStation::stop() {
+  core_.reset();
+  for (const auto& connection : connections_) {
+    if (connection) drop(*connection);
+  }
+  timers_ = {};
+}
+
+void RelayStation::handle(const Packet& packet) {
+  if (packet.kind == PacketKind::kBetweenServers) {
+    PayloadBuffer buffer;
+    core_->on_server_message(own_now(), address_of(packet.from), packet.payload(buffer));
+    return;
+  }
+  Connection* connection = find_or_accept(packet);
+  if (connection == nullptr) {
+    reset_stranger(packet);
+  } else if (!connection->endpoint->finished()) {
+    connection->endpoint->on_packet(now(), packet);
+    schedule(*connection);
+  }
+}
+
+RelayStation::Connection* RelayStation::find_or_accept(const Packet& packet) {
+  Connection* connection = nullptr;
+  if (packet.keys != 0) {
+    connection = connections_[packet.keys].get();
+  } else if (const auto found = by_viewer_.find(key_of(packet)); found != by_viewer_.end()) {
+    connection = found->second;
+  } else {
+    connections_.push_back(std::make_unique<Connection>(*this, connections_.size(), packet));
+    connection = by_viewer_[key_of(packet)] = connections_.back().get();
+  }
+  const bool moved_tcp =
+      connection != nullptr && connection->tcp && connection->first_address != packet.address;
+  return moved_tcp ? nullptr : connection;
+}
+
+// TCP answers a segment of an unknown connection. QUIC, having lost the keys, says nothing.
+void RelayStation::reset_stranger(const Packet& packet) {
+  if (packet.kind != PacketKind::kTcp) return;
+  send({.to = packet.from,
+        .connection = packet.connection,
+        .keys = packet.keys,
+        .address = packet.address,
+        .wire_bytes = kTcpHeaderBytes,
+        .kind = PacketKind::kTcpReset},
+       setting().propagation(packet.from.index, id_));
+}
+
+TrueTime RelayStation::poll() {
+  run_timers();
+  const TrueTime core_due = when(core_->poll(own_now()));
+  return timers_.empty() ? core_due : std::min(core_due, timers_.top().first);
+}
+
+void RelayStation::send_to_viewer(ConnectionId id, ByteView head, ByteView body) {
+  invariant(head.size() + body.size() <= kMaxMessageBytes, "a message to a viewer is within the limit");
+  Connection* connection = connections_.at(raw(id)).get();
+  if (connection == nullptr || !connection->known_to_core) return;
+  connection->endpoint->send(now(), head, body);
+  schedule(*connection);
+}
+
+void RelayStation::close_viewer(ConnectionId id) {
+  Connection* connection = connections_.at(raw(id)).get();
+  if (connection == nullptr || !std::exchange(connection->known_to_core, false)) return;
+  connection->endpoint->close(now());
+  schedule(*connection);
+}
+
+void RelayStation::schedule(Connection& connection) {
+  const TrueTime due = std::max(connection.endpoint->due(), now());
+  if (due >= connection.scheduled) return;
+  connection.scheduled = due;
+  timers_.emplace(due, connection.id);
+}
+
+void RelayStation::run_timers() {
+  while (!timers_.empty() && timers_.top().first <= now()) {
+    const auto [due, id] = timers_.top();
+    timers_.pop();
+    Connection* connection = connections_[id].get();
+    if (connection == nullptr || connection->scheduled != due) continue;
+    connection->scheduled = kForever;
+    if (connection->endpoint->finished()) {
+      drop(*connection);
+      continue;
+    }
+    if (connection->endpoint->due() <= now()) connection->endpoint->on_timer(now());
+    schedule(*connection);
+  }
+}
+
+void RelayStation::drop(Connection& connection) {
+  sent_on_dropped_.push_back({connection.viewer, connection.sent_bytes});
+  by_viewer_.erase(connection.key);
+  connections_[connection.id].reset();
+}
+
+}  // namespace holdfast::inline lab::sim

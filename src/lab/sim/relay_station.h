@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <queue>
+
+#include "core/relay/relay.h"
+#include "lab/sim/server_station.h"
+#include "lab/world/observer.h"
+
+namespace holdfast::inline lab::sim {
+
+class RelayStation final : public ServerStation, RelayHost {
+ public:
+  RelayStation(const Setting& setting, RelayId id);
+  ~RelayStation() override;
+
+  // Adds the UDP and TCP payload that it has sent to each viewer.
+  void add_sent_bytes(std::vector<std::uint64_t>& by_viewer) const;
+  [[nodiscard]] RelayWork work(TrueTime at) const;
+
+ private:
+  class Connection;
+  using Timer = std::pair<TrueTime, std::uint32_t>;
+
+  void start(std::uint64_t seed, Recorder& log) override;
+  void stop() override;
+  void handle(const Packet& packet) override;
+  TrueTime poll() override;
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    send_datagram(to, head, body);
+  }
+  void send_to_viewer(ConnectionId id, ByteView head, ByteView body) override;
+  void close_viewer(ConnectionId id) override;
+  void visit_ended(const Visit& /*visit*/) override {}
+
+  Connection* find_or_accept(const Packet& packet);
+  void reset_stranger(const Packet& packet);
+  void schedule(Connection& connection);
+  void run_timers();
+  void drop(Connection& connection);
+
+  RelayId id_;
+  std::vector<std::unique_ptr<Connection>> connections_;  // by ConnectionId, through all the relay's lives
+  boost::unordered_flat_map<std::uint64_t, Connection*> by_viewer_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  std::vector<ViewerBytesNote> sent_on_dropped_;
+  std::optional<Relay> core_;
+};
+
+}  // namespace holdfast::inline lab::sim

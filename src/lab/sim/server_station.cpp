@@ -1,0 +1,96 @@
+#include "lab/sim/server_station.h"
+
+#include "core/base/invariant.h"
+#include "core/base/terms.h"
+
+namespace holdfast::inline lab::sim {
+
+ServerStation::ServerStation(const Setting& setting, Party self)
+    : setting_(setting), self_(self), link_(setting.world, self) {
+  open_log();
+}
+
+// Logs are opened between windows, so that their order does not depend on threads.
+void ServerStation::open_log() {
+  const LogOwner owner = self_.is_encoder()
+                             ? LogOwner{.role = NodeRole::kEncoder, .encoder = self_.index}
+                             : LogOwner{.role = NodeRole::kRelay, .relay = RelayId{self_.index}};
+  log_ = setting_.store.open_log(owner, stamp_);
+}
+
+void ServerStation::apply(const Fault& fault) {
+  stamp_.set(fault.from);
+  link_.apply(fault);
+  if (fault.kind == Disruption::kClock) clock_.apply(fault);
+  if (fault.kind == Disruption::kKill && running_) {
+    stop();
+    running_ = false;
+    backlog_.take();
+    open_log();
+  }
+  if (fault.kind == Disruption::kKill || fault.kind == Disruption::kPause ||
+      fault.kind == Disruption::kStall) {
+    halted_until_ = std::max(halted_until_, fault.until);
+  }
+  due_ = std::max(fault.from, halted_until_);
+}
+
+void ServerStation::run(TrueTime horizon) {
+  for (TrueTime due = next_due(); due < horizon; due = next_due()) {
+    stamp_.set(due);
+    step();
+  }
+}
+
+void ServerStation::step() {
+  const bool halted = now() < halted_until_;
+  if (!halted && !running_) {
+    const std::uint64_t seed = setting_.world.node_seed(self_, life_++);
+    clock_.restart(seed);
+    start(seed, *log_);
+    running_ = true;
+  }
+  if (!halted) {
+    for (const Packet& packet : backlog_.take()) handle(packet);
+  }
+  while (inbox().next() <= now()) receive(inbox().pop());
+  if (!halted) due_ = poll();
+}
+
+void ServerStation::receive(Packet&& packet) {
+  if (!packet.past_link) {
+    const Arrivals arrivals = link_.receive(now(), packet.shape(), packet.from);
+    packet.past_link = true;
+    if (arrivals.end() - arrivals.begin() != 1 || *arrivals.begin() != now()) {
+      for_each_arrival(std::move(packet), arrivals, [this](Packet&& copy) { inbox().push(std::move(copy)); });
+      return;
+    }
+  }
+  if (packet.from.is_server()) traffic_.received_bytes += packet.wire_bytes;
+  if (now() >= halted_until_) {
+    handle(packet);
+  } else if (running_) {
+    backlog_.add(std::move(packet));
+  }
+}
+
+void ServerStation::send_datagram(const Address& to, ByteView head, ByteView body) {
+  const std::size_t size = head.size() + body.size();
+  invariant(size <= kMaxMessageBytes, "a message between servers is within the limit");
+  const Party server = server_at(to);
+  Packet packet{.to = server,
+                .wire_bytes = static_cast<std::uint16_t>(size + kFleetEnvelopeBytes + kUdpHeaderBytes)};
+  packet.set_payload(head, body, bodies());
+  traffic_.sent_bytes += packet.wire_bytes;
+  traffic_.sent_payload_bytes += size + kFleetEnvelopeBytes;
+  send(std::move(packet), setting_.world.propagation(self_, server));
+}
+
+void ServerStation::send(Packet&& packet, Duration propagation) {
+  packet.from = self_;
+  Arrivals arrivals = link_.send(now(), packet.shape(), packet.to);
+  arrivals.delay(propagation);
+  for_each_arrival(std::move(packet), arrivals, [this](Packet&& copy) { post(std::move(copy)); });
+}
+
+}  // namespace holdfast::inline lab::sim

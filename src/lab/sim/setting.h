@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "core/base/address.h"
+#include "lab/sim/endpoint.h"
+#include "service/records/record_store.h"
+
+namespace holdfast::inline lab::sim {
+
+// Stamps records with the time of whichever node is running.
+class StampClock final : public TrueClock {
+ public:
+  [[nodiscard]] TrueTime now() const override { return now_; }
+  void set(TrueTime now) { now_ = now; }
+
+ private:
+  TrueTime now_{};
+};
+
+// What all nodes of one run share.
+struct Setting {
+  const World& world;
+  RecordStore& store;
+  Duration least_delay;
+  bool real_quic = false;
+
+  [[nodiscard]] Duration propagation(std::uint32_t viewer, RelayId relay) const {
+    return std::max(world.propagation(world.viewers()[viewer], relay), least_delay);
+  }
+  [[nodiscard]] std::unique_ptr<Endpoint> make_endpoint(Side side, bool tcp, std::uint32_t viewer,
+                                                        RelayId relay, TrueTime now,
+                                                        EndpointHost& host) const;
+};
+
+Address address_of(Party server);
+Party server_at(const Address& address);
+std::string contact_of(RelayId relay);
+RelayId relay_at(std::string_view contact);
+
+}  // namespace holdfast::inline lab::sim

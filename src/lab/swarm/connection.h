@@ -1,0 +1,84 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+
+#include "lab/lab_viewer/lab_viewer.h"
+#include "lab/swarm/delay_line.h"
+#include "lab/swarm/directory.h"
+#include "lab/swarm/run_clock.h"
+#include "lab/swarm/server_gate.h"
+#include "transport/net/event_loop.h"
+
+namespace holdfast::inline lab {
+
+// What all the threads of a swarm share.
+struct SwarmCommons {
+  const World& world;
+  const SwarmDirectory& directory;
+  RunClock clock;
+  std::deque<ServerGate> gates;        // in the order of World::relays()
+  std::atomic<TrueTime> calm_until{};  // no fault starts before this
+};
+
+// What all the viewers of one thread share.
+struct ThreadCommons {
+  explicit ThreadCommons(SwarmCommons& commons) : swarm(commons), web(commons.directory.ca_file()) {}
+
+  SwarmCommons& swarm;
+  EventLoop loop;
+  WebClient web;
+  PacketPool pool;
+  std::size_t websockets = 0;
+  std::size_t sockets_read = 0;  // since the last turn
+};
+
+// What all the connections of one viewer share: its machine, and that machine's link.
+struct Device {
+  ThreadCommons& thread;
+  const ViewerPlan& plan;
+  SharedLink* shared_link;  // null unless it is in a group
+  TrueTime& wake_at;        // when the viewer next runs; a connection with news brings it forward
+  ViewerLink link;
+  Standstill stall;
+  std::uint64_t down_bytes = 0;  // sent toward it, lost or not
+};
+
+// A real connection to a relay, whose packets cross the world's links. It has two halves: the network, which
+// always moves, and the browser, which stands still with its viewer. Only the browser calls the listener.
+class Connection {
+ public:
+  // Once the browser's half is gone, the relay may still send for a while. That fills the link, and is
+  // counted.
+  static constexpr Duration kLinger = 4s;
+
+  virtual ~Connection() = default;
+
+  // It is about to run.
+  virtual void prefetch() const {}
+  virtual void move_network(TrueTime now) = 0;
+  // kForever if it waits for nothing.
+  [[nodiscard]] virtual TrueTime network_due() const = 0;
+
+  // Hands what has arrived to the listener.
+  virtual void deliver(TrueTime now) = 0;
+  // Runs the browser's timers. Call it after deliver() and send(). Returns when to call it again.
+  virtual TrueTime poll(TrueTime now) = 0;
+  // It could not be opened, or the relay ended it. The listener has not been told.
+  [[nodiscard]] virtual bool failed() const = 0;
+  virtual void send(TrueTime now, ByteView message) = 0;
+  // Tells the relay, and ends the browser's half.
+  virtual void close(TrueTime now) = 0;
+  // Ends the browser's half without a word.
+  virtual void vanish() = 0;
+  // The viewer's address changes.
+  virtual void rebind() = 0;
+};
+
+std::unique_ptr<Connection> open_webtransport(TrueTime now, ConnectionId id, const Destination& destination,
+                                              Device& device, LabViewer& listener);
+std::unique_ptr<Connection> open_websocket(TrueTime now, ConnectionId id, const Destination& destination,
+                                           Device& device, LabViewer& listener);
+
+}  // namespace holdfast::inline lab

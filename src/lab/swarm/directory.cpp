@@ -1,0 +1,137 @@
+#include "lab/swarm/directory.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/terms.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline lab {
+namespace {
+
+constexpr Duration kRefreshPeriod = 1s;
+constexpr Duration kAnswerTime = 2s;
+constexpr Duration kPatience = 5s;
+constexpr Duration kStep = 50ms;
+// A hundred swarms that each asked a thousand relays every second would be a load of their own.
+constexpr std::size_t kAskedAtOnce = 64;
+
+template <typename Value>
+Value or_throw(tl::expected<Value, std::string> result, std::string_view subject) {
+  if (!result) throw std::runtime_error(fmt::format("relay {}: {}", subject, result.error()));
+  return *std::move(result);
+}
+
+WebTarget parse_relay(std::string_view text, std::string path) {
+  std::string_view rest = text;
+  const bool tls = rest.starts_with("https://");
+  if (tls || rest.starts_with("http://")) rest.remove_prefix(rest.find('/') + 2);
+  if (rest.ends_with('/')) rest.remove_suffix(1);
+  const HostPort place = or_throw(parse_host_port(rest), text);
+  return {or_throw(resolve_address(place), text), place, tls, std::move(path)};
+}
+
+}  // namespace
+
+SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, std::set<RelayId> homes)
+    : world_(world),
+      homes_(std::move(homes)),
+      query_(access.ticket.empty() ? "" : "?ticket=" + access.ticket),
+      ca_file_(access.ca_file),
+      client_(access.ca_file) {
+  if (access.relays.size() != world.relays().size()) {
+    throw std::runtime_error(fmt::format("--relay: the scenario has {} relays, and {} are named",
+                                         world.relays().size(), access.relays.size()));
+  }
+  for (const std::string& relay : access.relays) entries_.push_back({parse_relay(relay, "/join" + query_)});
+  for (Entry& entry : entries_) {
+    const Instant give_up = monotonic_now() + kPatience;
+    while (entry.contact.empty()) {
+      if (monotonic_now() > give_up) {
+        throw std::runtime_error(
+            fmt::format("relay {}: {}", format_host_port(entry.join.place), entry.trouble));
+      }
+      next_asked_ = &entry - entries_.data();
+      ask_some();
+      client_.run_for(kAnswerTime);
+      if (entry.contact.empty()) std::this_thread::sleep_for(kStep);
+    }
+  }
+  stream_ = entries_.front().stream;
+  for (const Entry& entry : entries_) {
+    if (entry.stream == stream_) continue;
+    throw std::runtime_error(fmt::format("relay {} carries the stream `{}`, and relay {} carries `{}`",
+                                         format_host_port(entries_.front().join.place), stream_,
+                                         format_host_port(entry.join.place), entry.stream));
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (Instant next = monotonic_now() + kRefreshPeriod; !stop.stop_requested();) {
+      if (monotonic_now() >= next) {
+        next = monotonic_now() + kRefreshPeriod;
+        ask_some();
+        for (const RelayId home : homes_) ask(entries_[world_.position(home)]);
+      }
+      client_.run_for(kStep);
+      std::this_thread::sleep_for(kStep);
+    }
+  });
+}
+
+void SwarmDirectory::ask_some() {
+  for (std::size_t asked = 0; asked < kAskedAtOnce; ++asked) ask(entries_[next_asked_++ % entries_.size()]);
+}
+
+void SwarmDirectory::ask(Entry& entry) {
+  if (std::exchange(entry.asking, true)) return;
+  client_.get(entry.join, kAnswerTime, [this, &entry](int status, const std::string& body) {
+    entry.asking = false;
+    if (status != 200) {
+      const std::string cause = body.substr(0, std::min<std::size_t>(body.find('\n'), 200));
+      entry.trouble = status == 0 ? cause : fmt::format("status {}: {}", status, cause);
+      if (status == 0 && !entry.join.tls) entry.trouble += " (write https:// first if it has a certificate)";
+      return;
+    }
+    try {
+      learn(entry, body);
+    } catch (const std::exception& error) {
+      entry.trouble = fmt::format("a bad answer to /join: {}", error.what());
+    }
+  });
+}
+
+void SwarmDirectory::learn(Entry& entry, const std::string& body) {
+  const auto answer = nlohmann::json::parse(body);
+  if (answer.at("version") != kProtocolVersion) {
+    throw std::runtime_error(fmt::format("it speaks protocol {}, and this program speaks {}",
+                                         answer["version"].dump(), kProtocolVersion));
+  }
+  entry.stream = answer.at("stream");
+  const std::string text = answer.at("contacts").at(0);
+  if (text == entry.contact) return;
+  const HostPort place = or_throw(parse_contact(text), text).place;
+  const Address address = or_throw(resolve_address(place), text);
+  const std::scoped_lock lock(mutex_);
+  entry.contact = text;
+  entry.watch = {address, place, entry.join.tls, "/watch" + query_};
+}
+
+std::vector<std::string> SwarmDirectory::contacts(const std::vector<RelayId>& relays) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> found;
+  found.reserve(relays.size());
+  for (const RelayId relay : relays) found.push_back(entries_[world_.position(relay)].contact);
+  return found;
+}
+
+std::optional<Destination> SwarmDirectory::find(std::string_view contact) const {
+  const auto parsed = parse_contact(contact);
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t position = 0; parsed && position < entries_.size(); ++position) {
+    const WebTarget& watch = entries_[position].watch;
+    if (watch.place == parsed->place) return Destination{world_.relays()[position].id, *parsed, watch};
+  }
+  return std::nullopt;
+}
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "lab/lab_viewer/lab_viewer.h"
+#include "lab/swarm/connection.h"
+#include "service/records/record_store.h"
+
+namespace holdfast::inline lab {
+
+// How a viewer fares, for other threads to read.
+enum class Standing : std::uint8_t { kAbsent, kUnseated, kRefused, kSeated, kWatching };
+
+// A lab viewer with real connections.
+class SimulatedViewer final : LabViewer {
+ public:
+  struct Outputs {
+    Recorder& recorder;
+    RecordStore* store;  // may be null
+    std::atomic<Standing>& standing;
+    TrueTime& wake_at;
+  };
+
+  SimulatedViewer(ThreadCommons& thread, const ViewerPlan& plan, SharedLink* shared_link, Outputs outputs);
+
+  void prefetch() const;
+  // Does all that is due, and sets `wake_at`.
+  void run(TrueTime now);
+  // Takes every fault whose target is this viewer.
+  void disrupt(const Fault& fault);
+  void note_bytes() const;
+
+ private:
+  struct Open {
+    ConnectionId id{};
+    std::unique_ptr<Connection> connection;
+    TrueTime ends = kForever;  // set once the core has forgotten it
+  };
+
+  void dial(ConnectionId id, std::string_view contact, Carrier carrier) override;
+  void send(ConnectionId id, ByteView message) override;
+  void hang_up(ConnectionId id) override;
+  std::vector<std::string> contacts() override;
+  [[nodiscard]] std::string stream_name() const override { return device_.thread.swarm.directory.stream(); }
+  void on_born(ViewerId id) override;
+  void on_vanished() override;
+  void on_new_address() override;
+
+  TrueTime step(TrueTime now);
+  Open* find(ConnectionId id);
+
+  Device device_;
+  Outputs outputs_;
+  std::list<Open> connections_;  // the core may add one while they are walked
+  std::vector<ConnectionId> failed_;
+  TrueTime review_at_{};
+};
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,144 @@
+#include "lab/swarm/swarm.h"
+
+#include "core/base/usable_cores.h"
+#include "lab/swarm/viewer_thread.h"
+#include "lab/swarm/warm_up.h"
+
+namespace holdfast::inline lab {
+namespace {
+
+constexpr std::size_t kViewersPerThread = 125;
+// Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
+constexpr std::size_t kDescriptorsPerViewer = 3;
+constexpr Duration kUsualJoinTime = 3s;
+
+// A group is never split, so its first viewer stands for all of it.
+std::uint32_t leader(const World& world, std::uint32_t viewer) {
+  const std::optional<std::uint32_t> group = world.viewers()[viewer].group;
+  return group ? world.groups()[*group].first_viewer : viewer;
+}
+
+std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptions& options) {
+  std::vector<std::uint32_t> viewers;
+  std::uint32_t turn = 0;
+  for (const ViewerPlan& plan : world.viewers()) {
+    if (plan.index > 0 && leader(world, plan.index) == plan.index) ++turn;
+    const std::size_t home = world.position(world.viewers()[leader(world, plan.index)].contacts.front());
+    const std::size_t share =
+        options.shares_by_home ? home * options.shares / world.relays().size() : turn % options.shares;
+    if (share == options.share) viewers.push_back(plan.index);
+  }
+  // One relay's viewers mostly share a thread, and so seldom wait for its gate's lock.
+  std::ranges::stable_sort(viewers, {}, [&](std::uint32_t viewer) {
+    return world.viewers()[leader(world, viewer)].contacts.front();
+  });
+  return viewers;
+}
+
+std::set<RelayId> homes_of(const World& world, const std::vector<std::uint32_t>& viewers) {
+  std::set<RelayId> homes;
+  for (const std::uint32_t viewer : viewers) homes.insert(world.viewers()[viewer].contacts.front());
+  return homes;
+}
+
+}  // namespace
+
+struct Swarm::State {
+  State(const World& world, const SwarmOptions& options, const std::vector<std::uint32_t>& viewers)
+      : directory(world, options.fleet, homes_of(world, viewers)),
+        commons{world, directory, RunClock()},
+        standings(world.viewers().size()),
+        worker_of(world.viewers().size()) {}
+
+  [[nodiscard]] ViewerThread* worker_for(Party party) const {
+    if (party.is_server()) return nullptr;
+    return worker_of[party.role == Party::Role::kGroup ? commons.world.groups()[party.index].first_viewer
+                                                       : party.index];
+  }
+
+  SwarmDirectory directory;
+  SwarmCommons commons;
+  std::vector<std::atomic<Standing>> standings;
+  std::vector<ViewerThread*> worker_of;  // null for a viewer of another share
+  std::deque<ViewerThread> workers;
+};
+
+Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store) {
+  const std::vector<std::uint32_t> viewers = viewers_of_share(world, options);
+  reserve_descriptors(viewers.size() * kDescriptorsPerViewer, "divide the viewers among swarms with --share");
+  keep_memory();
+  state_ = std::make_unique<State>(world, options, viewers);
+  for (const RelayPlan& relay : world.relays())
+    state_->commons.gates.emplace_back(world, Party::relay(relay.id));
+  const std::size_t threads =
+      options.threads > 0 ? options.threads
+                          : std::min<std::size_t>(
+                                (viewers.size() + kViewersPerThread - 1) / kViewersPerThread, usable_cores());
+  for (std::size_t thread = 1, first = 0; first < viewers.size(); ++thread) {
+    std::size_t last = std::max(first + 1, viewers.size() * thread / threads);
+    while (last < viewers.size() && leader(world, viewers[last]) != viewers[last]) ++last;
+    const std::vector<std::uint32_t> own(viewers.begin() + first, viewers.begin() + last);
+    ViewerThread& worker = state_->workers.emplace_back(state_->commons, own, store, state_->standings);
+    for (const std::uint32_t viewer : own) state_->worker_of[viewer] = &worker;
+    first = last;
+  }
+  for (ViewerThread& worker : state_->workers) worker.await_ready();
+  state_->commons.clock = options.start ? RunClock(*options.start) : RunClock();
+  for (ViewerThread& worker : state_->workers) worker.start();
+}
+
+Swarm::~Swarm() = default;
+
+const RunClock& Swarm::clock() const {
+  return state_->commons.clock;
+}
+
+bool Swarm::holds(Party party) const {
+  return state_->worker_for(party) != nullptr;
+}
+
+bool Swarm::is_admitted(std::uint32_t viewer) const {
+  if (holds(Party::viewer(viewer))) return state_->standings[viewer] >= Standing::kSeated;
+  const ViewerPlan& plan = state_->commons.world.viewers()[viewer];
+  const TrueTime now = clock().now();
+  return plan.join_at + kUsualJoinTime <= now && now < plan.leave_at;
+}
+
+void Swarm::apply(const Fault& fault) {
+  if (fault.target.role == Party::Role::kRelay) {
+    state_->commons.gates[state_->commons.world.position(RelayId{fault.target.index})].apply(fault);
+  } else if (ViewerThread* worker = state_->worker_for(fault.target)) {
+    worker->apply(fault);
+  }
+}
+
+void Swarm::expect_calm_until(TrueTime until) {
+  state_->commons.calm_until = until;
+}
+
+SwarmStatus Swarm::status() const {
+  SwarmStatus status{.threads = static_cast<unsigned>(state_->workers.size())};
+  for (std::size_t viewer = 0; viewer < state_->standings.size(); ++viewer) {
+    const Standing standing = state_->standings[viewer];
+    status.planned += state_->worker_of[viewer] != nullptr ? 1 : 0;
+    status.present += standing != Standing::kAbsent ? 1 : 0;
+    status.seated += standing >= Standing::kSeated ? 1 : 0;
+    status.watching += standing == Standing::kWatching ? 1 : 0;
+    status.refused += standing == Standing::kRefused ? 1 : 0;
+  }
+  for (const ViewerThread& worker : state_->workers) {
+    worker.check();
+    const Lateness own = worker.lateness();
+    const Duration noticeable = std::max(status.lateness.noticeable, own.noticeable);
+    if (own.worst > status.lateness.worst) status.lateness = own;
+    status.lateness.noticeable = noticeable;
+  }
+  return status;
+}
+
+void Swarm::finish() {
+  for (ViewerThread& worker : state_->workers) worker.stop();
+  for (const ViewerThread& worker : state_->workers) worker.note_bytes();
+}
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "lab/swarm/directory.h"
+#include "lab/swarm/lateness.h"
+#include "lab/swarm/run_clock.h"
+#include "lab/world/fault.h"
+#include "service/records/record_store.h"
+
+namespace holdfast::inline lab {
+
+struct SwarmOptions {
+  FleetAccess fleet;
+  // Of `shares` swarms, on as many hosts, that divide the world's viewers. It counts from 0.
+  std::uint32_t share = 0;
+  std::uint32_t shares = 1;
+  unsigned threads = 0;           // zero: as many as its viewers need
+  std::optional<TrueTime> start;  // on the wall clock; by default, once every relay has answered
+  bool shares_by_home = false;    // each takes the viewers of a run of relays, and not every N-th viewer
+};
+
+struct SwarmStatus {
+  std::uint32_t planned = 0;
+  std::uint32_t present = 0;
+  std::uint32_t seated = 0;
+  std::uint32_t watching = 0;
+  std::uint32_t refused = 0;
+  unsigned threads = 0;
+  Lateness lateness;  // of the worst thread
+};
+
+// A world's viewers, joining and leaving on their plans, against a real fleet. It fires no event by itself.
+// Any thread may call it.
+class Swarm {
+ public:
+  // `store` may be null. Throws std::runtime_error if a relay does not answer, or the machine's limits are
+  // too low for so many viewers.
+  Swarm(const World& world, const SwarmOptions& options, RecordStore* store);
+  ~Swarm();
+
+  [[nodiscard]] const RunClock& clock() const;
+  // Whether the viewer or group is in this share.
+  [[nodiscard]] bool holds(Party party) const;
+  // A guess, for a viewer of another share.
+  [[nodiscard]] bool is_admitted(std::uint32_t viewer) const;
+  // Of a fault on a relay, it produces the part between that relay and its viewers.
+  void apply(const Fault& fault);
+  // A promise that apply() will start no fault before then, which lets the swarm work ahead.
+  void expect_calm_until(TrueTime until);
+  // Throws if a thread has failed.
+  [[nodiscard]] SwarmStatus status() const;
+  // Stops the viewers where they stand, and notes the bytes that each was sent.
+  void finish();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,231 @@
+#include "core/base/prefetch.h"
+#include "lab/swarm/connection.h"
+#include "lab/swarm/local_address.h"
+#include "transport/net/udp_socket.h"
+#include "transport/quic/webtransport_client.h"
+
+namespace holdfast::inline lab {
+namespace {
+
+// Half a minute of a held stream.
+constexpr std::size_t kMaxPacketsUnderWay = 16384;
+// A packet that a relay's gate keeps this long may be overtaken.
+constexpr Duration kHeld = 2ms;
+
+// A UDP socket that the thread's loop reads for as long as it exists.
+class WatchedSocket {
+ public:
+  WatchedSocket(Device& device, const Address& peer, UdpSocket::Receiver receiver)
+      : loop_(device.thread.loop), socket_(local_address_for(peer)) {
+    loop_.watch(socket_.descriptor(),
+                [this, &device, &thread = device.thread, receiver = std::move(receiver)] {
+                  prefetch_bytes(&device, sizeof(device));  // during the system call
+                  ++thread.sockets_read;
+                  socket_.receive(receiver);
+                });
+  }
+  ~WatchedSocket() { loop_.unwatch(socket_.descriptor()); }
+  WatchedSocket(const WatchedSocket&) = delete;
+  WatchedSocket& operator=(const WatchedSocket&) = delete;
+
+  UdpSocket* operator->() { return &socket_; }
+
+ private:
+  EventLoop& loop_;
+  UdpSocket socket_;
+};
+
+class WebTransportConnection final : public Connection, WebTransportClientHost {
+ public:
+  WebTransportConnection(TrueTime now, ConnectionId id, const Destination& destination, Device& device,
+                         LabViewer& listener)
+      : id_(id),
+        relay_(destination.relay),
+        address_(destination.watch.address),
+        device_(device),
+        pool_(device.thread.pool),
+        gate_(swarm().gates[swarm().world.position(relay_)]),
+        propagation_(swarm().world.propagation(device.plan, relay_)),
+        listener_(listener),
+        under_way_(pool_, kMaxPacketsUnderWay),
+        client_(Instant{now}, {destination.contact, destination.watch.path, swarm().directory.ca_file()},
+                *this) {
+    open_socket();
+  }
+
+  void move_network(TrueTime now) override {
+    bool sent = false;
+    while (under_way_.next_due() <= now) {
+      Line::Packet packet = under_way_.take();
+      sent |= packet.label.leg == Leg::kAtRelay;
+      advance(packet);
+      pool_.give_back(std::move(packet.bytes));
+    }
+    if (sent) (*socket_)->flush();
+  }
+
+  void prefetch() const override {
+    prefetch_bytes(this, sizeof(*this));
+    under_way_.prefetch();
+  }
+
+  [[nodiscard]] TrueTime network_due() const override { return under_way_.next_due(); }
+
+  void deliver(TrueTime now) override {
+    now_ = now;
+    for (Bytes& packet : inbox_) {
+      if (alive_) client_.on_packet(Instant{now}, packet);
+      pool_.give_back(std::move(packet));
+      poll_at_ = now;
+    }
+    inbox_.clear();
+  }
+
+  TrueTime poll(TrueTime now) override {
+    now_ = now;
+    if (alive_ && now >= poll_at_) {
+      poll_at_ = std::min(client_.poll(Instant{now}).time_since_epoch(), kForever);
+    }
+    return alive_ ? poll_at_ : kForever;
+  }
+
+  [[nodiscard]] bool failed() const override { return !alive_; }
+
+  void send(TrueTime now, ByteView message) override {
+    now_ = poll_at_ = now;
+    if (alive_) client_.send(Instant{now}, message);
+  }
+
+  void close(TrueTime now) override {
+    now_ = now;
+    if (std::exchange(alive_, false)) client_.close(Instant{now});
+  }
+
+  void vanish() override { alive_ = false; }
+
+  void rebind() override {
+    old_socket_ = std::move(socket_);
+    ++binding_;
+    open_socket();
+  }
+
+ private:
+  // Where a packet is when its time comes.
+  enum class Leg : std::uint8_t { kAtSharedLink, kAtLink, kAtViewer, kAtGate, kAtRelay };
+  struct Label {
+    Leg leg{};
+    std::uint8_t binding = 0;  // which of the viewer's addresses it was sent to
+  };
+  using Line = DelayLine<Label>;
+
+  [[nodiscard]] SwarmCommons& swarm() const { return device_.thread.swarm; }
+  [[nodiscard]] Party self() const { return Party::viewer(device_.plan.index); }
+
+  void open_socket() {
+    socket_ = std::make_unique<WatchedSocket>(
+        device_, address_, [this, binding = binding_](const Address& from, ByteView packet) {
+          if (from == address_) on_relay_packet(binding, packet);
+        });
+  }
+
+  void on_relay_packet(std::uint8_t binding, ByteView packet) {
+    device_.down_bytes += packet.size();
+    const TrueTime now = swarm().clock.now();
+    const PacketShape shape = PacketShape::udp(packet.size());
+    for (const TrueTime leaves : gate_.send(now, shape, self())) {
+      const TrueTime at_link = leaves + propagation_;
+      if (leaves < now + kHeld && fate_is_known(at_link)) {
+        under_way_.add(device_.link.down(at_link, shape, relay_), {}, {Leg::kAtViewer, binding},
+                       pool_.copy(packet));
+      } else {
+        ++short_of_link_;
+        const Leg leg = device_.shared_link != nullptr ? Leg::kAtSharedLink : Leg::kAtLink;
+        under_way_.add(Arrivals(at_link), {}, {leg, binding}, pool_.copy(packet));
+      }
+    }
+    device_.wake_at = std::min(device_.wake_at, under_way_.next_due());
+  }
+
+  // Whether nothing can change the link, or reach it first. Asking it at once saves waking the viewer then.
+  [[nodiscard]] bool fate_is_known(TrueTime at_link) const {
+    return device_.shared_link == nullptr && short_of_link_ == 0 &&
+           at_link < swarm().calm_until.load(std::memory_order_relaxed);
+  }
+
+  void advance(Line::Packet& packet) {
+    const PacketShape shape = PacketShape::udp(packet.bytes.size());
+    const auto onward = [&](const Arrivals& arrivals, Leg leg) {
+      under_way_.add(arrivals, {}, {leg, packet.label.binding}, std::move(packet.bytes));
+    };
+    const auto comes_out = [&](Direction way, Duration past_link) {
+      const std::optional<TrueTime> out = device_.link.come_out(packet.at - past_link, way, relay_);
+      if (out && *out + past_link > packet.at) onward(Arrivals(*out + past_link), packet.label.leg);
+      return out == packet.at - past_link;
+    };
+    switch (packet.label.leg) {
+      case Leg::kAtSharedLink:
+        if (const auto out = device_.shared_link->pass(packet.at, shape))
+          onward(Arrivals(*out), Leg::kAtLink);
+        break;
+      case Leg::kAtLink:
+        --short_of_link_;
+        onward(device_.link.down(packet.at, shape, relay_), Leg::kAtViewer);
+        break;
+      case Leg::kAtViewer:
+        if (comes_out(Direction::kIn, {}) && alive_ && packet.label.binding == binding_ &&
+            device_.stall.takes(packet.at, packet.bytes.size())) {
+          prefetch_bytes(packet.bytes.data(), packet.bytes.size());
+          inbox_.push_back(std::move(packet.bytes));
+        }
+        break;
+      case Leg::kAtGate:
+        if (comes_out(Direction::kOut, propagation_))
+          onward(gate_.receive(packet.at, shape, self()), Leg::kAtRelay);
+        break;
+      case Leg::kAtRelay:
+        (*socket_)->send(address_, packet.bytes);
+        break;
+    }
+  }
+
+  void send_packet(ByteView packet) override {
+    under_way_.add(device_.link.up(now_, PacketShape::udp(packet.size()), relay_), propagation_,
+                   {Leg::kAtGate}, pool_.copy(packet));
+  }
+
+  void on_opened(Instant /*now*/) override { listener_.on_opened(id_); }
+
+  void on_message(Instant /*now*/, ByteView message) override {
+    if (alive_) listener_.on_message(id_, message);
+  }
+
+  void on_closed(Instant /*now*/) override { alive_ = false; }
+
+  ConnectionId id_;
+  RelayId relay_;
+  Address address_;
+  Device& device_;
+  PacketPool& pool_;
+  ServerGate& gate_;
+  Duration propagation_;
+  LabViewer& listener_;
+  Line under_way_;
+  std::vector<Bytes> inbox_;
+  TrueTime now_{};
+  TrueTime poll_at_{};
+  std::size_t short_of_link_ = 0;  // packets that have yet to meet the viewer's link
+  bool alive_ = true;
+  std::uint8_t binding_ = 0;
+  std::unique_ptr<WatchedSocket> socket_;
+  std::unique_ptr<WatchedSocket> old_socket_;  // what is still sent to it counts
+  WebTransportClient client_;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> open_webtransport(TrueTime now, ConnectionId id, const Destination& destination,
+                                              Device& device, LabViewer& listener) {
+  return std::make_unique<WebTransportConnection>(now, id, destination, device, listener);
+}
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,103 @@
+#include "lab/world/notes.h"
+
+namespace holdfast::inline lab {
+namespace {
+
+TrueTime shifted(TrueTime at, TrueTime start) {
+  return at >= kForever ? kForever : start + at;
+}
+
+// In the order of Disruption. The records keep their own list, since they outlive any scenario format.
+constexpr std::array kNotedKinds{
+    FaultKind::kOutage, FaultKind::kRate,         FaultKind::kBloat,   FaultKind::kStall,  FaultKind::kPause,
+    FaultKind::kHide,   FaultKind::kDecoderReset, FaultKind::kReload,  FaultKind::kRebind, FaultKind::kSleep,
+    FaultKind::kKill,   FaultKind::kPartition,    FaultKind::kDegrade, FaultKind::kReplay, FaultKind::kClock};
+static_assert(kNotedKinds.size() == raw(Disruption::kClock) + 1);
+
+void note_run(const World& world, TrueTime start, RecordStore& store) {
+  const ChecksSpec& checks = world.scenario().checks;
+  RunStartNote run{
+      .scenario = world.scenario().name,
+      .seed = world.seed(),
+      .at = start,
+      .encoder_round_trip = std::min(world.encoder_rtt(0), world.encoder_rtt(world.encoder_count() - 1)),
+      .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired,
+      .refusals_optional = checks.refusals == ChecksSpec::Refusals::kUnstated};
+  run.masked = checks.masked;
+  run.encoders = world.encoder_count();
+  for (const auto& span : checks.key_free) {
+    run.key_free.push_back({start + from_seconds(span.from_s), start + from_seconds(span.to_s)});
+  }
+  for (const auto& floor : checks.min_admitted) {
+    run.min_admitted.push_back({start + from_seconds(floor.at_s), floor.count});
+  }
+  for (const LinkSpec& link : world.scenario().links) run.links.push_back(link.name);
+  store.note(run);
+}
+
+void note_viewer(const World& world, const ViewerPlan& plan, TrueTime start, RecordStore& store) {
+  const LinkSpec& link = world.scenario().links[plan.link];
+  double mbps = plan.down_mbps;
+  if (plan.group) mbps = std::min(mbps, world.groups()[*plan.group].mbps / world.groups()[*plan.group].size);
+  store.note(ViewerNote{.number = plan.index,
+                        .link = link.name,
+                        .covered = link.covered && !plan.decode_fps,
+                        .witness = world.scenario().cohorts[plan.cohort].witness,
+                        .home = plan.contacts.front(),
+                        .round_trip = plan.rtt,
+                        .downlink_mbps = mbps,
+                        .joins = start + plan.join_at,
+                        .leaves = shifted(plan.leave_at, start),
+                        .retry = plan.retry_max});
+  for (const BreakPlan& each : plan.breaks) {
+    for (TrueTime from = each.first; from < std::min(world.end(), plan.leave_at); from += each.every) {
+      if (from + each.length <= plan.join_at) continue;
+      store.note(FaultNote{FaultKind::kBreak, FaultTarget::kViewer, plan.index, start + from,
+                           start + from + each.length});
+    }
+  }
+}
+
+}  // namespace
+
+void note_world(const World& world, TrueTime start, RecordStore& store) {
+  note_run(world, start, store);
+  for (const RelayPlan& relay : world.relays()) {
+    store.note(RelayNote{relay.id, world.scenario().sites[relay.site].name,
+                         world.sites()[relay.site].core_rtt, relay.max_viewers});
+  }
+  for (const ViewerPlan& plan : world.viewers()) note_viewer(world, plan, start, store);
+}
+
+void note_fault(const World& world, const Fault& fault, TrueTime start, RecordStore& store) {
+  FaultNote note{.kind = kNotedKinds.at(raw(fault.kind)),
+                 .target = FaultTarget::kViewer,
+                 .id = fault.target.index,
+                 .from = start + fault.from,
+                 .until = shifted(fault.until, start),
+                 .peer_all_viewers = fault.peers.all_viewers,
+                 .mbps = fault.mbps};
+  if (fault.target.role == Party::Role::kRelay) note.target = FaultTarget::kRelay;
+  if (fault.target.role == Party::Role::kEncoder) note.target = FaultTarget::kEncoder;
+  if (fault.direction == Direction::kOut) note.direction = FaultDirection::kOut;
+  if (fault.direction == Direction::kIn) note.direction = FaultDirection::kIn;
+  for (const Party peer : fault.peers.listed) {
+    if (peer.is_encoder() && world.encoder_count() > 1) {
+      note.peer_encoders.push_back(peer.index);
+    } else if (peer.is_server()) {
+      note.peer_servers.push_back(peer.is_encoder() ? kRoot : RelayId{peer.index});
+    } else {
+      note.peer_viewers.push_back(peer.index);
+    }
+  }
+  if (fault.target.role != Party::Role::kGroup) {
+    store.note(note);
+    return;
+  }
+  const GroupPlan& group = world.groups()[fault.target.index];
+  note.kind = FaultKind::kGroupRate;
+  note.mbps /= group.size;
+  for (note.id = group.first_viewer; note.id < group.first_viewer + group.size; ++note.id) store.note(note);
+}
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,50 @@
+#include "lab/world/server_link.h"
+
+namespace holdfast::inline lab {
+namespace {
+
+constexpr Duration kServerQueue = 50ms;
+
+enum Label : std::uint8_t { kOut, kIn, kCore, kFaults };
+
+LossSpec own_loss(const World& world, Party server) {
+  return server.is_encoder() ? world.scenario().encoder_link.loss : LossSpec{};
+}
+
+double own_mbps(const World& world, Party server) {
+  Random draws = world.random(World::Stream::kLink, server);
+  return server.is_encoder() ? world.scenario().encoder_link.mbps.draw(draws)
+                             : world.relay(RelayId{server.index}).egress_mbps;
+}
+
+}  // namespace
+
+ServerLink::ServerLink(const World& world, Party server)
+    : world_(world),
+      self_(server),
+      mbps_(own_mbps(world, server)),
+      out_(kServerQueue),
+      in_(kServerQueue),
+      out_loss_(own_loss(world, server), world.random(World::Stream::kLink, server).fork(kOut)),
+      in_loss_(own_loss(world, server), world.random(World::Stream::kLink, server).fork(kIn)),
+      core_(world.random(World::Stream::kLink, server).fork(kCore)),
+      faults_(world.random(World::Stream::kLink, server).fork(kFaults)) {}
+
+Arrivals ServerLink::send(TrueTime now, PacketShape packet, Party to) {
+  const std::optional<TrueTime> leaves = out_.pass(now, packet.wire_bytes, mbps_);
+  if (!leaves) return {};
+  if (to.is_server() && (out_loss_.loses(*leaves) || core_.unit() < world_.core_loss(self_, to))) return {};
+  return faults_.quiet(now) ? Arrivals(*leaves) : faults_.filter(now, Direction::kOut, to, Arrivals(*leaves));
+}
+
+Arrivals ServerLink::receive(TrueTime now, PacketShape packet, Party from) {
+  std::optional<TrueTime> arrives = now;
+  if (self_.is_encoder()) {
+    arrives = in_.pass(now, packet.wire_bytes, mbps_);
+    if (!arrives || in_loss_.loses(*arrives)) return {};
+  }
+  return faults_.quiet(now) ? Arrivals(*arrives)
+                            : faults_.filter(now, Direction::kIn, from, Arrivals(*arrives));
+}
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "lab/world/viewer_link.h"
+
+namespace holdfast::inline lab {
+
+// One server's place on the network: a relay's egress cap or the encoder's link, and the faults on it.
+// A packet between servers meets the sender's send(), World::propagation(), then the receiver's receive().
+// It belongs to one thread.
+class ServerLink {
+ public:
+  ServerLink(const World& world, Party server);
+
+  // Takes every fault whose target is this server.
+  void apply(const Fault& fault) { faults_.apply(fault); }
+  // When the packet leaves for a server or a viewer. Toward a server this includes the core's loss.
+  Arrivals send(TrueTime now, PacketShape packet, Party to);
+  // When the server is handed a packet that reaches it at `now`.
+  Arrivals receive(TrueTime now, PacketShape packet, Party from);
+
+ private:
+  const World& world_;
+  Party self_;
+  double mbps_;
+  Bottleneck out_;
+  Bottleneck in_;
+  Loss out_loss_;
+  Loss in_loss_;
+  Random core_;
+  PathFaults faults_;
+};
+
+}  // namespace holdfast::inline lab

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <aom/aom_encoder.h>
+
+#include <cstdint>
+
+#include "core/base/bytes.h"
+#include "core/source/source.h"
+#include "media/av1/picture.h"
+
+namespace holdfast::inline media {
+
+// libaom's scale: 0 loses nothing, and 63 is the coarsest.
+inline constexpr int kLosslessQuantizer = 0;
+inline constexpr int kCoarsestQuantizer = 63;
+
+struct Effort {
+  int quantizer = 0;
+  int speed = 0;
+  bool has_palette = true;
+};
+
+// libaom in real-time screen mode, for one picture size. It decides nothing: the caller names each frame's
+// slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
+class AomEncoder {
+ public:
+  explicit AomEncoder(PictureSize size);
+  ~AomEncoder();
+  AomEncoder(const AomEncoder&) = delete;
+  AomEncoder& operator=(const AomEncoder&) = delete;
+
+  [[nodiscard]] PictureSize size() const;
+
+  Bytes encode(const Picture& picture, const EncodeRequest& request, Effort effort);
+  // Of the last frame, and valid until the next.
+  [[nodiscard]] PictureView reconstruction();
+  // Overwrites that slot's pixels, and so those of every slot that holds the same frame. A key must be first.
+  void load(std::uint8_t slot, const Picture& picture);
+
+ private:
+  void choose_tools();
+  void declare_layers(int quantizer);
+  void choose_slots(const EncodeRequest& request);
+  void check(aom_codec_err_t result) const;
+
+  aom_codec_enc_cfg_t config_{};
+  aom_codec_ctx_t codec_{};
+  aom_codec_pts_t frames_ = 0;
+  bool is_lossless_ = false;
+};
+
+}  // namespace holdfast::inline media

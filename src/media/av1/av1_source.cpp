@@ -1,0 +1,161 @@
+#include "media/av1/av1_source.h"
+
+#include <utility>
+
+#include "core/base/invariant.h"
+#include "transport/net/clock.h"
+#include "transport/net/wait.h"
+
+namespace holdfast::inline media {
+namespace {
+
+// One second. Past it the oldest is dropped.
+constexpr std::size_t kMaxUntakenAudio = 50;
+// Past these an encode has hung. A key of small text takes most of a second on a busy host.
+constexpr Duration kMaxFrameTime = 1s;
+constexpr Duration kMaxKeyTime = 3s;
+
+Encoded to_encoded(FrameId id, bool is_join_key, std::optional<Bytes> payload) {
+  if (!payload) return {.id = id, .is_join_key = is_join_key, .is_wrong = true};
+  return {.id = id, .is_join_key = is_join_key, .payload = *std::move(payload)};
+}
+
+}  // namespace
+
+Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
+    : wake_(std::move(wake)), frames_(max_mbps), capturer_(wake_), follower_(wake_) {}
+
+void Av1Source::show(SharedPicture picture, Instant at) {
+  state_ = SourceState::kLive;
+  capturer_.show(std::move(picture), at);
+}
+
+void Av1Source::play(AudioPacket packet) {
+  if (state_ == SourceState::kEnded) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (audio_.size() == kMaxUntakenAudio) audio_.pop_front();
+    audio_.push_back(std::move(packet));
+  }
+  wake_();
+}
+
+void Av1Source::disconnect() {
+  SourceState live = SourceState::kLive;
+  if (state_.compare_exchange_strong(live, SourceState::kDisconnected)) wake_();
+}
+
+void Av1Source::end() {
+  capturer_.stop();
+  state_ = SourceState::kEnded;
+  wake_();
+}
+
+void Av1Source::wait_until_streaming(const std::stop_token& stop, Instant latest) {
+  std::unique_lock lock(mutex_);
+  streaming_.wait_until(lock, stop, to_steady(latest), [this] { return is_streaming_; });
+}
+
+SourceState Av1Source::state() const {
+  const SourceState state = state_;
+  return state == SourceState::kLive && monotonic_now() >= hung_at_.load() ? SourceState::kDisconnected
+                                                                           : state;
+}
+
+Instant Av1Source::deadline() const {
+  const Instant hung_at = hung_at_;
+  return hung_at > monotonic_now() ? hung_at : kNever;
+}
+
+std::optional<Capture> Av1Source::take_capture(Instant until) {
+  std::optional<Capturer::Taken> taken = capturer_.take(until);
+  if (!taken || state_ == SourceState::kEnded) return std::nullopt;
+  taken_ = std::move(*taken);
+  if (captured_size_.exchange(taken_.picture->size()) != taken_.picture->size()) {
+    has_reference_ = false;
+    frame_thread_.post([this] { frames_.prepare(captured_size_); });
+  }
+  taken_.capture.id = FrameId{raw(taken_.capture.id) + id_offset_};
+  taken_.capture.needs_key = !has_reference_;
+  return taken_.capture;
+}
+
+void Av1Source::encode(Instant now, const EncodeRequest& request) {
+  slots_.apply(request);
+  invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
+  const bool key = is_key(request.kind);
+  invariant(key || has_reference_, "a picture of a new size gets a key");
+  has_reference_ = true;
+  const Instant hung_at = hung_at_ = now + (key ? kMaxKeyTime : kMaxFrameTime);
+  frame_thread_.post([this, now, hung_at, request, picture = taken_.picture] {
+    std::optional<Bytes> payload = frames_.encode(now, picture, request);
+    const bool is_new_spine = payload && request.kind != FrameKind::kInner;
+    finish({to_encoded(request.id, false, std::move(payload)), is_new_spine ? frames_.spine() : Spine{}});
+    Instant own = hung_at;  // the next encode may have been asked for already
+    hung_at_.compare_exchange_strong(own, kNever);
+  });
+}
+
+void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
+  invariant(spine != FrameId{} && spine == spine_id_, "a join key is of the newest finished spine frame");
+  join_key_thread_.post(
+      [this, spine, from = spine_] { finish({to_encoded(spine, true, join_keys_.encode(from))}); });
+}
+
+void Av1Source::follow(Instant /*now*/, const FollowedFrame& frame) {
+  follower_.follow(frame);
+  note_streaming();  // so that a standby's recording starts with the leader's
+}
+
+void Av1Source::renumber(FrameId id) {
+  id_offset_ += raw(id) - raw(taken_.capture.id);
+  taken_.capture.id = id;
+  slots_.renumber();
+}
+
+bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
+  const SharedPicture followed = follower_.picture();
+  if (!followed || followed->size() != captured_size_.load()) return false;
+  slots_.keep_only(reference, slot);
+  has_reference_ = true;
+  spine_id_ = reference;
+  spine_ = {{slot, followed}};
+  frame_thread_.post([this, slot, followed] { frames_.resume(slot, followed); });
+  return true;
+}
+
+void Av1Source::note_streaming() {
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(is_streaming_, true)) streaming_.notify_all();
+}
+
+void Av1Source::finish(Finished finished) {
+  {
+    const std::scoped_lock lock(mutex_);
+    finished_.push_back(std::move(finished));
+  }
+  note_streaming();
+  wake_();
+}
+
+std::optional<Encoded> Av1Source::take_encoded(Instant /*now*/) {
+  const std::scoped_lock lock(mutex_);
+  if (finished_.empty()) return std::nullopt;
+  Finished finished = std::move(finished_.front());
+  finished_.pop_front();
+  if (finished.spine.decoded.picture) {
+    spine_id_ = finished.encoded.id;
+    spine_ = std::move(finished.spine);
+  }
+  return std::move(finished.encoded);
+}
+
+std::optional<AudioPacket> Av1Source::take_audio(Instant /*now*/) {
+  const std::scoped_lock lock(mutex_);
+  if (audio_.empty()) return std::nullopt;
+  AudioPacket packet = std::move(audio_.front());
+  audio_.pop_front();
+  return packet;
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+
+#include "core/source/slot_table.h"
+#include "core/source/source.h"
+#include "media/av1/capturer.h"
+#include "media/av1/follower.h"
+#include "media/av1/frame_coder.h"
+#include "media/av1/job_thread.h"
+#include "media/av1/join_key_coder.h"
+
+namespace holdfast::inline media {
+
+// A real screen as AV1, encoded on threads of its own. Its instants are those of monotonic_now().
+class Av1Source : public Source {
+ public:
+  // `wake` is called on any thread, whenever a take_ call, following() or state() has something new.
+  Av1Source(double max_mbps, std::function<void()> wake);
+
+  // For whatever feeds it, on any thread. A picture makes it live.
+  void show(SharedPicture picture, Instant at);
+  void play(AudioPacket packet);
+  // The last picture goes on being captured, so that viewers stay attached until the input is back.
+  void disconnect();
+  void end();
+  // Blocks until the first frame has been encoded or followed, but not past `latest`.
+  void wait_until_streaming(const std::stop_token& stop, Instant latest);
+
+  [[nodiscard]] SourceFormat format() const override { return {CodecId::kAv1, kCapturesPerSecond}; }
+  // An encode that hangs counts as a lost input, so that a standby takes over.
+  [[nodiscard]] SourceState state() const override;
+
+  std::optional<Capture> take_capture(Instant until) override;
+  void encode(Instant now, const EncodeRequest& request) override;
+  void encode_join_key(Instant now, FrameId spine) override;
+  std::optional<Encoded> take_encoded(Instant now) override;
+  std::optional<AudioPacket> take_audio(Instant now) override;
+  void follow(Instant /*now*/, const FollowedFrame& frame) override;
+  Following following(Instant /*now*/) override { return follower_.state(); }
+  void renumber(FrameId id) override;
+  bool resume(Instant now, FrameId reference, std::uint8_t slot) override;
+  [[nodiscard]] Instant deadline() const override;
+
+ private:
+  struct Finished {
+    Encoded encoded;
+    Spine spine;  // empty unless the frame is on it
+  };
+
+  void finish(Finished finished);
+  void note_streaming();
+
+  std::function<void()> wake_;
+  std::atomic<SourceState> state_ = SourceState::kNotStarted;
+  std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
+  std::atomic<PictureSize> captured_size_;
+
+  std::mutex mutex_;
+  std::deque<Finished> finished_;  // a frame and a join key at most
+  std::deque<AudioPacket> audio_;
+  bool is_streaming_ = false;
+  std::condition_variable_any streaming_;
+
+  // The core's thread alone uses these.
+  Capturer::Taken taken_;
+  std::uint64_t id_offset_ = 0;  // from the capturer's numbers to the stream's, modulo 2^64
+  SlotTable slots_;
+  bool has_reference_ = false;  // of the captured size
+  FrameId spine_id_{};
+  Spine spine_;
+
+  FrameCoder frames_;
+  JoinKeyCoder join_keys_;
+  Capturer capturer_;
+  Follower follower_;
+  JobThread frame_thread_;
+  JobThread join_key_thread_;
+};
+
+}  // namespace holdfast::inline media

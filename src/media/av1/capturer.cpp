@@ -1,0 +1,88 @@
+#include "media/av1/capturer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "media/av1/change_guess.h"
+#include "transport/net/clock.h"
+#include "transport/net/wait.h"
+
+namespace holdfast::inline media {
+namespace {
+
+// Past this the oldest is dropped, and the next one answers for its change.
+constexpr std::size_t kMaxUntaken = 64;
+// Half a second, for a new leader to code what the old one never sent. At 2560x1440 they take up to 88 MB.
+constexpr std::size_t kMaxPictures = 16;
+
+}  // namespace
+
+Capturer::Capturer(std::function<void()> wake)
+    : wake_(std::move(wake)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Capturer::show(SharedPicture picture, Instant at) {
+  const std::scoped_lock lock(mutex_);
+  fresh_ = std::move(picture);
+  fresh_at_ = at;
+  fresh_shown_ = monotonic_now();
+  shown_.notify_one();
+}
+
+void Capturer::stop() {
+  thread_.request_stop();
+}
+
+std::optional<Capturer::Taken> Capturer::take(Instant until) {
+  const std::scoped_lock lock(mutex_);
+  if (untaken_.empty() || untaken_.front().made > until) return std::nullopt;
+  Taken taken{untaken_.front().capture,
+              untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)].picture};
+  untaken_.pop_front();
+  return taken;
+}
+
+void Capturer::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (!shown_.wait(lock, stop, [this] { return fresh_ != nullptr; })) return;
+  const Instant origin = fresh_shown_;
+  lock.unlock();
+
+  SharedPicture last;
+  Instant last_at = kLongAgo;
+  for (std::int64_t period = 0;; ++period) {
+    period = std::max(period, ((monotonic_now() - origin) / kCapturePeriod) - 2);  // the process was paused
+    // Each capture takes the first picture to come within a period of its time. One that came earlier gives
+    // way to the next, so that an input that runs ahead loses one picture instead of delaying them all.
+    const Instant nominal = origin + (period * kCapturePeriod);
+    lock.lock();
+    shown_.wait_until(lock, stop, to_steady(nominal + kCapturePeriod),
+                      [&] { return fresh_ != nullptr && fresh_shown_ >= nominal - kCapturePeriod; });
+    last_at = std::max(fresh_ ? fresh_at_ : monotonic_now(), last_at + Duration{1});
+    SharedPicture picture = fresh_ ? std::exchange(fresh_, nullptr) : last;
+    lock.unlock();
+    if (stop.stop_requested()) return;
+
+    const bool comparable = last != nullptr && last->size() == picture->size();
+    offer({.id = FrameId{static_cast<std::uint64_t>(period) + 1},
+           .at = last_at,
+           .change_bytes = comparable ? guess_change(*last, *picture).bytes : 0},
+          picture);
+    last = std::move(picture);
+  }
+}
+
+void Capturer::offer(Capture capture, SharedPicture picture) {
+  {
+    const std::scoped_lock lock(mutex_);
+    untaken_.push_back({{capture, std::move(picture)}, std::min(capture.at, monotonic_now())});
+    if (untaken_.size() > kMaxPictures) untaken_[untaken_.size() - kMaxPictures - 1].picture = nullptr;
+    if (untaken_.size() > kMaxUntaken) {
+      std::uint32_t& change_bytes = untaken_[1].capture.change_bytes;
+      change_bytes = std::max(untaken_[0].capture.change_bytes, change_bytes);
+      untaken_.pop_front();
+    }
+  }
+  wake_();
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "core/source/source.h"
+#include "media/av1/picture.h"
+
+namespace holdfast::inline media {
+
+inline constexpr int kCapturesPerSecond = 30;
+inline constexpr Duration kCapturePeriod = Duration{1s} / kCapturesPerSecond;
+
+// Turns pictures that come at any rate into one capture for each period. A new picture is captured as soon
+// as it comes, and a period that brings none repeats the last. Any thread may call.
+class Capturer {
+ public:
+  struct Taken {
+    Capture capture;
+    SharedPicture picture;  // a later capture's, if this one was left for over half a second
+  };
+
+  explicit Capturer(std::function<void()> wake);
+
+  void show(SharedPicture picture, Instant at);
+  void stop();
+  // The oldest, if it was made by `until`.
+  std::optional<Taken> take(Instant until);
+
+ private:
+  struct Untaken : Taken {
+    Instant made;  // never in the future, as an input's own times may be
+  };
+
+  void run(const std::stop_token& stop);
+  void offer(Capture capture, SharedPicture picture);
+
+  std::function<void()> wake_;
+  std::mutex mutex_;
+  std::condition_variable_any shown_;
+  SharedPicture fresh_;  // shown, and not yet captured
+  Instant fresh_at_;
+  Instant fresh_shown_;
+  std::deque<Untaken> untaken_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "media/av1/picture.h"
+
+namespace holdfast::inline media {
+
+struct Change {
+  std::uint32_t bytes = 0;
+  bool is_photo = false;  // it is nearly all photograph or film, with little text or drawing
+  bool is_edit = false;   // it is small, and has a bold stroke, such as a letter or a pointer
+};
+
+// Roughly what `after` costs when predicted from `before`. It tells a scroll, which changes every pixel and
+// is cheap, from a new slide, in about a millisecond. The pictures have one size.
+Change guess_change(const Picture& before, const Picture& after);
+
+}  // namespace holdfast::inline media

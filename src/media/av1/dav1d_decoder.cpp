@@ -1,0 +1,83 @@
+#include "media/av1/dav1d_decoder.h"
+
+#include <dav1d/dav1d.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "core/base/invariant.h"
+
+namespace holdfast::inline media {
+namespace {
+
+// AV1's level 5, which every stream fits. A damaged header could otherwise ask for gigabytes.
+constexpr unsigned kMaxPixels = 8912896;
+
+bool is_picture(const Dav1dPictureParameters& form) {
+  return form.layout == DAV1D_PIXEL_LAYOUT_I420 && form.bpc == 8 && form.w % 2 == 0 && form.h % 2 == 0;
+}
+
+std::uint8_t* row_of(const Dav1dPicture& picture, int plane, int y = 0) {
+  return static_cast<std::uint8_t*>(picture.data[plane]) + (y * picture.stride[std::min(plane, 1)]);
+}
+
+}  // namespace
+
+Dav1dDecoder::Dav1dDecoder(int threads) : shown_(std::make_unique<Dav1dPicture>()) {
+  Dav1dSettings settings{};
+  dav1d_default_settings(&settings);
+  settings.n_threads = threads;
+  settings.max_frame_delay = 1;
+  settings.frame_size_limit = kMaxPixels;
+  settings.logger.callback = nullptr;
+  invariant(dav1d_open(&context_, &settings) == 0, "dav1d starts");
+}
+
+Dav1dDecoder::~Dav1dDecoder() {
+  dav1d_picture_unref(shown_.get());
+  dav1d_close(&context_);
+}
+
+std::optional<Picture> Dav1dDecoder::decode(ByteView frame) {
+  return std::optional<Picture>(show(frame));
+}
+
+std::optional<PictureView> Dav1dDecoder::show(ByteView frame) {
+  if (!try_decode(frame)) {
+    dav1d_flush(context_);
+    return std::nullopt;
+  }
+  return PictureView{{shown_->p.w, shown_->p.h},
+                     {row_of(*shown_, 0), row_of(*shown_, 1), row_of(*shown_, 2)},
+                     {shown_->stride[0], shown_->stride[1], shown_->stride[1]}};
+}
+
+// dav1d has no call for this, but the picture that it gives out is the very buffer that its slots hold.
+void Dav1dDecoder::start_from(ByteView key, const Picture& picture) {
+  const std::optional<PictureView> blank = show(key);
+  invariant(blank && blank->size == picture.size(), "the key is of the picture's size");
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    for (int y = 0; y < picture.height(plane); ++y)
+      std::copy_n(picture.row(plane, y), picture.width(plane), row_of(*shown_, plane, y));
+  }
+}
+
+bool Dav1dDecoder::try_decode(ByteView frame) {
+  dav1d_picture_unref(shown_.get());
+  if (frame.empty()) return false;
+  Dav1dData data{};
+  std::ranges::copy(frame, dav1d_data_create(&data, frame.size()));
+  const int sent = dav1d_send_data(context_, &data);
+  dav1d_data_unref(&data);
+  if (sent != 0) return false;
+  Dav1dPicture next{};
+  int result = 0;
+  while ((result = dav1d_get_picture(context_, &next)) == 0) {
+    dav1d_picture_unref(shown_.get());
+    *shown_ = std::exchange(next, {});
+  }
+  return result == DAV1D_ERR(EAGAIN) && shown_->data[0] != nullptr && is_picture(shown_->p);
+}
+
+}  // namespace holdfast::inline media

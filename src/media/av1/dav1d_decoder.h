@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "core/base/bytes.h"
+#include "media/av1/picture.h"
+
+struct Dav1dContext;
+struct Dav1dPicture;
+
+namespace holdfast::inline media {
+
+// A frame waits for its check, while libaom's cores stand idle.
+inline constexpr int kCheckingThreads = 4;
+
+// The AV1 decoder that browsers use. It shares no code with the encoder.
+class Dav1dDecoder {
+ public:
+  explicit Dav1dDecoder(int threads = 1);
+  ~Dav1dDecoder();
+  Dav1dDecoder(const Dav1dDecoder&) = delete;
+  Dav1dDecoder& operator=(const Dav1dDecoder&) = delete;
+
+  // Gives the last picture, if there are several. Fails on a frame that is damaged or is no Picture, and from
+  // then on until a key.
+  std::optional<Picture> decode(ByteView frame);
+  // The same with no copy. The view is valid until the next call.
+  std::optional<PictureView> show(ByteView frame);
+  // Puts the picture in every slot. `key` is any key of that size, and gives the sequence header.
+  void start_from(ByteView key, const Picture& picture);
+
+ private:
+  bool try_decode(ByteView frame);
+
+  Dav1dContext* context_ = nullptr;
+  std::unique_ptr<Dav1dPicture> shown_;
+};
+
+}  // namespace holdfast::inline media

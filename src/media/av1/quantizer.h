@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "core/base/time.h"
+#include "core/source/source.h"
+#include "media/av1/change_guess.h"
+
+namespace holdfast::inline media {
+
+struct Quality {
+  int quantizer = 0;
+  bool is_sharper = false;  // it is to improve the parts that have not changed
+  bool is_afresh = false;   // those are too coarse to build on
+};
+
+// Chooses each frame's quantizer: the usual one while the stream is well under its cap, a coarser one as it
+// nears the cap or where few frames inherit it, and a finer one once a change has come to rest.
+class Quantizer {
+ public:
+  static constexpr int kSharpest = 20;
+  static constexpr int kUsual = 32;
+
+  explicit Quantizer(double max_mbps);
+
+  Quality choose(Instant now, const EncodeRequest& request, const Change& change);
+  void spend(std::size_t bytes);
+
+ private:
+  [[nodiscard]] int affordable(std::uint32_t guessed_bytes) const;
+  Quality choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving);
+
+  double bytes_per_second_;
+  // The rest of the cap is room for bursts, so that the core seldom has to skip a capture.
+  double sustained_per_second_;
+  // Backlogs in bytes: up to the first the quantizer is the usual one, and at the second it is the coarsest.
+  double easy_backlog_;
+  double full_backlog_;
+  double backlog_ = 0;
+  Instant drained_ = kLongAgo;
+  Instant moved_ = kLongAgo;
+  int of_spine_ = kUsual;
+  // Of the changes that are yet to be sharpened.
+  std::uint32_t largest_bytes_ = 0;
+  bool is_coarse_ = false;
+};
+
+}  // namespace holdfast::inline media

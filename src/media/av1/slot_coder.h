@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+
+#include "core/source/source.h"
+#include "media/av1/aom_encoder.h"
+#include "media/av1/change_guess.h"
+#include "media/av1/picture.h"
+#include "media/av1/quantizer.h"
+
+namespace holdfast::inline media {
+
+// A smaller frame takes little time, and draws little.
+inline constexpr std::uint32_t kLargeFrameBytes = 4000;
+
+// libaom is written for a chain of frames. This makes it predict well from any slot, and from a picture that
+// another process made.
+class SlotCoder {
+ public:
+  // Takes some tens of milliseconds, so that no later frame waits for libaom to set itself up.
+  explicit SlotCoder(PictureSize size);
+
+  [[nodiscard]] PictureSize size() const { return encoder_.size(); }
+  [[nodiscard]] ByteView blank_key() const { return blank_key_; }
+  // What the slot's frame was made from.
+  [[nodiscard]] const Picture& original(std::uint8_t slot) const;
+  // What libaom believes that a decoder shows for the last frame. Valid until the next.
+  [[nodiscard]] PictureView reconstruction() { return encoder_.reconstruction(); }
+
+  // Makes that picture the only reference. Slots may share a buffer in libaom, so the others are lost.
+  void start_from(std::uint8_t slot, const SharedPicture& decoded);
+  Bytes encode_key(const SharedPicture& picture, int quantizer);
+  Bytes predict(const SharedPicture& picture, const EncodeRequest& request, Quality quality,
+                const Change& change);
+
+ private:
+  void compare_with(const SharedPicture& input, std::uint8_t slot);
+  Bytes encode(const SharedPicture& picture, const EncodeRequest& request, Effort effort);
+  [[nodiscard]] const SharedPicture& compared_input(std::uint8_t slot) const;
+
+  AomEncoder encoder_;
+  Bytes blank_key_;
+  std::array<SharedPicture, kSlotCount> originals_;
+  // libaom finds what moved by comparing with one of these inputs, whatever the reference is.
+  SharedPicture last_input_;
+  SharedPicture last_spine_input_;
+  std::uint8_t last_refreshed_ = kNoSlot;
+};
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,81 @@
+#include "media/input/byte_feed.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include "media/input/input_place.h"
+#include "transport/net/clock.h"
+#include "transport/net/descriptor.h"
+
+namespace holdfast::inline media {
+namespace {
+
+class PipeFeed final : public ByteFeed {
+ public:
+  explicit PipeFeed(int descriptor) : pipe_(descriptor) {}
+
+  int read(std::span<std::uint8_t> into) override {
+    pollfd readable{.fd = pipe_.get(), .events = POLLIN};
+    if (poll(&readable, 1, kFeedWaitMs) <= 0) return 0;
+    const ssize_t bytes = ::read(pipe_.get(), into.data(), into.size());
+    if (bytes < 0) return errno == EAGAIN || errno == EINTR ? 0 : AVERROR(errno);
+    return bytes == 0 ? AVERROR_EOF : static_cast<int>(bytes);
+  }
+
+ private:
+  Descriptor pipe_;
+};
+
+class SrtFeed final : public ByteFeed {
+ public:
+  explicit SrtFeed(std::unique_ptr<SrtCall> call) : call_(std::move(call)) {}
+
+  int read(std::span<std::uint8_t> into) override {
+    const std::optional<std::size_t> bytes = call_->read(into);
+    return bytes ? static_cast<int>(*bytes) : AVERROR_EOF;
+  }
+
+ private:
+  std::unique_ptr<SrtCall> call_;
+};
+
+class FfmpegFeed final : public ByteFeed {
+ public:
+  FfmpegFeed(AVIOContext* io, std::atomic<Instant>* interrupts_at) : io_(io), interrupts_at_(interrupts_at) {}
+  ~FfmpegFeed() override { avio_closep(&io_); }
+
+  int read(std::span<std::uint8_t> into) override {
+    if (interrupts_at_ != nullptr) *interrupts_at_ = monotonic_now() + std::chrono::milliseconds(kFeedWaitMs);
+    const int result = avio_read_partial(io_, into.data(), static_cast<int>(into.size()));
+    if (interrupts_at_ != nullptr) *interrupts_at_ = kNever;
+    if (result != AVERROR_EXIT) return result;
+    io_->error = 0;
+    io_->eof_reached = 0;
+    return 0;
+  }
+
+ private:
+  AVIOContext* io_;
+  std::atomic<Instant>* interrupts_at_;
+};
+
+}  // namespace
+
+tl::expected<std::unique_ptr<ByteFeed>, int> open_pipe_feed(const std::string& path) {
+  // Standard input may be a socket, which cannot be opened by name.
+  const int descriptor = path == kStandardInput ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
+                                                : ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor < 0) return tl::unexpected(AVERROR(errno));
+  return std::make_unique<PipeFeed>(descriptor);
+}
+
+std::unique_ptr<ByteFeed> adopt_feed(AVIOContext* io, std::atomic<Instant>* interrupts_at) {
+  return std::make_unique<FfmpegFeed>(io, interrupts_at);
+}
+
+std::unique_ptr<ByteFeed> adopt_feed(std::unique_ptr<SrtCall> call) {
+  return call ? std::make_unique<SrtFeed>(std::move(call)) : nullptr;
+}
+
+}  // namespace holdfast::inline media

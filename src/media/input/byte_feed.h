@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "core/base/time.h"
+#include "media/input/ffmpeg.h"
+#include "transport/srt/srt_listener.h"
+
+namespace holdfast::inline media {
+
+inline constexpr int kFeedWaitMs = 50;
+
+// The bytes of an input, in order. Unlike FFmpeg's own reading, it can tell that nothing has come.
+class ByteFeed {
+ public:
+  ByteFeed() = default;
+  ByteFeed(const ByteFeed&) = delete;
+  ByteFeed& operator=(const ByteFeed&) = delete;
+  virtual ~ByteFeed() = default;
+
+  // Returns how many bytes it read, which is 0 if none came in about kFeedWaitMs, or an AVERROR.
+  virtual int read(std::span<std::uint8_t> into) = 0;
+};
+
+// The error is an AVERROR.
+tl::expected<std::unique_ptr<ByteFeed>, int> open_pipe_feed(const std::string& path);
+// Takes over what FFmpeg has opened. With `interrupts_at`, which that connection's interrupt callback must
+// heed, a read returns in time. Without, it waits for bytes.
+std::unique_ptr<ByteFeed> adopt_feed(AVIOContext* io, std::atomic<Instant>* interrupts_at);
+// Null for a null call.
+std::unique_ptr<ByteFeed> adopt_feed(std::unique_ptr<SrtCall> call);
+
+}  // namespace holdfast::inline media

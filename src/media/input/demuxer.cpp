@@ -1,0 +1,181 @@
+#include "media/input/demuxer.h"
+
+#include <array>
+#include <cstdio>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "transport/net/clock.h"
+
+namespace holdfast::inline media {
+namespace {
+
+constexpr Duration kOpenTime = 10s;
+constexpr int kBufferBytes = 32 << 10;
+
+// FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
+thread_local std::string first_complaint;
+
+void keep_complaint(void* /*source*/, int level, const char* format, va_list arguments) {
+  if (level > AV_LOG_ERROR || !first_complaint.empty()) return;
+  std::array<char, 200> line{};
+  std::vsnprintf(line.data(), line.size(), format, arguments);
+  first_complaint = line.data();
+  first_complaint.resize(std::min(first_complaint.size(), first_complaint.find_first_of("\r\n")));
+}
+
+// Left alone, FFmpeg trusts any certificate. An option for the input would not reach a playlist's segments.
+int open_verified(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
+                  AVDictionary** options) {
+  static const auto open_plainly = Owned<AVFormatContext>(avformat_alloc_context())->io_open;
+  AVDictionary* own = nullptr;
+  AVDictionary** given = options == nullptr ? &own : options;
+  av_dict_set(given, "tls_verify", "1", 0);
+  const int result = open_plainly(input, opened, url, flags, given);
+  av_dict_set(given, "tls_verify", nullptr, 0);  // left over, unless there was TLS
+  av_dict_free(&own);
+  return result;
+}
+
+}  // namespace
+
+tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPlace& place,
+                                                                  std::stop_token stop,
+                                                                  std::function<void()> on_waiting,
+                                                                  std::unique_ptr<ByteFeed> call) {
+  static std::once_flag once;
+  std::call_once(once, av_log_set_callback, keep_complaint);
+
+  std::unique_ptr<Demuxer> demuxer(new Demuxer(place, std::move(stop)));
+  if (call || !place.listens) demuxer->deadline_ = monotonic_now() + kOpenTime;
+  demuxer->on_waiting_ = std::move(on_waiting);
+  demuxer->feed_ = std::move(call);
+  return demuxer->connect().map([&] { return std::move(demuxer); });
+}
+
+bool Demuxer::is_transport_stream() const {
+  return context_->iformat == av_find_input_format("mpegts");
+}
+
+tl::expected<void, std::string> Demuxer::connect() {
+  first_complaint.clear();
+  if (place_.is_pipe) {
+    auto pipe = open_pipe_feed(place_.url);
+    if (!pipe) return tl::unexpected(explain(pipe.error()));
+    feed_ = std::move(*pipe);
+  }
+  AVDictionary* options = nullptr;
+  // Otherwise the %20d in "my%20deck.png" would stand for the numbers of a series of images.
+  if (place_.is_file) av_dict_set(&options, "pattern_type", "none", 0);
+  for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
+  const AVInputFormat* device = place_.device.empty() ? nullptr : av_find_input_format(place_.device.c_str());
+  const int opened = open_context(device, &options);
+  const AVDictionaryEntry* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX);
+  // Only a device's options are the user's own words.
+  const std::string unknown_option = unused == nullptr || device == nullptr ? "" : unused->key;
+  av_dict_free(&options);
+  if (opened == AVERROR(EIO) && place_.url.starts_with("srt:") && !place_.listens) {
+    return tl::unexpected<std::string>(
+        "no answer, or a wrong passphrase (to wait for a sender, add mode=listener)");
+  }
+  if (opened < 0) return tl::unexpected(explain(opened));
+  if (!unknown_option.empty()) return tl::unexpected("it has no option " + unknown_option);
+  return {};
+}
+
+int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
+  context_.reset();
+  ++generation_;
+  AVFormatContext* context = avformat_alloc_context();
+  context->interrupt_callback = {must_give_up, this};
+  if (feed_ || !place_.listens) context->io_open = open_verified;
+  if (feed_) {
+    io_.reset(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 0, this,
+                                 read_feed, nullptr, nullptr));
+    context->pb = io_.get();
+    // FFmpeg limits what a playlist may name by the protocol that it came over, which a feed hides.
+    av_opt_set(context, "protocol_whitelist", "none", 0);
+  }
+  is_opening_ = true;
+  int result = avformat_open_input(&context, place_.url.c_str(), format, options);
+  context_.reset(context);
+  if (result >= 0 && !feed_ && is_transport_stream()) {
+    // The header's reader has gone back to the first byte, so the same connection can start again, through
+    // the gate. An HTTP read that is interrupted would send its request again.
+    context->flags |= AVFMT_FLAG_CUSTOM_IO;
+    feed_ = adopt_feed(context->pb, place_.kind == InputKind::kNetwork ? &interrupts_at_ : nullptr);
+    return open_context(context->iformat, nullptr);
+  }
+  if (result >= 0 && !is_transport_stream()) gate_.open_wide();
+  // On a live input this would hold back the first seconds, and the decoders find out all that it does.
+  if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream())) {
+    result = avformat_find_stream_info(context, nullptr);
+  }
+  is_opening_ = false;
+  return std::min(result, 0);
+}
+
+// At a stop of the gate, FFmpeg takes the input to have ended, and so gives up all that it holds.
+int Demuxer::read_feed(void* demuxer, std::uint8_t* into, int size) {
+  auto& self = *static_cast<Demuxer*>(demuxer);
+  while (must_give_up(demuxer) == 0) {
+    const std::size_t taken = self.gate_.take({into, static_cast<std::size_t>(size)});
+    if (taken > 0) return static_cast<int>(taken);
+    if (self.gate_.stop() == TsGate::Stop::kStill && self.is_opening_) {
+      self.gate_.pad();
+      continue;
+    }
+    if (self.gate_.stop() != TsGate::Stop::kNone) return AVERROR_EOF;
+    std::array<std::uint8_t, kBufferBytes> fresh;  // NOLINT(*-member-init)
+    const Instant before = monotonic_now();
+    const int bytes = self.feed_->read(fresh);
+    if (bytes < 0) return bytes;
+    self.gate_.put(ByteView(fresh).first(static_cast<std::size_t>(bytes)), monotonic_now() - before);
+  }
+  return AVERROR_EXIT;
+}
+
+// FFmpeg asks whenever it waits, so the first time shows that a listener has its port.
+int Demuxer::must_give_up(void* demuxer) {
+  const auto& self = *static_cast<Demuxer*>(demuxer);
+  if (self.on_waiting_) self.on_waiting_();
+  return self.stop_.stop_requested() ||
+                 monotonic_now() > std::min(self.deadline_.load(), self.interrupts_at_.load())
+             ? 1
+             : 0;
+}
+
+tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
+  first_complaint.clear();
+  deadline_ = monotonic_now() + patience;
+  Owned<AVPacket> packet(av_packet_alloc());
+  while (must_give_up(this) == 0) {
+    const int result = av_read_frame(context_.get(), packet.get());
+    if (result >= 0) return packet;
+    if (result == AVERROR(EAGAIN)) {
+      std::this_thread::sleep_for(2ms);
+      continue;
+    }
+    if (result != AVERROR_EOF) return tl::unexpected(explain(result));
+    const TsGate::Stop stop = gate_.stop();
+    if (stop == TsGate::Stop::kNone) return nullptr;
+    gate_.go_on();
+    io_->eof_reached = 0;
+    const int opened = stop == TsGate::Stop::kNewTables ? open_context(context_->iformat, nullptr) : 0;
+    if (opened < 0) return tl::unexpected(explain(opened));
+  }
+  return tl::unexpected(explain(AVERROR_EXIT));
+}
+
+std::string Demuxer::explain(int error) const {
+  if (error == AVERROR_EXIT) return "nothing came in time";
+  // With no URL, FFmpeg's messages hold no secret.
+  const bool may_quote = !place_.device.empty() || place_.url.starts_with("file:");
+  if (may_quote && !first_complaint.empty()) return first_complaint;
+  std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
+  av_strerror(error, text.data(), text.size());
+  return text.data();
+}
+
+}  // namespace holdfast::inline media

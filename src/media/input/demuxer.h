@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "core/base/time.h"
+#include "media/input/byte_feed.h"
+#include "media/input/ffmpeg.h"
+#include "media/input/input_place.h"
+#include "media/input/ts_gate.h"
+
+namespace holdfast::inline media {
+
+// One opening of an input. Its calls block until they are done, time out or are told to stop, and its errors
+// name their cause and no secret.
+class Demuxer {
+ public:
+  // `on_waiting` is called at least ten times a second while it waits for the input, from when a listener has
+  // its port. `call` is a connection that is already open, if there is one.
+  static tl::expected<std::unique_ptr<Demuxer>, std::string> open(const InputPlace& place,
+                                                                  std::stop_token stop,
+                                                                  std::function<void()> on_waiting = {},
+                                                                  std::unique_ptr<ByteFeed> call = {});
+  void on_waiting(std::function<void()> on_waiting) { on_waiting_ = std::move(on_waiting); }
+
+  // It is replaced, and its streams with it, when the input brings new tables. Then generation() rises.
+  [[nodiscard]] AVFormatContext& context() const { return *context_; }
+  [[nodiscard]] int generation() const { return generation_; }
+  [[nodiscard]] bool is_transport_stream() const;
+
+  // Null at the end.
+  tl::expected<Owned<AVPacket>, std::string> read(Duration patience);
+  // Whether the last packet had arrived some time before it could be read.
+  [[nodiscard]] bool was_held() const { return gate_.stop() != TsGate::Stop::kNone; }
+
+ private:
+  Demuxer(const InputPlace& place, std::stop_token stop) : place_(place), stop_(std::move(stop)) {}
+
+  tl::expected<void, std::string> connect();
+  int open_context(const AVInputFormat* format, AVDictionary** options);
+  static int read_feed(void* demuxer, std::uint8_t* into, int size);
+  static int must_give_up(void* demuxer);
+  [[nodiscard]] std::string explain(int error) const;
+
+  const InputPlace place_;
+  std::stop_token stop_;
+  std::function<void()> on_waiting_;
+  std::atomic<Instant> deadline_ = kNever;
+  std::atomic<Instant> interrupts_at_ = kNever;
+  int generation_ = 0;
+  bool is_opening_ = false;
+
+  // Only for a pipe, an SRT call and MPEG-TS. FFmpeg reads other inputs itself.
+  std::unique_ptr<ByteFeed> feed_;
+  TsGate gate_;
+  Owned<AVIOContext> io_;
+
+  Owned<AVFormatContext> context_;
+};
+
+}  // namespace holdfast::inline media

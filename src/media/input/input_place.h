@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+#include <utility>
+#include <vector>
+
+#include "transport/srt/srt_url.h"
+
+namespace holdfast::inline media {
+
+inline constexpr const char* kStandardInput = "/dev/stdin";
+
+enum class InputKind : std::uint8_t {
+  kRecording,  // can be read faster than real time, and ends
+  kNetwork,    // comes in real time but unevenly, and may come back after it drops
+  kDevice,     // comes as it is captured
+};
+
+// What to ask FFmpeg for.
+struct InputPlace {
+  InputKind kind{};
+  std::string url;
+  std::string device;  // FFmpeg's name for it, or empty
+  std::vector<std::pair<std::string, std::string>> options;
+  bool is_file = false;  // one that exists
+  bool is_pipe = false;  // `url` is its path
+  bool listens = false;  // it waits for a sender
+  std::optional<SrtUrl> srt_listener;
+  std::string label;  // names it with no password, passphrase or stream key
+
+  // From the URL, or else from `options`.
+  [[nodiscard]] std::optional<std::string> option(const char* name) const;
+};
+
+// `text` is a path, a URL, or DEVICE:NAME[?OPTION=VALUE&...]. Only SRT uses `passphrase`, which may be empty.
+tl::expected<InputPlace, std::string> parse_input(const std::string& text, const std::string& passphrase);
+
+}  // namespace holdfast::inline media

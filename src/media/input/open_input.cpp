@@ -1,0 +1,117 @@
+#include "media/input/open_input.h"
+
+#include <cerrno>
+#include <list>
+#include <optional>
+#include <system_error>
+#include <thread>
+#include <vector>
+
+#include "media/av1/av1_source.h"
+#include "media/av1/obu.h"
+#include "media/av1/self_test.h"
+#include "media/input/demo_feed.h"
+#include "media/input/input_place.h"
+#include "media/input/ivf_writer.h"
+#include "media/input/reader.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline media {
+namespace {
+
+using Outcome = tl::expected<void, std::string>;
+
+// An AV1 source that owns what feeds it.
+class InputSource final : public Av1Source {
+ public:
+  explicit InputSource(const InputOptions& options)
+      : Av1Source(options.max_mbps, options.wake),
+        notice_(options.notice),
+        on_sound_(options.on_sound),
+        shown_for_(options.shown_for) {}
+
+  Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {
+    if (url == kDemoInput) {
+      const Instant start = monotonic_now() - shown_for_;
+      if (wanted.pictures) demo_.emplace_back(feed_demo_pictures, start, std::ref(*this));
+      if (wanted.sound) demo_.emplace_back(feed_demo_sound, start, std::ref(*this));
+      return {};
+    }
+    return parse_input(url, passphrase)
+        .and_then([&](const InputPlace& place) {
+          return readers_.emplace_back(place, wanted, *this, notice_).wait_until_open();
+        })
+        .map_error([](const std::string& cause) { return "cannot open the input: " + cause; });
+  }
+
+  Outcome save_to(const std::filesystem::path& path) {
+    if (!saved_.emplace(path).good()) {
+      return tl::unexpected("cannot save the stream to " + saved_->path().string() + ": " +
+                            std::generic_category().message(errno));
+    }
+    if (saved_->path() != path) {
+      notice_(path.string() + " exists and is kept, so the stream is saved to " + saved_->path().string());
+    }
+    return {};
+  }
+
+  std::optional<Encoded> take_encoded(Instant now) override {
+    std::optional<Encoded> encoded = Av1Source::take_encoded(now);
+    if (encoded && !encoded->is_join_key && !encoded->is_wrong) save(encoded->id, encoded->payload);
+    return encoded;
+  }
+
+  std::optional<AudioPacket> take_audio(Instant now) override {
+    std::optional<AudioPacket> packet = Av1Source::take_audio(now);
+    if (packet) on_sound_(packet->opus);
+    return packet;
+  }
+
+  // A run that continues a stream makes no key, so its file needs the frames that it starts from.
+  void follow(Instant now, const FollowedFrame& frame) override {
+    Av1Source::follow(now, frame);
+    if (frame.id <= newest_saved_) return;  // a leader follows its own spine too
+    for (const ByteView unit : temporal_units(frame.payload)) save(frame.id, unit);
+  }
+
+ private:
+  void save(FrameId id, ByteView frame) {
+    if (!saved_) return;
+    newest_saved_ = id;
+    saved_->write(id, frame);
+    if (saved_->good()) return;
+    notice_("the stream is no longer being saved: " + std::generic_category().message(errno));
+    saved_.reset();
+  }
+
+  std::function<void(const std::string&)> notice_;
+  std::function<void(ByteView)> on_sound_;
+  Duration shown_for_;
+  FrameId newest_saved_{};
+  std::optional<IvfWriter> saved_;
+  std::list<Reader> readers_;
+  std::vector<std::jthread> demo_;
+};
+
+}  // namespace
+
+tl::expected<std::unique_ptr<Source>, std::string> open_input(const InputOptions& options) {
+  std::error_code ignored;
+  if (std::filesystem::equivalent(options.url, options.save_stream, ignored) ||
+      std::filesystem::equivalent(options.audio_url, options.save_stream, ignored)) {
+    return tl::unexpected<std::string>("cannot save the stream over its own input");
+  }
+  if (!encoder_and_decoder_agree()) {
+    return tl::unexpected<std::string>(
+        "libaom and dav1d disagree on a test picture, so one of them is faulty");
+  }
+  auto source = std::make_unique<InputSource>(options);
+  const bool has_own_sound = options.audio_url.empty();
+  Outcome ready = source->feed(options.url, options.passphrase, {.sound = has_own_sound});
+  if (ready && !has_own_sound) ready = source->feed(options.audio_url, "", {.pictures = false});
+  if (ready && !options.save_stream.empty()) ready = source->save_to(options.save_stream);
+  if (!ready) return tl::unexpected(ready.error());
+  return source;
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,100 @@
+#include "media/input/reader.h"
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "transport/net/clock.h"
+#include "transport/net/wait.h"
+
+namespace holdfast::inline media {
+namespace {
+
+constexpr Duration kReopenPause = 200ms;
+// Time for the last picture to be captured and encoded.
+constexpr Duration kLastPictureTime = 300ms;
+
+// Before probing, FFmpeg does not count sound whose rate it has yet to learn.
+const AVStream* find_stream(AVFormatContext& input, AVMediaType type) {
+  const int best = av_find_best_stream(&input, type, -1, -1, nullptr, 0);
+  if (best >= 0) return input.streams[best];
+  const std::span streams(input.streams, input.nb_streams);
+  const auto found =
+      std::ranges::find(streams, type, [](auto* stream) { return stream->codecpar->codec_type; });
+  return found == streams.end() ? nullptr : *found;
+}
+
+}  // namespace
+
+Reader::Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
+               std::function<void(const std::string&)> notice)
+    : place_(std::move(place)),
+      wanted_(wanted),
+      output_(output),
+      notice_(std::move(notice)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+bool Reader::report_opened(const tl::expected<void, std::string>& result) {
+  if (reported_.exchange(true)) return false;
+  opened_.set_value(result);
+  return true;
+}
+
+void Reader::tell(const std::string& news) {
+  if (std::exchange(last_news_, news) != news) notice_("input " + place_.label + " " + news);
+}
+
+tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::open(const std::stop_token& stop) {
+  if (place_.srt_listener) return answer_srt(stop);
+  auto demuxer = Demuxer::open(place_, stop, [this] {
+    if (place_.listens) report_opened({});
+  });
+  if (!demuxer || place_.kind == InputKind::kNetwork) return demuxer;
+  const AVStream* stream =
+      find_stream((*demuxer)->context(), wanted_.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO);
+  if (stream == nullptr)
+    return tl::unexpected<std::string>(wanted_.pictures ? "it has no video" : "it has no sound");
+  const auto decoder = Track::open_decoder(*stream, place_);
+  if (!decoder) return tl::unexpected(decoder.error());
+  return demuxer;
+}
+
+tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::answer_srt(const std::stop_token& stop) {
+  if (!listener_) {
+    auto listener = SrtListener::open(*place_.srt_listener, [this](const std::string& news) { tell(news); });
+    if (!listener) return tl::unexpected(listener.error());
+    listener_ = std::move(*listener);
+    report_opened({});
+  }
+  std::unique_ptr<ByteFeed> call = adopt_feed(listener_->answer(stop));
+  if (!call) return tl::unexpected<std::string>("it was stopped");
+  return Demuxer::open(place_, stop, {}, std::move(call));
+}
+
+void Reader::run(const std::stop_token& stop) {
+  do {
+    const auto demuxer = open(stop);
+    if (!demuxer) {
+      if (report_opened(tl::unexpected(place_.label + ": " + demuxer.error()))) return;
+      if (!stop.stop_requested()) tell("cannot be opened yet: " + demuxer.error());
+      continue;
+    }
+    report_opened({});
+    tell("is connected");
+
+    std::optional<Playback> playback(std::in_place, **demuxer, place_, wanted_, output_);
+    const auto played = playback->run(stop);
+    const bool is_recording = place_.kind == InputKind::kRecording;
+    if (stop.stop_requested() || (is_recording && played && playback->was_a_still())) return;
+    playback.reset();  // so that no picture comes after the change of state
+    tell((is_recording ? "has ended" : "has dropped") + (played ? "" : ": " + played.error()));
+    if (is_recording) {
+      if (wanted_.pictures && sleep_until(stop, monotonic_now() + kLastPictureTime)) output_.end();
+      return;
+    }
+    if (wanted_.pictures) output_.disconnect();
+  } while (sleep_until(stop, monotonic_now() + kReopenPause));
+}
+
+}  // namespace holdfast::inline media

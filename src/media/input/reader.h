@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <future>
+#include <memory>
+#include <string>
+#include <thread>
+#include <tl/expected.hpp>
+
+#include "media/av1/av1_source.h"
+#include "media/input/input_place.h"
+#include "media/input/playback.h"
+#include "transport/srt/srt_listener.h"
+
+namespace holdfast::inline media {
+
+// Feeds a source from an input, on threads of its own. It opens a live input again whenever it drops.
+class Reader {
+ public:
+  Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
+         std::function<void(const std::string&)> notice);
+
+  // Waits until the input is open or listening. After an error the reader does nothing more. Call it once.
+  tl::expected<void, std::string> wait_until_open() { return opened_.get_future().get(); }
+
+ private:
+  void run(const std::stop_token& stop);
+  tl::expected<std::unique_ptr<Demuxer>, std::string> open(const std::stop_token& stop);
+  tl::expected<std::unique_ptr<Demuxer>, std::string> answer_srt(const std::stop_token& stop);
+  // Returns false if the first opening was reported before.
+  bool report_opened(const tl::expected<void, std::string>& result);
+  void tell(const std::string& news);
+
+  const InputPlace place_;
+  const WantedTracks wanted_;
+  Av1Source& output_;
+  std::function<void(const std::string&)> notice_;
+  std::string last_news_;
+  std::atomic<bool> reported_ = false;
+  std::promise<tl::expected<void, std::string>> opened_;
+  std::unique_ptr<SrtListener> listener_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/time.h"
+#include "media/input/ffmpeg.h"
+
+namespace holdfast::inline media {
+
+// Gives packets timestamps, in microseconds, that run on where recordings were joined or a sender restarted.
+// Both tracks move by the same amount at a joint, so sound stays with its picture.
+class Splicer {
+ public:
+  // Returns false for sound that has no timestamp and needs none, since it follows on from the last.
+  bool restamp(AVPacket& packet, const AVFormatContext& input);
+
+ private:
+  struct Line {
+    Duration offset{};
+    int joint = 0;  // which one set the offset
+    std::optional<Duration> last;
+    Duration end = Duration::min();
+  };
+
+  void choose_offset(Line& own, const Line& other, Duration stamp, bool may_leap);
+
+  Line pictures_;
+  Line sound_;
+  int joints_ = 0;
+};
+
+}  // namespace holdfast::inline media

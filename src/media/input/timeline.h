@@ -1,0 +1,55 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "core/base/time.h"
+#include "media/input/input_place.h"
+
+namespace holdfast::inline media {
+
+// Maps an input's timestamps to instants by one offset, which keeps its sound and its pictures together.
+// A live input is delayed by as little as its latest packets allow. A recording is played whole.
+// Any thread may call.
+class Timeline {
+ public:
+  // A recording that `may_be_live`, such as a pipe, counts as live for as long as it keeps to real time.
+  Timeline(InputKind kind, bool may_be_live)
+      : kind_(kind), may_be_live_(may_be_live), is_live_(kind == InputKind::kNetwork) {}
+
+  // For each packet of either track, as it is read. One that `was_held` in the demuxer says nothing of the
+  // link.
+  void on_read(Duration stamp, Instant now, bool was_held);
+  // The reader had to wait for room, so it was not the sender who set the pace.
+  void on_blocked();
+  // A recording plays from the first call of start(), and due() may not be asked before that.
+  void start(Instant now);
+  bool has_started();
+  // When to pass on a decoded frame, which is also its capture time. `read` is when its packet was read.
+  Instant due(Duration stamp, Instant read, Instant now);
+
+ private:
+  // The origins at which its packets would have been just in time.
+  struct Window {
+    Instant ends = kLongAgo;
+    Instant earliest = kNever;
+    Instant latest = kLongAgo;
+    bool was_blocked = false;
+  };
+
+  void close_window(Instant now);
+
+  const InputKind kind_;
+  const bool may_be_live_;
+  std::mutex mutex_;
+  bool is_live_;
+  std::optional<Instant> origin_;  // the instant of timestamp 0
+  std::optional<Duration> first_stamp_;
+  Window window_;
+  Instant earliest_ = kNever;  // of all windows
+  // Of the latest run of windows that had time to spare.
+  Duration spared_{};
+  Instant needed_ = kLongAgo;
+};
+
+}  // namespace holdfast::inline media

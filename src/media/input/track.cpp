@@ -1,0 +1,183 @@
+#include "media/input/track.h"
+
+#include <utility>
+
+#include "transport/net/clock.h"
+#include "transport/net/wait.h"
+
+namespace holdfast::inline media {
+namespace {
+
+// The reader waits when a queue is full. Sound has no limit in packets, since a still screen's next pictures
+// may lie minutes ahead in a file, and the demuxer and the decoder give up a picture only for those.
+constexpr std::size_t kMaxQueuedPictures = 2048;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
+constexpr std::size_t kPacketOverheadBytes = 512;
+// A live picture that waited this long for the decoder is dropped, with all up to the next key frame.
+constexpr Duration kMaxBacklog = 1500ms;
+// A tenth more, since timestamps are rounded.
+constexpr Duration kSameCapture = kCapturePeriod * 11 / 10;
+// However far behind the decoder is, the picture still moves this often.
+constexpr Duration kMaxHurry = 100ms;
+// Long enough for a new encoder's first key, and no use if the pictures begin long after the sound.
+constexpr Duration kMaxStartWait = 5s;
+constexpr int kDecoderThreads = 4;
+constexpr std::int64_t kMaxDecodedPixels = std::int64_t{8192} * 8192;
+
+}  // namespace
+
+tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(const AVStream& stream,
+                                                                               const InputPlace& place) {
+  if (std::int64_t{stream.codecpar->width} * stream.codecpar->height > kMaxDecodedPixels) {
+    return tl::unexpected<std::string>("its picture has more pixels than 8192x8192");
+  }
+  const auto refusal =
+      tl::unexpected(std::string("cannot decode ") + avcodec_get_name(stream.codecpar->codec_id));
+  const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
+  Owned<AVCodecContext> decoder(avcodec_alloc_context3(codec));
+  if (codec == nullptr || avcodec_parameters_to_context(decoder.get(), stream.codecpar) < 0) return refusal;
+  decoder->pkt_timebase = {1, AV_TIME_BASE};
+  decoder->max_pixels = kMaxDecodedPixels;
+  decoder->thread_count = kDecoderThreads;
+  // Frame threads add delay.
+  if (place.kind != InputKind::kRecording || place.is_pipe) {
+    decoder->thread_type = FF_THREAD_SLICE;
+    if (codec->id == AV_CODEC_ID_AV1) decoder->flags |= AV_CODEC_FLAG_LOW_DELAY;
+  }
+  if (avcodec_open2(decoder.get(), codec, nullptr) < 0) return refusal;
+  return std::make_unique<Decoder>(Decoder{std::move(decoder), PictureCorrector(stream)});
+}
+
+Track::Track(AVMediaType type, InputKind kind, Timeline& timeline, Av1Source& output)
+    : is_video_(type == AVMEDIA_TYPE_VIDEO),
+      kind_(kind),
+      timeline_(timeline),
+      output_(output),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+std::size_t Track::Queued::bytes() const {
+  return kPacketOverheadBytes + (packet ? static_cast<std::size_t>(packet->size) : 0);
+}
+
+void Track::push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder) {
+  ++packets_;
+  enqueue(stop, {std::move(packet), monotonic_now(), std::move(decoder)});
+}
+
+void Track::show_again() {
+  const std::scoped_lock lock(mutex_);
+  if (shown_) output_.show(shown_, monotonic_now());
+}
+
+bool Track::has_room() const {
+  if (kind_ == InputKind::kDevice) return queue_.empty();
+  return queued_bytes_ < kMaxQueuedBytes && (!is_video_ || queue_.size() < kMaxQueuedPictures);
+}
+
+void Track::enqueue(const std::stop_token& stop, Queued queued) {
+  std::unique_lock lock(mutex_);
+  if (!has_room()) timeline_.on_blocked();
+  if (!changed_.wait(lock, stop, [this] { return has_room(); })) return;
+  queued_bytes_ += queued.bytes();
+  queue_.push_back(std::move(queued));
+  changed_.notify_all();
+}
+
+void Track::finish(const std::stop_token& stop) {
+  enqueue(stop, {nullptr, monotonic_now()});
+  const std::stop_callback pass_stop(
+      stop, [source = thread_.get_stop_source()]() mutable { source.request_stop(); });
+  thread_.join();
+}
+
+void Track::run(const std::stop_token& stop) {
+  bool skipping = false;
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    if (queue_.empty()) {
+      lock.unlock();
+      show_held_picture(stop);
+      lock.lock();
+    }
+    if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
+    queued_bytes_ -= queue_.front().bytes();
+    auto [packet, read, decoder] = std::move(queue_.front());
+    queue_.pop_front();
+    changed_.notify_all();
+    lock.unlock();
+
+    if (decoder) {
+      if (decoder_) decode(stop, nullptr, read);
+      show_held_picture(stop);
+      decoder_ = std::move(decoder);
+    }
+    if (packet && is_video_ && kind_ == InputKind::kNetwork) {
+      skipping = monotonic_now() - read > kMaxBacklog || (skipping && (packet->flags & AV_PKT_FLAG_KEY) == 0);
+      if (skipping) continue;
+    }
+    if (decoder_) decode(stop, packet.get(), read);
+    if (!packet) return show_held_picture(stop);
+  }
+}
+
+void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant read) {
+  avcodec_send_packet(decoder_->codec.get(), packet);  // a damaged packet costs only its own frame
+  while (true) {
+    Owned<AVFrame> frame(av_frame_alloc());
+    if (avcodec_receive_frame(decoder_->codec.get(), frame.get()) != 0) return;
+    if (frame->best_effort_timestamp != AV_NOPTS_VALUE) frame_stamp_ = Duration{frame->best_effort_timestamp};
+    if (kind_ == InputKind::kRecording && !timeline_.has_started()) cue(stop, *frame);
+    const Instant at = timeline_.due(frame_stamp_, read, monotonic_now());
+    if (is_video_) {
+      frame_stamp_ += kCapturePeriod;
+      hold_picture(stop, std::move(frame), at);
+    } else if (frame->sample_rate > 0) {
+      play(stop, *frame, at);
+    }
+  }
+}
+
+// A new encoder sends nothing for a while, so a recording stands on its first picture until then.
+void Track::cue(const std::stop_token& stop, const AVFrame& first) {
+  if (is_video_) {
+    held_.reset(av_frame_clone(&first));
+    held_at_ = monotonic_now();
+    show_held_picture(stop);
+  }
+  output_.wait_until_streaming(stop, monotonic_now() + kMaxStartWait);
+  timeline_.start(monotonic_now());
+}
+
+// Converting pictures that no capture would take could slow the whole input down, and break up its sound.
+void Track::hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at) {
+  const Instant now = monotonic_now();
+  const bool outdated = at <= shown_at_ + kSameCapture || (at <= now && now < shown_really_ + kMaxHurry);
+  if (!outdated) show_held_picture(stop);
+  held_ = std::move(frame);
+  held_at_ = at;
+  // A device's picture is due already, and waiting for the next would only delay it.
+  if (kind_ == InputKind::kDevice) show_held_picture(stop);
+}
+
+void Track::show_held_picture(const std::stop_token& stop) {
+  const Owned<AVFrame> frame = std::move(held_);
+  SharedPicture picture = frame && decoder_->corrector.correct(*frame) ? converter_.convert(*frame) : nullptr;
+  if (!picture || !sleep_until(stop, held_at_)) return;
+  const std::scoped_lock lock(mutex_);
+  shown_ = picture;
+  output_.show(std::move(picture), held_at_);
+  shown_at_ = held_at_;
+  shown_really_ = monotonic_now();
+  has_shown_ = true;
+}
+
+void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant at) {
+  const Duration length = Duration{1s} * frame.nb_samples / frame.sample_rate;
+  frame_stamp_ += length;
+  if (kind_ == InputKind::kDevice) at -= length;  // it was read once its last sample was there
+  for (AudioPacket& packet : packer_.pack(frame, at)) {
+    if (sleep_until(stop, packet.at)) output_.play(std::move(packet));
+  }
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <tl/expected.hpp>
+
+#include "media/av1/av1_source.h"
+#include "media/input/ffmpeg.h"
+#include "media/input/opus_packer.h"
+#include "media/input/picture_converter.h"
+#include "media/input/picture_corrector.h"
+#include "media/input/timeline.h"
+
+namespace holdfast::inline media {
+
+// Decodes an input's pictures, or its sound, on a thread of its own, and passes each frame on when it is due.
+class Track {
+ public:
+  // What turns one stream's packets into frames.
+  struct Decoder {
+    Owned<AVCodecContext> codec;
+    PictureCorrector corrector;
+  };
+  static tl::expected<std::unique_ptr<Decoder>, std::string> open_decoder(const AVStream& stream,
+                                                                          const InputPlace& place);
+
+  Track(AVMediaType type, InputKind kind, Timeline& timeline, Av1Source& output);
+
+  [[nodiscard]] std::uint64_t packets() const { return packets_; }
+  [[nodiscard]] bool has_shown_a_picture() const { return has_shown_; }
+
+  // Waits while the queue is full. The first packet brings a decoder, and so does the first of another codec.
+  void push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder);
+  // Makes the source live again, even if the screen is still.
+  void show_again();
+  // Waits until all that was pushed has been played.
+  void finish(const std::stop_token& stop);
+
+ private:
+  struct Queued {
+    Owned<AVPacket> packet;  // null at the end
+    Instant read;
+    std::unique_ptr<Decoder> decoder;
+
+    [[nodiscard]] std::size_t bytes() const;
+  };
+
+  void enqueue(const std::stop_token& stop, Queued queued);
+  [[nodiscard]] bool has_room() const;
+  void run(const std::stop_token& stop);
+  void decode(const std::stop_token& stop, const AVPacket* packet, Instant read);
+  void cue(const std::stop_token& stop, const AVFrame& first);
+  void hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at);
+  void show_held_picture(const std::stop_token& stop);
+  void play(const std::stop_token& stop, const AVFrame& frame, Instant at);
+
+  const bool is_video_;
+  const InputKind kind_;
+  Timeline& timeline_;
+  Av1Source& output_;
+
+  std::uint64_t packets_ = 0;  // the pushing thread's
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::deque<Queued> queue_;
+  std::size_t queued_bytes_ = 0;
+  SharedPicture shown_;
+
+  // The decoding thread's.
+  std::unique_ptr<Decoder> decoder_;
+  Duration frame_stamp_{};
+  Owned<AVFrame> held_;  // until the next picture tells whether this one would be seen
+  Instant held_at_;
+  Instant shown_at_ = kLongAgo;  // when the last one was due
+  Instant shown_really_ = kLongAgo;
+  std::atomic<bool> has_shown_ = false;
+  PictureConverter converter_;
+  OpusPacker packer_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast::inline media

@@ -1,4 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-find_package(fmt REQUIRED)
-holdfast_library(holdfast_codec)
-target_link_libraries(holdfast_scenario PRIVATE nlohmann_json::nlohmann_json fmt::fmt)

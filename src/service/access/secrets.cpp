@@ -1,0 +1,50 @@
+#include "service/access/secrets.h"
+
+#include <gnutls/crypto.h>
+#include <gnutls/gnutls.h>
+
+#include <array>
+
+#include "core/base/invariant.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using Digest = std::array<unsigned char, 32>;
+
+std::string to_hex(const Digest& digest) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string text;
+  for (const unsigned char byte : digest) text += {kDigits[byte >> 4], kDigits[byte & 15]};
+  return text;
+}
+
+std::string prove(std::string_view secret, const std::string& purpose) {
+  Digest digest;
+  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, secret.data(), secret.size(), purpose.data(), purpose.size(),
+                             digest.data()) == 0,
+            "GnuTLS has HMAC-SHA-256");
+  return to_hex(digest);
+}
+
+}  // namespace
+
+std::string make_secret() {
+  Digest bits;
+  invariant(gnutls_rnd(GNUTLS_RND_KEY, bits.data(), bits.size()) == 0, "the system gives random bits");
+  return to_hex(bits);
+}
+
+std::string drain_proof(std::string_view fleet_secret, std::string_view life) {
+  return prove(fleet_secret, "drain " + std::string(life));
+}
+
+std::string death_proof(std::string_view fleet_secret, std::string_view challenge) {
+  return prove(fleet_secret, "declare-dead " + std::string(challenge));
+}
+
+bool same_secret(std::string_view one, std::string_view other) {
+  return one.size() == other.size() && gnutls_memcmp(one.data(), other.data(), one.size()) == 0;
+}
+
+}  // namespace holdfast::inline service

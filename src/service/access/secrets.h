@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace holdfast::inline service {
+
+// 256 random bits, in hexadecimal.
+std::string make_secret();
+
+// What a relay demands before it drains. The admin token only reads, since it crosses the network at every
+// scrape. `life` is drawn at each start, so a proof that was overheard is good for nothing later.
+std::string drain_proof(std::string_view fleet_secret, std::string_view life);
+// What an encoder demands before it takes the other for dead. Each `challenge` is good once.
+std::string death_proof(std::string_view fleet_secret, std::string_view challenge);
+
+// Takes the same time wherever the two differ.
+bool same_secret(std::string_view one, std::string_view other);
+
+}  // namespace holdfast::inline service

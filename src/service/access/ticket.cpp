@@ -1,0 +1,135 @@
+#include "service/access/ticket.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "service/access/jwt.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using nlohmann::json;
+using std::chrono::sys_seconds;
+
+constexpr std::chrono::seconds kClockLeeway{30};
+
+struct FaultText {
+  const char* name;
+  const char* sentence;
+};
+
+constexpr std::array<FaultText, kTicketFaultCount> kFaultTexts{{
+    {"none", "You may watch."},
+    {"missing", "This lecture needs a ticket. Open it from your course link."},
+    {"malformed",
+     "This link is damaged or cut short. Please copy the link again, whole and with nothing after it."},
+    {"forged", "This link is not signed by a key that this lecture accepts. Ask for a new one."},
+    {"expired", "This link has expired. Ask for a new one."},
+    {"not_yet_valid", "This link does not work yet. Come back when the lecture starts."},
+    {"wrong_stream", "This link is for another lecture."},
+    {"wrong_audience", "This link was issued for another service."},
+    {"too_many_connections", "This ticket is open on too many devices. Close one, and try again."},
+}};
+
+const std::string* find_signer(const Jwt& jwt, const std::vector<std::string>& keys) {
+  const auto signer =
+      std::ranges::find_if(keys, [&](const std::string& key) { return jwt.is_signed_by_secret(key); });
+  return signer == keys.end() ? nullptr : &*signer;
+}
+
+// Each try stalls the relay's thread, so a token that names a known key gets that one alone.
+bool has_public_signer(const Jwt& jwt, const std::vector<PublicKey>& keys) {
+  const std::string& id = jwt.key_id();
+  const bool is_named = !id.empty() && std::ranges::count(keys, id, &PublicKey::id) > 0;
+  return std::ranges::any_of(keys, [&](const PublicKey& key) {
+    return (!is_named || key.id == id) && jwt.is_signed_by_public_key(key.pem);
+  });
+}
+
+// The standard wants text, but some platforms give a user's number.
+std::string holder_of(const json& claims) {
+  const json subject = claims.value("sub", json(""));
+  return subject.is_number() ? subject.dump() : subject.get<std::string>();
+}
+
+sys_seconds to_time(const json& seconds) {
+  constexpr double kYear9999 = 253'402'300'799;
+  return sys_seconds{std::chrono::seconds{std::llround(std::clamp(seconds.get<double>(), 0.0, kYear9999))}};
+}
+
+bool is_for_this_fleet(const json& claims, const AccessSettings& settings) {
+  const json audience = claims.value("aud", json::array());
+  return std::ranges::count(audience, json(settings.platform_audience)) > 0 &&
+         (settings.platform_issuer.empty() || claims.value("iss", "") == settings.platform_issuer);
+}
+
+}  // namespace
+
+const char* name(TicketFault fault) {
+  return kFaultTexts.at(static_cast<std::size_t>(fault)).name;
+}
+
+const char* explain(TicketFault fault) {
+  return kFaultTexts.at(static_cast<std::size_t>(fault)).sentence;
+}
+
+int http_status(TicketFault fault) {
+  switch (fault) {
+    case TicketFault::kNone:
+      return 200;
+    case TicketFault::kMissing:
+      return 401;
+    case TicketFault::kTooManyConnections:
+      return 429;
+    default:
+      return 403;
+  }
+}
+
+std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
+  json claims{{"stream", ticket.stream}, {"exp", ticket.expires.time_since_epoch().count()}};
+  if (!ticket.holder.empty()) claims["sub"] = ticket.holder;
+  if (ticket.starts != sys_seconds{}) claims["nbf"] = ticket.starts.time_since_epoch().count();
+  if (ticket.is_pass) claims["pass"] = true;
+  return Jwt::sign(claims, signing_key);
+}
+
+Keyring::Keyring(AccessSettings settings) : settings_(std::move(settings)) {
+  for (const std::string& file : settings_.platform_public_keys) {
+    std::ranges::move(read_public_keys(file), std::back_inserter(public_keys_));
+  }
+}
+
+tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text, std::string_view stream,
+                                                          sys_seconds now) const try {
+  if (text.empty()) return tl::unexpected(TicketFault::kMissing);
+  if (text.size() > kMaxTicketBytes) return tl::unexpected(TicketFault::kMalformed);
+  const std::optional<Jwt> jwt = Jwt::parse(text);
+  if (!jwt) return tl::unexpected(TicketFault::kMalformed);
+
+  const std::string* own_key = find_signer(*jwt, settings_.signing_keys);
+  if (own_key == nullptr && find_signer(*jwt, settings_.platform_secrets) == nullptr &&
+      !has_public_signer(*jwt, public_keys_)) {
+    return tl::unexpected(jwt->looks_whole() ? TicketFault::kForged : TicketFault::kMalformed);
+  }
+
+  const json& claims = jwt->claims();
+  if (own_key == nullptr && !is_for_this_fleet(claims, settings_)) {
+    return tl::unexpected(TicketFault::kWrongAudience);
+  }
+  // A platform's audience names the fleet, so its tokens may leave the stream out.
+  Ticket ticket{.stream = claims.value("stream", std::string(own_key == nullptr ? stream : "")),
+                .holder = holder_of(claims),
+                .starts = to_time(claims.value("nbf", json(0))),
+                .expires = to_time(claims.at("exp")),
+                .is_pass = own_key != nullptr && claims.value("pass", false)};
+  if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
+  if (now > ticket.expires + kClockLeeway) return tl::unexpected(TicketFault::kExpired);
+  if (now < ticket.starts - kClockLeeway) return tl::unexpected(TicketFault::kNotYetValid);
+  return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : settings_.signing_keys.at(0)};
+} catch (const json::exception&) {
+  return tl::unexpected(TicketFault::kMalformed);
+}
+
+}  // namespace holdfast::inline service

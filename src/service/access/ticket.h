@@ -1,0 +1,69 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "service/access/public_keys.h"
+#include "service/settings/settings.h"
+
+namespace holdfast::inline service {
+
+inline constexpr std::size_t kMaxTicketBytes = 4096;
+
+enum class TicketFault : std::uint8_t {
+  kNone,
+  kMissing,
+  kMalformed,
+  kForged,
+  kExpired,
+  kNotYetValid,
+  kWrongStream,
+  kWrongAudience,
+  kTooManyConnections,
+};
+inline constexpr std::size_t kTicketFaultCount = 9;
+
+// A short label for logs and metrics, such as "expired".
+const char* name(TicketFault fault);
+// One sentence for the student.
+const char* explain(TicketFault fault);
+int http_status(TicketFault fault);
+
+// What a ticket says. On the wire it is a JWT.
+struct Ticket {
+  std::string stream;
+  std::string holder;  // empty on a course link, which a whole class shares
+  std::chrono::sys_seconds starts;
+  std::chrono::sys_seconds expires;
+  bool is_pass = false;  // given out by a relay for one visit, and never extended
+};
+
+std::string sign_ticket(const Ticket& ticket, std::string_view signing_key);
+
+struct VerifiedTicket {
+  Ticket ticket;
+  // Signs this ticket's passes, so that retiring a key ends them along with its links.
+  std::string_view pass_key;
+};
+
+// All the keys whose tickets a relay honours.
+class Keyring {
+ public:
+  // Reads the platform's public keys. Throws std::runtime_error that names a bad one.
+  explicit Keyring(AccessSettings settings);
+
+  [[nodiscard]] const AccessSettings& settings() const { return settings_; }
+  [[nodiscard]] tl::expected<VerifiedTicket, TicketFault> verify(std::string_view text,
+                                                                 std::string_view stream,
+                                                                 std::chrono::sys_seconds now) const;
+
+ private:
+  AccessSettings settings_;
+  std::vector<PublicKey> public_keys_;
+};
+
+}  // namespace holdfast::inline service

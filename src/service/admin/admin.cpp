@@ -1,0 +1,124 @@
+#include "service/admin/admin.h"
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "service/access/secrets.h"
+#include "service/admin/guard.h"
+#include "service/admin/metrics.h"
+#include "service/admin/status_json.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+
+namespace embedded {
+std::string_view fleet_page();
+std::string_view fleet_script();
+std::string_view fleet_style();
+}  // namespace embedded
+
+namespace {
+
+constexpr const char* kJson = "application/json";
+constexpr const char* kMetrics = "text/plain; version=0.0.4; charset=utf-8";
+
+HttpResponse answer(const char* content_type, std::string_view body) {
+  return {.content_type = content_type, .body = std::string(body)};
+}
+
+HttpResponse plain(int status, const std::string& line) {
+  return {.status = status, .body = line + '\n'};
+}
+
+// Samples on a thread of its own, so that the page has a history to show to whoever opens it after a fault.
+class EncoderAdmin {
+ public:
+  EncoderAdmin(ServerSettings settings, EncoderHooks hooks)
+      : settings_(std::move(settings)), hooks_(std::move(hooks)), watch_(first_watch()) {}
+
+  HttpResponse handle(const HttpRequest& request) {
+    const std::string route = request.method + ' ' + std::string(request.path());
+    if (route == "GET /") return answer("text/html; charset=utf-8", embedded::fleet_page());
+    if (route == "GET /fleet.js") return answer("text/javascript", embedded::fleet_script());
+    if (route == "GET /fleet.css") return answer("text/css", embedded::fleet_style());
+    if (route == "GET /healthz") return plain(200, "ok");
+    if (route == "GET /readyz") {
+      return hooks_.status().source == SourceState::kLive ? plain(200, "ready")
+                                                          : plain(503, "the source is not live");
+    }
+    const std::lock_guard lock(mutex_);
+    if (route == "GET /status")
+      return answer(kJson, encoder_status_json(settings_.stream, watch_, hooks_, challenge_));
+    if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(settings_.stream, watch_, hooks_));
+    if (route == "POST /declare-dead" && watch_.peer()) return declare_peer_dead(request);
+    return plain(404, "no such page");
+  }
+
+ private:
+  HttpResponse declare_peer_dead(const HttpRequest& request) {
+    if (!same_secret(request.header("x-holdfast-command"), death_proof(settings_.fleet_secret, challenge_)))
+      return plain(403, "this needs fleet.secret; use `holdfast declare-dead`");
+    challenge_ = make_secret();
+    if (watch_.now() - std::max(watch_.own().started_at, watch_.own().pause.ended_at) < kSettling ||
+        watch_.is_hung())
+      return plain(409, "this encoder has not yet listened for the other for 5 s; try again");
+    if (watch_.peer()->is_present() || !hooks_.declare_peer_dead())
+      return plain(409,
+                   "encoder " + std::to_string(watch_.peer_id()) + " is still heard, or was a moment ago");
+    return plain(200, "declared dead");
+  }
+
+  [[nodiscard]] FleetWatch first_watch() const {
+    FleetWatch watch(monotonic_now(), hooks_.relays, hooks_.id);
+    watch.observe(monotonic_now(), hooks_.status(), hooks_.news());
+    return watch;
+  }
+
+  void sample(const std::stop_token& stop) {
+    std::condition_variable_any sleep;
+    std::unique_lock lock(mutex_);
+    while (!sleep.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); }))
+      watch_.observe(monotonic_now(), hooks_.status(), hooks_.news());
+  }
+
+  ServerSettings settings_;
+  std::string challenge_ = make_secret();
+  EncoderHooks hooks_;
+  std::mutex mutex_;
+  FleetWatch watch_;
+  std::jthread sampler_{[this](const std::stop_token& stop) { sample(stop); }};
+};
+
+HttpResponse readiness(const RelayStatus& status) {
+  const std::string cause(why_unready(status));
+  return cause.empty() ? plain(200, "ready") : plain(503, cause);
+}
+
+}  // namespace
+
+HttpHandler encoder_admin(const ServerSettings& settings, EncoderHooks hooks) {
+  const auto admin = std::make_shared<EncoderAdmin>(settings, std::move(hooks));
+  return guarded(settings.admin_token,
+                 [admin](const HttpRequest& request) { return admin->handle(request); });
+}
+
+HttpHandler relay_admin(const ServerSettings& settings, RelayHooks hooks) {
+  auto handle = [settings, relay = std::move(hooks), life = make_secret()](const HttpRequest& request) {
+    const std::string route = request.method + ' ' + std::string(request.path());
+    if (route == "GET /healthz") return plain(200, "ok");
+    if (route == "GET /readyz") return readiness(relay.status());
+    if (route == "GET /metrics") return answer(kMetrics, relay_metrics(settings.stream, relay));
+    if (route == "GET /status") return answer(kJson, relay_status_json(settings.stream, relay, life));
+    if (route != "POST /drain")
+      return plain(404, "no such page; the fleet page is at the encoder's admin address");
+    if (!same_secret(request.header("x-holdfast-command"), drain_proof(settings.fleet_secret, life))) {
+      return plain(403, "a drain needs fleet.secret; use `holdfast drain`");
+    }
+    relay.drain();
+    return plain(200, "draining");
+  };
+  return guarded(settings.admin_token, std::move(handle));
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,213 @@
+#include "service/admin/diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "core/base/saturating.h"
+#include "service/admin/encoder_verdict.h"
+#include "transport/net/addresses.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using enum Level;
+using Verdicts = std::span<const RelayVerdict>;
+
+constexpr Duration kOldCommonFrame = 4s;
+constexpr std::size_t kMostNamed = 12;
+
+// "relay 3", or "relays 3, 9, 12 and 40 more".
+std::string name_relays(Verdicts verdicts) {
+  std::string names = verdicts.size() == 1 ? "relay" : "relays";
+  for (std::size_t i = 0; i < std::min(verdicts.size(), kMostNamed); ++i)
+    names += fmt::format("{} {}", i == 0 ? "" : ",", raw(verdicts[i].relay->heartbeat.relay));
+  if (verdicts.size() > kMostNamed) names += fmt::format(" and {} more", verdicts.size() - kMostNamed);
+  return names;
+}
+
+template <typename Test>
+std::vector<RelayVerdict> select(Verdicts verdicts, Test test) {
+  std::vector<RelayVerdict> chosen;
+  std::ranges::copy_if(verdicts, std::back_inserter(chosen), test);
+  return chosen;
+}
+
+Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
+  Finding finding{"relays"};
+  const std::vector<RelayVerdict> troubled = select(relays, [](const RelayVerdict& verdict) {
+    return verdict.finding.level != kGood && verdict.finding.area == "relays";
+  });
+  const bool is_settled = watch.now() - watch.steady_since() >= kSettling;
+  if (const auto& others = watch.other_versions(); !others.empty()) {
+    const OtherVersion& first = others.begin()->second;
+    add(finding, kBad,
+        fmt::format("Refused for its version: {}, at {}, which speaks protocol {} and not {}{}.",
+                    first.relay ? fmt::format("relay {}", raw(*first.relay)) : "a server",
+                    format_ip(first.from), first.protocol, kProtocolVersion,
+                    others.size() > 1 ? fmt::format("; and {} more", others.size() - 1) : ""));
+  } else if (std::ranges::none_of(relays,
+                                  [](const RelayVerdict& verdict) { return verdict.relay->is_present(); })) {
+    if (watch.own().awake_at - watch.own().started_at < kSettling)
+      return {"relays", kGood, "Waiting for the relays."};
+    add(finding, kBad,
+        "No relay is heard. Check that they run, their fleet.encoder and fleet.secret, and the encoder's "
+        "link.");
+  }
+  const auto missing =
+      static_cast<std::size_t>(std::ranges::count(troubled, true, &RelayVerdict::is_missing));
+  const std::size_t attached = watch.attached_relays();
+  add(finding, missing * 2 > relays.size() ? kBad : kGood,
+      attached == relays.size()
+          ? count_of(attached, "relay") + " attached."
+          : fmt::format("{} of {} attached.", attached, count_of(relays.size(), "relay")));
+  for (const RelayVerdict& verdict : troubled) finding.level = std::max(finding.level, verdict.finding.level);
+  if (!troubled.empty()) {
+    const RelayVerdict& newest = troubled.front();
+    add(finding, kGood,
+        fmt::format("Relay {} ({}): {}", raw(newest.relay->heartbeat.relay), newest.state,
+                    newest.finding.text));
+  }
+  if (troubled.size() > 1)
+    add(finding, kGood, fmt::format("Also in trouble: {}.", name_relays(Verdicts(troubled).subspan(1))));
+  const auto draining =
+      select(relays, [](const RelayVerdict& verdict) { return verdict.state == "draining"; });
+  if (!draining.empty()) add(finding, kGood, fmt::format("Now draining: {}.", name_relays(draining)));
+  const EncoderStatus& status = watch.status();
+  if (troubled.empty() && is_settled && status.leads && watch.census().members > 0 &&
+      status.common_age > kOldCommonFrame && !are_freezes_explained(watch)) {
+    add(finding, kWarning, fmt::format("No frame has been common for {}.", in_words(status.common_age)));
+  }
+  return finding;
+}
+
+// The site that has most of the poor links, if they are at least twice as common there as elsewhere.
+std::optional<std::string> worst_site(const FleetWatch& watch) {
+  std::map<std::string, Census> sites;
+  for (const auto& [id, relay] : watch.relays()) {
+    if (relay.is_present()) sites[relay.heartbeat.site] += relay.heartbeat.census;
+  }
+  for (const auto& [site, there] : sites) {
+    const double others = static_cast<double>(watch.census().viewers) - there.viewers;
+    const double poor_others = static_cast<double>(watch.census().on_poor_links) - there.on_poor_links;
+    if (!site.empty() && others > 0 && there.on_poor_links > poor_others &&
+        there.on_poor_links * others >= 2 * poor_others * there.viewers) {
+      return site;
+    }
+  }
+  return std::nullopt;
+}
+
+// The least that a count has been in the last `samples`.
+std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count, std::size_t samples) {
+  const auto& history = watch.history();
+  std::uint32_t least = watch.census().*count;
+  for (std::size_t back = 1; back <= std::min(samples, history.size()); ++back)
+    least = std::min(least, history[history.size() - back].census.*count);
+  return least;
+}
+
+Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
+  const Census& census = watch.census();
+  if (census.viewers == 0) return {"links", kGood, "Nobody is watching."};
+  // Behind a server's full link, every student's link looks poor.
+  // A link's loss is forgotten by the packet, which takes long on a still screen.
+  const bool is_jammed =
+      watch.now() - watch.leaders_jam().episode().ended_at < Census::kLately ||
+      std::ranges::any_of(
+          watch.relays(),
+          [&](const auto& entry) {
+            const WatchedRelay& relay = entry.second;
+            return watch.now() - relay.outward_jam.episode().ended_at <
+                   (relay.poor_links.since() != kNever ? kFaultMemory : Census::kLately + kSettling);
+          });
+  const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
+  const std::uint32_t slow = lasting(watch, &Census::on_slow_links, kLastingSamples + 1);
+  const bool are_many_poor =
+      poor * 2 > census.viewers || (slow >= kTellingViewers && slow * 50 >= census.viewers);
+  Finding finding{"links", are_many_poor && !is_jammed ? kWarning : kGood,
+                  fmt::format("{} of {} on poor links, and {} on WebSocket.", census.on_poor_links,
+                              count_of(census.viewers, "viewer"), census.on_websocket)};
+  if (is_jammed) {
+    add(finding, kGood, "A server's full link may be the cause.");
+    return finding;
+  }
+  if (census.on_slow_links > 0) {
+    add(finding, kGood,
+        fmt::format("{} {} a round trip over 300 ms, or under 1 Mbit/s.", census.on_slow_links,
+                    census.on_slow_links == 1 ? "has" : "have"));
+  }
+  if (const auto site = worst_site(watch)) add(finding, kGood, fmt::format("Most are at {}.", *site));
+
+  // Viewers tell of a freeze before the relay that caused it is known to be down.
+  const std::uint32_t frozen = lasting(watch, &Census::frozen, kLastingSamples + 1);
+  const bool has_sick_relay = std::ranges::any_of(relays, [](const RelayVerdict& verdict) {
+    return verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded";
+  });
+  if (frozen == 0 || has_sick_relay || are_freezes_explained(watch)) return finding;
+  // One freeze on links that look clean is no evidence against them, and freezes that go on are.
+  const std::uint32_t repeated =
+      lasting(watch, &Census::frozen, (Census::kLately + kSettling) / kWatchPeriod);
+  const bool are_links_poor = poor * 2 >= frozen;
+  const std::uint32_t blamed = are_links_poor ? frozen : repeated >= kTellingViewers ? repeated : 0;
+  Level level = blamed * 50 >= census.viewers ? kWarning : kGood;
+  if (are_links_poor && blamed >= std::max(census.viewers / 4, kTellingViewers)) level = kBad;
+  add(finding, level, fmt::format("{} froze in 10 s, while no server had a fault.", frozen));
+  return finding;
+}
+
+// The limit that binds the most relays, and what to do about it.
+std::string name_limit(Verdicts relays) {
+  std::map<RefusalReason, std::size_t> bound;
+  for (const RelayVerdict& verdict : relays) {
+    if (verdict.relay->is_present() && !verdict.relay->heartbeat.draining &&
+        !verdict.relay->takes_no_viewers())
+      ++bound[verdict.relay->heartbeat.capacity.limit];
+  }
+  if (bound.empty()) return "Add a relay.";
+  const auto [limit, count] =
+      *std::ranges::max_element(bound, {}, [](const auto& each) { return each.second; });
+  return fmt::format("The limit on {} is \"{}\": {}; or add a relay.", count_of(count, "relay"),
+                     limit_name(limit), how_to_raise(limit));
+}
+
+Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
+  const std::uint64_t refusals = watch.recent(&FleetSample::refusals);
+  const bool is_tight =
+      minus_or_zero(watch.free_seats(), watch.status().fleet.displaced) * 9 < watch.census().viewers;
+  Finding finding{"capacity", is_tight ? kWarning : kGood, count_of(watch.free_seats(), "free seat") + '.'};
+  if (watch.are_keys_blocked())
+    add(finding, kBad, "Nobody can take one until the encoder can make key frames.");
+  if (refusals > 0)
+    add(finding, is_tight ? kBad : kWarning, fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
+  if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0) {
+    add(finding, kGood,
+        fmt::format("{} kept for viewers who lost theirs, or who need resends.", count_of(owed, "seat")));
+  }
+  const auto overloaded = select(relays, [](const RelayVerdict& each) { return each.state == "overloaded"; });
+  if (!overloaded.empty()) add(finding, kWarning, fmt::format("Overloaded: {}.", name_relays(overloaded)));
+  if (is_tight || !overloaded.empty()) add(finding, kGood, name_limit(is_tight ? relays : overloaded));
+  return finding;
+}
+
+}  // namespace
+
+Diagnosis diagnose(const FleetWatch& watch) {
+  std::vector<RelayVerdict> relays;
+  for (const auto& [id, relay] : watch.relays()) relays.push_back(judge_relay(watch, relay));
+  std::ranges::stable_sort(relays, std::greater{}, [](const RelayVerdict& verdict) {
+    return std::pair(verdict.finding.level != kGood, verdict.since);
+  });
+
+  const EncoderVerdict encoders = judge_encoders(watch, relays);
+  Diagnosis diagnosis{.findings = {diagnose_source(watch), encoders.finding, diagnose_relays(watch, relays),
+                                   diagnose_links(watch, relays), diagnose_capacity(watch, relays)}};
+  diagnosis.is_well = encoders.can_fail_over && watch.attached_relays() > 0 &&
+                      std::ranges::none_of(relays, &RelayVerdict::is_missing) &&
+                      std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
+  diagnosis.relays = std::move(relays);
+  return diagnosis;
+}
+
+}  // namespace holdfast::inline service

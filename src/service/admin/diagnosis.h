@@ -1,0 +1,20 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "service/admin/relay_verdict.h"
+
+namespace holdfast::inline service {
+
+// Where a lecture's trouble lies. It refers to the FleetWatch that it was made from.
+struct Diagnosis {
+  std::array<Finding, 5> findings;   // source, encoder, relays, links, capacity
+  std::vector<RelayVerdict> relays;  // those in trouble first, and of these the newest fault first
+  bool is_well = false;              // no area is bad, and every server that the fleet should have serves
+};
+
+// A fault makes everything downstream of it look bad, so an area is blamed only on evidence of its own.
+Diagnosis diagnose(const FleetWatch& watch);
+
+}  // namespace holdfast::inline service

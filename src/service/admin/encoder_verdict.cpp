@@ -1,0 +1,231 @@
+#include "service/admin/encoder_verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace holdfast::inline service {
+namespace {
+
+using enum Level;
+
+std::string own_name(const FleetWatch& watch) {
+  return watch.peer() ? fmt::format("Encoder {}", watch.own().id) : "This encoder";
+}
+
+Finding describe_source(SourceState source) {
+  switch (source) {
+    case SourceState::kNotStarted:
+      return {"source", kWarning, "Waiting for the source's first picture."};
+    case SourceState::kDisconnected:
+      return {"source", kBad, "The source is disconnected. Check the lecturer's machine and its link."};
+    case SourceState::kEnded:
+      return {"source", kWarning, "The source has ended."};
+    case SourceState::kLive:
+      break;
+  }
+  return {"source", kGood, "Live."};
+}
+
+Finding judge_pictures(const FleetWatch& watch, SourceState source) {
+  // An encoder that stood still made no frames and skipped captures, whatever its source did.
+  const auto& history = watch.history();
+  const auto lately = history.end() - std::min<std::ptrdiff_t>(kLastingSamples, std::ssize(history));
+  if (source != SourceState::kLive || watch.now() - watch.steady_since() <= 2 * kLasting ||
+      !std::all_of(lately, history.end(), [](const FleetSample& sample) { return sample.knows_stream; }))
+    return describe_source(source);
+  const std::uint64_t made = watch.recent(&FleetSample::frames, kLastingSamples);
+  const std::uint64_t skipped = watch.recent(&FleetSample::skipped, kLastingSamples);
+  if (made == 0) return {"source", kBad, "The source is connected, but no frame has been made for 3 s."};
+  if (skipped * 2 > made && watch.now() - watch.leaders_jam().episode().ended_at > kLasting) {
+    return {
+        "source", kWarning,
+        fmt::format("The encoder skips {}% of captures. It lacks CPU, its link is too thin, or max_mbps is "
+                    "too low for this screen.",
+                    100 * skipped / (made + skipped))};
+  }
+  double fps = 0;
+  std::for_each(lately, history.end(), [&](const FleetSample& sample) { fps += sample.fps; });
+  return {"source", kGood, fmt::format("Live, at {:.0f} frames a second.", fps / kLastingSamples)};
+}
+
+bool lacks_sound(SoundState sound) {
+  return sound == SoundState::kSilent || sound == SoundState::kAbsent;
+}
+
+// Returns whether the standby could take over, or has nothing to take over yet.
+bool judge_standby(const FleetWatch& watch, Finding& finding) {
+  const bool leads = watch.status().leads;
+  const std::uint32_t standby = leads ? watch.peer_id() : watch.own().id;
+  const auto fall_short = [&](const Streak& streak, std::string_view how) {
+    if (streak.since() == kNever) return false;
+    add(finding, streak.has_lasted(watch.now(), kSettling) ? kWarning : kGood,
+        fmt::format("The standby, encoder {}, {}.", standby, how));
+    return true;
+  };
+  if (fall_short(watch.standby_without_source(), "has no source, so it cannot take over") ||
+      fall_short(watch.standby_unready(), "is not ready to take over")) {
+    return false;
+  }
+  add(finding, kGood,
+      fmt::format("The standby, encoder {}, {}.", standby,
+                  watch.can_take_over() ? "is ready" : "waits for the stream"));
+  const SoundState own = watch.own().sound.state;
+  const SoundState other = watch.peer()->heartbeat.sound;
+  if (lacks_sound(leads ? other : own) && (leads ? own : other) == SoundState::kHeard)
+    add(finding, kWarning, "Its source has no sound, though the leader's has.");
+  return true;
+}
+
+// Returns whether there is a leader and a standby that could take over.
+bool judge_pair(const FleetWatch& watch, Finding& finding) {
+  const Instant now = watch.now();
+  const auto& peer = *watch.peer();
+  const bool leads = watch.status().leads;
+  if (const auto leader = watch.leader_id()) add(finding, kGood, fmt::format("Encoder {} leads.", *leader));
+  if (const Instant changed_at = watch.own().changed_role_at;
+      watch.leader_id() && now - changed_at < kFaultMemory &&
+      changed_at - watch.own().started_at > kSettling) {
+    add(finding, kGood, fmt::format("It took over {} ago.", in_words(now - changed_at)));
+  }
+  if (!peer.is_present()) {
+    add(finding, now - watch.own().started_at >= kSettling ? kWarning : kGood,
+        peer.heard_at ? fmt::format("Encoder {} has been down or out of reach for {}.", watch.peer_id(),
+                                    in_words(now - *peer.heard_at))
+                      : fmt::format("Encoder {} has not been heard. Check that it runs, and on this version.",
+                                    watch.peer_id()));
+  }
+  if (!watch.leader_id()) {
+    add(finding, watch.no_single_leader().has_lasted(now, kSettling) ? kBad : kGood,
+        leads ? "Both encoders say that they lead." : "No encoder is known to lead.");
+    return false;
+  }
+  return peer.is_present() && judge_standby(watch, finding);
+}
+
+void judge_keys(const FleetWatch& watch, Finding& finding) {
+  if (watch.are_keys_blocked()) {
+    const std::uint32_t other = watch.status().keys_blocked ? watch.peer_id() : watch.own().id;
+    add(finding, kBad,
+        fmt::format(
+            "No key frame can be made, so nobody can join: the leader has the vote of neither encoder {0} "
+            "nor most voters. If encoder {0} is off for good, run `holdfast declare-dead {0}`.",
+            other));
+  }
+  if (watch.status().peer_declared_dead) {
+    add(finding, kWarning,
+        fmt::format("Encoder {} has been declared dead, so key frames need no votes.", watch.peer_id()));
+  }
+  if (watch.do_voters_differ()) {
+    add(finding, kBad,
+        "The two encoders name different voters. Give both the same fleet.voters, and restart the one that "
+        "was wrong.");
+  }
+  if (const std::uint64_t wrong = watch.recent(&FleetSample::wrong_pictures, kFaultMemory / kWatchPeriod);
+      wrong > 0) {
+    add(finding, kWarning,
+        fmt::format(
+            "In the last minute the leader's own check found {}, and held back each. That is a fault of "
+            "Holdfast or of that host; please report it.",
+            count_of(wrong, "wrong picture")));
+  }
+}
+
+void judge_stops(const FleetWatch& watch, Finding& finding) {
+  const auto recall = [&](const Outage& outage, std::string_view what) {
+    const Duration ago = watch.now() - outage.ended_at;
+    if (ago < kFaultMemory)
+      add(finding, kWarning, fmt::format("{} for {}, {} ago.", what, in_words(outage.length), in_words(ago)));
+  };
+  if (watch.is_hung()) {
+    add(finding, kBad,
+        fmt::format("{} has stood still for {}, and these figures are as old.", own_name(watch),
+                    in_words(watch.now() - watch.own().awake_at)));
+  } else {
+    recall(watch.own().pause, own_name(watch) + " stood still");
+  }
+  if (watch.peer()) recall(watch.peer()->pause, fmt::format("Encoder {} stood still", watch.peer_id()));
+  recall(watch.own().unheard, "Suspect the leader or its link: most relays were cut off");
+  if (const Jam& jam = watch.leaders_jam(); jam.goes_on(watch.now())) {
+    add(finding, jam.episode().length > kSettling ? kBad : kWarning,
+        fmt::format(
+            "The leader's own link is full: what it sends to most relays waits {} ms. Give it a faster "
+            "link, or lower encoder.max_mbps.",
+            jam.longest_queue() / 1ms));
+  } else {
+    recall(jam.episode(), "The leader's own link was full");
+  }
+}
+
+// What is wrong with all the relays that an encoder feeds is the encoder's fault.
+void judge_link(const FleetWatch& watch, std::vector<RelayVerdict>& relays, Finding& finding) {
+  // The replies that would prove the queue are lost too, so the loss may be known first.
+  const Jam& jam = watch.leaders_jam();
+  if (jam.was_just_seen(watch.now()) || watch.now() - jam.episode().ended_at < Census::kLately) {
+    for (RelayVerdict& verdict : relays) {
+      if (verdict.state == "lossy" || verdict.state == "detached") verdict.finding.area = "encoder";
+    }
+    return;
+  }
+  const auto shift_blame = [&](std::string_view state, auto is_witness, auto is_hit, const char* sentence) {
+    const auto clears = [&](const RelayVerdict& each) {
+      return is_witness(each) && !is_hit(each.relay->heartbeat);
+    };
+    const auto accuses = [&](const RelayVerdict& each) { return is_witness(each) && each.state == state; };
+    if (std::ranges::count_if(relays, is_witness) < 2 || std::ranges::any_of(relays, clears) ||
+        std::ranges::none_of(relays, accuses)) {
+      return;
+    }
+    add(finding, kBad, sentence);
+    for (RelayVerdict& verdict : relays) {
+      if (accuses(verdict)) verdict.finding.area = "encoder";
+    }
+  };
+  const auto is_present = [](const RelayVerdict& verdict) { return verdict.relay->is_present(); };
+  const auto is_fed = [&](const RelayVerdict& each) {
+    return is_present(each) && each.relay->heartbeat.parent == kRoot;
+  };
+  shift_blame(
+      "detached", is_present, [](const wire::RelayHeartbeat& heartbeat) { return !heartbeat.attached; },
+      "The relays run, but none hears the encoder.");
+  // Loss that all share crosses the limit at a different moment for each.
+  double worst = 0;
+  for (const RelayVerdict& verdict : relays) {
+    if (is_fed(verdict)) worst = std::max<double>(worst, verdict.relay->heartbeat.uplink_loss_percent);
+  }
+  shift_blame(
+      "lossy", is_fed,
+      [&](const wire::RelayHeartbeat& heartbeat) {
+        return heartbeat.uplink_loss_percent > std::min(100 * kLossyServerLink, worst / 3);
+      },
+      "Every relay loses packets from the encoder, so suspect the encoder's own link.");
+}
+
+}  // namespace
+
+EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>& relays) {
+  EncoderVerdict verdict{.finding = {"encoder"}};
+  Finding& finding = verdict.finding;
+  if (watch.peer()) verdict.can_fail_over = judge_pair(watch, finding);
+  judge_keys(watch, finding);
+  judge_stops(watch, finding);
+  judge_link(watch, relays, finding);
+  if (finding.text.empty()) {
+    finding.text =
+        fmt::format("Running for {}, with no standby.", in_words(watch.now() - watch.own().started_at));
+  }
+  return verdict;
+}
+
+Finding diagnose_source(const FleetWatch& watch) {
+  const bool is_own = watch.status().leads || !watch.peer();
+  if (!is_own && !watch.leader_id())
+    return {"source", kGood, "No leader is heard, so nothing is known of it."};
+  Finding finding = judge_pictures(watch, is_own ? watch.status().source : watch.peer()->heartbeat.source);
+  const SoundState sound = is_own ? watch.own().sound.state : watch.peer()->heartbeat.sound;
+  if (sound == SoundState::kAbsent) add(finding, kWarning, "It has no sound track.");
+  if (sound == SoundState::kSilent) add(finding, kWarning, "Its sound is silent. Is the microphone muted?");
+  return finding;
+}
+
+}  // namespace holdfast::inline service

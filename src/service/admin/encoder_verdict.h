@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "service/admin/relay_verdict.h"
+
+namespace holdfast::inline service {
+
+struct EncoderVerdict {
+  Finding finding;
+  bool can_fail_over = true;  // or the fleet is meant to have one encoder
+};
+
+// Takes the blame off those of `relays` that suffer from the leader's fault.
+EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>& relays);
+
+// Of the leader's source, whichever encoder is asked.
+Finding diagnose_source(const FleetWatch& watch);
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,292 @@
+#include "service/admin/fleet_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::size_t kHistorySamples = 300;
+constexpr Duration kPeerSilence = 2s;
+// For a relay that the config does not list. One that died is missed until it is back.
+constexpr Duration kForgetDrainedAfter = 60s;
+// How far apart a stop and the starvation that it causes may be told to be.
+constexpr Duration kCauseSlack = 2s;
+// Queues that mean a full link, from the encoder and from a relay. A relay's viewers back off sooner.
+constexpr Duration kFullLeadersLink = 20ms;
+constexpr Duration kFullRelaysLink = 10ms;
+
+Duration silence_limit(const wire::RelayHeartbeat& heartbeat) {
+  return 4 * heartbeat.interval + kRollTick;
+}
+
+bool overlap(const Outage& one, const Outage& other) {
+  return one.ended_at - one.length <= other.ended_at + kCauseSlack &&
+         other.ended_at - other.length <= one.ended_at + kCauseSlack;
+}
+
+// Returns whether the heartbeat is from the same process as the last one.
+template <typename Heartbeat>
+bool take_heartbeat(WatchedServer<Heartbeat>& server, const Heard<Heartbeat>& heard) {
+  const bool is_same_life = server.heard_at && server.heartbeat.stamp.life == heard.heartbeat.stamp.life;
+  if (server.heard_at && !is_same_life) server.restart = {heard.at - *server.heard_at, heard.at};
+  server.heartbeat = heard.heartbeat;
+  server.heard_at = heard.at;
+  server.is_silent = false;
+  server.pause = Outage::from(heard.heartbeat.pause, heard.at);
+  return is_same_life;
+}
+
+template <typename Heartbeat>
+void add_stops(const WatchedServer<Heartbeat>& server, std::vector<Outage>& stops) {
+  if (server.is_silent) stops.push_back({.ended_at = server.heard_at.value_or(kLongAgo)});
+  for (const Outage& stop : {server.pause, server.restart}) {
+    if (stop.length > Duration{}) stops.push_back(stop);
+  }
+}
+
+void add_made(FleetSample& sample, const wire::MadeCounts& before, const wire::MadeCounts& after,
+              Duration span) {
+  const double seconds = to_seconds(std::max(span, kRollTick));
+  sample.frames += after.frames - before.frames;
+  sample.skipped += after.skipped - before.skipped;
+  sample.anchors += after.anchors - before.anchors;
+  sample.keys += after.keys - before.keys;
+  sample.wrong_pictures += after.wrong_pictures - before.wrong_pictures;
+  sample.fps += static_cast<double>(after.frames - before.frames) / seconds;
+  sample.mbps += static_cast<double>(after.bytes - before.bytes) * 8 / 1e6 / seconds;
+}
+
+}  // namespace
+
+void Jam::note(Instant now, Duration queue, Duration limit, std::size_t sightings) {
+  if (queue < limit) return;
+  if (!was_just_seen(now)) {
+    first_seen_at_ = now;
+    sightings_ = 0;
+  }
+  last_seen_at_ = now;
+  const bool is_known = episode_.ended_at >= first_seen_at_;
+  if (++sightings_ < sightings && !is_known) return;
+  longest_queue_ = is_known ? std::max(longest_queue_, queue) : queue;
+  episode_ = {now - first_seen_at_ + kWatchPeriod, now};
+}
+
+FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std::uint32_t own_id)
+    : now_(now), own_{.id = own_id, .started_at = now, .awake_at = now}, disturbed_at_(now) {
+  for (const ListedRelay& entry : listed) {
+    WatchedRelay& relay = relays_[RelayId{entry.id}];
+    relay.heartbeat = {.relay = RelayId{entry.id}, .site = entry.site, .address = entry.advertise};
+    relay.is_listed = true;
+  }
+}
+
+void FleetWatch::observe(Instant now, EncoderStatus status, const HeartbeatNews& news) {
+  FleetSample sample = sample_stream(now, status, news);
+  const Duration since_last = now - std::exchange(now_, now);
+  status.ready = news.ready;
+  observe_encoders(status, news);
+  status_ = std::move(status);
+
+  for (auto& [id, relay] : relays_) {
+    relay.recent_freezes.push_back(0);
+    if (relay.recent_freezes.size() > kRecentSamples) relay.recent_freezes.pop_front();
+  }
+  for (const auto& [id, heard] : news.relays) hear(heard, sample);
+  for (const auto& [from, other] : news.other_versions) other_versions_.insert_or_assign(from, other);
+  std::erase_if(other_versions_, [&](const auto& entry) { return now - entry.second.at > kSettling; });
+  census_ = {};
+  attached_relays_ = 0;
+  free_seats_ = 0;
+  for (auto& [id, relay] : relays_) review(relay);
+  std::erase_if(relays_, [&](const auto& entry) {
+    const WatchedRelay& relay = entry.second;
+    return !relay.is_listed && relay.heartbeat.draining && now - *relay.heard_at > kForgetDrainedAfter;
+  });
+  for (const ChildStatus& child : status_.children) {
+    if (relays_.contains(child.relay)) relays_.at(child.relay).round_trip = child.round_trip;
+  }
+  judge_starvations();
+  if (status_.leads && sample.frames == 0) disturbed_at_ = now;
+
+  sample.census = census_;
+  sample.knows_viewers = attached_relays_ == relays_.size() && attached_relays_ > 0;
+  if (now - own_.started_at >= kSettling) sample.knows_viewers = !is_hung();
+  remember(sample, since_last);
+}
+
+FleetSample FleetWatch::sample_stream(Instant now, const EncoderStatus& status,
+                                      const HeartbeatNews& news) const {
+  FleetSample sample{.knows_stream = status.leads, .common_age = status.common_age};
+  add_made(sample, made_by(status_), made_by(status), now - now_);
+  if (status.leads || !news.peer || !peer_ || !peer_->is_present()) return sample;
+  const wire::EncoderHeartbeat& before = peer_->heartbeat;
+  const wire::EncoderHeartbeat& after = news.peer->heartbeat;
+  if (before.stamp.life != after.stamp.life) return sample;
+  add_made(sample, before.made, after.made, after.stamp.uptime - before.stamp.uptime);
+  sample.knows_stream = true;
+  sample.common_age = after.common_age;
+  return sample;
+}
+
+void FleetWatch::remember(const FleetSample& sample, Duration since_last) {
+  freezes_ += sample.freezes;
+  refusals_ += sample.refusals;
+  anchors_ += sample.anchors;
+  keys_ += sample.keys;
+  // Nothing is known of the periods in which this process stood still.
+  const auto missed = std::clamp<std::int64_t>(since_last / kWatchPeriod - 1, 0, kHistorySamples);
+  history_.insert(history_.end(), static_cast<std::size_t>(missed), FleetSample{});
+  history_.push_back(sample);
+  while (history_.size() > kHistorySamples) history_.pop_front();
+}
+
+void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNews& news) {
+  own_.awake_at = news.awake_at;
+  own_.pause = news.pause;
+  own_.sound = news.sound;
+  if (status.leads || (news.peer && news.peer->heartbeat.leads))
+    leaders_jam_.note(now_, status.leads ? news.link_queue : news.peer->heartbeat.link_queue,
+                      kFullLeadersLink);
+  if (!news.has_peer) return;
+  if (!peer_) {
+    peer_.emplace();
+  } else if (status.leads != status_.leads) {
+    own_.changed_role_at = now_;
+  }
+  if (news.peer) take_heartbeat(*peer_, *news.peer);
+  if (peer_->heard_at && silence(*peer_->heard_at) > kPeerSilence) peer_->is_silent = true;
+  const wire::EncoderHeartbeat& other = peer_->heartbeat;
+  no_single_leader_.note(now_, status.leads == (peer_->is_present() && other.leads));
+  // Until there is a picture, a standby has nothing to be ready with.
+  standby_unready_.note(now_, status.leads ? !other.ready && status.source == SourceState::kLive
+                                           : !status.ready && other.source == SourceState::kLive);
+  const auto [leaders, standbys] =
+      status.leads ? std::pair(status.source, other.source) : std::pair(other.source, status.source);
+  standby_without_source_.note(now_, leaders == SourceState::kLive && standbys != SourceState::kLive);
+}
+
+std::optional<std::uint32_t> FleetWatch::leader_id() const {
+  const bool peer_leads = peer_ && peer_->is_present() && peer_->heartbeat.leads;
+  if (status_.leads == peer_leads) return std::nullopt;
+  return peer_leads ? peer_id() : own_.id;
+}
+
+bool FleetWatch::can_take_over() const {
+  if (!status_.leads) return status_.ready && status_.source == SourceState::kLive;
+  return peer_ && peer_->is_present() && peer_->heartbeat.ready &&
+         peer_->heartbeat.source == SourceState::kLive;
+}
+
+void FleetWatch::hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample) {
+  const wire::RelayHeartbeat& heartbeat = heard.heartbeat;
+  if (!relays_.contains(heartbeat.relay)) {
+    // A relay that was given no id draws a new one at each start, and is known again by its address.
+    const auto former = std::ranges::find_if(relays_, [&](const auto& entry) {
+      const WatchedRelay& relay = entry.second;
+      return !relay.is_listed && relay.heartbeat.address == heartbeat.address &&
+             *relay.heard_at + heartbeat.stamp.uptime <= heard.at;
+    });
+    if (former != relays_.end())
+      relays_.emplace(heartbeat.relay, std::move(relays_.extract(former).mapped()));
+  }
+  WatchedRelay& relay = relays_[heartbeat.relay];
+  const wire::RelayHeartbeat before = relay.heartbeat;
+  if (take_heartbeat<wire::RelayHeartbeat>(relay, heard)) {
+    const std::uint32_t freezes = heartbeat.freezes - std::min(before.freezes, heartbeat.freezes);
+    if (!relay.recent_freezes.empty()) relay.recent_freezes.back() = freezes;
+    sample.freezes += freezes;
+    sample.refusals += heartbeat.refusals - std::min(before.refusals, heartbeat.refusals);
+  } else {
+    relay.dropped = before.draining ? before.census.viewers : 0;
+    if (before.draining && relay.dropped == 0) relay.restart = {};
+  }
+  relay.queues = heard.queues;
+
+  const Outage starved = Outage::from(heartbeat.starved, heard.at);
+  if (starved.ended_at > relay.told_starved.ended_at + kRollTick / 2) {
+    const bool goes_on = relay.unjudged && starved.ended_at - starved.length <= relay.unjudged->ended_at;
+    if (!relay.unjudged || goes_on) relay.unjudged = starved;
+    disturbed_at_ = std::max(disturbed_at_, starved.ended_at);
+  }
+  relay.told_starved = starved;
+}
+
+void FleetWatch::review(WatchedRelay& relay) {
+  relay.round_trip.reset();
+  if (!relay.heard_at) return;
+  const wire::RelayHeartbeat& heartbeat = relay.heartbeat;
+  if (silence(*relay.heard_at) > silence_limit(heartbeat)) relay.is_silent = true;
+  const bool is_present = relay.is_present();
+  relay.draining.note(now_, is_present && heartbeat.draining);
+  relay.unattached.note(now_, is_present && !heartbeat.attached);
+  relay.lossy.note(now_, is_present && heartbeat.uplink_loss_percent > 100 * kLossyServerLink);
+  relay.overloaded.note(now_, is_present && heartbeat.overloaded);
+  relay.poor_links.note(now_, is_present && heartbeat.census.on_poor_links >
+                                                std::max(heartbeat.census.viewers / 2, kTellingViewers - 1));
+  relay.trailing.note(now_, is_present && heartbeat.census.guests() >
+                                              heartbeat.census.members + heartbeat.census.on_poor_links);
+  relay.freezing.note(now_, is_present && heartbeat.census.frozen * 2 > heartbeat.census.viewers);
+  if (!is_present) return;
+  // A longer route looks like a queue too, but it does not begin with harm.
+  // Viewers back off or leave within a second, so one sighting is enough if it comes as their links turn
+  // poor.
+  const bool is_onset = relay.poor_links.since() != kNever && !relay.poor_links.has_lasted(now_, kLasting);
+  if (heartbeat.census.do_most_suffer() || relay.outward_jam.was_just_seen(now_))
+    relay.outward_jam.note(now_, relay.queues.outward, kFullRelaysLink, is_onset ? 1 : kLastingSamples);
+  if (heartbeat.uplink_loss_percent > 0 && !leaders_jam_.was_just_seen(now_))
+    relay.inward_jam.note(now_, relay.queues.inward, kFullLeadersLink);
+  if (heartbeat.attached) ++attached_relays_;
+  free_seats_ += heartbeat.free_seats;
+  // Its viewers may be counted elsewhere before it is known to be down.
+  if (silence(*relay.heard_at) < 3 * heartbeat.interval) census_ += heartbeat.census;
+}
+
+// A relay that gets nothing is at fault only if no server above it stopped at about that time.
+void FleetWatch::judge_starvations() {
+  const std::vector<Outage> causes = stops();
+  for (const Outage& cause : causes) disturbed_at_ = std::max(disturbed_at_, cause.ended_at);
+  for (auto& [id, relay] : relays_) {
+    if (!relay.unjudged || now_ - relay.unjudged->ended_at <= silence_limit(relay.heartbeat)) continue;
+    const Outage starved = *std::exchange(relay.unjudged, std::nullopt);
+    if (std::ranges::any_of(causes, [&](const Outage& cause) { return overlap(cause, starved); })) continue;
+    const auto alike = std::ranges::count_if(
+        relays_, [&](const auto& entry) { return overlap(entry.second.told_starved, starved); });
+    const bool is_general = alike > 1 && alike * 2 > attached_relays_;
+    (is_general ? own_.unheard : relay.starved) = starved;
+  }
+}
+
+std::vector<Outage> FleetWatch::stops() const {
+  std::vector<Outage> all{
+      {own_.started_at - kLongAgo, own_.started_at}, own_.pause, {.ended_at = own_.changed_role_at}};
+  if (is_hung()) all.push_back({now_ - own_.awake_at, now_});
+  all.push_back(leaders_jam_.episode());
+  if (peer_) add_stops(*peer_, all);
+  for (const auto& [id, relay] : relays_) {
+    add_stops<wire::RelayHeartbeat>(relay, all);
+    for (const Jam* jam : {&relay.outward_jam, &relay.inward_jam}) {
+      if (jam->episode().length > Duration{}) all.push_back(jam->episode());
+    }
+  }
+  return all;
+}
+
+// An encoder that stands still hears nobody, so that time does not count.
+Duration FleetWatch::silence(Instant heard_at) const {
+  return own_.awake_at - std::max(heard_at, own_.pause.ended_at);
+}
+
+Instant FleetWatch::steady_since() const {
+  return is_hung() ? now_ : std::max({own_.started_at, own_.pause.ended_at, own_.changed_role_at});
+}
+
+std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::* count, std::size_t samples) const {
+  std::uint64_t sum = 0;
+  for (std::size_t i = history_.size() - std::min(samples, history_.size()); i < history_.size(); ++i) {
+    sum += history_[i].*count;
+  }
+  return sum;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,203 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "service/admin/finding.h"
+#include "service/admin/heartbeat.h"
+#include "service/settings/settings.h"
+
+namespace holdfast::inline service {
+
+inline constexpr Duration kWatchPeriod = 1s;
+// What counts as "lately" in a diagnosis.
+inline constexpr std::size_t kRecentSamples = 10;
+inline constexpr std::size_t kLastingSamples = kLasting / kWatchPeriod;
+inline constexpr double kLossyServerLink = 0.05;
+
+// One period of the fleet's life. Counts are of what happened within it.
+struct FleetSample {
+  bool knows_stream = false;   // this encoder led, or heard the one that did
+  bool knows_viewers = false;  // it had had time to hear the relays
+  double fps = 0;
+  double mbps = 0;
+  Duration common_age{};
+  Census census;
+  std::uint64_t frames = 0;
+  std::uint64_t skipped = 0;
+  std::uint64_t anchors = 0;
+  std::uint64_t keys = 0;
+  std::uint64_t wrong_pictures = 0;
+  std::uint64_t freezes = 0;
+  std::uint64_t refusals = 0;
+};
+
+// Since when something has been true at every sample.
+class Streak {
+ public:
+  void note(Instant now, bool holds) { since_ = holds ? std::min(since_, now) : kNever; }
+  [[nodiscard]] Instant since() const { return since_; }
+  [[nodiscard]] bool has_lasted(Instant now, Duration span) const { return since_ <= now - span; }
+
+ private:
+  Instant since_ = kNever;
+};
+
+// A queue that stood on a server's link. Senders back off from it, so it is seen again and again, and not at
+// every sample.
+class Jam {
+ public:
+  // It is a jam once it has been seen `sightings` times.
+  void note(Instant now, Duration queue, Duration limit, std::size_t sightings = kLastingSamples);
+
+  [[nodiscard]] const Outage& episode() const { return episode_; }
+  [[nodiscard]] Duration longest_queue() const { return longest_queue_; }
+  [[nodiscard]] bool was_just_seen(Instant now) const { return now - last_seen_at_ <= kLasting; }
+  [[nodiscard]] bool goes_on(Instant now) const { return now - episode_.ended_at < kLasting; }
+
+ private:
+  std::size_t sightings_ = 0;
+  Instant first_seen_at_;
+  Instant last_seen_at_ = kLongAgo;
+  Outage episode_;
+  Duration longest_queue_{};
+};
+
+template <typename Heartbeat>
+struct WatchedServer {
+  Heartbeat heartbeat;  // the newest
+  std::optional<Instant> heard_at;
+  bool is_silent = false;  // it was heard, and its heartbeats have stopped
+  Outage pause;
+  Outage restart;  // from the last heartbeat of one process to the first of the next
+
+  [[nodiscard]] bool is_present() const { return heard_at && !is_silent; }
+};
+
+// Before its first heartbeat, `heartbeat` holds what the config says of it.
+struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
+  bool is_listed = false;
+  std::optional<Duration> round_trip;  // known if this encoder feeds it
+  std::deque<std::uint32_t> recent_freezes;
+  PathQueues queues;
+  Jam outward_jam;
+  Jam inward_jam;
+  std::uint32_t dropped = 0;  // the viewers that it still had when its last process ended in a drain
+  Outage told_starved;
+  std::optional<Outage> unjudged;  // a starvation that news of another server may yet explain
+  Outage starved;                  // one that nothing explained
+  Streak draining;
+  Streak unattached;
+  Streak lossy;
+  Streak overloaded;
+  Streak poor_links;  // most of its viewers have them
+  Streak trailing;    // most of its viewers are guests
+  Streak freezing;    // most of its viewers have frozen
+
+  // It is there to vote, or to feed other relays.
+  [[nodiscard]] bool takes_no_viewers() const {
+    return heartbeat.capacity == Capacity{0, RefusalReason::kSeats};
+  }
+};
+
+// The evidence on a fleet over time: rates, a short history, and every server that it should have.
+class FleetWatch {
+ public:
+  FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std::uint32_t own_id = 1);
+
+  // Call it once each kWatchPeriod.
+  void observe(Instant now, EncoderStatus status, const HeartbeatNews& news);
+
+  [[nodiscard]] Instant now() const { return now_; }
+  [[nodiscard]] const EncoderStatus& status() const { return status_; }
+  [[nodiscard]] const std::map<RelayId, WatchedRelay>& relays() const { return relays_; }
+  // Of the relays that are present.
+  [[nodiscard]] const Census& census() const { return census_; }
+  [[nodiscard]] std::uint32_t attached_relays() const { return attached_relays_; }
+  [[nodiscard]] std::uint64_t free_seats() const { return free_seats_; }
+  // Oldest first.
+  [[nodiscard]] const std::deque<FleetSample>& history() const { return history_; }
+  // The sum of a count over the last `samples`.
+  [[nodiscard]] std::uint64_t recent(std::uint64_t FleetSample::* count,
+                                     std::size_t samples = kRecentSamples) const;
+  // These do not fall when a relay restarts.
+  [[nodiscard]] std::uint64_t freezes() const { return freezes_; }
+  [[nodiscard]] std::uint64_t refusals() const { return refusals_; }
+  // Whichever encoder made them.
+  [[nodiscard]] std::uint64_t anchors() const { return anchors_; }
+  [[nodiscard]] std::uint64_t keys() const { return keys_; }
+  // Those that were heard lately.
+  [[nodiscard]] const std::map<Address, OtherVersion>& other_versions() const { return other_versions_; }
+
+  // This encoder.
+  struct Own {
+    std::uint32_t id = 1;
+    Instant started_at;
+    Instant awake_at;  // its loop's last turn
+    Outage pause;
+    Outage unheard;  // most relays were starved at once, and no server had stopped
+    Instant changed_role_at = kLongAgo;
+    SoundReading sound;
+  };
+  [[nodiscard]] const Own& own() const { return own_; }
+  [[nodiscard]] bool is_hung() const { return now_ - own_.awake_at > kRollTick + kPauseGap; }
+  // The last start, pause or change of leader. Relays take a few seconds to find an encoder again.
+  [[nodiscard]] Instant steady_since() const;
+  // The last time that a fault of the source or of a server gave viewers cause to freeze.
+  [[nodiscard]] Instant disturbed_at() const { return disturbed_at_; }
+
+  // Nothing if the fleet has one encoder.
+  [[nodiscard]] const std::optional<WatchedServer<wire::EncoderHeartbeat>>& peer() const { return peer_; }
+  [[nodiscard]] std::uint32_t peer_id() const { return 3 - own_.id; }
+  // Nothing unless exactly one is known to lead.
+  [[nodiscard]] std::optional<std::uint32_t> leader_id() const;
+  // There is a standby, with the newest picture and a live source.
+  [[nodiscard]] bool can_take_over() const;
+  // By the word of either encoder.
+  [[nodiscard]] bool are_keys_blocked() const {
+    return says_either(status_.keys_blocked, &wire::EncoderHeartbeat::keys_blocked);
+  }
+  [[nodiscard]] bool do_voters_differ() const {
+    return says_either(status_.voters_differ, &wire::EncoderHeartbeat::voters_differ);
+  }
+  [[nodiscard]] const Jam& leaders_jam() const { return leaders_jam_; }
+  [[nodiscard]] const Streak& standby_without_source() const { return standby_without_source_; }
+  [[nodiscard]] const Streak& standby_unready() const { return standby_unready_; }
+  [[nodiscard]] const Streak& no_single_leader() const { return no_single_leader_; }
+
+ private:
+  [[nodiscard]] bool says_either(bool own, bool wire::EncoderHeartbeat::* peers) const {
+    return own || (peer_ && peer_->is_present() && peer_->heartbeat.*peers);
+  }
+  [[nodiscard]] FleetSample sample_stream(Instant now, const EncoderStatus& status,
+                                          const HeartbeatNews& news) const;
+  void remember(const FleetSample& sample, Duration since_last);
+  void observe_encoders(const EncoderStatus& status, const HeartbeatNews& news);
+  void hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample);
+  void review(WatchedRelay& relay);
+  void judge_starvations();
+  [[nodiscard]] std::vector<Outage> stops() const;
+  [[nodiscard]] Duration silence(Instant heard_at) const;
+
+  Instant now_;
+  EncoderStatus status_;
+  Own own_;
+  std::optional<WatchedServer<wire::EncoderHeartbeat>> peer_;
+  Jam leaders_jam_;
+  Streak standby_without_source_;
+  Streak standby_unready_;
+  Streak no_single_leader_;
+  std::map<RelayId, WatchedRelay> relays_;
+  std::map<Address, OtherVersion> other_versions_;
+  Census census_;
+  std::uint32_t attached_relays_ = 0;
+  std::uint64_t free_seats_ = 0;
+  std::deque<FleetSample> history_;
+  Instant disturbed_at_;
+  std::uint64_t freezes_ = 0;
+  std::uint64_t refusals_ = 0;
+  std::uint64_t anchors_ = 0;
+  std::uint64_t keys_ = 0;
+};
+
+}  // namespace holdfast::inline service

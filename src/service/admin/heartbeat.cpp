@@ -1,0 +1,243 @@
+#include "service/admin/heartbeat.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "core/fleet/envelope.h"
+#include "core/fleet/timing.h"
+#include "core/fleet/upward.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// An encoder hears at most 500 heartbeats a second from a fleet of up to 2,500.
+constexpr Duration kIntervalPerRelay = 2ms;
+constexpr Duration kShortestInterval = 2 * kRollTick;
+constexpr Duration kLongestInterval = 5s;
+// A standby is behind for a moment after each spine frame.
+constexpr Duration kReadyFor = 1s;
+constexpr std::size_t kMostOtherVersions = 4096;
+
+std::optional<ByteView> outside_sessions(ByteView datagram) {
+  const std::optional<Envelope> envelope = Envelope::open(datagram);
+  return envelope && envelope->session == SessionId{} ? std::optional(envelope->message) : std::nullopt;
+}
+
+}  // namespace
+
+wire::Episode Outage::as_told(Instant now) const {
+  return length == Duration{} ? wire::Episode{} : wire::Episode{length, now - ended_at};
+}
+
+Outage Outage::from(const wire::Episode& episode, Instant heard_at) {
+  return episode.length == Duration{} ? Outage{} : Outage{episode.length, heard_at - episode.ended_ago};
+}
+
+Instant PauseGauge::on_wake(Instant now) {
+  if (awake_at_ && now - *awake_at_ > kPauseGap) last_pause_ = {now - *awake_at_, now};
+  awake_at_ = now;
+  return now + kPauseGap / 4;
+}
+
+bool ReplyMemory::take(const wire::HeartbeatReply& reply, const wire::HeartbeatStamp& own) {
+  if (reply.heartbeat.life != own.life || reply.heartbeat.uptime <= answered_) return false;
+  answered_ = reply.heartbeat.uptime;
+  echo_ = {reply.encoder, own.uptime};
+  return true;
+}
+
+HeartbeatSender::HeartbeatSender(Instant now, std::uint64_t life, RelayId relay, std::string site,
+                                 const std::string& contact, ServerPort& port, Recorder& recorder)
+    : port_(port),
+      recorder_(recorder),
+      began_at_(now),
+      due_at_(now),
+      heartbeat_{
+          .stamp = {.life = life},
+          .relay = relay,
+          .site = std::move(site),
+          .address = contact.substr(0, std::min(contact.find('#'), wire::RelayHeartbeat::kMaxAddressBytes))} {
+}
+
+bool HeartbeatSender::on_datagram(Instant now, ByteView datagram) {
+  const std::optional<ByteView> message = outside_sessions(datagram);
+  return message && wire::dispatch<wire::HeartbeatReply>(*message, [&](const wire::HeartbeatReply& reply) {
+           const bool is_new =
+               replies_.at(reply.to_second ? 1 : 0).take(reply, {heartbeat_.stamp.life, now - began_at_});
+           if (is_new && !reply.is_taken) due_at_ = now;
+         });
+}
+
+void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
+  watch_uplink(now, status);
+  // A relay that drains may stop at any turn.
+  const bool is_news = status.draining || status.attached != heartbeat_.attached;
+  if (now < due_at_ && !is_news) return;
+
+  heartbeat_.interval =
+      std::clamp(kIntervalPerRelay * status.fleet.relays, kShortestInterval, kLongestInterval);
+  due_at_ = now + heartbeat_.interval - kRollTick / 2;
+  heartbeat_.stamp.uptime = now - began_at_;
+  heartbeat_.parent = status.parent;
+  heartbeat_.attached = status.attached;
+  heartbeat_.rejected = status.rejection.has_value() && !status.attached;
+  heartbeat_.has_spare_parent = status.has_spare_parent;
+  heartbeat_.draining = status.draining;
+  heartbeat_.overloaded = status.own.overloaded > 0;
+  heartbeat_.pause = pauses_.last_pause().as_told(now);
+  heartbeat_.starved = starved_.as_told(now);
+  heartbeat_.uplink_loss_percent = static_cast<std::uint8_t>(std::lround(100 * status.uplink_loss));
+  heartbeat_.census = status.census;
+  heartbeat_.capacity = status.capacity;
+  heartbeat_.free_seats = status.own.free_seats;
+  heartbeat_.freezes = status.own.freezes;
+  heartbeat_.refusals = status.own.refusals;
+
+  for (std::size_t place = 0; place < encoders.size(); ++place) {
+    heartbeat_.echo = replies_.at(place).echo();
+    heartbeat_.to_second = place == 1;
+    const wire::Writer message = wire::write(heartbeat_);
+    recorder_.record({.kind = EventKind::kSentUpward,
+                      .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size()),
+                      .peer = peer_label(encoders[place])});
+    send_in_session(port_, encoders[place], SessionId{}, message.view());
+  }
+}
+
+void HeartbeatSender::watch_uplink(Instant now, const RelayStatus& status) {
+  // It may have found another parent between two turns.
+  if (std::exchange(failed_parents_, status.failed_parents) != status.failed_parents)
+    starved_ = {kCutOffAfter, now};
+  if (status.attached && !status.starved) fed_at_ = now;
+  if (!fed_at_) return;
+  const Duration span = now - std::max(*fed_at_, pauses_.last_pause().ended_at);
+  if (span >= 2 * kRollTick) starved_ = {span, now};
+}
+
+HeartbeatCollector::HeartbeatCollector(Instant now, std::uint64_t life, bool has_peer, ServerPort& port)
+    : port_(port), began_at_(now), life_(life), news_{.awake_at = now, .has_peer = has_peer} {}
+
+// A process that is not the one last heard must first give back a reply that is newer than that one's last
+// heartbeat. A recording cannot, however many processes ago it was made.
+bool HeartbeatCollector::answer(Instant now, const Address& from, Sender& sender, const auto& heartbeat,
+                                bool to_second) {
+  const bool is_same_life = sender.heard_at && heartbeat.stamp.life == sender.newest.life;
+  if (is_same_life && heartbeat.stamp.uptime <= sender.newest.uptime) return false;
+  const wire::ReplyEcho& echo = heartbeat.echo;
+  const bool is_echo_ours = echo.encoder.life == life_;
+  const bool is_taken = is_same_life || (is_echo_ours && began_at_ + echo.encoder.uptime > sender.heard_at);
+  send_in_session(port_, from, {},
+                  wire::write(wire::HeartbeatReply{heartbeat.stamp, to_second, is_taken, stamp(now)}).view());
+  if (!is_taken) return false;
+  if (!is_same_life) sender.gauge = {};
+  sender.newest = heartbeat.stamp;
+  sender.heard_at = now;
+  // What waited for a process that stood still did not wait on a link.
+  const bool stood_still = now - news_.awake_at > kRollTick + kPauseGap ||
+                           pauses_.last_pause().ended_at > began_at_ + echo.encoder.uptime;
+  const bool sender_stood_still = Outage::from(heartbeat.pause, now).ended_at + kRollTick >
+                                  now - (heartbeat.stamp.uptime - echo.heard_at);
+  if (is_echo_ours && !stood_still && !sender_stood_still)
+    sender.gauge.add(now, stamp(now).uptime - heartbeat.stamp.uptime, echo.heard_at - echo.encoder.uptime);
+  return true;
+}
+
+bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView datagram) {
+  const std::optional<ByteView> message = outside_sessions(datagram);
+  if (!message) return false;
+  note_other_version(now, from, *message);
+  const auto on_relay = [&](const wire::RelayHeartbeat& heartbeat) {
+    Sender& sender = relays_[heartbeat.relay];
+    if (std::max(heartbeat.census.members, heartbeat.census.on_websocket) > heartbeat.census.viewers ||
+        !answer(now, from, sender, heartbeat, heartbeat.to_second))
+      return;
+    const std::scoped_lock lock(mutex_);
+    news_.relays.insert_or_assign(heartbeat.relay,
+                                  Heard<wire::RelayHeartbeat>{heartbeat, now, sender.gauge.queues()});
+  };
+  const auto on_peer = [&](const wire::EncoderHeartbeat& heartbeat) {
+    if (!answer(now, from, peer_, heartbeat, false)) return;
+    const std::scoped_lock lock(mutex_);
+    news_.peer = {heartbeat, now};
+  };
+  const auto on_reply = [&](const wire::HeartbeatReply& reply) { peers_reply_.take(reply, stamp(now)); };
+  return wire::dispatch<wire::RelayHeartbeat>(*message, on_relay) ||
+         wire::dispatch<wire::EncoderHeartbeat>(*message, on_peer) ||
+         wire::dispatch<wire::HeartbeatReply>(*message, on_reply);
+}
+
+// Its heartbeats cannot be read, but a request to attach has begun alike in every version so far.
+void HeartbeatCollector::note_other_version(Instant now, const Address& from, ByteView message) {
+  if (message.size() < 2 || message[0] != wire::Attach::kType || message[1] == kProtocolVersion) return;
+  OtherVersion other{.at = now, .from = from, .protocol = message[1]};
+  wire::Attach attach;
+  wire::Reader reader(message.subspan(2));
+  reader.fixed(attach.nonce);
+  reader.text(attach.stream, kMaxNameBytes);
+  reader.number(attach.relay);
+  if (reader.ok() && attach.relay != kRoot) other.relay = attach.relay;
+  const std::scoped_lock lock(mutex_);
+  if (news_.other_versions.size() < kMostOtherVersions) news_.other_versions.insert_or_assign(from, other);
+}
+
+// A queue on the way to one relay may be at either end. One on the way to most of them is at this end.
+Duration HeartbeatCollector::link_queue(Instant now) const {
+  std::vector<Duration> queues;
+  for (const auto& [id, relay] : relays_) {
+    if (relay.heard_at > now - 2 * kLongestInterval) queues.push_back(relay.gauge.queues().inward);
+  }
+  if (queues.size() < 2) return {};
+  const auto median = queues.begin() + (std::ssize(queues) - 1) / 2;
+  std::ranges::nth_element(queues, median);
+  return *median;
+}
+
+void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
+                                 const SoundReading& sound) {
+  if (status.ready) ready_at_ = now;
+  const bool ready = !status.leads && now - ready_at_ < kReadyFor;
+  const Duration queue = link_queue(now);
+  if (peer) {
+    const wire::EncoderHeartbeat heartbeat{.stamp = stamp(now),
+                                           .echo = peers_reply_.echo(),
+                                           .leads = status.leads,
+                                           .ready = ready,
+                                           .keys_blocked = status.keys_blocked,
+                                           .voters_differ = status.voters_differ,
+                                           .source = status.source,
+                                           .sound = sound.state,
+                                           .pause = pauses_.last_pause().as_told(now),
+                                           .link_queue = queue,
+                                           .common_age = status.common_age,
+                                           .made = made_by(status),
+                                           .admin = admin_address_};
+    send_in_session(port_, *peer, SessionId{}, wire::write(heartbeat).view());
+  }
+  const std::scoped_lock lock(mutex_);
+  news_.awake_at = now;
+  news_.pause = pauses_.last_pause();
+  news_.ready = ready;
+  news_.link_queue = queue;
+  news_.sound = sound;
+}
+
+void HeartbeatCollector::set_admin_address(const std::string& address) {
+  if (address.size() <= wire::EncoderHeartbeat::kMaxAdminBytes) admin_address_ = address;
+}
+
+HeartbeatNews HeartbeatCollector::take_news() {
+  const std::scoped_lock lock(mutex_);
+  HeartbeatNews news = news_;
+  news_.peer.reset();
+  news_.relays.clear();
+  news_.other_versions.clear();
+  return news;
+}
+
+wire::MadeCounts made_by(const EncoderStatus& status) {
+  return {status.frames,  status.frame_bytes, status.skipped_captures,
+          status.anchors, status.keys,        status.wrong_pictures};
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "core/encoder/encoder.h"
+#include "core/relay/relay.h"
+#include "core/wire/heartbeat.h"
+#include "service/admin/queue_gauge.h"
+
+namespace holdfast::inline service {
+
+// How often each server's loop must give its part here a turn.
+inline constexpr Duration kRollTick = 250ms;
+// A loop that has not run for this long has made a pause that students may have seen.
+inline constexpr Duration kPauseGap = 300ms;
+
+struct Outage {
+  Duration length{};
+  Instant ended_at = kLongAgo;
+
+  [[nodiscard]] wire::Episode as_told(Instant now) const;
+  static Outage from(const wire::Episode& episode, Instant heard_at);
+};
+
+// A process's own evidence that it stood still.
+class PauseGauge {
+ public:
+  // At every wake of the loop. Returns the latest that the next may come.
+  Instant on_wake(Instant now);
+  [[nodiscard]] const Outage& last_pause() const { return last_pause_; }
+
+ private:
+  std::optional<Instant> awake_at_;
+  Outage last_pause_;
+};
+
+// A sender's memory of one encoder's newest reply.
+class ReplyMemory {
+ public:
+  // `own` is the sender's stamp now. False for a reply to another process, or one that is played again.
+  bool take(const wire::HeartbeatReply& reply, const wire::HeartbeatStamp& own);
+  [[nodiscard]] const wire::ReplyEcho& echo() const { return echo_; }
+
+ private:
+  std::optional<Duration> answered_;  // the uptime of the newest heartbeat that has its reply
+  wire::ReplyEcho echo_;
+};
+
+// A relay's side: tells each encoder how it is, less often the larger the fleet.
+class HeartbeatSender {
+ public:
+  HeartbeatSender(Instant now, std::uint64_t life, RelayId relay, std::string site,
+                  const std::string& contact, ServerPort& port, Recorder& recorder);
+
+  // False if the datagram is not a reply.
+  bool on_datagram(Instant now, ByteView datagram);
+  Instant on_wake(Instant now) { return pauses_.on_wake(now); }
+  void on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders);
+
+ private:
+  void watch_uplink(Instant now, const RelayStatus& status);
+
+  ServerPort& port_;
+  Recorder& recorder_;
+  Instant began_at_;
+  Instant due_at_;
+  wire::RelayHeartbeat heartbeat_;
+  std::array<ReplyMemory, 2> replies_;
+  PauseGauge pauses_;
+  std::optional<Instant> fed_at_;
+  std::uint32_t failed_parents_ = 0;
+  Outage starved_;
+};
+
+template <typename Heartbeat>
+struct Heard {
+  Heartbeat heartbeat;
+  Instant at;
+  PathQueues queues;
+};
+
+// A server that asked to attach with another version of the protocol.
+struct OtherVersion {
+  Instant at;
+  Address from;
+  int protocol = 0;
+  std::optional<RelayId> relay;  // if its request can be read
+};
+
+// What an encoder's loop has learnt since it was last asked.
+struct HeartbeatNews {
+  Instant awake_at;
+  Outage pause;
+  bool has_peer = false;
+  bool ready = false;     // as a standby, at some turn lately
+  Duration link_queue{};  // what it sends waits this long on the way to most relays
+  SoundReading sound;
+  std::map<Address, OtherVersion> other_versions;
+  std::optional<Heard<wire::EncoderHeartbeat>> peer;
+  std::map<RelayId, Heard<wire::RelayHeartbeat>> relays;
+};
+
+// An encoder's side. Its loop feeds it, and the admin thread takes the news.
+class HeartbeatCollector {
+ public:
+  HeartbeatCollector(Instant now, std::uint64_t life, bool has_peer, ServerPort& port);
+
+  // False if the datagram is not for the heartbeats alone.
+  bool on_datagram(Instant now, const Address& from, ByteView datagram);
+  Instant on_wake(Instant now) { return pauses_.on_wake(now); }
+  void on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
+               const SoundReading& sound = {});
+  void set_admin_address(const std::string& address);
+  HeartbeatNews take_news();
+
+ private:
+  struct Sender {
+    wire::HeartbeatStamp newest;
+    std::optional<Instant> heard_at;
+    QueueGauge gauge;
+  };
+
+  // Replies to a heartbeat. False for one that is late or played again.
+  bool answer(Instant now, const Address& from, Sender& sender, const auto& heartbeat, bool to_second);
+  void note_other_version(Instant now, const Address& from, ByteView message);
+  [[nodiscard]] Duration link_queue(Instant now) const;
+  [[nodiscard]] wire::HeartbeatStamp stamp(Instant now) const { return {life_, now - began_at_}; }
+
+  ServerPort& port_;
+  Instant began_at_;
+  std::uint64_t life_;
+  std::string admin_address_;
+  PauseGauge pauses_;
+  Instant ready_at_ = kLongAgo;
+  ReplyMemory peers_reply_;
+  Sender peer_;
+  std::map<RelayId, Sender> relays_;
+  std::mutex mutex_;
+  HeartbeatNews news_;
+};
+
+wire::MadeCounts made_by(const EncoderStatus& status);
+
+}  // namespace holdfast::inline service

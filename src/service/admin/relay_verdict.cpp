@@ -1,0 +1,172 @@
+#include "service/admin/relay_verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace holdfast::inline service {
+namespace {
+
+using enum Level;
+
+// Joiners are guests for a few seconds, so a crowd of them is no fault until it lasts.
+constexpr Duration kLastingGuests = 8s;
+
+RelayVerdict fault(std::string_view state, Level level, Instant since, std::string text) {
+  return {.state = state, .finding = {"relays", level, std::move(text)}, .since = since};
+}
+
+RelayVerdict missing(RelayVerdict verdict) {
+  verdict.is_missing = true;
+  return verdict;
+}
+
+RelayVerdict judge_absence(const FleetWatch& watch, const WatchedRelay& relay) {
+  for (const auto& [from, other] : watch.other_versions()) {
+    if (other.relay != relay.heartbeat.relay) continue;
+    return missing(
+        fault("rejected", kBad, relay.heard_at.value_or(watch.own().started_at),
+              fmt::format("It speaks protocol {}, and the encoder {}. Install one version on both.",
+                          other.protocol, kProtocolVersion)));
+  }
+  const Instant started_at = watch.own().started_at;
+  if (!relay.heard_at) {
+    if (watch.own().awake_at - started_at < kSettling)
+      return missing(fault("awaited", kGood, started_at, "The encoder has just started."));
+    return missing(fault(
+        "down", kWarning, started_at,
+        fmt::format("Not heard since the encoder started, {} ago.", in_words(watch.now() - started_at))));
+  }
+  const std::string span = in_words(watch.now() - *relay.heard_at);
+  if (const std::uint32_t left = relay.heartbeat.census.viewers; relay.heartbeat.draining && left > 0) {
+    const RelayVerdict stopped =
+        fault("stopped", kWarning, *relay.heard_at,
+              fmt::format("It stopped in mid-drain {} ago, and dropped {}.", span, count_of(left, "viewer")));
+    return relay.is_listed ? missing(stopped) : stopped;
+  }
+  if (relay.heartbeat.draining) {
+    const RelayVerdict stopped = fault("stopped", relay.is_listed ? kWarning : kGood, *relay.heard_at,
+                                       fmt::format("It drained and stopped {} ago.", span));
+    return relay.is_listed ? missing(stopped) : stopped;
+  }
+  return missing(fault("down", kWarning, *relay.heard_at,
+                       fmt::format("Not heard for {}, and last seen with {}.", span,
+                                   count_of(relay.heartbeat.census.viewers, "viewer"))));
+}
+
+std::optional<RelayVerdict> judge_jam(const FleetWatch& watch, const WatchedRelay& relay) {
+  const bool is_outward = relay.outward_jam.episode().ended_at >= relay.inward_jam.episode().ended_at;
+  const Jam& jam = is_outward ? relay.outward_jam : relay.inward_jam;
+  const Duration ago = watch.now() - jam.episode().ended_at;
+  if (ago > kFaultMemory) return std::nullopt;
+  const bool goes_on = jam.goes_on(watch.now());
+  const std::string when =
+      goes_on ? "is full"
+              : fmt::format("was full for {}, {} ago", in_words(jam.episode().length), in_words(ago));
+  return fault(
+      "congested",
+      goes_on && jam.episode().length > kSettling && relay.heartbeat.census.do_most_suffer() ? kBad
+                                                                                             : kWarning,
+      jam.episode().ended_at,
+      is_outward ? fmt::format("Its own link {}, with a queue of {} ms. Set relay.egress_mbps to what "
+                               "the link carries.",
+                               when, jam.longest_queue() / 1ms)
+                 : fmt::format("The link from the encoder to it {}, with a queue of {} ms.", when,
+                               jam.longest_queue() / 1ms));
+}
+
+std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Instant now = watch.now();
+  const wire::RelayHeartbeat& heartbeat = relay.heartbeat;
+  if (heartbeat.draining) {
+    return fault("draining", kGood, relay.draining.since(),
+                 fmt::format("It is draining, with {} left.", count_of(heartbeat.census.viewers, "viewer")));
+  }
+  if (heartbeat.rejected) {
+    return missing(fault("rejected", kBad, relay.unattached.since(),
+                         "It has another fleet.stream or protocol version than the encoder."));
+  }
+  if (relay.outward_jam.goes_on(now) || relay.inward_jam.goes_on(now)) return judge_jam(watch, relay);
+  const bool is_settled = now - watch.steady_since() >= kSettling;
+  if (is_settled && relay.unattached.has_lasted(now, kSettling)) {
+    return missing(fault("detached", kBad, relay.unattached.since(),
+                         fmt::format("It runs, but no parent has counted it for {}.",
+                                     in_words(now - relay.unattached.since()))));
+  }
+  if (is_settled && relay.lossy.has_lasted(now, kLasting)) {
+    return fault("lossy", heartbeat.uplink_loss_percent > 300 * kLossyServerLink ? kBad : kWarning,
+                 relay.lossy.since(),
+                 fmt::format("Its link from {} loses {}% of packets.",
+                             heartbeat.parent == kRoot ? "the encoder"
+                                                       : fmt::format("relay {}", raw(heartbeat.parent)),
+                             heartbeat.uplink_loss_percent));
+  }
+  if (heartbeat.overloaded) {
+    return RelayVerdict{.state = "overloaded",
+                        .finding = {"capacity", kWarning, "It cannot keep up, and leaves frames out."},
+                        .since = relay.overloaded.since()};
+  }
+  return std::nullopt;
+}
+
+std::optional<RelayVerdict> judge_past_fault(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Outage* newest = std::max({&relay.restart, &relay.pause, &relay.starved},
+                                  [](auto* one, auto* other) { return one->ended_at < other->ended_at; });
+  if (watch.now() - newest->ended_at > kFaultMemory) return std::nullopt;
+  const auto over = [&](std::string_view state, std::string_view what) {
+    return fault(state, kWarning, newest->ended_at,
+                 fmt::format("{} for {}, {} ago.", what, in_words(newest->length),
+                             in_words(watch.now() - newest->ended_at)));
+  };
+  if (newest == &relay.restart && relay.dropped > 0) {
+    return over("restarted",
+                fmt::format("It dropped {} in mid-drain, and was away", count_of(relay.dropped, "viewer")));
+  }
+  if (newest == &relay.restart) return over("restarted", "With no drain, it was away");
+  if (newest == &relay.pause) return over("paused", "Its process stood still");
+  return over("interrupted", "It was cut off from its parent");
+}
+
+// Only a relay's own viewers, many of them and on links that look clean, are evidence against it.
+std::optional<RelayVerdict> judge_by_viewers(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Census& own = relay.heartbeat.census;
+  if (own.on_poor_links * 2 > own.viewers) {
+    return RelayVerdict{.state = "good", .finding = {"links", kGood, "Most of its viewers have poor links."}};
+  }
+  if (own.viewers < kTellingViewers || are_freezes_explained(watch)) return std::nullopt;
+  if (relay.trailing.has_lasted(watch.now(), kLastingGuests))
+    return fault("slow", kBad, relay.trailing.since(), "Most of its viewers trail, on links that are clean.");
+  const Census& all = watch.census();
+  const std::uint64_t others = all.viewers - std::min(own.viewers, all.viewers);
+  const std::uint64_t others_frozen = all.frozen - std::min(own.frozen, all.frozen);
+  const std::uint64_t frozen = own.frozen - std::min(own.on_poor_links, own.frozen);
+  if (relay.freezing.has_lasted(watch.now(), kLasting) && frozen >= kTellingViewers &&
+      frozen * others > 4 * others_frozen * own.viewers) {
+    return fault("slow", kWarning, relay.freezing.since(),
+                 "Its viewers freeze far more than other relays', on links that are clean.");
+  }
+  return std::nullopt;
+}
+
+RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) {
+  if (!relay.is_present()) return judge_absence(watch, relay);
+  for (const auto judge : {judge_present_fault, judge_past_fault, judge_jam, judge_by_viewers}) {
+    if (std::optional<RelayVerdict> verdict = judge(watch, relay)) return std::move(*verdict);
+  }
+  return {.state = relay.heartbeat.attached ? "good" : "attaching",
+          .finding = {"relays", kGood, relay.takes_no_viewers() ? "It takes no viewers." : ""}};
+}
+
+}  // namespace
+
+RelayVerdict judge_relay(const FleetWatch& watch, const WatchedRelay& relay) {
+  RelayVerdict verdict = choose_verdict(watch, relay);
+  verdict.relay = &relay;
+  return verdict;
+}
+
+bool are_freezes_explained(const FleetWatch& watch) {
+  return watch.now() - watch.disturbed_at() < Census::kLately + kSettling;
+}
+
+}  // namespace holdfast::inline service

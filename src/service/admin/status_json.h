@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "service/admin/admin.h"
+#include "service/admin/fleet_watch.h"
+
+namespace holdfast::inline service {
+
+// What GET /status gives, for the fleet page and `holdfast status`.
+std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks,
+                                const std::string& challenge);
+std::string relay_status_json(const std::string& stream, const RelayHooks& relay, const std::string& life);
+
+// Why a relay should get no viewers now, in a few words. Empty if it is ready.
+std::string_view why_unready(const RelayStatus& status);
+
+}  // namespace holdfast::inline service

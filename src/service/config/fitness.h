@@ -1,0 +1,12 @@
+#pragma once
+
+#include "service/settings/settings.h"
+
+namespace holdfast::inline service {
+
+// Whether a server may start: beyond loopback it needs credentials, and some keys need others.
+// Each throws std::invalid_argument with one line that says what is missing.
+void require_fit(const EncoderSettings& settings);
+void require_fit(const RelaySettings& settings);
+
+}  // namespace holdfast::inline service

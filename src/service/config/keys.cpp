@@ -1,0 +1,221 @@
+#include "service/config/keys.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <sstream>
+
+#include "core/base/terms.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::size_t kMinSecretBytes = 32;
+constexpr std::size_t kMostVoters = 9;
+
+void require(bool holds, const std::string& cause) {
+  if (!holds) throw std::invalid_argument(cause);
+}
+
+void check_address(Form form, std::string_view text) {
+  const auto place = form == Form::kAdvertised ? parse_advertised(text, 1) : parse_host_port(text);
+  if (!place) throw std::invalid_argument(place.error());
+  if (form == Form::kListen) return;
+  require(place->port != 0, "needs a port other than 0");
+  require(!is_wildcard(*place), "needs an address that others can reach, and not a wildcard");
+}
+
+void check_form(Form form, std::string_view text) {
+  require(std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; }),
+          "has a control character");
+  switch (form) {
+    case Form::kName:
+      require(
+          !text.empty() && text.size() <= kMaxNameBytes &&
+              std::ranges::all_of(
+                  text, [](unsigned char c) { return isalnum(c) || c == '-' || c == '_' || c == '.'; }),
+          fmt::format("must be 1 to {} ASCII letters, digits, dots, dashes or underscores", kMaxNameBytes));
+      break;
+    case Form::kLabel:
+      require(text.size() <= kMaxNameBytes, fmt::format("must be at most {} bytes", kMaxNameBytes));
+      break;
+    case Form::kSecret:
+      require(text.size() >= kMinSecretBytes,
+              fmt::format("must have at least {} characters; `holdfast secret` makes one", kMinSecretBytes));
+      require(!text.starts_with(' ') && !text.ends_with(' '), "starts or ends with a space");
+      break;
+    case Form::kListen:
+    case Form::kPeer:
+    case Form::kAdvertised:
+      check_address(form, text);
+      break;
+    case Form::kUrl:
+      if (const auto url = parse_page_url(text); !url) throw std::invalid_argument(url.error());
+      break;
+    case Form::kLevel:
+      require(text == "debug" || text == "info" || text == "warn" || text == "error" || text == "off",
+              "must be debug, info, warn, error or off");
+      break;
+    case Form::kAny:
+    case Form::kPath:
+      break;
+  }
+}
+
+// Not a number if it is none.
+double read_number(std::string_view text) {
+  double number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc{} && end == text.end() ? number : NAN;
+}
+
+}  // namespace
+
+std::vector<Key> bind_keys(Settings& settings) {
+  using enum Form;
+  EncoderSettings& encoder = settings.encoder;
+  RelaySettings& relay = settings.relay;
+  AccessSettings& access = relay.access;
+  return {
+      {"fleet", "stream", &relay.server.stream, kName, "The lecture's name"},
+      {"fleet", "url", &settings.url, kUrl, "The one address that students open"},
+      {"fleet", "class_size", &settings.class_size, kAny, "", 0, 100'000'000},
+      {"fleet", "encoder", &relay.encoders, kPeer,
+       "HOST:PORT where relays reach the encoder; two, with a comma, for a standby"},
+      {"fleet", "voters", &encoder.voters, kAny, "", 0, 4'294'967'294},
+      {"fleet", "secret", &relay.server.fleet_secret, kSecret},
+      {"fleet", "admin_token", &relay.server.admin_token, kSecret},
+      {"fleet", "log_level", &relay.server.log_level, kLevel, "debug, info, warn, error or off"},
+
+      {"access", "signing_keys", &access.signing_keys, kSecret},
+      {"access", "platform_secrets", &access.platform_secrets, kSecret},
+      {"access", "platform_public_keys", &access.platform_public_keys, kPath},
+      {"access", "platform_issuer", &access.platform_issuer},
+      {"access", "platform_audience", &access.platform_audience},
+      {"access", "max_devices", &access.max_devices, kAny, "", 1, 1000},
+      {"access", "visit_hours", &access.visit_hours, kAny, "", 1, 168},
+
+      {"encoder", "id", &encoder.id, kAny, "Which of two encoders this is, which selects [encoders.ID]", 1,
+       2},
+      {"encoder", "site", &encoder.site, kLabel},
+      {"encoder", "listen", &encoder.listen, kListen, "HOST:PORT for relays, on UDP"},
+      {"encoder", "admin_listen", &encoder.server.admin_listen, kListen,
+       "HOST:PORT for the fleet page and metrics"},
+      {"encoder", "input", &encoder.input, kAny, "What FFmpeg opens; without it the stream is synthetic"},
+      {"encoder", "audio_input", &encoder.audio_input, kAny, "Where sound comes from, if not from the input"},
+      {"encoder", "input_passphrase", &encoder.input_passphrase},
+      {"encoder", "max_mbps", &encoder.max_mbps, kAny, "The stream's highest rate", 0.1, 1000},
+      {"encoder", "playout_ms", &encoder.playout_ms, kAny,
+       "The delay from capture to display that viewers aim for", 0, kMaxPlayoutMs},
+
+      {"relay", "id", &relay.id, kAny, "This relay's number, which selects [relays.ID]", 0, 4'294'967'294},
+      {"relay", "site", &relay.site, kLabel, "The campus or building that it stands in"},
+      {"relay", "listen", &relay.listen, kListen, "HOST:PORT for viewers, on both TCP and UDP"},
+      {"relay", "advertise", &relay.advertise, kAdvertised, "HOST[:PORT] that viewers are told"},
+      {"relay", "fleet_listen", &relay.fleet_listen, kListen, "HOST:PORT for other servers, on UDP"},
+      {"relay", "admin_listen", &relay.server.admin_listen, kListen,
+       "HOST:PORT for metrics, health and drain"},
+      {"relay", "certificate", &relay.certificate, kPath, "A PEM chain; without it, pinned certificates"},
+      {"relay", "private_key", &relay.private_key, kPath, "The certificate's PEM key"},
+      {"relay", "max_viewers", &relay.max_viewers, kAny, "A ceiling on seats; egress and CPU may allow fewer",
+       0, 1e6},
+      {"relay", "egress_mbps", &relay.egress_mbps, kAny, "What its link can send; without it, at most 1000",
+       0.1, 1e6},
+      {"relay", "input", &relay.input, kAny, "An SRT listener; what it is sent is copied to each encoder"},
+      {"relay", "threads", &relay.threads, kAny, "Threads that serve viewers", 1, 64},
+      {"relay", "drain_timeout_s", &relay.drain_timeout_s, kAny, "The longest that a drain takes", 0, 3600},
+  };
+}
+
+std::string Key::dotted() const {
+  return fmt::format("{}.{}", section, name);
+}
+
+std::string Key::flag() const {
+  std::string text = fmt::format("--{}", name);
+  std::ranges::replace(text, '_', '-');
+  return text;
+}
+
+std::string Key::variable() const {
+  std::string text = fmt::format("HOLDFAST_{}_{}", section, name);
+  std::ranges::transform(text, text.begin(), ::toupper);
+  return text;
+}
+
+bool Key::is_list() const {
+  return std::holds_alternative<std::vector<std::string>*>(field);
+}
+
+bool Key::is_number() const {
+  return !is_list() && !is_id_list() && !std::holds_alternative<std::string*>(field);
+}
+
+bool Key::is_id_list() const {
+  return std::holds_alternative<std::vector<std::uint32_t>*>(field);
+}
+
+void Key::set(std::string_view text) const {
+  if (is_number()) {
+    set_number(read_number(text));
+  } else if (is_id_list()) {
+    std::vector<double> numbers;
+    std::istringstream items{std::string(text)};
+    for (std::string item; std::getline(items >> std::ws, item, ',');) numbers.push_back(read_number(item));
+    set_ids(numbers);
+  } else if (is_list()) {
+    std::vector<std::string> texts(1);
+    for (const char c : text) {
+      if (c == ',') {
+        texts.emplace_back();
+      } else if (c != ' ' || !texts.back().empty() || form != Form::kPeer) {
+        texts.back().push_back(c);
+      }
+    }
+    set_list(texts);
+  } else {
+    check_form(form, text);
+    *std::get<std::string*>(field) = text;
+  }
+}
+
+void Key::set_number(double number) const {
+  const bool is_whole = !std::holds_alternative<double*>(field);
+  require(number >= least && number <= most && (!is_whole || number == std::floor(number)),
+          fmt::format("must be a {}number from {} to {}", is_whole ? "whole " : "", least, most));
+  if (!is_whole) {
+    *std::get<double*>(field) = number;
+  } else if (auto* const* plain = std::get_if<std::uint32_t*>(&field)) {
+    **plain = static_cast<std::uint32_t>(number);
+  } else {
+    *std::get<std::optional<std::uint32_t>*>(field) = static_cast<std::uint32_t>(number);
+  }
+}
+
+void Key::set_ids(const std::vector<double>& numbers) const {
+  std::vector<std::uint32_t> ids;
+  for (const double number : numbers) {
+    require(number >= least && number <= most && number == std::floor(number),
+            "must be a list of relays' numbers, as in [1, 2, 3]");
+    ids.push_back(static_cast<std::uint32_t>(number));
+  }
+  require(!ids.empty() && ids.size() <= kMostVoters, fmt::format("must name 1 to {} relays", kMostVoters));
+  std::ranges::sort(ids);
+  require(std::ranges::adjacent_find(ids) == ids.end(), "names one relay twice");
+  *std::get<std::vector<std::uint32_t>*>(field) = ids;
+}
+
+void Key::set_list(const std::vector<std::string>& texts) const {
+  for (const std::string& text : texts) check_form(form, text);
+  if (form == Form::kPeer) {
+    require(texts.size() == 1 || texts.size() == 2, "must name one encoder or two");
+    require(texts.size() == 1 || parse_host_port(texts.front()) != parse_host_port(texts.back()),
+            "names one encoder twice");
+  }
+  *std::get<std::vector<std::string>*>(field) = texts;
+}
+
+}  // namespace holdfast::inline service

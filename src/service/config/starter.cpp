@@ -1,0 +1,185 @@
+#include "service/config/starter.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "core/base/terms.h"
+#include "service/access/secrets.h"
+#include "service/config/load.h"
+#include "service/config/voters.h"
+#include "transport/net/descriptor.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::string_view kTemplate =
+    R"(# One Holdfast fleet. Every server reads this same file. It holds secrets, so keep it from students.
+# HOLDFAST_SECTION_KEY variables and flags override it. A relative path starts from this file's folder.
+
+[fleet]
+stream = {stream}
+# The one address that students open. Any relay, or a name for several, will do.
+url = {url}
+# The most students that will watch at once. `holdfast doctor` says whether the relays seat them.
+{class_size}
+# Where relays reach the encoder, on UDP. A list of two gives it a standby.
+encoder = {encoder}
+{voters}# Servers take nothing from a server that lacks this.
+secret = "{secret}"
+# Opens the fleet page (as the password, with any user name), the metrics and `holdfast status`.
+admin_token = "{admin_token}"
+log_level = "info"
+
+[access]
+# The first key signs the links that `holdfast ticket` makes, and all are accepted.
+signing_keys = ["{signing_key}"]
+# One personal ticket may hold 4 connections at a relay for each of these.
+max_devices = 2
+# How long a student who came in on a good ticket may stay, even if it expires.
+visit_hours = 4
+# To accept a learning platform's JWTs, name its keys (PEM or JWKS) or its HS256 secrets, and this fleet.
+# platform_public_keys = ["platform-jwks.json"]
+# platform_secrets = []
+# platform_issuer = "https://lms.example.edu"
+# platform_audience = "holdfast-physics-101"
+
+[encoder]
+listen = {encoder_listen}
+# The fleet page and metrics, on plain HTTP. Reach it by SSH, or name an address on a management network.
+admin_listen = "127.0.0.1:7401"
+# What FFmpeg opens. Without it the stream is a synthetic test picture.
+# input = "srt://127.0.0.1:9000?mode=listener"
+max_mbps = {max_mbps:g}
+
+# What all relays have in common. Each key may be set again under [relays.ID].
+[relay]
+admin_listen = "127.0.0.1:7402"
+{transport}
+# A relay seats as many viewers as its link and its CPU can serve at encoder.max_mbps.
+# Its link is taken to carry 1000 Mbit/s, which is about 80 viewers. Say so if it carries more.
+# egress_mbps = 10000
+# max_viewers = 500
+)";
+
+constexpr std::string_view kWithCertificate = R"(# Servers reach each other here, on UDP.
+fleet_listen = {}
+# A chain that is good for the host of fleet.url and for this relay's own name.
+certificate = "fullchain.pem"
+private_key = "privkey.pem")";
+
+constexpr std::string_view kOnLoopback = R"(# Browsers need HTTPS anywhere but on loopback.
+# certificate = "fullchain.pem"
+# private_key = "privkey.pem")";
+
+std::string quote(const std::string& text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value(text), toml::format_flags::none);
+  return out.str();
+}
+
+HostPort place_of(std::string_view flag, const std::string& text, std::uint16_t default_port) {
+  const auto place = parse_advertised(text, default_port);
+  if (!place) throw std::invalid_argument(fmt::format("{}: {}", flag, place.error()));
+  if (place->port == 0 || is_wildcard(*place)) {
+    throw std::invalid_argument(fmt::format("{}: needs an address that others can reach", flag));
+  }
+  return *place;
+}
+
+// On every address of the family of `place`.
+std::string listen_everywhere(const HostPort& place, std::uint16_t port) {
+  return quote(format_host_port({place.host.find(':') == std::string::npos ? "0.0.0.0" : "::", port}));
+}
+
+std::string listen_for(const HostPort& place) {
+  return is_loopback(place) ? quote(format_host_port(place)) : listen_everywhere(place, place.port);
+}
+
+std::string standby_section(const HostPort& encoder, const HostPort& standby) {
+  return fmt::format(
+      "\n# Start the two with `holdfast encoder --id 1` and `--id 2`. Any key of [encoder] may be set again "
+      "for one.\n"
+      "[encoders.2]\nlisten = {}\n{}",
+      listen_for(standby), standby.host == encoder.host ? "admin_listen = \"127.0.0.1:7399\"\n" : "");
+}
+
+std::string voters_lines(std::size_t relay_count) {
+  std::vector<ListedRelay> relays;
+  for (std::uint32_t id = 1; id <= relay_count; ++id) relays.push_back({.id = id});
+  return fmt::format(
+      "# While one encoder is lost, the other needs most of these relays to let students join. Spread them "
+      "over\n"
+      "# three sites, and give both encoders the same list. `holdfast doctor` checks both.\n"
+      "voters = [{}]\n",
+      fmt::join(spread_voters(relays), ", "));
+}
+
+std::string starter_text(const FleetPlan& plan) {
+  if (plan.encoder.empty() != plan.relays.empty()) {
+    throw std::invalid_argument("--encoder and --relay go together");
+  }
+  const HostPort encoder = place_of("--encoder", plan.encoder.empty() ? "127.0.0.1" : plan.encoder, 7400);
+  const auto standby =
+      plan.standby.empty() ? std::nullopt : std::optional(place_of("--standby", plan.standby, 7400));
+  if (standby && plan.encoder.empty()) throw std::invalid_argument("--standby needs --encoder too");
+  if (standby == encoder) throw std::invalid_argument("--standby: is the same as --encoder");
+  std::vector<HostPort> relays;
+  relays.reserve(plan.relays.size());
+  for (const std::string& relay : plan.relays) {
+    const HostPort place = place_of("--relay", relay, 443);
+    if (std::ranges::count(relays, place) > 0)
+      throw std::invalid_argument("--relay: " + relay + " is given twice");
+    relays.push_back(place);
+  }
+  if (relays.empty()) relays.push_back({"127.0.0.1", 4433});
+
+  const bool is_local = is_loopback(relays.front());
+  std::string url = (is_local ? "http://" : "https://") + format_host_port(relays.front());
+  if (!is_local && url.ends_with(":443")) url.resize(url.rfind(':'));
+  if (!plan.url.empty()) url = plan.url;
+  load_settings({.flags = {{"fleet.stream", plan.stream}, {"fleet.url", url}}});
+
+  std::string text = fmt::format(
+      kTemplate, fmt::arg("stream", quote(plan.stream)), fmt::arg("url", quote(url)),
+      fmt::arg("encoder", standby ? fmt::format("[{}, {}]", quote(format_host_port(encoder)),
+                                                quote(format_host_port(*standby)))
+                                  : quote(format_host_port(encoder))),
+      fmt::arg("voters", standby ? voters_lines(relays.size()) : ""),
+      fmt::arg("encoder_listen", listen_for(encoder)), fmt::arg("secret", make_secret()),
+      fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
+      fmt::arg("class_size",
+               plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size) : "# class_size = 300"),
+      fmt::arg("max_mbps", kDefaultMaxMbps),
+      fmt::arg("transport", is_local ? std::string(kOnLoopback)
+                                     : fmt::format(kWithCertificate, listen_everywhere(encoder, 7403))));
+  if (standby) text += standby_section(encoder, *standby);
+  for (std::size_t i = 0; i < relays.size(); ++i) {
+    text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
+                        listen_for(relays[i]), quote(format_host_port(relays[i])));
+    const bool shares_host = std::ranges::count(relays, relays[i].host, &HostPort::host) > 1;
+    if (!shares_host) continue;
+    text += fmt::format("admin_listen = \"127.0.0.1:{}\"\n", 7402 + 2 * i);
+    if (!is_local) text += fmt::format("fleet_listen = {}\n", listen_everywhere(encoder, 7403 + 2 * i));
+  }
+  return text;
+}
+
+}  // namespace
+
+void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan) {
+  const std::string text = starter_text(plan);
+  if (file.has_parent_path()) std::filesystem::create_directories(file.parent_path());
+  const Descriptor out(check_system(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640),
+                                    "cannot create " + file.string()));
+  if (::write(out.get(), text.data(), text.size()) != std::ssize(text)) {
+    throw std::system_error(errno, std::generic_category(), file.string());
+  }
+}
+
+}  // namespace holdfast::inline service

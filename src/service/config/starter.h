@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace holdfast::inline service {
+
+// A new fleet. With no encoder and no relays, it is one of each on loopback.
+struct FleetPlan {
+  std::string stream = "lecture";
+  std::string encoder;              // HOST[:PORT]
+  std::string standby;              // HOST[:PORT] of a second encoder, if any
+  std::vector<std::string> relays;  // HOST[:PORT] of each, numbered from 1
+  std::string url;                  // by default, the first relay
+  std::uint32_t class_size = 0;
+};
+
+// Writes a commented config with fresh credentials, which others cannot read. It never replaces a file.
+void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan);
+
+}  // namespace holdfast::inline service

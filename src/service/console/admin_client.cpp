@@ -1,0 +1,63 @@
+#include "service/console/admin_client.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "service/access/secrets.h"
+#include "service/console/http_client.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+
+AdminClient::AdminClient(const Settings& settings, const std::string& address)
+    : relay_(settings.relay.id),
+      server_(settings.relay.id ? settings.relay.server : settings.encoder.server) {
+  if (address.empty() && server_.admin_listen.empty()) {
+    throw std::invalid_argument(fmt::format("{}.admin_listen is not set; give --config, or --admin HOST:PORT",
+                                            settings.relay.id ? "relay" : "encoder"));
+  }
+  auto place = parse_host_port(address.empty() ? server_.admin_listen : address);
+  if (!place) throw std::invalid_argument("--admin: " + place.error());
+  if (is_wildcard(*place)) {
+    const std::string& known_as =
+        settings.relay.id ? settings.relay.advertise : settings.encoder.encoders.at(settings.encoder.index());
+    place->host = parse_advertised(known_as, 1).value_or(HostPort{"localhost"}).host;
+  }
+  address_ = format_host_port(*place);
+}
+
+std::string AdminClient::call(const std::string& path, const std::string& command) const {
+  Call call{.url = "http://" + address_ + path, .post = !command.empty()};
+  if (!server_.admin_token.empty()) call.headers.push_back("Authorization: Bearer " + server_.admin_token);
+  if (call.post) call.headers.push_back("X-Holdfast-Command: " + command);
+  const auto reply = fetch(call);
+  if (!reply) throw ServerError(fmt::format("{} does not answer: {}", address_, reply.error()));
+  if (reply->status != 200) {
+    throw ServerError(fmt::format("{} says {}: {:.200}", address_, reply->status,
+                                  reply->body.substr(0, reply->body.find_first_of("\r\n\x1b"))));
+  }
+  return reply->body;
+}
+
+nlohmann::json AdminClient::status() const {
+  auto status = nlohmann::json::parse(call("/status", ""), nullptr, /*allow_exceptions=*/false);
+  if (!status.contains("role")) throw ServerError(address_ + " is not a Holdfast admin listener");
+  // Every host has the same loopback address, so on the wrong host another relay answers.
+  if (relay_ && status["id"] != *relay_) {
+    throw ServerError(fmt::format("{} is {}; run this on the host of relay {}", address_,
+                                  status["id"].is_null() ? "the encoder" : "relay " + status["id"].dump(),
+                                  *relay_));
+  }
+  return status;
+}
+
+void AdminClient::start_drain() const {
+  std::ignore = call("/drain", drain_proof(server_.fleet_secret, status().value("life", "")));
+}
+
+void AdminClient::declare_peer_dead(const std::string& challenge) const {
+  std::ignore = call("/declare-dead", death_proof(server_.fleet_secret, challenge));
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "core/base/time.h"
+#include "service/console/console.h"
+
+namespace holdfast::inline service {
+
+// Talks to one server's admin listener.
+class AdminClient {
+ public:
+  static constexpr Duration kPollPeriod = 200ms;
+
+  // The relay that `settings` selects by its id, or else the encoder. A non-empty `address` overrides theirs.
+  AdminClient(const Settings& settings, const std::string& address);
+
+  [[nodiscard]] const std::string& address() const { return address_; }
+  // Throws ServerError if another than the selected relay answers.
+  [[nodiscard]] nlohmann::json status() const;
+  void start_drain() const;
+  void declare_peer_dead(const std::string& challenge) const;
+
+ private:
+  [[nodiscard]] std::string call(const std::string& path, const std::string& command) const;
+
+  std::optional<std::uint32_t> relay_;
+  ServerSettings server_;
+  std::string address_;
+};
+
+}  // namespace holdfast::inline service

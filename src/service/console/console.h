@@ -1,0 +1,32 @@
+#pragma once
+
+#include <ostream>
+#include <stdexcept>
+#include <string>
+
+#include "service/config/load.h"
+#include "transport/net/server_error.h"
+
+// An operator's commands. Each writes to `out`, and returns whether all is well.
+// `admin` is a HOST:PORT that overrides the settings' admin_listen, or empty.
+namespace holdfast::inline service {
+
+struct StatusOptions {
+  std::string admin;
+  bool as_json = false;
+  double wait_s = 0;  // for the server to answer and be well
+};
+
+// Of the relay that the settings select, or else of the whole fleet as its leading encoder sees it.
+bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out);
+
+// Returns once the relay has handed its viewers over and stopped.
+bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out);
+
+// Tells the other encoder that `dead` is. Throws ServerError if that one still hears it.
+void declare_dead(const Sources& sources, std::uint32_t dead, const std::string& admin, std::ostream& out);
+
+// Checks the relay that the settings select, or else every listed one, as a student would reach it.
+bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream& out);
+
+}  // namespace holdfast::inline service

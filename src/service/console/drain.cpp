@@ -1,0 +1,68 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "service/console/admin_client.h"
+#include "service/console/console.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using nlohmann::json;
+
+// The most by which a relay's last answer may come before its end: a poll, and the age of its status.
+constexpr Duration kLastMoment = 700ms;
+constexpr Duration kLongestExit = 10s;
+
+// Nothing once it has exited, even if it has started again.
+std::optional<json> status_in_same_life(const AdminClient& relay, const json& before) try {
+  json status = relay.status();
+  if (status.at("life") != before.at("life")) return std::nullopt;
+  return std::optional<json>(std::in_place, std::move(status));
+} catch (const ServerError&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out) {
+  if (!settings.relay.id && admin.empty()) throw std::invalid_argument("name the relay with --id or --admin");
+  const AdminClient relay(settings, admin);
+  const json before = relay.status();
+  if (before.at("role") != "relay") throw ServerError(relay.address() + " is the encoder, and not a relay");
+  const auto viewers = [](const json& status) {
+    return status.at("load").value("members", 0) + status.at("load").value("guests", 0);
+  };
+  relay.start_drain();
+  out << fmt::format("Relay {} is handing over {} viewers.\n", before.at("id").dump(), viewers(before))
+      << std::flush;
+
+  // A relay exits a moment after it is empty, or when its time is up, or it dies. Its last answer tells
+  // which.
+  const auto time_left = [&](const json& status) {
+    return from_seconds(status.value("drain_left_s", settings.relay.drain_timeout_s));
+  };
+  const Instant overdue = monotonic_now() + time_left(before) + kLongestExit;
+  json last = before;
+  while (const auto status = status_in_same_life(relay, before)) {
+    if (monotonic_now() > overdue)
+      throw ServerError(relay.address() + " has not stopped, though its time is up");
+    last = *status;
+    std::this_thread::sleep_for(AdminClient::kPollPeriod);
+  }
+  const int left = viewers(last);
+  if (left == 0) {
+    out << "It has stopped.\n";
+  } else if (time_left(last) > kLastMoment) {
+    out << fmt::format("It ended in mid-drain with {} viewers left, who must fail over. See its log.\n",
+                       left);
+  } else {
+    out << fmt::format("Time ran out with {} viewers left, who must fail over. Do other relays have room?\n",
+                       left);
+  }
+  return left == 0;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,74 @@
+#include "service/console/http_client.h"
+
+#include <curl/curl.h>
+#include <openssl/ssl.h>
+
+#include <array>
+#include <map>
+#include <memory>
+#include <mutex>
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr long kTimeoutMs = 5000;
+constexpr std::size_t kMaxBodyBytes = std::size_t{16} << 20;
+
+std::size_t append(const char* data, std::size_t /*one*/, std::size_t size, std::string* body) {
+  if (body->size() + size > kMaxBodyBytes) return 0;
+  body->append(data, size);
+  return size;
+}
+
+// libcurl would parse the system's CAs for each call, which takes 60 ms, and far longer on many threads at
+// once. It would also go on trusting them beside `ca_file`.
+CURLcode trust(CURL* /*curl*/, SSL_CTX* context, const std::string* ca_file) {
+  using Store = std::unique_ptr<X509_STORE, decltype([](X509_STORE* store) { X509_STORE_free(store); })>;
+  static std::mutex mutex;
+  static std::map<std::string, Store> stores;
+  const std::string file = ca_file->empty() ? curl_version_info(CURLVERSION_NOW)->cainfo : *ca_file;
+  const std::lock_guard lock(mutex);
+  if (!stores.contains(file)) {
+    Store store(X509_STORE_new());
+    if (X509_STORE_load_file(store.get(), file.c_str()) != 1) return CURLE_SSL_CACERT_BADFILE;
+    X509_STORE_set_flags(store.get(), X509_V_FLAG_PARTIAL_CHAIN);
+    stores[file] = std::move(store);
+  }
+  SSL_CTX_set1_verify_cert_store(context, stores[file].get());
+  return CURLE_OK;
+}
+
+}  // namespace
+
+tl::expected<Reply, std::string> fetch(const Call& call) {
+  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(), &curl_easy_cleanup);
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, &curl_slist_free_all);
+  for (const std::string& line : call.headers)
+    headers.reset(curl_slist_append(headers.release(), line.c_str()));
+  Reply reply;
+  std::array<char, CURL_ERROR_SIZE> cause{};
+  CURL* curl = owner.get();
+  curl_easy_setopt(curl, CURLOPT_URL, call.url.c_str());
+  curl_easy_setopt(curl, CURLOPT_PROXY, "");
+  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, kTimeoutMs);
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, cause.data());
+  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &append);
+  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &reply.body);
+  if (call.post) curl_easy_setopt(curl, CURLOPT_POSTFIELDS, "");
+  curl_easy_setopt(curl, CURLOPT_CAINFO, nullptr);
+  curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(curl, CURLOPT_SSL_CTX_FUNCTION, &trust);
+  curl_easy_setopt(curl, CURLOPT_SSL_CTX_DATA, &call.ca_file);
+  if (const CURLcode result = curl_easy_perform(curl); result != CURLE_OK) {
+    return tl::unexpected<std::string>(cause[0] != '\0' ? cause.data() : curl_easy_strerror(result));
+  }
+  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status);
+  const char* type = nullptr;
+  curl_easy_getinfo(curl, CURLINFO_CONTENT_TYPE, &type);
+  if (type != nullptr) reply.content_type = type;
+  return reply;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,72 @@
+#include "service/console/links.h"
+
+#include <algorithm>
+#include <charconv>
+#include <ctime>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "service/access/ticket.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using namespace std::chrono;
+
+constexpr std::size_t kMaxHolderBytes = 255;
+
+seconds parse_span(std::string_view text) {
+  const std::map<std::string_view, seconds> units{{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", days(1)}};
+  std::uint32_t count = 0;
+  const auto unit = units.find({std::from_chars(text.begin(), text.end(), count).ptr, text.end()});
+  if (count == 0 || unit == units.end() || count * unit->second > days(3660)) {
+    throw std::invalid_argument("--valid: must be a whole number and s, m, h or d, and at most 3660d");
+  }
+  return count * unit->second;
+}
+
+sys_seconds parse_time(const std::string& text) {
+  std::tm fields{};
+  const char* end = strptime(text.c_str(), "%Y-%m-%dT%H:%M%z", &fields);
+  const year_month_day day = year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
+  if (end == nullptr || *end != '\0' || !day.ok()) {
+    throw std::invalid_argument(
+        "--from: must be a date and time with its zone, such as 2027-02-01T09:00+01:00");
+  }
+  return sys_days(day) + hours(fields.tm_hour) + minutes(fields.tm_min) - seconds(fields.tm_gmtoff);
+}
+
+std::string sign(const Ticket& ticket, const std::string& key) try {
+  return sign_ticket(ticket, key);
+} catch (const nlohmann::json::exception&) {
+  throw std::invalid_argument("--for: is not UTF-8 text");
+}
+
+}  // namespace
+
+std::vector<std::string> make_links(const Settings& settings, const LinkOrder& order,
+                                    system_clock::time_point now) {
+  const std::vector<std::string>& keys = settings.relay.access.signing_keys;
+  if (keys.empty()) throw std::invalid_argument("access.signing_keys is not set; `holdfast init` makes one");
+  if (settings.url.empty() && !order.bare) throw std::invalid_argument("fleet.url is not set");
+  if (std::ranges::any_of(order.holders, [](const std::string& holder) {
+        return holder.empty() || holder.size() > kMaxHolderBytes || holder.find('\0') != std::string::npos;
+      })) {
+    throw std::invalid_argument("--for: must be 1 to 255 bytes");
+  }
+
+  Ticket ticket{.stream = settings.relay.server.stream};
+  if (!order.from.empty()) ticket.starts = parse_time(order.from);
+  ticket.expires = (order.from.empty() ? floor<seconds>(now) : ticket.starts) + parse_span(order.valid);
+  // A fragment is never sent, so the ticket stays out of proxies' logs and Referer headers.
+  const std::string page =
+      order.bare ? "" : settings.url + (settings.url.ends_with('/') ? "" : "/") + "#ticket=";
+  std::vector<std::string> links;
+  for (const std::string& holder : order.holders.empty() ? std::vector<std::string>(1) : order.holders) {
+    ticket.holder = holder;
+    links.push_back(page + sign(ticket, keys.front()));
+  }
+  return links;
+}
+
+}  // namespace holdfast::inline service

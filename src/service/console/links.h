@@ -1,0 +1,23 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "service/config/keys.h"
+
+namespace holdfast::inline service {
+
+struct LinkOrder {
+  std::vector<std::string> holders;  // none: one course link
+  std::string valid = "7d";
+  std::string from;
+  bool bare = false;
+};
+
+// One link for each holder, in order. Throws std::invalid_argument that names a bad flag or a missing key.
+std::vector<std::string> make_links(
+    const Settings& settings, const LinkOrder& order,
+    std::chrono::system_clock::time_point now = std::chrono::system_clock::now());
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,98 @@
+#include "service/console/probes.h"
+
+#include <optional>
+
+#include "service/access/seal.h"
+#include "transport/net/clock.h"
+#include "transport/net/event_loop.h"
+#include "transport/net/places.h"
+#include "transport/net/udp_socket.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr Duration kPatience = 4s;
+constexpr Duration kRetryPeriod = 500ms;
+
+// One UDP conversation, which lasts until finish() or until patience runs out.
+class Exchange {
+ public:
+  explicit Exchange(const Address& peer) : peer_(peer), socket_(local_address_toward(peer)) {}
+
+  void send(ByteView packet) { socket_.send(peer_, packet); }
+
+  void finish(const std::string& failure = "") {
+    if (!result_) result_ = failure.empty() ? ProbeResult(monotonic_now() - start_) : tl::unexpected(failure);
+    loop_.stop();
+  }
+
+  ProbeResult run(const std::function<void(ByteView)>& on_packet, const EventLoop::Turn& turn) {
+    loop_.watch(socket_.descriptor(), [&] {
+      socket_.receive([&](const Address& /*from*/, ByteView packet) { on_packet(packet); });
+      socket_.flush();
+    });
+    loop_.run([&](Instant now) {
+      if (now >= start_ + kPatience)
+        finish("no answer in 4 s; is the server running, and UDP let through both ways?");
+      const Instant due = turn(now);
+      socket_.flush();
+      return std::min(due, start_ + kPatience);
+    });
+    return *result_;
+  }
+
+ private:
+  Address peer_;
+  UdpSocket socket_;
+  EventLoop loop_;
+  Instant start_ = monotonic_now();
+  std::optional<ProbeResult> result_;
+};
+
+class SessionProbe final : public WebTransportClientHost {
+ public:
+  SessionProbe(const Address& peer, const WebTransportTarget& target)
+      : exchange_(peer), client_(monotonic_now(), target, *this) {}
+
+  ProbeResult run() {
+    return exchange_.run([this](ByteView packet) { client_.on_packet(monotonic_now(), packet); },
+                         [this](Instant now) { return client_.poll(now); });
+  }
+
+ private:
+  void send_packet(ByteView packet) override { exchange_.send(packet); }
+  void on_message(Instant /*now*/, ByteView /*message*/) override {}
+  void on_closed(Instant /*now*/) override { exchange_.finish("the session failed: " + client_.failure()); }
+  void on_opened(Instant now) override {
+    exchange_.finish();
+    client_.close(now);
+  }
+
+  Exchange exchange_;
+  WebTransportClient client_;
+};
+
+}  // namespace
+
+ProbeResult probe_webtransport(const WebTransportTarget& target) {
+  return resolve_address(target.contact.place).and_then([&](const Address& peer) {
+    return SessionProbe(peer, target).run();
+  });
+}
+
+ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_secret) {
+  return resolve_address(place).and_then([&](const Address& peer) {
+    Exchange exchange(peer);
+    Seal seal(fleet_secret);
+    return exchange.run(
+        [&](ByteView packet) {
+          exchange.finish(seal.open(packet) ? "" : "it answers, but has another fleet.secret");
+        },
+        [&](Instant now) {
+          exchange.send(seal.seal(kFleetProbe, {}));
+          return now + kRetryPeriod;
+        });
+  });
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,154 @@
+#include <fmt/args.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "service/console/admin_client.h"
+#include "service/console/console.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using nlohmann::json;
+
+// A control character in a server's text must not reach the terminal.
+std::string text(const json& value) {
+  std::string shown = value.is_string() ? value.get<std::string>() : value.is_null() ? "-" : value.dump();
+  std::ranges::replace_if(shown, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  return shown;
+}
+
+// Fills each {name} with that field of `object`. Nested fields are joined by underscores.
+std::string fill(std::string_view pattern, const json& object) {
+  fmt::dynamic_format_arg_store<fmt::format_context> fields;
+  const json flat = object.flatten();
+  for (const auto& [pointer, value] : flat.items()) {
+    std::string name = pointer.substr(1);
+    std::ranges::replace(name, '/', '_');
+    if (!name.starts_with("history") && !name.starts_with("relays"))
+      fields.push_back(fmt::arg(name.c_str(), text(value)));
+  }
+  return fmt::vformat(pattern, fields);
+}
+
+bool is_well(const json& status) {
+  if (status.at("role") == "relay") return status.value("why_unready", "").empty();
+  return status.value("well", false);
+}
+
+void print_relay_table(const json& relays, std::ostream& out) {
+  out << "\n     relay  site          state       viewers  guests  poor  websocket   seats  limit       "
+         "    parent  loss %  address\n";
+  std::map<std::string, std::string> remedies;
+  for (json relay : relays) {
+    if (relay.at("capacity").is_null()) {
+      relay["capacity"] = {{"seats", nullptr}, {"limit", nullptr}};
+    } else if (relay.at("takes_viewers") == true) {
+      remedies.emplace(text(relay["capacity"]["limit"]), text(relay["capacity"]["how_to_raise"]));
+    }
+    out << fill(
+        "{id:>10}  {site:<12}  {state:<10}  {load_viewers:>7}  {load_guests:>6}  {load_lossy:>4}  "
+        "{load_on_websocket:>9}  {capacity_seats:>6}  {capacity_limit:<10}  {parent:>10}  {loss_pct:>6}  "
+        "{address}  {finding_text}\n",
+        relay);
+  }
+  for (const auto& [limit, remedy] : remedies)
+    out << fmt::format("\nTo lift the limit \"{}\", {}.", limit, remedy);
+  if (!remedies.empty()) out << '\n';
+}
+
+void print_fleet(const json& status, std::ostream& out) {
+  out << fill(
+      "Stream {stream}, version {version}\n"
+      "{fleet_members} members and {fleet_guests} guests. The common frame is {common_age_ms} ms old.\n"
+      "Since this encoder started: {anchors} anchors, {keys} keys, {freezes} freezes, {refusals} "
+      "refusals.\n\n",
+      status);
+  if (const json& other = status.at("encoder").at("other"); other.is_object()) {
+    out << fill("This is what encoder {encoder_id} sees. ", status)
+        << fill(!other.at("page").is_null() ? "Encoder {id} has its page at {page}\n\n"
+                : !other.at("admin").is_null()
+                    ? "Encoder {id} has its page on its own host, {host}, at {admin}.\n\n"
+                    : "Encoder {id} is at {host}.\n\n",
+                other);
+  }
+  for (const json& finding : status.at("findings")) out << fill("{area:<9} {level:<8} {text}\n", finding);
+  if (!status.at("relays").empty()) print_relay_table(status.at("relays"), out);
+}
+
+void print_relay(json status, std::ostream& out) {
+  status["state"] = is_well(status) ? json("ready") : status.at("why_unready");
+  out << fill(
+      "Relay {id} of stream {stream}, version {version}: {state}\n"
+      "{watching_members} members, {watching_guests} guests, {watching_lossy} on poor links, "
+      "{watching_on_websocket} on WebSocket.\n"
+      "{load_free_seats} free seats of {capacity_seats}. To lift the limit \"{capacity_limit}\", "
+      "{capacity_how_to_raise}.\n"
+      "Since it started: {freezes} freezes, {refusals} refusals. It feeds {children} relays.\n",
+      status);
+}
+
+std::vector<AdminClient> choose_servers(const Sources& sources, const std::string& admin) {
+  Settings settings = load_settings(sources);
+  if (settings.relay.id || !admin.empty()) return {AdminClient(settings, admin)};
+  std::vector<AdminClient> encoders;
+  for (const EncoderSettings& encoder : load_listed_encoders(sources)) {
+    settings.encoder = encoder;
+    encoders.emplace_back(settings, "");
+  }
+  return encoders;
+}
+
+// The leader's status, or else that of whichever server answers.
+json ask_leader(const std::vector<AdminClient>& servers) {
+  const auto rank = [](const json& status) {
+    return std::pair(status.value("/encoder/leads"_json_pointer, false),
+                     status.value("/encoder/term"_json_pointer, 0U));
+  };
+  std::vector<json> answers;
+  std::string failures;
+  for (const AdminClient& server : servers) {
+    try {
+      answers.push_back(server.status());
+    } catch (const ServerError& error) {
+      failures += (failures.empty() ? "" : "; ") + std::string(error.what());
+    }
+  }
+  if (answers.empty()) throw ServerError(failures);
+  return *std::ranges::max_element(answers, {}, rank);
+}
+
+json await_status(const std::vector<AdminClient>& servers, Instant deadline) {
+  for (; monotonic_now() < deadline; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
+    try {
+      if (json status = ask_leader(servers); is_well(status)) return status;
+    } catch (const ServerError&) {
+      continue;
+    }
+  }
+  return ask_leader(servers);
+}
+
+}  // namespace
+
+bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out) {
+  const json status =
+      await_status(choose_servers(sources, options.admin), monotonic_now() + from_seconds(options.wait_s));
+  if (options.as_json) {
+    out << status << '\n';
+  } else if (status.value("protocol", 0) != kProtocolVersion) {
+    // Its figures have other names.
+    out << fill("That server runs version {version}; use its own `holdfast status`, or --json.\n", status);
+  } else if (status.at("role") == "relay") {
+    print_relay(status, out);
+  } else {
+    print_fleet(status, out);
+  }
+  return is_well(status);
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,1 @@
+holdfast_library(holdfast_encoder holdfast_input holdfast_server)

@@ -1,0 +1,134 @@
+#include "service/encoder_server/encoder_server.h"
+
+#include <algorithm>
+#include <future>
+
+#include "service/server/log.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr Duration kLongestCommand = 1s;
+
+// Logs each relay of `these` that is not among `those`.
+void log_difference(std::string_view event, const EncoderStatus& these, const EncoderStatus& those) {
+  for (const ChildStatus& child : these.children) {
+    if (std::ranges::find(those.children, child.relay, &ChildStatus::relay) == those.children.end()) {
+      log_event(LogLevel::kInfo, event, {{"relay", raw(child.relay)}, {"site", child.site}});
+    }
+  }
+}
+
+std::vector<std::string> other_encoders(const EncoderSettings& settings) {
+  std::vector<std::string> others = settings.encoders;
+  others.erase(others.begin() + settings.index());
+  return others;
+}
+
+std::optional<Address> only_address(const AddressBook& book) {
+  return book.addresses().empty() ? std::nullopt : std::optional(book.addresses().front());
+}
+
+EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& peer) {
+  EncoderConfig config{.seed = draw_seed(),
+                       .stream = settings.server.stream,
+                       .max_mbps = settings.max_mbps,
+                       .index = settings.index(),
+                       .peer = only_address(peer)};
+  if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
+  if (!config.peer) return config;
+  for (const std::uint32_t voter : settings.voters) config.voters.push_back(RelayId{voter});
+  return config;
+}
+
+}  // namespace
+
+EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock,
+                             const OpenSource& open_source)
+    : basics_(settings.server, clock, {.role = NodeRole::kEncoder, .encoder = settings.index()},
+              [this](int signal) {
+                if (signal == SIGTERM) {
+                  stop();
+                }
+              }),
+      fleet_(basics_.loop(), resolve_setting("listen", settings.listen), settings.server.fleet_secret,
+             [this](const Address& from, ByteView message) {
+               if (!heartbeats_.on_datagram(monotonic_now(), from, message))
+                 encoder_.on_server_message(basics_.clock().now(), from, message);
+             }),
+      sound_(settings.input.empty() ? std::nullopt : std::optional<SoundMeter>(std::in_place)),
+      source_(open_source(basics_.loop(), [this](ByteView opus) { sound_->add(monotonic_now(), opus); })),
+      peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
+            [this] { encoder_.set_peer(peer_.addresses().front()); }),
+      encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
+      heartbeats_(monotonic_now(), draw_seed(), settings.encoders.size() > 1, fleet_),
+      admin_(settings.server, encoder_admin(settings.server, admin_hooks(settings))) {
+  if (const auto admin = parse_host_port(settings.server.admin_listen))
+    heartbeats_.set_admin_address(format_host_port({admin->host, admin_port()}));
+}
+
+EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
+  // The first answer must be true too.
+  keep_house(basics_.clock().now());
+  const std::vector<std::string> others = other_encoders(settings);
+  return {
+      .status = [this] { return published_.get().status; },
+      .news = [this] { return heartbeats_.take_news(); },
+      .relays = settings.relays,
+      .figures = [this] { return std::vector{refused_datagrams_figure(published_.get().refused_datagrams)}; },
+      .id = settings.index() + 1,
+      .voters = settings.voters,
+      .declare_peer_dead = [this] { return declare_peer_dead(); },
+      .peer_host = others.empty() ? "" : parse_host_port(others.front()).value().host};
+}
+
+bool EncoderServer::declare_peer_dead() {
+  const auto outcome = std::make_shared<std::promise<bool>>();
+  std::future<bool> is_declared = outcome->get_future();
+  const Instant deadline = monotonic_now() + kLongestCommand;
+  basics_.loop().post([this, outcome, deadline] {
+    // An operator who has been told no must not be obeyed later.
+    const bool is_done = monotonic_now() < deadline && encoder_.declare_peer_dead(basics_.clock().now());
+    if (is_done) log_event(LogLevel::kWarn, "other encoder declared dead");
+    outcome->set_value(is_done);
+  });
+  return is_declared.wait_for(2 * kLongestCommand) == std::future_status::ready && is_declared.get();
+}
+
+void EncoderServer::run() {
+  log_event(LogLevel::kInfo, "encoder started", {{"fleet_port", fleet_port()}, {"admin_port", admin_port()}});
+  const ServerClock& clock = basics_.clock();
+  Instant housekeeping = kLongAgo;
+  basics_.loop().run([&](Instant machine_now) {
+    const Instant now = clock.from_machine(machine_now);
+    const Instant next_wake = heartbeats_.on_wake(machine_now);
+    const Instant due = encoder_.poll(now);
+    fleet_.flush();
+    if (now >= housekeeping) {
+      housekeeping = now + kHousekeepingPeriod;
+      keep_house(now);
+    }
+    return std::min(next_wake, clock.to_machine(std::min(due, housekeeping)));
+  });
+  log_event(LogLevel::kInfo, "encoder stopped");
+}
+
+void EncoderServer::keep_house(Instant now) {
+  const EncoderStatus before = published_.get().status;
+  EncoderStatus status = encoder_.status(now);
+  log_difference("relay joined", status, before);
+  log_difference("relay left", before, status);
+  if (status.keys_blocked != before.keys_blocked) {
+    status.keys_blocked ? log_event(LogLevel::kError, "keys blocked")
+                        : log_event(LogLevel::kInfo, "keys unblocked");
+  }
+  if (status.wrong_pictures > before.wrong_pictures)
+    log_event(LogLevel::kError, "wrong picture held back", {{"count", status.wrong_pictures}});
+  heartbeats_.on_turn(
+      monotonic_now(), status, only_address(peer_),
+      sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
+  published_.publish({std::move(status), fleet_.refused_datagrams()});
+}
+
+}  // namespace holdfast::inline service

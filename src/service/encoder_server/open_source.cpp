@@ -1,0 +1,40 @@
+#include "service/encoder_server/open_source.h"
+
+#include <stdexcept>
+
+#include "media/input/open_input.h"
+#include "service/records/true_time.h"
+#include "service/server/log.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+
+namespace {
+
+// The screen counts its captures in 32 bits.
+constexpr Duration kLongestShowing = std::chrono::years{1};
+
+}  // namespace
+
+Duration shown_for(const EncoderSettings& settings) {
+  if (!settings.screen_started_us) return {};
+  return std::clamp<Duration>(WallClock().now() - TrueTime{*settings.screen_started_us}, 0s, kLongestShowing);
+}
+
+std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& loop,
+                                    const OnSound& on_sound) {
+  auto source = open_input(
+      {.url = settings.input,
+       .audio_url = settings.audio_input,
+       .passphrase = settings.input_passphrase,
+       .save_stream = settings.save_stream,
+       .max_mbps = settings.max_mbps,
+       .shown_for = shown_for(settings),
+       .wake = [&loop] { loop.wake(); },
+       .notice = [](const std::string& text) { log_event(LogLevel::kInfo, "input", {{"notice", text}}); },
+       .on_sound = on_sound});
+  if (!source) throw std::runtime_error(source.error());
+  return *std::move(source);
+}
+
+}  // namespace holdfast::inline service

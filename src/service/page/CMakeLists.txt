@@ -1,0 +1,38 @@
+find_program(ESBUILD esbuild REQUIRED)
+find_program(GZIP gzip REQUIRED)
+
+set(web ${PROJECT_SOURCE_DIR}/web)
+set(built ${CMAKE_BINARY_DIR}/web)
+file(GLOB_RECURSE scripts CONFIGURE_DEPENDS ${web}/src/*.ts)
+
+add_custom_command(OUTPUT ${built}/decoder-trial.json
+  COMMAND make_decoder_trial ${built}/decoder-trial.json DEPENDS make_decoder_trial VERBATIM)
+
+add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder.js
+  COMMAND ${CMAKE_COMMAND} -E env NODE_PATH=${built}
+    ${ESBUILD} player=${web}/src/page/main.ts worker=${web}/src/worker/main.ts
+    decoder=${web}/src/decoder/main.ts
+    --bundle --minify --target=es2020 --log-level=warning --outdir=${built}
+  DEPENDS ${scripts} ${built}/decoder-trial.json
+  COMMENT "Bundling the player"
+  VERBATIM)
+
+function(embed_asset name file)
+  set(packed ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+  add_custom_command(OUTPUT ${packed} COMMAND ${GZIP} -9nc ${file} > ${packed} DEPENDS ${file} VERBATIM)
+  holdfast_embed(holdfast_page ${name} ${file})
+  holdfast_embed(holdfast_page ${name}_gz ${packed})
+endfunction()
+
+holdfast_library(holdfast_base)
+add_dependencies(holdfast_page viewer_wasm)
+embed_asset(player_html ${web}/static/index.html)
+embed_asset(player_css ${web}/static/player.css)
+embed_asset(licenses_txt ${player_licenses})
+embed_asset(player_icon ${web}/static/icon.svg)
+embed_asset(player_js ${built}/player.js)
+embed_asset(worker_js ${built}/worker.js)
+embed_asset(viewer_wasm ${built}/viewer.wasm)
+embed_asset(decoder_js ${built}/decoder.js)
+embed_asset(dav1d_wasm ${dav1d_wasm})
+embed_asset(opus_wasm ${opus_wasm})

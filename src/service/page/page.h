@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+namespace holdfast::inline service {
+
+struct PageAsset {
+  std::string_view content_type;
+  std::string_view body;
+  std::string_view etag;  // with its quotes
+};
+
+// The page may be framed by any site, and reaches relays other than the one that served it.
+inline constexpr std::string_view kPagePolicy =
+    "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; "
+    "worker-src 'self' blob:; connect-src https: http: wss: ws:; base-uri 'none'; form-action 'none'";
+
+// One file of the player, built into the program. `path` has no query; "/" is the page itself.
+std::optional<PageAsset> find_page_asset(std::string_view path, bool gzip);
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "service/records/record_store.h"
+
+// The bytes of a log. docs/records.md is the specification.
+namespace holdfast::inline service {
+
+// A version only adds kinds and fields, so one reader serves them all.
+constexpr bool is_known_version(std::uint64_t version) {
+  return version >= 1 && version <= kRecordVersion;
+}
+inline constexpr std::size_t kLogBlockBytes = std::size_t{256} << 10;
+inline constexpr std::size_t kLogHeaderBytes = 20;
+inline constexpr std::size_t kMaxEncodedEventBytes = 160;
+// Over 2,000 years, and small enough that sums of times cannot overflow.
+inline constexpr TrueTime kLatestTime{std::int64_t{1} << 56};
+
+struct StampedEvent {
+  TrueTime at{};
+  Event event;
+};
+
+void write_log_header(LogOwner owner, std::uint8_t* out);
+// A log with no blocks yet. Throws if `file` is not a log of a known version.
+StoredLog read_log_header(const std::string& name, ByteView file);
+
+// What a writer and its reader both remember, so that an event need only say what is new.
+struct LogContext {
+  static constexpr std::size_t kFieldCount = 17;
+  static constexpr std::size_t kKindCount = 64;
+  static constexpr unsigned kTableBits = 14;
+  using Fields = std::array<std::uint64_t, kFieldCount>;
+
+  TrueTime time{};
+  std::array<Fields, kKindCount> last_of_kind{};
+  std::vector<std::uint64_t> table = std::vector<std::uint64_t>(std::size_t{1} << kTableBits);
+};
+
+// Writes at most kMaxEncodedEventBytes over zeroed memory, and returns the end.
+std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event, std::uint8_t* out);
+
+// Gives the events of one log in the order written. Throws on damage.
+class EventReader {
+ public:
+  explicit EventReader(const StoredLog& log) : log_(&log) {}
+
+  bool next(StampedEvent& out);
+
+ private:
+  std::uint8_t take_byte();
+  std::uint64_t take_varint();
+  std::uint64_t take_identifier();
+  [[noreturn]] void fail(const char* what) const;
+
+  const StoredLog* log_;
+  std::size_t next_block_ = 0;
+  ByteView rest_;
+  LogContext context_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,235 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <stdexcept>
+
+#include "service/records/block_recorder.h"
+#include "service/records/mapped_file.h"
+#include "service/records/note_json.h"
+#include "service/records/record_store.h"
+
+namespace holdfast::inline service {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLogExtension = ".hflog";
+constexpr const char* kNotesExtension = ".hfnotes";
+
+// Holds no descriptor, so that a simulation can keep thousands of logs open.
+class FileRecorder final : public BlockRecorder {
+ public:
+  FileRecorder(fs::path path, const TrueClock& clock) : BlockRecorder(clock), path_(std::move(path)) {}
+
+  ~FileRecorder() override {
+    if (block_) {
+      std::error_code untrimmed;  // the rest is zeros, which readers skip
+      fs::resize_file(path_, size_ - room() + 1, untrimmed);
+    }
+  }
+
+ private:
+  std::span<std::uint8_t> next_block() override {
+    const std::size_t skipped = size_ == 0 ? kLogHeaderBytes : 0;
+    block_ = File(path_, O_RDWR).map_to_write(size_, kLogBlockBytes);
+    size_ += kLogBlockBytes;
+    return std::span(block_.get(), kLogBlockBytes).subspan(skipped);
+  }
+
+  fs::path path_;
+  std::size_t size_ = 0;
+  File::Mapping block_;
+};
+
+bool create_log(const fs::path& path, LogOwner owner) try {
+  std::array<std::uint8_t, kLogHeaderBytes> header{};
+  write_log_header(owner, header.data());
+  File(path, O_WRONLY | O_CREAT | O_EXCL).append(header);
+  return true;
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::file_exists) {
+    throw;
+  }
+  return false;
+}
+
+class FolderStore final : public RecordStore {
+ public:
+  explicit FolderStore(fs::path folder) : folder_(std::move(folder)) {
+    std::error_code error;
+    fs::create_directories(folder_, error);
+    if (error) {
+      throw std::system_error(error, folder_.string());
+    }
+  }
+
+  std::unique_ptr<Recorder> open_log(LogOwner owner, const TrueClock& clock) override {
+    const std::string stem = fmt::format("{}-{}", owner_name(owner), clock.now().count());
+    const std::scoped_lock lock(mutex_);
+    for (unsigned& counter = counters_[stem];;) {
+      fs::path path = folder_ / fmt::format("{}-{}{}", stem, counter++, kLogExtension);
+      if (create_log(path, owner)) {
+        return std::make_unique<FileRecorder>(std::move(path), clock);
+      }
+    }
+  }
+
+  void note(const LabNote& note) override {
+    const std::string line = note_to_json(note) + '\n';
+    File(folder_ / fmt::format("lab{}", kNotesExtension), O_WRONLY | O_CREAT | O_APPEND)
+        .append(Bytes(line.begin(), line.end()));
+  }
+
+  void require_room(double bytes) const override { require_disk_room(folder_, bytes); }
+
+  [[nodiscard]] Records read() const override { return read_records(folder_); }
+
+ private:
+  fs::path folder_;
+  std::mutex mutex_;
+  std::map<std::string, unsigned> counters_;  // a simulation opens thousands of logs at one instant
+};
+
+std::vector<fs::path> record_files(const fs::path& folder) {
+  std::vector<fs::path> files;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
+    if (entry.is_regular_file() && is_record_file(entry.path())) {
+      files.push_back(entry.path());
+    }
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+StoredLog split_log(const fs::path& path, ByteView file) {
+  StoredLog log = read_log_header(path.string(), file);
+  for (std::size_t offset = 0; offset < file.size(); offset += kLogBlockBytes) {
+    log.blocks.push_back(file.subspan(offset, std::min(kLogBlockBytes, file.size() - offset)));
+  }
+  log.mapped_until = log.blocks.size();
+  log.blocks.front() = log.blocks.front().subspan(kLogHeaderBytes);
+  return log;
+}
+
+void read_notes(const fs::path& path, std::vector<LabNote>& notes) {
+  std::ifstream in(path);
+  if (!in) {
+    throw std::system_error(errno, std::generic_category(), path.string());
+  }
+  std::string line;
+  for (std::size_t number = 1; std::getline(in, line); ++number) {
+    try {
+      if (line.find_first_not_of(" \t\r") != std::string::npos) {
+        notes.push_back(note_from_json(line));
+      }
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format("{}, line {}: {}", path.string(), number, error.what()));
+    }
+  }
+}
+
+// The logs of one host are all put on the clock of the first that was opened there.
+void undo_clock_steps(std::vector<StoredLog>& logs) {
+  struct Opening {
+    Duration steady{};
+    Duration offset{};
+    StoredLog* log = nullptr;
+  };
+  std::map<SessionId, std::vector<Opening>> by_host;
+  for (StoredLog& log : logs) {
+    if (StampedEvent first; EventReader(log).next(first) && first.event.kind == EventKind::kClockSet &&
+                            first.event.session != SessionId{}) {
+      const Duration offset =
+          std::clamp(Duration{static_cast<std::int64_t>(first.event.checksum)}, -kLatestTime, kLatestTime);
+      by_host[first.event.session].push_back({first.at - offset, offset, &log});
+    }
+  }
+  for (const auto& [host, openings] : by_host) {
+    const Duration offset = std::ranges::min(openings, {}, &Opening::steady).offset;
+    for (const Opening& opening : openings) {
+      opening.log->shift = offset - opening.offset;
+    }
+  }
+}
+
+Records read_files(const std::vector<fs::path>& files) {
+  const auto mappings = std::make_shared<std::vector<File::Mapping>>();
+  Records records{.storage = mappings};
+  for (const fs::path& path : files) {
+    const std::size_t size = fs::file_size(path);
+    if (path.extension() == kNotesExtension) {
+      read_notes(path, records.notes);
+    } else if (size > 0) {  // a process can be killed before it writes the header
+      mappings->push_back(File(path, O_RDONLY).map_to_read(size));
+      records.logs.push_back(split_log(path, {mappings->back().get(), size}));
+    }
+  }
+  undo_clock_steps(records.logs);
+  return records;
+}
+
+}  // namespace
+
+std::string owner_name(LogOwner owner) {
+  if (owner.role == NodeRole::kRelay) {
+    return fmt::format("relay-{}", raw(owner.relay));
+  }
+  if (owner.role == NodeRole::kEncoder) {
+    return owner.encoder == 0 ? "encoder" : fmt::format("encoder-{}", owner.encoder);
+  }
+  return "viewers";
+}
+
+std::unique_ptr<RecordStore> make_folder_store(const fs::path& folder) {
+  return std::make_unique<FolderStore>(folder);
+}
+
+bool is_record_file(const fs::path& file) {
+  return file.extension() == kLogExtension || file.extension() == kNotesExtension;
+}
+
+void require_no_records(const fs::path& folder) {
+  if (fs::is_directory(folder) && !record_files(folder).empty()) {
+    throw std::runtime_error(fmt::format(
+        "{} already holds the records of a run: remove them or name another folder", folder.string()));
+  }
+}
+
+Records read_records(const fs::path& folder) {
+  if (!fs::is_directory(folder)) {
+    throw std::runtime_error(fmt::format("{}: no such folder", folder.string()));
+  }
+  const std::vector<fs::path> files = record_files(folder);
+  if (files.empty()) {
+    throw std::runtime_error(fmt::format("{} holds no records (*{} files)", folder.string(), kLogExtension));
+  }
+  return read_files(files);
+}
+
+EncodersProgress read_encoders_progress(const fs::path& folder) {
+  std::vector<fs::path> files = record_files(folder);
+  std::erase_if(files,
+                [](const fs::path& path) { return !path.filename().string().starts_with("encoder-"); });
+  const Records records = read_files(files);
+  EncodersProgress progress;
+  TrueTime newest{};
+  for (const StoredLog& log : records.logs) {
+    EventReader reader(log);
+    for (StampedEvent stamped; reader.next(stamped);) {
+      if (stamped.event.kind != EventKind::kMade) continue;
+      if (is_key(stamped.event.frame_kind)) progress.key_frames.push_back(stamped.at);
+      if (stamped.event.frame_kind != FrameKind::kJoinKey && stamped.at > newest) {
+        newest = stamped.at;
+        progress.newest_maker = log.owner.encoder;
+      }
+    }
+  }
+  std::ranges::sort(progress.key_frames);
+  return progress;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/base/ids.h"
+#include "service/records/true_time.h"
+
+// What the lab knows about the world outside the system. Notes may be written in any order, by any number of
+// processes. Every TrueTime is on the clock that stamps the events, and not relative to the start of the run.
+namespace holdfast::inline service {
+
+// One viewer of the scenario, through all its lives.
+using ViewerNumber = std::uint32_t;
+
+struct TimeSpan {
+  TrueTime from{};
+  TrueTime until{};
+};
+
+struct AdmissionFloor {
+  TrueTime at{};
+  std::uint32_t count = 0;
+};
+
+struct RunStartNote {
+  std::string scenario;
+  std::uint64_t seed = 0;
+  TrueTime at{};
+  Duration encoder_round_trip{};  // to the core network
+  std::vector<TimeSpan> key_free;
+  bool refusals_required = false;
+  std::vector<AdmissionFloor> min_admitted;
+  bool refusals_optional = false;  // the scenario says nothing of them
+  std::vector<std::string> links;  // the names of its link classes, used or not
+  bool masked = false;             // check 12 applies
+  std::uint32_t encoders = 1;
+};
+
+// Later events are left out of the checks and the figures.
+struct RunEndNote {
+  TrueTime at{};
+};
+
+struct RelayNote {
+  RelayId relay{};
+  std::string site;
+  Duration core_round_trip{};
+  std::uint32_t max_viewers = 0;
+};
+
+struct ViewerNote {
+  ViewerNumber number = 0;
+  std::string link;
+  bool covered = false;  // false for a slow decoder, whatever its link
+  bool witness = false;
+  RelayId home{};
+  Duration round_trip{};     // to its home site
+  double downlink_mbps = 0;  // the lesser of its own and its equal share of a shared one
+  TrueTime joins{};
+  TrueTime leaves = kForever;
+  Duration retry = 4s;  // its wait after a refusal; the longest, if that varies
+};
+
+// Written when a viewer's core is made: at its join, and after each reload.
+struct LifeNote {
+  ViewerNumber number = 0;
+  ViewerId viewer{};
+  TrueTime born{};
+};
+
+enum class FaultKind : std::uint8_t {
+  kBreak,  // one of a link class's `breaks`
+  kOutage,
+  kRate,
+  kGroupRate,  // the `rate` of a shared group, noted once for each of its viewers
+  kBloat,
+  kStall,
+  kPause,
+  kHide,
+  kDecoderReset,
+  kReload,  // spans the 300 ms until the next life
+  kRebind,
+  kSleep,
+  kKill,
+  kPartition,
+  kDegrade,
+  kReplay,
+  kClock,
+};
+
+enum class FaultTarget : std::uint8_t { kViewer, kRelay, kEncoder };
+
+// kOut is a viewer's `up`, and kIn its `down`.
+enum class FaultDirection : std::uint8_t { kBoth, kOut, kIn };
+
+// One break or event as it really happened, on one target. Events that never block are noted too.
+struct FaultNote {
+  FaultKind kind{};
+  FaultTarget target{};
+  std::uint32_t id = 0;  // the ViewerNumber, the RelayId or the encoder's index
+  TrueTime from{};
+  TrueTime until{};  // `from` for an instant; kForever if it never ends
+  FaultDirection direction = FaultDirection::kBoth;
+  // The other side of a partition.
+  std::vector<RelayId> peer_servers;  // kRoot is every encoder
+  std::vector<ViewerNumber> peer_viewers;
+  bool peer_all_viewers = false;  // `its_viewers`
+  double mbps = 0;                // kRate: the new downlink; kGroupRate: the viewer's equal share of it
+  std::vector<std::uint32_t> peer_encoders;  // more of a partition's other side, by index
+};
+
+// UDP or TCP payload sent toward a viewer, lost or not. Notes for one viewer add up.
+struct ViewerBytesNote {
+  ViewerNumber number = 0;
+  std::uint64_t bytes = 0;
+};
+
+// User plus system time of one relay process. Notes add up; a simulation writes none.
+struct RelayCpuNote {
+  RelayId relay{};
+  double seconds = 0;
+};
+
+// UDP payload that servers sent to each other, lost or not. Notes add up.
+struct ServerBytesNote {
+  std::uint64_t bytes = 0;
+};
+
+using LabNote = std::variant<RunStartNote, RunEndNote, RelayNote, ViewerNote, LifeNote, FaultNote,
+                             ViewerBytesNote, RelayCpuNote, ServerBytesNote>;
+
+}  // namespace holdfast::inline service

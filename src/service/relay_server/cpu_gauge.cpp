@@ -1,0 +1,78 @@
+#include "service/relay_server/cpu_gauge.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/base/terms.h"
+#include "core/relay/admission/capacity.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// In seconds, on one thread of a server of today.
+constexpr double kUpkeep = 0.01;  // each second
+constexpr double kHandshakeCost = 800e-6;
+constexpr double kBytesPerMegabit = 125'000;
+
+// A load this light is mostly wake-ups, and says little about the machine.
+constexpr double kLightLoad = 0.02;
+// Some hosts spend this much of a thread's spare time on waking it. That does not grow with the audience.
+constexpr double kMostWaste = 0.1;
+// A thread with no time to spare saves work by being late, so it is at least as slow as it seems.
+constexpr double kSaturated = 0.95;
+// A waiting crowd takes every seat that a lucky moment offers, so the busier the relay, the more slowly
+// it gives seats back.
+constexpr double kRecoverySeconds = 40;
+// A longer sample spans a pause of the whole process, which says nothing of costs.
+constexpr double kLongestSampleSeconds = 2;
+
+}  // namespace
+
+CpuGauge::CpuGauge(const CpuSample& first, std::uint32_t threads) : threads_(threads), last_(first) {}
+
+void CpuGauge::add(const CpuSample& sample) {
+  const double seconds = to_seconds(sample.at - last_.at);
+  if (seconds > 0 && seconds < kLongestSampleSeconds) {
+    const auto rate = [&](auto total) { return static_cast<double>(sample.*total - last_.*total) / seconds; };
+    const Duration worked =
+        std::max(sample.at - last_.at - (sample.idle - last_.idle), sample.http_cpu - last_.http_cpu);
+    busy_ = std::min(to_seconds(worked) / seconds, 1.0);
+    sent_mbps_ = rate(&CpuSample::sent_bytes) / kBytesPerMegabit;
+    const double expected = work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
+                                 rate(&CpuSample::handshakes));
+    if (busy_ < calmest_.busy) calmest_ = {busy_, expected};
+    // Only what it has never been without, since a flat allowance would hide a slow host on a still screen.
+    const double waste =
+        std::clamp(calmest_.busy - kUpkeep - readings_.back().slowness * calmest_.work, 0.0, kMostWaste);
+    const double slowness = ((busy_ - waste) / (1 - waste) + kLightLoad) / (kUpkeep + expected + kLightLoad);
+    learn({busy_ < kSaturated ? slowness : std::max(slowness, slowness_), std::pow(kUpkeep + expected, 2)},
+          seconds);
+  }
+  last_ = sample;
+}
+
+// By the median, so that one stall of the host takes no seats away. Each reading weighs as the square of its
+// work, so that in a rush the lighter ones before it do not hold it back.
+void CpuGauge::learn(Reading reading, double seconds) {
+  std::shift_left(readings_.begin(), readings_.end(), 1);
+  readings_.back() = reading;
+  auto sorted = readings_;
+  std::ranges::sort(sorted, {}, &Reading::slowness);
+  double half = 0;
+  for (const Reading& each : sorted) half += each.weight / 2;
+  const double median =
+      std::ranges::find_if(sorted, [&](const Reading& each) { return (half -= each.weight) <= 0; })->slowness;
+  const double step = seconds / (seconds + kRecoverySeconds * busy_);
+  slowness_ = std::max(median, slowness_ * std::pow(median / slowness_, step));
+}
+
+double CpuGauge::work(double viewers, double bytes_per_s, double handshakes_per_s) const {
+  return (viewers * kViewerCost + bytes_per_s * kByteCost + handshakes_per_s * kHandshakeCost) / threads_;
+}
+
+std::uint32_t CpuGauge::seats() const {
+  const double cap_mbps = last_.stream_cap_mbps > 0 ? last_.stream_cap_mbps : kDefaultMaxMbps;
+  return cpu_seats(threads_, cap_mbps, slowness_);
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/base/time.h"
+
+namespace holdfast::inline service {
+
+// Running totals of a relay and of its busiest thread, and how things stand now.
+struct CpuSample {
+  Instant at;
+  Duration idle{};
+  Duration http_cpu{};  // of the thread that serves WebSocket viewers, which may be the busier
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t handshakes = 0;
+  std::uint32_t viewers = 0;
+  double stream_cap_mbps = 0;  // zero if unknown
+};
+
+// How many viewers a relay's CPU can carry with the stream at its cap. The costs of a viewer, a byte and a
+// handshake stand in fixed proportions, and it measures one number: how much slower than that this machine is
+// now. How busy the relay is says little alone, since the screen may be still.
+class CpuGauge {
+ public:
+  explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1);
+
+  void add(const CpuSample& sample);
+
+  [[nodiscard]] std::uint32_t seats() const;
+  // Over the last sample: the share of time that the thread spent working or waiting for a core.
+  [[nodiscard]] double busy() const { return busy_; }
+  [[nodiscard]] double sent_mbps() const { return sent_mbps_; }
+
+ private:
+  struct Reading {
+    double slowness = 1;
+    double weight = 1e-4;
+  };
+
+  struct Moment {
+    double busy = 1;
+    double work = 0;
+  };
+
+  [[nodiscard]] double work(double viewers, double bytes_per_s, double handshakes_per_s) const;
+  void learn(Reading reading, double seconds);
+
+  std::uint32_t threads_;
+  CpuSample last_;
+  double busy_ = 0;
+  Moment calmest_;
+  double sent_mbps_ = 0;
+  std::array<Reading, 5> readings_{};  // oldest first
+  double slowness_ = 1;
+};
+
+}  // namespace holdfast::inline service

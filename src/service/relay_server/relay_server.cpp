@@ -1,0 +1,274 @@
+#include "service/relay_server/relay_server.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "service/server/log.h"
+#include "transport/net/contact.h"
+#include "transport/net/link_speed.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// Drawn ids stay clear of those that people choose.
+constexpr std::uint32_t kFirstDrawnId = 100'000'000;
+constexpr std::uint32_t kDrawnIds = 900'000'000;
+// An empty relay stays this long, so that the encoders and `holdfast drain` can tell its end from a crash.
+constexpr Duration kFarewell = 750ms;
+constexpr double kWirePerMessageByte = 1.06;
+
+Address fleet_address(const RelaySettings& settings, std::vector<Address> encoders) {
+  std::erase(encoders, Address{});
+  // The socket must reach the harder of the two.
+  const Address farthest = std::ranges::max(encoders, {}, [](const Address& encoder) {
+    return std::pair(!is_ipv4(encoder), !is_loopback(encoder));
+  });
+  if (settings.fleet_listen.empty()) return local_address_toward(farthest);
+  const Address local = resolve_setting("fleet-listen", settings.fleet_listen);
+  if (is_ipv4(local) && !is_ipv4(farthest)) {
+    throw std::runtime_error("relay.fleet_listen is IPv4, and cannot reach the encoder at " +
+                             format_address(farthest) + "; use [::]:PORT");
+  }
+  return local;
+}
+
+HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening_port) {
+  return settings.advertise.empty() ? HostPort{parse_host_port(settings.listen).value().host, listening_port}
+                                    : parse_advertised(settings.advertise, listening_port).value();
+}
+
+std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings) {
+  if (settings.input.empty()) return nullptr;
+  std::vector<CopyTarget> targets;
+  for (const auto& [input, passphrase] : settings.encoder_inputs) {
+    const HostPort encoder = parse_host_port(settings.encoders.at(targets.size())).value();
+    targets.push_back({encoder.host, input, passphrase});
+  }
+  auto splitter = SrtSplitter::open(settings.input, targets, [](const std::string& text) {
+    log_event(LogLevel::kInfo, "input", {{"notice", text}});
+  });
+  if (!splitter) throw std::runtime_error("relay.input: " + splitter.error());
+  return *std::move(splitter);
+}
+
+}  // namespace
+
+RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread)
+    : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
+      drain_timeout_(from_seconds(settings.drain_timeout_s)),
+      egress_mbps_(settings.egress_mbps > 0 ? settings.egress_mbps : default_egress_mbps()),
+      reread_(std::move(reread)),
+      basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
+      certificate_(settings, basics_.clock().wall()),
+      router_(settings, basics_.clock()),
+      encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
+                [this] { relay_->set_encoders(encoders_.addresses()); }),
+      fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
+             [this](const Address& from, ByteView message) {
+               if (!heartbeats_->on_datagram(monotonic_now(), message))
+                 relay_->on_server_message(basics_.clock().now(), from, message);
+             }),
+      ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), router_, relay_),
+      advertised_(advertised_place(settings, viewer_port())),
+      log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
+      gauge_({.at = monotonic_now()}, settings.threads),
+      splitter_(open_splitter(settings)),
+      admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
+  if (contact().size() > kMaxContactBytes) {
+    throw std::runtime_error("advertise: the host name is " +
+                             std::to_string(contact().size() - kMaxContactBytes) + " characters too long");
+  }
+  const Instant now = basics_.clock().now();
+  relay_.emplace(now,
+                 RelayConfig{.seed = draw_seed(),
+                             .id = id_,
+                             .stream = settings.server.stream,
+                             .site = settings.site,
+                             .contact = contact(),
+                             .encoders = encoders_.addresses(),
+                             .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
+                             .egress_mbps = egress_mbps_,
+                             .fleet_secret = settings.server.fleet_secret},
+                 static_cast<RelayHost&>(*this), basics_.recorder());
+  heartbeats_.emplace(monotonic_now(), draw_seed(), id_, settings.site, contact(), fleet_,
+                      basics_.recorder());
+  relay_->set_cpu_budget({.seats = gauge_.seats()});
+  publish(relay_->status(now));
+}
+
+std::string RelayServer::contact() const {
+  return format_contact({advertised_, certificate_.pins()});
+}
+
+void RelayServer::run() {
+  log_event(LogLevel::kInfo, "relay started",
+            {{"relay", raw(id_)},
+             {"contact", contact()},
+             {"egress_mbps", egress_mbps_},
+             {"fleet_port", fleet_port()},
+             {"admin_port", admin_port()}});
+  const ServerClock& clock = basics_.clock();
+  Instant housekeeping = kLongAgo;
+  basics_.loop().run([&](Instant machine_now) {
+    const Instant now = clock.from_machine(machine_now);
+    const Instant next_wake = heartbeats_->on_wake(machine_now);
+    if (now >= housekeeping) {
+      housekeeping = now + kHousekeepingPeriod;
+      keep_house(now);
+    }
+    const Instant due = clock.to_machine(std::min(relay_->poll(now), housekeeping));
+    fleet_.flush();
+    return std::min({due, next_wake, ports_.flush(machine_now)});
+  });
+  log_event(LogLevel::kInfo, "relay stopped", {{"relay", raw(id_)}});
+}
+
+void RelayServer::send_to_server(const Address& to, ByteView head, ByteView body) {
+  fleet_.send_to_server(to, head, body);
+}
+
+void RelayServer::send_to_viewer(ConnectionId connection, ByteView head, ByteView body) {
+  ports_.send(connection, head, body);
+}
+
+void RelayServer::close_viewer(ConnectionId connection) {
+  ports_.close(connection);
+}
+
+void RelayServer::visit_ended(const Visit& visit) {
+  log_.visit_ended(visit);
+}
+
+RelayHooks RelayServer::admin_hooks() {
+  return {.id = id_,
+          .status = [this] { return published_.get().status; },
+          .figures = [this] { return published_.get().figures; },
+          .drain = [this] { basics_.loop().post([this] { drain(); }); },
+          .drain_left = [this] { return published_.get().drain_left; },
+          .verifier = &router_.verifier()};
+}
+
+void RelayServer::on_signal(int signal) {
+  if (signal == SIGHUP) {
+    reload();
+  } else if (std::exchange(terminated_, true)) {
+    basics_.loop().stop();
+  } else {
+    drain();
+  }
+}
+
+void RelayServer::reload() {
+  refresh_certificate(true);
+  try {
+    if (reread_) {
+      router_.verifier().reload(reread_());
+      log_event(LogLevel::kInfo, "ticket keys reloaded");
+    }
+  } catch (const std::exception& error) {
+    log_event(LogLevel::kError, "ticket keys not reloaded", {{"cause", error.what()}});
+  }
+}
+
+void RelayServer::refresh_certificate(bool reread) {
+  try {
+    const auto install = [this](const Certificate& next) { ports_.set_certificate(next); };
+    if (certificate_.refresh(basics_.clock().wall(), reread, install)) {
+      relay_->set_contact(contact());
+      log_event(LogLevel::kInfo, "certificate renewed", {{"relay", raw(id_)}, {"contact", contact()}});
+    }
+  } catch (const std::exception& error) {
+    log_event(LogLevel::kError, "certificate not reloaded", {{"cause", error.what()}});
+  }
+}
+
+void RelayServer::drain() {
+  if (drain_deadline_ == kNever) {
+    const Instant now = basics_.clock().now();
+    drain_deadline_ = now + drain_timeout_;
+    relay_->drain(now);
+    const RelayStatus status = relay_->status(now);
+    log_event(LogLevel::kInfo, "draining",
+              {{"relay", raw(id_)}, {"viewers", status.own.members + status.own.guests}});
+    publish(status);
+  }
+}
+
+void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
+  const std::uint32_t viewers = status.own.members + status.own.guests;
+  const bool is_drained = drain_deadline_ != kNever && viewers + status.children == 0;
+  drained_at_ = is_drained ? std::min(drained_at_, now) : kNever;
+  if (is_drained && now >= std::min(drained_at_ + kFarewell, drain_deadline_)) {
+    log_event(
+        LogLevel::kInfo, "drained",
+        {{"relay", raw(id_)}, {"seconds", to_seconds(drained_at_ - (drain_deadline_ - drain_timeout_))}});
+    basics_.loop().stop();
+  } else if (now >= drain_deadline_) {
+    log_event(LogLevel::kWarn, "drain timed out",
+              {{"relay", raw(id_)}, {"viewers", viewers}, {"child_relays", status.children}});
+    basics_.loop().stop();
+  }
+}
+
+void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
+  const CpuSample sample{.at = monotonic_now(),
+                         .idle = ports_.idle_time(),
+                         .http_cpu = ports_.http_cpu_time(),
+                         .sent_bytes = status.sent_bytes,
+                         .handshakes = ports_.endpoint().counters().handshakes,
+                         .viewers = status.own.members + status.own.guests,
+                         .stream_cap_mbps = status.stream_cap_mbps};
+  gauge_.add(sample);
+  dropper_.update(now, std::max(gauge_.busy(), gauge_.sent_mbps() * kWirePerMessageByte / egress_mbps_),
+                  sample.viewers > status.capacity.seats);
+  relay_->set_cpu_budget({.seats = gauge_.seats(), .deepest_level = dropper_.deepest_level()});
+  log_event(LogLevel::kDebug, "cpu",
+            {{"seats", gauge_.seats()},
+             {"viewers", sample.viewers},
+             {"busy", gauge_.busy()},
+             {"deepest_level", dropper_.deepest_level()},
+             {"sent_bytes", sample.sent_bytes},
+             {"handshakes", sample.handshakes}});
+}
+
+void RelayServer::keep_house(Instant now) {
+  RelayStatus status = relay_->status(now);
+  measure_cpu(now, status);
+  refresh_certificate(false);
+  log_.observe(now, status);
+  heartbeats_->on_turn(monotonic_now(), status, encoders_.addresses());
+  stop_if_drained(now, status);
+  publish(std::move(status));
+}
+
+void RelayServer::publish(RelayStatus status) {
+  std::vector<std::string> contacts = status.other_relays;
+  contacts.insert(contacts.begin(), contact());
+  router_.set_contacts(std::move(contacts));
+  router_.set_not_started(status.source == SourceState::kNotStarted);
+
+  const WebTransportCounters quic = ports_.endpoint().counters();
+  std::vector<Figure> figures = log_.figures();
+  figures.insert(figures.end(),
+                 {refused_datagrams_figure(fleet_.refused_datagrams()),
+                  {"relay_cpu_busy_ratio", "Share of time that the relay's thread is busy", gauge_.busy()},
+                  {"relay_cpu_seats", "Viewers that the CPU can carry, as measured",
+                   static_cast<double>(gauge_.seats())},
+                  {"relay_certificate_expiry_timestamp_seconds", "When its certificate ends",
+                   static_cast<double>(std::chrono::system_clock::to_time_t(certificate_.current().expires))},
+                  {"relay_certificate_pinned", "1 if it makes and renews its own certificates",
+                   certificate_.pins().empty() ? 0.0 : 1.0},
+                  {"relay_handshakes_total", "QUIC handshakes", static_cast<double>(quic.handshakes)},
+                  {"relay_shed_handshakes_total", "QUIC handshakes dropped in a storm",
+                   static_cast<double>(quic.shed_handshakes)},
+                  {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
+                   static_cast<double>(ports_.endpoint().udp_counters().unsent_packets)}});
+  const Duration drain_left =
+      drain_deadline_ == kNever ? drain_timeout_ : drain_deadline_ - basics_.clock().now();
+  published_.publish({std::move(status), std::move(figures), drain_left});
+}
+
+}  // namespace holdfast::inline service

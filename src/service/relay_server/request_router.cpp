@@ -1,0 +1,105 @@
+#include "service/relay_server/request_router.h"
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/terms.h"
+#include "service/page/page.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// Any page may read these: the ticket is the credential, and a page whose own relay has died asks another.
+HttpResponse json_response(int status, const nlohmann::ordered_json& body) {
+  return {.status = status,
+          .content_type = "application/json",
+          .body = body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace),
+          .headers = {{"Access-Control-Allow-Origin", "*"}}};
+}
+
+HttpResponse refusal(TicketFault fault) {
+  return json_response(http_status(fault), {{"error", explain(fault)}, {"code", name(fault)}});
+}
+
+HttpResponse not_found() {
+  return {.status = 404, .body = "not found\n"};
+}
+
+HttpResponse page_file(const HttpRequest& request) {
+  const bool gzip = request.accepts_gzip();
+  const std::optional<PageAsset> asset = find_page_asset(request.path(), gzip);
+  if (!asset) {
+    return not_found();
+  }
+  const bool cached = request.header("if-none-match") == asset->etag;
+  HttpResponse response{.status = cached ? 304 : 200,
+                        .content_type = std::string(asset->content_type),
+                        .body = std::string(cached ? "" : asset->body),
+                        .headers = {{"Access-Control-Allow-Origin", "*"},
+                                    {"Cache-Control", "no-cache"},
+                                    {"Content-Security-Policy", std::string(kPagePolicy)},
+                                    {"ETag", std::string(asset->etag)},
+                                    {"Vary", "Accept-Encoding"}}};
+  if (gzip) response.headers["Content-Encoding"] = "gzip";
+  return response;
+}
+
+// Of HOST or HOST:PORT. Empty if it is neither.
+std::string host_of(std::string_view authority) {
+  return parse_advertised(authority, 1).value_or(HostPort()).host;
+}
+
+}  // namespace
+
+RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& clock)
+    : stream_(settings.server.stream),
+      advertised_host_(host_of(settings.advertise)),
+      asks_for_tickets_(!settings.access.signing_keys.empty()),
+      clock_(clock),
+      verifier_(settings) {}
+
+HttpResponse RequestRouter::answer(const HttpRequest& request) const {
+  if (request.method != "GET") {
+    return {.status = 405, .body = "only GET and HEAD are served\n", .headers = {{"Allow", "GET, HEAD"}}};
+  }
+  return request.path() == "/join" ? join(request) : page_file(request);
+}
+
+HttpResponse RequestRouter::join(const HttpRequest& request) const {
+  const JoinDecision decision = verifier_.join(clock_.wall(), request.query("ticket"));
+  if (decision.fault != TicketFault::kNone) {
+    return refusal(decision.fault);
+  }
+  nlohmann::ordered_json body{
+      {"version", kProtocolVersion}, {"stream", stream_}, {"contacts", contacts_.get()}};
+  if (!decision.pass.empty()) {
+    body["ticket"] = decision.pass;
+  }
+  if (not_started_) {
+    body["not_started"] = true;
+  }
+  return json_response(200, body);
+}
+
+WatchDecision RequestRouter::watch(const HttpRequest& request) {
+  if (request.path() != "/watch") {
+    return {not_found()};
+  }
+  if (!trusts_origin(request.header("origin"))) {
+    return {json_response(
+        403, {{"error", "Without tickets, only pages of this machine may watch."}, {"code", "origin"}})};
+  }
+  ConnectDecision decision = verifier_.connect(clock_.wall(), request.query("ticket"));
+  return {decision.fault == TicketFault::kNone ? HttpResponse() : refusal(decision.fault),
+          std::move(decision.hold)};
+}
+
+// Loopback alone keeps no secret: any site that the user opens can connect to it.
+bool RequestRouter::trusts_origin(std::string_view origin) const {
+  const std::size_t scheme_end = origin.find("://");
+  const std::string host = scheme_end == std::string_view::npos ? "" : host_of(origin.substr(scheme_end + 3));
+  return origin.empty() || asks_for_tickets_ ||
+         (!host.empty() && (is_loopback(HostPort{host}) || host == advertised_host_));
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "service/access/ticket_verifier.h"
+#include "service/server/snapshot.h"
+#include "service/settings/settings.h"
+#include "transport/http/message.h"
+#include "transport/net/server_clock.h"
+
+namespace holdfast::inline service {
+
+struct WatchDecision {
+  HttpResponse response;  // status 200 lets the viewer in
+  TicketHold hold;        // to be kept for as long as the connection
+};
+
+// Every request that a student can make of a relay: the page, /join, and /watch on either carrier.
+// Thread-safe.
+class RequestRouter {
+ public:
+  RequestRouter(const RelaySettings& settings, const ServerClock& clock);
+
+  [[nodiscard]] HttpResponse answer(const HttpRequest& request) const;
+  [[nodiscard]] WatchDecision watch(const HttpRequest& request);
+
+  // What /join offers, this relay first.
+  void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }
+  // A relay with no encoder seats nobody, so only the join endpoint can tell an early student why.
+  void set_not_started(bool not_started) { not_started_ = not_started; }
+  [[nodiscard]] TicketVerifier& verifier() { return verifier_; }
+
+ private:
+  [[nodiscard]] HttpResponse join(const HttpRequest& request) const;
+  [[nodiscard]] bool trusts_origin(std::string_view origin) const;
+
+  std::string stream_;
+  std::string advertised_host_;
+  bool asks_for_tickets_;
+  const ServerClock& clock_;
+  TicketVerifier verifier_;
+  Snapshot<std::vector<std::string>> contacts_;
+  std::atomic<bool> not_started_ = false;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,147 @@
+#include "service/relay_server/viewer_ports.h"
+
+#include <algorithm>
+#include <system_error>
+
+#include "core/wire/link_messages.h"
+#include "service/server/log.h"
+#include "service/server/server_basics.h"
+#include "transport/net/file_limit.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr int kFreePortTries = 20;
+constexpr std::size_t kMaxTcpConnections = 8192;
+
+bool is_websocket(ConnectionId connection) {
+  return (raw(connection) & kWebSocketIdBit) != 0;
+}
+
+// Leaves descriptors for the admin listener and for files.
+std::size_t tcp_connection_cap() {
+  return std::min(kMaxTcpConnections, raise_file_limit() / 2);
+}
+
+}  // namespace
+
+ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
+                         const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay)
+    : loop_(loop), clock_(clock), router_(router), relay_(relay) {
+  listen(settings, certificate);
+  if (!http_->has_bbr()) {
+    log_event(LogLevel::kWarn, "no BBR",
+              {{"effect", "WebSocket viewers on lossy links will fall behind"},
+               {"cure", "load tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control"}});
+  }
+}
+
+void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certificate) {
+  const Address wanted = resolve_setting("listen", settings.listen);
+  for (int tries = 1; !http_; ++tries) {
+    endpoint_ =
+        std::make_unique<QuicEndpoint>(loop_, wanted, certificate, static_cast<SessionListener&>(*this),
+                                       WebTransportLimits(), settings.threads);
+    try {
+      http_ = std::make_unique<HttpServer>(
+          HttpServerConfig{.listen = {wanted.ip, endpoint_->local_address().port},
+                           .handler = [this](const HttpRequest& request) { return router_.answer(request); },
+                           .websockets = this,
+                           .certificate = settings.certificate,
+                           .private_key = settings.private_key,
+                           .max_connections = tcp_connection_cap()});
+    } catch (const std::system_error&) {
+      // A port that is free for UDP may be taken for TCP.
+      if (wanted.port != 0 || tries == kFreePortTries) {
+        throw;
+      }
+    }
+  }
+}
+
+void ViewerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
+  if (is_websocket(connection)) {
+    http_->send(connection, head, body, !head.empty() && head.front() == wire::Sound::kType);
+  } else {
+    endpoint_->send(connection, head, body);
+  }
+}
+
+void ViewerPorts::close(ConnectionId connection) {
+  if (is_websocket(connection)) {
+    websockets_.erase(connection);
+    http_->close(connection);
+  } else {
+    sessions_.erase(connection);
+    endpoint_->close(connection);
+  }
+}
+
+Instant ViewerPorts::flush(Instant now) {
+  http_->flush();
+  return endpoint_->flush(now);
+}
+
+void ViewerPorts::set_certificate(const Certificate& certificate) {
+  // First, since its TLS library refuses some files that the endpoint's takes.
+  http_->reload_certificate();
+  endpoint_->set_certificate(certificate);
+}
+
+int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std::string_view path,
+                           std::string_view origin) {
+  WatchDecision decision =
+      router_.watch({.target = std::string(path), .headers = {{"origin", std::string(origin)}}});
+  if (decision.response.status == kStatusOk) {
+    sessions_[connection] = std::move(decision.hold);
+  }
+  return decision.response.status;
+}
+
+void ViewerPorts::on_opened(Instant now, ConnectionId connection) {
+  relay_->on_viewer_opened(clock_.from_machine(now), connection, Carrier::kWebTransport);
+}
+
+void ViewerPorts::on_message(Instant now, ConnectionId connection, ByteView message) {
+  relay_->on_viewer_message(clock_.from_machine(now), connection, message);
+}
+
+void ViewerPorts::on_closed(Instant now, ConnectionId connection) {
+  sessions_.erase(connection);
+  relay_->on_viewer_closed(clock_.from_machine(now), connection);
+}
+
+HttpResponse ViewerPorts::on_upgrade(ConnectionId connection, const HttpRequest& request) {
+  WatchDecision decision = router_.watch(request);
+  if (decision.response.status == kStatusOk) {
+    websocket_tickets_[connection] = std::move(decision.hold);
+  }
+  return std::move(decision.response);
+}
+
+// If the loop is so far behind that it drops a post, the core or the viewer times the connection out.
+void ViewerPorts::on_opened(ConnectionId connection) {
+  loop_.post([this, connection] {
+    websockets_.insert(connection);
+    relay_->on_viewer_opened(clock_.now(), connection, Carrier::kWebSocket);
+  });
+}
+
+void ViewerPorts::on_message(ConnectionId connection, ByteView message) {
+  loop_.post([this, connection, copy = Bytes(message.begin(), message.end())] {
+    if (websockets_.contains(connection)) {
+      relay_->on_viewer_message(clock_.now(), connection, copy);
+    }
+  });
+}
+
+void ViewerPorts::on_closed(ConnectionId connection) {
+  websocket_tickets_.erase(connection);
+  loop_.post([this, connection] {
+    if (websockets_.erase(connection) > 0) {
+      relay_->on_viewer_closed(clock_.now(), connection);
+    }
+  });
+}
+
+}  // namespace holdfast::inline service

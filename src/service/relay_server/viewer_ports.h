@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "core/relay/relay.h"
+#include "service/relay_server/request_router.h"
+#include "transport/endpoint/quic_endpoint.h"
+#include "transport/http/server.h"
+
+namespace holdfast::inline service {
+
+// The two carriers by which viewers reach a relay core, on one port number: WebTransport on UDP, and the page
+// and WebSocket on TCP. It belongs to the loop's thread.
+class ViewerPorts final : private SessionListener, private WebSocketListener {
+ public:
+  // `relay` is first used once the loop runs.
+  ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
+              const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay);
+
+  void send(ConnectionId connection, ByteView head, ByteView body);
+  void close(ConnectionId connection);
+  // As QuicEndpoint::flush(), on the machine's clock.
+  Instant flush(Instant now);
+  // Throws if the files are bad, and then changes nothing.
+  void set_certificate(const Certificate& certificate);
+
+  // Of the busiest thread.
+  Duration idle_time() { return endpoint_->idle_time(); }
+  [[nodiscard]] Duration http_cpu_time() const { return http_->cpu_time(); }
+  [[nodiscard]] const QuicEndpoint& endpoint() const { return *endpoint_; }
+
+ private:
+  void listen(const RelaySettings& settings, const Certificate& certificate);
+
+  int authorise(ConnectionId connection, const Address& from, std::string_view path,
+                std::string_view origin) override;
+  void on_opened(Instant now, ConnectionId connection) override;
+  void on_message(Instant now, ConnectionId connection, ByteView message) override;
+  void on_closed(Instant now, ConnectionId connection) override;
+
+  // On the HTTP thread.
+  HttpResponse on_upgrade(ConnectionId connection, const HttpRequest& request) override;
+  void on_opened(ConnectionId connection) override;
+  void on_message(ConnectionId connection, ByteView message) override;
+  void on_closed(ConnectionId connection) override;
+
+  EventLoop& loop_;
+  const ServerClock& clock_;
+  RequestRouter& router_;
+  std::optional<Relay>& relay_;
+  std::unordered_map<ConnectionId, TicketHold> sessions_;
+  std::unordered_set<ConnectionId> websockets_;                     // those that the core knows
+  std::unordered_map<ConnectionId, TicketHold> websocket_tickets_;  // the HTTP thread's
+  std::unique_ptr<QuicEndpoint> endpoint_;
+  std::unique_ptr<HttpServer> http_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "transport/net/addresses.h"
+#include "transport/net/event_loop.h"
+
+namespace holdfast::inline service {
+
+// Where the encoders' names lead now. Each name is looked up again and again on a thread of its own, so that
+// an encoder can move, and a slow name server holds up no frame. The rest belongs to the loop's thread.
+class AddressBook {
+ public:
+  enum class Start : std::uint8_t {
+    kAtOnce,        // names are unknown at first
+    kWithOneFound,  // waits for the name server, and throws if no name is found
+  };
+  using LookUp = std::function<tl::expected<Address, std::string>(const HostPort&, const Address& known)>;
+
+  // `places` are HOST:PORT. `on_change` is called on the loop.
+  AddressBook(
+      EventLoop& loop, const std::vector<std::string>& places, Start start, std::function<void()> on_change,
+      LookUp look_up = [](const HostPort& place, const Address& known) {
+        return resolve_address(place, known);
+      });
+
+  // In the order of `places`. A name that was never found is Address{}; one that is lost keeps its last.
+  [[nodiscard]] const std::vector<Address>& addresses() const { return addresses_; }
+
+ private:
+  void watch(const std::stop_token& stop, std::size_t position, const HostPort& place, Address known);
+
+  EventLoop& loop_;
+  std::function<void()> on_change_;
+  LookUp look_up_;
+  std::vector<Address> addresses_;
+  std::vector<std::jthread> watchers_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,103 @@
+#include "service/server/log.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/base_sink.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <future>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::size_t kMaxWaitingLines = 4096;
+constexpr std::chrono::seconds kLongestLastWrite{1};
+
+struct Level {
+  std::string_view name;
+  spdlog::level::level_enum value;
+};
+constexpr std::array<Level, 5> kLevels{{{"debug", spdlog::level::debug},
+                                        {"info", spdlog::level::info},
+                                        {"warn", spdlog::level::warn},
+                                        {"error", spdlog::level::err},
+                                        {"off", spdlog::level::off}}};
+
+// spdlog's own sink would wait with stderr's lock held, and exit() needs that lock.
+class StandardError final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  }
+  void flush_() override {}
+};
+
+// spdlog's thread, whose own destructor would wait for ever for a reader.
+struct Writer {
+  ~Writer() {
+    std::packaged_task<void()> finish([last = std::move(pool)]() mutable { last.reset(); });
+    const std::future<void> finished = finish.get_future();
+    std::thread(std::move(finish)).detach();
+    finished.wait_for(kLongestLastWrite);
+  }
+
+  std::shared_ptr<spdlog::details::thread_pool> pool =
+      std::make_shared<spdlog::details::thread_pool>(kMaxWaitingLines, 1);
+};
+
+spdlog::logger& logger() {
+  static Writer writer;
+  static const auto instance = [] {
+    auto made = std::make_shared<spdlog::async_logger>("", std::make_shared<StandardError>(), writer.pool,
+                                                       spdlog::async_overflow_policy::overrun_oldest);
+    made->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ",%v})", spdlog::pattern_time_type::utc);
+    return made;
+  }();
+  return *instance;
+}
+
+std::string join(std::string text, Fields fields) {
+  for (const LogField& field : fields) {
+    text += text.empty() ? "" : ",";
+    text += field.json();
+  }
+  return text;
+}
+
+}  // namespace
+
+LogField::LogField(std::string_view name, std::string_view text)
+    : json_(fmt::format("\"{}\":{}", name,
+                        nlohmann::json(text).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))) {
+}
+
+std::string LogField::number_member(std::string_view name, double number) {
+  return std::isfinite(number) ? fmt::format("\"{}\":{}", name, std::round(number * 1000) / 1000)
+                               : fmt::format("\"{}\":null", name);
+}
+
+void set_log_level(const std::string& level) {
+  const auto* found = std::ranges::find(kLevels, level, &Level::name);
+  if (found == kLevels.end()) {
+    throw std::runtime_error("log level: must be debug, info, warn, error or off");
+  }
+  logger().set_level(found->value);
+}
+
+void log_event(LogLevel level, std::string_view event, Fields fields) {
+  const Level& chosen = kLevels.at(static_cast<std::size_t>(level));
+  if (logger().should_log(chosen.value)) {
+    logger().log(chosen.value, join(join({}, {{"level", chosen.name}, {"event", event}}), fields));
+  }
+}
+
+void announce(Fields fields) {
+  std::cout << '{' << join({}, fields) << "}\n" << std::flush;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "service/admin/admin.h"
+#include "service/records/record_store.h"
+#include "service/server/signals.h"
+#include "service/settings/settings.h"
+#include "transport/http/server.h"
+#include "transport/net/event_loop.h"
+#include "transport/net/server_clock.h"
+
+namespace holdfast::inline service {
+
+// How often a server refreshes what its other threads read.
+inline constexpr Duration kHousekeepingPeriod = kRollTick;
+
+// Throws an error that starts with the setting's name.
+Address resolve_setting(std::string_view name, const std::string& text);
+
+std::uint64_t draw_seed();
+
+Figure refused_datagrams_figure(std::uint64_t count);
+
+// What the encoder and a relay both run on: a loop, signals, clocks, the log and the records.
+class ServerBasics {
+ public:
+  // `on_signal` gets SIGTERM and SIGHUP. SIGINT stops the loop.
+  ServerBasics(const ServerSettings& settings, ServerClock& clock, LogOwner owner,
+               std::function<void(int)> on_signal);
+
+  [[nodiscard]] EventLoop& loop() { return loop_; }
+  [[nodiscard]] const ServerClock& clock() const { return clock_; }
+  [[nodiscard]] Recorder& recorder() { return *recorder_; }
+
+ private:
+  EventLoop loop_;
+  ServerClock& clock_;
+  Signals signals_;
+  WallClock true_clock_;
+  std::unique_ptr<RecordStore> records_;
+  std::unique_ptr<Recorder> recorder_;
+};
+
+// The listener for operators, if the settings ask for one.
+class AdminListener {
+ public:
+  AdminListener(const ServerSettings& settings, const HttpHandler& handler);
+  // Zero if there is none.
+  [[nodiscard]] std::uint16_t port() const { return server_ ? server_->port() : 0; }
+
+ private:
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace holdfast::inline service

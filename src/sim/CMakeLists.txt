@@ -1,2 +1,0 @@
-holdfast_library(holdfast_world holdfast_check)
-target_link_libraries(holdfast_sim PRIVATE holdfast_encoder holdfast_relay holdfast_spectator holdfast_quic Threads::Threads)

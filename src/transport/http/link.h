@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/asio/buffer.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core/buffers_range.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+namespace holdfast::inline transport {
+
+// A TCP connection, plain or TLS, as one stream type for Beast. A write is taken whole and at once into an
+// outbox, so that many small messages share one system call and one TLS record. Its owner bounds backlog().
+class HttpLink : public std::enable_shared_from_this<HttpLink> {
+ public:
+  using executor_type = boost::asio::io_context::executor_type;  // NOLINT(readability-identifier-naming)
+  using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, executor_type>;
+  using Error = boost::system::error_code;
+
+  // `tls` may be null.
+  HttpLink(Socket socket, boost::asio::ssl::context* tls);
+
+  void handshake(std::function<void(Error)> done);
+  void write(std::string_view bytes);
+  // Goes ahead of all in the outbox but other urgent bytes. Each earlier write must have ended a message.
+  void write_urgent(std::string_view bytes);
+  [[nodiscard]] std::size_t backlog() const { return outbox_bytes_ + urgent_.size() + writing_.size(); }
+  [[nodiscard]] std::size_t urgent_backlog() const { return urgent_.size(); }
+  // Calls `then` once the outbox is empty or the link has failed. Replaces an earlier call.
+  void when_drained(std::function<void()> then);
+  // Reads fail with message_size once they have taken this many more bytes.
+  void allow_reading(std::size_t bytes) { readable_bytes_ = bytes; }
+  // Stops sending, and drops what comes until the peer closes or close() is called. Closing on unread bytes
+  // would reset the connection, and cost the peer our last answer.
+  void linger(std::function<void()> then);
+  void close();
+
+  executor_type get_executor() { return socket_.get_executor(); }
+
+  template <typename Buffers, typename Handler>
+  void async_read_some(const Buffers& buffers, Handler handler) {
+    boost::asio::mutable_buffer first;
+    for (const boost::asio::mutable_buffer buffer : boost::beast::buffers_range_ref(buffers)) {
+      first = first.size() == 0 ? buffer : first;
+    }
+    read(first, copyable(std::move(handler)));
+  }
+
+  template <typename Buffers, typename Handler>
+  void async_write_some(const Buffers& buffers, Handler handler) {
+    write(boost::beast::buffers_to_string(buffers));
+    complete({}, boost::asio::buffer_size(buffers), copyable(std::move(handler)));
+  }
+
+ private:
+  using Completion = std::function<void(Error, std::size_t)>;
+
+  template <typename Handler>
+  static Completion copyable(Handler handler) {
+    return [shared = std::make_shared<Handler>(std::move(handler))](Error error, std::size_t bytes) {
+      (*shared)(error, bytes);
+    };
+  }
+
+  void read(boost::asio::mutable_buffer into, Completion done);
+  void complete(Error error, std::size_t bytes, Completion done);
+  void drop_input(std::function<void()> then);
+  void wake_writer();
+  void write_outbox();
+
+  Socket socket_;
+  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  std::deque<std::string> outbox_;  // in batches of whole writes, between which urgent bytes may go
+  std::size_t outbox_bytes_ = 0;
+  std::string urgent_;
+  std::string writing_;
+  std::size_t readable_bytes_ = SIZE_MAX;
+  bool writer_awake_ = false;
+  std::function<void()> on_drained_;
+};
+
+}  // namespace holdfast::inline transport

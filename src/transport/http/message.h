@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+namespace holdfast::inline transport {
+
+struct HttpRequest {
+  std::string method;  // a HEAD request comes as GET, and its answer loses the body
+  std::string target;  // as sent, with the query: keep it out of logs
+  std::map<std::string, std::string, std::less<>> headers;  // names in lower case
+  std::string body;
+
+  [[nodiscard]] std::string_view path() const;
+  // Percent-decoded. Empty if absent.
+  [[nodiscard]] std::string query(std::string_view name) const;
+  [[nodiscard]] std::string_view header(std::string_view name) const;
+  [[nodiscard]] bool accepts_gzip() const;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string content_type = "text/plain; charset=utf-8";
+  std::string body;
+  std::map<std::string, std::string> headers;
+};
+
+// Runs on the server's own thread. An exception becomes status 500.
+using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
+
+}  // namespace holdfast::inline transport

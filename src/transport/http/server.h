@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "core/base/address.h"
+#include "core/base/bytes.h"
+#include "core/base/ids.h"
+#include "core/base/time.h"
+#include "transport/http/message.h"
+
+namespace holdfast::inline transport {
+
+// Told of WebSocket sessions, on the server's own thread.
+class WebSocketListener {
+ public:
+  virtual ~WebSocketListener() = default;
+  // Status 200 accepts the upgrade; on_closed() then follows sooner or later, even if it never opens.
+  virtual HttpResponse on_upgrade(ConnectionId connection, const HttpRequest& request) = 0;
+  virtual void on_opened(ConnectionId connection) = 0;
+  virtual void on_message(ConnectionId connection, ByteView message) = 0;
+  virtual void on_closed(ConnectionId connection) = 0;
+};
+
+// Set in the id of every WebSocket connection.
+inline constexpr std::uint64_t kWebSocketIdBit = std::uint64_t{1} << 63;
+
+struct HttpServerConfig {
+  Address listen;
+  HttpHandler handler;
+  WebSocketListener* websockets = nullptr;
+  std::string certificate;  // PEM files; plain HTTP without them
+  std::string private_key;
+  std::size_t max_connections = 256;  // at the cap, the oldest that is not a WebSocket makes room
+};
+
+// HTTP/1.1 and WebSocket on a thread of its own. No method waits for that thread, except the destructor.
+class HttpServer {
+ public:
+  // Listens at once. Throws std::system_error if it cannot.
+  explicit HttpServer(HttpServerConfig config);
+  ~HttpServer();
+
+  [[nodiscard]] std::uint16_t port() const;
+  // Whether the kernel granted it. Without it, TCP takes all loss for congestion.
+  [[nodiscard]] bool has_bbr() const;
+  // What its thread has used so far.
+  [[nodiscard]] Duration cpu_time() const;
+  // Reads the PEM files again, for new connections. If they are bad it throws, and keeps the old ones.
+  void reload_certificate();
+
+  // Queues one binary message, `head` then `body`, until flush(). A connection that is behind drops it.
+  // An urgent one overtakes those that wait here.
+  // These three belong to one thread.
+  void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent = false);
+  void close(ConnectionId connection);
+  void flush();
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace holdfast::inline transport

@@ -1,0 +1,156 @@
+#include "transport/net/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "transport/net/clock.h"
+#include "transport/net/descriptor.h"
+
+namespace holdfast::inline transport {
+namespace {
+
+using Callback = std::function<void()>;
+
+constexpr std::size_t kMaxPosted = 65536;
+constexpr std::size_t kEventsPerRound = 256;
+constexpr Duration kLongestWait = 1h;
+
+timespec to_timespec(Duration span) {
+  return {.tv_sec = span / 1s, .tv_nsec = std::chrono::nanoseconds(span % 1s).count()};
+}
+
+}  // namespace
+
+class EventLoop::State {
+ public:
+  State() {
+    watch(bell_.get(), [this] { run_posted(); });
+  }
+
+  void watch(int descriptor, Callback on_readable) {
+    epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+    check_system(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+    if (std::cmp_greater_equal(descriptor, watchers_.size())) watchers_.resize(descriptor + 1);
+    watchers_[descriptor] = std::make_unique<Callback>(std::move(on_readable));
+  }
+
+  void unwatch(int descriptor) {
+    if (epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr) == 0) {
+      retired_.push_back(std::move(watchers_[descriptor]));
+    }
+  }
+
+  void run(const Turn& turn) {
+    while (!stopped_.exchange(false)) {
+      const Instant due = turn(monotonic_now());
+      for (const epoll_event& event : wait(due)) {
+        if (const Callback* watcher = watchers_[event.data.fd].get()) (*watcher)();
+      }
+      retired_.clear();
+    }
+  }
+
+  bool post(Callback work) {
+    std::unique_lock lock(mutex_);
+    if (posted_.size() >= kMaxPosted) return false;
+    const bool first = posted_.empty();
+    posted_.push_back(std::move(work));
+    lock.unlock();
+    if (first) wake();
+    return true;
+  }
+
+  void set_round_spacing(Duration spacing) { spacing_ = spacing; }
+
+  void wake() const { eventfd_write(bell_.get(), 1); }
+
+  void stop() {
+    stopped_ = true;
+    wake();
+  }
+
+  [[nodiscard]] Duration idle_time() const { return idle_time_; }
+
+ private:
+  std::span<const epoll_event> wait(Instant due) {
+    const Instant start = monotonic_now();
+    const Instant earliest = std::max(start, round_start_ + spacing_);
+    if (earliest > start) std::this_thread::sleep_for(earliest - start);
+    const timespec timeout = to_timespec(std::clamp(due, earliest, earliest + kLongestWait) - earliest);
+    const int count = epoll_pwait2(epoll_.get(), events_.data(), kEventsPerRound, &timeout, nullptr);
+    if (count < 0 && errno == EINTR) return {};
+    if (count < 0) check_system(count, "epoll_pwait2");
+    round_start_ = monotonic_now();
+    idle_time_ += round_start_ - start;
+    return std::span(events_).first(count);
+  }
+
+  void run_posted() {
+    eventfd_t rings = 0;
+    eventfd_read(bell_.get(), &rings);
+    std::vector<Callback> batch;
+    {
+      const std::scoped_lock lock(mutex_);
+      batch.swap(posted_);
+    }
+    for (const Callback& work : batch) work();
+  }
+
+  Descriptor epoll_{check_system(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  Descriptor bell_{check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
+  std::vector<std::unique_ptr<Callback>> watchers_;  // by descriptor
+  std::vector<std::unique_ptr<Callback>> retired_;   // kept to the end of the round, as one may be running
+  std::array<epoll_event, kEventsPerRound> events_{};
+  Duration spacing_{};
+  Instant round_start_ = kLongAgo;
+  Duration idle_time_{};
+  std::atomic<bool> stopped_ = false;
+  std::mutex mutex_;
+  std::vector<Callback> posted_;
+};
+
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
+EventLoop::~EventLoop() = default;
+
+void EventLoop::watch(int descriptor, std::function<void()> on_readable) {
+  state_->watch(descriptor, std::move(on_readable));
+}
+
+void EventLoop::unwatch(int descriptor) {
+  state_->unwatch(descriptor);
+}
+
+void EventLoop::run(const Turn& turn) {
+  state_->run(turn);
+}
+
+bool EventLoop::post(std::function<void()> work) {
+  return state_->post(std::move(work));
+}
+
+void EventLoop::set_round_spacing(Duration spacing) {
+  state_->set_round_spacing(spacing);
+}
+
+void EventLoop::wake() {
+  state_->wake();
+}
+
+void EventLoop::stop() {
+  state_->stop();
+}
+
+Duration EventLoop::idle_time() const {
+  return state_->idle_time();
+}
+
+}  // namespace holdfast::inline transport

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+
+#include "transport/net/addresses.h"
+
+// Addresses as they stand in settings. Nothing here asks DNS.
+namespace holdfast::inline transport {
+
+// HOST or HOST:PORT.
+tl::expected<HostPort, std::string> parse_advertised(std::string_view text, std::uint16_t default_port);
+// https://HOST[:PORT], or http://, with no path.
+tl::expected<HostPort, std::string> parse_page_url(std::string_view text);
+
+// Any name but "localhost" may lead anywhere.
+bool is_loopback(const HostPort& place);
+bool is_wildcard(const HostPort& place);
+
+// Where to bind to reach `peer`: a free port of its family, and on loopback if it is.
+Address local_address_toward(const Address& peer);
+
+}  // namespace holdfast::inline transport

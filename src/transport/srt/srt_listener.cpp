@@ -1,0 +1,148 @@
+#include "transport/srt/srt_listener.h"
+
+#include <fmt/format.h>
+#include <srt/srt.h>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <system_error>
+#include <utility>
+
+#include "transport/net/addresses.h"
+#include "transport/net/clock.h"
+#include "transport/net/socket_address.h"
+#include "transport/srt/srt_socket.h"
+
+namespace holdfast::inline transport {
+namespace {
+
+constexpr Duration kLossPeriod = 2s;
+constexpr double kNotableLossPercent = 0.5;
+// Enough to send a lost packet again three times.
+constexpr double kRoundTripsOfLatency = 4;
+constexpr double kRoundTripsToComplain = 3;
+
+// The options of FFmpeg's srt:// URLs that matter to a receiver. FFmpeg gives latencies in microseconds.
+struct NumberOption {
+  const char* name;
+  SRT_SOCKOPT option;
+  int divisor = 1;
+};
+constexpr std::array<NumberOption, 10> kNumberOptions{{{"latency", SRTO_LATENCY, 1000},
+                                                       {"tsbpddelay", SRTO_LATENCY, 1000},
+                                                       {"rcvlatency", SRTO_RCVLATENCY, 1000},
+                                                       {"tlpktdrop", SRTO_TLPKTDROP},
+                                                       {"nakreport", SRTO_NAKREPORT},
+                                                       {"lossmaxttl", SRTO_LOSSMAXTTL},
+                                                       {"pbkeylen", SRTO_PBKEYLEN},
+                                                       {"mss", SRTO_MSS},
+                                                       {"ffs", SRTO_FC},
+                                                       {"rcvbuf", SRTO_RCVBUF}}};
+
+// Returns the name of an option that is refused.
+std::optional<std::string> configure(const SrtSocket& socket, const SrtUrl& url) {
+  for (const auto& [name, option, divisor] : kNumberOptions) {
+    const std::optional<std::string> text = url.option(name);
+    if (!text) continue;
+    int value = 0;
+    const char* end = text->data() + text->size();
+    if (std::from_chars(text->data(), end, value).ptr != end || !socket.set(option, value / divisor)) {
+      return name;
+    }
+  }
+  if (!socket.set_passphrase(url.option("passphrase").value_or(""))) return "passphrase";
+  return std::nullopt;
+}
+
+std::string last_error() {
+  int system_error = 0;
+  srt_getlasterror(&system_error);
+  return system_error != 0 ? std::generic_category().message(system_error) : srt_getlasterror_str();
+}
+
+}  // namespace
+
+class SrtListener::Call final : public SrtCall {
+ public:
+  explicit Call(SrtListener& listener)
+      : listener_(listener), socket_(std::move(listener.caller_)), host_(listener.caller_host_) {}
+
+  std::optional<std::size_t> read(std::span<std::uint8_t> into) override {
+    const bool had_rival = listener_.caller_ != nullptr;
+    if (listener_.socket_->is_ready_within(0)) listener_.accept_caller();
+    if (monotonic_now() >= next_loss_check_) check_loss();
+    if (!socket_->is_ready_within(kSrtWaitMs)) return 0;
+    const int bytes =
+        srt_recv(socket_->id(), reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()));
+    if (bytes < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV) return 0;
+    if (bytes < 0) return std::nullopt;
+    if (had_rival) {
+      listener_.tell_(fmt::format("turned away a second presenter, at {}: the one at {} is still sending",
+                                  listener_.caller_host_, host_));
+      listener_.caller_.reset();
+    }
+    return static_cast<std::size_t>(bytes);
+  }
+
+ private:
+  void check_loss() {
+    next_loss_check_ = monotonic_now() + kLossPeriod;
+    SRT_TRACEBSTATS link{};
+    if (srt_bstats(socket_->id(), &link, /*clear=*/1) != 0 || link.pktRecv == 0) return;
+    const double percent = 100.0 * link.pktRcvLoss / static_cast<double>(link.pktRecv);
+    const double fitting_ms = std::ceil(kRoundTripsOfLatency * link.msRTT / 20) * 20;
+    const bool is_too_short =
+        percent >= kNotableLossPercent && link.msRcvTsbPdDelay < kRoundTripsToComplain * link.msRTT;
+    if (link.pktRcvDrop == 0 && !is_too_short) return;
+    listener_.tell_(fmt::format(
+        "has {:.1f}% packet loss at a round trip of {:.0f} ms, too much for SRT's latency of {} ms, so "
+        "pictures "
+        "may be damaged: add &latency={:.0f}000 to the presenter's URL, or lower the bit rate",
+        percent, link.msRTT, link.msRcvTsbPdDelay, std::max(fitting_ms, 2.0 * link.msRcvTsbPdDelay)));
+    next_loss_check_ = kNever;  // the latency is fixed for the whole call
+  }
+
+  SrtListener& listener_;
+  std::shared_ptr<SrtSocket> socket_;
+  std::string host_;
+  Instant next_loss_check_ = monotonic_now() + kLossPeriod;
+};
+
+tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell) {
+  const auto address = resolve_address(url.place);
+  if (!address) return tl::unexpected(address.error());
+  auto socket = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
+  if (const auto refused = configure(*socket, url)) return tl::unexpected("bad value for " + *refused);
+
+  const int family = is_ipv4(*address) ? AF_INET : AF_INET6;
+  if (family == AF_INET6) socket->set(SRTO_IPV6ONLY, 0);
+  const SocketAddress bound = to_socket_address(*address, family);
+  constexpr int kBacklog = 4;
+  if (srt_bind(socket->id(), &bound.any, static_cast<int>(socket_address_size(family))) != 0 ||
+      srt_listen(socket->id(), kBacklog) != 0) {
+    return tl::unexpected(last_error());
+  }
+  return std::unique_ptr<SrtListener>(new SrtListener(std::move(socket), std::move(tell)));
+}
+
+// Only a caller who knows the passphrase gets this far.
+void SrtListener::accept_caller() {
+  SocketAddress peer{};
+  int size = sizeof peer;
+  const SRTSOCKET id = srt_accept(socket_->id(), &peer.any, &size);
+  if (id == SRT_INVALID_SOCK) return;
+  caller_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN, id);
+  caller_host_ = format_ip(from_socket_address(peer.any));
+  tell_("is called from " + caller_host_);
+}
+
+std::unique_ptr<SrtCall> SrtListener::answer(const std::stop_token& stop) {
+  while (!caller_) {
+    if (stop.stop_requested()) return nullptr;
+    if (socket_->is_ready_within(kSrtWaitMs)) accept_caller();
+  }
+  return std::make_unique<Call>(*this);
+}
+
+}  // namespace holdfast::inline transport

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "transport/srt/srt_url.h"
+
+namespace holdfast::inline transport {
+
+class SrtSocket;
+
+// One presenter's bytes.
+class SrtCall {
+ public:
+  virtual ~SrtCall() = default;
+
+  // Returns how many bytes it read, which is 0 if none came in 50 ms, or nothing once the call is over.
+  virtual std::optional<std::size_t> read(std::span<std::uint8_t> into) = 0;
+};
+
+// Takes one presenter's call at a time. FFmpeg's own listener closes once it has a caller, so it can tell of
+// no second one, and it does not tell of loss.
+class SrtListener {
+ public:
+  using Tell = std::function<void(const std::string&)>;
+
+  static tl::expected<std::unique_ptr<SrtListener>, std::string> open(const SrtUrl& url, Tell tell);
+
+  // Waits for a presenter. Null if told to stop. The call must not outlive the listener.
+  std::unique_ptr<SrtCall> answer(const std::stop_token& stop);
+
+ private:
+  class Call;
+
+  SrtListener(std::shared_ptr<SrtSocket> socket, Tell tell)
+      : socket_(std::move(socket)), tell_(std::move(tell)) {}
+
+  void accept_caller();
+
+  std::shared_ptr<SrtSocket> socket_;
+  Tell tell_;
+  // Connected, but not yet heard. It may be the presenter, back before the old call is known to be dead.
+  std::shared_ptr<SrtSocket> caller_;
+  std::string caller_host_;
+};
+
+}  // namespace holdfast::inline transport

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <srt/srt.h>
+
+#include <string>
+
+namespace holdfast::inline transport {
+
+// The longest that a thread waits on a socket before it looks whether it should stop.
+inline constexpr int kSrtWaitMs = 50;
+
+// No call on it blocks.
+class SrtSocket {
+ public:
+  // It is ready on `event`, which is SRT_EPOLL_IN or SRT_EPOLL_OUT, or on an error.
+  explicit SrtSocket(int event, SRTSOCKET id = create()) : id_(id), poll_(srt_epoll_create()) {
+    set(SRTO_RCVSYN, 0);
+    set(SRTO_SNDSYN, 0);
+    const int events = event | SRT_EPOLL_ERR;
+    srt_epoll_add_usock(poll_, id_, &events);
+  }
+  SrtSocket(const SrtSocket&) = delete;
+  SrtSocket& operator=(const SrtSocket&) = delete;
+  ~SrtSocket() {
+    srt_epoll_release(poll_);
+    srt_close(id_);
+  }
+
+  // Each returns false if the value is refused.
+  bool set(SRT_SOCKOPT option, int value) const {
+    return srt_setsockflag(id_, option, &value, sizeof value) == 0;
+  }
+  bool set_passphrase(const std::string& phrase) const {
+    return srt_setsockflag(id_, SRTO_PASSPHRASE, phrase.data(), static_cast<int>(phrase.size())) == 0;
+  }
+
+  [[nodiscard]] SRTSOCKET id() const { return id_; }
+  [[nodiscard]] bool is_ready_within(int milliseconds) const {
+    SRT_EPOLL_EVENT event{};
+    return srt_epoll_uwait(poll_, &event, 1, milliseconds) > 0;
+  }
+
+ private:
+  static SRTSOCKET create() {
+    [[maybe_unused]] static const int started = srt_startup();
+    return srt_create_socket();
+  }
+
+  SRTSOCKET id_;
+  int poll_;
+};
+
+}  // namespace holdfast::inline transport

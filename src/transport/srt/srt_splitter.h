@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "transport/srt/srt_listener.h"
+
+namespace holdfast::inline transport {
+
+// An encoder, and the input at which it listens.
+struct CopyTarget {
+  std::string host;
+  std::string input;
+  std::string passphrase;
+};
+
+// Takes a presenter's SRT call, and copies its bytes unchanged to each encoder. It works on threads of its
+// own.
+class SrtSplitter {
+ public:
+  // Presenters give the passphrase of the first target, unless `input` has its own. `tell` gets log lines, on
+  // any thread. Those and the error are free of secrets.
+  static tl::expected<std::unique_ptr<SrtSplitter>, std::string> open(const std::string& input,
+                                                                      const std::vector<CopyTarget>& targets,
+                                                                      const SrtListener::Tell& tell);
+
+ private:
+  SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies, SrtListener::Tell tell);
+  void run(const std::stop_token& stop);
+
+  std::unique_ptr<SrtListener> listener_;
+  std::vector<SrtUrl> copies_;
+  SrtListener::Tell tell_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast::inline transport

@@ -1,1 +1,0 @@
-holdfast_library(holdfast_input holdfast_encoder)

@@ -1,0 +1,59 @@
+#include <gtest/gtest.h>
+
+#include "core/encoder/leadership/key_limiter.h"
+#include "core/wire/server_messages.h"
+#include "kits/core_kit/mini_fleet.h"
+
+namespace holdfast {
+namespace {
+
+TEST(Encoder, WithNoMembersPinsItsNewestSpineFrameAndMakesNoFurtherKey) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_relay();
+  fleet.run(20s);
+  EXPECT_LT(fleet.encoder().status(fleet.now()).common_age, 400ms);
+  EXPECT_EQ(fleet.encoder().status(fleet.now()).keys, 1U);
+}
+
+TEST(Encoder, DeclaresNothingCommonWhileItsOnlyMembersReportsAreLost) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_viewer(fleet.add_relay());
+  fleet.run(5s);
+  fleet.tamper = [](const Packet& packet) {
+    return packet.hop != Hop::kToEncoder || packet.bytes[sizeof(SessionId)] != wire::Report::kType;
+  };
+  const Instant cut_at = fleet.now();
+  fleet.run(3s);
+  EXPECT_TRUE(fleet.events(EventKind::kCommonDeclared, cut_at + 50ms).empty());
+}
+
+TEST(Encoder, AfterItsMachineWasSuspendedIsWatchedAtFullRateAtOnce) {
+  for (const Duration span : {500ms, 3000ms, 60'000ms}) {
+    MiniFleet fleet(steady_screen(4000));
+    fleet.add_viewer(fleet.add_relay(fleet.add_relay()));
+    fleet.run(12s);
+    fleet.suspend_encoder(span);
+    fleet.run(span + 1s);
+    const std::uint64_t before = fleet.viewer(0).status(fleet.now()).frames_displayed;
+    fleet.run(3s);
+    EXPECT_GE(fleet.viewer(0).status(fleet.now()).frames_displayed - before, 85U) << span.count();
+  }
+}
+
+TEST(Encoder, HasItsFirstKeyReadyWhenTheLimiterOpens) {
+  MiniFleet fleet(steady_screen(24'000));
+  const Instant began = fleet.now();
+  fleet.run(3s);
+  EXPECT_EQ(fleet.events(EventKind::kMade).front().at - began, KeyLimiter::kSpacing);
+}
+
+TEST(Encoder, SkipsCapturesToStayUnderItsCap) {
+  MiniFleet fleet(steady_screen(40'000));
+  fleet.run(22s);
+  const EncoderStatus status = fleet.encoder().status(fleet.now());
+  EXPECT_GT(status.skipped_captures, 0U);
+  EXPECT_NEAR(static_cast<double>(status.frame_bytes) * 8e-6 / 20, EncoderConfig{}.max_mbps, 0.5);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,133 @@
+#include <gtest/gtest.h>
+
+#include "core/wire/server_messages.h"
+#include "kits/core_kit/field_setter.h"
+#include "kits/core_kit/mini_fleet.h"
+
+namespace holdfast {
+namespace {
+
+std::vector<RelayId> first_relays(std::uint32_t count) {
+  std::vector<RelayId> relays;
+  for (std::uint32_t id = 1; id <= count; ++id) relays.push_back(RelayId{id});
+  return relays;
+}
+
+bool is_between_servers(const Packet& packet) {
+  return packet.hop <= Hop::kServerToRelay;
+}
+
+Duration least_key_spacing(const MiniFleet& fleet) {
+  std::set<FrameId> seen;
+  Instant last = kLongAgo;
+  Duration least = 1h;
+  for (const auto& [at, event] : fleet.events(EventKind::kKeyAccepted)) {
+    if (seen.insert(event.frame).second) least = std::min(least, at - std::exchange(last, at));
+  }
+  return least;
+}
+
+// Relays 4 and 5 were added, and only the standby has read the new file. Then the fleet splits.
+TEST(KeyFence, KeepsKeysApartWhenTheEncodersNameOtherVoters) {
+  for (const bool encoders_meet : {true, false}) {
+    MiniFleet fleet(steady_screen(4000), {first_relays(3), first_relays(5)});
+    for (int count = 0; count < 5; ++count) fleet.add_relay();
+    fleet.tamper = [&](const Packet& packet) {
+      return encoders_meet || packet.from + packet.to != MiniFleet::kSecondEncoder;
+    };
+    fleet.run(8s);
+    fleet.tamper = [](const Packet& packet) {
+      return !is_between_servers(packet) || (packet.from <= 2) == (packet.to <= 2);
+    };
+    fleet.run(4s);
+    fleet.add_viewer(1);
+    const std::size_t cut_off = fleet.add_viewer(4);
+    fleet.run(4s);
+
+    EXPECT_GT(least_key_spacing(fleet), 2s);
+    EXPECT_TRUE(fleet.encoder(1).status(fleet.now()).voters_differ);
+    EXPECT_EQ(fleet.viewer(cut_off).status(fleet.now()).refusal, RefusalReason::kNoKey);
+  }
+}
+
+TEST(KeyFence, AReplayedVoteRequestBindsNoVote) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(10s);
+  // With voter 1 down, the leader needs the standby's vote.
+  fleet.tamper = [](const Packet& packet) {
+    return !is_between_servers(packet) || (packet.from != 1 && packet.to != 1);
+  };
+  Bytes old(sizeof(SessionId));
+  std::ranges::copy(bytes_of(wire::VoteRequest{.life = 77, .stamp = 5s, .wants_vote = true}),
+                    std::back_inserter(old));
+  std::size_t joiner = 0;
+  for (int step = 0; step < 40; ++step) {
+    fleet.send({.hop = Hop::kToEncoder, .from = 0, .to = MiniFleet::kSecondEncoder, .bytes = old});
+    if (step == 20) joiner = fleet.add_viewer(3);
+    fleet.run(100ms);
+  }
+  EXPECT_EQ(fleet.viewer(joiner).status(fleet.now()).state, ViewerState::kLive);
+}
+
+// The leader's key reaches nobody until the other encoder has made one of its own.
+TEST(KeyFence, AKeyWhoseVotesHaveLapsedIsNeverSent) {
+  MiniFleet fleet(steady_screen(4000), {first_relays(3), first_relays(3)});
+  for (int count = 0; count < 4; ++count) fleet.add_relay();
+  fleet.run(30s);  // so that no cached key will do
+  fleet.add_viewer(4);
+  const std::uint64_t keys = fleet.encoder(0).status(fleet.now()).keys;
+  bool holds_key_back = true;
+  bool is_split = false;
+  fleet.tamper = [&](const Packet& packet) {
+    bool is_key_piece = false;
+    if (packet.from == 0 && is_between_servers(packet)) {
+      wire::dispatch<wire::Piece>(ByteView(packet.bytes).subspan(sizeof(SessionId)),
+                                  [&](const wire::Piece& piece) { is_key_piece = is_key(piece.frame.kind); });
+    }
+    const auto is_with_leader = [](std::size_t server) { return server == 0 || server == 4; };
+    const bool is_cut =
+        is_split && is_between_servers(packet) && is_with_leader(packet.from) != is_with_leader(packet.to);
+    return !is_cut && !(is_key_piece && holds_key_back);
+  };
+  while (fleet.encoder(0).status(fleet.now()).keys == keys) fleet.run(5ms);
+  is_split = true;
+  fleet.add_viewer(1);
+  const Instant split_at = fleet.now();
+  while (fleet.events(EventKind::kKeyAccepted, split_at).empty() && fleet.now() < split_at + 5s)
+    fleet.run(20ms);
+  ASSERT_EQ(fleet.encoder(1).status(fleet.now()).keys, 1U);
+  holds_key_back = false;
+  fleet.run(2s);
+
+  EXPECT_GT(least_key_spacing(fleet), 2s);
+}
+
+TEST(KeyFence, RefusesJoinersUntilTheOperatorDeclaresTheOtherEncoderDead) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(8s);
+  EXPECT_FALSE(fleet.encoder(1).declare_peer_dead(fleet.now())) << "it is heard";
+  fleet.tamper = [](const Packet& packet) {
+    return !is_between_servers(packet) || (packet.from > 2 && packet.to > 2);
+  };
+  fleet.run(6s);
+  EXPECT_TRUE(fleet.encoder(1).status(fleet.now()).keys_blocked);
+
+  const std::size_t joiner = fleet.add_viewer(3);
+  fleet.run(2500ms);
+  EXPECT_EQ(fleet.viewer(joiner).status(fleet.now()).state, ViewerState::kRefused);
+  EXPECT_EQ(fleet.viewer(joiner).status(fleet.now()).refusal, RefusalReason::kNoKey);
+
+  EXPECT_TRUE(fleet.encoder(1).declare_peer_dead(fleet.now()));
+  fleet.run(7s);
+  EXPECT_EQ(fleet.viewer(joiner).status(fleet.now()).state, ViewerState::kLive);
+  EXPECT_FALSE(fleet.encoder(1).status(fleet.now()).keys_blocked);
+
+  fleet.tamper = [](const Packet& /*packet*/) { return true; };
+  fleet.run(2s);
+  EXPECT_FALSE(fleet.encoder(1).status(fleet.now()).peer_declared_dead);
+}
+
+}  // namespace
+}  // namespace holdfast

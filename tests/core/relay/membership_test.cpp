@@ -1,0 +1,128 @@
+#include "core/relay/membership/membership.h"
+
+#include <gtest/gtest.h>
+
+#include "core/fleet/timing.h"
+#include "kits/core_kit/frames.h"
+
+namespace holdfast {
+namespace {
+
+// A relay with the spine frames 1, 9, 17 and 25, of which the first is common.
+class Members : public testing::Test, private RelayHost {
+ protected:
+  Members() {
+    stream.clock.observe(now, capture_time(26));
+    stream.stream_status.common = FrameId{1};
+    stream.cache.add(cut(key));
+    Frame spine = key;
+    for (const std::uint64_t id : {9, 17, 25})
+      stream.cache.add(cut(spine = predicted(id, FrameKind::kSpine, spine, 1)));
+  }
+
+  wire::ViewerReport report_of(const std::vector<FrameId>& held) {
+    wire::ViewerReport report{
+        .number = ++reports, .confirmed = {.epoch = kEpoch}, .newest_spine = held.back()};
+    for (const FrameId id : held) report.confirmed.add(id);
+    return report;
+  }
+
+  Seat& seat(const std::vector<FrameId>& held, bool is_keyed = true) {
+    wire::Hello hello{.report = report_of(held)};
+    hello.report.handed_over = is_keyed;
+    return *seats.emplace_back(
+        &owned.emplace_back(now, ConnectionId{}, Carrier{}, hello, SeatPass{}, context));
+  }
+
+  void confirm(Seat& seat, const std::vector<FrameId>& held) { seat.on_feedback(now, {report_of(held)}); }
+  wire::Holdings review() { return membership.review(now, seats); }
+
+  void send_to_server(const Address& /*to*/, ByteView /*head*/, ByteView /*body*/) override {}
+  void send_to_viewer(ConnectionId /*connection*/, ByteView /*head*/, ByteView /*body*/) override {}
+  void close_viewer(ConnectionId /*connection*/) override {}
+  void visit_ended(const Visit& /*visit*/) override {}
+
+  Instant now{10s};
+  Frame key = shared_key(1);
+  Stream stream{.cache = FrameCache(kEpoch), .fresh_until = kNever};
+  Directory directory{Random(1)};
+  NullRecorder recorder;
+  SeatContext context{RelayId{}, stream, directory, *this, recorder};
+  Membership membership{stream, recorder};
+  std::deque<Seat> owned;
+  std::vector<Seat*> seats;
+  std::uint64_t reports = 0;
+};
+
+TEST_F(Members, ARelayWithNobodyAbstains) {
+  EXPECT_TRUE(review().abstains);
+}
+
+TEST_F(Members, OnlyWhatAllOfThemHoldIsReported) {
+  seat(ids(1, 9, 17, 25));
+  seat(ids(1, 9, 17));
+  EXPECT_EQ(review().frames, ids(1, 9, 17));
+  EXPECT_EQ(review().slowest, FrameId{17});
+}
+
+TEST_F(Members, AGuestIsPromotedOnlyOnceItHoldsEveryReportedFrame) {
+  seat(ids(1, 9, 17));
+  review();
+  Seat& guest = seat(ids(1, 9));
+  EXPECT_EQ(review().frames, ids(1, 9, 17)) << "none is taken back";
+  EXPECT_FALSE(guest.is_member());
+  confirm(guest, ids(1, 9, 17));
+  review();
+  EXPECT_TRUE(guest.is_member());
+}
+
+TEST_F(Members, AGuestNearTheLiveEdgeHoldsBackNewReports) {
+  Seat& member = seat(ids(1, 9, 17));
+  review();
+  seat(ids(1, 9));
+  confirm(member, ids(1, 9, 17, 25));
+  EXPECT_EQ(review().frames, ids(1, 9, 17));
+}
+
+TEST_F(Members, AViewerThatMovedStaysAGuestWithoutAKey) {
+  const Seat& moved = seat(ids(1, 9, 17, 25), false);
+  review();
+  EXPECT_FALSE(moved.is_member());
+}
+
+TEST_F(Members, OneThatTrailsOrSkipsASpineFrameIsDemotedInTime) {
+  const Seat& trailing = seat(ids(1, 9));
+  const Seat& skipping = seat(ids(1, 9, 25));
+  seat(ids(1, 9, 17, 25));
+  EXPECT_EQ(review().frames, ids(1, 9));
+  now += capture_time(17) + 1500ms - capture_time(26);
+  EXPECT_EQ(review().frames, ids(1, 9, 17, 25));
+  EXPECT_FALSE(trailing.is_member());
+  EXPECT_FALSE(skipping.is_member());
+}
+
+TEST_F(Members, OneThatTrailedWaitsUntilItsRelayWouldKnowOfBeingCutOff) {
+  Seat& trailing = seat(ids(1, 9));
+  review();
+  now += capture_time(17) + 1400ms - capture_time(26);
+  review();
+  confirm(trailing, ids(1, 9, 17, 25));
+  now += kCutOffAfter;
+  review();
+  EXPECT_FALSE(trailing.is_member());
+  now += kReportInterval;
+  review();
+  EXPECT_TRUE(trailing.is_member());
+}
+
+TEST_F(Members, FramesThatAnAnchorBypassedAreNoLongerReportedOrRequired) {
+  seat(ids(1, 9, 17, 25));
+  review();
+  stream.cache.add(cut(predicted(26, FrameKind::kAnchor, key, 2)));
+  const Seat& newcomer = seat(ids(1, 26));
+  EXPECT_EQ(review().frames, ids(1));
+  EXPECT_TRUE(newcomer.is_member());
+}
+
+}  // namespace
+}  // namespace holdfast

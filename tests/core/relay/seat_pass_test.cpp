@@ -1,0 +1,135 @@
+// A viewer holds its own seat and no other, whatever it says on however many connections.
+#include <gtest/gtest.h>
+
+#include "kits/core_kit/field_setter.h"
+#include "kits/core_kit/mini_fleet.h"
+
+namespace holdfast {
+namespace {
+
+// Viewer 0 has the only seat of relay 1, and the test speaks for it on further connections.
+class SeatPasses : public testing::Test {
+ protected:
+  static constexpr std::size_t kFull = 1;
+  static constexpr std::size_t kRoomy = 2;
+
+  SeatPasses() {
+    fleet.add_relay(0, {.max_viewers = 1});
+    fleet.add_relay(0, {.max_viewers = 100});
+    fleet.add_viewer(kFull);
+    fleet.run(8s);
+    fleet.tamper = [this](Packet& packet) {
+      if (packet.hop == Hop::kToViewer && raw(packet.connection) > kFirstConnection) {
+        rewrite<wire::Notice>(packet.bytes, [&](const wire::Notice& notice) { newest_pass = notice.pass; });
+      }
+      return true;
+    };
+  }
+
+  ConnectionId connect(std::size_t relay) {
+    const ConnectionId connection{++numbers};
+    fleet.open(0, connection, relay, Carrier::kWebTransport);
+    return connection;
+  }
+
+  // Each hello names a new viewer.
+  void say(ConnectionId connection, SeatPass pass, bool waits) {
+    const std::uint64_t number = ++numbers;
+    const wire::Hello hello{.stream = "lecture",
+                            .viewer = ViewerId{number},
+                            .sequence_base = number,
+                            .pass = pass,
+                            .waits = waits,
+                            .report = {.number = number, .confirmed = {.epoch = status().epoch}}};
+    fleet.send({.hop = Hop::kViewerToRelay, .connection = connection, .bytes = bytes_of(hello)});
+  }
+
+  // By taking seat after seat, with no goodbye.
+  std::vector<SeatPass> collect_passes() {
+    std::vector<SeatPass> passes;
+    while (passes.size() < 50) {
+      const ConnectionId connection = connect(kRoomy);
+      say(connection, {}, false);
+      fleet.run(30ms);
+      EXPECT_EQ(newest_pass.holder, ViewerId{numbers});
+      passes.push_back(newest_pass);
+      fleet.close(0, connection);
+    }
+    fleet.run(kCounted);
+    return passes;
+  }
+
+  EncoderStatus status() { return fleet.encoder().status(fleet.now()); }
+
+  std::uint32_t held() {
+    fleet.run(kCounted);
+    return status().fleet.displaced;
+  }
+
+  static constexpr Duration kCounted = 300ms;
+  static constexpr std::uint64_t kFirstConnection = 1'000'000;
+  MiniFleet fleet{steady_screen(4000)};
+  std::uint64_t numbers = kFirstConnection;
+  SeatPass newest_pass;
+};
+
+TEST_F(SeatPasses, ThatAreMadeUpHoldNothing) {
+  for (const bool waits : {true, false}) {
+    for (std::uint64_t id = 1; id < 50; ++id)
+      say(connect(kFull), {ViewerId{id}, fleet.viewer(0).pass().proof}, waits);
+  }
+  EXPECT_EQ(held(), 0U);
+}
+
+TEST_F(SeatPasses, HoldOneSeatOnManyConnections) {
+  for (int count = 0; count < 50; ++count) say(connect(kRoomy), fleet.viewer(0).pass(), true);
+  EXPECT_LE(held(), 1U);
+}
+
+TEST_F(SeatPasses, AreNotMultipliedByTakingSeatAfterSeat) {
+  collect_passes();
+  EXPECT_EQ(held(), 0U);
+}
+
+TEST_F(SeatPasses, HoldOneSeatForOneConnection) {
+  const std::vector<SeatPass> passes = collect_passes();
+  const ConnectionId connection = connect(kFull);
+  for (const SeatPass pass : passes) say(connection, pass, true);
+  EXPECT_EQ(held(), 1U);
+}
+
+TEST_F(SeatPasses, HoldNothingForAConnectionThatHasClosed) {
+  for (const SeatPass pass : collect_passes()) {
+    const ConnectionId connection = connect(kFull);
+    say(connection, pass, true);
+    fleet.run(20ms);
+    fleet.close(0, connection);
+  }
+  EXPECT_EQ(held(), 0U);
+}
+
+TEST_F(SeatPasses, ThatAreCopiedTakeNothingFromAPageThatRuns) {
+  const Instant began = fleet.now();
+  say(connect(kFull), fleet.viewer(0).pass(), false);
+  EXPECT_EQ(held(), 0U);
+  EXPECT_EQ(fleet.events(EventKind::kRedirected, began).size(), 1U);
+  EXPECT_TRUE(fleet.events(EventKind::kReleased, began).empty());
+}
+
+TEST(ARelayWithNoSeats, RedirectsAndIsNeverOffered) {
+  MiniFleet fleet(steady_screen(4000));
+  const std::size_t voter = fleet.add_relay(0, {.max_viewers = 0});
+  fleet.add_relay();
+  fleet.add_relay();
+  fleet.run(3s);
+  fleet.add_viewer(voter);
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
+  fleet.run(10s);
+  for (const MiniFleet::Dial& dial : fleet.dials) EXPECT_FALSE(dial.viewer == 1 && dial.relay == voter);
+  EXPECT_EQ(fleet.relay(voter).status(fleet.now()).connections, 0U);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,32 @@
+#include <gtest/gtest.h>
+
+#include "kits/core_kit/mini_fleet.h"
+
+namespace holdfast {
+namespace {
+
+// The keys that a member has had, some time after a break between its relay and the encoder.
+std::uint32_t keys_after_break(Duration length, Hop lost) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_viewer(fleet.add_relay());
+  fleet.run(5s);
+  fleet.tamper = [&](Packet& packet) { return packet.hop != lost; };
+  fleet.run(length);
+  fleet.tamper = [](Packet& /*packet*/) { return true; };
+  fleet.run(4s);
+  EXPECT_TRUE(fleet.viewer(0).status(fleet.now()).member);
+  return fleet.viewer(0).status(fleet.now()).keys;
+}
+
+TEST(Session, OutlastsTheLongestBreakThatMustCostNoKey) {
+  EXPECT_EQ(keys_after_break(1300ms, Hop::kToEncoder), 1U);
+  EXPECT_EQ(keys_after_break(1300ms, Hop::kServerToRelay), 1U);
+}
+
+TEST(Session, EndsInAnyBreakLongEnoughToBeLeftOutOfADeclaration) {
+  EXPECT_EQ(keys_after_break(1510ms, Hop::kToEncoder), 2U);
+  EXPECT_EQ(keys_after_break(1510ms, Hop::kServerToRelay), 2U);
+}
+
+}  // namespace
+}  // namespace holdfast

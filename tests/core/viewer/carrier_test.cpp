@@ -1,0 +1,91 @@
+#include "core/viewer/failover/contact_book.h"
+#include "spare_fixture.h"
+
+namespace holdfast {
+namespace {
+
+using enum Carrier;
+using Carriers = Watching;
+
+TEST_F(Carriers, ChangeOnOneSeatWhenUdpStopsAndReturnsInAFullFleet) {
+  start(1, {.max_viewers = 1});
+  suffer(largest_datagram, std::size_t{0}, 5s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  settled_at = fleet.now();
+  const std::uint32_t freezes = status().freezes;
+  fleet.run(30s);
+  EXPECT_EQ(status().carrier, kWebTransport);
+  EXPECT_EQ(status().freezes, freezes);
+  EXPECT_EQ(count(EventKind::kDemoted), 0U);
+  EXPECT_EQ(dials(), 0U) << "its first connection was still there";
+  EXPECT_EQ(fleet.events(EventKind::kAdmitted).size(), 1U);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(Carriers, AreWebSocketAtTheHomeRelayWithASpareWhereUdpIsBlocked) {
+  largest_datagram = 0;
+  start(3);
+  EXPECT_EQ(relay(), 1U);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_LT(fleet.events(EventKind::kWelcomed).front().at - fleet.dials.front().at, 300ms);
+  unreachable = {1};
+  fleet.run(3s);
+  EXPECT_EQ(status().freezes, 0U);
+}
+
+TEST_F(Carriers, TryWebTransportRarelyWhereUdpStaysBlocked) {
+  largest_datagram = 0;
+  start(3);
+  settled_at = kLongAgo;
+  fleet.run(290s);
+  EXPECT_LE(dials(kWebTransport), 8U);
+}
+
+TEST_F(Carriers, KeepOneWebTransportHandshakeOpenWhileUdpIsDown) {
+  start(3);
+  suffer(largest_datagram, std::size_t{0}, 8s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(dials(kWebTransport), 1U);
+  fleet.run(5s);
+  EXPECT_EQ(status().carrier, kWebTransport);
+}
+
+TEST_F(Carriers, RaceAJoinsSlowWebTransportHandshake) {
+  fleet.answers = [this](const MiniFleet::Dial& dial) { return dial.at > fleet.dials.front().at; };
+  start(1);
+  EXPECT_EQ(status().carrier, kWebTransport);
+}
+
+TEST_F(Carriers, AreWebSocketWhileLargeDatagramsVanish) {
+  start(2);
+  // Handshakes still finish, so only the probe keeps the viewer from going back.
+  fleet.answers = [](const MiniFleet::Dial& /*dial*/) { return true; };
+  largest_datagram = 1000;
+  fleet.run(5s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  const std::uint32_t freezes = status().freezes;
+  fleet.run(30s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(status().freezes, freezes);
+}
+
+TEST_F(Watching, ASpareOnTheSameHostGivesWayToOneOnAnother) {
+  fleet.contact_of = [](std::size_t relay) { return (relay < 3 ? "a:" : "b:") + std::to_string(relay); };
+  start(2);
+  ASSERT_EQ(spare(), 2);
+  fleet.add_relay(0, {.max_viewers = 100});
+  fleet.run(30s);
+  EXPECT_EQ(spare(), 3);
+  EXPECT_EQ(dials(), 1);
+}
+
+TEST(Contacts, NameOneHostWhateverTheirPortsAndPins) {
+  EXPECT_TRUE(is_same_host("a.example:443#x", "a.example:444#y:z"));
+  EXPECT_TRUE(is_same_host("[::1]:443", "[::1]:444"));
+  EXPECT_FALSE(is_same_host("[::1]:443", "[::2]:443"));
+  EXPECT_FALSE(is_same_relay("a.example:443#x", "a.example:444#x"));
+}
+
+}  // namespace
+}  // namespace holdfast

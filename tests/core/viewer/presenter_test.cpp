@@ -1,0 +1,162 @@
+// A stream of 30 frames a second, each from the one before, whose arrivals the test chooses.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "core/viewer/playout/playout.h"
+#include "kits/core_kit/frames.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kUsualLateness = 15ms;
+
+class ThePresenter : public testing::Test, private ViewerHost {
+ protected:
+  struct Shown {
+    Instant at;
+    Instant ordered_at;
+    std::uint64_t id = 0;
+  };
+
+  static Instant captured_at(std::uint64_t id) { return Instant{capture_time(id)}; }
+
+  // `arrival` is kNever for a frame that is lost. The odd ones are on the spine, and the even ones are
+  // leaves.
+  void play(std::uint64_t frames, const std::function<Instant(std::uint64_t)>& arrival) {
+    std::multimap<Instant, Frame> arrivals;
+    Frame spine = shared_key(1);
+    arrivals.emplace(arrival(1), spine);
+    for (std::uint64_t id = 2; id <= frames; ++id) {
+      const Frame frame =
+          id % 2 == 0 ? predicted(id, FrameKind::kInner, spine) : predicted(id, FrameKind::kSpine, spine, 0);
+      if (id % 2 != 0) spine = frame;
+      arrivals.emplace(arrival(id), frame);
+    }
+    Playout playout(ViewerId{}, *this, recorder_, decode_time);
+    for (now_ = captured_at(1); now_ < captured_at(frames) + 100ms; now_ += 1ms) {
+      if (now_ >= asleep.first && now_ < asleep.second) continue;
+      if (now_ - asleep.second < 1ms && now_ >= asleep.second) playout.on_woken(now_);
+      playout.on_notice(now_,
+                        {.epoch = kEpoch,
+                         .source_now = now_.time_since_epoch(),
+                         .playout = budget,
+                         .round_trip = round_trip},
+                        Carrier::kWebTransport);
+      for (; !arrivals.empty() && arrivals.begin()->first <= now_; arrivals.erase(arrivals.begin()))
+        playout.accept(now_, arrivals.begin()->second, RelayId{});
+      playout.poll(now_);
+    }
+  }
+
+  // The frames from capture 60 on stop coming for that long, and then come at once.
+  void play_with_hole(Duration hole) {
+    play(150, [&](std::uint64_t id) {
+      return std::max(captured_at(id), id < 60 ? Instant{} : captured_at(60) + hole) + kUsualLateness;
+    });
+  }
+
+  [[nodiscard]] Duration longest_gap() const {
+    Duration longest{};
+    for (std::size_t at = 1; at < shown.size(); ++at)
+      longest = std::max(longest, shown[at].at - shown[at - 1].at);
+    return longest;
+  }
+  [[nodiscard]] bool was_shown(std::uint64_t id) const {
+    return std::ranges::count(shown, id, &Shown::id) > 0;
+  }
+  // The viewer's clock is behind by half a round trip.
+  [[nodiscard]] double last_delay_ms() const {
+    return 1000 * to_seconds(shown.back().at - captured_at(shown.back().id) + round_trip / 2);
+  }
+
+  Duration budget = 240ms;
+  Duration round_trip = 20ms;
+  Duration decode_time{};
+  std::pair<Instant, Instant> asleep{kLongAgo, kLongAgo};
+  std::vector<Shown> shown;
+
+ private:
+  void connect(ConnectionId /*connection*/, std::string_view /*contact*/, Carrier /*carrier*/) override {}
+  void send(ConnectionId /*connection*/, ByteView /*message*/) override {}
+  void close(ConnectionId /*connection*/) override {}
+  void play(const SoundOrder& /*order*/) override {}
+  bool decoder_ready() override { return true; }
+  void decode(const DecodeOrder& order) override {
+    if (order.display) shown.push_back({order.show_at, now_, raw(order.frame)});
+  }
+
+  Instant now_;
+  NullRecorder recorder_;
+};
+
+TEST_F(ThePresenter, ShowsEachFrameTheBudgetAfterItsCapture) {
+  for (const Duration each : {64ms, 240ms, 500ms}) {
+    budget = each;
+    shown.clear();
+    play_with_hole({});
+    EXPECT_NEAR(last_delay_ms(), 1000 * to_seconds(each), 2);
+  }
+}
+
+TEST_F(ThePresenter, GivesAFarViewerTheTimeThatTheGateTakes) {
+  round_trip = 140ms;
+  play_with_hole({});
+  EXPECT_NEAR(last_delay_ms(), 410, 2);
+}
+
+TEST_F(ThePresenter, MovesBackForALinkOnWhichFramesAreOftenLater) {
+  play(600, [](std::uint64_t id) { return captured_at(id) + 400ms; });
+  EXPECT_GE(last_delay_ms(), 400);
+  EXPECT_LT(shown.back().at - shown[shown.size() - 2].at, 40ms);
+}
+
+TEST_F(ThePresenter, HidesAHoleThatTheFramesInHandCover) {
+  play_with_hole(140ms);
+  EXPECT_LE(longest_gap(), 35ms);
+}
+
+TEST_F(ThePresenter, SlowsDownOverALongerHoleAndThenCatchesUp) {
+  play_with_hole(330ms);
+  EXPECT_LE(longest_gap(), 96ms);
+  for (std::uint64_t id = 50; id < 100; ++id) EXPECT_TRUE(was_shown(id)) << id;
+  EXPECT_NEAR(last_delay_ms(), 240, 2);
+}
+
+TEST_F(ThePresenter, PassesOverALongBacklog) {
+  play_with_hole(2s);
+  EXPECT_FALSE(was_shown(80));
+  EXPECT_NEAR(last_delay_ms(), 240, 2);
+}
+
+TEST_F(ThePresenter, WaitsBrieflyForAMissingFrame) {
+  play(100, [](std::uint64_t id) { return captured_at(id) + (id == 60 ? 280ms : kUsualLateness); });
+  EXPECT_TRUE(was_shown(60));
+}
+
+TEST_F(ThePresenter, HoldsAFirstPictureUntilTheNextCanFollowIt) {
+  play(100, [](std::uint64_t id) {
+    return id == 1 ? captured_at(20) : std::max(captured_at(id), captured_at(26));
+  });
+  EXPECT_LE(longest_gap(), 96ms);
+}
+
+TEST_F(ThePresenter, ResumesNearTheLiveEdgeAfterALongSleep) {
+  asleep = {captured_at(60), captured_at(360)};
+  play(450, [&](std::uint64_t id) {
+    return id < 60 ? captured_at(id)
+                   : std::max(captured_at(id), asleep.second + static_cast<int>(id - 60) * 2ms);
+  });
+  for (std::uint64_t id = 60; id < 265; ++id) EXPECT_FALSE(was_shown(id)) << id;
+  EXPECT_TRUE(was_shown(440));
+}
+
+TEST_F(ThePresenter, OrdersEachDecodeAheadOfItsPicture) {
+  decode_time = 55ms;
+  play_with_hole({});
+  EXPECT_NEAR(1000 * to_seconds(shown.back().at - shown.back().ordered_at), 55, 2);
+  EXPECT_NEAR(last_delay_ms(), 240, 2);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,94 @@
+#include "kits/core_kit/field_setter.h"
+#include "kits/core_kit/property.h"
+
+namespace holdfast {
+namespace {
+
+template <typename Message>
+Message any_message() {
+  FieldSetter setter([](std::uint64_t /*old*/) { return *rc::gen::arbitrary<std::uint64_t>(); });
+  Message message;
+  Message::fields(setter, message);
+  return message;
+}
+
+template <typename Message>
+std::vector<std::uint64_t> values_of(Message message) {
+  std::vector<std::uint64_t> values;
+  FieldSetter lister([&](std::uint64_t value) { return values.emplace_back(value); });
+  Message::fields(lister, message);
+  return values;
+}
+
+template <typename Message>
+bool is_read(ByteView bytes) {
+  return wire::dispatch<Message>(bytes, [](const Message& /*message*/) {});
+}
+
+template <typename... Messages>
+struct Protocol {
+  static int readers_of(ByteView bytes) { return (int{is_read<Messages>(bytes)} + ...); }
+};
+
+template <typename Message>
+class AnyMessage : public testing::Test {};
+TYPED_TEST_SUITE(AnyMessage, EveryMessage<testing::Types>);
+
+TYPED_TEST(AnyMessage, FitsADatagramAndIsReadAsItWasWritten) {
+  expect_always([] {
+    const auto message = any_message<TypeParam>();
+    const Bytes bytes = bytes_of(message);
+    RC_ASSERT(EveryMessage<Protocol>::readers_of(bytes) == 1);
+    RC_ASSERT(wire::dispatch<TypeParam>(bytes, [&](const TypeParam& read) {
+      RC_ASSERT(values_of(read) == values_of(message));
+      RC_ASSERT(bytes_of(read) == bytes);
+    }));
+  });
+}
+
+TYPED_TEST(AnyMessage, IsRefusedIfCutShort) {
+  expect_always([] {
+    const Bytes bytes = bytes_of(any_message<TypeParam>());
+    for (std::size_t size = 0; size < bytes.size(); ++size) {
+      RC_ASSERT(!is_read<TypeParam>(ByteView(bytes).first(size)));
+    }
+  });
+}
+
+TYPED_TEST(AnyMessage, IsRefusedWithTrailingBytesUnlessTheyAreItsData) {
+  expect_always([](std::uint8_t extra) {
+    Bytes bytes = bytes_of(any_message<TypeParam>());
+    bytes.push_back(extra);
+    constexpr bool kEndsInData =
+        TypeParam::kType == wire::Piece::kType || TypeParam::kType == wire::WaitAck::kType;
+    RC_ASSERT(is_read<TypeParam>(bytes) == kEndsInData);
+  });
+}
+
+TEST(Message, LongerThanADatagramIsRefused) {
+  Bytes bytes = bytes_of(wire::Piece{});
+  bytes.resize(kMaxMessageBytes);
+  EXPECT_TRUE(is_read<wire::Piece>(bytes));
+  bytes.push_back(0);
+  EXPECT_FALSE(is_read<wire::Piece>(bytes));
+}
+
+TEST(Message, WithAFieldPastItsLimitIsRefused) {
+  EXPECT_FALSE(is_read<wire::Piece>(bytes_of(wire::Piece{.frame_bytes = kMaxFrameBytes + 1})));
+  EXPECT_FALSE(is_read<wire::Piece>(bytes_of(wire::Piece{.sequence = ~0ULL})));
+  EXPECT_FALSE(is_read<wire::Grant>(bytes_of(wire::Grant{.stamp = Duration::max()})));
+  EXPECT_FALSE(
+      is_read<wire::Refusal>(Bytes{wire::Refusal::kType, raw(RefusalReason::kUnavailable) + 1, 0, 0}));
+}
+
+TEST(Message, APieceOfAWeekLongStreamFitsBetweenServers) {
+  const Bytes data(wire::kMaxPieceBytes);
+  const wire::Piece piece{.sequence = 7ULL * 86'400 * 10'000,
+                          .frame = {.id = FrameId{7ULL * 86'400 * 60}},
+                          .frame_bytes = kMaxFrameBytes,
+                          .data = data};
+  EXPECT_LE(sizeof(SessionId) + bytes_of(piece).size(), kMaxMessageBytes);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,1 +1,0 @@
-holdfast_library(holdfast_encoder holdfast_relay holdfast_viewer)

@@ -1,0 +1,1 @@
+holdfast_library(holdfast_input holdfast_encoder holdfast_synthetic)

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <numeric>
+#include <vector>
+
+#include "kits/av1_kit/planning.h"
+#include "media/av1/change_guess.h"
+#include "media/av1/dav1d_decoder.h"
+#include "media/av1/frame_coder.h"
+
+namespace holdfast {
+
+// Every frame that a coder made, with the picture that a viewer who lost nothing sees.
+struct CodedStream {
+  struct Frame {
+    EncodeRequest request;
+    Bytes payload;
+    Picture shown;
+    Spine spine;
+  };
+
+  explicit CodedStream(double max_mbps = 8) : coder(max_mbps) {}
+
+  [[nodiscard]] FrameId next_id() const { return FrameId{frames.size() + 1}; }
+
+  const Frame& add(const SharedPicture& picture, const EncodeRequest& request) {
+    Bytes payload = coder.encode(Instant{kCapturePeriod * std::ssize(frames)}, picture, request).value();
+    Picture shown = decoder.decode(payload).value();
+    last = picture;
+    return frames.emplace_back(request, std::move(payload), std::move(shown), coder.spine());
+  }
+
+  const Frame& add_planned(const SharedPicture& picture, Capture capture, bool anchor_wanted = false) {
+    capture.id = next_id();
+    capture.needs_key = capture.needs_key || !last || last->size() != picture->size();
+    if (!capture.needs_key) capture.change_bytes += guess_change(*last, *picture).bytes;
+    const Frame& frame = add(picture, planning.next(capture, anchor_wanted));
+    planning.on_made(frame.payload.size());
+    return frame;
+  }
+  const Frame& add(const SharedPicture& picture) { return add_planned(picture, {}); }
+
+  // Repeats the picture until a spine frame has it.
+  const Frame& add_to_spine(const SharedPicture& picture) {
+    while (add(picture).request.kind == FrameKind::kInner) continue;
+    return frames.back();
+  }
+
+  [[nodiscard]] std::size_t bytes(std::size_t from, std::size_t count) const {
+    return std::accumulate(&frames[from], &frames[from] + count, std::size_t{0},
+                           [](std::size_t sum, const Frame& frame) { return sum + frame.payload.size(); });
+  }
+
+  FrameCoder coder;
+  Planning planning;
+  Dav1dDecoder decoder;
+  SharedPicture last;
+  std::vector<Frame> frames;
+};
+
+}  // namespace holdfast

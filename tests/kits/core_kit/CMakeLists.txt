@@ -1,0 +1,1 @@
+holdfast_library(holdfast_encoder holdfast_relay holdfast_synthetic holdfast_viewer)

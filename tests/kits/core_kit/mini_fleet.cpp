@@ -1,0 +1,306 @@
+#include "kits/core_kit/mini_fleet.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/invariant.h"
+
+namespace holdfast {
+
+// Added to the id of a viewer that has reloaded.
+constexpr std::uint64_t kNextLife = std::uint64_t{1} << 32;
+namespace {
+
+constexpr unsigned kViewerShift = 32;
+
+Address address_of(std::size_t server) {
+  return {.port = static_cast<std::uint16_t>(server)};
+}
+
+ConnectionId relays_name_for(std::size_t viewer, ConnectionId connection) {
+  return ConnectionId{viewer << kViewerShift | raw(connection)};
+}
+
+Packet server_packet(std::size_t from, const Address& to) {
+  const bool is_encoder = to.port == 0 || to.port == MiniFleet::kSecondEncoder;
+  return {.hop = is_encoder ? Hop::kToEncoder : Hop::kServerToRelay, .from = from, .to = to.port};
+}
+
+// Whoever takes a core may give it input, so it is polled next.
+auto& core_of(auto& node) {
+  node.due = kLongAgo;
+  return node.core;
+}
+
+class ResizableSource final : public Source {
+ public:
+  ResizableSource(const ScreenModel& screen, Instant start) : inner_(screen, 1, start) {}
+
+  void resize() { resized_ = true; }
+
+  [[nodiscard]] SourceFormat format() const override { return inner_.format(); }
+  [[nodiscard]] SourceState state() const override { return inner_.state(); }
+  std::optional<Capture> take_capture(Instant now) override {
+    std::optional<Capture> capture = inner_.take_capture(now);
+    if (capture) capture->needs_key = std::exchange(resized_, false);
+    return capture;
+  }
+  void encode(Instant now, const EncodeRequest& request) override { inner_.encode(now, request); }
+  void encode_join_key(Instant now, FrameId spine) override { inner_.encode_join_key(now, spine); }
+  std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
+  std::optional<AudioPacket> take_audio(Instant /*now*/) override { return std::nullopt; }
+  void follow(Instant now, const FollowedFrame& frame) override { inner_.follow(now, frame); }
+  Following following(Instant now) override { return inner_.following(now); }
+  void renumber(FrameId id) override { inner_.renumber(id); }
+  bool resume(Instant now, FrameId reference, std::uint8_t slot) override {
+    return inner_.resume(now, reference, slot);
+  }
+  [[nodiscard]] Instant deadline() const override { return inner_.deadline(); }
+
+ private:
+  SyntheticSource inner_;
+  bool resized_ = false;
+};
+
+}  // namespace
+
+struct MiniFleet::EncoderNode final : ServerPort {
+  EncoderNode(MiniFleet& owner, const ScreenModel& screen, const EncoderConfig& config)
+      : fleet(owner),
+        number(config.index * kSecondEncoder),
+        source(screen, owner.now_),
+        core(owner.now_, config, source, *this, owner) {}
+
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    fleet.post(server_packet(number, to), head, body);
+  }
+
+  MiniFleet& fleet;
+  std::size_t number;
+  ResizableSource source;
+  Encoder core;
+  Instant due = kLongAgo;
+  Instant wakes_at = kLongAgo;
+  Duration slept{};
+};
+
+struct MiniFleet::RelayNode final : RelayHost {
+  RelayNode(MiniFleet& owner, const RelayConfig& config)
+      : fleet(owner), number(raw(config.id)), core(owner.now_, config, *this, owner) {}
+
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    fleet.post(server_packet(number, to), head, body);
+  }
+  void send_to_viewer(ConnectionId name, ByteView head, ByteView body) override {
+    fleet.post({.hop = Hop::kToViewer,
+                .from = number,
+                .viewer = raw(name) >> kViewerShift,
+                .connection = ConnectionId{static_cast<std::uint32_t>(raw(name))}},
+               head, body);
+  }
+  void close_viewer(ConnectionId name) override {
+    fleet.close(raw(name) >> kViewerShift, ConnectionId{static_cast<std::uint32_t>(raw(name))});
+  }
+  void visit_ended(const Visit& /*visit*/) override {}
+
+  MiniFleet& fleet;
+  std::size_t number;
+  Relay core;
+  Instant due = kLongAgo;
+};
+
+struct MiniFleet::ViewerNode final : ViewerHost {
+  ViewerNode(MiniFleet& owner, const ViewerConfig& config)
+      : fleet(owner), number(raw(config.id) % kNextLife), core(owner.now_, config, *this, owner) {}
+
+  void connect(ConnectionId connection, std::string_view contact, Carrier carrier) override {
+    for (const auto& relay : fleet.relays_) {
+      if (contact != fleet.contact_of(relay->number)) continue;
+      fleet.dials.push_back({fleet.now_, number, connection, relay->number, carrier});
+      if (fleet.answers(fleet.dials.back())) fleet.open(number, connection, relay->number, carrier);
+    }
+  }
+  void send(ConnectionId connection, ByteView message) override {
+    fleet.post({.hop = Hop::kViewerToRelay, .viewer = number, .connection = connection}, message, {});
+  }
+  void close(ConnectionId connection) override { fleet.close(number, connection); }
+  bool decoder_ready() override { return fleet.now_ >= decoder_free_at; }
+  void decode(const DecodeOrder& order) override {
+    decoder_free_at = fleet.now_ + decode_time;
+    if (decode_time > Duration{}) {
+      fleet.agenda_.emplace(decoder_free_at,
+                            [&owner = fleet, at = number] { owner.viewers_[at]->due = kLongAgo; });
+    }
+    invariant(fleet.pictures_.contains({order.frame, order.checksum}),
+              "a picture is the one that was encoded");
+  }
+  void play(const SoundOrder& /*order*/) override {}
+
+  MiniFleet& fleet;
+  std::size_t number;
+  std::uint64_t bytes_sent_to = 0;
+  Duration decode_time{};
+  Instant decoder_free_at = kLongAgo;
+  Viewer core;
+  Instant due = kLongAgo;
+};
+
+MiniFleet::MiniFleet(const ScreenModel& screen, std::uint32_t encoders)
+    : MiniFleet(screen, std::vector(encoders, encoders > 1 ? std::vector{RelayId{1}, RelayId{2}}
+                                                           : std::vector<RelayId>{})) {}
+
+MiniFleet::MiniFleet(const ScreenModel& screen, const std::vector<std::vector<RelayId>>& voters) {
+  for (std::uint32_t index = 0; index < voters.size(); ++index) {
+    EncoderConfig config{.seed = 1 + index, .index = index, .voters = voters[index]};
+    if (voters.size() > 1) config.peer = address_of((1 - index) * kSecondEncoder);
+    encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, config));
+  }
+}
+
+MiniFleet::~MiniFleet() = default;
+
+std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) {
+  const auto number = static_cast<std::uint32_t>(relays_.size() + 1);
+  std::vector<Address> encoders{address_of(parent)};
+  if (parent == 0 && encoders_.size() > 1) encoders.push_back(address_of(kSecondEncoder));
+  relays_.push_back(std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
+                                                                   .id = RelayId{number},
+                                                                   .contact = contact_of(number),
+                                                                   .encoders = encoders,
+                                                                   .max_viewers = limits.max_viewers,
+                                                                   .egress_mbps = limits.egress_mbps}));
+  return number;
+}
+
+void MiniFleet::set_decode_time(std::size_t viewer, Duration each) {
+  viewers_[viewer]->decode_time = each;
+}
+
+std::size_t MiniFleet::add_viewer(std::size_t relay) {
+  const std::size_t number = viewers_.size();
+  viewers_.push_back(std::make_unique<ViewerNode>(
+      *this, ViewerConfig{.id = ViewerId{number}, .seed = number, .contacts = {contact_of(relay)}}));
+  return number;
+}
+
+void MiniFleet::reload_viewer(std::size_t number, std::size_t relay) {
+  const SeatPass pass = viewer(number).pass();
+  viewers_.at(number) = std::make_unique<ViewerNode>(
+      *this, ViewerConfig{.id = ViewerId{number + kNextLife}, .pass = pass, .contacts = {contact_of(relay)}});
+}
+
+void MiniFleet::run(Duration span) {
+  const Instant end = now_ + span;
+  while (now_ < end) {
+    while (!agenda_.empty() && agenda_.begin()->first <= now_) agenda_.extract(agenda_.begin()).mapped()();
+    const Instant deadline = poll_due();
+    invariant(deadline > now_, "poll() does all that is due");
+    now_ = std::min({end, deadline, agenda_.empty() ? kNever : agenda_.begin()->first});
+  }
+}
+
+Instant MiniFleet::poll_due() {
+  Instant deadline = kNever;
+  for (const auto& node : encoders_) {
+    if (node->due <= now_ && now_ >= node->wakes_at)
+      node->due = node->core.poll(now_ - node->slept) + node->slept;
+    deadline = std::min(deadline, std::max(node->due, node->wakes_at));
+  }
+  const auto poll = [&](const auto& node) {
+    if (node->due <= now_) node->due = node->core.poll(now_);
+    deadline = std::min(deadline, node->due);
+  };
+  std::ranges::for_each(relays_, poll);
+  std::ranges::for_each(viewers_, poll);
+  return deadline;
+}
+
+void MiniFleet::post(Packet packet, ByteView head, ByteView body) {
+  invariant(head.size() + body.size() <= kMaxMessageBytes, "a message fits a datagram");
+  packet.bytes.assign(head.begin(), head.end());
+  packet.bytes.insert(packet.bytes.end(), body.begin(), body.end());
+  if (packet.hop == Hop::kToViewer) viewers_.at(packet.viewer)->bytes_sent_to += packet.bytes.size();
+  if (tamper(packet)) send(std::move(packet));
+}
+
+void MiniFleet::send(Packet packet, Duration delay) {
+  agenda_.emplace(now_ + delay, [this, sent = std::move(packet)] { deliver(sent); });
+}
+
+void MiniFleet::deliver(const Packet& packet) {
+  if (packet.hop == Hop::kToEncoder) {
+    const std::size_t index = packet.to / kSecondEncoder;
+    if (index >= encoders_.size() || now_ < encoders_[index]->wakes_at) return;
+    encoder(index).on_server_message(now_ - encoders_[index]->slept, address_of(packet.from), packet.bytes);
+  } else if (packet.hop == Hop::kToViewer) {
+    viewer(packet.viewer).on_message(now_, packet.connection, packet.bytes);
+  } else if (packet.hop == Hop::kViewerToRelay) {
+    const auto route = routes_.find(relays_name_for(packet.viewer, packet.connection));
+    if (route != routes_.end()) relay(route->second).on_viewer_message(now_, route->first, packet.bytes);
+  } else if (packet.to <= relays_.size()) {
+    relay(packet.to).on_server_message(now_, address_of(packet.from), packet.bytes);
+  }
+}
+
+void MiniFleet::open(std::size_t viewer, ConnectionId connection, std::size_t relay, Carrier carrier) {
+  agenda_.emplace(now_ + kOneWay, [=, this] {
+    routes_[relays_name_for(viewer, connection)] = relay;
+    this->relay(relay).on_viewer_opened(now_, relays_name_for(viewer, connection), carrier);
+  });
+  agenda_.emplace(now_ + 2 * kOneWay, [=, this] { this->viewer(viewer).on_opened(now_, connection); });
+}
+
+void MiniFleet::close(std::size_t viewer, ConnectionId connection) {
+  agenda_.emplace(now_ + kOneWay, [=, this] {
+    const auto route = routes_.extract(relays_name_for(viewer, connection));
+    if (!route) return;
+    relay(route.mapped()).on_viewer_closed(now_, route.key());
+    this->viewer(viewer).on_closed(now_, connection);
+  });
+}
+
+void MiniFleet::resize_screen() {
+  for (const auto& node : encoders_) node->source.resize();
+}
+
+void MiniFleet::suspend_encoder(Duration span, std::size_t index) {
+  EncoderNode& node = *encoders_.at(index);
+  node.slept += now_ + span - std::max(now_, node.wakes_at);
+  node.wakes_at = now_ + span;
+}
+
+Encoder& MiniFleet::encoder(std::size_t index) {
+  return core_of(*encoders_.at(index));
+}
+
+Relay& MiniFleet::relay(std::size_t number) {
+  return core_of(*relays_.at(number - 1));
+}
+
+Viewer& MiniFleet::viewer(std::size_t number) {
+  return core_of(*viewers_.at(number));
+}
+
+std::uint64_t MiniFleet::bytes_sent_to(std::size_t viewer) const {
+  return viewers_.at(viewer)->bytes_sent_to;
+}
+
+void MiniFleet::record(const Event& event) {
+  if (event.kind == EventKind::kMade) pictures_.emplace(event.frame, event.checksum);
+  if (event.kind != EventKind::kHeard) events_.push_back({now_, event});
+}
+
+std::vector<MiniFleet::Stamped> MiniFleet::events(EventKind kind, Instant since) const {
+  std::vector<Stamped> found;
+  std::copy_if(events_.begin(), events_.end(), std::back_inserter(found),
+               [&](const Stamped& each) { return each.event.kind == kind && each.at >= since; });
+  return found;
+}
+
+ScreenModel steady_screen(std::uint32_t change_bytes) {
+  return {.key_bytes = 10 * change_bytes,
+          .floor_bytes = 50,
+          .phases = {{.change_bytes = static_cast<double>(change_bytes), .carry = 0.3}}};
+}
+
+}  // namespace holdfast

@@ -1,0 +1,84 @@
+// Scenarios that the fault search made, each of which once broke a check.
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+struct Finding {
+  const char* name;
+  Check broke;
+};
+
+void PrintTo(const Finding& finding, std::ostream* out) {
+  *out << finding.name;
+}
+
+class Found : public testing::TestWithParam<Finding> {};
+
+TEST_P(Found, StaysFixed) {
+  const Scenario scenario =
+      load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/" + std::string(GetParam().name) + ".json");
+  const SimulatedRun run(scenario, scenario.seeds.front());
+  EXPECT_EQ(run.report.violations(GetParam().broke), 0) << run.failures();
+  EXPECT_EQ(describe_failures(run.report, true), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Search, Found,
+    testing::Values(
+        Finding{"only_the_way_up_is_cut", Check::kReturn}, Finding{"long_outage_upward", Check::kReturn},
+        Finding{"far_uncovered_viewer", Check::kRecovery},
+        Finding{"quiet_screen_after_a_dip", Check::kRecovery}, Finding{"long_encoder_pause", Check::kCommon},
+        Finding{"two_encoder_pauses_and_a_stall", Check::kCommon},
+        Finding{"seats_only_out_of_reach", Check::kJoin}, Finding{"slow_chase_for_seats", Check::kJoin},
+        Finding{"tidying_beside_a_cut_site", Check::kMembership},
+        Finding{"replayed_notice_of_an_old_epoch", Check::kRecovery},
+        Finding{"stall_on_a_stand_in", Check::kRecovery},
+        Finding{"encoder_pause_on_a_stand_in", Check::kRecovery},
+        Finding{"relay_dies_under_a_joiner", Check::kJoin}, Finding{"short_pauses_in_a_row", Check::kJoin},
+        Finding{"replayed_packets_of_a_dead_relay", Check::kRecovery},
+        Finding{"no_key_through_a_lossy_uplink", Check::kJoin}, Finding{"stall_while_joining", Check::kJoin},
+        Finding{"late_refusal", Check::kReturn}, Finding{"tidying_under_viewers", Check::kRecovery},
+        Finding{"ring_of_relays", Check::kRecovery}, Finding{"going_back_to_a_dead_relay", Check::kRecovery},
+        Finding{"cut_off_while_waiting_for_a_key", Check::kReturn},
+        Finding{"second_chase_after_a_refusal", Check::kJoin},
+        Finding{"first_key_after_a_dip", Check::kReturn}, Finding{"turns_to_dial_are_lost", Check::kReturn},
+        Finding{"relay_is_briefly_unavailable", Check::kReturn},
+        Finding{"relay_restarts_under_a_joiner", Check::kJoin},
+        Finding{"key_from_two_relays", Check::kMembership},
+        Finding{"helper_dies_in_a_handover", Check::kMembership},
+        Finding{"helper_that_is_not_counted", Check::kMembership},
+        Finding{"relay_that_trickles", Check::kMasked}, Finding{"freed_seat", Check::kRecovery},
+        Finding{"deaf_leader_claims_keys", Check::kJoin},
+        Finding{"all_relays_lose_a_deaf_leader", Check::kMasked},
+        Finding{"cut_just_after_a_takeover", Check::kMembership},
+        Finding{"leader_dies_with_a_key", Check::kJoin},
+        Finding{"joiner_across_a_lone_restart", Check::kJoin},
+        Finding{"promoted_after_its_handover", Check::kMembership},
+        Finding{"new_parent_in_a_handover", Check::kMembership},
+        Finding{"helper_dies_before_it_counts", Check::kMembership},
+        Finding{"helper_is_cut_off_in_a_handover", Check::kRecovery},
+        Finding{"key_that_the_viewer_has_not_heard_of", Check::kRecovery},
+        Finding{"only_the_restarted_relay_has_seats", Check::kSeats},
+        Finding{"relay_misses_its_own_viewers", Check::kJoin},
+        Finding{"refused_with_a_key_in_hand", Check::kRecovery},
+        Finding{"encoder_blinks_under_a_young_relay", Check::kJoin},
+        Finding{"chase_that_never_rests", Check::kJoin},
+        Finding{"every_relay_restarts_with_room", Check::kJoin},
+        Finding{"carried_over_and_never_reported", Check::kMembership},
+        Finding{"far_viewer_is_left_on_tcp", Check::kRecovery},
+        Finding{"far_helper_is_left_on_tcp", Check::kNoHiding},
+        Finding{"newcomer_overtakes_a_redirect", Check::kSeats},
+        Finding{"promoted_at_both_ends_of_a_handover", Check::kMembership},
+        Finding{"guest_is_handed_to_a_dying_relay", Check::kMembership},
+        Finding{"goodbye_is_lost_in_a_full_fleet", Check::kSeats},
+        Finding{"leaving_in_the_middle_of_a_key", Check::kRecovery},
+        Finding{"silent_spare_is_dialed_first", Check::kRecovery},
+        Finding{"killed_while_it_is_paused", Check::kRecovery},
+        Finding{"parted_from_its_primary_under_a_helper", Check::kMembership},
+        Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery},
+        Finding{"relay_is_cut_off_during_a_key", Check::kRecovery},
+        Finding{"member_that_owes_a_key", Check::kMembership}));
+
+}  // namespace
+}  // namespace holdfast

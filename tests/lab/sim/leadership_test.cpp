@@ -1,0 +1,70 @@
+// Splits, heals, and fleets that have forgotten who led.
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+SimulatedRun run_case(const std::string& name, std::uint64_t seed = 1) {
+  return SimulatedRun(load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/" + name + ".json"), seed);
+}
+
+std::size_t live_after(const SimulatedRun& run, TrueTime from) {
+  std::set<ViewerId> live;
+  for (const auto& [at, event] : run.events(EventKind::kDisplayed)) {
+    if (at > from) live.insert(event.viewer);
+  }
+  return live.size();
+}
+
+TEST(Leadership, ViewersOfATermThatEveryServerHasForgottenAreLiveAgain) {
+  const SimulatedRun run = run_case("lost-term");
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(live_after(run, 119s), 20);
+}
+
+TEST(Leadership, ARestartedEncoderGoesOnWithTheEpochThatWasHeardLast) {
+  const SimulatedRun run = run_case("old-epoch-returns");
+  EXPECT_EQ(run.failures(), "");
+  const std::vector<StampedEvent> leads = run.events(EventKind::kLed);
+  ASSERT_EQ(leads.size(), 3);
+  EXPECT_EQ(leads[2].event.epoch, leads[1].event.epoch);
+}
+
+TEST(Leadership, OneLeaderReachesBothSitesThroughTheRelayThatJoinsThem) {
+  const SimulatedRun run = run_case("bridge-flap");
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.events(EventKind::kLed).size(), 1);
+  EXPECT_LT(*run.report.all.raw_gap_ms.max, 500);
+}
+
+TEST(Leadership, TheSideWithTheAudienceWinsAHeal) {
+  const SimulatedRun run = run_case("empty-site-wins");
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.events(EventKind::kLed).back().event.count, 0);
+  EXPECT_EQ(run.events(EventKind::kSteppedDown).back().event.count, 1);
+}
+
+TEST(Leadership, JoinersAreToldWhyWhenMostVotersAreLostWithTheLeader) {
+  const SimulatedRun run = run_case("first-site-is-lost");
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(live_after(run, 119s), 20);
+  EXPECT_EQ(run.report.viewers.refused, 10);
+  for (const auto& [at, event] : run.events(EventKind::kRefused))
+    EXPECT_EQ(event.count, raw(RefusalReason::kNoKey));
+}
+
+TEST(Leadership, AKeyThatAPauseHeldBackPutsOffTheNext) {
+  EXPECT_EQ(run_case("late-key").failures(), "");
+}
+
+TEST(Leadership, ARestartedStandbyIsReadyInFiveSecondsLateInALecture) {
+  const SimulatedRun run(
+      small_scenario(R"({"encoders": 2, "duration_s": 410, "checks": {"masked": true}, "events": [
+      {"at_s": 400, "kind": "kill", "who": {"role": "standby"}, "for_s": 1, "state": "wiped"},
+      {"at_s": 406, "kind": "kill", "who": {"role": "encoder"}, "for_s": null}]})"));
+  EXPECT_EQ(run.report.violations(Check::kMasked), 0) << run.failures();
+  EXPECT_LT(*run.report.all.raw_gap_ms.max, 250);
+}
+
+}  // namespace
+}  // namespace holdfast

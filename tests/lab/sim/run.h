@@ -1,0 +1,42 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "kits/lab_kit/small_scenario.h"
+#include "lab/check/check.h"
+#include "lab/search/search.h"
+#include "lab/sim/simulation.h"
+#include "service/records/event_codec.h"
+
+namespace holdfast {
+
+// A finished simulation, with its records and its verdict.
+struct SimulatedRun {
+  explicit SimulatedRun(const Scenario& scenario, std::uint64_t seed = 1,
+                        const SimulationOptions& options = {}) {
+    const auto store = make_memory_store();
+    simulate(World(scenario, seed), *store, options);
+    records = store->read();
+    report = check_records(records, {.threads = 1});
+  }
+
+  // Empty if all twelve checks hold.
+  [[nodiscard]] std::string failures() const { return describe_failures(report, false); }
+
+  [[nodiscard]] std::vector<StampedEvent> events(EventKind kind) const {
+    std::vector<StampedEvent> found;
+    for (const StoredLog& log : records.logs) {
+      EventReader reader(log);
+      for (StampedEvent stamped; reader.next(stamped);) {
+        if (stamped.event.kind == kind) found.push_back(stamped);
+      }
+    }
+    std::ranges::stable_sort(found, {}, &StampedEvent::at);
+    return found;
+  }
+
+  Records records;
+  Report report;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,244 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "media/input/input_place.h"
+#include "tools.h"
+#include "ts_sender.h"
+
+namespace holdfast {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string kPassphrase = "correct-horse-battery";
+
+class Srt : public InputTest {
+ protected:
+  // H.264 with B-frames and AAC in MPEG-TS, as OBS sends them.
+  [[nodiscard]] std::string presenter(const std::string& size,
+                                      const std::string& passphrase = kPassphrase) const {
+    return kFfmpeg + "-re " + flashes_and_beeps(size, 300) +
+           "-c:v libx264 -preset superfast -threads 1 -g 30 -pix_fmt yuv420p -c:a aac -f mpegts '" + url +
+           "?passphrase=" + passphrase + "'";
+  }
+
+  const std::string url = HeldPort().url;
+};
+
+TEST_F(Srt, StaysUpWhileThePresenterComesLeavesHangsAndReturnsAtAnotherSize) {
+  testing::internal::CaptureStderr();
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener&passphrase=" + kPassphrase}), "");
+  EXPECT_EQ(driver.state(), SourceState::kNotStarted);
+  {
+    ToolCommand first(presenter("320x180"));
+    ASSERT_TRUE(run_until_size({320, 180}));
+    EXPECT_EQ(driver.state(), SourceState::kLive);
+    first.signal(SIGTERM);
+    first.wait(60s);
+  }
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  ASSERT_TRUE(run_for_frames(10));
+
+  ToolCommand second(presenter("640x360"));
+  ASSERT_TRUE(run_until_size({640, 360}));
+  EXPECT_EQ(driver.state(), SourceState::kLive);
+  second.signal(SIGSTOP);
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+
+  const ToolCommand third(presenter("640x360"));
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_EQ(std::ranges::count_if(driver.frames, [](const auto& frame) { return frame.capture.needs_key; }),
+            2);
+  EXPECT_THAT(driver.notices(), HasSubstr("has dropped"));
+  EXPECT_THAT(driver.notices() + testing::internal::GetCapturedStderr(), Not(HasSubstr(kPassphrase)));
+}
+
+TEST_F(Srt, TurnsAwayAWrongPassphraseAndKeepsSoundInStepForTheRightOne) {
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+  EXPECT_FALSE(ToolCommand(presenter("320x180", "some-other-words")).succeeds());
+  EXPECT_EQ(driver.state(), SourceState::kNotStarted);
+
+  const ToolCommand right(presenter("320x180"));
+  ASSERT_TRUE(driver.run_until([&] { return driver.audio.size() >= 400; }));
+  EXPECT_THAT(beep_delays(), testing::Contains(testing::AllOf(testing::Gt(-40ms), testing::Lt(40ms))));
+}
+
+TEST_F(Srt, TurnsAwayASecondPresenterAndSaysWhy) {
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+  const ToolCommand first(presenter("320x180"));
+  ASSERT_TRUE(run_until_size({320, 180}));
+  EXPECT_FALSE(ToolCommand(presenter("640x360")).succeeds());
+  EXPECT_THAT(driver.notices(), HasSubstr("turned away a second presenter, at 127.0.0.1"));
+  ASSERT_TRUE(run_for_frames(10));
+  EXPECT_EQ(shown().size(), (PictureSize{320, 180}));
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("has dropped")));
+}
+
+TEST_F(Srt, TakesAPresenterWhoIsBackBeforeTheOldCallIsKnownToBeDead) {
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+  ToolCommand crashed(presenter("320x180"));
+  ASSERT_TRUE(run_until_size({320, 180}));
+  ASSERT_TRUE(driver.run_until([&] { return !driver.audio.empty(); }));
+  crashed.signal(SIGKILL);
+  const ToolCommand restarted(presenter("640x360"));
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("has dropped"))) << "the state does not wait for the hang-up";
+  EXPECT_TRUE(run_until_size({640, 360}));
+}
+
+class FarSrt : public Srt {
+ protected:
+  // 100 ms away, at 2% loss. The noise costs about 10 Mbit/s.
+  void present(const std::string& options) {
+    const std::string file =
+        make("noise.ts",
+             "-f lavfi -i \"color=s=160x176:r=30,geq=lum='random(1)*255':cb=128:cr=128\" "
+             "-t 7 -c:v libx264 -preset ultrafast -qp 0 -g 30");
+    ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+    const std::string far = HeldPort().address;
+    ToolCommand link(HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 2 --listen " + far + " --to " +
+                     url.substr(std::strlen("srt://")));
+    ASSERT_TRUE(link.read_line(60s).has_value());
+    const std::jthread sender =
+        send_transport_stream({file, "srt://" + far + "?passphrase=" + kPassphrase + options});
+    ASSERT_TRUE(driver.run_until(SourceState::kDisconnected)) << driver.notices();
+    EXPECT_EQ(shown().size(), (PictureSize{160, 176}));
+  }
+};
+
+TEST_F(FarSrt, NamesTheLossAndTheLatencyThatFits) {
+  present("");
+  EXPECT_THAT(driver.notices(), testing::ContainsRegex("% packet loss .* add &latency=[4-9][0-9]0000 "));
+}
+
+TEST_F(FarSrt, LosesNothingWithALongEnoughLatency) {
+  present("&latency=1000000");
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("packet loss")));
+}
+
+TEST_F(Srt, NamesABusyPortButNotThePassphrase) {
+  const HeldPort held;
+  const std::string error = driver.open({.url = held.url + "?mode=listener&passphrase=" + kPassphrase});
+  EXPECT_THAT(error, HasSubstr(held.url + ": Address already in use"));
+  EXPECT_THAT(error, Not(HasSubstr(kPassphrase)));
+}
+
+TEST_F(Srt, SaysWhyACallFailed) {
+  const HeldPort silent;
+  EXPECT_THAT(driver.open({.url = silent.url}), HasSubstr("no answer"));
+}
+
+TEST(InputPlace, AListenerBeyondLoopbackNeedsAPassphraseOfTheRightLength) {
+  EXPECT_THAT(parse_input("srt://0.0.0.0:9000", "").error(), HasSubstr("set a passphrase"));
+  EXPECT_THAT(parse_input("srt://:9000?passphrase=", kPassphrase).error(), HasSubstr("set a passphrase"));
+  EXPECT_THAT(parse_input("srt://[::]:9000?passphrase=short", "").error(), HasSubstr("10 to 79"));
+  EXPECT_THAT(parse_input("srt://0.0.0.0", kPassphrase).error(), HasSubstr("port"));
+  EXPECT_THAT(parse_input("udp://0.0.0.0:5000", kPassphrase).error(), HasSubstr("anyone could present"));
+  EXPECT_TRUE(parse_input("srt://0.0.0.0:9000", kPassphrase).value().listens);
+  EXPECT_FALSE(parse_input("srt://127.0.0.1:9000", "").value().listens);
+}
+
+TEST(InputPlace, ALabelHoldsNoSecretEvenIfTheUrlIsMistyped) {
+  for (const char* text :
+       {"srt://127.0.0.1:9000?passphrase=secret-words", "srt:/127.0.0.1:9000?passphrase=secret",
+        "127.0.0.1:9000&passphrase=secret", "rtsp://user:secret@127.0.0.1/feed",
+        "rtmp://127.0.0.1/live/secret", "rtmp:/127.0.0.1/live/secret", "rtsp:/user:secret@127.0.0.1/feed",
+        "user:secret@127.0.0.1/feed"}) {
+    EXPECT_THAT(parse_input(text, "").value().label, Not(HasSubstr("secret")));
+  }
+}
+
+TEST(InputPlace, AListenerWithNoPassphraseStaysOnLoopback) {
+  for (const char* text : {"udp://0.0.0.0:5000", "udp://@:5000", "rtp://[::]:5000", "rist://@0.0.0.0:5000",
+                           "tcp://0.0.0.0:5000?listen", "rtmp://0.0.0.0/live?listen=1"}) {
+    const auto place = parse_input(text, "");
+    ASSERT_FALSE(place.has_value()) << text;
+    EXPECT_THAT(place.error(), HasSubstr("anyone could present"));
+  }
+  EXPECT_THAT(parse_input("udp://127.0.0.1:5000", "").value().options,
+              testing::Contains(testing::Pair("localaddr", "127.0.0.1")));
+}
+
+TEST(InputPlace, ASecureUrlThatFfmpegWouldNotVerifyIsRefused) {
+  for (const char* text : {"rtsps://user:secret@127.0.0.1/feed", "https://127.0.0.1/live.mpd?key=secret"}) {
+    const auto place = parse_input(text, "");
+    ASSERT_FALSE(place.has_value()) << text;
+    EXPECT_THAT(place.error(), testing::AllOf(HasSubstr("cannot be verified"), Not(HasSubstr("secret"))));
+  }
+}
+
+class Url : public InputTest {};
+
+TEST_F(Url, ThatSendsOnlySoundIsToldSo) {
+  const std::string url = HeldPort().url;
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener"}), "");
+  ToolCommand radio(kFfmpeg + "-readrate 8 -f lavfi -i sine=r=48000 -c:a aac -f mpegts " + url);
+  ASSERT_TRUE(radio.wait(60s).has_value()) << "it is hung up on";
+  EXPECT_THAT(driver.notices(), HasSubstr("sound but no video"));
+}
+
+TEST_F(Url, AnRtmpListenerTakesAPresenter) {
+  const std::string url = "rtmp://" + HeldPort(SOCK_STREAM).address + "/live/talk";
+  ASSERT_EQ(driver.open({.url = url + "?listen=1"}), "");
+  const ToolCommand presenter(kFfmpeg + "-re " + flashes_and_beeps("320x180", 300) +
+                              "-c:v libx264 -preset ultrafast -c:a aac -f flv " + url);
+  EXPECT_TRUE(run_until_size({320, 180}));
+  EXPECT_TRUE(driver.run_until([&] { return driver.audio.size() >= 20; }));
+}
+
+TEST_F(Url, ACertificateIsVerifiedEvenForThePartsOfAPlaylist) {
+  make("part.ts", "-f lavfi -i color=s=64x64 -t 2");
+  const std::string in_folder = "env -C " + path("") + " ";
+  ASSERT_TRUE(
+      ToolCommand(in_folder +
+                  "openssl req -x509 -newkey ed25519 -nodes -subj /CN=127.0.0.1 -keyout key -out cert")
+          .succeeds());
+  ToolCommand forged(in_folder + "openssl s_server -accept 127.0.0.1:0 -key key -cert cert -no_dhe -WWW");
+  const std::string part =
+      "https://" + forged.read_line(60s).value().substr(std::strlen("ACCEPT ")) + "/part.ts";
+  ASSERT_TRUE(ToolCommand(kFfmpeg + "-i " + part + " -frames:v 1 -f null -").succeeds())
+      << "FFmpeg alone plays it";
+  EXPECT_NE(driver.open({.url = part}), "");
+
+  std::ofstream(path("list.m3u8")) << "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n"
+                                   << part << "\n#EXT-X-ENDLIST\n";
+  ToolCommand plain(in_folder + "python3 -u -m http.server --bind 127.0.0.1 0");
+  const std::string banner = plain.read_line(60s).value();
+  const std::size_t start = banner.find("http://");
+  const std::string list = banner.substr(start, banner.find(')') - start) + "list.m3u8";
+  ASSERT_TRUE(ToolCommand(kFfmpeg + "-i " + list + " -frames:v 1 -f null -").succeeds());
+  EXPECT_NE(driver.open({.url = list}), "");
+}
+
+class X11 : public InputTest {};
+
+TEST_F(X11, FollowsADisplayThatChangesColourShrinksAndGrows) {
+  ToolCommand server("Xvfb -displayfd 1 -noreset -nolisten tcp -wr -screen 0 640x480x24");
+  const std::string display = server.read_line(60s).value().insert(0, 1, ':');
+  EXPECT_THAT(driver.open({.url = "x11grab:" + display + "?colour=1"}), HasSubstr("no option colour"));
+  ASSERT_EQ(driver.open({.url = display, .passphrase = kPassphrase}), "")
+      << "a passphrase left in the config";
+  ASSERT_TRUE(run_until_size({640, 480}));
+  EXPECT_NEAR(*shown().row(0, 0), 235, 2);
+
+  ASSERT_TRUE(ToolCommand("xsetroot -display " + display + " -solid black").succeeds());
+  ASSERT_TRUE(driver.run_until([&] { return *shown().row(0, 479) < 20; }));
+
+  const std::string xrandr = "xrandr -display " + display;
+  ASSERT_TRUE(ToolCommand(xrandr + " --output screen --off --fb 320x240").succeeds());
+  ASSERT_TRUE(run_until_size({320, 240}));
+  ASSERT_TRUE(ToolCommand(xrandr + " --fb 600x400").succeeds());
+  ASSERT_TRUE(run_until_size({600, 400}));
+  EXPECT_EQ(driver.state(), SourceState::kLive);
+
+  server.signal(SIGTERM);
+  EXPECT_TRUE(driver.run_until(SourceState::kDisconnected));
+  EXPECT_TRUE(run_for_frames(5));
+}
+
+}  // namespace
+}  // namespace holdfast

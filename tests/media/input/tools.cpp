@@ -1,0 +1,112 @@
+#include "tools.h"
+
+#include <opus.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+#include "media/input/opus_packer.h"
+
+namespace holdfast {
+namespace {
+
+std::vector<Instant> beep_starts(const std::vector<AudioPacket>& audio) {
+  const std::unique_ptr<OpusDecoder, void (*)(OpusDecoder*)> decoder(
+      opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy);
+  std::vector<Instant> starts;
+  bool was_loud = true;
+  for (const AudioPacket& packet : audio) {
+    EXPECT_LE(packet.opus.size(), kMaxOpusBytes);
+    std::array<float, kPacketSamples> samples{};
+    EXPECT_EQ(opus_decode_float(decoder.get(), packet.opus.data(), packet.opus.size(), samples.data(),
+                                kPacketSamples, 0),
+              kPacketSamples);
+    const bool loud = std::ranges::max(samples) > 0.1;
+    if (loud && !was_loud) starts.push_back(packet.at);
+    was_loud = loud;
+  }
+  return starts;
+}
+
+}  // namespace
+
+std::string flashes_and_beeps(const std::string& size, int seconds) {
+  return "-f lavfi -i \"color=black:s=" + size +
+         ":r=30,drawbox=c=white:t=fill:enable='lt(mod(t,1),0.5)'[out0];" +
+         "aevalsrc='0.5*sin(3000*t)*lt(mod(t,1),0.5)':s=44100:c=stereo[out1]\" -t " +
+         std::to_string(seconds) + " ";
+}
+
+InputTest::InputTest() {
+  std::string pattern = std::filesystem::temp_directory_path() / "holdfast-input-XXXXXX";
+  folder_ = mkdtemp(pattern.data());
+}
+
+InputTest::~InputTest() {
+  driver.close();
+  std::filesystem::remove_all(folder_);
+}
+
+std::string InputTest::make(const std::string& name, const std::string& arguments) {
+  EXPECT_TRUE(ToolCommand(kFfmpeg + arguments + " '" + path(name) + "'").succeeds()) << arguments;
+  return path(name);
+}
+
+std::string InputTest::join(const std::vector<std::string>& files) {
+  std::ofstream joined(path("joined.ts"));
+  for (const std::string& file : files) joined << std::ifstream(file).rdbuf();
+  return path("joined.ts");
+}
+
+std::vector<Instant> InputTest::flash_times() {
+  shown();
+  std::vector<Instant> times;
+  for (std::size_t frame = 0; frame < brightness.size(); ++frame) {
+    const bool was_dark = frame == 0 || brightness[frame - 1] < 128;
+    if (was_dark && brightness[frame] > 128) times.push_back(driver.frames[frame].begun);
+  }
+  return times;
+}
+
+Duration InputTest::longest_silence() const {
+  Duration longest{};
+  for (std::size_t index = 1; index < driver.audio.size(); ++index) {
+    longest = std::max(longest, driver.audio[index].at - driver.audio[index - 1].at - kAudioPacketTime);
+  }
+  return longest;
+}
+
+const Picture& InputTest::shown() {
+  while (brightness.size() < driver.frames.size()) {
+    shown_ = decoder_.decode(driver.frames[brightness.size()].payload).value();
+    brightness.push_back(*shown_.row(0, 0));
+  }
+  return shown_;
+}
+
+bool InputTest::run_until_size(PictureSize size) {
+  return driver.run_until([&] { return shown().size() == size; });
+}
+
+bool InputTest::run_for_frames(std::size_t count) {
+  const std::size_t wanted = driver.frames.size() + count;
+  return driver.run_until([&] { return driver.frames.size() >= wanted; });
+}
+
+std::vector<Duration> InputTest::beep_delays() {
+  shown();
+  std::vector<Duration> delays;
+  for (const Instant beep : beep_starts(driver.audio)) {
+    // The last dark frame and the first bright one bound the flash, however many captures were skipped.
+    for (std::size_t frame = 1; frame < brightness.size(); ++frame) {
+      const Instant bright = driver.frames[frame].capture.at;
+      if (brightness[frame - 1] < 128 && brightness[frame] > 128 && std::chrono::abs(beep - bright) < 500ms) {
+        delays.push_back(beep - std::clamp(beep, driver.frames[frame - 1].capture.at, bright));
+      }
+    }
+  }
+  return delays;
+}
+
+}  // namespace holdfast

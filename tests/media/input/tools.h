@@ -1,0 +1,84 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "kits/av1_kit/fidelity.h"
+#include "kits/av1_kit/source_driver.h"
+#include "lab/trial/process.h"
+#include "media/av1/dav1d_decoder.h"
+
+namespace holdfast {
+
+// A shell command that is ended with the object.
+class ToolCommand : public Process {
+ public:
+  explicit ToolCommand(const std::string& line)
+      : Process({.program = "/bin/sh", .arguments = {"-c", "exec " + line}}) {}
+
+  bool succeeds() {
+    const std::optional<Ending> ending = wait(60s);
+    return ending && ending->signal == 0 && ending->exit_code == 0;
+  }
+};
+
+// Holds a port of loopback.
+struct HeldPort {
+  explicit HeldPort(int type = SOCK_DGRAM) : descriptor(socket(AF_INET, type | SOCK_CLOEXEC, 0)) {
+    sockaddr_in bound{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof bound;
+    EXPECT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&bound), size), 0);
+    getsockname(descriptor, reinterpret_cast<sockaddr*>(&bound), &size);
+    address = "127.0.0.1:" + std::to_string(ntohs(bound.sin_port));
+    url = "srt://" + address;
+  }
+  ~HeldPort() { close(descriptor); }
+
+  int descriptor;
+  std::string address;
+  std::string url;
+};
+
+inline const std::string kFfmpeg = "ffmpeg -nostdin -v fatal -y ";
+
+// Black and silent, but for a white flash and a beep that start together at each whole second.
+std::string flashes_and_beeps(const std::string& size, int seconds);
+
+class InputTest : public testing::Test {
+ protected:
+  InputTest();
+  ~InputTest() override;
+
+  [[nodiscard]] std::string path(const std::string& name) const { return folder_ / name; }
+  // Runs ffmpeg, and returns the file's path.
+  std::string make(const std::string& name, const std::string& arguments);
+
+  // Writes the files one after another, as `cat` does.
+  std::string join(const std::vector<std::string>& files);
+
+  // Decodes the frames that have come since the last call, and returns the newest picture.
+  const Picture& shown();
+  bool run_until_size(PictureSize size);
+  bool run_for_frames(std::size_t count);
+  // How much later than each flash its beep is, by the times that the source gave them.
+  std::vector<Duration> beep_delays();
+  // When each flash was first captured.
+  std::vector<Instant> flash_times();
+  [[nodiscard]] Duration longest_silence() const;
+
+  SourceDriver driver;
+  std::vector<std::uint8_t> brightness;  // of each frame that shown() has decoded
+
+ private:
+  std::filesystem::path folder_;
+  Dav1dDecoder decoder_;
+  Picture shown_{PictureSize{2, 2}};
+};
+
+}  // namespace holdfast

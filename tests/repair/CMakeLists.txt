@@ -1,2 +1,0 @@
-find_package(rapidcheck REQUIRED)
-holdfast_test(holdfast_repair rapidcheck)

@@ -1,6 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-find_program(OPENSSL_PROGRAM openssl REQUIRED)
-holdfast_test(holdfast_console holdfast_server holdfast_trial nlohmann_json::nlohmann_json)
-add_dependencies(server_test holdfast)
-target_compile_definitions(server_test PRIVATE HOLDFAST_PROGRAM="$<TARGET_FILE:holdfast>"
-                           OPENSSL_PROGRAM="${OPENSSL_PROGRAM}")

@@ -1,0 +1,321 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "service/access/secrets.h"
+#include "service/access/ticket.h"
+#include "service/config/fitness.h"
+#include "service/config/load.h"
+#include "service/config/starter.h"
+#include "service/console/links.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+template <typename Act>
+std::string complaint(Act act) try {
+  act();
+  return "accepted";
+} catch (const std::exception& error) {
+  EXPECT_THAT(error.what(), Not(HasSubstr("\n")));
+  return error.what();
+}
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() { std::filesystem::create_directory(folder); }
+  ~ConfigTest() override { std::filesystem::remove_all(folder); }
+
+  Settings load(const std::string& text) {
+    std::ofstream(sources.file, std::ios::binary) << text;
+    return load_settings(sources);
+  }
+
+  std::string refusal(const std::string& text) {
+    return complaint([&] {
+      const Settings settings = load(text);
+      require_fit(settings.encoder);
+      require_fit(settings.relay);
+    });
+  }
+
+  const std::filesystem::path folder = testing::TempDir() + make_secret();
+  Sources sources{.file = folder / "fleet.toml"};
+};
+
+TEST_F(ConfigTest, EachSourceOverridesTheOneBefore) {
+  const std::string text = "[relay]\nsite = 'all'\nmax_viewers = 5\n[relays.7]\nsite = 'own'\n";
+  EXPECT_EQ(load(text).relay.site, "all");
+  sources.flags["relay.id"] = "7";
+  EXPECT_EQ(load(text).relay.site, "own");
+  EXPECT_EQ(load(text).relay.max_viewers, 5);
+  sources.variables["HOLDFAST_RELAY_SITE"] = "variable";
+  EXPECT_EQ(load(text).relay.site, "variable");
+  sources.flags["relay.site"] = "flag";
+  EXPECT_EQ(load(text).relay.site, "flag");
+}
+
+constexpr std::string_view kTwoEncoders = R"([fleet]
+encoder = ["127.0.0.1:7400", "127.0.0.2:7400"]
+[encoder]
+input = "both"
+[encoders.2]
+input = "own"
+[relays.7]
+site = "north"
+)";
+
+TEST_F(ConfigTest, EachOfTwoEncodersKnowsItsPlaceAndTheRelays) {
+  EXPECT_EQ(load(std::string(kTwoEncoders)).relay.encoders.size(), 2);
+  const std::vector<EncoderSettings> both = load_listed_encoders(sources);
+  ASSERT_EQ(both.size(), 2);
+  EXPECT_EQ(both[0].input, "both");
+  EXPECT_EQ(both[1].input, "own");
+  EXPECT_EQ(both[1].encoders.at(both[1].index()), "127.0.0.2:7400");
+  EXPECT_EQ(both[1].relays.at(0).site, "north");
+  EXPECT_NO_THROW(require_fit(both[1]));
+}
+
+TEST_F(ConfigTest, EncodersThatCouldNotAgreeAreRefused) {
+  EXPECT_THAT(refusal(std::string(kTwoEncoders)), HasSubstr("--id 1 or --id 2"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = []"), HasSubstr("one encoder or two"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = ['a:1', 'b:1', 'c:1']"), HasSubstr("one encoder or two"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = 'a:1, a:1'"), HasSubstr("one encoder twice"));
+  EXPECT_THAT(refusal("[encoders.0]"), HasSubstr("[encoders.1] or [encoders.2]"));
+  EXPECT_THAT(refusal("[encoders.2]\ninptu = ''"), HasSubstr("encoders.2.inptu: unknown key"));
+  sources.flags["encoder.id"] = "2";
+  EXPECT_THAT(refusal(""), HasSubstr("a second address"));
+  EXPECT_THAT(refusal("[fleet]\nencoder = ['127.0.0.1:1', '127.0.0.1:2']"), HasSubstr("[relays.N]"));
+}
+
+TEST_F(ConfigTest, VotersAreListedRelaysAndByDefaultComeFromEachSite) {
+  const std::string relays =
+      "[relays]\n1.site = 'a'\n2.site = 'a'\n3.site = 'a'\n4.site = 'a'\n5.site = 'a'\n9.site = 'b'\n";
+  EXPECT_THAT(load(relays).encoder.voters, ElementsAre(1, 2, 3, 4, 9));
+  EXPECT_THAT(load("fleet.voters = [9, 1, 5]\n" + relays).encoder.voters, ElementsAre(1, 5, 9));
+  for (const auto& [list, cause] :
+       std::map<std::string, std::string>{{"[1, 7]", "relay 7, which has no [relays.7]"},
+                                          {"[1, 1]", "twice"},
+                                          {"[]", "1 to 9 relays"},
+                                          {"[0,1,2,3,4,5,6,7,8,9]", "1 to 9 relays"},
+                                          {"3", "as in [1, 2, 3]"},
+                                          {"['1']", "as in [1, 2, 3]"},
+                                          {"[true]", "as in [1, 2, 3]"},
+                                          {"[-1]", "as in [1, 2, 3]"}}) {
+    EXPECT_THAT(refusal(std::string("fleet.voters = ").append(list).append("\n").append(relays)),
+                HasSubstr(cause));
+  }
+  sources.variables["HOLDFAST_FLEET_VOTERS"] = "2, 3,9";
+  EXPECT_THAT(load(relays).encoder.voters, ElementsAre(2, 3, 9));
+}
+
+TEST_F(ConfigTest, ARelayThatIsAddedToAStarterFileChangesNoVoter) {
+  write_starter_config(sources.file, {.encoder = "a", .standby = "b", .relays = {"r1", "r2", "r3"}});
+  std::ofstream(sources.file, std::ios::app) << "[relays.4]\nsite = 'far'\nmax_viewers = 0\n";
+  sources.flags["relay.id"] = "4";
+  const Settings settings = load_settings(sources);
+  EXPECT_THAT(settings.encoder.voters, ElementsAre(1, 2, 3));
+  EXPECT_EQ(complaint([&] { require_fit(settings.relay); }), "accepted")
+      << "it needs no address for students";
+}
+
+TEST_F(ConfigTest, BothServersShareTheFleetSectionOnly) {
+  const Settings settings =
+      load("fleet.stream = 'optics'\nrelay.admin_listen = '127.0.0.1:9'\nencoder.max_mbps = 3");
+  EXPECT_EQ(settings.encoder.server.stream, "optics");
+  EXPECT_EQ(settings.relay.server.stream, "optics");
+  EXPECT_EQ(settings.encoder.server.admin_listen, "");
+  EXPECT_EQ(settings.encoder.max_mbps, 3);
+}
+
+TEST_F(ConfigTest, ReadsAFileSavedOnWindows) {
+  const Settings settings = load("\xEF\xBB\xBF[relay]\r\nsite = \"Süd\" # note\r\ncertificate = 'a.pem'\r\n");
+  EXPECT_EQ(settings.relay.site, "Süd");
+  EXPECT_EQ(settings.relay.certificate, folder / "a.pem");
+  EXPECT_THAT(refusal(std::string("\xFF\xFE[\0r\0", 6)), HasSubstr("save it as UTF-8"));
+}
+
+TEST_F(ConfigTest, RefusesAMistakeByName) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"[relay]\nmax_veiwers = 1", "line 2: relay.max_veiwers: unknown key"},
+      {"[Relay]", "Relay: is none of the sections"},
+      {"relay = 1", "relay: must be a section"},
+      {"[relays.3]\nSite = 'x'", "relays.3.Site: unknown key"},
+      {"[relays.north]", "relays.north: must be a section named by the relay's number"},
+      {"[relays.03]", "relays.03"},
+      {"relay.id = 3", "--id"},
+      {"relay.max_viewers = -1", "relay.max_viewers: must be a whole number"},
+      {"relay.max_viewers = 1.5", "relay.max_viewers: must be a whole number"},
+      {"relay.max_viewers = true", "relay.max_viewers: must be a whole number"},
+      {"relay.max_viewers = '5'", "no quotes"},
+      {"encoder.max_mbps = nan", "encoder.max_mbps: must be a number"},
+      {"relay.listen = 443", "relay.listen: must be text"},
+      {"relay.listen = '127.0.0.1:65536'", "needs a port"},
+      {"relay.advertise = '0.0.0.0'", "not a wildcard"},
+      {"relay.site = \"a\\nb\"", "control character"},
+      {"relay.\"a\\nb\" = 1", "unknown key"},
+      {"fleet.stream = '<b>'", "fleet.stream: must be"},
+      {"fleet.url = 'lecture.example.edu'", "fleet.url: must be https://"},
+      {"access.signing_keys = 'one'", "must be a list"},
+      {"[fleet]\n[fleet]", "line 2"},
+      {"[fleet]\nstream = \u201coptics\u201d", "line 2, column 10: this line has curly quotes"},
+      {"fleet.stream = \"optics\u201d\n", "curly quotes"},
+      {"fleet.stream\u00a0= 'optics'", "no-break space"},
+      {"\ufefffleet.stream = optics # the dean\u2019s", "text needs quotes"},
+      {"fleet.stream = \"op\ntics\"", "must end on the line where it starts"},
+      {"relay.certificate = 'a.pem'", "needs relay.private_key"},
+  };
+  for (const auto& [text, expected] : cases) EXPECT_THAT(refusal(text), HasSubstr(expected));
+  EXPECT_THAT(refusal(std::string(2 << 20, '#')), HasSubstr("larger than 1 MiB"));
+  EXPECT_THAT(complaint([&] { load_settings({.file = folder}); }), HasSubstr("directory"));
+  EXPECT_THAT(complaint([&] { load_settings({.file = folder / "none"}); }), HasSubstr("No such file"));
+}
+
+std::string repeated(const std::string& text, int times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+TEST_F(ConfigTest, RefusesDeepNestingOfEveryKind) {
+  for (const char* part : {"a.", "a . ", R"("=,#".)", R"("\"".)", R"('\'.)"}) {
+    const std::string key = repeated(part, 100'000) + "a";
+    for (const std::string& line : {key + " = 1", "[" + key + "]", "[[" + key + "]]", "b = {" + key + " = 1}",
+                                    R"(b = ["""x"""", {)" + key + " = 1}]"}) {
+      EXPECT_THAT(refusal("# the dean's\n" + line), HasSubstr("line 2: a key has more than 16 dotted parts"));
+    }
+  }
+  for (const std::string& opening :
+       {std::string("["), std::string("{a="), "[{" + repeated("a.", 15) + "a="}) {
+    EXPECT_THAT(refusal("a = " + repeated(opening, 20'000)), HasSubstr("nested"));
+  }
+  const std::string dots(100, '.');
+  EXPECT_EQ(load("encoder.input = '" + dots + "' # " + dots).encoder.input, dots);
+}
+
+// Version 0.2.0 wrote both samples: the file with `init` (its secrets were replaced, and more keys set), and
+// the links with `ticket`.
+TEST_F(ConfigTest, TheFileAndTheLinksOfVersion020StillWork) {
+  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/service/config/0.2.0";
+  sources.file = samples / "holdfast.toml";
+  const Settings settings = load_settings(sources);
+  EXPECT_NO_THROW(require_fit(settings.encoder));
+  EXPECT_EQ(settings.url, "https://r1.example.edu");
+  EXPECT_EQ(settings.encoder.input_passphrase, "four-random-words-here");
+  EXPECT_EQ(settings.encoder.max_mbps, 6);
+  const std::vector<RelaySettings> relays = load_listed_relays(sources);
+  ASSERT_EQ(relays.size(), 2);
+  for (const RelaySettings& relay : relays) EXPECT_NO_THROW(require_fit(relay));
+  EXPECT_EQ(relays[1].max_viewers, 500);
+  EXPECT_EQ(relays[1].site, "North");
+
+  const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
+  std::ifstream links(samples / "links.txt");
+  std::vector<std::string> holders;
+  for (std::string link; std::getline(links, link);) {
+    const auto verified = Keyring(relays[0].access).verify(link.substr(link.find('=') + 1), "lecture", start);
+    ASSERT_TRUE(verified) << link;
+    EXPECT_EQ(verified->ticket.starts, start);
+    EXPECT_EQ(verified->ticket.expires, start + 2h);
+    holders.push_back(verified->ticket.holder);
+  }
+  EXPECT_THAT(holders, ElementsAre("", "s1024", "Zoë"));
+}
+
+TEST_F(ConfigTest, RefusesABadVariableOrFlagByName) {
+  sources.flags["relay.max_viewers"] = "5x";
+  EXPECT_THAT(refusal(""), HasSubstr("--max-viewers: must be"));
+  sources.variables["HOLDFAST_FLEET_SECRTE"] = "x";
+  EXPECT_THAT(refusal(""), HasSubstr("HOLDFAST_FLEET_SECRTE: unknown"));
+}
+
+TEST_F(ConfigTest, NeverQuotesASecret) {
+  for (const char* text : {"fleet.secret = 'hunter2'", "fleet.secret = hunter2", "fleet.secret = trhunter2",
+                           "access.signing_keys = ['hunter2']"}) {
+    EXPECT_THAT(refusal(text), testing::AllOf(HasSubstr("line 1"), Not(HasSubstr("hunter"))));
+  }
+  for (const char* text :
+       {"fleet.secret = 77777777777777777777777777777777", "fleet.secret = 7777777e777777"}) {
+    EXPECT_THAT(refusal(text), testing::AllOf(HasSubstr("line 1"), Not(HasSubstr("7777777"))));
+  }
+}
+
+TEST_F(ConfigTest, NothingStartsBeyondLoopbackWithoutCredentials) {
+  EXPECT_EQ(refusal("relay.listen = '[::1]:1'\nfleet.encoder = 'localhost:2'"), "accepted");
+  EXPECT_THAT(refusal("encoder.listen = '0.0.0.0:1'"), HasSubstr("needs fleet.secret"));
+  EXPECT_THAT(refusal("fleet.encoder = 'encoder.example.edu:1'"), HasSubstr("needs fleet.secret"));
+  EXPECT_THAT(refusal("relay.fleet_listen = '[::]:1'"), HasSubstr("needs fleet.secret"));
+  EXPECT_THAT(refusal("relay.listen = '192.0.2.1:1'"), HasSubstr("needs access.signing_keys"));
+  EXPECT_THAT(refusal("relay.advertise = 'proxy.example.edu'"), HasSubstr("needs access.signing_keys"));
+  EXPECT_THAT(refusal("relay.admin_listen = '0.0.0.0:1'"), HasSubstr("needs fleet.admin_token"));
+  EXPECT_THAT(refusal("encoder.admin_listen = '0.0.0.0:1'"), HasSubstr("needs fleet.admin_token"));
+  sources.variables["HOLDFAST_ACCESS_SIGNING_KEYS"] = make_secret() + ',' + make_secret();
+  EXPECT_THAT(refusal("relay.listen = '192.0.2.1:1'"), HasSubstr("needs fleet.secret"));
+  sources.variables["HOLDFAST_FLEET_SECRET"] = make_secret();
+  EXPECT_EQ(refusal("relay.listen = '192.0.2.1:1'"), "accepted");
+  EXPECT_THAT(refusal("relay.listen = '0.0.0.0:1'"), HasSubstr("needs relay.advertise"));
+}
+
+TEST_F(ConfigTest, TheStarterFileIsFitPrivateAndNeverReplaced) {
+  write_starter_config(sources.file,
+                       {.encoder = "e.example.edu", .relays = {"r1.example.edu", "[2001:db8::1]:8443"}});
+  const Settings settings = load_settings(sources);
+  EXPECT_EQ(settings.url, "https://r1.example.edu");
+  EXPECT_NO_THROW(require_fit(settings.encoder));
+  std::vector<std::string> listens;
+  for (const RelaySettings& relay : load_listed_relays(sources)) {
+    EXPECT_NO_THROW(require_fit(relay));
+    listens.push_back(relay.listen);
+  }
+  EXPECT_THAT(listens, ElementsAre("0.0.0.0:443", "[::]:8443"));
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(sources.file).permissions() & perms::others_all, perms::none);
+  EXPECT_THAT(complaint([&] { write_starter_config(sources.file, {}); }), HasSubstr("exists"));
+  EXPECT_EQ(load_settings(sources).relay.server.fleet_secret, settings.relay.server.fleet_secret);
+}
+
+TEST_F(ConfigTest, ARelayThatTheFileDoesNotListOffersStudentsNoLoopbackAddress) {
+  write_starter_config(sources.file, {.encoder = "e.example.edu", .relays = {"r1.example.edu"}});
+  sources.flags["relay.id"] = "3";
+  EXPECT_THAT(complaint([&] { require_fit(load_settings(sources).relay); }), HasSubstr("[relays.N]"));
+  sources.flags["relay.advertise"] = "127.0.0.1";
+  EXPECT_NO_THROW(require_fit(load_settings(sources).relay));
+}
+
+TEST_F(ConfigTest, StarterRelaysCanReachAnEncoderOnIpv6) {
+  EXPECT_THAT(
+      complaint([&] { write_starter_config(sources.file, {.encoder = "e", .relays = {"r", "r:443"}}); }),
+      HasSubstr("twice"));
+  write_starter_config(sources.file, {.encoder = "[2001:db8::1]", .relays = {"r1", "r2", "r2:8443"}});
+  for (const RelaySettings& relay : load_listed_relays(sources)) {
+    EXPECT_THAT(relay.fleet_listen, testing::StartsWith("[::]:"));
+  }
+}
+
+TEST_F(ConfigTest, ALinkSaysWhatWasOrdered) {
+  write_starter_config(sources.file, {});
+  const Settings settings = load_settings(sources);
+  const auto links =
+      make_links(settings, {.holders = {"a", "b"}, .valid = "90m", .from = "2027-02-01T09:00+01:00"});
+  ASSERT_EQ(links.size(), 2);
+  ASSERT_THAT(links[1], testing::StartsWith("http://127.0.0.1:4433/#ticket="));
+  const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
+  const auto verified =
+      Keyring(settings.relay.access).verify(links[1].substr(links[1].find('=') + 1), "lecture", start);
+  ASSERT_TRUE(verified);
+  EXPECT_EQ(verified->ticket.holder, "b");
+  EXPECT_EQ(verified->ticket.starts, start);
+  EXPECT_EQ(verified->ticket.expires, start + 90min);
+  EXPECT_THAT(complaint([&] { make_links(settings, {.valid = "4"}); }), HasSubstr("--valid"));
+  EXPECT_THAT(complaint([&] { make_links(settings, {.from = "2027-02-30T09:00Z"}); }), HasSubstr("--from"));
+  EXPECT_THAT(complaint([&] { make_links(settings, {.holders = {"\xff"}}); }), HasSubstr("--for"));
+}
+
+}  // namespace
+}  // namespace holdfast

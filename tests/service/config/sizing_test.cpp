@@ -1,0 +1,52 @@
+#include "service/config/sizing.h"
+
+#include <gmock/gmock.h>
+
+namespace holdfast {
+namespace {
+
+using enum Sizing::Fit;
+using testing::HasSubstr;
+using testing::Not;
+using Relays = std::vector<RelaySettings>;
+
+TEST(Sizing, FortyDefaultRelaysSeatThreeThousandWithOneLost) {
+  EXPECT_EQ(size_fleet(3000, kDefaultMaxMbps, Relays(40)).fit, kWithARelayLost);
+}
+
+TEST(Sizing, GivesCuresThatAreEachJustEnough) {
+  const Sizing sizing = size_fleet(3000, 8, Relays(16));
+  EXPECT_EQ(sizing.fit, kNot);
+  EXPECT_THAT(sizing.text,
+              HasSubstr("set encoder.max_mbps = 3.2, or add 23 relays, or raise relay.egress_mbps"));
+  EXPECT_EQ(size_fleet(3000, 3.2, Relays(16)).fit, kWithARelayLost);
+  EXPECT_EQ(size_fleet(3000, 3.3, Relays(16)).fit, kOnlyWithEveryRelay);
+  EXPECT_EQ(size_fleet(3000, 8, Relays(16 + 23)).fit, kWithARelayLost);
+  EXPECT_EQ(size_fleet(3000, 8, Relays(16 + 22)).fit, kOnlyWithEveryRelay);
+}
+
+TEST(Sizing, AdvisesNoCapAtWhichALectureWouldStutter) {
+  EXPECT_THAT(size_fleet(3000, 8, Relays(10)).text, Not(HasSubstr("max_mbps")));
+}
+
+TEST(Sizing, LosesTheLargestRelayAndCountsNoVoter) {
+  const Relays relays{{.max_viewers = 0}, {.max_viewers = 50}, {.max_viewers = 10}, {.max_viewers = 10}};
+  EXPECT_EQ(size_fleet(20, 8, relays).fit, kWithARelayLost);
+  EXPECT_EQ(size_fleet(21, 8, relays).fit, kOnlyWithEveryRelay);
+  EXPECT_EQ(size_fleet(71, 8, relays).fit, kNot);
+  EXPECT_THAT(size_fleet(71, 8, relays).text, HasSubstr("relay.max_viewers"));
+}
+
+TEST(Sizing, NamesTheCpuOnAFastLink) {
+  EXPECT_THAT(size_fleet(3000, 8, Relays(3, {.egress_mbps = 25'000})).text, HasSubstr("relay.threads"));
+  EXPECT_EQ(size_fleet(3000, 8, Relays(3, {.egress_mbps = 25'000, .threads = 4})).fit, kWithARelayLost);
+}
+
+TEST(Sizing, TellsALoneRelayToGetASecond) {
+  const Sizing sizing = size_fleet(50, 8, Relays(1));
+  EXPECT_EQ(sizing.fit, kOnlyWithEveryRelay);
+  EXPECT_THAT(sizing.text, testing::EndsWith("for a class of 50, add 1 relay"));
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "rig.h"
+#include "service/console/http_client.h"
+
+namespace holdfast {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Demo : public testing::TestWithParam<int> {
+ protected:
+  std::string next_url() {
+    for (;;) {
+      const std::string line = demo.read_line(kPatience).value();
+      if (const std::size_t start = line.find("http://"); start != std::string::npos) {
+        return line.substr(start, line.find(' ', start) - start);
+      }
+    }
+  }
+
+  [[nodiscard]] json fleet(const std::string& figure) const {
+    return json::parse(get(fleet_page + "status"))["fleet"][figure];
+  }
+
+  [[nodiscard]] std::string press(const std::string& control) const {
+    return fetch(
+               {.url = fleet_page + "control/" + control, .headers = {"X-Holdfast-Command: 1"}, .post = true})
+        .value()
+        .body;
+  }
+
+  Process demo{{HOLDFAST_PROGRAM, {"demo", "--synthetic", "--relays=2", "--viewers=3"}}};
+  std::string page = next_url();
+  std::string fleet_page = next_url();
+};
+
+// Field 3 of a process's stat is its state, and field 4 its parent.
+std::pair<char, pid_t> state_and_parent(const fs::path& process) {
+  const std::string stat = read_text(process / "stat");
+  std::pair<char, pid_t> found{'Z', 0};
+  std::istringstream(stat.substr(stat.rfind(')') + 1)) >> found.first >> found.second;
+  return found;
+}
+
+TEST_P(Demo, ServesThePageAndLeavesNoProcessBehind) {
+  EXPECT_THAT(get(page), testing::HasSubstr("<canvas"));
+  std::vector<fs::path> children;
+  for (const fs::path& process : fs::directory_iterator("/proc")) {
+    if (state_and_parent(process).second == demo.id()) children.push_back(process);
+  }
+  ASSERT_EQ(children.size(), 4);
+  demo.signal(GetParam());
+  const Ending ending = demo.wait(kPatience).value();
+  EXPECT_EQ(ending.describe(), GetParam() == SIGKILL ? "was ended by SIGKILL" : "exited with code 0");
+  for (const fs::path& child : children) {
+    EXPECT_TRUE(eventually([&] { return state_and_parent(child).first == 'Z'; }));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Signals, Demo, testing::Values(SIGINT, SIGTERM, SIGHUP, SIGKILL));
+
+TEST_F(Demo, OnlyItsOwnPageCanPressAButton) {
+  EXPECT_EQ(fetch({.url = fleet_page + "control/kill-relay"}).value().status, 404);
+  EXPECT_EQ(fetch({.url = fleet_page + "control/kill-relay", .post = true}).value().status, 403);
+  EXPECT_EQ(fetch({.url = fleet_page + "status", .headers = {"Host: rebound.example.edu"}}).value().status,
+            403);
+}
+
+TEST_F(Demo, AStalledViewerIsOneGuestAndNobodyIsBlamed) {
+  ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
+  std::this_thread::sleep_for(2s);
+  EXPECT_THAT(press("stall-viewer"), testing::HasSubstr("no code"));
+  int seen_as_guest = 0;
+  for (const RunClock clock; clock.now() < 10s; std::this_thread::sleep_for(250ms)) {
+    const json status = json::parse(get(fleet_page + "status"));
+    ASSERT_EQ(status["fleet"]["viewers"], 3) << clock.now() / 1ms;
+    ASSERT_THAT(status.dump(), testing::Not(testing::HasSubstr("froze in")));
+    seen_as_guest += status["fleet"]["guests"] == 1 ? 1 : 0;
+  }
+  EXPECT_GT(seen_as_guest, 0);
+  EXPECT_TRUE(eventually([&] { return fleet("members") == 3; }));
+}
+
+TEST_F(Demo, ItsControlsAct) {
+  ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
+  EXPECT_THAT(press("stall-viewer"), testing::HasSubstr("no code"));
+  EXPECT_TRUE(eventually([&] { return fleet("members") < 3; }));
+
+  EXPECT_THAT(press("kill-relay"), testing::HasSubstr("killed"));
+  EXPECT_TRUE(eventually([&] { return fleet("relays") == 1; }));
+  EXPECT_TRUE(eventually([&] { return fleet("relays") == 2 && fleet("members") == 3; }));
+
+  EXPECT_THAT(press("add-loss"), testing::HasSubstr("10%"));
+  EXPECT_TRUE(eventually([&] { return fleet("lossy") == 3; }));
+
+  EXPECT_THAT(press("join-storm"), testing::HasSubstr("100 viewers"));
+  EXPECT_TRUE(eventually([&] { return fleet("members").get<int>() + fleet("guests").get<int>() > 10; }));
+}
+
+TEST_F(Demo, ItsPageAndItsViewersOutliveEachEncoderInTurn) {
+  const auto encoder = [&] { return json::parse(get(fleet_page + "status"), nullptr, false)["encoder"]; };
+  for (const int leader : {1, 2}) {
+    ASSERT_TRUE(eventually([&] { return encoder()["other"]["ready"] == true && fleet("members") == 3; }));
+    EXPECT_THAT(press("kill-encoder"),
+                testing::HasSubstr("Encoder " + std::to_string(leader) + " is killed"));
+    EXPECT_TRUE(eventually([&] {
+      const auto reply = fetch({.url = fleet_page + "status"}).value();
+      return reply.status == 200 && json::parse(reply.body)["encoder"]["id"] == 3 - leader;
+    }));
+    EXPECT_TRUE(eventually([&] { return encoder()["other"]["present"] == true; }));
+  }
+  EXPECT_THAT(press("kill-standby"), testing::HasSubstr("Encoder 2"));
+}
+
+}  // namespace
+}  // namespace holdfast

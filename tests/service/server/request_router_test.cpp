@@ -1,0 +1,105 @@
+#include "service/relay_server/request_router.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/beast/zlib/inflate_stream.hpp>
+#include <nlohmann/json.hpp>
+
+namespace holdfast {
+namespace {
+
+using nlohmann::json;
+
+const ServerClock kClock;
+
+HttpRequest get(std::string target) {
+  return {.method = "GET", .target = std::move(target)};
+}
+
+int watch_from(RequestRouter& router, const std::string& origin) {
+  return router.watch({.target = "/watch", .headers = {{"origin", origin}}}).response.status;
+}
+
+std::string gunzip(std::string_view packed) {
+  constexpr std::size_t kHeaderBytes = 10;
+  EXPECT_TRUE(packed.starts_with("\x1f\x8b"));
+  packed.remove_prefix(kHeaderBytes);
+  std::string plain(1 << 20, 0);
+  boost::beast::zlib::z_params io{.next_in = packed.data(),
+                                  .avail_in = packed.size(),
+                                  .next_out = plain.data(),
+                                  .avail_out = plain.size()};
+  boost::system::error_code error;
+  boost::beast::zlib::inflate_stream().write(io, boost::beast::zlib::Flush::finish, error);
+  return plain.substr(0, io.total_out);
+}
+
+TEST(RequestRouter, JoinGivesTheStreamAndTheContacts) {
+  RequestRouter router({.server = {.stream = "a \"b\""}}, kClock);
+  router.set_contacts({"home:1", "other:2#hash"});
+  EXPECT_EQ(
+      json::parse(router.answer(get("/join")).body),
+      (json{{"version", kProtocolVersion}, {"stream", "a \"b\""}, {"contacts", {"home:1", "other:2#hash"}}}));
+}
+
+TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {
+  const RequestRouter router({}, kClock);
+  HttpRequest request = get("/?ticket=x");
+  const HttpResponse page = router.answer(request);
+  EXPECT_EQ(page.status, 200);
+  EXPECT_TRUE(page.content_type.starts_with("text/html"));
+  request.headers["if-none-match"] = page.headers.at("ETag");
+  EXPECT_EQ(router.answer(request).status, 304);
+}
+
+TEST(RequestRouter, CompressesEachFileForThoseWhoAcceptIt) {
+  const RequestRouter router({}, kClock);
+  for (const char* path : {"/", "/player.css", "/icon.svg", "/player.js", "/worker.js", "/viewer.wasm"}) {
+    HttpRequest request = get(path);
+    const HttpResponse plain = router.answer(request);
+    EXPECT_FALSE(plain.headers.contains("Content-Encoding")) << path;
+    EXPECT_EQ(plain.headers.at("Vary"), "Accept-Encoding");
+    request.headers = {{"accept-encoding", "gzip, br"}, {"if-none-match", plain.headers.at("ETag")}};
+    const HttpResponse packed = router.answer(request);
+    ASSERT_EQ(packed.status, 200) << path;
+    EXPECT_EQ(packed.headers.at("Content-Encoding"), "gzip");
+    EXPECT_EQ(packed.content_type, plain.content_type);
+    EXPECT_LT(packed.body.size(), plain.body.size()) << path;
+    EXPECT_TRUE(gunzip(packed.body) == plain.body) << path;
+  }
+}
+
+TEST(RequestRouter, OffersNoAdminPageAndNoFile) {
+  RequestRouter router({}, kClock);
+  for (const char* target : {"/metrics", "/status", "/drain", "/../CMakeLists.txt", "//etc/passwd"}) {
+    EXPECT_EQ(router.answer(get(target)).status, 404) << target;
+    EXPECT_EQ(router.watch(get(target)).response.status, 404) << target;
+  }
+  EXPECT_EQ(router.answer({.method = "POST", .target = "/drain"}).status, 405);
+}
+
+TEST(RequestRouter, WithoutTicketsOnlyPagesOfThisMachineMayWatch) {
+  RequestRouter router({.advertise = "relay.example"}, kClock);
+  for (const char* origin :
+       {"", "http://localhost:80", "http://127.0.0.1:4433", "http://[::1]:1", "https://relay.example"}) {
+    EXPECT_EQ(watch_from(router, origin), 200) << origin;
+  }
+  for (const char* origin :
+       {"null", "https://site.example", "http://localhost.example", "http://127.0.0.1.example:80"}) {
+    EXPECT_EQ(watch_from(router, origin), 403) << origin;
+  }
+}
+
+TEST(RequestRouter, WithKeysJoinAndWatchNeedATicketAndThePageDoesNot) {
+  RequestRouter router({.access = {.signing_keys = {std::string(43, 'k')}}}, kClock);
+  EXPECT_EQ(router.answer(get("/")).status, 200);
+  EXPECT_EQ(router.answer(get("/join")).status, 401);
+  EXPECT_EQ(watch_from(router, "https://site.example"), 401);
+  const HttpResponse forged = router.answer(get("/join?ticket=a.b.c"));
+  EXPECT_EQ(forged.status, 403);
+  EXPECT_FALSE(json::parse(forged.body).contains("contacts"));
+  EXPECT_EQ(router.watch(get("/watch?ticket=a.b.c")).response.status, 403);
+}
+
+}  // namespace
+}  // namespace holdfast

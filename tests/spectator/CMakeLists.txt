@@ -1,1 +1,0 @@
-holdfast_test(holdfast_spectator)

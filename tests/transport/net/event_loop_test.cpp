@@ -1,0 +1,76 @@
+#include "transport/net/event_loop.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "transport/net/addresses.h"
+#include "transport/net/clock.h"
+#include "transport/net/udp_socket.h"
+
+namespace holdfast {
+namespace {
+
+TEST(EventLoop, SleepsUntilTheDeadline) {
+  EventLoop loop;
+  const Instant due = monotonic_now() + 20500us;
+  int turns = 0;
+  loop.run([&](Instant now) {
+    ++turns;
+    if (now >= due) loop.stop();
+    return due;
+  });
+  EXPECT_LE(turns, 2);
+  EXPECT_GT(loop.idle_time(), 0us);
+}
+
+TEST(EventLoop, SpacesItsRounds) {
+  EventLoop loop;
+  loop.set_round_spacing(2ms);
+  const Instant start = monotonic_now();
+  int turns = 0;
+  loop.run([&](Instant now) {
+    if (++turns == 12) loop.stop();
+    return now;
+  });
+  EXPECT_GE(monotonic_now() - start, 20ms);
+}
+
+TEST(EventLoop, RunsPostedWorkInOrder) {
+  constexpr int kPosts = 20000;
+  EventLoop loop;
+  int done = 0;
+  const std::jthread poster([&] {
+    for (int i = 0; i < kPosts; ++i) loop.post([&, i] { EXPECT_EQ(done++, i); });
+    loop.post([&] { loop.stop(); });
+  });
+  loop.run([](Instant) { return kNever; });
+  EXPECT_EQ(done, kPosts);
+}
+
+TEST(EventLoop, CapsPostedWork) {
+  EventLoop loop;
+  int accepted = 0;
+  for (int i = 0; i < 70000; ++i) accepted += loop.post([] {}) ? 1 : 0;
+  EXPECT_EQ(accepted, 65536);
+}
+
+TEST(EventLoop, ACallbackMayUnwatchItselfAndOthers) {
+  EventLoop loop;
+  std::array sockets = {UdpSocket(loopback_address(0)), UdpSocket(loopback_address(0))};
+  int calls = 0;
+  for (UdpSocket& socket : sockets) {
+    socket.send(socket.local_address(), Bytes{1});
+    socket.flush();
+    loop.watch(socket.descriptor(), [&] {
+      for (const UdpSocket& each : sockets) loop.unwatch(each.descriptor());
+      ++calls;
+      loop.stop();
+    });
+  }
+  loop.run([](Instant) { return kNever; });
+  EXPECT_EQ(calls, 1);
+}
+
+}  // namespace
+}  // namespace holdfast

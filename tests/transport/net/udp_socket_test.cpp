@@ -1,0 +1,105 @@
+#include "transport/net/udp_socket.h"
+
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include <cstdlib>
+#include <system_error>
+#include <thread>
+
+#include "transport/net/addresses.h"
+#include "transport/net/clock.h"
+
+namespace holdfast {
+namespace {
+
+struct Received {
+  std::vector<Bytes> packets;
+  Address from;
+};
+
+Received receive(UdpSocket& socket, std::size_t count) {
+  Received received;
+  for (const Instant limit = monotonic_now() + 10s;
+       received.packets.size() < count && monotonic_now() < limit;) {
+    socket.receive([&](const Address& from, ByteView packet) {
+      received.packets.emplace_back(packet.begin(), packet.end());
+      received.from = from;
+    });
+  }
+  return received;
+}
+
+TEST(UdpSocket, BatchesKeepPacketsApartAndInOrder) {
+  UdpSocket sender(loopback_address(0));
+  UdpSocket receiver(loopback_address(0));
+  std::vector<Bytes> sent;
+  for (int round = 0; round < 10; ++round) {
+    for (const std::size_t size : {1200, 1200, 1200, 300, 300, 1232, 1, 5000, 5000}) {
+      const ByteView packet = sent.emplace_back(size, static_cast<std::uint8_t>(sent.size()));
+      sender.send(receiver.local_address(), packet.first(1), packet.subspan(1));
+    }
+  }
+  sender.flush();
+  const Received received = receive(receiver, sent.size());
+  EXPECT_EQ(received.packets, sent);
+  EXPECT_EQ(received.from, sender.local_address());
+  EXPECT_EQ(sender.counters().sent_bytes, receiver.counters().received_bytes);
+}
+
+TEST(UdpSocket, ABatchHoldsAtMostEight) {
+  UdpSocket socket(loopback_address(0));
+  for (int i = 0; i < 17; ++i) socket.send(socket.local_address(), Bytes(1200));
+  socket.flush();
+  EXPECT_EQ(socket.counters().sent_packets, 17U);
+  EXPECT_EQ(socket.counters().sent_batches, 3U);
+}
+
+TEST(UdpSocket, ARefusedPacketCostsOnlyItself) {
+  UdpSocket socket(loopback_address(0));
+  socket.send(socket.local_address(), Bytes{1});
+  socket.send(loopback_address(0), Bytes{2});
+  socket.send(socket.local_address(), Bytes{3});
+  socket.flush();
+  EXPECT_THAT(receive(socket, 2).packets, testing::ElementsAre(Bytes{1}, Bytes{3}));
+  EXPECT_EQ(socket.counters().unsent_packets, 1U);
+}
+
+TEST(UdpSocket, AWildcardAnswersFromTheAddressThatWasAsked) {
+  UdpSocket server(parse_address("0.0.0.0:0").value());
+  UdpSocket client(loopback_address(0));
+  const Address asked = parse_address("127.0.0.2:" + std::to_string(server.local_address().port)).value();
+  client.send(asked, Bytes{1});
+  client.flush();
+  server.send(receive(server, 1).from, Bytes{2});
+  server.flush();
+  EXPECT_EQ(receive(client, 1).from, asked);
+}
+
+// The route stands for what the kernel learns from one ICMP message, which anyone can send.
+TEST(UdpSocket, BatchesIgnoreAClaimThatThePathIsNarrow) {
+  // A network namespace belongs to a thread.
+  std::thread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs root";
+    // NOLINTNEXTLINE(cert-env33-c): a fixed command
+    ASSERT_EQ(std::system("ip link set lo up && ip route add local 127.0.0.2 dev lo table local mtu 552"), 0);
+    UdpSocket receiver(parse_address("127.0.0.2:0").value());
+    for (const char* local : {"127.0.0.1:0", "[::]:0"}) {
+      UdpSocket sender(parse_address(local).value());
+      for (int i = 0; i < 8; ++i) sender.send(receiver.local_address(), Bytes(1232));
+      sender.flush();
+      ASSERT_EQ(sender.counters().unsent_packets, 0U) << local;
+      EXPECT_EQ(receive(receiver, 8).packets.size(), 8U) << local;
+    }
+  }).join();
+}
+
+TEST(UdpSocket, ATakenPortIsNamed) {
+  const UdpSocket first(loopback_address(0));
+  EXPECT_THAT(
+      [&] { const UdpSocket second(first.local_address()); },
+      testing::ThrowsMessage<std::system_error>(testing::HasSubstr(format_address(first.local_address()))));
+}
+
+}  // namespace
+}  // namespace holdfast
