@@ -1,4 +1,6 @@
-find_package(Boost 1.81 REQUIRED CONFIG)
+# A relay loads no more shared libraries than it must.
+set(Boost_USE_STATIC_LIBS ON)
+find_package(Boost 1.81 REQUIRED CONFIG COMPONENTS url)
 find_package(OpenSSL REQUIRED)
 holdfast_library(holdfast_base holdfast_net)
-target_link_libraries(holdfast_http PRIVATE Boost::headers OpenSSL::SSL Threads::Threads)
+target_link_libraries(holdfast_http PRIVATE Boost::headers Boost::url OpenSSL::SSL Threads::Threads)

@@ -1,27 +1,15 @@
 #include "transport/http/message.h"
 
 #include <boost/beast/http/rfc7230.hpp>
-#include <charconv>
-#include <cstdint>
+#include <boost/url/pct_string_view.hpp>
 
 namespace holdfast::inline transport {
 namespace {
 
+// A value with a broken escape stays as it is, so that a damaged ticket is called damaged, and not missing.
 std::string percent_decoded(std::string_view text) {
-  std::string decoded;
-  while (!text.empty()) {
-    const std::string_view digits = text.substr(1, 2);
-    std::uint8_t byte = 0;
-    if (text.front() == '%' &&
-        std::from_chars(digits.data(), digits.data() + digits.size(), byte, 16).ptr - digits.data() == 2) {
-      decoded.push_back(static_cast<char>(byte));
-      text.remove_prefix(3);
-    } else {
-      decoded.push_back(text.front() == '+' ? ' ' : text.front());
-      text.remove_prefix(1);
-    }
-  }
-  return decoded;
+  const auto escaped = boost::urls::make_pct_string_view(text);
+  return escaped ? escaped->decode({/*space_as_plus=*/true}) : std::string(text);
 }
 
 }  // namespace
