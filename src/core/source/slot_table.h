@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
 #include <span>
 
 #include "core/base/event.h"
 #include "core/base/ids.h"
 #include "core/base/invariant.h"
+#include "core/base/slots.h"
 #include "core/source/source.h"
 
 namespace holdfast::inline core {
@@ -19,18 +19,11 @@ class SlotTable {
     newest_ = request.id;
     invariant(request.kind != FrameKind::kJoinKey, "a join key is made by encode_join_key");
     invariant(is_key(request.kind) || holds_reference(request), "the slot read holds the reference");
-    if (is_key(request.kind)) {
-      held_.fill(request.id);
-    } else if (request.refresh_slot != kNoSlot) {
-      invariant(request.refresh_slot < kSlotCount, "the slot refreshed exists");
-      held_[request.refresh_slot] = request.id;
-    }
+    held_.store(request.kind, request.refresh_slot, request.id);
   }
 
   void keep_only(FrameId reference, std::uint8_t slot) {
-    invariant(slot < kSlotCount, "the slot resumed from exists");
-    held_ = {};
-    held_[slot] = reference;
+    held_.keep_only(slot, reference);
     newest_ = reference;
   }
 
@@ -43,7 +36,7 @@ class SlotTable {
            held_[request.read_slot] == request.reference;
   }
 
-  std::array<FrameId, kSlotCount> held_{};
+  Slots<FrameId> held_;
   FrameId newest_{};
 };
 

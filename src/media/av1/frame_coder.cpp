@@ -24,8 +24,7 @@ void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
   coder_->start_from(slot, decoded);
   viewer_.start_from(coder_->blank_key(), *decoded);
   has_slots_ = true;
-  spine_pictures_ = {};
-  spine_pictures_[slot] = decoded;
+  spine_pictures_.keep_only(slot, decoded);
   spine_ = {{slot, decoded}};
 }
 
@@ -48,8 +47,8 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   quantizer_.spend(payload.size());
   if (request.kind != FrameKind::kInner) {
     extend_spine(request, *shown, payload, change.bytes, quality);
-  } else if (request.refresh_slot != kNoSlot) {
-    spine_pictures_[request.refresh_slot] = nullptr;
+  } else {
+    spine_pictures_.store(request.kind, request.refresh_slot, nullptr);
   }
   return payload;
 }
@@ -60,8 +59,7 @@ void FrameCoder::extend_spine(const EncodeRequest& request, PictureView decoded,
   invariant(key || request.refresh_slot != kNoSlot, "a spine frame is kept in a slot");
   const SlotPicture reference{request.read_slot, key ? nullptr : spine_pictures_[request.read_slot]};
   spine_.decoded = {key ? std::uint8_t{0} : request.refresh_slot, std::make_shared<Picture>(decoded)};
-  if (key) spine_pictures_.fill(spine_.decoded.picture);
-  spine_pictures_[spine_.decoded.slot] = spine_.decoded.picture;
+  spine_pictures_.store(request.kind, request.refresh_slot, spine_.decoded.picture);
 
   Page& page = spine_.page;
   // A long scroll is guessed to be as large, but then costs far less, since it takes most from its reference.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
+#include "core/base/slots.h"
 #include "core/source/source.h"
 #include "media/av1/dav1d_decoder.h"
 #include "media/av1/picture.h"
@@ -37,7 +37,7 @@ class FrameCoder {
   Dav1dDecoder viewer_{kCheckingThreads};
   Quantizer quantizer_;
   bool has_slots_ = false;
-  std::array<SharedPicture, kSlotCount> spine_pictures_;
+  Slots<SharedPicture> spine_pictures_;
   Spine spine_;
 };
 

@@ -23,19 +23,18 @@ SlotCoder::SlotCoder(PictureSize size) : encoder_(size) {
 }
 
 const Picture& SlotCoder::original(std::uint8_t slot) const {
-  invariant(slot < kSlotCount && originals_[slot] != nullptr, "the slot read holds a picture");
+  invariant(originals_[slot] != nullptr, "the slot read holds a picture");
   return *originals_[slot];
 }
 
 void SlotCoder::start_from(std::uint8_t slot, const SharedPicture& decoded) {
-  originals_ = {};
-  originals_[slot] = decoded;
+  originals_.keep_only(slot, decoded);
   encoder_.load(slot, *decoded);
   compare_with(decoded, slot);
 }
 
 Bytes SlotCoder::encode_key(const SharedPicture& picture, int quantizer) {
-  originals_.fill(picture);
+  originals_.store(FrameKind::kSharedKey, kNoSlot, picture);
   return encode(picture, kKey, {quantizer, quantizer == kLosslessQuantizer ? kFastestSpeed : kUsualSpeed});
 }
 
@@ -51,7 +50,7 @@ Bytes SlotCoder::predict(const SharedPicture& picture, const EncodeRequest& requ
   // A palette makes a photograph up to six times as large, and takes twice the time.
   Effort effort{quality.quantizer, kUsualSpeed, !change.is_photo || quality.is_sharper};
   if (change.bytes >= kLargeFrameBytes || change.is_photo) effort.speed = may_hurry ? fastest : kBriskSpeed;
-  if (request.refresh_slot != kNoSlot) originals_[request.refresh_slot] = picture;
+  originals_.store(request.kind, request.refresh_slot, picture);
   return encode(picture, request, effort);
 }
 

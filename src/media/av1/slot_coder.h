@@ -1,7 +1,6 @@
 #pragma once
 
-#include <array>
-
+#include "core/base/slots.h"
 #include "core/source/source.h"
 #include "media/av1/aom_encoder.h"
 #include "media/av1/change_guess.h"
@@ -40,7 +39,7 @@ class SlotCoder {
 
   AomEncoder encoder_;
   Bytes blank_key_;
-  std::array<SharedPicture, kSlotCount> originals_;
+  Slots<SharedPicture> originals_;
   // libaom finds what moved by comparing with one of these inputs, whatever the reference is.
   SharedPicture last_input_;
   SharedPicture last_spine_input_;

@@ -41,7 +41,7 @@ void Replica::poll(Instant now, bool leads) {
 // The newest frame that can be decoded, as an anchor or a new term may bypass others.
 SharedFrame Replica::next_frame() {
   const auto& spine = cache_.spine();
-  const SharedFrame key =
+  SharedFrame key =
       cache_.newest_key_id() > std::max(position_, undecodable_) ? cache_.newest_key() : nullptr;
   if (key && cache_.spine_trail(position_, key->header().captured) > kWorthAKey) return key;
   bool has_passed_reference = false;
@@ -49,7 +49,7 @@ SharedFrame Replica::next_frame() {
     const FrameHeader& header = (*frame)->header();
     if (header.id <= position_) break;
     if (is_key(header.kind)) return *frame;
-    const Slot& slot = slots_[header.read_slot];
+    const HeldPicture& slot = slots_[header.read_slot];
     if (slot.id == header.reference && slot.checksum == header.reference_checksum) return *frame;
     has_passed_reference = has_passed_reference || header.reference <= position_;
   }
@@ -62,12 +62,8 @@ void Replica::decode(Instant now, const CutFrame& cut) {
   const std::optional<Frame> frame = Frame::verify({cut.sealed().begin(), cut.sealed().end()});
   invariant(frame.has_value(), "a cached frame verifies");
   const FrameHeader& header = frame->header();
-  const Slot picture{header.id, frame->picture_checksum()};
-  if (is_key(header.kind)) {
-    slots_.fill(picture);
-  } else if (header.refresh_slot < kSlotCount) {
-    slots_[header.refresh_slot] = picture;
-  }
+  const HeldPicture picture{header.id, frame->picture_checksum()};
+  slots_.store(header.kind, header.refresh_slot, picture);
   position_ = header.id;
   checksum_ = picture.checksum;
   decoding_ = verification_of(header, picture.checksum);

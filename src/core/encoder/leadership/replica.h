@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
+#include "core/base/slots.h"
 #include "core/fleet/frame_cache.h"
 #include "core/source/source.h"
 
@@ -30,11 +30,6 @@ class Replica {
   [[nodiscard]] std::optional<FrameHeader> picture() const;
 
  private:
-  struct Slot {
-    FrameId id{};
-    std::uint64_t checksum = 0;
-  };
-
   [[nodiscard]] SharedFrame next_frame();
   void decode(Instant now, const CutFrame& cut);
 
@@ -44,7 +39,7 @@ class Replica {
   Epoch epoch_{};
   FrameId position_{};
   std::uint64_t checksum_ = 0;
-  std::array<Slot, kSlotCount> slots_{};
+  Slots<HeldPicture> slots_;
   std::optional<Event> decoding_;
   FrameId undecodable_{};  // keys up to this frame lead to one that the decoder refused
 };

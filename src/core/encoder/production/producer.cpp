@@ -147,7 +147,7 @@ void Producer::begin_term(Instant now, Capture& capture) {
   if (!source_.resume(now, picture->id, slot)) return;
   needs_shared_key_ = false;
   serial_ = picture->serial + (number - capture_of(picture->id) - 1);
-  slot_checksums_[slot] = inheritance_.picture_checksum;
+  slot_checksums_.keep_only(slot, inheritance_.picture_checksum);
   planner_.resume(picture->id, slot);
 }
 
@@ -282,8 +282,7 @@ void Producer::publish(Instant now, const Encoded& encoded) {
 void Producer::account(Instant now, const Frame& frame) {
   const FrameHeader& header = frame.header();
   newest_made_ = header.id;
-  if (header.kind == FrameKind::kSharedKey) slot_checksums_.fill(frame.picture_checksum());
-  if (header.refresh_slot != kNoSlot) slot_checksums_[header.refresh_slot] = frame.picture_checksum();
+  slot_checksums_.store(header.kind, header.refresh_slot, frame.picture_checksum());
   if (header.on_spine()) {
     planner_.on_spine_made(frame.payload().size());
     holdings_changed_ = true;

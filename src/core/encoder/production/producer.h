@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
+#include "core/base/slots.h"
 #include "core/base/token_bucket.h"
 #include "core/encoder/leadership/key_fence.h"
 #include "core/encoder/leadership/standby.h"
@@ -93,7 +93,7 @@ class Producer {
   std::optional<Encoded> held_key_;  // until the fence lets it out
   Instant held_since_ = kLongAgo;
   bool is_key_unaccepted_ = false;  // it is out, and no relay has said that it has it
-  std::array<std::uint64_t, kSlotCount> slot_checksums_{};
+  Slots<std::uint64_t> slot_checksums_;
 };
 
 }  // namespace holdfast::inline core

@@ -47,7 +47,7 @@ ReferenceStore::Outcome ReferenceStore::accept_key(Frame frame, RelayId from) {
 }
 
 bool ReferenceStore::holds_reference_of(const FrameHeader& header) const {
-  Slot slot = slots_[header.read_slot];
+  HeldPicture slot = slots_[header.read_slot];
   for (const Queued& queued : queue_) {
     const FrameHeader& earlier = queued.frame.header();
     if (earlier.id > header.id) break;
@@ -103,14 +103,13 @@ std::optional<ReferenceStore::Queued> ReferenceStore::take() {
   Queued next = std::move(queue_.front());
   queue_.pop_front();
   const FrameHeader& header = next.frame.header();
-  const Slot read = is_key(header.kind) ? Slot{} : slots_[header.read_slot];
-  const Slot picture{header.id, next.frame.decoded_over(read.checksum)};
+  const HeldPicture read = is_key(header.kind) ? HeldPicture{} : slots_[header.read_slot];
+  const HeldPicture picture{header.id, next.frame.decoded_over(read.checksum)};
   if (read.id != header.reference || picture.checksum != next.frame.picture_checksum()) {
     withdraw();
     return std::nullopt;
   }
-  if (is_key(header.kind)) slots_.fill(picture);
-  if (header.refresh_slot < kSlotCount) slots_[header.refresh_slot] = picture;
+  slots_.store(header.kind, header.refresh_slot, picture);
   decoded_ = header.id;
   decoded_serial_ = header.serial;
   next.checksum = picture.checksum;

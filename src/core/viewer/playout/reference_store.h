@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/base/run.h"
+#include "core/base/slots.h"
 #include "core/wire/frame.h"
 #include "core/wire/viewer_messages.h"
 
@@ -47,11 +48,6 @@ class ReferenceStore {
   [[nodiscard]] FrameId decoded() const { return decoded_; }
 
  private:
-  struct Slot {
-    FrameId id{};
-    std::uint64_t checksum = 0;
-  };
-
   Outcome accept_key(Frame frame, RelayId from);
   [[nodiscard]] bool is_awaited(FrameId id) const;
   [[nodiscard]] bool holds_reference_of(const FrameHeader& header) const;
@@ -63,7 +59,7 @@ class ReferenceStore {
   Recorder& recorder_;
   Confirmations confirmed_;
   std::deque<Queued> queue_;
-  std::array<Slot, kSlotCount> slots_{};
+  Slots<HeldPicture> slots_;
   Term newest_term_{};
   FrameId newest_spine_{};
   FrameId decoded_{};
