@@ -256,7 +256,8 @@ Load Children::load(Instant now) const {
 wire::Requests Children::requests(Instant now, wire::Requests own) const {
   for (const auto& child : children_) {
     const wire::Requests its = child->requests(now);
-    own.least_term = std::max(own.least_term, its.least_term);
+    if (child->progress() && child->progress()->run.epoch == cache_.epoch())
+      own.least_term = std::max(own.least_term, its.least_term);
     // Spares may feed each other in a ring, around which these would go for ever.
     if (child->attach().role == wire::ChildRole::kSpare) continue;
     own.key = own.key || (its.key && !child->awaits_key(cache_));

@@ -144,7 +144,10 @@ class Relay::Core final : private Uplink::Listener {
     membership_.end_session(viewers_.seats());
   }
 
-  void on_new_epoch() override { membership_.end_epoch(viewers_.seats()); }
+  void on_new_epoch() override {
+    membership_.end_epoch(viewers_.seats());
+    has_new_frame_ = true;  // so that no request of the old epoch is passed on
+  }
   void on_new_run(Instant now) override { children_.hurry_beacons(now); }
 
   void update_welcome(Instant now) {

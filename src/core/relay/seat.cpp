@@ -138,7 +138,7 @@ Instant Seat::deadline() const {
 }
 
 Term Seat::least_term(Instant now) const {
-  const Term least = gate_.report().least_term;
+  const Term least = gate_.least_term(context_.stream.cache.epoch());
   if (least <= context_.stream.stream_status.run.term || now - admitted_at_ < kBriefHelp) return {};
   return start_of(least) < context_.stream.clock.at(now) + kLongestSuspension ? least : Term{};
 }

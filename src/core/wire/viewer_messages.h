@@ -12,7 +12,8 @@ struct ViewerReport {
   Confirmations confirmed;
   FrameId newest_spine{};
   FrameId decoded{};  // nothing up to this frame is of use any more
-  Term least_term{};  // of this relay's epoch: any earlier run began before one that it has shown
+  Term least_term{};  // any earlier run of the epoch below began before one that it has shown
+  std::uint32_t least_term_epoch = 0;  // the low half
   std::uint32_t keys_verified = 0;
   std::uint32_t freezes = 0;
   std::uint32_t decode_fps = 0;  // what its decoder manages; zero while it keeps up
@@ -32,6 +33,7 @@ struct ViewerReport {
     io.number(self.newest_spine);
     io.number(self.decoded);
     io.number(self.least_term);
+    io.fixed(self.least_term_epoch);
     io.number(self.keys_verified);
     io.number(self.freezes);
     io.number(self.decode_fps);

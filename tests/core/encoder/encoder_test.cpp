@@ -3,6 +3,8 @@
 #include "core/encoder/leadership/key_limiter.h"
 #include "core/wire/server_messages.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/core_kit/field_setter.h"
+#include "core/wire/viewer_messages.h"
 
 namespace holdfast {
 namespace {
@@ -45,6 +47,25 @@ TEST(Encoder, HasItsFirstKeyReadyWhenTheLimiterOpens) {
   const Instant began = fleet.now();
   fleet.run(3s);
   EXPECT_EQ(fleet.events(EventKind::kMade).front().at - began, KeyLimiter::kSpacing);
+}
+
+TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_viewer(fleet.add_relay());
+  const std::size_t liar = fleet.add_viewer(1);
+  fleet.run(6s);
+  std::uint32_t term = 100'000;
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop == Hop::kViewerToRelay && packet.viewer == liar)
+      rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& each) { each.report.least_term = Term{term += 4}; });
+    return true;
+  };
+  const Instant from = fleet.now();
+  const std::uint64_t shown = fleet.viewer(0).status(from).frames_displayed;
+  fleet.run(30s);
+  EXPECT_GE(fleet.events(EventKind::kLed, from).size(), 1U);
+  EXPECT_LE(fleet.events(EventKind::kLed, from).size(), 5U);
+  EXPECT_GT(fleet.viewer(0).status(fleet.now()).frames_displayed - shown, 890U);
 }
 
 TEST(Encoder, SkipsCapturesToStayUnderItsCap) {

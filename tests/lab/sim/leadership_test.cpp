@@ -30,6 +30,12 @@ TEST(Leadership, ARestartedEncoderGoesOnWithTheEpochThatWasHeardLast) {
   EXPECT_EQ(leads[2].event.epoch, leads[1].event.epoch);
 }
 
+TEST(Leadership, TakesNoTermFromAReportOfAnotherEpoch) {
+  const SimulatedRun run(load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/term_of_another_epoch.json"));
+  EXPECT_EQ(run.failures(), "");
+  for (const auto& [at, event] : run.events(EventKind::kLed)) EXPECT_LT(raw(term_of(event.frame)), 1500) << at.count();
+}
+
 TEST(Leadership, OneLeaderReachesBothSitesThroughTheRelayThatJoinsThem) {
   const SimulatedRun run = run_case("bridge-flap");
   EXPECT_EQ(run.failures(), "");

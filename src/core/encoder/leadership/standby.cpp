@@ -139,7 +139,9 @@ void Standby::fetch(Instant now) {
   const bool is_stalled =
       donor != nullptr && now - progressed_at_ > kStalledFetch + 2 * donor->path().round_trip();
   const bool is_hopeless = donor != nullptr && !leads_on(*donor);
-  if (donor == nullptr || donor->progress()->newest_spine == FrameId{} || is_ready()) ready_at_ = now;
+  // A new key would be as slow to fetch as the one that is on its way.
+  const bool is_fetching_key = replica_.position() == FrameId{} && !is_stalled && !assembler_.empty();
+  if (donor == nullptr || donor->progress()->newest_spine == FrameId{} || is_fetching_key || is_ready()) ready_at_ = now;
   if (feed_ && (now >= feed_->lease_end() || (is_stalled && !is_hopeless && !replica_.is_busy()))) {
     feed_->close(now);
     feed_.reset();

@@ -15,8 +15,6 @@ constexpr Duration kStaleKey = 3s;
 constexpr Duration kSameCapture = 16ms;
 // By then every relay that can hear a new leader has come to it, and been counted.
 constexpr Duration kElectionLasts = 1s;
-// However often it is asked for.
-constexpr Duration kShortestTerm = 1s;
 // The frame after a shared key pays for all that has changed since.
 constexpr Duration kLongestHold = 700ms;
 // The share of the stream's bytes that requested anchors may add.
@@ -72,7 +70,11 @@ void Producer::record_term(EventKind kind) {
 }
 
 bool Producer::is_elected(Instant now) const {
-  return inheritance_.is_elected && source_time(now) - *inheritance_.source_now < kElectionLasts;
+  return inheritance_.is_elected && time_led(now) < kElectionLasts;
+}
+
+Duration Producer::time_led(Instant now) const {
+  return source_time(now) - inheritance_.source_now.value_or(kFirstSourceTime);
 }
 
 bool Producer::is_key_on_its_way() const {
@@ -98,7 +100,7 @@ bool Producer::is_making_key() const {
 // The oldest that can still be shown in time, or else the newest. Viewers have nothing else in hand just
 // after a takeover.
 std::optional<Capture> Producer::next_capture(Instant now) {
-  const bool is_taking_over = source_time(now) - start_of(term_) < kElectionLasts;
+  const bool is_taking_over = time_led(now) < kElectionLasts;
   const Duration patience = is_taking_over ? playout_ * 5 / 4 : playout_ / 3;
   std::optional<Capture> newest;
   while (std::optional<Capture> capture = source_.take_capture(now)) {
@@ -159,9 +161,7 @@ bool Producer::is_term_too_low(Instant now) const {
 void Producer::renew_term(Instant now, Capture& capture) {
   const std::optional<FrameHeader> picture = replica_.picture();
   const bool has_picture = needs_shared_key_ || (picture && picture->id == cache_.newest_spine());
-  const bool is_young =
-      source_time(now) >= start_of(term_) && source_time(now) - start_of(term_) < kShortestTerm;
-  if (!has_picture || is_young || is_making_key()) return;
+  if (!has_picture || is_making_key() || !renewals_.try_spend(now, 1)) return;
   record_term(EventKind::kSteppedDown);
   if (!needs_shared_key_) recorder_.record(verification_of(*picture, replica_.checksum()));
   term_ = next_term(source_time(now), children_.requests(now, {}).least_term, raw(term_) % 2);
@@ -206,7 +206,8 @@ void Producer::start_join_key(Instant now) {
     return;
   }
   const FrameHeader& spine = cache_.spine().back()->header();
-  if (term_of(spine.id) != term_ || is_term_too_low(now)) return;
+  // A new term waits for the key in hand, and then makes it useless to whoever asked.
+  if (term_of(spine.id) != term_ || (is_term_too_low(now) && renewals_.tokens(now) >= 1)) return;
   keying_ = {.epoch = spine.epoch,
              .id = spine.id,
              .serial = spine.serial,

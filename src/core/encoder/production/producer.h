@@ -55,6 +55,7 @@ class Producer {
   void begin_term(Instant now, Capture& capture);
   [[nodiscard]] bool is_term_too_low(Instant now) const;
   void renew_term(Instant now, Capture& capture);
+  [[nodiscard]] Duration time_led(Instant now) const;
   void note_capture(Instant now, const Capture& capture);
   void start_frame(Instant now, const Capture& capture, const Plan& plan);
   void start_join_key(Instant now);
@@ -81,6 +82,7 @@ class Producer {
   Duration playout_;
   ReferencePlanner planner_;
   TokenBucket byte_budget_;
+  TokenBucket renewals_{0.1, 2};  // of the term, which any viewer can ask for
   bool has_begun_ = false;
   FrameId newest_made_{};
   FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key

@@ -88,7 +88,7 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const Duration key_wait = std::max(view.stream.stream_status.first_key_at - view.source_now, Duration{});
   const bool is_cached_key_of_use = key && key->header().id > view.position &&
                                     (view.gate.report().confirmed.epoch == cache.epoch() ||
-                                     term_of(key->header().id) >= view.gate.report().least_term);
+                                     term_of(key->header().id) >= view.gate.least_term(cache.epoch()));
   const bool is_next_key_late =
       blank_since_ < view.now + key_wait - kLongestKeyWait && is_cached_key_of_use &&
       cached.age < kOldestStandInKey &&

@@ -41,7 +41,8 @@ void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sen
                       .decoded = position == FrameId{} ? FrameId{} : gate.report().decoded};
   // What it needs is decided afresh once it answers again, or once the leader has reached a term that it can
   // follow.
-  if (is_out_of_touch(view) || gate.report().least_term > term_of(stream.cache.newest())) {
+  if (is_out_of_touch(view) ||
+      std::max(gate.least_term(stream.cache.epoch()), term_of(position)) > term_of(stream.cache.newest())) {
     sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
     catch_up_.give_up();
     return;

@@ -43,6 +43,10 @@ class Gate {
 
   [[nodiscard]] const wire::ViewerReport& report() const { return heard_; }
 
+  // The viewer can follow no earlier run of this epoch.
+  [[nodiscard]] Term least_term(Epoch epoch) const {
+    return heard_.least_term_epoch == wire::epoch_tag(epoch) ? heard_.least_term : Term{};
+  }
   // Its newest spine frame of this epoch, or zero if it has no picture.
   [[nodiscard]] FrameId position(Epoch epoch) const {
     return heard_.confirmed.epoch == epoch ? heard_.newest_spine : FrameId{};

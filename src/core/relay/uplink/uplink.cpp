@@ -149,6 +149,7 @@ void Uplink::begin_epoch(Epoch epoch) {
   stream_.stream_status = {.max_kbps = stream_.stream_status.max_kbps, .fleet = stream_.stream_status.fleet};
   assembler_ = {};
   awaited_spine_ = {};
+  requests_ = {};
   listener_.on_new_epoch();
 }
 
@@ -205,7 +206,8 @@ void Uplink::poll(Instant now) {
     if (!*slot) continue;
     wire::Requests requests = requests_;
     // Only a lower term can have kept it from that run.
-    if (offers_better_run(now, **slot)) requests.least_term = stream_.stream_status.run.term;
+    if (offers_better_run(now, **slot) && (*slot)->beacon()->stream_status.run.epoch == stream_.cache.epoch())
+      requests.least_term = stream_.stream_status.run.term;
     (*slot)->poll(now, requests, told);
   }
   for (Slot& slot : encoders_) {

@@ -510,8 +510,8 @@ wire::ViewerReport Links::next_report(Instant now, const Link& link) {
       .dropped = link.seat.has_vouched && !is_handing_over,
       .wants_offers = is_primary ? !has_spare_ : is_leaving_ && !has_spare_};
   playout_.describe(report);
-  if (link.state == State::kSeated)
-    report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
+  report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
+  report.least_term_epoch = wire::epoch_tag(link.seat.notice.epoch);
   return report;
 }
 

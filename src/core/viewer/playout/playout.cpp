@@ -29,15 +29,18 @@ Term Playout::least_term(Instant now, Epoch epoch, SourceTime source_now) const 
   const Run own = store_.run();
   if (own == Run{} || epoch == Epoch{}) return {};
   if (epoch == own.epoch) return own.term;
-  const Duration age = presenter_.source_now(now) - start_of(own.term);
+  // A term can be ahead of its clock, if that has stood still.
+  const Duration age = std::max(presenter_.source_now(now) - start_of(own.term), now - run_seen_at_);
   return term_at(source_now - std::max(age - kAgeError, Duration{}));
 }
 
 bool Playout::accept(Instant now, Frame frame, RelayId from) {
   using enum ReferenceStore::Outcome;
   const FrameHeader header = frame.header();
+  const Run before = store_.run();
   const ReferenceStore::Outcome outcome = store_.accept(std::move(frame), from);
   if (outcome == kRejected) return false;
+  if (store_.run() != before) run_seen_at_ = now;
   ++counts_.verified;
   if (is_key(header.kind)) ++counts_.keys;
   if (outcome != kVerified) presenter_.on_arrival(now, header);

@@ -83,9 +83,9 @@ Instant Presenter::due_at(Instant now) const {
 std::optional<Instant> Presenter::restart_at() const {
   const Duration round_trip = delay_.round_trip();
   const std::size_t in_hand = store_.queue().size();
+  const Instant promised_at = std::min(welcomed_at_, resumed_at_) + kFirstPictureDue;
   if (displayed_ == FrameId{} && in_hand < (round_trip > 2 * kFrameInterval ? 3 : 2))
-    return std::min(resumed_at_ + round_trip + kBreak,
-                    std::min(welcomed_at_, resumed_at_) + kFirstPictureDue);
+    return std::min(resumed_at_ + round_trip + kBreak, promised_at);
   if (in_hand == 1 && first().on_spine() && resumed_at_ - displayed_at_ > kBreak)
     return resumed_at_ + round_trip / 7;
   return std::nullopt;
