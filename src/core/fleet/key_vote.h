@@ -8,7 +8,7 @@ namespace holdfast::inline core {
 
 inline constexpr Duration kKeySpacing = 2030ms;  // clocks drift
 // A key may go out only this soon after the vote request that was consented to.
-inline constexpr Duration kConsentLife = 250ms;
+inline constexpr Duration kConsentLife = 330ms;
 
 // One voter's part in keeping two encoders' keys apart. Having consented to one encoder's key, it consents to
 // no other's until that key is 2 s old.

@@ -2,9 +2,9 @@
 
 #include "core/encoder/leadership/key_limiter.h"
 #include "core/wire/server_messages.h"
-#include "kits/core_kit/mini_fleet.h"
-#include "kits/core_kit/field_setter.h"
 #include "core/wire/viewer_messages.h"
+#include "kits/core_kit/field_setter.h"
+#include "kits/core_kit/mini_fleet.h"
 
 namespace holdfast {
 namespace {
@@ -49,6 +49,24 @@ TEST(Encoder, HasItsFirstKeyReadyWhenTheLimiterOpens) {
   EXPECT_EQ(fleet.events(EventKind::kMade).front().at - began, KeyLimiter::kSpacing);
 }
 
+TEST(Encoder, ThatLeadsAgainAfterASuspensionTakesUpTheClockOfItsSuccessor) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_viewer(fleet.add_relay());
+  fleet.run(8s);
+  fleet.suspend_encoder(30s);
+  fleet.run(29900ms);
+  SourceTime told{};
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop == Hop::kToViewer)
+      rewrite<wire::Notice>(packet.bytes, [&](wire::Notice& each) { told = each.source_now; });
+    return packet.hop > Hop::kServerToRelay ||
+           (packet.from != MiniFleet::kSecondEncoder && packet.to != MiniFleet::kSecondEncoder);
+  };
+  fleet.run(6s);
+  EXPECT_GT(told, 43s);
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
+}
+
 TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
   MiniFleet fleet(steady_screen(4000));
   fleet.add_viewer(fleet.add_relay());
@@ -57,7 +75,8 @@ TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
   std::uint32_t term = 100'000;
   fleet.tamper = [&](Packet& packet) {
     if (packet.hop == Hop::kViewerToRelay && packet.viewer == liar)
-      rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& each) { each.report.least_term = Term{term += 4}; });
+      rewrite<wire::Feedback>(packet.bytes,
+                              [&](wire::Feedback& each) { each.report.least_term = Term{term += 4}; });
     return true;
   };
   const Instant from = fleet.now();

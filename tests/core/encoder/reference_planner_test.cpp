@@ -51,6 +51,13 @@ TEST(ReferencePlanner, BuildsAShallowTree) {
   EXPECT_EQ(references, ids(1, 1, 3, 1, 5, 5, 7, 1));
 }
 
+TEST(ReferencePlanner, HasStepsOfTwelveAtThirtyFramesASecond) {
+  Planning planning(tree_shape(30));
+  std::vector<FrameId> references;
+  for (int count = 0; count < 12; ++count) references.push_back(planning.frame().reference);
+  EXPECT_EQ(references, ids(1, 1, 3, 1, 5, 5, 7, 5, 9, 9, 11, 1));
+}
+
 TEST(ReferencePlanner, LeavesEachSpineFrameInItsSlotForFiveMoreSteps) {
   Planning planning;
   std::set<std::uint8_t> slots;

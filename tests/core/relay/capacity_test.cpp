@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/wire/viewer_messages.h"
+#include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
 
 namespace holdfast {
@@ -89,6 +91,13 @@ TEST(ARelayThatLosesCapacity, KeepsThoseForWhomThereIsNoRoom) {
 
 TEST(ARelayThatLosesCapacity, KeepsItsViewersLiveAtALowerRateAndRefusesNewcomers) {
   LosingCapacity run(0);
+  // The default budget would hide a queue.
+  run.fleet.tamper = [](Packet& packet) {
+    if (packet.hop == Hop::kToViewer)
+      rewrite<wire::Notice>(packet.bytes, [](wire::Notice& each) { each.playout = 64ms; });
+    return true;
+  };
+  run.fleet.run(1s);
   run.fleet.relay(1).set_cpu_budget({.seats = 4, .deepest_level = 1});
   const std::uint64_t shown = run.fleet.viewer(0).status(run.fleet.now()).frames_displayed;
   run.fleet.run(1s);
@@ -97,7 +106,7 @@ TEST(ARelayThatLosesCapacity, KeepsItsViewersLiveAtALowerRateAndRefusesNewcomers
   EXPECT_NEAR(static_cast<double>(run.fleet.viewer(0).status(run.fleet.now()).frames_displayed - shown), 75,
               5);
   EXPECT_LT(run.longest_gap(), 200ms);
-  EXPECT_LT(run.fleet.viewer(0).status(run.fleet.now()).delay, kDefaultPlayout + 60ms);
+  EXPECT_LT(run.fleet.viewer(0).status(run.fleet.now()).delay, 150ms);
   EXPECT_EQ(run.viewers_at(1), LosingCapacity::kViewers);
   EXPECT_FALSE(run.fleet.viewer(newcomer).status(run.fleet.now()).seated);
   EXPECT_EQ(run.fleet.events(EventKind::kTurnedAway, run.calm_until).at(0).event.count,

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kUsualLateness = 15ms;
 
-class ThePresenter : public testing::Test, private ViewerHost {
+class ThePresenter : public testing::Test, protected ViewerHost {
  protected:
   struct Shown {
     Instant at;
@@ -33,19 +33,19 @@ class ThePresenter : public testing::Test, private ViewerHost {
       if (id % 2 != 0) spine = frame;
       arrivals.emplace(arrival(id), frame);
     }
-    Playout playout(ViewerId{}, *this, recorder_, decode_time);
-    for (now_ = captured_at(1); now_ < captured_at(frames) + 100ms; now_ += 1ms) {
-      if (now_ >= asleep.first && now_ < asleep.second) continue;
-      if (now_ - asleep.second < 1ms && now_ >= asleep.second) playout.on_woken(now_);
-      playout.on_notice(now_,
+    Playout playout(ViewerId{}, *this, recorder, decode_time);
+    for (now = captured_at(1); now < captured_at(frames) + 100ms; now += 1ms) {
+      if (now >= asleep.first && now < asleep.second) continue;
+      if (now - asleep.second < 1ms && now >= asleep.second) playout.on_woken(now);
+      playout.on_notice(now,
                         {.epoch = kEpoch,
-                         .source_now = now_.time_since_epoch(),
+                         .source_now = now.time_since_epoch(),
                          .playout = budget,
                          .round_trip = round_trip},
                         Carrier::kWebTransport);
-      for (; !arrivals.empty() && arrivals.begin()->first <= now_; arrivals.erase(arrivals.begin()))
-        playout.accept(now_, arrivals.begin()->second, RelayId{});
-      playout.poll(now_);
+      for (; !arrivals.empty() && arrivals.begin()->first <= now; arrivals.erase(arrivals.begin()))
+        playout.accept(now, arrivals.begin()->second, RelayId{});
+      playout.poll(now);
     }
   }
 
@@ -75,6 +75,8 @@ class ThePresenter : public testing::Test, private ViewerHost {
   Duration decode_time{};
   std::pair<Instant, Instant> asleep{kLongAgo, kLongAgo};
   std::vector<Shown> shown;
+  Instant now;
+  NullRecorder recorder;
 
  private:
   void connect(ConnectionId /*connection*/, std::string_view /*contact*/, Carrier /*carrier*/) override {}
@@ -83,11 +85,8 @@ class ThePresenter : public testing::Test, private ViewerHost {
   void play(const SoundOrder& /*order*/) override {}
   bool decoder_ready() override { return true; }
   void decode(const DecodeOrder& order) override {
-    if (order.display) shown.push_back({order.show_at, now_, raw(order.frame)});
+    if (order.display) shown.push_back({order.show_at, now, raw(order.frame)});
   }
-
-  Instant now_;
-  NullRecorder recorder_;
 };
 
 TEST_F(ThePresenter, ShowsEachFrameTheBudgetAfterItsCapture) {
@@ -109,6 +108,33 @@ TEST_F(ThePresenter, MovesBackForALinkOnWhichFramesAreOftenLater) {
   play(600, [](std::uint64_t id) { return captured_at(id) + 400ms; });
   EXPECT_GE(last_delay_ms(), 400);
   EXPECT_LT(shown.back().at - shown[shown.size() - 2].at, 40ms);
+}
+
+TEST_F(ThePresenter, ComesBackToTheBudgetWhenTheLinkRecovers) {
+  play(1800, [](std::uint64_t id) {
+    return std::max(captured_at(id), id < 600 ? captured_at(id) + 400ms : captured_at(613));
+  });
+  EXPECT_NEAR(last_delay_ms(), 240, 2);
+}
+
+TEST_F(ThePresenter, ShowsAFrameEarlyRatherThanStayFrozenWithItInHand) {
+  Playout playout(ViewerId{}, *this, recorder);
+  const Frame key = shared_key(1);
+  now = captured_at(1);
+  playout.on_notice(now, {.epoch = kEpoch, .source_now = capture_time(1)}, Carrier::kWebTransport);
+  for (const Frame& frame :
+       {key, predicted(30, FrameKind::kSpine, key, 1), predicted(31, FrameKind::kInner, key)})
+    playout.accept(now, frame, RelayId{});
+  for (; now < captured_at(1) + 340ms; now += 1ms) playout.poll(now);
+  EXPECT_TRUE(was_shown(30));
+}
+
+TEST_F(ThePresenter, ShowsOldPicturesAtOnceAfterAShortSleep) {
+  asleep = {captured_at(60), captured_at(100)};
+  play(200, [&](std::uint64_t id) {
+    return id < 60 ? captured_at(id) : std::max(captured_at(id), asleep.second + (id < 64 ? 0ms : 500ms));
+  });
+  EXPECT_TRUE(was_shown(63));
 }
 
 TEST_F(ThePresenter, HidesAHoleThatTheFramesInHandCover) {

@@ -1,4 +1,5 @@
 // Splits, heals, and fleets that have forgotten who led.
+#include "core/base/run.h"
 #include "run.h"
 
 namespace holdfast {
@@ -31,9 +32,12 @@ TEST(Leadership, ARestartedEncoderGoesOnWithTheEpochThatWasHeardLast) {
 }
 
 TEST(Leadership, TakesNoTermFromAReportOfAnotherEpoch) {
-  const SimulatedRun run(load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/term_of_another_epoch.json"));
+  const SimulatedRun run(
+      load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/term_of_another_epoch.json"));
   EXPECT_EQ(run.failures(), "");
-  for (const auto& [at, event] : run.events(EventKind::kLed)) EXPECT_LT(raw(term_of(event.frame)), 1500) << at.count();
+  std::map<Epoch, TrueTime> began;
+  for (const auto& [at, event] : run.events(EventKind::kLed))
+    EXPECT_LT(start_of(term_of(event.frame)), at - began.try_emplace(event.epoch, at).first->second + 1200ms);
 }
 
 TEST(Leadership, OneLeaderReachesBothSitesThroughTheRelayThatJoinsThem) {
@@ -57,6 +61,13 @@ TEST(Leadership, JoinersAreToldWhyWhenMostVotersAreLostWithTheLeader) {
   EXPECT_EQ(run.report.viewers.refused, 10);
   for (const auto& [at, event] : run.events(EventKind::kRefused))
     EXPECT_EQ(event.count, raw(RefusalReason::kNoKey));
+}
+
+TEST(Leadership, MakesKeysWithVotersThatAreFarAway) {
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 25, "encoder_link": {"rtt_ms": 230},
+      "cohorts": [{"name": "class", "link": "plain", "count": 10, "relays": [0, 3], "zipf": 0, "joins": [{"from_s": 12, "to_s": 13, "count": 10}]}]})"));
+  EXPECT_EQ(describe_failures(run.report, true), "");
+  EXPECT_EQ(live_after(run, 24s), 10);
 }
 
 TEST(Leadership, AKeyThatAPauseHeldBackPutsOffTheNext) {

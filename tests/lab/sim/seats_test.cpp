@@ -18,13 +18,15 @@ TEST(Seats, APausedRelaysViewersGetThemBack) {
 
 TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
   Scenario scenario = known_case("egress-full");
-  EXPECT_EQ(SimulatedRun(scenario).failures(), "");
-  scenario.playout_ms = 64;  // or the budget would hide a queue
-  const SimulatedRun run(scenario);
-  EXPECT_EQ(run.failures(), "");
-  EXPECT_GE(*run.report.all.fps_min, 28);
-  EXPECT_LE(*run.report.all.delay_ms.p50, 224);
-  EXPECT_GE(run.report.all.join_ms.samples, 30);
+  // The default budget would hide a queue.
+  for (const std::uint32_t playout_ms : {240, 64}) {
+    scenario.playout_ms = playout_ms;
+    const SimulatedRun run(scenario);
+    EXPECT_EQ(run.failures(), "");
+    EXPECT_GE(*run.report.all.fps_min, 28);
+    EXPECT_LE(*run.report.all.delay_ms.p50, std::max(224U, playout_ms));
+    EXPECT_GE(run.report.all.join_ms.samples, 30);
+  }
 }
 
 TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {

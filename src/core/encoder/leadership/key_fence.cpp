@@ -6,6 +6,8 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kVoteRequestInterval = 60ms;
+// Any farther, and each vote would lapse before the next came.
+constexpr Duration kFarthestVoter = kConsentLife - kVoteRequestInterval;
 constexpr Duration kHelloInterval = 200ms;
 // Several hellos, and the round trip between two distant encoders.
 constexpr Duration kPeerSilence = 1200ms;
@@ -112,9 +114,12 @@ bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
 
 std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
   std::vector<RelayId> votes;
-  if (now - peer_heard_at_ < kPeerSilence && peer_.run == Run{}) votes.push_back(kRoot);
+  if (now - peer_heard_at_ < kFarthestVoter + 2 * kHelloInterval && peer_.run == Run{})
+    votes.push_back(kRoot);
   for (const auto& child : children_.list()) {
-    if (child->is_heard(now) && child->progress()->run == led_) votes.push_back(child->attach().relay);
+    if (child->is_heard(now) && child->progress()->run == led_ &&
+        child->path().least_round_trip() < kFarthestVoter)
+      votes.push_back(child->attach().relay);
   }
   return votes;
 }

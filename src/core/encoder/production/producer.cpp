@@ -162,6 +162,11 @@ void Producer::renew_term(Instant now, Capture& capture) {
   const std::optional<FrameHeader> picture = replica_.picture();
   const bool has_picture = needs_shared_key_ || (picture && picture->id == cache_.newest_spine());
   if (!has_picture || is_making_key() || !renewals_.try_spend(now, 1)) return;
+  // If this machine was suspended, the other encoder has taken the epoch's clock further.
+  for (const auto& child : children_.list()) {
+    if (child->is_heard(now) && child->progress()->run.epoch == cache_.epoch())
+      origin_ = std::min(origin_, child->progress_at() - child->progress()->source_now);
+  }
   record_term(EventKind::kSteppedDown);
   if (!needs_shared_key_) recorder_.record(verification_of(*picture, replica_.checksum()));
   term_ = next_term(source_time(now), children_.requests(now, {}).least_term, raw(term_) % 2);

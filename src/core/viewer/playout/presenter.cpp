@@ -118,7 +118,7 @@ bool Presenter::is_hidden(Instant now) const {
 }
 
 Duration Presenter::overdue(Instant now) const {
-  return clock_.at(now) - newest_captured_ - kFrameInterval - delay_.usual();
+  return clock_.at(now) - newest_captured_ - std::max(kFrameInterval, usual_gap_) - delay_.usual();
 }
 
 bool Presenter::is_replayed(Instant now, const FrameHeader& header) const {
