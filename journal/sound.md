@@ -35,12 +35,16 @@ lecture, so small differences are noise. The options were switches in one build,
 | that, with no copies in the last moments | 0.032 | 0.27 | 0 | 1.677 | |
 | **bundles of three, with 120 ms and those copies in reserve** | **0.010** | **0.03** | **0** | **1.678** | **31** |
 
-On the rough day, blind copies had 3.2 holes a minute, with 1.3 even for wired viewers, and the chosen row had 0.016.
+On the rough day, blind copies had 3.2 holes a minute, with 1.3 even for wired viewers, and the chosen row had 0.016. On seeds 101
+and 102, which had not been looked at, the chosen row had 0.008 and 0.017 in the lecture and 0.007 twice on the rough day, and no class over 0.08.
 
 - **Blind copies cost more and do less.** They send 3 packets for each, and the word sends 1.09. A burst on weak Wi-Fi lasts up to 100 ms,
   which is longer than three copies.
 - **Bundles are for the relay's CPU**, which follows packets. A fixed reserve let the weakest links bundle, and tripled their holes. With
   the link's own loss in the reserve, they get each packet at once, and the others save 38% of all messages.
+- **Sound still costs a relay a fifth more CPU.** In `trial`, 158 viewers on two relays for 45 s took 13.4 to 13.8 s without it and 15.9 to
+  16.5 s with it, on a busy machine. Ending each bundle with a burst of pieces, to share its system call, gave 16.4 against 16.5 and was dropped.
+  What is left to try is carrying sound inside the pieces.
 - **The copies come last, not first.** A near viewer has answered by then, so only a link too long for an answer pays for them.
 - Opus's own redundancy was not built. It exists only in the speech modes, covers one packet at a lower quality, and WebCodecs has no call
   to decode it.
@@ -66,6 +70,11 @@ The standby keeps its last 500 ms. The clock that it inherits is a little off, s
 of the one before it, and everyone would lose 20 ms. Relays therefore name a packet's start in their word, and the new leader moves its
 packets onto those starts. That holds while the clock is within 10 ms. With encoders 30 ms from the relays it was not, and takeovers had holes, until the standby
 added its round trip to the relays' readings. Two encoders at very different distances can still skip or repeat a packet.
+
+## A very long link
+
+With the picture 750 ms behind, one lost packet silenced a viewer for up to 22 s. The buffer holds 640 ms, so the packet that it waited to
+play was always pushed out first. Sound now plays at most 600 ms behind the source's clock.
 
 ## The page
 

@@ -1,6 +1,7 @@
 // What a browser shows and plays while its relays and the encoders fail: a real desktop in AV1, two encoders and
 // four relays, with the browser 100 ms away at 2% loss each way. It prints a line for each fault, then one of JSON.
-//   node bench/browser/faults.mjs chromium|firefox webtransport|websocket [--rounds 5] [--keep FOLDER]
+//   node bench/browser/faults.mjs chromium|firefox webtransport|websocket [--rounds 5] [--keep FOLDER] [--no-pixels]
+// Comparing pixels keeps Firefox's page so busy that its sound has holes, so measure those with --no-pixels.
 // It needs Debian's pulseaudio. A round is four faults of the relay that serves the browser just then, and one of the leading encoder.
 import { execFileSync } from "node:child_process";
 import { cpSync, writeFileSync } from "node:fs";
@@ -92,10 +93,10 @@ function longestAfterEach(faults, gaps) {
 /**
  * @param {{defer: (cleanup: () => unknown) => void}} scope
  * @param {string[]} names The browser and the transport.
- * @param {{rounds?: string, keep?: string}} options
+ * @param {{rounds?: string, keep?: string, "no-pixels"?: boolean}} options
  * @returns {Promise<object>}
  */
-async function measure(scope, [browser, transport], { rounds = "5", keep }) {
+async function measure(scope, [browser, transport], { rounds = "5", keep, "no-pixels": noPixels }) {
   await enterFarNetwork(scope, 100, 2);
   if (transport === "websocket") {
     const chain = `chain udp_blocked { type filter hook input priority 0; iifname far ip protocol udp drop; }`;
@@ -111,7 +112,7 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
   await fleet.leader();
   const url = fleet.url.replace("127.0.0.1", farAddress);
   const running = await launch(scope, browser, { env: await startSoundServer(scope), sound: true });
-  const tab = await Tab.open(running, url, { inPage: [hashPictures, watchSpeaker] });
+  const tab = await Tab.open(running, url, { inPage: [watchSpeaker, ...(noPixels ? [] : [hashPictures])] });
   await tab.page.keyboard.press("Shift");
   await tab.watch(150);
   const quiet = { name: "no fault", at: Date.now() };
@@ -134,7 +135,7 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
     console.log(name.padEnd(24), ...cells.map((cell) => cell.padEnd(16)));
   });
   await assertFaithful(fleet, tab);
-  const displayed = await takeHashes(tab);
+  const displayed = noPixels ? undefined : await takeHashes(tab);
   const made = await fleet.events("made");
   for (const server of [...fleet.encoders, ...fleet.relays]) await server.run.stop("SIGINT");
   await desktop.page.close();
@@ -165,13 +166,13 @@ async function measure(scope, [browser, transport], { rounds = "5", keep }) {
       ).size,
     ),
     shared_keys: made.filter(({ frame_kind }) => frame_kind === "shared_key").length - 1,
-    pictures: displayed.length,
-    wrong: (await wrongPictures(tab, displayed, stream)).length,
+    pictures: displayed?.length,
+    wrong: displayed && (await wrongPictures(tab, displayed, stream)).length,
   };
 }
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
-  options: { rounds: { type: "string" }, keep: { type: "string" } },
+  options: { rounds: { type: "string" }, keep: { type: "string" }, "no-pixels": { type: "boolean" } },
 });
 console.log(JSON.stringify(await withScope((scope) => measure(scope, positionals, values))));

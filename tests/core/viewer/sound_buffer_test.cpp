@@ -78,8 +78,8 @@ TEST_F(SoundBufferTest, HandsPacketsOverEarlySoThatABusyPageStillPlays) {
   stream(100, 150);
   EXPECT_EQ(holes(), 0);
   EXPECT_EQ(played_.back().number, 150);
-  EXPECT_EQ(played_.back().delay, 230ms);
-  EXPECT_EQ(played_.back().notice, 210ms);
+  EXPECT_EQ(played_.back().delay, 250ms);
+  EXPECT_EQ(played_.back().notice, 230ms);
 }
 
 TEST_F(SoundBufferTest, WaitsForALatePacketAndPlaysNoneTwice) {
@@ -108,17 +108,17 @@ TEST_F(SoundBufferTest, StopsConcealingWhenTheSoundEndsAndResumesInStep) {
   stream(500, 520);
   EXPECT_EQ(std::ranges::count(played_, true, &Played::is_concealed), 6);
   EXPECT_EQ(played_.back().number, 520);
-  EXPECT_EQ(played_.back().delay, 230ms);
+  EXPECT_EQ(played_.back().delay, 250ms);
 }
 
 TEST_F(SoundBufferTest, FollowsASmallChangeOfDelayWithNoHole) {
   stream(100, 150);
   delay_ += 40ms;
   stream(151, 400);
-  EXPECT_EQ(played_.back().delay, 270ms);
+  EXPECT_EQ(played_.back().delay, 290ms);
   delay_ -= 40ms;
   stream(401, 650);
-  EXPECT_EQ(played_.back().delay, 230ms);
+  EXPECT_EQ(played_.back().delay, 250ms);
   EXPECT_EQ(holes(), 0);
 }
 
@@ -126,7 +126,7 @@ TEST_F(SoundBufferTest, FollowsALargeChangeWithOneHole) {
   stream(100, 150);
   delay_ -= 100ms;
   stream(151, 200);
-  EXPECT_EQ(played_.back().delay, 130ms);
+  EXPECT_EQ(played_.back().delay, 150ms);
   EXPECT_EQ(holes(), 1);
 }
 

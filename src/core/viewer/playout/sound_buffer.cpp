@@ -5,8 +5,8 @@
 namespace holdfast::inline core {
 namespace {
 
-// A picture stays for a frame's time, so sound that starts this much after it is still in step with it.
-constexpr Duration kBehindPicture = 30ms;
+// Sound that is this much after its picture still seems in step, and has more time to be resent.
+constexpr Duration kBehindPicture = 50ms;
 // The host needs a packet this long before it is heard.
 constexpr Duration kNotice = 15ms;
 // However live the picture is asked to be, sound gets this much room after its quickest packets.

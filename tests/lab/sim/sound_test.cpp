@@ -1,0 +1,55 @@
+// What viewers hear while links lose packets and servers fail.
+#include <fmt/format.h>
+
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+SimulatedRun run_with_sound(std::string_view fields) {
+  return SimulatedRun(
+      small_scenario(fmt::format(R"({{"encoders": 2, "stream": {{"sound": true}}, {}}})", fields)));
+}
+
+void expect_unbroken(const SimulatedRun& run) {
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.report.all.sound.holes_per_min, 0);
+  // In so short a run, the last hundredths are a joiner's picture catching up.
+  EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(1e9), 80);
+}
+
+class SoundThroughFault : public testing::TestWithParam<const char*> {};
+
+// Each encoder and relay has its own clock, and each run meets the fault at another point of a packet.
+TEST_P(SoundThroughFault, HasNoHole) {
+  for (const double at_s : {8.0, 8.007, 8.014}) {
+    expect_unbroken(run_with_sound(fmt::format(R"("events": [{{"at_s": {}, {}}}])", at_s, GetParam())));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, SoundThroughFault,
+    testing::Values(
+        R"("who": {"role": "encoder"}, "kind": "kill", "for_s": null)",
+        R"("who": {"role": "encoder"}, "kind": "pause", "for_s": 3)",
+        R"("who": {"relay_ids": [0]}, "kind": "kill", "for_s": null)",
+        R"("who": {"relay_ids": [0]}, "kind": "degrade", "for_s": 5, "loss_pct": 30, "delay_ms": 0)",
+        R"("who": {"relay_ids": [0]}, "kind": "partition", "for_s": 3, "peer": {"role": "other_servers"},
+                       "direction": "both", "effect": "drop")",
+        R"("who": {"cohort": "class", "pick": 5}, "kind": "clock", "for_s": null, "step_ms": 0,
+                       "drift_ppm": 500)"));
+
+TEST(Sound, HasNoHoleOnALossyLink) {
+  expect_unbroken(run_with_sound(R"("links": {"plain": {"rtt_ms": 40, "down": {"loss": {"pct": 8}},
+                                                        "up": {"loss": {"pct": 8}}}})"));
+}
+
+// The old leader's clock reaches the standby by a long way round.
+TEST(Sound, GoesOnFromTheSamePacketAfterATakeoverByAFarEncoder) {
+  expect_unbroken(run_with_sound(R"("encoder_link": {"rtt_ms": 30},
+      "events": [{"at_s": 6, "who": {"role": "encoder"}, "kind": "kill", "for_s": 1, "state": "wiped",
+                  "repeat": {"every_s": 4.013, "until_s": 18}}])"));
+}
+
+}  // namespace
+}  // namespace holdfast
