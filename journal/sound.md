@@ -16,7 +16,7 @@ every frame and the old page absorbed up to 35 ms of that. So the old way is com
 ## Repeats by the receiver's word
 
 Each receiver tells its senders two things: the oldest capture that it could still play, and a bitmap of what it holds from there. One
-class (`repair/sound_sender.cpp`) acts on that for viewers, relays and a new leader alike. So failover needs no rule of its own: a spare
+class (`src/core/repair/sound_sender.cpp`) acts on that for viewers, relays and a new leader alike. So failover needs no rule of its own: a spare
 reads the word in the viewer's hello, and a new leader reads it in the relays' receipts.
 
 All rows are from `sim`, on the lecture and the rough day with a fifth of their viewers (a third of the small classes), seed 1. The
@@ -61,8 +61,13 @@ With the fixed reserve of 160 ms, and before the leadership rules were rewritten
 | 240 | 0.023 | 0.14 | 0.034 | 0.15 |
 | 300 | 0.011 | 0 | 0.007 | 0 |
 
-The targets are 0.05 and 0.5. 200 ms only just meets them, so the default is 240. Sound plays 30 ms behind the picture's point. A picture
-stays for 33 ms, so that costs nothing in skew, and gives a repeat more time.
+The targets are 0.05 and 0.5. 200 ms only just meets them, so the default is 240.
+
+In all those runs sound played 30 ms behind the picture's point, which gives a repeat more time. With the real presenter, a browser 100 ms
+away is at 270 ms and not the constant's 300, and 25 faults cost Chromium 5 holes and Firefox 4, nearly all of one packet. At 50 ms behind they
+cost 1 and 2. The machine's load also fell between the two, from about 65 to 30, so not all of that gain is the 20 ms. Skew's p99 in `sim` went from 29 to
+49 ms. With the real presenter and 50 ms, the fresh seed 104 had 0.006 holes a minute in the lecture and 0.009 on the rough day, and no class
+over 0.07. The browsers' holes a minute in `docs/player.md` were taken at 30 ms.
 
 ## A takeover
 
@@ -87,10 +92,14 @@ play was always pushed out first. Sound now plays at most 600 ms behind the sour
   not built. The encoder does the same for its input: it used to step at 30 ms, which at 100 ppm is a hole for everyone every 5 minutes.
 - **A wrong guess.** Chromium lost 1 to 3.5 s just after its sound began, and the sound server was blamed first. The cause was a first
   `getOutputTimestamp()` with its context time set and its performance time still zero, which put three packets 1.8 s ahead.
+- **Firefox's holes under `faults.mjs` were the benchmark's.** With every picture hashed on the page, most faults had a hole of up to 620 ms, and so did
+  the time with no fault. A stale context clock was blamed, and filtering it changed nothing. Without the hashing, 25 faults had 3 holes.
+  Sound does pass through the page's thread, so a page that stays blocked still breaks it.
 
 ## WebSocket
 
 TCP resends by itself, so nothing is repeated. `sim` showed 0 to 0.3 holes a minute at 2% loss. Real TCP at 20 ms had a hole of 209 to
 246 ms at each of the first two slide flips, in both runs: sound waited behind up to 64 kB of pieces in the relay, or was dropped with
 them. It now overtakes them, and three runs had three holes in all, of 20 to 60 ms. Lowering the kernel's own queue from 16 to 4 kB left
-three holes too, and was not kept. The simulator's TCP has no such overtaking.
+three holes too, and was not kept. Chromium still had about one hole a minute there, until the presenter gave WebSocket a round
+trip and 80 ms more. The simulator's TCP has no such overtaking.
