@@ -52,7 +52,7 @@ void Presenter::on_arrival(Instant now, const FrameHeader& header) {
 std::optional<Duration> Presenter::on_displayed(Instant at, const FrameHeader& header) {
   const Duration gap = at - std::exchange(displayed_at_, at);
   displayed_ = header.id;
-  if (gap_counts_) usual_gap_ += (std::min<Duration>(gap, 500ms) - usual_gap_) / 32;
+  if (gap_counts_ && !is_replayed(at, header)) usual_gap_ += (std::min(gap, kBreak) - usual_gap_) / 64;
   return std::exchange(gap_counts_, true) ? std::optional(gap) : std::nullopt;
 }
 
