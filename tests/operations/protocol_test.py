@@ -17,7 +17,7 @@ Fields = dict[str, Any]
 PAGE = (SOURCE / "docs/protocol.md").read_text()
 HELLO, PIECE, NOTICE, FEEDBACK = 1, 3, 5, 6
 KEY_KINDS = (3, 4)
-FRAME = "checksum:8, reference_checksum:8, epoch:8, id, serial, captured, codec, kind"
+FRAME = "checksum:8, reference_checksum:8, epoch:8, id:id, serial, captured, codec, kind"
 
 XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 XXH3.argtypes = (ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64)
@@ -46,6 +46,8 @@ def write(fields: str, values: Fields) -> bytes:
         elif field.endswith("[]"):
             items = values.get(field[:-2], [])
             out += leb128(len(items)) + b"".join(leb128(number) for item in items for number in item)
+        elif size == "id":
+            out += b"".join(map(leb128, divmod(values.get(name, 0), 1 << 32)))
         elif size == "text":
             out += leb128(len(values[name])) + values[name].encode()
         else:
@@ -53,18 +55,20 @@ def write(fields: str, values: Fields) -> bytes:
     return out
 
 
+def read_number(stream: io.BytesIO) -> int:
+    byte = stream.read(1)[0]
+    return byte if byte < 128 else byte & 127 | read_number(stream) << 7
+
+
 def read(fields: str, data: bytes) -> Fields:
     """Reads numbers up to `data` or the first flags."""
     stream = io.BytesIO(data)
     values: Fields = {}
-    for name, size in re.findall(r"(\w+)(?::(\d))?[^,]*", re.split(r", (?:data|\{)", fields)[0]):
-        value = int.from_bytes(stream.read(int(size or 0)), "little")
-        shift, byte = 0, 0 if size else 128
-        while byte >= 128:
-            byte = stream.read(1)[0]
-            value |= (byte & 127) << shift
-            shift += 7
-        values[name] = value
+    for name, size in re.findall(r"(\w+)(?::(\w+))?[^,]*", re.split(r", (?:data|\{)", fields)[0]):
+        if size == "id":
+            values[name] = read_number(stream) << 32 | read_number(stream)
+        else:
+            values[name] = int.from_bytes(stream.read(int(size)), "little") if size else read_number(stream)
     return values | {"data": stream.read()}
 
 
@@ -80,8 +84,8 @@ class Client:
         while self.incoming.readline().strip():
             pass
         self.state: Fields = {"number": 0, "settled": 1}
-        self.pieces: dict[tuple[int, int, int], dict[int, bytes]] = {}
-        self.versions: dict[int, int] = {}  # of the confirmed frames, by id
+        self.pieces: dict[tuple[int, int], dict[int, bytes]] = {}
+        self.confirmed: set[int] = set()
         self.sequence = 0
         self.fed_back_at = 0.0
 
@@ -108,22 +112,21 @@ class Client:
         count = -(-piece["frame_bytes"] // 1148)
         blocks = -(-count // 128)
         place = count * piece["block"] // blocks + piece["index"]
-        have = self.pieces.setdefault((piece["id"], piece["kind"], piece["version"]), {})
+        have = self.pieces.setdefault((piece["id"], piece["kind"]), {})
         if place >= count * (piece["block"] + 1) // blocks or place in have:
             return False
         have[place] = piece["data"]
         if len(have) == count:
-            self.confirm(b"".join(have[each] for each in range(count))[:piece["frame_bytes"]], piece["version"])
+            self.confirm(b"".join(have[each] for each in range(count))[:piece["frame_bytes"]])
         return len(have) == count
 
-    def confirm(self, sealed: bytes, version: int) -> None:
+    def confirm(self, sealed: bytes) -> None:
         frame = read(FRAME, sealed)
         content = XXH3(sealed[16:], len(sealed) - 16, 0).to_bytes(8, "little")
         assert XXH3(content, 8, frame["reference_checksum"]) == frame["checksum"]
-        self.versions[frame["id"]] = version
-        newest = max(self.versions)
-        bits = sum((1 | (each & 1) << 128 | (each >> 1) << 256) << (newest - id_)
-                   for id_, each in self.versions.items() if newest - id_ < 128)
+        self.confirmed.add(frame["id"])
+        newest = max(self.confirmed)
+        bits = sum(1 << (newest - id_) for id_ in self.confirmed if newest - id_ < 128)
         self.state |= {"epoch": frame["epoch"], "newest": newest, "bits": bits}
         self.state["keys_verified"] = self.state.get("keys_verified", 0) + (frame["kind"] in KEY_KINDS)
         if frame["kind"] != 0:
@@ -139,7 +142,7 @@ class ProtocolTest(SecuredFleetTest):
         assert version
         client.send(HELLO, "Hello", {"version": int(version[1]), "stream": "lecture", "viewer": 7})
         deadline = time.monotonic() + PATIENCE_S
-        while len(client.versions) < 60 or self.status()["fleet"]["members"] != 1:
+        while len(client.confirmed) < 60 or self.status()["fleet"]["members"] != 1:
             self.assertLess(time.monotonic(), deadline)
             client.step()
         self.assertGreater(max(map(len, client.pieces.values())), 128, "no frame had several blocks")
