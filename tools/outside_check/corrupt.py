@@ -1,133 +1,131 @@
 #!/usr/bin/env python3
-"""Shows that the checker can fail: it damages the records of scenarios/seedling.json, once for each clause."""
-import argparse
+"""Damages the records of a good run in many ways, and shows that judge.py sees each under the right rule.
+
+Give it a run of scenarios/specimen.json. Exits 1 if any damage goes unseen.
+"""
+
 import sys
-from collections.abc import Callable
-from pathlib import Path
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
 
-import life
-from fleet import Line
-from judge import PROGRAM, Judge, dump_command, read_dump, read_servers
-from spans import MS, SECOND
+from judge import judge, load
+from records import KEYS, MS, SECOND, Event, Records
+from run import Run
 
-Test = Callable[[Line], object]
-Damage = Callable[[list[Line]], list[Line]]
-# In seconds: a calm spell, the kill of relay 0, and the leader's.
-CALM, RELAY_KILL, TAKEOVER = 15, 23, 28
+CALM, KILL = 30 * SECOND, 12 * SECOND  # in the specimen: a time when all has settled, and a relay's death
+Test = Callable[[Event], bool]
 
 
-def failures(lines: list[Line]) -> set[str]:
-    judge = Judge((line for line in lines if line.get("event") not in life.CODES), 0)
-    return set(judge.conclude([judge.judge_shard(line for line in lines if line.get("event") in life.CODES)]).counts)
+class Damage:
+    """Each method gives a damaged copy of the records."""
+
+    def __init__(self, records: Records) -> None:
+        self.records = records
+
+    def first(self, name: str, since: int = CALM, **fields: Any) -> Event:
+        return next(each for each in self.records.events if each.name == name and each.at >= since
+                    and all(getattr(each, key) == value for key, value in fields.items()))
+
+    def drop(self, test: Test) -> Records:
+        return Records(self.records.notes, [each for each in self.records.events if not test(each)])
+
+    def add(self, *events: Event) -> Records:
+        return Records(self.records.notes, sorted([*self.records.events, *events], key=lambda each: each.at))
+
+    def change(self, event: Event, **fields: Any) -> Records:
+        return Damage(self.drop(lambda each: each is event)).add(replace(event, **fields))
+
+    def delay(self, test: Test, by: int) -> Records:
+        return Damage(self.drop(test)).add(*(replace(each, at=each.at + by) for each in self.records.events
+                                             if test(each)))
+
+    def renote(self, name: str, **fields: Any) -> Records:
+        return Records([note | fields if note["note"] == name else note for note in self.records.notes],
+                       self.records.events)
 
 
-def where(event: str, start: float = 0, end: float = 1e9, **fields: object) -> Test:
-    return lambda line: (line.get("event", line.get("note")) == event and start <= line.get("t", start) <= end
-                         and all(line.get(name) == value for name, value in fields.items()))
+def of(viewer: str, name: str, start: int, duration: int) -> Test:
+    return lambda each: each.viewer == viewer and each.name == name and start <= each.at < start + duration
 
 
-def drop(*tests: Test) -> Damage:
-    return lambda lines: [line for line in lines if not any(test(line) for test in tests)]
+def safety_damage(damage: Damage, run: Run, viewer: str) -> Iterator[tuple[str, Records]]:
+    first, drop, change, add = damage.first, damage.drop, damage.change, damage.add
+    shown, spine = first("displayed", viewer=viewer), first("made", kind="spine")
+    yield "references.heard", drop(of(viewer, "heard", CALM, SECOND))
+    yield "references.heard", add(replace(first("heard", viewer=viewer), name="heard_withdrawal"))
+    yield "references.confirmed", damage.delay(of(viewer, "confirmed", CALM, SECOND), 300 * MS)
+    yield "references.known", change(first("sent", kind="inner"), kind="join_key")
+    yield "checksums.match", change(shown, checksum="0")
+    yield "checksums.chain", add(replace(shown, name="withdrew"))
+    yield "checksums.takeover", drop(lambda each: each.name == "verified")
+    yield "checksums.run_order", add(replace(first("displayed", 0, viewer=viewer), at=CALM))
+    yield "common.confirmed", drop(of(viewer, "confirmed", CALM, SECOND))
+    yield "common.cited", change(first("cited"), report=1 << 30)
+    yield "common.slots", change(spine, count=9)
+    yield "common.anchor", change(spine, kind="anchor", reference=first("made", kind="inner").frame)
+    yield "common.age", drop(lambda each: each.name == "common_declared" and CALM < each.at < CALM + 4 * SECOND)
+    yield "membership.trailing", drop(of(viewer, "confirmed", CALM, 2500 * MS))
+    citation = first("cited", CALM + 3 * SECOND)
+    yield "membership.lost_relay", Records(damage.records.notes, [
+        replace(each, report=each.report - 25) if each.name == "cited" and each.at == citation.at else each
+        for each in damage.records.events])
+    yield "membership.key", drop(lambda each: each.name == "confirmed" and each.kind in KEYS and each.at > KILL)
+    yield "membership.member", drop(of(viewer, "promoted", 0, run.end))
+    yield "membership.counted", drop(lambda each: each.name == "cited" and CALM < each.at < CALM + SECOND)
+    key = first("made", 0, kind="join_key")
+    early = replace(key, frame=spine.frame, at=key.at + 1990 * MS)
+    yield "key_frames.spacing", add(early, replace(early, name="key_accepted"))
+    yield "key_frames.key_free", damage.renote("run_start", key_free=[{"from_us": key.at, "until_us": key.at}])
+    yield "merging.size", change(first("report_sent"), size=257)
+    yield "merging.rate", add(*[replace(first("report_sent"), name="sent_upward")] * 61)
+    yield "sound.checksum", change(first("played"), checksum="0")
+    yield "sound.order", add(first("played"))
 
 
-def change(test: Test, **fields: object) -> Damage:
-    return lambda lines: [{**line, **fields} if test(line) else line for line in lines]
-
-
-def shift(test: Test, name: str, by: int) -> Damage:
-    return lambda lines: [{**line, name: line[name] + by} if test(line) else line for line in lines]
-
-
-def repeat(test: Test, times: int = 1, **fields: object) -> Damage:
-    return lambda lines: [copy for line in lines for copy in [line] + [{**line, **fields}] * times * bool(test(line))]
-
-
-def both(first: Damage, second: Damage) -> Damage:
-    return lambda lines: second(first(lines))
-
-
-def safety_damages(lines: list[Line], viewer: str) -> dict[str, Damage]:
-    def own(event: str, seconds: float, **fields: object) -> Test:
-        return where(event, CALM, CALM + seconds, viewer=viewer, **fields)
-
-    old = next(filter(own("displayed", 1), lines))
-    return {
-        "references.unheard": drop(own("heard", 1)),
-        "references.unconfirmed": shift(own("confirmed", 1), "at_us", 300 * MS),
-        "references.received": shift(own("received", 1), "at_us", -SECOND),
-        "references.unsent": drop(own("sent", 1)),
-        "checksums.differs": change(own("displayed", 0.2), checksum="0" * 16),
-        "checksums.chain": repeat(own("received", 0.2), event="withdrew"),
-        "checksums.unverified": drop(own("confirmed", 0.3)),
-        "checksums.earlier_run": lambda lines: [*lines, {**old, "at_us": (TAKEOVER + 3) * SECOND}],
-        "checksums.encoder_chain": drop(where("verified")),
-        "checksums.encoder": change(where("verified", CALM, CALM + 1), checksum="0" * 16),
-        "common.unconfirmed": drop(own("confirmed", 2, frame_kind="spine"), own("confirmed", 2, frame_kind="anchor")),
-        "common.unsent_report": shift(where("cited", CALM, CALM + 2), "report", 10**6),
-        "common.anchor": change(where("made", CALM, CALM + 1, frame_kind="inner"), frame_kind="anchor"),
-        "common.references_kept": change(where("made", CALM, CALM + 1), count=9),
-        "common.age": drop(where("common_declared", 12, 18), where("cited", 12, 18)),
-        "membership.trails": drop(own("confirmed", 4)),
-        "membership.lost_relay": shift(where("report_sent", CALM, CALM + 2), "at_us", -2 * SECOND),
-        "membership.keyless": drop(where("confirmed", RELAY_KILL, frame_kind="join_key")),
-        "membership.not_member": drop(where("promoted", viewer=viewer)),
-        "membership.left_out": drop(where("cited", CALM, CALM + 4)),
-        "key_frames.spacing": shift(where("made", 0, 3, frame_kind="shared_key"), "at_us", 1900 * MS),
-        "key_frames.key_free": change(where("run_start"), key_free=[{"from_us": 0, "until_us": 9 * SECOND}]),
-        "merging.size": change(where("report_sent", CALM, CALM + 1), bytes=257),
-        "merging.one_parent": repeat(where("sent_upward", CALM, CALM + 1), 2),
-        "merging.in_all": repeat(where("sent_upward", CALM, CALM + 1), 2),
-    }
-
-
-def timing_damages(lines: list[Line], viewer: str, mover: str) -> dict[str, Damage]:
-    def odd(line: Line) -> bool:
-        return bool(where("displayed", viewer=viewer)(line) and line["frame"] % 2)
-
-    key = next(filter(where("sent", RELAY_KILL, frame_kind="join_key"), lines))
-    refusal = where("displayed", CALM, CALM + 0.1, viewer=viewer)
-    late = shift(where("displayed", CALM, viewer=viewer), "at_us", 1100 * MS)
-    return {
-        "recovery.gap": drop(where("displayed", CALM, CALM + 0.52, viewer=viewer)),
-        "recovery.key": lambda lines: [*lines, {**key, "viewer": viewer, "at_us": CALM * SECOND}],
-        "return.late": drop(where("displayed", RELAY_KILL, RELAY_KILL + 16, viewer=mover)),
-        "join.slow": shift(where("asked", viewer=viewer), "at_us", -3 * SECOND),
-        "join.refused": repeat(refusal, event="refused"),
-        "join.evicted": repeat(refusal, event="refused"),
-        "join.no_refusal": change(where("run_start"), refusals_required=True),
-        "join.max_viewers": change(where("relay"), max_viewers=5),
-        "join.min_admitted": change(where("run_start"), min_admitted=[{"at_us": CALM * SECOND, "count": 26}]),
-        "join.no_record": drop(lambda line: line.get("viewer") == viewer and "event" in line),
-        "no_hiding.catch_up": shift(where("displayed", viewer=viewer), "at_us", 1100 * MS),
-        "no_hiding.frame_rate": drop(odd),
-        "no_hiding.delay": late,
-        "no_hiding.old_reference": change(where("made", CALM, CALM + 1, frame_kind="inner"),
-                                          reference=next(filter(where("made"), lines))["frame"], reference_version=0),
-        "seats.lost": both(change(where("run_start"), refusals_optional=True),
-                           repeat(where("displayed", RELAY_KILL + 2, viewer=mover), event="refused")),
-        "masked.gap": drop(where("displayed", RELAY_KILL, RELAY_KILL + 0.6, viewer=mover)),
-        "masked.key": drop(where("confirmed", RELAY_KILL, RELAY_KILL + 0.7, viewer=mover)),
-        "masked.shared_key": change(lambda line: line.get("frame_kind") == "join_key" and "viewer" not in line,
-                                    frame_kind="shared_key"),
-        "masked.delay": late,
-    }
+def timing_damage(damage: Damage, run: Run, viewer: str) -> Iterator[tuple[str, Records]]:
+    first, drop, add = damage.first, damage.drop, damage.add
+    shown, start = first("displayed", viewer=viewer), first("displayed", 0, viewer=viewer).at
+    needless_key = replace(first("made", CALM + 5 * SECOND, kind="spine"), kind="join_key")
+    orphan = first("displayed", KILL - 100 * MS, relay=0).viewer
+    yield "recovery.gap", drop(of(viewer, "displayed", CALM, 520 * MS))
+    yield "recovery.key_sent", add(replace(first("sent", viewer=viewer), kind="join_key"))
+    yield "recovery.key_caused", add(needless_key)
+    yield "return.late", drop(of(orphan, "displayed", KILL, 12 * SECOND))
+    yield "return.stuck", drop(of(viewer, "displayed", CALM - 2 * SECOND, 11 * SECOND))
+    yield "return.settled", drop(of(viewer, "displayed", CALM + 2 * SECOND, 2300 * MS))
+    yield "return.leaders", add(*[replace(first("led", 0), at=CALM + 2 * SECOND)] * 2)
+    yield "join.late", drop(of(viewer, "displayed", start, 4 * SECOND))
+    yield "join.evicted", add(replace(shown, name="refused"))
+    yield "join.refusals", add(replace(shown, name="refused"))
+    yield "join.refusals", damage.renote("run_start", refusals_required=True)
+    yield "join.min_admitted", damage.renote("run_start", min_admitted=[{"at_us": CALM, "count": len(run.viewers) + 1}])
+    yield "join.max_viewers", damage.renote("relay", max_viewers=2)
+    yield "no_hiding.catch_up", damage.delay(of(viewer, "displayed", 0, run.end), SECOND)
+    yield "no_hiding.delay", damage.delay(of(viewer, "displayed", CALM, run.end), SECOND)
+    yield "no_hiding.frame_rate", drop(lambda each: each.name == "displayed" and each.frame[2] % 2 == 0)
+    old_frame = first("made", CALM - 3 * SECOND).frame
+    yield "no_hiding.distance", damage.change(first("made", kind="spine"), reference=old_frame)
+    yield "seats.kept", drop(of(orphan, "displayed", KILL + SECOND, run.end))
+    yield "masked.gap", drop(of(orphan, "displayed", KILL, 520 * MS))
+    yield "masked.shared_key", add(replace(needless_key, kind="shared_key"))
+    yield "masked.from_key", damage.change(first("confirmed", viewer=viewer, kind="spine"), kind="join_key")
+    yield "sound.masked", drop(of(viewer, "played", CALM, 600 * MS))
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("records", type=Path, help="from `holdfast sim`")
-    parser.add_argument("--program", type=Path, default=PROGRAM)
-    args = parser.parse_args()
-    lines = [*read_servers(args.program, args.records),
-             *read_dump(dump_command(args.program, args.records, life.EVENTS))]
-    if found := failures(lines):
-        print("the undamaged records fail:", *found)
-        return 1
-    at_relay = {line["relay"]: line["viewer"] for line in filter(where("displayed", CALM, RELAY_KILL), lines)}
-    damages = {**safety_damages(lines, at_relay[1]), **timing_damages(lines, at_relay[1], at_relay[0])}
-    missed = [clause for clause, damage in damages.items() if clause not in failures(damage(lines))]
-    print(f"{len(damages) - len(missed)} of {len(damages)} damages were caught by their own clause", *missed)
-    return 1 if missed else 0
+    records, _ = load(__doc__)
+    run = Run(records, 0)
+    if broken := judge(run).broken:
+        sys.exit(f"the run breaks {', '.join(broken)} as it is")
+    viewer = next(each.id for each in run.covered if not each.note["witness"])
+    unseen = 0
+    for kinds in (safety_damage, timing_damage):
+        for rule, damaged in kinds(Damage(records), run, viewer):
+            is_seen = rule in judge(Run(damaged, 0)).broken
+            print("seen  " if is_seen else "UNSEEN", rule, flush=True)
+            unseen += not is_seen
+    return 1 if unseen else 0
 
 
 if __name__ == "__main__":

@@ -1,34 +1,33 @@
-"""Spans of time, in microseconds."""
-from collections.abc import Iterable
+"""Stretches of time, and their arithmetic."""
 
-MS = 1000
-SECOND = 1_000_000
-NEVER = 1 << 62
+from collections.abc import Iterable
 
 Span = tuple[int, int]
 
 
-def join(spans: Iterable[Span], closer_than: int = 0) -> list[Span]:
+def union(spans: Iterable[Span], slack: int = 0) -> list[Span]:
+    """Sorted, with those that are at most `slack` apart joined."""
     joined: list[Span] = []
     for start, end in sorted(spans):
-        if joined and start - joined[-1][1] <= closer_than:
+        if joined and start <= joined[-1][1] + slack:
             joined[-1] = (joined[-1][0], max(end, joined[-1][1]))
         else:
             joined.append((start, end))
     return joined
 
 
-def touching(spans: Iterable[Span], start: int, end: int) -> list[Span]:
-    return [span for span in spans if span[0] <= end and span[1] >= start]
+def touches(spans: Iterable[Span], start: int, end: int) -> bool:
+    return any(first <= end and start <= last for first, last in spans)
 
 
-def net(start: int, end: int, left_out: Iterable[Span]) -> int:
-    return end - start - sum(min(end, b) - max(start, a) for a, b in join(touching(left_out, start, end)))
+def covered(spans: Iterable[Span], start: int, end: int) -> int:
+    return sum(max(0, min(last, end) - max(first, start)) for first, last in union(spans))
 
 
-def without(start: int, end: int, left_out: Iterable[Span]) -> list[Span]:
+def without(start: int, end: int, spans: Iterable[Span]) -> list[Span]:
     rest = []
-    for a, b in join(touching(left_out, start, end)):
-        rest.append((start, a))
-        start = b
-    return [(a, b) for a, b in [*rest, (start, end)] if b > a]
+    for first, last in union(spans):
+        if start < min(first, end):
+            rest.append((start, min(first, end)))
+        start = max(start, last)
+    return rest + [(start, end)] * (start < end)

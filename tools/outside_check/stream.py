@@ -1,0 +1,40 @@
+"""What the encoders made, by their own records."""
+
+from bisect import bisect_right
+from collections import defaultdict
+
+from records import NEVER, Event, FrameId
+
+
+class Stream:
+    def __init__(self, events: dict[str, list[Event]]) -> None:
+        self.made = {each.frame: each for each in events["made"] if each.kind != "join_key"}
+        self.join_keys = {each.frame: each for each in events["made"] if each.kind == "join_key"}
+        self.sounds = {(each.epoch, each.report, each.checksum): each.at - each.count for each in events["sounded"]}
+        self.captures = {each.frame[:3]: each.at - each.count for each in events["captured"]}
+        self.made_times: dict[str, list[int]] = defaultdict(list)
+        self.epoch_starts: dict[str, int] = {}
+        self.leaders: list[tuple[int, str]] = []  # when each encoder made the first frame of a later run
+        newest = (-NEVER, 0)
+        for each in self.made.values():
+            self.made_times[each.node].append(each.at)
+            self.epoch_starts.setdefault(each.epoch, each.at)
+            if self.run_of(each.frame) > newest:
+                newest = self.run_of(each.frame)
+                self.leaders.append((each.at, each.node))
+
+    def run_of(self, frame: FrameId) -> tuple[int, int]:
+        """Later runs compare greater."""
+        return self.epoch_starts.get(frame[0], NEVER), frame[1]
+
+    def making(self, frame: FrameId, kind: str) -> Event | None:
+        made = (self.join_keys if kind == "join_key" else self.made).get(frame)
+        return made if made and made.kind == kind else None
+
+    def first_made_after(self, encoder: str, at: int) -> int:
+        times = self.made_times[encoder]
+        index = bisect_right(times, at)
+        return times[index] if index < len(times) else NEVER
+
+    def leader_at(self, at: int) -> str:
+        return next((node for since, node in reversed(self.leaders) if since <= at), "encoder")
