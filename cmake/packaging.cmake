@@ -15,8 +15,9 @@ holdfast_install_in_both(FILES packaging/30-holdfast.conf DESTINATION lib/sysctl
 holdfast_install_in_both(FILES packaging/holdfast.conf DESTINATION lib/modules-load.d)
 holdfast_install_in_both(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
-holdfast_install_in_both(DIRECTORY docs/ TYPE DOC OPTIONAL)
-holdfast_install_in_both(FILES CHANGELOG.md TYPE DOC)
+# Laid out as in the repository, so that the links between them work in both.
+holdfast_install_in_both(DIRECTORY docs journal TYPE DOC)
+holdfast_install_in_both(FILES README.md CHANGELOG.md TYPE DOC)
 holdfast_install_in_both(FILES LICENSE TYPE DOC RENAME copyright)
 
 # A build may do without these, and a package may not.
