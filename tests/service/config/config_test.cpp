@@ -199,6 +199,20 @@ TEST_F(ConfigTest, RefusesDeepNestingOfEveryKind) {
   EXPECT_EQ(load("encoder.input = '" + dots + "' # " + dots).encoder.input, dots);
 }
 
+void expect_sample_links(const std::filesystem::path& samples, const AccessSettings& access) {
+  const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
+  std::ifstream links(samples / "links.txt");
+  std::vector<std::string> holders;
+  for (std::string link; std::getline(links, link);) {
+    const auto verified = Keyring(access).verify(link.substr(link.find('=') + 1), "lecture", start);
+    ASSERT_TRUE(verified) << link;
+    EXPECT_EQ(verified->ticket.starts, start);
+    EXPECT_EQ(verified->ticket.expires, start + 2h);
+    holders.push_back(verified->ticket.holder);
+  }
+  EXPECT_THAT(holders, ElementsAre("", "s1024", "Zoë"));
+}
+
 // Version 0.2.0 wrote both samples: the file with `init` (its secrets were replaced, and more keys set), and
 // the links with `ticket`.
 TEST_F(ConfigTest, TheFileAndTheLinksOfVersion020StillWork) {
@@ -214,18 +228,25 @@ TEST_F(ConfigTest, TheFileAndTheLinksOfVersion020StillWork) {
   for (const RelaySettings& relay : relays) EXPECT_NO_THROW(require_fit(relay));
   EXPECT_EQ(relays[1].max_viewers, 500);
   EXPECT_EQ(relays[1].site, "North");
+  expect_sample_links(samples, relays[0].access);
+}
 
-  const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
-  std::ifstream links(samples / "links.txt");
-  std::vector<std::string> holders;
-  for (std::string link; std::getline(links, link);) {
-    const auto verified = Keyring(relays[0].access).verify(link.substr(link.find('=') + 1), "lecture", start);
-    ASSERT_TRUE(verified) << link;
-    EXPECT_EQ(verified->ticket.starts, start);
-    EXPECT_EQ(verified->ticket.expires, start + 2h);
-    holders.push_back(verified->ticket.holder);
+// The same commands of version 0.3.0, with a standby. The file names no voters.
+TEST_F(ConfigTest, TheFileAndTheLinksOfVersion030StillWork) {
+  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/service/config/0.3.0";
+  sources.file = samples / "holdfast.toml";
+  for (const char* id : {"1", "2"}) {
+    sources.flags["encoder.id"] = id;
+    const EncoderSettings encoder = load_settings(sources).encoder;
+    EXPECT_NO_THROW(require_fit(encoder));
+    EXPECT_THAT(encoder.encoders, ElementsAre("e1.example.edu:7400", "e2.example.edu:7400"));
+    EXPECT_THAT(encoder.voters, ElementsAre(1, 2, 3));
   }
-  EXPECT_THAT(holders, ElementsAre("", "s1024", "Zoë"));
+  const std::vector<RelaySettings> relays = load_listed_relays(sources);
+  ASSERT_EQ(relays.size(), 3);
+  for (const RelaySettings& relay : relays) EXPECT_NO_THROW(require_fit(relay));
+  EXPECT_EQ(relays[2].advertise, "r3.example.edu:443");
+  expect_sample_links(samples, relays[0].access);
 }
 
 TEST_F(ConfigTest, RefusesABadVariableOrFlagByName) {
