@@ -63,9 +63,10 @@ class EncoderAdmin {
     if (watch_.now() - std::max(watch_.own().started_at, watch_.own().pause.ended_at) < kSettling ||
         watch_.is_hung())
       return plain(409, "this encoder has not yet listened for the other for 5 s; try again");
-    if (watch_.peer()->is_present() || !hooks_.declare_peer_dead())
+    if (watch_.peer()->is_present() || !hooks_.declare_peer_dead()) {
       return plain(409,
                    "encoder " + std::to_string(watch_.peer_id()) + " is still heard, or was a moment ago");
+    }
     return plain(200, "declared dead");
   }
 

@@ -145,9 +145,10 @@ void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNe
   own_.awake_at = news.awake_at;
   own_.pause = news.pause;
   own_.sound = news.sound;
-  if (status.leads || (news.peer && news.peer->heartbeat.leads))
+  if (status.leads || (news.peer && news.peer->heartbeat.leads)) {
     leaders_jam_.note(now_, status.leads ? news.link_queue : news.peer->heartbeat.link_queue,
                       kFullLeadersLink);
+  }
   if (!news.has_peer) return;
   if (!peer_) {
     peer_.emplace();

@@ -74,9 +74,10 @@ TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
   fleet.run(6s);
   std::uint32_t term = 100'000;
   fleet.tamper = [&](Packet& packet) {
-    if (packet.hop == Hop::kViewerToRelay && packet.viewer == liar)
+    if (packet.hop == Hop::kViewerToRelay && packet.viewer == liar) {
       rewrite<wire::Feedback>(packet.bytes,
                               [&](wire::Feedback& each) { each.report.least_term = Term{term += 4}; });
+    }
     return true;
   };
   const Instant from = fleet.now();

@@ -55,9 +55,10 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   // repeated.
   std::erase_if(electorates_, [&](const auto& each) { return each.second < now - kPeerSilence; });
   if (vote_request.voters != config_.voters) electorates_[vote_request.voters] = now;
-  if (vote_request.wants_vote && led_ == Run{} && own_vote_.consent(now, vote_request.life))
+  if (vote_request.wants_vote && led_ == Run{} && own_vote_.consent(now, vote_request.life)) {
     send_in_session(port_, from, {},
                     wire::write(wire::KeyConsent{vote_request.life, vote_request.stamp}).view());
+  }
 }
 
 void KeyFence::poll(Instant now, const Run& led) {

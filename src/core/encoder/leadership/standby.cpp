@@ -141,7 +141,8 @@ void Standby::fetch(Instant now) {
   const bool is_hopeless = donor != nullptr && !leads_on(*donor);
   // A new key would be as slow to fetch as the one that is on its way.
   const bool is_fetching_key = replica_.position() == FrameId{} && !is_stalled && !assembler_.empty();
-  if (donor == nullptr || donor->progress()->newest_spine == FrameId{} || is_fetching_key || is_ready()) ready_at_ = now;
+  if (donor == nullptr || donor->progress()->newest_spine == FrameId{} || is_fetching_key || is_ready())
+    ready_at_ = now;
   if (feed_ && (now >= feed_->lease_end() || (is_stalled && !is_hopeless && !replica_.is_busy()))) {
     feed_->close(now);
     feed_.reset();

@@ -64,9 +64,10 @@ void Feed::cancel_useless(const FeedView& view) {
       return true;
     }
     // One that is past all that the viewer holds will be its first picture after an outage, however old.
-    if (!frame.on_spine())
+    if (!frame.on_spine()) {
       return frame.id <= view.decoded ||
              (frame.id < view.gate.report().confirmed.newest && is_expired(view, frame));
+    }
     if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
     return frame.id <= view.position || transfer.is_delivered();
   });
