@@ -76,3 +76,18 @@ Chromium, the old showed 9.0 and the new 7.8, at load averages of 41 and 60, whi
 seems, since the frames that remain predict from further back and cost more. Not tried: a run on an idle machine, a newer dav1d than
 ogv's of 2020, dav1d's threads (which need cross-origin isolation, and so cannot work in most course pages), and turning off CDEF in
 the encoder.
+
+## Frame rates and joins, before the playout budget
+
+**The player's own decoder.** `node bench/browser/devices.mjs pace|join ENGINE CLIP` plays the clips of `bench/av1/make_clips.py`
+with the browser's AV1 removed. dav1d uses one thread. The machine's load average was 17 to 60, so the
+encoder often made fewer than 30 frames a second; each cell is frames shown of frames made.
+
+| engine | slides | film | scrolling | film, decoder 4 times slower | scrolling, 4 times slower | first picture, 100 ms away: WebCodecs / dav1d |
+|---|---|---|---|---|---|---|
+| Chromium | 30 of 30 | 22 of 22 | 29 of 29 | 5 of 18, at most 0.9 s late | 6 of 21, at most 1.2 s late | 1.80 / 1.89 s |
+| Firefox | 28 of 28 | 20 of 20 | 18 of 18 | 6 of 30, at most 1.0 s late | 5 of 23, at most 1.1 s late | 2.05 / 2.04 s |
+| WebKitGTK | 22 of 29 | 30 of 30 | 28 of 28 | 7 of 30, at most 1.0 s late | 4 of 23, at most 1.8 s late | none / 2.89 s |
+
+Each cell is one run of 20 s, and a first picture is the median of 7 visits with nothing cached. In the slowed runs, waiting for a core
+is stretched fourfold too. Every picture compared equalled a loss-free decode.

@@ -3,7 +3,7 @@
 **Problem.** The largest real run had been 10,000 viewers in one region. The targets for 100,000 were: no violation of checks 1, 2, 3, 9 or 10, nor of check 4's
 rules on who may be counted; at most 1% of viewers with a raw gap over 400 ms; a first picture within 1.5 s at p99; and no more CPU or traffic at the root than at 10,000.
 
-**Method.** `bench/fleet`, as in [the manual](../docs/load-test.md#measured-on-separate-hosts), which describes the hosts. A rehearsal in network namespaces showed that a relay takes
+**Method.** `bench/fleet`, as in [the manual](../docs/load-test.md#a-large-test-on-many-hosts), on the hosts that are [described below](#runs-2-and-4-in-full). A rehearsal in network namespaces showed that a relay takes
 20 Mbit/s from its two parents, so that a hub would send over 1 Gbit/s, and these hosts manage a few hundred. We cut the frames to a fifth. So these runs test the numbers of
 connections, frames and reports, and not the lecture's bytes. Viewers shared their home relay's host; spares and moved viewers crossed the network.
 
@@ -37,3 +37,30 @@ so their failovers do not compare with the others'. Other changes reached the ma
 - The slowest join, 6.9 s in both large runs, is a viewer whose tab was hidden as it joined.
 - The frames made came to 3.9 times a plain chain at 10,000 and 2.2 to 2.4 at 100,000. We did not find out why.
 - A paused relay kept its socket's whole buffer, which is kinder than `trial`'s 256 KiB. The lost host kept running its swarm and its probe.
+
+## Runs 2 and 4 in full
+
+Each column is one run of `bench/fleet` on the way to release 0.3.0, with seed 1. The hosts were virtual machines with 8 vCPUs of AMD EPYC, at MTU 1500, in three regions
+1, 40 and 90 ms from the encoders. Their network was a tunnel that used the hosts' own cores, so it was slower and less even than a real one, and such hosts
+can differ in speed by a factor of 2. It could not carry the lecture, so **the frames were a fifth of the usual size** (`--stream-scale 0.2`), and
+**the viewers shared their home relay's host**. The sockets, the encryption, the tickets and the 30 frames a second were real.
+
+| viewers | 10,000 | 100,000 |
+|---|---|---|
+| relays; their hosts | 100; 10 | 1,000; 100 |
+| checks that fail | 4, 5 and 8, ten times in all | none |
+| viewers with a raw gap over 400 ms; over 250 ms | 0.12%; 1.49% | 0.006%; 0.76% |
+| worst raw gap, ms | 3,115 | 1,793 |
+| first picture p99, ms | 671 | 657 |
+| failover p99, ms | 2,626 | 178 |
+| delay p50, p99, ms | 83, 263 | 89, 327 |
+| sent to viewers, mean Gbit/s | 4.4 | 43 |
+| relay CPU s, in all | 1,202 | 12,352 |
+| the two encoders' CPU s, and their hosts' mean Mbit/s out | 13.5, 25 | 24.1, 42 |
+| reports a second at the encoder | 112 | 189 |
+| the probe's worst second: cores busy, Mbit/s out, ms queued | 83%, 330, 70 | 87%, 623, 309 |
+| `--clock-error-ms` | 6 | 8 |
+
+The smaller run is from before two fixes, and the violations that its report lists follow the loss of a whole host. The encoders' work follows their
+own children, 12 and 20 here, so it did grow with the fleet.
+[Another page](independent-check.md) has the full-size lecture on 72 hosts.

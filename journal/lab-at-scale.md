@@ -68,8 +68,22 @@ The large run took 28 minutes on 8 threads of a busy machine. Its memory rose in
 ## A million viewers
 
 `tree-10000.json` has 10,000 relays with two viewers each, and frames a quarter of the lecture's size. Seed 1 held all twelve checks, in 208 s on 8 threads and 22 GB.
-[Capacity](../docs/capacity.md#a-million-viewers) has the figures. Every relay had attached within 0.7 s. One thing does not scale evenly: a hub counts at most 64 children, but
+Every relay had attached within 0.7 s. One thing does not scale evenly: a hub counts at most 64 children, but
 spares gather on a few hubs, and the busiest fed 256 relays.
+
+That was release 0.3.0, which sent every version of a capture between servers. It held through the death of a hub with no gap over 110 ms. The last column is worked out on paper.
+
+| | simulated | for 1,000,000 viewers of the lecture |
+|---|---|---|
+| relays | 10,000, of which 412 feed others | the same, at 100 viewers each |
+| hops from the encoder | 109 relays at one, 5,844 at two, 4,047 at three | the same |
+| the encoders send | 159 Mbit/s | about 640 Mbit/s, and about 1 Gbit/s while people join |
+| reports a second at the encoder | 1,039 | the same, since they do not depend on viewers |
+| the busiest hub feeds | 256 relays, most as their spare | 2.6 Gbit/s |
+| between servers, in all | | 200 Gbit/s |
+| to viewers, in all | | 2.3 Tbit/s on average |
+
+So the encoder needs a 2 Gbit/s link and any relay may need 3 Gbit/s for other relays. With 1,000 viewers on each relay, the tree is a tenth of this size.
 
 The first try spent a minute opening files, since each of 8,600 logs tried the names of all before it.
 
@@ -77,3 +91,13 @@ The first try spent a minute opening files, since each of 8,600 logs tried the n
 
 We had planned to judge each host's records on that host, and merge the verdicts. But a viewer that fails over leaves events on three hosts, and a declaration
 cites reports through hubs on others, so checks 1, 3 and 4 would have gone unjudged exactly where faults happen. The records are gathered on one host instead, and judged in shards there.
+
+## The simulator's speed in release 0.2.0
+
+That release had no spares. Each is one run of
+`holdfast sim FILE --threads N`, checking included, on a VM with 32 vCPUs of AMD EPYC (Zen 5) and Debian 12, with those cores to itself.
+
+| scenario | viewers, relays | simulated | threads | took |
+|---|---|---|---|---|
+| `lecture.json` | 3,000, 40 | 100 s | 8 | 13 s |
+| `open-day.json` | 100,000, 1,000 | 75 s | 24 | 3 min 19 s |

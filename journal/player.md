@@ -154,7 +154,7 @@ price is that the picture does not wait for slow earphones there.
 ## A busy machine
 
 At a load average of 15 to 41 the median screen-to-screen delay was 106 to 130 ms on a clean link and 224 to 240 ms at 100 ms and
-8% loss, some 35 to 70 ms more than on [a quiet machine](../docs/player.md#measured).
+8% loss, some 35 to 70 ms more than on a quiet machine. That was release 0.2.0, where Chromium had 50 and 188 ms, and Firefox 60 and 188.
 At a load average of 55 to 95 and with raised scheduling priority, the median screen-to-screen delay was 119 to 278 ms. With all four
 runs at once and the browsers at ordinary priority it rose to between 169 and 438 ms, and Firefox's sound spread from 127 ms
 before the picture to 109 ms after.
@@ -170,3 +170,15 @@ before the picture to 109 ms after.
 | `getOutputTimestamp()` never blocks | Firefox 153 with PulseAudio | wrong; see above |
 | datagram writers and queue limits go by several names | the WebTransport IDL of two drafts | right |
 | software AV1 decoding is there | WebKit enables AV1 only with a hardware decoder | not in Safari, which is untested |
+
+## Exact pictures and a crowd, in release 0.2.0
+
+**Exact pictures.** In version 0.2.0, a real X desktop was watched through 8% loss at 100 ms, a late join, a 1 s outage and a relay kill. All 913
+pictures that Chromium displayed equalled dav1d's loss-free decode. All 965 that Firefox displayed equalled its own
+loss-free decode; it hands out only RGB, so it cannot be compared with dav1d. The command is
+`PICTURES=300 node web/tests/desktop.test.js`, and ctest runs it with 30.
+
+**In a crowd.** `node bench/browser/crowd.mjs scenarios/lecture.json` puts two Chromiums and two Firefoxes among 3,000 simulated
+viewers and 40 relays, all on that desktop. The browsers keep no records, so the checks see them through the relays' alone. It was last run on
+version 0.2.0, where that version's ten checks held. Each of the browsers' 9,159 pictures had the encoder's checksum, and the 3,769 that
+two browsers of a kind both displayed had the same pixels.

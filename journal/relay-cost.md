@@ -224,3 +224,87 @@ video, and MediaMTX held 200 there. Since MediaMTX gained by half on Zen 5, much
 On another VM and an earlier commit, `one-relay.json` took 0.84 and 0.85 cores, and in one of the two runs a
 viewer on weak Wi-Fi froze for 686 ms at the two flips that come 0.7 s apart. On a machine with twice as many
 running threads as cores, nothing here holds.
+
+## Figures of release 0.3.0
+
+These were measured with several versions of each capture, and before the playout budget of 240 ms, so their delays and gaps no longer describe the relay.
+One thread gave itself 530 to 770 seats at a cap of 8 Mbit/s and about 1,000 at 3.2, and two threads about 1,900.
+
+### One core
+
+```sh
+bench/overload/overload.py --seconds 60 --viewers 2100 --steady 4 4                  # each row of the table below
+bench/relay/relay_cost.py                                                            # scenarios/one-relay.json
+bench/relay/relay_cost.py --viewers 2000 --threads 2 --join-seconds 12 --seconds 60
+```
+
+The scripts give each relay a core of its own. Loss of 0.1% to 8%, parity, feedback, encryption and the relay's records are all on, and
+the twelve checks judge the run. The machines were VMs with 8 vCPUs of AMD EPYC and Debian 12, whose speed varied by a third between
+and within runs. Traffic went over loopback, where the sender also pays for delivery; no network card was measured.
+
+A relay with the 1,000 viewers of `one-relay.json` takes 0.44 of a core and 24 kB for each viewer, and sends 5.0 Gbit/s for each core that it uses.
+
+The package's unit gives a relay huge pages, which save about 7% of its CPU and cost about 6 MB. Outside it, set
+`MIMALLOC_LARGE_OS_PAGES=1`. The other figures here are without them.
+
+### Four threads
+
+`relay.threads` keeps one port and one relay id. The first thread runs the relay, and all share the handshakes, encryption and system calls.
+In each row more viewers asked than the relay would seat. These runs are `relay_cost.py --seconds 22 --join-seconds 9` on an otherwise idle VM
+with 32 vCPUs of AMD EPYC, whose cores were slower than those above. No check failed but the one that forbids refusals.
+
+| threads | asked | admitted | cores | busiest thread | longest freeze |
+|---|---|---|---|---|---|
+| 1 | 900 | 648 | 0.62 | 0.62 | 318 ms |
+| 4 | 3,600 | 2,356 | 2.44 | 0.66 | 340 ms |
+| 4 | 6,000 | 2,534 | 2.60 | 0.66 | 348 ms |
+
+So four threads seat about 3.6 times what one does. The simulated viewers used at most 10 of their 20 or more cores. More threads were not
+measured, and the first would soon be the limit: on a larger machine, run a relay for every four cores.
+
+### What the network card and the spares add
+
+Loopback takes a batch of 8 packets as one. Where the kernel must split batches, as for a card that cannot, a viewer costs about twice as
+much: a core carried about 390 viewers of a 3.27 Mbit/s source, in one run on a busy VM. To measure that, put
+`unshare -n sh -c 'ip link set lo up gso_max_segs 1; ...'` around `relay_cost.py --source-mbps 3.27 --max-mbps 8 --viewers 250`.
+
+With a spare connection for each viewer and a spare parent for each relay, relays use 12% to 20% more CPU than those of version 0.2.0. That is from
+two pairs of trials, side by side on a busy VM, with 300 viewers of the lecture's mix on 4 relays for 45 s.
+
+### Under overload
+
+Each row is one run, or the range of several. Trouble begins at 30 s, and the frame rate and delay are the medians from 40 s on. A
+*neighbour* is a busy process on the relay's core.
+
+| what happens | flags of `overload.py` | admitted | frames a second | delay | longest freeze | checks |
+|---|---|---|---|---|---|---|
+| three times too many ask, with the stream at its cap | `--viewers 2100 --steady 4 4` | 602 | 30.0 | 150 ms | 220 ms | all hold |
+| the content gets four times heavier | `--viewers 1500 --steady 1 4 --relay-flag=--max-viewers=1500` | 773 | 29.9 | 154 ms | 201 ms | all hold |
+| the same with a neighbour, and a second relay has room | `--viewers 700 --steady 1 4 --neighbours 1 --relays 2` | 700, of whom 167 move | 30.0 | 157 ms | 226 ms | all hold |
+| a neighbour, three times heavier content, and no room | `--viewers 1500 --steady 1 3 --neighbours 1` | 406 to 633 | 15 to 19 | 267 to 295 ms | 261 ms | 8 fails on the frame rate |
+| the lecture fills a relay at a cap of 3.2 | `--viewers 1600 --max-mbps 3.2`, or 2,000 | 985 to 1,062 | 21 to 30 | 126 to 138 ms | 377 ms | 8 failed in one run of three |
+
+A relay that is full at a low cap has the least slack. A slide flip is about 90 kB for every viewer at once, whatever the cap, and a
+joiner needs a key frame of 720 kB.
+
+### Against MediaMTX
+
+**The relay in this comparison is that of version 0.2.0.** That of 0.3.0 [costs more](#what-the-network-card-and-the-spares-add), and would not admit so many.
+
+MediaMTX 1.17.1 served WebRTC readers from one core of a VM with 32 vCPUs of AMD EPYC (Zen 5), in turn with the relay, from a source of
+the same 3.27 Mbit/s. Its readers lost 3% of their packets on a veth pair with no delay, and asked for resends; its rows are
+means of two spans of 5 s. The relay's viewers had the links of `one-relay.json`, whose round trips of up to 140 ms are in its delay.
+
+| server | viewers | cores | viewers a core | Gbit/s a core | memory a viewer | p99 delay |
+|---|---|---|---|---|---|---|
+| MediaMTX | 200 | 0.59 | 337 | 1.2 | 4.1 MB | 59 ms |
+| MediaMTX | 250 | 0.74 | 340 | 1.2 | 4.1 MB | 127 ms |
+| MediaMTX | 300 | 0.82 | 368 | 1.3 | 4.3 MB | 161 ms |
+| MediaMTX | 350 | 0.96 | 366, leaving 5% of losses unrepaired | 1.3 | 4.3 MB | 480 ms |
+| Holdfast 0.2.0 | 800 | 0.60 | 1,341 | 6.7 | 28 kB | 464 ms |
+| Holdfast 0.2.0 | 1,000 | 0.80 | 1,250 | 6.2 | 25 kB | 563 ms |
+| Holdfast 0.2.0 | 1,300 | 0.86 | 1,507 | 7.4 | 22 kB | 575 ms |
+| Holdfast 0.2.0 | 1,400 | 1.00 | 1,401, failing check 8 | 6.7 | 20 kB | 683 ms |
+
+That was about 5 times the bits and 4 times the viewers for a core. The relay's receivers take a batch of 8
+packets from the kernel as one. A network card that cannot split batches itself would narrow the gap.

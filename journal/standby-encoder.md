@@ -105,3 +105,8 @@ So the target of 500 ms holds only within about 6 s of a join. Once the replay h
 always did. Three ways to do better were rejected. Periodic keys for the relays alone break "no loss and no joins, no key". A first frame
 that is coded with no prediction is a key in disguise, and takes as long to make. A picture saved on disk is lost with the host. A standby
 has none of this cost, since it replays while the leader is at work.
+
+## The source's path, before the playout budget
+
+`bench/standby/source_paths.py` gave a longest freeze of 0.13 to 0.18 s in eight runs when a relay copied the source to both encoders, 8.2 s when the sender
+turned to the other encoder by itself, and 8.5 s when it waited for the first to restart. [The manual](../docs/operations.md#send-the-source-to-both) has today's figures.
