@@ -47,7 +47,7 @@ class Encoder::Core {
 
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
-    if (!standby_ && is_needless(now, children_, run(), has_input())) {
+    if (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), input())) {
       producer_->record_term(EventKind::kSteppedDown);
       acknowledge_wait(now);
     }
@@ -102,7 +102,11 @@ class Encoder::Core {
 
  private:
   [[nodiscard]] Run run() const { return standby_ ? Run{} : Run{cache_.epoch(), producer_->term()}; }
-  [[nodiscard]] bool has_input() const { return source_.state() == SourceState::kLive; }
+
+  [[nodiscard]] wire::Input input() const {
+    if (source_.state() != SourceState::kLive) return wire::Input::kNone;
+    return source_.is_still_image() ? wire::Input::kStillImage : wire::Input::kMoving;
+  }
 
   void acknowledge_wait(Instant now) {
     standby_.emplace(now, config_, Random(random_.next()), children_, cache_, replica_, port_);
@@ -114,7 +118,7 @@ class Encoder::Core {
     while (!producer_ && source_.take_capture(now - kCapturesKept)) continue;
     sound_.acknowledge_wait(now);
     replica_.poll(now, false);
-    const std::optional<Inheritance> inheritance = standby_->poll(now, has_input(), !producer_);
+    const std::optional<Inheritance> inheritance = standby_->poll(now, input(), !producer_);
     if (inheritance) lead(now, *inheritance);
   }
 
@@ -140,12 +144,13 @@ class Encoder::Core {
     if (standby_) return stream_status;
     stream_status.run = run();
     stream_status.standing = audience_of(now, children_, run());
-    stream_status.standing.has_input = has_input();
+    stream_status.standing.input = input();
     stream_status.standing.is_elected = producer_->is_elected(now);
     stream_status.beat = stream_status.source_now = producer_->source_time(now);
     stream_status.keys_blocked = fence_.is_blocked(now);
-    stream_status.source =
-        has_input() && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source_.state();
+    stream_status.source = input() != wire::Input::kNone && cache_.newest() == FrameId{}
+                               ? SourceState::kNotStarted
+                               : source_.state();
     // Its own last key needs no mention: relays have it, or are about to.
     if (counts_.keys == keys_before_term_)
       stream_status.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
@@ -153,6 +158,7 @@ class Encoder::Core {
     stream_status.newest_key = cache_.newest_key_id();
     stream_status.common = producer_->common();
     stream_status.newest_spine = cache_.newest_spine();
+    stream_status.owed = producer_->owed();
     stream_status.spine_period = producer_->spine_period();
     return stream_status;
   }

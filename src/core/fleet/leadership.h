@@ -1,9 +1,9 @@
 // The one rule for who leads: relays choose, and an encoder leads while relays need it.
 //
 // A relay stays with its run while that delivers frames, unless it hears a live one of greater standing. An
-// encoder starts to lead when most relays that it hears need a leader, and stops when a rival serves them
-// all. Terms only order the runs for viewers, who never go back to an earlier one. So a leader whom someone
-// cannot follow takes a new term, and goes on from its own picture.
+// encoder starts to lead when most relays that it hears need a leader, or most of the fleet votes for it, and
+// stops when a rival serves them all. Terms only order the runs for viewers, who never go back to an earlier
+// one. So a leader whom someone cannot follow takes a new term, and goes on from its own picture.
 #pragma once
 
 #include <tuple>
@@ -24,9 +24,14 @@ inline bool is_starved(const wire::Progress& relay) {
   return relay.silence >= kStarvedAfter;
 }
 
-// `has_input` is that of the encoder that asks.
-inline bool needs_leader(const wire::Progress& relay, bool has_input) {
-  return is_starved(relay) || relay.cut_off || (has_input && !relay.standing.has_input);
+// `input` is that of the encoder that asks.
+inline bool needs_leader(const wire::Progress& relay, wire::Input input) {
+  return is_starved(relay) || relay.cut_off || input > relay.standing.input;
+}
+
+// One that is only underfed would follow an elected leader, and no other.
+inline bool votes_for(const wire::Progress& relay, wire::Input input) {
+  return needs_leader(relay, input) || (relay.underfed && input == relay.standing.input);
 }
 
 }  // namespace holdfast::inline core

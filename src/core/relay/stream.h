@@ -25,8 +25,8 @@ struct Stream {
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
   // Its leader has a picture to send, and cannot make the key for it.
   [[nodiscard]] bool is_stopped_by_fence(Instant now) const {
-    return stream_status.keys_blocked && stream_status.standing.has_input && !is_starved(now) &&
-           clock.at(now) - cache.newest_captured() > 1s;
+    return stream_status.keys_blocked && stream_status.standing.input != wire::Input::kNone &&
+           !is_starved(now) && clock.at(now) - cache.newest_captured() > 1s;
   }
   void hear(Instant now) {
     if (is_starved(now)) resumed_at = now;

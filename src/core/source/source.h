@@ -64,6 +64,8 @@ class Source {
 
   [[nodiscard]] virtual SourceFormat format() const = 0;
   [[nodiscard]] virtual SourceState state() const = 0;
+  // Its input is one image, which will never change.
+  [[nodiscard]] virtual bool is_still_image() const { return false; }
 
   // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
   // It takes none while an encode() is unfinished.

@@ -103,9 +103,13 @@ void load_fields(auto& io, auto& load) {
   io.number(load.overloaded);
 }
 
+// What an encoder has to show, from the worst to the best. A live source is kMoving even while its screen
+// rests.
+enum class Input : std::uint8_t { kNone, kStillImage, kMoving };
+
 // What a leader delivers. Of two that are alive, relays follow the greater.
 struct Standing {
-  bool has_input = false;  // its source is live, though it may have made no picture yet
+  Input input{};  // it may have made no picture of it yet
   bool is_elected =
       false;  // most relays have only just lost the last leader, and are on their way to this one
   std::uint32_t viewers = 0;
@@ -114,7 +118,8 @@ struct Standing {
   friend auto operator<=>(const Standing&, const Standing&) = default;
 
   static void fields(auto& io, auto& self) {
-    io.flags(self.has_input, self.is_elected);
+    io.number(self.input, Input::kMoving);
+    io.flags(self.is_elected);
     io.number(self.viewers);
     io.number(self.relays);
   }
@@ -132,6 +137,7 @@ struct StreamStatus {
   FrameId newest_key{};
   FrameId common{};
   FrameId newest_spine{};
+  std::uint32_t owed = 0;  // counts the captures that the leader means to send
   Duration spine_period{};
   Duration playout = kDefaultPlayout;  // from capture to display
   std::uint32_t max_kbps = 0;
@@ -149,6 +155,7 @@ struct StreamStatus {
     io.number(self.newest_key);
     io.number(self.common);
     io.number(self.newest_spine);
+    io.number(self.owed);
     io.duration(self.spine_period);
     io.duration(self.playout);
     io.number(self.max_kbps);
@@ -268,6 +275,7 @@ struct Progress {
   SoundHeld sound;           // `from` is on a packet's start
   Duration silence{};        // since it last heard anything of that leader
   bool cut_off = false;      // no leader hears it
+  bool underfed = false;     // too few of that leader's frames come in time
   std::uint32_t relays = 0;  // in its subtree
   // As the leader last told them.
   std::uint32_t fleet_relays = 0;
@@ -284,7 +292,7 @@ struct Progress {
     io.duration(self.source_now);
     SoundHeld::fields(io, self.sound);
     io.duration(self.silence);
-    io.flags(self.cut_off);
+    io.flags(self.cut_off, self.underfed);
     io.number(self.relays);
     io.number(self.fleet_relays);
     io.number(self.recent_audience);

@@ -28,12 +28,15 @@ class Av1Source : public Source {
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
   void disconnect();
   void end();
+  // No picture will follow the one shown.
+  void hold_still() { is_still_image_ = true; }
   // Blocks until the first frame has been encoded or followed, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
   [[nodiscard]] SourceFormat format() const override { return {CodecId::kAv1, kCapturesPerSecond}; }
   // An encode that hangs counts as a lost input, so that a standby takes over.
   [[nodiscard]] SourceState state() const override;
+  [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
 
   std::optional<Capture> take_capture(Instant until) override;
   void encode(Instant now, const EncodeRequest& request) override;
@@ -59,6 +62,7 @@ class Av1Source : public Source {
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
   std::atomic<PictureSize> captured_size_;
+  std::atomic<bool> is_still_image_ = false;
 
   std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most

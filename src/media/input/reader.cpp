@@ -86,7 +86,11 @@ void Reader::run(const std::stop_token& stop) {
     std::optional<Playback> playback(std::in_place, **demuxer, place_, wanted_, output_);
     const auto played = playback->run(stop);
     const bool is_recording = place_.kind == InputKind::kRecording;
-    if (stop.stop_requested() || (is_recording && played && playback->was_a_still())) return;
+    if (stop.stop_requested()) return;
+    if (is_recording && played && playback->was_a_still()) {
+      output_.hold_still();
+      return;
+    }
     playback.reset();  // so that no picture comes after the change of state
     tell((is_recording ? "has ended" : "has dropped") + (played ? "" : ": " + played.error()));
     if (is_recording) {

@@ -35,6 +35,7 @@ class SourceDriver {
   void ask_for_join_key();
 
   [[nodiscard]] SourceState state() const { return source_->state(); }
+  [[nodiscard]] bool is_still_image() const { return source_->is_still_image(); }
   [[nodiscard]] std::string notices();
 
   std::vector<Capture> captures;

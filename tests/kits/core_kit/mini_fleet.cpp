@@ -32,20 +32,25 @@ auto& core_of(auto& node) {
   return node.core;
 }
 
-class ResizableSource final : public Source {
+class AdjustableSource final : public Source {
  public:
-  ResizableSource(const ScreenModel& screen, Instant start) : inner_(screen, 1, start) {}
+  AdjustableSource(const ScreenModel& screen, Instant start) : inner_(screen, 1, start) {}
 
   void resize() { resized_ = true; }
+  void slow_down(Duration each) { extra_time_ = each; }
+  void hold_still(bool is_still) { is_still_ = is_still; }
 
   [[nodiscard]] SourceFormat format() const override { return inner_.format(); }
   [[nodiscard]] SourceState state() const override { return inner_.state(); }
+  [[nodiscard]] bool is_still_image() const override { return is_still_; }
   std::optional<Capture> take_capture(Instant now) override {
     std::optional<Capture> capture = inner_.take_capture(now);
     if (capture) capture->needs_key = std::exchange(resized_, false);
     return capture;
   }
-  void encode(Instant now, const EncodeRequest& request) override { inner_.encode(now, request); }
+  void encode(Instant now, const EncodeRequest& request) override {
+    inner_.encode(now + extra_time_, request);
+  }
   void encode_join_key(Instant now, FrameId spine) override { inner_.encode_join_key(now, spine); }
   std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
   std::optional<AudioPacket> take_audio(Instant /*now*/) override { return std::nullopt; }
@@ -60,6 +65,8 @@ class ResizableSource final : public Source {
  private:
   SyntheticSource inner_;
   bool resized_ = false;
+  bool is_still_ = false;
+  Duration extra_time_{};
 };
 
 }  // namespace
@@ -77,7 +84,7 @@ struct MiniFleet::EncoderNode final : ServerPort {
 
   MiniFleet& fleet;
   std::size_t number;
-  ResizableSource source;
+  AdjustableSource source;
   Encoder core;
   Instant due = kLongAgo;
   Instant wakes_at = kLongAgo;
@@ -261,6 +268,14 @@ void MiniFleet::close(std::size_t viewer, ConnectionId connection) {
 
 void MiniFleet::resize_screen() {
   for (const auto& node : encoders_) node->source.resize();
+}
+
+void MiniFleet::slow_encoder(std::size_t index, Duration each) {
+  encoders_.at(index)->source.slow_down(each);
+}
+
+void MiniFleet::show_still_image(std::size_t index, bool is_still) {
+  encoders_.at(index)->source.hold_still(is_still);
 }
 
 void MiniFleet::suspend_encoder(Duration span, std::size_t index) {

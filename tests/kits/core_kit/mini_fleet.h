@@ -65,6 +65,9 @@ class MiniFleet final : private Recorder {
   void close(std::size_t viewer, ConnectionId connection);
   // The next capture cannot be predicted from any before it.
   void resize_screen();
+  // Each frame takes that much longer to encode.
+  void slow_encoder(std::size_t index, Duration each);
+  void show_still_image(std::size_t index, bool is_still);
   // Its clock stands still too, as when a laptop's lid is closed.
   void suspend_encoder(Duration span, std::size_t index = 0);
 

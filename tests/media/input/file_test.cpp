@@ -56,6 +56,7 @@ TEST_F(File, AnImageStaysUpInItsOwnColoursAtAnEvenSize) {
             "");
   ASSERT_TRUE(run_for_frames(40));
   EXPECT_EQ(driver.state(), SourceState::kLive);
+  EXPECT_TRUE(driver.is_still_image());
   ASSERT_EQ(shown().size(), (PictureSize{320, 180}));
   EXPECT_NEAR(*shown().row(0, 179), 63, 2) << "pure red in BT.709";
   EXPECT_NEAR(*shown().row(1, 0), 102, 2);

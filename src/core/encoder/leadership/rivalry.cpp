@@ -5,8 +5,8 @@
 namespace holdfast::inline core {
 namespace {
 
-bool is_served_by_rival(const wire::Progress& relay, const Run& own, bool has_input) {
-  return !have_same_encoder(relay.run, own) && !needs_leader(relay, has_input);
+bool is_served_by_rival(const wire::Progress& relay, const Run& own, wire::Input input) {
+  return !have_same_encoder(relay.run, own) && !needs_leader(relay, input);
 }
 
 }  // namespace
@@ -23,11 +23,11 @@ wire::Standing audience_of(Instant now, const Children& children, const Run& own
   return sum;
 }
 
-bool is_needless(Instant now, const Children& children, const Run& own, bool has_input) {
+bool is_needless(Instant now, const Children& children, const Run& own, wire::Input input) {
   bool hears_any = false;
   for (const auto& child : children.list()) {
     if (!child->is_heard(now)) continue;
-    if (!is_served_by_rival(*child->progress(), own, has_input)) return false;
+    if (!is_served_by_rival(*child->progress(), own, input)) return false;
     hears_any = true;
   }
   return hears_any;
@@ -37,7 +37,8 @@ Address pick_bridge(Instant now, const Children& children, const wire::StreamSta
   Address bridge;
   std::uint64_t seen = 0;
   for (const auto& child : children.list()) {
-    if (!child->is_heard(now) || !is_served_by_rival(*child->progress(), own.run, false)) continue;
+    if (!child->is_heard(now) || !is_served_by_rival(*child->progress(), own.run, wire::Input::kNone))
+      continue;
     if (outranks(*child->progress(), own) && random.below(++seen) == 0) bridge = child->address();
   }
   return bridge;

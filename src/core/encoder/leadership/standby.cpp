@@ -50,8 +50,8 @@ bool Standby::on_message(Instant now, const Address& from, const Envelope& envel
   return true;
 }
 
-std::optional<Inheritance> Standby::poll(Instant now, bool has_input, bool may_lead) {
-  take_survey(now, has_input);
+std::optional<Inheritance> Standby::poll(Instant now, wire::Input input, bool may_lead) {
+  take_survey(now, input);
   if (survey_.witnesses > 0 || !config_.peer) {
     const bool is_leaderless = survey_.witnesses == 0 || 2 * survey_.leaderless > survey_.witnesses;
     leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
@@ -86,7 +86,7 @@ void Standby::choose_run(Instant now) {
   feed_.reset();
 }
 
-void Standby::take_survey(Instant now, bool has_input) {
+void Standby::take_survey(Instant now, wire::Input input) {
   choose_run(now);
   for (const auto& child : children_.list()) {
     if (!child->is_heard(now)) continue;
@@ -94,7 +94,8 @@ void Standby::take_survey(Instant now, bool has_input) {
     survey_.heard += its.relays;
     if (is_witness(now, *child)) {
       survey_.witnesses += its.relays;
-      if (needs_leader(its, has_input)) survey_.leaderless += its.relays;
+      if (needs_leader(its, input)) survey_.leaderless += its.relays;
+      if (votes_for(its, input)) survey_.votes += its.relays;
     }
     survey_.fleet = std::max<std::uint64_t>(survey_.fleet, its.fleet_relays);
     survey_.recent_audience = std::max(survey_.recent_audience, its.recent_audience);
@@ -176,15 +177,16 @@ bool Standby::is_ready() const {
 }
 
 bool Standby::is_elected() const {
-  return 2 * survey_.leaderless > survey_.fleet && is_ready();
+  return 2 * survey_.votes > survey_.fleet && is_ready();
 }
 
 bool Standby::should_lead(Instant now) const {
+  if (is_elected() && 2 * survey_.votes > survey_.witnesses) return true;
   if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
   const Duration waited = now - leaderless_since_ - config_.index * kDeference;
   const bool is_first =
       survey_.heard > 0 && survey_.newest.newest_spine == FrameId{} && waited >= kPresenceCheck;
-  return is_elected() || is_first || waited >= kLongestCatchUp;
+  return is_first || waited >= kLongestCatchUp;
 }
 
 Inheritance Standby::inheritance(Instant now) const {

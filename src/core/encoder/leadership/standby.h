@@ -34,7 +34,7 @@ class Standby {
   // Returns false if the message is not from the relay that feeds it.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   // Gives something when this encoder should lead.
-  std::optional<Inheritance> poll(Instant now, bool has_input, bool may_lead);
+  std::optional<Inheritance> poll(Instant now, wire::Input input, bool may_lead);
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
@@ -46,6 +46,7 @@ class Standby {
     std::uint64_t heard = 0;
     std::uint64_t witnesses = 0;  // heard for long enough to tell whether there is a leader
     std::uint64_t leaderless = 0;
+    std::uint64_t votes = 0;
     std::uint64_t ahead = 0;  // of this encoder's picture
     std::uint64_t fleet = 0;
     std::uint32_t recent_audience = 0;
@@ -55,7 +56,7 @@ class Standby {
   };
 
   void choose_run(Instant now);
-  void take_survey(Instant now, bool has_input);
+  void take_survey(Instant now, wire::Input input);
   [[nodiscard]] bool is_witness(Instant now, const Child& child) const;
   // Whether that relay's cache can bring this encoder to its newest frame.
   [[nodiscard]] bool leads_on(const Child& child) const;

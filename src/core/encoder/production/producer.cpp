@@ -185,6 +185,9 @@ void Producer::note_capture(Instant now, const Capture& capture) {
   planner_.on_capture(capture);
   needs_shared_key_ = needs_shared_key_ || capture.needs_key;
   if (newest_made_ != FrameId{}) ++counts_.skipped_captures;
+  newest_capture_ = capture_of(capture.id);
+  // No other encoder would send these either.
+  if (needs_shared_key_ || encoding_ || byte_budget_.tokens(now) <= 0) ++excused_;
 }
 
 void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan) {

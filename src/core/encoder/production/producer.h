@@ -46,6 +46,8 @@ class Producer {
   // The newest key is being sent, and no relay is known to have it.
   [[nodiscard]] bool is_key_on_its_way() const;
   [[nodiscard]] FrameId common() const { return newest_common_; }
+  // Rises by one for each capture period, except while it skips captures on purpose.
+  [[nodiscard]] std::uint32_t owed() const { return newest_capture_ - excused_; }
   [[nodiscard]] Duration spine_period() const;
   [[nodiscard]] SourceTime source_time(Instant at) const { return std::max(at - origin_, SourceTime{}); }
 
@@ -87,6 +89,8 @@ class Producer {
   FrameId newest_made_{};
   FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key
   std::uint64_t serial_ = 0;
+  std::uint32_t newest_capture_ = 0;
+  std::uint32_t excused_ = 0;
   double anchor_debt_ = 0;
   bool needs_shared_key_ = true;
   bool holdings_changed_ = false;

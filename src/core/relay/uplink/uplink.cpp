@@ -84,6 +84,7 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
   const bool changes_run = offers_better_run(now, link) && (news.run.epoch != stream_status.run.epoch ||
                                                             news.run.term > stream_status.run.term);
   if (changes_run) {
+    if (!have_same_encoder(news.run, stream_status.run)) delivery_.on_other_encoder();
     if (news.run.epoch != stream_status.run.epoch) begin_epoch(news.run.epoch);
     stream_status.run = news.run;
     stream_status.beat = {};
@@ -102,6 +103,7 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
   if (now < settling_until_ && news.fleet.relays < before.fleet.relays) stream_status.fleet = before.fleet;
   if (!is_fresh(now, link) || beacon.place.starved) return;
   stream_.hear(now);
+  delivery_.on_beat(news.owed);
   // It was sent after the stamp that it returns. If it seems older, the encoder's machine was suspended.
   if (stream_.clock.at(now) - news.source_now > link.stamp(now) - beacon.echo + kClockStep)
     stream_.clock = {};
@@ -169,6 +171,7 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
                       .frame_kind = header.kind});
   } else {
     stream_.received_bytes += frame->bytes();
+    delivery_.on_frame(stream_.clock.at(now) - header.captured);
   }
   if (header.id == stream_.cache.newest()) stream_.hear(now);
   listener_.on_frame(now, frame);
@@ -383,6 +386,7 @@ wire::Progress Uplink::progress(Instant now) const {
           .sound = stream_.sound_held(now),
           .silence = std::min<Duration>(now - stream_.heard_at, 24h),
           .cut_off = stream_.is_cut_off(now),
+          .underfed = delivery_.falls_short(),
           .relays = subtree_,
           .fleet_relays = stream_.stream_status.fleet.relays,
           .recent_audience = stream_.stream_status.recent_audience};

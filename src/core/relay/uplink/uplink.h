@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/base/random.h"
+#include "core/fleet/delivery_share.h"
 #include "core/fleet/directory.h"
 #include "core/fleet/parent_link.h"
 #include "core/relay/relay.h"
@@ -124,6 +125,7 @@ class Uplink {
   std::uint32_t failed_parents_ = 0;
   std::uint32_t subtree_ = 1;
   wire::Requests requests_;
+  DeliveryShare delivery_;
   Assembler assembler_;
   Instant deadline_ = kLongAgo;
 };
