@@ -139,10 +139,6 @@ void Child::stop_feeding() {
   sender_.cancel_if([](const Transfer& /*transfer*/) { return true; });
 }
 
-void Child::limit_key_rate(Instant now, double bytes_per_second) {
-  if (!is_follower()) sender_.limit_key_rate(now, bytes_per_second);
-}
-
 std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_status, const wire::Place& place,
                                Directory& directory) {
   next_beacon_at_ = now + (is_follower() ? kFollowerBeaconInterval : kBeaconInterval);
@@ -160,8 +156,10 @@ std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_sta
   return message.view().size();
 }
 
-void Child::send_pieces(Instant now) {
-  while (sender_.deadline() <= now) sender_.send(now, *this);
+std::uint64_t Child::send_burst(Instant now) {
+  const std::uint64_t before = sent_bytes_;
+  sender_.send(now, *this);
+  return sent_bytes_ - before;
 }
 
 void Child::send_sound(Instant now, const FrameCache& cache) {
@@ -171,7 +169,7 @@ void Child::send_sound(Instant now, const FrameCache& cache) {
 }
 
 Instant Child::deadline() const {
-  return std::min({next_beacon_at_, sender_.deadline(), lease_end()});
+  return std::min(next_beacon_at_, lease_end());
 }
 
 void Child::send(ByteView head, ByteView body) {

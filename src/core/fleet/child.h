@@ -34,8 +34,12 @@ class Child final : private PieceSink {
   // Returns its size.
   std::size_t send_beacon(Instant now, const wire::StreamStatus& stream_status, const wire::Place& place,
                           Directory& directory);
-  void send_pieces(Instant now);
+  [[nodiscard]] Instant pieces_due() const { return sender_.deadline(); }
+  // Returns its size.
+  std::uint64_t send_burst(Instant now);
+  Sender::Outcomes take_outcomes() { return sender_.take_outcomes(); }
   void send_sound(Instant now, const FrameCache& cache);
+  // For all but pieces.
   [[nodiscard]] Instant deadline() const;
   void send(ByteView head, ByteView body) override;
 
@@ -61,10 +65,8 @@ class Child final : private PieceSink {
   // The newest key is on its way to it.
   [[nodiscard]] bool awaits_key(const FrameCache& cache) const;
   [[nodiscard]] bool has_key(const FrameCache& cache) const;
-  [[nodiscard]] bool is_sending_key() const { return sender_.owes_key(); }
-  void limit_key_rate(Instant now, double bytes_per_second);
+  [[nodiscard]] bool is_sending_key() const { return sender_.owes_only_key(); }
   [[nodiscard]] const Path& path() const { return sender_.path(); }
-  [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
 
   // The relays in its subtree, with those sent to it that no report shows yet.
   [[nodiscard]] std::uint32_t subtree_size() const;

@@ -55,7 +55,7 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
     recorder_.record({.kind = EventKind::kReportHeard, .session = child.session(), .report = report.number});
     if (child.is_responsive(now)) directory_.add(now, child.offer());
   });
-  deadline_ = std::min(deadline_, child.deadline());
+  deadline_ = std::min(deadline_, deadline_of(child));
   return is_new_report;
 }
 
@@ -107,7 +107,9 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     if (!placement.here) return;
     const SessionId session{random_.next() | 1U};
     recorder_.record({.kind = EventKind::kSessionGranted, .relay = attach.relay, .session = session});
-    granted = children_.insert(children_.end(), std::make_unique<Child>(now, session, from, attach, port_));
+    const auto later = std::ranges::upper_bound(children_, attach.relay, {},
+                                                [](const auto& child) { return child->attach().relay; });
+    granted = children_.insert(later, std::make_unique<Child>(now, session, from, attach, port_));
     deadline_ = std::min(deadline_, (*granted)->deadline());
   }
   const wire::Writer grant = wire::write((*granted)->grant(now, self_));
@@ -130,7 +132,7 @@ void Children::reject(const Address& to, std::uint64_t nonce, RefusalReason reas
 void Children::on_frame(const SharedFrame& frame) {
   for (const auto& child : children_) {
     child->on_frame(frame, cache_);
-    deadline_ = std::min(deadline_, child->deadline());
+    deadline_ = std::min(deadline_, deadline_of(*child));
   }
 }
 
@@ -150,7 +152,7 @@ void Children::set_feeding(Instant now, bool feeding) {
 void Children::hurry_beacons(Instant now) {
   for (const auto& child : children_) {
     child->hurry_beacon(now);
-    deadline_ = std::min(deadline_, child->deadline());
+    deadline_ = std::min(deadline_, deadline_of(*child));
   }
 }
 
@@ -166,7 +168,9 @@ void Children::send_beacon(Instant now, Child& child, const wire::StreamStatus& 
   // A relay that has only just been starved may be the first of all, and the bridge the next.
   if (stream_status.run != Run{} || child.progress()->silence > 2 * kStarvedAfter)
     place.bridge = welcome_.bridge;
-  note_sent_to(child, child.send_beacon(now, stream_status, place, directory_));
+  const std::size_t bytes = child.send_beacon(now, stream_status, place, directory_);
+  sent_bytes_ += bytes;
+  note_sent_to(child, bytes);
 }
 
 void Children::poll(Instant now, const wire::StreamStatus& stream_status, const wire::Place& own) {
@@ -175,26 +179,39 @@ void Children::poll(Instant now, const wire::StreamStatus& stream_status, const 
     next_tidy_at_ = now + 20ms;
     if (Child* misplaced = misplaced_child(now, children_, voters_)) misplaced->ask_to_move();
   }
-  key_pace_.update(now, children_);
-  // The wait for the next key begins when one relay has this one.
-  const auto first = std::ranges::find_if(
-      children_, [&](const auto& child) { return child->is_counted() && child->is_heard(now); });
-  const Child* unpaced = self_ == kRoot && first != children_.end() ? first->get() : nullptr;
-  deadline_ = kNever;
-  for (std::size_t at = 0; at < children_.size();) {
-    Child& child = *children_[at];
-    if (child.lease_end() <= now) {
-      dismiss(child);
-      continue;
-    }
-    const std::uint64_t sent_before = child.sent_bytes();
-    child.limit_key_rate(now, &child == unpaced ? KeyPace::kMost : key_pace_.bytes_per_second());
-    if (child.is_beacon_due(now)) send_beacon(now, child, stream_status, own);
-    child.send_pieces(now);
-    sent_bytes_ += child.sent_bytes() - sent_before;
-    deadline_ = std::min(deadline_, child.deadline());
-    ++at;
+  for (std::size_t at = children_.size(); at-- > 0;) {
+    if (children_[at]->lease_end() <= now) dismiss(*children_[at]);
   }
+  for (const auto& child : children_) {
+    if (child->is_beacon_due(now)) send_beacon(now, *child, stream_status, own);
+  }
+  send_pieces(now);
+  deadline_ = kNever;
+  for (const auto& child : children_) deadline_ = std::min(deadline_, deadline_of(*child));
+}
+
+// A link that is short serves the first children in full. The rest have them as spares, and are fed by them.
+// Join keys use what live frames leave, except that the first child's goes in any case.
+void Children::send_pieces(Instant now) {
+  pace_.update(now, children_);
+  bool takes_key = true;
+  const auto serve = [&](Child& child) {
+    while (pace_.has_room(now) && child.pieces_due() <= now && (takes_key || !child.is_sending_key())) {
+      const std::uint64_t bytes = child.send_burst(now);
+      pace_.spend(now, bytes);
+      sent_bytes_ += bytes;
+    }
+  };
+  for (const auto& child : children_) {
+    serve(*child);
+    takes_key = takes_key && !(child->is_counted() && child->is_heard(now));
+  }
+  takes_key = true;
+  for (const auto& child : children_) serve(*child);
+}
+
+Instant Children::deadline_of(const Child& child) const {
+  return std::min(child.deadline(), std::max(child.pieces_due(), pace_.ready_at()));
 }
 
 void Children::dismiss(const Child& child) {

@@ -5,7 +5,7 @@
 
 #include "core/base/event.h"
 #include "core/base/token_bucket.h"
-#include "core/fleet/key_pace.h"
+#include "core/fleet/egress_pace.h"
 
 namespace holdfast::inline core {
 
@@ -68,6 +68,8 @@ class Children {
   void dismiss(const Child& child);
   void on_stranger(Instant now, const Address& from, const Envelope& envelope);
   void send_beacon(Instant now, Child& child, const wire::StreamStatus& stream_status, wire::Place place);
+  void send_pieces(Instant now);
+  [[nodiscard]] Instant deadline_of(const Child& child) const;
   void note_sent_to(const Child& child, std::size_t bytes);
   [[nodiscard]] Placement placement_of(Instant now, const wire::Attach& attach) const;
 
@@ -79,8 +81,8 @@ class Children {
   Directory& directory_;
   ServerPort& port_;
   Recorder& recorder_;
-  ChildList children_;
-  KeyPace key_pace_;
+  ChildList children_;  // in the order of their ids
+  EgressPace pace_;
   Welcome welcome_;
   std::vector<RelayId> voters_;
   TokenBucket follower_grants_{3, 1};  // they count as messages to an encoder

@@ -70,8 +70,9 @@ void Sender::set_need(Instant now, double bytes_per_second) {
   pacer_.reshape(now, rate_.pace(), burst_bytes(rate_));
 }
 
-bool Sender::owes_key() const {
-  return !transfers_.empty() && is_join_key(transfers_.back()) && is_owed(transfers_.back());
+bool Sender::owes_only_key() const {
+  const auto next = std::ranges::find_if(transfers_, is_owed);
+  return next != transfers_.end() && is_join_key(*next);
 }
 
 void Sender::on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals) {
@@ -124,6 +125,8 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
     if (sent.fate == Fate::kArrived) burst_arrived_bytes_ += sent.bytes;
   }
   delivery.burst_bytes = burst_arrived_bytes_;
+  outcomes_.arrived_bytes += delivery.arrived_bytes;
+  outcomes_.lost_bytes += delivery.lost_bytes;
   newest_arrived_ = arrivals.newest;
   last_progress_at_ = now;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "core/base/token_bucket.h"
@@ -32,6 +33,11 @@ struct LinkProfile {
 // The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
 class Sender {
  public:
+  struct Outcomes {
+    std::size_t arrived_bytes = 0;
+    std::size_t lost_bytes = 0;
+  };
+
   explicit Sender(const LinkProfile& profile);
 
   void start(const Clearance& clearance, RepairPriority priority = RepairPriority::kUsual);
@@ -45,7 +51,9 @@ class Sender {
   // A join key goes no faster than this, whatever the link could carry.
   void limit_key_rate(Instant now, double bytes_per_second);
   void set_need(Instant now, double bytes_per_second);
-  [[nodiscard]] bool owes_key() const;
+  [[nodiscard]] bool owes_only_key() const;
+  // What has been learnt since the last call.
+  Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
 
   void on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
   // Numbers a message that is not a piece, so that it too shows whether the link works.
@@ -106,6 +114,7 @@ class Sender {
   std::size_t overtaken_ = 0;
   Instant burst_sent_at_ = kLongAgo;
   std::size_t burst_arrived_bytes_ = 0;
+  Outcomes outcomes_;
   wire::Echo echo_{};
   Instant last_sent_at_ = kLongAgo;
   Instant last_progress_at_ = kLongAgo;

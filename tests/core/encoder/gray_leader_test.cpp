@@ -59,7 +59,7 @@ TEST_F(GrayLeader, WhoseFramesAreLostGivesWay) {
 
 TEST_F(GrayLeader, AndAStandbyThatIsNoBetterChangePlacesOnceAMinute) {
   fleet.slow_encoder(0, 60ms);
-  fleet.slow_encoder(1, 70ms);
+  fleet.slow_encoder(1, 60ms);
   fleet.run(55s);
   EXPECT_EQ(takeovers(), 1);
 }

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "core/base/token_bucket.h"
+#include "core/fleet/placement.h"
+
+namespace holdfast::inline core {
+
+// Keeps what a parent sends to all its children within its own link. No one child's controller can: each sees
+// a small part of a burst, and would answer the loss with more pieces.
+class EgressPace {
+ public:
+  void update(Instant now, const ChildList& children) {
+    if (now < next_update_at_ || children.empty()) return;
+    const double seconds = to_seconds(now - std::exchange(next_update_at_, now + kInterval) + kInterval);
+    std::vector<Duration> queues;
+    Sender::Outcomes sum;
+    for (const auto& child : children) {
+      const Sender::Outcomes its = child->take_outcomes();
+      sum.arrived_bytes += its.arrived_bytes;
+      sum.lost_bytes += its.lost_bytes;
+      queues.push_back(child->path().queue());
+    }
+    // A queue that most children meet is the parent's own. One that neither grows nor overflows is a longer
+    // route.
+    const auto middle = queues.begin() + static_cast<std::ptrdiff_t>((queues.size() - 1) / 2);
+    std::ranges::nth_element(queues, middle);
+    const bool grows = *middle > std::exchange(queue_, *middle) + 2ms;
+    const double carried = static_cast<double>(sum.arrived_bytes) / seconds;
+    if (queue_ > kLongQueue && (grows || 10 * sum.lost_bytes > sum.arrived_bytes)) {
+      rate_ = std::max(kFloor, std::clamp(0.9 * carried, 0.5 * rate_, 0.9 * rate_));
+    } else if (queue_ < kShortQueue && spent_ > 0.5 * rate_ * seconds) {
+      rate_ *= 1.05;
+    } else if (queue_ < kShortQueue && rate_ < kInitial) {
+      rate_ *= 1.005;
+    }
+    spent_ = 0;
+    bucket_.reshape(now, rate_, rate_ * kBurstSeconds);
+  }
+
+  [[nodiscard]] bool has_room(Instant now) const { return bucket_.tokens(now) > 0; }
+  // With enough for several bursts, so that a full link does not wake the parent for each.
+  [[nodiscard]] Instant ready_at() const { return bucket_.ready_at(rate_ * kBurstSeconds / 4); }
+
+  void spend(Instant now, std::uint64_t bytes) {
+    bucket_.spend(now, static_cast<double>(bytes));
+    spent_ += static_cast<double>(bytes);
+  }
+
+ private:
+  static constexpr Duration kInterval = 50ms;
+  static constexpr Duration kShortQueue = 8ms;
+  static constexpr Duration kLongQueue = 15ms;
+  static constexpr double kFloor = 24e6 / 8;  // bytes a second
+  static constexpr double kInitial = 800e6 / 8;
+  static constexpr double kBurstSeconds = 0.008;
+
+  double rate_ = kInitial;
+  TokenBucket bucket_{rate_, rate_* kBurstSeconds};
+  double spent_ = 0;
+  Duration queue_{};
+  Instant next_update_at_ = kLongAgo;
+};
+
+}  // namespace holdfast::inline core
