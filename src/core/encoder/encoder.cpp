@@ -75,7 +75,7 @@ class Encoder::Core {
   [[nodiscard]] EncoderStatus status(Instant now) const {
     EncoderStatus status = counts_;
     status.leads = !standby_;
-    status.ready = standby_ && standby_->is_ready();
+    status.ready = standby_ && standby_->was_ready_lately(now);
     status.keys_blocked = fence_.is_blocked(now);
     status.voters_differ = fence_.do_voters_differ();
     status.peer_declared_dead = fence_.is_peer_declared_dead();

@@ -35,7 +35,7 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
       upward_(port, unrecorded_),
       began_at_(now),
       progressed_at_(now),
-      ready_at_(now),
+      replaying_since_(now),
       deadline_(now) {}
 
 bool Standby::on_message(Instant now, const Address& from, const Envelope& envelope) {
@@ -140,10 +140,11 @@ void Standby::fetch(Instant now) {
   const bool is_stalled =
       donor != nullptr && now - progressed_at_ > kStalledFetch + 2 * donor->path().round_trip();
   const bool is_hopeless = donor != nullptr && !leads_on(*donor);
+  if (is_ready()) ready_at_ = now;
   // A new key would be as slow to fetch as the one that is on its way.
   const bool is_fetching_key = replica_.position() == FrameId{} && !is_stalled && !assembler_.empty();
   if (donor == nullptr || donor->progress()->newest_spine == FrameId{} || is_fetching_key || is_ready())
-    ready_at_ = now;
+    replaying_since_ = now;
   if (feed_ && (now >= feed_->lease_end() || (is_stalled && !is_hopeless && !replica_.is_busy()))) {
     feed_->close(now);
     feed_.reset();
@@ -163,7 +164,7 @@ void Standby::fetch(Instant now) {
 }
 
 bool Standby::is_replay_too_slow(Instant now) const {
-  const Duration spent = now - ready_at_;
+  const Duration spent = now - replaying_since_;
   if (spent < kReplayTrial) return false;
   const wire::Progress& donor = *survey_.donor->progress();
   const std::int64_t done = minus_or_zero(capture_of(replica_.position()), capture_of(donor.newest_key));

@@ -38,7 +38,8 @@ class Standby {
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
-  [[nodiscard]] bool is_ready() const;
+  // It is not ready while each new spine frame is fetched and decoded, which is no news to an operator.
+  [[nodiscard]] bool was_ready_lately(Instant now) const { return now - ready_at_ < 500ms; }
 
  private:
   // The counts are of relays, with each child standing for its subtree.
@@ -63,6 +64,7 @@ class Standby {
   [[nodiscard]] std::tuple<bool, FrameId, Duration> donor_rank(const Child& child) const;
   void fetch(Instant now);
   [[nodiscard]] bool is_replay_too_slow(Instant now) const;
+  [[nodiscard]] bool is_ready() const;
   [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool should_lead(Instant now) const;
   [[nodiscard]] Inheritance inheritance(Instant now) const;
@@ -82,7 +84,8 @@ class Standby {
   Instant polled_at_ = kLongAgo;
   Instant began_at_;
   Instant progressed_at_;
-  Instant ready_at_;  // when it last was, or had nothing to fetch
+  Instant ready_at_ = kLongAgo;
+  Instant replaying_since_;
   Instant deadline_;
 };
 
