@@ -73,3 +73,13 @@ Waiting for a relay lengthens the spacing by the key's transfer, which took 340 
 One case cannot be closed. If the leader is paused after its last packet has left and before a relay has it, the promise counts the key at the pause's end, which nobody can know in time. That window is half a round trip.
 
 A standby whose replay would take over 4.5 s asks for a join key instead. A fixed limit of 1.5 s made needless keys two minutes into a lecture.
+
+## What a second reader found
+
+| fault | cure |
+|---|---|
+| A viewer's demand for a higher term outlived its epoch, and drove up the terms of the next. | The demand names its epoch, and a relay drops it once the run that it saw is old. |
+| Demands could make the leader take a new term with every frame. | New terms come from a token bucket. |
+| A relay's estimate of the source's clock could step back, which reordered two runs. | It never goes back. |
+| A consent could arrive after a long delay and still be counted. | It lives for 330 ms, which bounds a vote at 2.36 s. |
+| A standby on a slow link counted its key's transfer as replay, and asked for key after key. | The replay is timed from when the key is held. |

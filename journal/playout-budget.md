@@ -17,7 +17,7 @@ delay alone does nothing, and that spreading the frames in hand over a coming ho
 
 The prototype estimated how long each hole would last. Rule 2 needs no estimate, and the same division gives the speed of catching up afterwards.
 
-The delay for a far viewer is worked out from its round trip, as the larger of 2.7 round trips and 5 less 290 ms, and is not learned. Sound needs a point that
+The delay for a far viewer is worked out from its round trip, as the larger of 3.2 round trips (at most 360 ms) and 5 less 290 ms, and is not learned. Sound needs a point that
 is right in the first second and then stands still. A learned point is also blind to the frames that came too late to be sent at all. A running 90th percentile
 of lateness moves the point further back on links that need it, and is two numbers where there were 256 samples.
 
@@ -52,6 +52,24 @@ At 200 ms the rough day only just passed, with 0.046. 240 is the most that stays
 Also deleted: the chain and flat versions and their budget, double repairs, the room for the latest frame, the first half minute's percentile, the guess from a key's loss, and holding back a replay while the source is lost.
 
 Showing a first picture on a timer, a round trip less 20 ms after the key, made first pictures only 30 to 50 ms sooner at p99, and the worst gap 156 to 177 ms.
+
+## After the first trials
+
+On real processes the far class alone set the worst gap: 201, 134 and 130 ms on seeds 201 to 203, with no freeze. The traces showed a replay that was safe but thin: one spine frame and
+one inner frame for each round trip at the gate.
+
+| change | far viewers' worst net gap in `sim`, ms | verdict |
+|---|---|---|
+| none | 127 to 141 | |
+| every frame that cites the viewer's position goes with each step of a replay | 103 to 117 | It made 88 to 95 freezes in `heavy-content` and `satellite`, whose replays then never gained on the live edge. |
+| the same, only where the round trip is over 70 ms and a step takes under half a spine period | 103 to 117 | kept |
+| replayed frames at least 33 ms apart | no better | dropped |
+
+The far delay went from 2.7 to 3.2 round trips, which leaves room for one resend behind the gate. The extra frames cost bytes, which parity paid for: under 120 ms a resend
+arrives within the budget, so the tolerated failure now grows with the power 3.6 of the shortness and not 3. On the whole lecture in `sim`, seeds 1 and 2, the worst gap is 106 and 150 ms, at 1.685 times the frames' bytes.
+
+The price is a late catch-up on `heavy-content`, seed 2: one far joiner, whose key was 3.5 s old, took 4,154 ms against the promised 4,000, since it now keeps frames in hand while it catches up. Eight other seeds hold.
+Asking for a key 300 ms sooner changed nothing.
 
 ## Other scenarios
 

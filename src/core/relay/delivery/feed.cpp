@@ -28,6 +28,15 @@ bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   return fps > before && turn * (fps - before) % (before + 1) < fps - before;
 }
 
+// Each step of a replay waits at the gate for longer than two pictures last, and still gains fast on the live
+// edge.
+bool has_idle_replay(const FeedView& view) {
+  const Duration wait = view.sender.path().round_trip();
+  const Duration sending = from_seconds(2 * static_cast<double>(view.stream.cache.mean_spine_bytes()) /
+                                        view.sender.bytes_per_second());
+  return wait > 70ms && wait + sending < view.spine_period() / 2;
+}
+
 }  // namespace
 
 void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender) {
@@ -143,6 +152,7 @@ Duration Feed::inner_life(const FeedView& view) {
 // In a replay they are the pictures that fill the wait at the gate.
 bool Feed::is_expired(const FeedView& view, const FrameHeader& inner) {
   if (term_of(inner.id) < term_of(view.position)) return true;
+  if (inner.reference == view.position && has_idle_replay(view)) return false;
   return (inner.level > 1 || inner.id < view.position) && view.source_now - inner.captured > inner_life(view);
 }
 
