@@ -1,5 +1,7 @@
 # A spare relay for every viewer
 
+This is the design of version 0.3.0. Asking a spare remains, and [the count now stays where it is](feeder-and-counter.md).
+
 **Problem.** In 0.2.0 a viewer took 300 ms of silence for its relay's death, and then dialed another. On `faults.json` a killed relay froze its viewers
 for 356 ms at the median and 830 ms at worst. A relay that was only sick, with an uplink that flapped or lost most packets, never stayed silent for long
 enough, and its viewers were frozen 39% of the time. The search for a seat had 22 timers, each added for one failure. It also abandoned many handshakes,

@@ -83,7 +83,7 @@ class Client:
         assert b" 101 " in self.incoming.readline()
         while self.incoming.readline().strip():
             pass
-        self.state: Fields = {"number": 0, "settled": 1}
+        self.state: Fields = {"number": 0, "tenure": 1, "settled": 1}
         self.pieces: dict[tuple[int, int], dict[int, bytes]] = {}
         self.confirmed: set[int] = set()
         self.sequence = 0

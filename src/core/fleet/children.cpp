@@ -243,9 +243,14 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     if (!child->report()) continue;
     wire::Holdings holdings = child->report()->holdings;
     holdings.staleness += child->report_age(now);
-    const bool trails =
-        holdings.slowest != FrameId{} && cache_.trail(holdings.slowest, source_now) > lag_limit;
-    if (trails || holdings.staleness > lag_limit || child->report()->epoch != cache_.epoch()) {
+    // The report that drops a slow member may be lost, and its relay's other members must not go with it.
+    const bool trails = holdings.slowest != FrameId{} &&
+                        cache_.trail(holdings.slowest, source_now) > lag_limit + kReportInterval;
+    // While its session lasts, the root declares nothing rather than leave out members that may be well.
+    if (trails && self_ == kRoot && !holdings.abstains && child->report_age(now) > 2 * kReportInterval)
+      tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
+    if (trails || holdings.staleness > lag_limit + kReportInterval ||
+        child->report()->epoch != cache_.epoch()) {
       tally.skipped_some = tally.skipped_some || !holdings.abstains;
       continue;
     }

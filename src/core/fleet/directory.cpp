@@ -1,5 +1,7 @@
 #include "core/fleet/directory.h"
 
+#include <algorithm>
+
 #include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
@@ -27,7 +29,7 @@ const wire::Offer& draw(std::vector<const wire::Offer*>& offers, Random& random)
 wire::Location locate(std::string_view site, Duration from_root) {
   std::uint16_t hash = 0;
   for (const unsigned char letter : site) hash = static_cast<std::uint16_t>(hash * 131 + letter);
-  return {hash, from_root};
+  return {std::max<std::uint16_t>(hash, 1), from_root};
 }
 
 void Directory::add(Instant now, const wire::Offer& offer) {
@@ -47,10 +49,22 @@ std::vector<wire::Offer> Directory::pick(std::size_t count, RelayId except, wire
   }
   std::vector<wire::Offer> picked;
   while (picked.size() < count && !(near.empty() && far.empty())) {
-    const bool is_last = picked.size() + 1 == count;
-    picked.push_back(draw(near.empty() || (is_last && !far.empty()) ? far : near, random_));
+    if (picked.size() + 1 == count) {
+      const auto is_elsewhere = [&](const wire::Offer* offer) { return offer->location.site != asker.site; };
+      std::ranges::copy_if(near, std::back_inserter(far), is_elsewhere);
+      if (!far.empty()) near.clear();
+    }
+    picked.push_back(draw(near.empty() ? far : near, random_));
   }
   return picked;
+}
+
+std::optional<wire::Offer> Directory::pick_in(std::uint16_t site) {
+  std::vector<const wire::Offer*> there;
+  for (const auto& [offer, heard_at] : entries_) {
+    if (offer.location.site == site) there.push_back(&offer);
+  }
+  return there.empty() ? std::nullopt : std::optional(draw(there, random_));
 }
 
 }  // namespace holdfast::inline core

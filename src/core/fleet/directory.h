@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/base/random.h"
@@ -20,9 +21,10 @@ class Directory {
   [[nodiscard]] wire::Location here() const { return here_; }
 
   // Up to `count` relays other than `except`, each drawn in proportion to its free seats. Those near `asker`
-  // come first, since a viewer stays where it lands. The last is a far one, in case all that is near fails.
+  // come first. The last is in another site, in case the whole of that one fails.
   std::vector<wire::Offer> pick(std::size_t count, RelayId except, wire::Location asker);
   std::vector<wire::Offer> pick(std::size_t count, RelayId except) { return pick(count, except, here_); }
+  std::optional<wire::Offer> pick_in(std::uint16_t site);
 
  private:
   struct Entry {

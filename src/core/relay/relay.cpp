@@ -88,7 +88,6 @@ class Relay::Core final : private Uplink::Listener {
     admission_.close();
     update_welcome(now);
     children_.ask_all_to_move();
-    vouch_for_viewers();
   }
 
   [[nodiscard]] RelayStatus status(Instant now) const {
@@ -111,6 +110,7 @@ class Relay::Core final : private Uplink::Listener {
             children_.list(),
             [](const auto& child) { return child->attach().role != wire::ChildRole::kFollower; })),
         .connections = static_cast<std::uint32_t>(viewers_.connections()),
+        .only_counted = static_cast<std::uint32_t>(viewers_.only_counted()),
         .stream_cap_mbps = stream_.stream_status.max_kbps / 1000.0,
         .stream_bytes = stream_.received_bytes,
         .redirects = viewers_.redirects(),
@@ -131,7 +131,7 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   void on_moved(Instant now) override {
-    membership_.carry_over(viewers_.seats());
+    membership_.carry_over(viewers_.attendees());
     // A late referral may have led it to its own descendant, and a ring of relays would not be counted.
     if (uplink_.parent() != kRoot) children_.ask_counted_to_move();
     next_review_at_ = now;
@@ -141,11 +141,12 @@ class Relay::Core final : private Uplink::Listener {
   void on_detached(Instant now) override {
     update_welcome(now);
     children_.dismiss_counted();
-    membership_.end_session(viewers_.seats());
+    membership_.end_session(viewers_.attendees());
+    forget_keys();
   }
 
   void on_new_epoch() override {
-    membership_.end_epoch(viewers_.seats());
+    membership_.end_epoch(viewers_.attendees());
     has_new_frame_ = true;  // so that no request of the old epoch is passed on
   }
   void on_new_run(Instant now) override { children_.hurry_beacons(now); }
@@ -167,11 +168,8 @@ class Relay::Core final : private Uplink::Listener {
     for (Seat* seat : viewers_.seats()) seat->send_sound(now);
   }
 
-  void vouch_for_viewers() {
-    for (const Seat* seat : viewers_.seats()) {
-      if (seat->is_keyed())
-        context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = seat->viewer()});
-    }
+  void forget_keys() {
+    for (Seat* seat : viewers_.seats()) seat->forget_key();
   }
 
   void review(Instant now) {
@@ -182,7 +180,8 @@ class Relay::Core final : private Uplink::Listener {
     uplink_.set_subtree(children_.load(now).relays + 1);
     if (!uplink_.is_attached()) return;
     if (uplink_.has_lost_members(now)) {
-      membership_.drop_all(viewers_.seats());
+      membership_.drop_all(viewers_.attendees());
+      forget_keys();
       children_.dismiss_counted();
     }
     if (now >= next_capacity_offer_at_) {
@@ -191,8 +190,8 @@ class Relay::Core final : private Uplink::Listener {
                             directory_.here()};
       uplink_.send_capacity_offer(children_.pick_capacity_offer(now, own));
     }
-    const Tally tally = children_.tally(now, stream_.clock.at(now), membership_.review(now, viewers_.seats()),
-                                        stream_.lag_limit);
+    const Tally tally = children_.tally(now, stream_.clock.at(now),
+                                        membership_.review(now, viewers_.attendees()), stream_.lag_limit);
     wire::Report report{.epoch = stream_.cache.epoch(),
                         .holdings = tally.holdings,
                         .load = children_.load(now),
@@ -207,7 +206,7 @@ class Relay::Core final : private Uplink::Listener {
     Load load = admission_.load(now, viewers_.seats().size());
     load.freezes = context_.freezes;
     for (const Seat* seat : viewers_.seats()) {
-      ++(seat->is_member() ? load.members : load.guests);
+      ++(seat->attendee().is_member_anywhere() ? load.members : load.guests);
       if (seat->path().whole_loss() > 0.05) ++load.lossy;
     }
     return load;

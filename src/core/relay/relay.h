@@ -47,6 +47,7 @@ struct RelayStatus {
   std::uint32_t failed_parents = 0;  // times that it left a parent which had stopped counting it
   std::uint32_t children = 0;
   std::uint32_t connections = 0;
+  std::uint32_t only_counted = 0;  // viewers that count here, and that another relay feeds
   double stream_cap_mbps = 0;      // zero until the root has told it
   std::uint64_t stream_bytes = 0;  // of all frames received
   std::uint64_t redirects = 0;

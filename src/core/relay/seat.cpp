@@ -13,7 +13,6 @@ constexpr Duration kTakeover = 3s;
 constexpr Duration kBriefHelp = 500ms;
 // A viewer's word moves the term no further ahead of the clock, which may have stood still.
 constexpr Duration kLongestSuspension = 24h;
-constexpr Duration kLongestKey = 2s;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kOffersInterval = 4s;
@@ -40,30 +39,26 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
           .first_window = first_window(hello, now)};
 }
 
-bool was_keyed_in(const wire::Hello& hello, const Stream& stream) {
-  return hello.keyed_in != SessionId{} && hello.keyed_in == stream.session;
-}
-
 auto standing(const wire::Notice& notice) {
-  return std::tuple(notice.keyed_in, notice.epoch, notice.source, notice.starved, notice.cut_off,
-                    notice.leave, notice.too_slow, notice.member, notice.no_key);
+  return std::tuple(notice.keyed, notice.epoch, notice.source, notice.starved, notice.cut_off, notice.leave,
+                    notice.too_slow, notice.member, notice.no_key);
 }
 
 }  // namespace
 
 Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello, SeatPass pass,
-           SeatContext& context)
+           const Attendee& attendee, SeatContext& context)
     : context_(context),
-      viewer_(hello.viewer),
       pass_(pass),
       connection_(connection),
       carrier_(carrier),
       admitted_at_(now),
       freezes_before_(hello.report.freezes),
-      gate_(hello.viewer, context.recorder),
+      home_site_(hello.home_site),
+      attendee_(attendee),
       sender_(viewer_link(carrier, hello, context_.stream.clock.at(now))) {
-  feed_.set_keyed(was_keyed_in(hello, context.stream));
-  hear(hello.report);
+  gate().record_all();
+  attendee_.hear(hello.report);
   welcome(now);
 }
 
@@ -71,13 +66,9 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
   connection_ = connection;
   carrier_ = carrier;
   sender_ = Sender(viewer_link(carrier, hello, context_.stream.clock.at(now)));
-  // A seat that the viewer gave up, in a goodbye that was lost, has earned it nothing.
-  const bool is_primary = hello.has_seat && hello.report.settled;
-  const bool has_key = feed_.is_keyed() || hello.report.keys_verified > gate_.report().keys_verified;
-  feed_.set_keyed(was_keyed_in(hello, context_.stream) || (is_primary && has_key));
-  has_taken_voucher_ = false;
+  forget_key();
   freezes_before_ = std::min(freezes_before_, hello.report.freezes);
-  hear(hello.report);
+  attendee_.hear(hello.report);
   welcome(now);
 }
 
@@ -89,20 +80,14 @@ void Seat::welcome(Instant now) {
   on_hello_again();
   sound_ =
       SoundSender({.patience = kSoundPatience, .reliable = carrier_ == Carrier::kWebSocket, .bundles = true});
-  sound_.hear(now, gate_.report().sound);
+  sound_.hear(now, gate().report().sound);
   send_sound(now);
 }
 
-// A voucher is taken once, since it earns nothing in a later session.
-bool Seat::hear(const wire::ViewerReport& report) {
-  if (!gate_.hear(report)) return false;
-  if (report.handed_over && !std::exchange(has_taken_voucher_, true)) feed_.set_keyed(true);
-  return true;
-}
-
-void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
-  const std::uint32_t freezes = gate_.report().freezes;
-  if (!hear(feedback.report)) return;
+void Seat::on_feedback(Instant now, const wire::Feedback& feedback, bool is_handed_over) {
+  const std::uint32_t freezes = gate().report().freezes;
+  if (!attendee_.hear(feedback.report)) return;
+  if (is_handed_over) attendee_.set_keyed(true);
   if (feedback.report.freezes > freezes) froze_at_ = now;
   if (feedback.report.settled) {
     // A spare hears of each freeze too, and counts only one that came as it took over.
@@ -113,12 +98,6 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   sound_.hear(now, feedback.report.sound);
   send_sound(now);
   replan(now);
-  // A viewer counts at one relay, so a key from a helper earns nothing.
-  const bool is_helper = !feedback.report.settled && !has_taken_voucher_;
-  // It may never have counted at the relay that it lost, so it is spared the key while it is a member here.
-  was_dropped_elsewhere_ = was_dropped_elsewhere_ || feedback.report.dropped;
-  if (feed_.is_keyed() && (is_helper || (was_dropped_elsewhere_ && !member_))) feed_.set_keyed(false);
-  if (!feed_.is_keyed()) was_dropped_elsewhere_ = is_vouched_for_ = false;
 }
 
 void Seat::send_sound(Instant now) {
@@ -138,21 +117,15 @@ Instant Seat::deadline() const {
 }
 
 Term Seat::least_term(Instant now) const {
-  const Term least = gate_.least_term(context_.stream.cache.epoch());
+  const Term least = gate().least_term(context_.stream.cache.epoch());
   if (least <= context_.stream.stream_status.run.term || now - admitted_at_ < kBriefHelp) return {};
   return start_of(least) < context_.stream.clock.at(now) + kLongestSuspension ? least : Term{};
 }
 
 void Seat::notify(Instant now) {
   const Stream& stream = context_.stream;
-  const bool starved = stream.is_starved(now);
-  // A relay that may be about to lose its members cannot vouch for them, unless it has no choice.
-  const bool may_vouch = !starved && !stream.is_cut_off(now) && !stream.is_carrying_members;
-  // A key that is on its way is worth a short wait, since the next relay would send another.
-  const bool is_earning = !feed_.is_keyed() && now - feed_.key_started_at() < kLongestKey;
-  const bool lets_go = (is_asked_to_leave_ || gate_.report().leaving) && may_vouch && !is_earning;
   wire::Notice notice{.relay = context_.relay,
-                      .keyed_in = is_keyed() ? stream.session : SessionId{},
+                      .site = context_.directory.here().site,
                       .epoch = stream.cache.epoch(),
                       .source = stream.stream_status.source,
                       .source_now = stream.clock.at(now),
@@ -160,11 +133,12 @@ void Seat::notify(Instant now) {
                       .round_trip = path().round_trip(),
                       .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
                       .pass = pass_,
-                      .starved = starved,
+                      .starved = stream.is_starved(now),
                       .cut_off = stream.is_cut_off(now),
-                      .leave = context_.draining || lets_go,
+                      .leave = context_.draining || is_asked_to_leave_,
                       .too_slow = feed_.is_too_slow(),
-                      .member = member_,
+                      .keyed = attendee_.is_keyed(),
+                      .member = attendee_.is_member(),
                       .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now)};
   const bool is_news = standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
@@ -172,28 +146,36 @@ void Seat::notify(Instant now) {
   told_ = notice;
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
-  if (is_news && notice.leave && is_keyed()) {
-    is_vouched_for_ = true;
-    context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = viewer_});
-  }
-  const bool is_looking = notice.leave || gate_.report().wants_offers;
+  const bool is_looking = notice.leave || gate().report().wants_offers;
   if (now >= offered_at_ + (is_looking ? kNoticeInterval : kOffersInterval)) {
     offered_at_ = now;
-    notice.offers = context_.directory.pick(3, context_.relay);
-    if (context_.contact != nullptr)
-      notice.offers.push_back({.relay = context_.relay, .contact = *context_.contact});
+    notice.offers = offers();
   }
+  if (attendee_.is_keyed() && !attendee_.has_counted() && gate().report().catching_up)
+    notice.handover = context_.admission->handover_for(now, viewer());
   notice.sequence = sender_.number_message(now);
   notice.echo = sender_.echo();
   send(wire::write(notice).view(), {});
 }
 
+// A viewer that is away from home is shown the way back.
+std::vector<wire::Offer> Seat::offers() const {
+  Directory& directory = context_.directory;
+  std::vector<wire::Offer> offers = directory.pick(3, context_.relay);
+  if (home_site_ != directory.here().site && offers.size() > 1) {
+    if (const std::optional<wire::Offer> home = directory.pick_in(home_site_)) offers[1] = *home;
+  }
+  if (context_.contact != nullptr)
+    offers.push_back({.relay = context_.relay, .contact = *context_.contact, .location = directory.here()});
+  return offers;
+}
+
 void Seat::on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) {
   const FrameHeader& header = frame.header();
-  invariant(gate_.is_open_to(header), "a transfer is cancelled when the gate shuts");
+  invariant(gate().is_open_to(header), "a transfer is cancelled when the gate shuts");
   if (is_repair) context_.repair_bytes += bytes;
   context_.recorder.record({.kind = EventKind::kSent,
-                            .viewer = viewer_,
+                            .viewer = viewer(),
                             .epoch = header.epoch,
                             .frame = header.id,
                             .frame_kind = header.kind,
@@ -213,7 +195,7 @@ Visit Seat::visit(Instant now, VisitEnd end) const {
           .length = now - admitted_at_,
           .round_trip = path().round_trip(),
           .loss = path().loss(),
-          .freezes = gate_.report().freezes - freezes_before_,
+          .freezes = gate().report().freezes - freezes_before_,
           .end = end};
 }
 

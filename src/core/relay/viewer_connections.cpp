@@ -22,6 +22,12 @@ constexpr double kMessagesPerSecond = 500;
 constexpr double kMessagesBurst = 2000;
 constexpr std::uint64_t kPacketOverheadBytes = 60;
 
+bool is_in_same_run(const Stream& stream, const wire::Hello& hello) {
+  const Confirmations& confirmed = hello.report.confirmed;
+  return confirmed.epoch == stream.cache.epoch() &&
+         term_of(confirmed.newest) == term_of(stream.cache.newest());
+}
+
 }  // namespace
 
 ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& context, Admission& admission,
@@ -32,6 +38,7 @@ ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& con
 
       egress_(0.97 * config.egress_mbps * 1e6 / 8, 0.02 * config.egress_mbps * 1e6 / 8) {
   context.contact = &config.contact;
+  context.admission = &admission;
 }
 
 ViewerConnections::Connection::Connection(ConnectionId own_id, Carrier own_carrier, Instant now)
@@ -72,6 +79,7 @@ void ViewerConnections::on_message(Instant now, ConnectionId id, ByteView messag
 void ViewerConnections::on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye) {
   // Its seat is then held for it, as if the connection had broken.
   if (goodbye.may_return && connection.seat) hold_seat(now, connection);
+  if (connection.viewer) forget_unseated(*connection.viewer);
   drop(now, connection, VisitEnd::kLeft);
 }
 
@@ -90,6 +98,11 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
   if (connection.pass == SeatPass{} && hello.pass != SeatPass{} &&
       hello.pass == admission_.pass_for(hello.pass.holder))
     connection.pass = hello.pass;
+  if (hello.waits && connection.seat) {
+    unseated_.emplace(hello.viewer, Unseated{connection.seat->attendee(), now});
+    unseat(now, connection, VisitEnd::kLeft);
+  }
+  hear_unseated(now, hello);
   if (hello.waits) {
     acknowledge_wait(now, connection, hello);
     return;
@@ -113,6 +126,42 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
   }
 }
 
+void ViewerConnections::hear_unseated(Instant now, const wire::Hello& hello) {
+  const auto found = unseated_.find(hello.viewer);
+  if (found == unseated_.end()) return;
+  auto& [attendee, heard_at] = found->second;
+  const std::uint32_t withdrawals = attendee.gate().report().confirmed.withdrawals;
+  if (attendee.hear(hello.report) && attendee.has_counted()) heard_at = now;
+  review_member(attendee, withdrawals);
+  if (!attendee.is_keyed()) unseated_.erase(found);
+}
+
+void ViewerConnections::forget_unseated(ViewerId viewer) {
+  if (auto node = unseated_.extract(viewer)) membership_.demote(node.mapped().attendee);
+}
+
+void ViewerConnections::review_member(Attendee& attendee, std::uint32_t withdrawals_before) {
+  if (attendee.gate().report().confirmed.withdrawals != withdrawals_before || !attendee.is_keyed())
+    membership_.demote(attendee);
+}
+
+Attendee* ViewerConnections::find(ViewerId viewer) {
+  if (const auto seated = by_viewer_.find(viewer); seated != by_viewer_.end())
+    return &seated->second->seat->attendee();
+  const auto found = unseated_.find(viewer);
+  return found == unseated_.end() ? nullptr : &found->second.attendee;
+}
+
+std::vector<Attendee*> ViewerConnections::attendees() {
+  std::vector<Attendee*> all;
+  all.reserve(seats_.size() + unseated_.size());
+  for (Seat* seat : seats_) all.push_back(&seat->attendee());
+  for (auto& [viewer, each] : unseated_) {
+    if (each.attendee.has_counted()) all.push_back(&each.attendee);
+  }
+  return all;
+}
+
 void ViewerConnections::admit(Instant now, Connection& connection, const wire::Hello& hello) {
   if (connection.pass != SeatPass{}) end_former_life(now, connection);
   if (const auto refusal = admission_.judge(now, hello, connection.pass, seats_.size())) {
@@ -122,7 +171,10 @@ void ViewerConnections::admit(Instant now, Connection& connection, const wire::H
   context_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
   if (connection.pass == SeatPass{}) connection.pass = admission_.pass_for(hello.viewer);
   connection.answered_request = hello.sequence_base;
-  connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass, context_);
+  const auto counted = unseated_.extract(hello.viewer);
+  connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass,
+                          counted ? counted.mapped().attendee : Attendee(hello.viewer, context_.recorder),
+                          context_);
   by_viewer_[hello.viewer] = &connection;
   seated_.push_back(&connection);
   seats_.push_back(&*connection.seat);
@@ -142,18 +194,36 @@ void ViewerConnections::end_former_life(Instant now, Connection& connection) {
 }
 
 void ViewerConnections::acknowledge_wait(Instant now, Connection& connection, const wire::Hello& hello) {
-  release(now, connection, VisitEnd::kLeft);
   Reservations& reservations = admission_.reservations();
   reservations.on_viewer_heard(now);
   if (connection.pass != SeatPass{}) {
     if (hello.has_seat && !hello.stalled) reservations.remove(connection.pass.holder);
     if (!hello.has_seat) reservations.on_waiting(now, connection.pass.holder, connection.id);
   }
-  wire::WaitAck ack{.hello = hello.report.number,
-                    .ready = !context_.draining && !context_.stream.is_cut_off(now) && !is_overbooked()};
+  wire::WaitAck ack = standing(now, hello);
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
   if (hello.padded) ack.padding = ByteView(kZeros).subspan(wire::write(ack).view().size());
   send(connection, ack);
+}
+
+wire::WaitAck ViewerConnections::standing(Instant now, const wire::Hello& hello) {
+  const Stream& stream = context_.stream;
+  const Attendee* attendee = find(hello.viewer);
+  wire::WaitAck ack{.hello = hello.report.number,
+                    .site = context_.directory.here().site,
+                    .ready = !context_.draining && !stream.is_cut_off(now) && !is_overbooked(),
+                    .starved = stream.is_starved(now),
+                    .cut_off = stream.is_cut_off(now) || !is_in_same_run(stream, hello),
+                    .keyed = attendee != nullptr && attendee->is_keyed(),
+                    .member = attendee != nullptr && attendee->is_member()};
+  // One that left before it counted here takes its key with it. For the others, a relay that may be about to
+  // lose its members cannot vouch.
+  const bool may_vouch = context_.draining && !ack.cut_off && !stream.is_carrying_members;
+  if (ack.keyed && unseated_.contains(hello.viewer) && (may_vouch || !attendee->has_counted())) {
+    ack.handover = admission_.handover_for(unseated_.at(hello.viewer).heard_at, hello.viewer);
+    context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = hello.viewer});
+  }
+  return ack;
 }
 
 // It could not seat twice its share of one lost relay's viewers, and most relays could do far better. Those
@@ -162,15 +232,15 @@ bool ViewerConnections::is_overbooked() const {
   const Load& fleet = context_.stream.stream_status.fleet;
   const std::size_t others = std::max(fleet.relays, 2U) - 1;
   const std::size_t free_seats = admission_.free_seats(seats_.size());
-  const std::size_t waiting = connections_.size() - seats_.size();
-  return free_seats * others <= 2 * waiting && (free_seats + 2) * 3 / 2 * others <= fleet.free_seats;
+  const std::size_t waiting = connections_.size() - seats_.size();  // each viewer waits at two relays
+  return free_seats * others <= waiting && (free_seats + 2) * 3 / 2 * others <= fleet.free_seats;
 }
 
 void ViewerConnections::take_over(Instant now, Connection& connection, Connection& former,
                                   const wire::Hello& hello) {
   const wire::ViewerReport& heard = former.seat->gate().report();
   if (hello.report.number <= heard.number) return;
-  const bool withdrew = hello.report.confirmed.withdrawals != heard.confirmed.withdrawals;
+  const std::uint32_t withdrawals = heard.confirmed.withdrawals;
   if (&former != &connection) {
     const auto at = std::ranges::find(seated_, &former) - seated_.begin();
     seats_[at] = &connection.seat.emplace(std::move(*former.seat));
@@ -180,7 +250,7 @@ void ViewerConnections::take_over(Instant now, Connection& connection, Connectio
   }
   connection.answered_request = hello.sequence_base;
   connection.seat->relink(now, connection.id, connection.carrier, hello);
-  if (withdrew || !connection.seat->feed().is_keyed()) membership_.demote(*connection.seat);
+  review_member(connection.seat->attendee(), withdrawals);
   after_plan(now, connection);
 }
 
@@ -190,6 +260,7 @@ bool ViewerConnections::is_of_use(Instant now, const wire::Hello& hello) const {
   const Stream& stream = context_.stream;
   const Confirmations& confirmed = hello.report.confirmed;
   if (!hello.has_seat) return true;
+  if (hello.by_choice && !is_in_same_run(stream, hello)) return false;
   const bool is_in_other_run =
       confirmed.epoch != stream.cache.epoch() || term_of(confirmed.newest) > stream.stream_status.run.term;
   if (!hello.stalled || is_in_other_run || confirmed.newest == FrameId{})
@@ -226,9 +297,11 @@ void ViewerConnections::on_feedback(Instant now, Connection& connection, const w
   if (!connection.seat) return;
   Seat& seat = *connection.seat;
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
-  seat.on_feedback(now, feedback);
-  if (seat.gate().report().confirmed.withdrawals != withdrawals || !seat.feed().is_keyed())
-    membership_.demote(seat);
+  // A handover is taken only as a tenure begins, so it earns nothing after this relay has lost its members.
+  const bool is_handed_over = feedback.report.tenure > seat.gate().report().tenure &&
+                              admission_.is_genuine(now, seat.viewer(), feedback.report.handover);
+  seat.on_feedback(now, feedback, is_handed_over);
+  review_member(seat.attendee(), withdrawals);
   after_plan(now, connection);
 }
 
@@ -245,7 +318,7 @@ void ViewerConnections::after_plan(Instant now, Connection& connection) {
   const Seat& seat = *connection.seat;
   requests_.key = requests_.key || seat.feed().wants_new_key();
   requests_.least_term = std::max(requests_.least_term, seat.least_term(now));
-  requests_.anchor = requests_.anchor || (seat.is_member() && seat.feed().wants_anchor());
+  requests_.anchor = requests_.anchor || (seat.attendee().is_member() && seat.feed().wants_anchor());
   queue(now, connection);
 }
 
@@ -296,13 +369,20 @@ void ViewerConnections::sweep(Instant now) {
     const bool is_absent =
         connection->heard_at < presence_check_at_ && now - presence_check_at_ > kPresenceCheck / 2;
     const Duration silence = now - connection->heard_at;
-    const bool is_passing = connection->seat && (context_.draining || connection->seat->is_passing());
+    const bool is_passing =
+        connection->seat && (context_.draining || (!connection->seat->gate().report().settled &&
+                                                   !connection->seat->attendee().is_keyed()));
     const Duration seat_silence = is_passing ? kPassingSeatSilence : kSeatSilence;
     if (connection->seat ? is_absent || silence > seat_silence : silence > kWaitingSilence)
       silent.push_back(id);
   }
   std::sort(silent.begin(), silent.end());
   for (const ConnectionId id : silent) drop(now, *connections_.at(id), VisitEnd::kSilent);
+  for (auto each = unseated_.begin(); each != unseated_.end();) {
+    const auto& [viewer, counted] = *each++;
+    if (now - counted.heard_at > (context_.draining ? kPassingSeatSilence : kSeatSilence))
+      forget_unseated(viewer);
+  }
 }
 
 void ViewerConnections::hold_seat(Instant now, const Connection& connection) {
@@ -311,8 +391,12 @@ void ViewerConnections::hold_seat(Instant now, const Connection& connection) {
 
 void ViewerConnections::release(Instant now, Connection& connection, VisitEnd end) {
   if (!connection.seat) return;
+  membership_.demote(connection.seat->attendee());
+  unseat(now, connection, end);
+}
+
+void ViewerConnections::unseat(Instant now, Connection& connection, VisitEnd end) {
   Seat& seat = *connection.seat;
-  membership_.demote(seat);
   context_.recorder.record({.kind = EventKind::kReleased, .viewer = seat.viewer(), .count = raw(end)});
   context_.host.visit_ended(seat.visit(now, end));
   // A viewer that is done with its seat says so.

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 #include <optional>
 #include <queue>
 
 #include "core/relay/admission/admission.h"
 #include "core/relay/membership/membership.h"
+#include "core/relay/seat.h"
 
 namespace holdfast::inline core {
 
@@ -28,6 +30,9 @@ class ViewerConnections {
   void charge_egress(Instant now, std::uint64_t bytes) { egress_.spend(now, static_cast<double>(bytes)); }
 
   [[nodiscard]] std::span<Seat* const> seats() const { return seats_; }
+  // Those that it feeds, and then those that it only counts.
+  [[nodiscard]] std::vector<Attendee*> attendees();
+  [[nodiscard]] std::size_t only_counted() const { return unseated_.size(); }
   [[nodiscard]] const wire::Requests& requests() const { return requests_; }
   [[nodiscard]] std::size_t connections() const { return connections_.size(); }
   [[nodiscard]] std::uint64_t redirects() const { return redirects_; }
@@ -50,12 +55,22 @@ class ViewerConnections {
     Instant queued_for = kNever;
     std::optional<Seat> seat;
   };
+  // A viewer that counts here while another relay feeds it. It reports in its hellos, and takes no seat.
+  struct Unseated {
+    Attendee attendee;
+    Instant heard_at;  // not renewed if it has never counted here, so that its key is not good for ever
+  };
   using Turn = std::pair<Instant, ConnectionId>;
 
   void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
+  void hear_unseated(Instant now, const wire::Hello& hello);
+  void forget_unseated(ViewerId viewer);
+  void review_member(Attendee& attendee, std::uint32_t withdrawals_before);
+  Attendee* find(ViewerId viewer);
   void admit(Instant now, Connection& connection, const wire::Hello& hello);
   void end_former_life(Instant now, Connection& connection);
   void acknowledge_wait(Instant now, Connection& connection, const wire::Hello& hello);
+  wire::WaitAck standing(Instant now, const wire::Hello& hello);
   [[nodiscard]] bool is_overbooked() const;
   void take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello);
   [[nodiscard]] bool is_of_use(Instant now, const wire::Hello& hello) const;
@@ -65,6 +80,7 @@ class ViewerConnections {
   void after_plan(Instant now, Connection& connection);
   void queue(Instant now, Connection& connection);
   void hold_seat(Instant now, const Connection& connection);
+  void unseat(Instant now, Connection& connection, VisitEnd end);
   void release(Instant now, Connection& connection, VisitEnd end);
   void drop(Instant now, Connection& connection, VisitEnd end);
   void sweep(Instant now);
@@ -87,6 +103,7 @@ class ViewerConnections {
   std::vector<Connection*> seated_;
   std::vector<Seat*> seats_;                                            // in the same order
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date
+  std::map<ViewerId, Unseated> unseated_;
   wire::Requests requests_;
   Instant next_sweep_at_ = kLongAgo;
   Instant presence_check_at_ = kLongAgo;

@@ -133,10 +133,10 @@ class Viewer::Core {
                         .keys = counts.keys,
                         .freezes = counts.freezes,
                         .longest_gap = counts.longest_gap};
-    if (const Link* link = links_.serving()) {
+    if (const Link* link = links_.feeder()) {
       status.seated = true;
       status.has_spare = links_.has_spare();
-      status.member = link->seat.notice.member;
+      status.member = links_.is_member();
       status.starved = link->seat.notice.starved || link->seat.notice.cut_off;
       status.relay = link->seat.notice.relay;
       status.contact = link->contact;
@@ -179,6 +179,7 @@ class Viewer::Core {
 
     link.seat.fed_at = now;
     if (is_key(piece.frame.kind)) link.seat.key_piece_at = now;
+    if (is_key(piece.frame.kind)) links_.on_key_piece(now, link, piece.frame);
     // The request did not tell of this key, so finishing it here would bring a second.
     if (is_key(piece.frame.kind) && links_.is_being_replaced(now, link)) return;
     link.seat.feedback.on_piece(now);
@@ -195,7 +196,7 @@ class Viewer::Core {
     }
     const bool changes_epoch = frame->header().epoch != playout_.epoch();
     if (changes_epoch && !is_of_later_run(now, link.seat, frame->header())) return;
-    links_.on_frame(now, link, piece.frame.id);
+    links_.on_frame(now, link, frame->header());
     const bool is_leaf = frame->header().is_leaf();
     playout_.accept(now, std::move(*frame), link.seat.notice.relay);
     if (changes_epoch) playout_.on_notice(link.seat.noticed_at, link.seat.notice, link.carrier);
@@ -261,7 +262,7 @@ class Viewer::Core {
   }
 
   [[nodiscard]] ViewerState state(Instant now) const {
-    const Link* link = links_.serving();
+    const Link* link = links_.feeder();
     const bool has_watched = playout_.counts().displayed > 0;
     if (link == nullptr && links_.refusal()) {
       return links_.refusal() == RefusalReason::kVersion ? ViewerState::kOutdated : ViewerState::kRefused;

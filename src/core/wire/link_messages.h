@@ -111,22 +111,23 @@ struct Arrivals {
   }
 };
 
-// A relay that had room a moment ago.
 struct Location {
-  std::uint16_t site = 0;  // a hash of its name
+  std::uint16_t site = 0;  // a hash of its name, and never zero
   Duration from_root{};    // the round trip, down the tree
 };
 
+// A relay that had room a moment ago.
 struct Offer {
   RelayId relay{};
   std::uint32_t free_seats = 0;
   std::string contact;
-  Location location;  // only servers tell it to each other
+  Location location;  // a viewer is told only the site
 
   static void fields(auto& io, auto& self) {
     io.number(self.relay);
     io.number(self.free_seats);
     io.text(self.contact, kMaxContactBytes);
+    io.fixed(self.location.site);
   }
 };
 

@@ -166,7 +166,6 @@ struct StreamStatus {
 
 void located_offer_fields(auto& io, auto& offer) {
   Offer::fields(io, offer);
-  io.fixed(offer.location.site);
   io.duration(offer.location.from_root);
 }
 

@@ -6,6 +6,17 @@
 // Between a viewer and a relay.
 namespace holdfast::inline core::wire {
 
+// A draining relay's word that it counted the viewer at that time. A proof of zero is "none".
+struct Handover {
+  SourceTime at{};
+  std::uint64_t proof = 0;
+
+  static void fields(auto& io, auto& self) {
+    io.duration(self.at);
+    io.number(self.proof);
+  }
+};
+
 // A viewer's whole state, so that any one message makes up for all the lost ones before it.
 struct ViewerReport {
   std::uint64_t number = 0;  // a relay ignores all but the highest
@@ -18,11 +29,14 @@ struct ViewerReport {
   std::uint32_t freezes = 0;
   std::uint32_t decode_fps = 0;  // what its decoder manages; zero while it keeps up
   SoundHeld sound;
-  bool settled = false;      // this is its primary, the relay that counts it and may send it a key
-  bool handed_over = false;  // its last primary let it go, so it is counted here with no key
-  bool leaving = false;      // it asks its primary to let it go
-  bool dropped = false;      // the relay that it was handed to is lost, so it must earn membership again
+  // Zero, unless this relay is to count it. Each choice of a counter has a higher number, and needs its own
+  // key.
+  std::uint64_t tenure = 0;
+  Handover handover;     // stands in for that key
+  bool settled = false;  // this relay is its feeder, and is not just being tried
+  bool member = false;   // at its counter, which may be another relay; only shown to the operator
   bool wants_offers = false;
+  bool catching_up = false;  // it is not to be counted yet, and may take its key to another relay
 
   static void fields(auto& io, auto& self) {
     io.number(self.number);
@@ -38,7 +52,9 @@ struct ViewerReport {
     io.number(self.freezes);
     io.number(self.decode_fps);
     SoundHeld::fields(io, self.sound);
-    io.flags(self.settled, self.handed_over, self.leaving, self.dropped, self.wants_offers);
+    io.number(self.tenure);
+    Handover::fields(io, self.handover);
+    io.flags(self.settled, self.member, self.wants_offers, self.catching_up);
   }
 };
 
@@ -56,14 +72,15 @@ struct Hello {
   // The seat numbers its packets from here on. Each new request has a higher base, and its repeats the same.
   std::uint64_t sequence_base = 0;
   Duration round_trip{};
-  std::uint32_t kbps = 0;   // what its last relay found that its link carries; zero if it had none
-  SourceTime source_now{};  // by its primary, if it still hears that; otherwise zero
-  SessionId keyed_in{};     // the session in which it last earned membership
-  SeatPass pass;            // from its last notice; it then comes before newcomers
-  bool waits = false;       // it only waits, and gives up any seat that this connection has
-  bool padded = false;      // the answer is to be as large as a message can be
-  bool has_seat = false;    // elsewhere, so this relay is of use only if it does better
-  bool stalled = false;     // it asks because frames have stopped, and not in order to move
+  std::uint32_t kbps = 0;       // what its last relay found that its link carries; zero if it had none
+  SourceTime source_now{};      // by its feeder, if it still hears that; otherwise zero
+  std::uint16_t home_site = 0;  // relays there are near it
+  SeatPass pass;                // from its last notice; it then comes before newcomers
+  bool waits = false;           // it only waits, and gives up any seat that this connection has
+  bool padded = false;          // the answer is to be as large as a message can be
+  bool has_seat = false;        // elsewhere, so this relay is of use only if it does better
+  bool stalled = false;         // it asks because frames have stopped, and not in order to move
+  bool by_choice = false;       // its feeder serves it, so it takes no seat that another may need
   ViewerReport report;
 
   static void fields(auto& io, auto& self) {
@@ -74,9 +91,9 @@ struct Hello {
     io.duration(self.round_trip);
     io.number(self.kbps);
     io.duration(self.source_now);
-    io.fixed(self.keyed_in);
+    io.fixed(self.home_site);
     pass_fields(io, self.pass);
-    io.flags(self.waits, self.padded, self.has_seat, self.stalled);
+    io.flags(self.waits, self.padded, self.has_seat, self.stalled, self.by_choice);
     ViewerReport::fields(io, self.report);
   }
 };
@@ -85,12 +102,20 @@ struct Hello {
 struct WaitAck {
   static constexpr std::uint8_t kType = 8;
   std::uint64_t hello = 0;  // the number of its report
-  bool ready = false;       // the relay is worth keeping as a spare
+  std::uint16_t site = 0;
+  Handover handover;     // from a draining relay that counts the viewer
+  bool ready = false;    // the relay is worth keeping as a spare
+  bool starved = false;  // these four as in a notice
+  bool cut_off = false;  // also if it is in another run than the viewer
+  bool keyed = false;
+  bool member = false;
   ByteView padding;
 
   static void fields(auto& io, auto& self) {
     io.number(self.hello);
-    io.flags(self.ready);
+    io.fixed(self.site);
+    Handover::fields(io, self.handover);
+    io.flags(self.ready, self.starved, self.cut_off, self.keyed, self.member);
     io.rest(self.padding);
   }
 };
@@ -115,7 +140,7 @@ struct Notice {
   std::uint64_t sequence = 0;
   Echo echo{};
   RelayId relay{};
-  SessionId keyed_in{};  // set once the viewer has earned membership in the relay's session
+  std::uint16_t site = 0;
   Epoch epoch{};
   SourceState source{};
   SourceTime source_now{};
@@ -123,10 +148,12 @@ struct Notice {
   Duration round_trip{};
   std::uint32_t kbps = 0;  // what the viewer's link carries
   SeatPass pass;
+  Handover handover;     // while the viewer is keyed and catching up
   bool starved = false;  // nothing is coming from the encoder just now
   bool cut_off = false;  // the relay is not being counted
-  bool leave = false;    // the viewer is to move, and needs no key at its next relay if `keyed_in` is set
+  bool leave = false;    // the viewer is to take its frames from another relay
   bool too_slow = false;
+  bool keyed = false;  // the viewer has earned membership here
   bool member = false;
   bool no_key = false;  // the viewer needs a key, and none can be made
   std::vector<Offer> offers;
@@ -135,7 +162,7 @@ struct Notice {
     io.number(self.sequence);
     io.fixed(self.echo);
     io.number(self.relay);
-    io.fixed(self.keyed_in);
+    io.fixed(self.site);
     io.fixed(self.epoch);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.source_now);
@@ -143,7 +170,8 @@ struct Notice {
     io.duration(self.round_trip);
     io.number(self.kbps);
     pass_fields(io, self.pass);
-    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.member, self.no_key);
+    Handover::fields(io, self.handover);
+    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key);
     offer_list(io, self.offers);
   }
 };

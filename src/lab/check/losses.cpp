@@ -16,7 +16,14 @@ std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration roun
   for (Block& block : blocks) {
     const FaultNote& fault = *block.fault;
     if (fault.kind == FaultKind::kKill && fault.target == FaultTarget::kRelay && RelayId{fault.id} == relay) {
-      losses.push_back(block.span);
+      // A process that is killed while paused has written nothing since the pause began.
+      TimeSpan loss = block.span;
+      for (const FaultNote* other : evidence.world.faults_of(relay)) {
+        if (other->kind == FaultKind::kPause && other->until > fault.from) {
+          loss.from = std::min(loss.from, other->from);
+        }
+      }
+      losses.push_back(loss);
     }
     block.span.until += slack;
   }

@@ -198,7 +198,7 @@ void RelayServer::drain() {
 }
 
 void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
-  const std::uint32_t viewers = status.own.members + status.own.guests;
+  const std::uint32_t viewers = status.own.members + status.own.guests + status.only_counted;
   const bool is_drained = drain_deadline_ != kNever && viewers + status.children == 0;
   drained_at_ = is_drained ? std::min(drained_at_, now) : kNever;
   if (is_drained && now >= std::min(drained_at_ + kFarewell, drain_deadline_)) {

@@ -61,6 +61,54 @@ TEST_F(Handover, IsSpentOnTheFirstRelayThatTakesIt) {
   EXPECT_EQ(status().keys, 2U);
 }
 
+// Its relay is cut off until it is dropped. It is then kept from every key, and shows `handover` in each of
+// many new tenures.
+class FalseHandover : public Handover {
+ protected:
+  bool counts_again_by(wire::Handover handover) {
+    const auto between_servers = [](const Packet& packet) {
+      return packet.hop == Hop::kToEncoder || packet.hop == Hop::kServerToRelay;
+    };
+    fleet.tamper = std::not_fn(between_servers);
+    fleet.run(2s);
+    const Instant dropped_at = fleet.now();
+    fleet.tamper = [&](Packet& packet) {
+      if (packet.hop == Hop::kViewerToRelay) {
+        rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& feedback) {
+          feedback.report.tenure = feedback.report.number / 100 + 1;
+          feedback.report.handover = handover;
+        });
+      }
+      bool is_key_piece = false;
+      wire::dispatch<wire::Piece>(packet.bytes,
+                                  [&](const wire::Piece& piece) { is_key_piece = is_key(piece.frame.kind); });
+      return packet.hop != Hop::kToViewer || !is_key_piece;
+    };
+    fleet.run(10s);
+    EXPECT_EQ(status().state, ViewerState::kLive);
+    return !fleet.events(EventKind::kPromoted, dropped_at).empty();
+  }
+};
+
+TEST_F(FalseHandover, ThatIsMadeUpEarnsNothing) {
+  EXPECT_FALSE(counts_again_by({.at = 10s, .proof = 1}));
+}
+
+TEST_F(FalseHandover, ThatWasGenuineOnceEarnsNothing) {
+  wire::Handover seen;
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop != Hop::kToViewer) return true;
+    wire::dispatch<wire::WaitAck>(packet.bytes, [&](const wire::WaitAck& ack) {
+      if (ack.handover.proof != 0) seen = ack.handover;
+    });
+    return true;
+  };
+  fleet.relay(1).drain(fleet.now());
+  fleet.run(1s);
+  ASSERT_NE(seen.proof, 0U);
+  EXPECT_FALSE(counts_again_by(seen));
+}
+
 TEST(DrainingHub, FeedsItsChildrenUntilTheyHaveAnotherParent) {
   constexpr std::size_t kRelays = 70;
   MiniFleet fleet(steady_screen(400));

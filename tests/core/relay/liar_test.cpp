@@ -56,7 +56,9 @@ class BadViewer : public testing::Test {
   }
 
   wire::Hello hello() {
-    return {.stream = "lecture", .viewer = ViewerId{bad}, .report = {.number = ++reports, .settled = true}};
+    return {.stream = "lecture",
+            .viewer = ViewerId{bad},
+            .report = {.number = ++reports, .tenure = 1, .settled = true}};
   }
 
   [[nodiscard]] FrameId captured_ago(Duration age) const {

@@ -9,7 +9,7 @@ namespace holdfast {
 namespace {
 
 // A relay with the spine frames 1, 9, 17 and 25, of which the first is common.
-class Members : public testing::Test, private RelayHost {
+class Members : public testing::Test {
  protected:
   Members() {
     stream.clock.observe(now, capture_time(26));
@@ -22,35 +22,28 @@ class Members : public testing::Test, private RelayHost {
 
   wire::ViewerReport report_of(const std::vector<FrameId>& held) {
     wire::ViewerReport report{
-        .number = ++reports, .confirmed = {.epoch = kEpoch}, .newest_spine = held.back()};
+        .number = ++reports, .confirmed = {.epoch = kEpoch}, .newest_spine = held.back(), .tenure = 1};
     for (const FrameId id : held) report.confirmed.add(id);
     return report;
   }
 
-  Seat& seat(const std::vector<FrameId>& held, bool is_keyed = true) {
-    wire::Hello hello{.report = report_of(held)};
-    hello.report.handed_over = is_keyed;
-    return *seats.emplace_back(
-        &owned.emplace_back(now, ConnectionId{}, Carrier{}, hello, SeatPass{}, context));
+  Attendee& seat(const std::vector<FrameId>& held, bool is_keyed = true) {
+    Attendee& viewer = *seats.emplace_back(&owned.emplace_back(ViewerId{}, recorder));
+    confirm(viewer, held);
+    viewer.set_keyed(is_keyed);
+    return viewer;
   }
 
-  void confirm(Seat& seat, const std::vector<FrameId>& held) { seat.on_feedback(now, {report_of(held)}); }
+  void confirm(Attendee& viewer, const std::vector<FrameId>& held) { viewer.hear(report_of(held)); }
   wire::Holdings review() { return membership.review(now, seats); }
-
-  void send_to_server(const Address& /*to*/, ByteView /*head*/, ByteView /*body*/) override {}
-  void send_to_viewer(ConnectionId /*connection*/, ByteView /*head*/, ByteView /*body*/) override {}
-  void close_viewer(ConnectionId /*connection*/) override {}
-  void visit_ended(const Visit& /*visit*/) override {}
 
   Instant now{10s};
   Frame key = shared_key(1);
   Stream stream{.cache = FrameCache(kEpoch), .fresh_until = kNever};
-  Directory directory{Random(1)};
   NullRecorder recorder;
-  SeatContext context{RelayId{}, stream, directory, *this, recorder};
   Membership membership{stream, recorder};
-  std::deque<Seat> owned;
-  std::vector<Seat*> seats;
+  std::deque<Attendee> owned;
+  std::vector<Attendee*> seats;
   std::uint64_t reports = 0;
 };
 
@@ -68,7 +61,7 @@ TEST_F(Members, OnlyWhatAllOfThemHoldIsReported) {
 TEST_F(Members, AGuestIsPromotedOnlyOnceItHoldsEveryReportedFrame) {
   seat(ids(1, 9, 17));
   review();
-  Seat& guest = seat(ids(1, 9));
+  Attendee& guest = seat(ids(1, 9));
   EXPECT_EQ(review().frames, ids(1, 9, 17)) << "none is taken back";
   EXPECT_FALSE(guest.is_member());
   confirm(guest, ids(1, 9, 17));
@@ -77,7 +70,7 @@ TEST_F(Members, AGuestIsPromotedOnlyOnceItHoldsEveryReportedFrame) {
 }
 
 TEST_F(Members, AGuestNearTheLiveEdgeHoldsBackNewReports) {
-  Seat& member = seat(ids(1, 9, 17));
+  Attendee& member = seat(ids(1, 9, 17));
   review();
   seat(ids(1, 9));
   confirm(member, ids(1, 9, 17, 25));
@@ -85,14 +78,14 @@ TEST_F(Members, AGuestNearTheLiveEdgeHoldsBackNewReports) {
 }
 
 TEST_F(Members, AViewerThatMovedStaysAGuestWithoutAKey) {
-  const Seat& moved = seat(ids(1, 9, 17, 25), false);
+  const Attendee& moved = seat(ids(1, 9, 17, 25), false);
   review();
   EXPECT_FALSE(moved.is_member());
 }
 
 TEST_F(Members, OneThatTrailsOrSkipsASpineFrameIsDemotedInTime) {
-  const Seat& trailing = seat(ids(1, 9));
-  const Seat& skipping = seat(ids(1, 9, 25));
+  const Attendee& trailing = seat(ids(1, 9));
+  const Attendee& skipping = seat(ids(1, 9, 25));
   seat(ids(1, 9, 17, 25));
   EXPECT_EQ(review().frames, ids(1, 9));
   now += capture_time(17) + 1500ms - capture_time(26);
@@ -102,7 +95,7 @@ TEST_F(Members, OneThatTrailsOrSkipsASpineFrameIsDemotedInTime) {
 }
 
 TEST_F(Members, OneThatTrailedWaitsUntilItsRelayWouldKnowOfBeingCutOff) {
-  Seat& trailing = seat(ids(1, 9));
+  Attendee& trailing = seat(ids(1, 9));
   review();
   now += capture_time(17) + 1400ms - capture_time(26);
   review();
@@ -119,7 +112,7 @@ TEST_F(Members, FramesThatAnAnchorBypassedAreNoLongerReportedOrRequired) {
   seat(ids(1, 9, 17, 25));
   review();
   stream.cache.add(cut(predicted(26, FrameKind::kAnchor, key, 2)));
-  const Seat& newcomer = seat(ids(1, 26));
+  const Attendee& newcomer = seat(ids(1, 26));
   EXPECT_EQ(review().frames, ids(1));
   EXPECT_TRUE(newcomer.is_member());
 }

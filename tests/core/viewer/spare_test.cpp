@@ -5,12 +5,12 @@ namespace {
 
 using Spare = Watching;
 
-TEST_F(Spare, WaitsOnAnotherRelayAndTakesNoSeat) {
-  start(3);
+TEST_F(Spare, WaitsOnTwoOtherRelaysAndTakesNoSeat) {
+  start(5);
   fleet.run(20s);
   EXPECT_TRUE(status().has_spare);
-  ASSERT_EQ(fleet.dials.size(), 2U);
-  EXPECT_NE(spare(), 1U);
+  ASSERT_EQ(fleet.dials.size(), 3U);
+  EXPECT_EQ(std::set({fleet.dials[0].relay, fleet.dials[1].relay, fleet.dials[2].relay}).size(), 3U);
   EXPECT_EQ(fleet.events(EventKind::kAdmitted).size(), 1U);
 }
 
@@ -70,15 +70,24 @@ TEST_F(Spare, CostsNoKeyIfTheRelayIsBackWithin1300Milliseconds) {
   EXPECT_EQ(status().keys, 1U);
 }
 
-TEST_F(Spare, GoesBackToWaitingAfterAMomentsStall) {
+TEST_F(Spare, GivesTheFeedBackOnceTheCounterIsWellAndTheCountNeverMoves) {
   start(3);
   for (int stall = 0; stall < 3; ++stall) {
-    suffer(unreachable, {1}, 180ms);
+    suffer(unreachable, {1}, 600ms);
     fleet.run(1s);
+    EXPECT_NE(relay(), 1U);
+    EXPECT_TRUE(status().member);
+    EXPECT_EQ(fleet.relay(1).status(fleet.now()).only_counted, 1U);
+    EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats,
+              fleet.relay(1).status(fleet.now()).capacity.seats);
+    fleet.run(4s);
+    EXPECT_EQ(relay(), 1U);
   }
-  EXPECT_EQ(count(EventKind::kAdmitted), 3U);
-  EXPECT_EQ(count(EventKind::kReleased), 3U);
-  EXPECT_EQ(relay(), 1U);
+  EXPECT_EQ(count(EventKind::kAdmitted), 6U);
+  EXPECT_EQ(count(EventKind::kReleased), 6U);
+  EXPECT_EQ(count(EventKind::kDemoted) + count(EventKind::kPromoted), 0U);
+  EXPECT_EQ(status().keys, 1U);
+  EXPECT_EQ(status().freezes, 0U);
   EXPECT_EQ(dials(), 0U);
 }
 
@@ -148,9 +157,20 @@ TEST_F(Spare, IsReplacedWhenItFillsUp) {
   EXPECT_NE(relay(), 1U);
 }
 
-TEST_F(Spare, ThatIsLostTogetherWithThePrimaryIsFollowedByAThird) {
+TEST_F(Spare, ThatIsLostTogetherWithTheFeederIsFollowedByTheOther) {
   start(3);
-  unreachable = {1, spare()};
+  for (const std::size_t lost : {2, 3}) {
+    suffer(unreachable, {1, lost}, 1s);
+    EXPECT_EQ(relay(), 5 - lost);
+    fleet.run(8s);
+    ASSERT_EQ(relay(), 1U);
+  }
+  EXPECT_EQ(status().freezes, 0U);
+}
+
+TEST_F(Spare, ThatAreBothLostWithTheFeederAreFollowedByAFourth) {
+  start(4);
+  unreachable = {1, fleet.dials[1].relay, fleet.dials[2].relay};
   fleet.run(6s);
   EXPECT_FALSE(unreachable.contains(relay()));
   EXPECT_LT(status().longest_gap, 2s);
@@ -169,25 +189,27 @@ TEST_F(Spare, GivesNoCredentialToASeatThatTheViewerLeft) {
   EXPECT_EQ(status().keys, 3U);
 }
 
-TEST_F(Spare, ThatIsLostJustAfterAHandoverCostsAKeyOnceTheViewerStopsCounting) {
+TEST_F(Spare, ThatIsLostWhileItFeedsCostsNoKey) {
   start(2);
-  edit = [&](Packet& packet) {
-    if (packet.hop == Hop::kToViewer && packet.from == 2 && count(EventKind::kPromoted) > 0)
-      unreachable = {2};
-    return !unreachable.contains(packet.from);
-  };
   suffer(unreachable, {1}, 600ms);
+  fleet.run(500ms);
+  ASSERT_EQ(relay(), 2U);
+  unreachable = {2};
   fleet.run(6s);
-  ASSERT_TRUE(unreachable.contains(2));
   EXPECT_EQ(relay(), 1U);
-  EXPECT_EQ(count(EventKind::kDemoted), 1);
+  EXPECT_EQ(count(EventKind::kDemoted) + count(EventKind::kPromoted), 0U);
   EXPECT_EQ(status().keys, 1U);
+  EXPECT_EQ(status().freezes, 0U);
+}
 
-  // This outage would otherwise cost no key.
-  suffer(unreachable, {1, 2}, 1400ms);
-  fleet.run(4s);
-  EXPECT_GT(count(EventKind::kDemoted), 1);
-  EXPECT_TRUE(status().member);
+TEST_F(Spare, ThatFeedsTakesTheCountWithOneKeyWhenTheCounterIsLost) {
+  start(2);
+  suffer(unreachable, {1}, 600ms);
+  fleet.run(500ms);
+  unreachable = {1};
+  fleet.run(5s);
+  EXPECT_EQ(fleet.relay(2).status(fleet.now()).own.members, 1U);
+  EXPECT_EQ(count(EventKind::kPromoted), 1U);
   EXPECT_EQ(status().keys, 2U);
 }
 
@@ -204,11 +226,14 @@ TEST_F(OwnOutage, Of1300MillisecondsCostsNoDialAndNoKey) {
   EXPECT_EQ(status().keys, 1U);
 }
 
-TEST_F(OwnOutage, CostsNoDialAtALoneRelayEither) {
+TEST_F(OwnOutage, CostsNoWebTransportHandshakeAtALoneRelay) {
   start(1);
   suffer(is_offline, true, 1300ms);
   fleet.run(1s);
-  EXPECT_EQ(dials(), 0U);
+  EXPECT_EQ(dials(Carrier::kWebTransport), 0U);
+  EXPECT_LE(dials(), 4U) << "the relay may have restarted";
+  EXPECT_EQ(status().carrier, Carrier::kWebTransport);
+  EXPECT_EQ(status().keys, 1U);
 }
 
 TEST_F(OwnOutage, OfAnyLengthLeavesThreeHandshakesUnfinishedAtMost) {

@@ -154,6 +154,15 @@ TEST_F(Spares, LosingTheRelayThatCountsItEarnsOneKey) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
+TEST_F(Spares, AKillThatComesDuringAPauseEarnsThatKeyToo) {
+  give_key(193);
+  count_ann_at_relay_1(5s);
+  fault(kPause, kRelay, 1, 5s, 5800ms);
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U);
+  fault(kKill, kRelay, 1, 5300ms, 6s);
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 0U);
+}
+
 TEST_F(Spares, AKillAboveThatRelayEarnsAKeyOnlyIfItBlocksFor1500ms) {
   give_key(217);
   count_ann_at_relay_1(6500ms);

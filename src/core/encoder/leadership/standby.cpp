@@ -177,8 +177,9 @@ bool Standby::is_ready() const {
   return replica_.picture() && 2 * survey_.ahead < survey_.heard;
 }
 
+// A lone encoder has no rival that the other half could elect.
 bool Standby::is_elected() const {
-  return 2 * survey_.votes > survey_.fleet && is_ready();
+  return 2 * survey_.votes + (config_.peer ? 0 : 1) > survey_.fleet && is_ready();
 }
 
 bool Standby::should_lead(Instant now) const {

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRetryAfter = 3s;
 // The fleet's sums are up to this many reviews old.
 constexpr std::size_t kReviewsToTheRootAndBack = 6;
+// It outlasts a break of 1,300 ms on its way, and not the loss of the relay that took it.
+constexpr Duration kHandoverLife = 1800ms;
 // Capacity leaves more slack than this, so a figure that wavers moves nobody.
 constexpr double kToleratedExcess = 1.1;
 
@@ -21,16 +23,36 @@ constexpr double kToleratedExcess = 1.1;
 Admission::Admission(const RelayConfig& config, const Stream& stream, Directory& directory)
     : config_(config), stream_(stream), directory_(directory), recent_free_seats_(kReviewsToTheRootAndBack) {}
 
-SeatPass Admission::pass_for(ViewerId holder) const {
-  const std::string text = "holdfast seat pass " + std::to_string(raw(holder)) + " " + config_.stream;
+std::uint64_t Admission::sign(const std::string& text) const {
   const std::string& key = config_.fleet_secret;
   std::array<std::uint8_t, 32> digest{};
   invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(), text.data(), text.size(),
                              digest.data()) == 0,
             "GnuTLS signs a pass");
-  SeatPass pass{holder};
-  std::memcpy(&pass.proof, digest.data(), sizeof(pass.proof));
-  return pass;
+  std::uint64_t proof = 0;
+  std::memcpy(&proof, digest.data(), sizeof(proof));
+  return proof;
+}
+
+SeatPass Admission::pass_for(ViewerId holder) const {
+  return {holder, sign("holdfast seat pass " + std::to_string(raw(holder)) + " " + config_.stream)};
+}
+
+std::uint64_t Admission::handover_proof(ViewerId viewer, SourceTime at) const {
+  // A number on the wire has 63 bits.
+  return sign("holdfast handover " + std::to_string(raw(viewer)) + " " +
+              std::to_string(raw(stream_.cache.epoch())) + " " + std::to_string(at.count())) >>
+         1;
+}
+
+wire::Handover Admission::handover_for(Instant heard_at, ViewerId viewer) const {
+  const SourceTime at = std::max(stream_.clock.at(heard_at), SourceTime{});
+  return {at, handover_proof(viewer, at)};
+}
+
+bool Admission::is_genuine(Instant now, ViewerId viewer, wire::Handover handover) const {
+  return handover.proof != 0 && std::chrono::abs(stream_.clock.at(now) - handover.at) < kHandoverLife &&
+         handover.proof == handover_proof(viewer, handover.at);
 }
 
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,
@@ -38,14 +60,19 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   reservations_.on_viewer_heard(now);
   const bool is_watcher = pass != SeatPass{};
-  const Decision decision = decide(room(seated), is_watcher);
+  const Decision decision = decide(room(seated), is_watcher && !hello.by_choice);
+  if (decision != Decision::kAdmit && hello.by_choice) return wire::Refusal{RefusalReason::kUnavailable};
   if (decision != Decision::kAdmit) {
     return wire::Refusal{capacity().limit, kRetryAfter,
                          directory_.pick(decision == Decision::kRedirect ? 3 : 0, config_.id)};
   }
   if (!is_watcher && must_newcomers_wait(now)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
-  reservations_.on_admitted(now, pass.holder, is_watcher);
+  if (hello.has_seat && is_watcher) {
+    reservations_.remove(pass.holder);
+  } else {
+    reservations_.on_admitted(now, pass.holder, is_watcher);
+  }
   return std::nullopt;
 }
 

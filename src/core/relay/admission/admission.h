@@ -18,6 +18,8 @@ class Admission {
   Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
 
   [[nodiscard]] SeatPass pass_for(ViewerId holder) const;
+  [[nodiscard]] wire::Handover handover_for(Instant heard_at, ViewerId viewer) const;
+  [[nodiscard]] bool is_genuine(Instant now, ViewerId viewer, wire::Handover handover) const;
   // Nothing if it is admitted. A refusal with offers is a redirect. `pass` is genuine, or none.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                      std::size_t seated);
@@ -39,6 +41,8 @@ class Admission {
   [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
+  [[nodiscard]] std::uint64_t sign(const std::string& text) const;
+  [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at) const;
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t awaited(std::size_t seated) const;

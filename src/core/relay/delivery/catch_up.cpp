@@ -12,6 +12,8 @@ constexpr Duration kLongestKeyWait = 1900ms;
 constexpr Duration kAgingKey = 2200ms;
 // No replay begins further back, so its picture would stay for ever.
 constexpr Duration kOldestStandInKey = 20s;
+// Within 10 s a viewer is promised a fresh picture or a refusal.
+constexpr Duration kLongestReplay = 7s;
 
 }  // namespace
 
@@ -53,7 +55,8 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
   if (passed_over && cache.newest_key_id() > *passed_over && known.may_use_cached_key)
     known.may_use_next_key = false;
   wants_.impossible_key = view.stream.stream_status.keys_blocked && !view.stream.is_starved(view.now) &&
-                          !can_replay && known.may_use_next_key && !known.may_use_cached_key;
+                          time_to_live(known, Remedy::kReplay).value_or(Duration::max()) > kLongestReplay &&
+                          known.may_use_next_key && !known.may_use_cached_key;
   if (!is_present(view)) return;
   switch (choose_remedy(known)) {
     case Remedy::kReplay:
@@ -108,8 +111,7 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.
 void CatchUp::earn_membership(const FeedView& view) {
   const FrameCache& cache = view.stream.cache;
-  const wire::ViewerReport& report = view.gate.report();
-  if (keys_.is_keyed() || !report.settled || report.leaving || view.stream.is_cut_off(view.now)) return;
+  if (view.attendee.is_keyed() || !view.attendee.asks_to_count() || view.stream.is_cut_off(view.now)) return;
   if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
   if (!cache.newest_key()) {
     wants_.new_key = true;

@@ -19,10 +19,12 @@ class CatchUp {
     bool impossible_key = false;  // only a new key would do, and none can be made
   };
 
-  void review_key(const FeedView& view) { keys_.review(view.stream.cache.epoch(), view.gate, view.sender); }
+  void review_key(const FeedView& view) {
+    keys_.review(view.stream.cache.epoch(), view.attendee, view.sender);
+  }
   void plan(const FeedView& view, bool can_replay);
   void give_up();
-  void set_keyed(bool keyed) { keys_.set_keyed(keyed); }
+  void forget_key() { keys_.forget(); }
 
   [[nodiscard]] const KeyDelivery& keys() const { return keys_; }
   [[nodiscard]] const Wants& wants() const { return wants_; }

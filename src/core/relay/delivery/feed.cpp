@@ -39,11 +39,13 @@ bool has_idle_replay(const FeedView& view) {
 
 }  // namespace
 
-void Feed::plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender) {
+void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& sender) {
+  const Gate& gate = attendee.gate();
   const FrameId position = gate.position(stream.cache.epoch());
   const FeedView view{.now = now,
                       .source_now = stream.clock.at(now),
                       .stream = stream,
+                      .attendee = attendee,
                       .gate = gate,
                       .sender = sender,
                       .position = position,

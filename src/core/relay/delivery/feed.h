@@ -11,12 +11,10 @@ namespace holdfast::inline core {
 class Feed {
  public:
   // Comes after every report and every new frame, and before anything is sent.
-  void plan(Instant now, const Stream& stream, const Gate& gate, Sender& sender);
+  void plan(Instant now, const Stream& stream, Attendee& attendee, Sender& sender);
 
-  // Whether it has earned membership in the relay's session: by a key, or by being vouched for.
-  [[nodiscard]] bool is_keyed() const { return catch_up_.keys().is_keyed(); }
-  [[nodiscard]] Instant key_started_at() const { return catch_up_.keys().started_at(); }
-  void set_keyed(bool keyed) { catch_up_.set_keyed(keyed); }
+  // For a key on its way that can no longer arrive, or would earn nothing.
+  void forget_key() { catch_up_.forget_key(); }
 
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }
   [[nodiscard]] bool wants_anchor() const { return catch_up_.wants().anchor; }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/relay/delivery/gate.h"
+#include "core/relay/membership/attendee.h"
 #include "core/relay/stream.h"
 #include "core/repair/sender.h"
 
@@ -11,6 +11,7 @@ struct FeedView {
   Instant now;
   SourceTime source_now;
   const Stream& stream;
+  Attendee& attendee;
   const Gate& gate;
   Sender& sender;
   FrameId position;  // its newest spine frame, or zero if it has no picture

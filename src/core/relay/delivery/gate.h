@@ -21,11 +21,15 @@ class Gate {
     const bool withdrew = heard_.number != 0 && confirmed.withdrawals != heard_.confirmed.withdrawals;
     if (withdrew) recorder_.record({.kind = EventKind::kHeardWithdrawal, .viewer = viewer_});
     const bool starts_afresh = withdrew || confirmed.epoch != heard_.confirmed.epoch;
-    confirmed.for_each_beyond(starts_afresh ? Confirmations{} : heard_.confirmed, [&](FrameId id) {
-      recorder_.record({.kind = EventKind::kHeard, .viewer = viewer_, .epoch = confirmed.epoch, .frame = id});
-    });
+    confirmed.for_each_beyond(starts_afresh ? Confirmations{} : heard_.confirmed,
+                              [&](FrameId id) { record(confirmed.epoch, id); });
     heard_ = report;
     return true;
+  }
+
+  // The records of each seat must show every confirmation that it relies on.
+  void record_all() const {
+    heard_.confirmed.for_each_beyond({}, [&](FrameId id) { record(heard_.confirmed.epoch, id); });
   }
 
   [[nodiscard]] bool holds(Epoch epoch, FrameId id) const {
@@ -53,6 +57,10 @@ class Gate {
   }
 
  private:
+  void record(Epoch epoch, FrameId id) const {
+    recorder_.record({.kind = EventKind::kHeard, .viewer = viewer_, .epoch = epoch, .frame = id});
+  }
+
   ViewerId viewer_;
   Recorder& recorder_;
   wire::ViewerReport heard_;

@@ -23,20 +23,21 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
   verified_before_ = gate.report().keys_verified;
 }
 
-void KeyDelivery::review(Epoch epoch, const Gate& gate, const Sender& sender) {
+void KeyDelivery::review(Epoch epoch, Attendee& attendee, const Sender& sender) {
   if (!key_) return;
+  const Gate& gate = attendee.gate();
   const Transfer* transfer = sender.find(key_->tag());
   const bool is_current = key_->header().epoch == epoch;
   const bool is_delivered = transfer != nullptr && transfer->is_delivered();
-  if (is_delivered && is_current && gate.report().keys_verified != verified_before_) keyed_ = true;
+  // Another relay may have brought some of its pieces.
+  if (is_current && gate.report().keys_verified != verified_before_) attendee.set_keyed(true);
   const bool is_passed = gate.position(epoch) >= key_->header().id;
-  const bool is_needless = is_passed ? keyed_ : purpose_ == Purpose::kMembership;
+  const bool is_needless =
+      is_passed ? attendee.is_keyed() || !attendee.asks_to_count() : purpose_ == Purpose::kMembership;
   if (transfer == nullptr || is_delivered || !is_current || is_needless) give_up();
 }
 
-void KeyDelivery::set_keyed(bool keyed) {
-  keyed_ = keyed;
-  // A key that was begun in an earlier session earns nothing in this one.
+void KeyDelivery::forget() {
   if (key_) started_at_ = kLongAgo;
   give_up();
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/relay/delivery/gate.h"
+#include "core/relay/membership/attendee.h"
 #include "core/repair/sender.h"
 
 namespace holdfast::inline core {
@@ -16,12 +16,10 @@ class KeyDelivery {
 
   void start(Instant now, const SharedFrame& key, Purpose purpose, const Gate& gate, Sender& sender);
   // Notes a key that has been verified, and gives up one that is of no more use.
-  void review(Epoch epoch, const Gate& gate, const Sender& sender);
+  void review(Epoch epoch, Attendee& attendee, const Sender& sender);
   void give_up() { key_ = nullptr; }
-
-  // Whether it has earned membership in the relay's session: by a key, or by being vouched for.
-  [[nodiscard]] bool is_keyed() const { return keyed_; }
-  void set_keyed(bool keyed);
+  // Another may start at once.
+  void forget();
 
   [[nodiscard]] bool is_sending(const CutFrame& frame) const { return &frame == key_.get(); }
   [[nodiscard]] bool may_start(Instant now, Purpose purpose) const;
@@ -32,7 +30,6 @@ class KeyDelivery {
   Purpose purpose_{};
   std::uint32_t verified_before_ = 0;
   Instant started_at_ = kLongAgo;
-  bool keyed_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -39,7 +39,7 @@ Census CensusTaker::take(Instant now, std::span<Seat* const> seats) const {
       continue;
     }
     ++census.viewers;
-    if (seat->is_member()) ++census.members;
+    if (seat->attendee().is_member_anywhere()) ++census.members;
     if (seat->carrier() == Carrier::kWebSocket) ++census.on_websocket;
     if (has_slow_link(*seat)) ++census.on_slow_links;
     if (has_slow_link(*seat) || has_lossy_link(*seat)) ++census.on_poor_links;

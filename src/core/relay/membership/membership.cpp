@@ -13,11 +13,15 @@ constexpr Duration kOldestCommonForJoining = 3s;
 
 }  // namespace
 
-wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
+wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewers) {
   const Epoch epoch = stream_.cache.epoch();
   const SourceTime source_now = stream_.clock.at(now);
   Spine live = stream_.cache.live_spine(stream_.stream_status.common);
   common_age_ = live.empty() ? Duration{} : source_now - live.front()->captured;
+  // A relay that has just started may lack the common frame, and so not know how old it is.
+  const bool is_common_young =
+      !live.empty() && common_age_ <= kOldestCommonForJoining &&
+      (live.front()->id == stream_.stream_status.common || live.front()->kind == FrameKind::kSharedKey);
   // A viewer forgets its confirmations of an earlier term, whose frames can no longer become common.
   std::erase_if(
       live, [&](const FrameHeader* frame) { return term_of(frame->id) < term_of(stream_.cache.newest()); });
@@ -32,28 +36,29 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
   for (const FrameHeader* frame : live) {
     if (!is_reported(frame->id)) unreported.push_back(frame->id);
   }
-  for (Seat* seat : seats) {
-    if (!keeps_up(*seat, live, source_now)) {
-      if (seat->is_member()) lagged_at_[seat->viewer()] = now;
-      demote(*seat);
+  for (Attendee* viewer : viewers) {
+    if (!keeps_up(*viewer, live, source_now)) {
+      if (viewer->is_member()) lagged_at_[viewer->viewer()] = now;
+      demote(*viewer);
       continue;
     }
     // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at
     // once.
-    const bool may_join = !seat->is_member() && seat->may_become_member() && !stream_.is_cut_off(now) &&
-                          !lagged_at_.contains(seat->viewer()) &&
-                          stream_.cache.trail(seat->gate().report().confirmed.newest, source_now) <=
+    const bool may_join = is_common_young && !viewer->gate().report().catching_up && !viewer->is_member() &&
+                          viewer->is_keyed() && !stream_.is_cut_off(now) &&
+                          !lagged_at_.contains(viewer->viewer()) &&
+                          stream_.cache.trail(viewer->gate().report().confirmed.newest, source_now) <=
                               stream_.lag_limit - kPromotionMargin;
-    if (may_join && holds_all_in_use(*seat, live)) change(*seat, true);
+    if (may_join && holds_all_in_use(*viewer, live)) change(*viewer, true);
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
     // reported.
-    const Gate& gate = seat->gate();
+    const Gate& gate = viewer->gate();
     std::erase_if(unreported, [&](FrameId id) {
-      return seat->is_member() ? !gate.holds(epoch, id) : gate.position(epoch) < id;
+      return viewer->is_member() ? !gate.holds(epoch, id) : gate.position(epoch) < id;
     });
     const FrameId newest = std::min(gate.report().confirmed.newest, stream_.cache.newest());
-    if (seat->is_member() && (holdings.slowest == FrameId{} || newest < holdings.slowest))
+    if (viewer->is_member() && (holdings.slowest == FrameId{} || newest < holdings.slowest))
       holdings.slowest = newest;
   }
 
@@ -70,14 +75,14 @@ wire::Holdings Membership::review(Instant now, std::span<Seat* const> seats) {
 }
 
 // A member is judged on each spine frame that it lacks, so that skipping one cannot hold up the common frame.
-bool Membership::keeps_up(const Seat& seat, const Spine& live, SourceTime now) const {
+bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime now) const {
   const Epoch epoch = stream_.cache.epoch();
-  const Gate& gate = seat.gate();
+  const Gate& gate = viewer.gate();
   if (gate.position(epoch) == FrameId{} ||
       stream_.cache.trail(gate.report().confirmed.newest, now) > stream_.lag_limit) {
     return false;
   }
-  if (!seat.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= stream_.lag_limit;
+  if (!viewer.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= stream_.lag_limit;
   if (stream_.stream_status.source == SourceState::kLive && common_age_ > kOldestCommonForMembers)
     return false;
   return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) {
@@ -86,11 +91,10 @@ bool Membership::keeps_up(const Seat& seat, const Spine& live, SourceTime now) c
   });
 }
 
-bool Membership::holds_all_in_use(const Seat& seat, const Spine& live) const {
-  const auto holds = [&](FrameId id) { return seat.gate().holds(stream_.cache.epoch(), id); };
+bool Membership::holds_all_in_use(const Attendee& viewer, const Spine& live) const {
+  const auto holds = [&](FrameId id) { return viewer.gate().holds(stream_.cache.epoch(), id); };
   const FrameId common = stream_.stream_status.common;
   if (live.empty() || !holds(live.front()->id)) return false;
-  if (common_age_ > kOldestCommonForJoining) return false;
   // Only a shared key or a new term takes the common frame off the live spine; otherwise it has not reached
   // this relay yet.
   const bool holds_common = common == FrameId{} || is_key(live.front()->kind) ||
@@ -102,45 +106,41 @@ bool Membership::is_reported(FrameId id) const {
   return std::find(reported_.begin(), reported_.end(), id) != reported_.end();
 }
 
-void Membership::demote(Seat& seat) {
-  if (seat.is_member()) change(seat, false);
+void Membership::demote(Attendee& viewer) {
+  if (viewer.is_member()) change(viewer, false);
 }
 
-void Membership::change(Seat& seat, bool member) {
-  seat.set_member(member);
+void Membership::change(Attendee& viewer, bool member) {
+  viewer.set_member(member);
   recorder_.record({.kind = member ? EventKind::kPromoted : EventKind::kDemoted,
-                    .viewer = seat.viewer(),
+                    .viewer = viewer.viewer(),
                     .session = stream_.session,
                     .view = ++view_});
-  // The word that it gave stands, although the viewer has yet to go.
-  if (member && seat.is_vouched_for())
-    recorder_.record({.kind = EventKind::kHandedOver, .viewer = seat.viewer()});
 }
 
-void Membership::carry_over(std::span<Seat* const> seats) {
+void Membership::carry_over(std::span<Attendee* const> viewers) {
   view_ = 0;
-  for (Seat* seat : seats) {
-    if (!seat->may_become_member()) seat->set_member(false);
-    if (seat->is_member()) change(*seat, true);
+  for (Attendee* viewer : viewers) {
+    if (viewer->is_member()) change(*viewer, true);
   }
 }
 
-void Membership::end_epoch(std::span<Seat* const> seats) {
-  for (Seat* seat : seats) demote(*seat);
+void Membership::end_epoch(std::span<Attendee* const> viewers) {
+  for (Attendee* viewer : viewers) demote(*viewer);
   reported_.clear();
 }
 
-void Membership::drop_all(std::span<Seat* const> seats) {
-  for (Seat* seat : seats) {
-    demote(*seat);
-    seat->set_keyed(false);
+void Membership::drop_all(std::span<Attendee* const> viewers) {
+  for (Attendee* viewer : viewers) {
+    demote(*viewer);
+    viewer->set_keyed(false);
   }
 }
 
-void Membership::end_session(std::span<Seat* const> seats) {
-  for (Seat* seat : seats) {
-    seat->set_member(false);
-    seat->set_keyed(false);
+void Membership::end_session(std::span<Attendee* const> viewers) {
+  for (Attendee* viewer : viewers) {
+    viewer->set_member(false);
+    viewer->set_keyed(false);
   }
   reported_.clear();
   view_ = 0;

@@ -4,7 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "core/relay/seat.h"
+#include "core/relay/membership/attendee.h"
+#include "core/relay/stream.h"
 
 namespace holdfast::inline core {
 
@@ -15,16 +16,16 @@ class Membership {
   Membership(const Stream& stream, Recorder& recorder) : stream_(stream), recorder_(recorder) {}
 
   // Demotes, promotes, and returns what the new view holds.
-  wire::Holdings review(Instant now, std::span<Seat* const> seats);
+  wire::Holdings review(Instant now, std::span<Attendee* const> viewers);
   // For a viewer that leaves, or no longer holds what it confirmed.
-  void demote(Seat& seat);
+  void demote(Attendee& viewer);
   // Into the session that has just replaced the last, before its members could be dropped.
-  void carry_over(std::span<Seat* const> seats);
-  void end_epoch(std::span<Seat* const> seats);
+  void carry_over(std::span<Attendee* const> viewers);
+  void end_epoch(std::span<Attendee* const> viewers);
   // Each viewer must earn its membership again.
-  void end_session(std::span<Seat* const> seats);
+  void end_session(std::span<Attendee* const> viewers);
   // The session goes on, but each viewer needs a key again.
-  void drop_all(std::span<Seat* const> seats);
+  void drop_all(std::span<Attendee* const> viewers);
 
   [[nodiscard]] std::uint32_t view() const { return view_; }
 
@@ -32,9 +33,9 @@ class Membership {
   using Spine = std::vector<const FrameHeader*>;
 
   [[nodiscard]] bool is_reported(FrameId id) const;
-  [[nodiscard]] bool keeps_up(const Seat& seat, const Spine& live, SourceTime now) const;
-  [[nodiscard]] bool holds_all_in_use(const Seat& seat, const Spine& live) const;
-  void change(Seat& seat, bool member);
+  [[nodiscard]] bool keeps_up(const Attendee& viewer, const Spine& live, SourceTime now) const;
+  [[nodiscard]] bool holds_all_in_use(const Attendee& viewer, const Spine& live) const;
+  void change(Attendee& viewer, bool member);
 
   const Stream& stream_;
   Recorder& recorder_;

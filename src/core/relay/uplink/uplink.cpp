@@ -185,8 +185,9 @@ void Uplink::check_lease(Instant now) {
   if (counted_ && now >= lease_end()) detach(now);
 }
 
+// The last report that was heard may have left well before the break began.
 bool Uplink::has_lost_members(Instant now) {
-  if (!stream_.is_carrying_members || now - reported_at_ < kSessionSilence) return false;
+  if (!stream_.is_carrying_members || now - reported_at_ < kParentLease) return false;
   stream_.is_carrying_members = false;
   reported_at_ = attached_at_;
   return true;

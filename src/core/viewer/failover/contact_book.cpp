@@ -8,7 +8,7 @@
 namespace holdfast::inline core {
 namespace {
 
-constexpr std::size_t kMaxContacts = 10;
+constexpr std::size_t kMaxContacts = 32;
 
 std::string_view address_of(std::string_view contact) {
   return contact.substr(0, contact.find('#'));
@@ -33,23 +33,34 @@ ContactBook::ContactBook(const std::vector<std::string>& contacts)
   for (const std::string& contact : std::views::reverse(contacts)) add(kLongAgo, contact);
 }
 
-void ContactBook::add(Instant now, const std::string& contact) {
+void ContactBook::add(Instant now, const std::string& contact, std::uint16_t site) {
   if (contact.empty()) return;
   if (is_same_relay(contact, home_)) home_ = contact;
-  std::erase_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
-  if (entries_.size() == kMaxContacts)
+  Entry entry;
+  const auto known =
+      std::ranges::find_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
+  if (known != entries_.end()) {
+    entry = *known;
+    entries_.erase(known);
+  } else if (entries_.size() == kMaxContacts) {
     entries_.erase(entries_.end() - (entries_.back().contact == home_ ? 2 : 1));
-  entries_.insert(entries_.begin(), {contact, now});
+  }
+  entries_.insert(entries_.begin(), {contact, site == 0 ? entry.site : site, now, entry.dialed_at});
+}
+
+void ContactBook::put_first(Instant now, const std::string& contact, std::uint16_t site) {
+  add(now, contact, site);
+  if (!contact.empty()) entries_.front().dialed_at.fill(kLongAgo);
 }
 
 void ContactBook::start_from_home(Instant now) {
-  add(now, std::string(home_));
+  put_first(now, std::string(home_));
 }
 
-std::string ContactBook::renewed(const std::string& contact) const {
+ContactBook::Entry ContactBook::renewed(const std::string& contact) const {
   const auto known =
       std::ranges::find_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
-  return known == entries_.end() ? contact : known->contact;
+  return known == entries_.end() ? Entry{contact} : *known;
 }
 
 std::string ContactBook::take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits) {

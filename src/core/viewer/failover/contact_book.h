@@ -15,18 +15,21 @@ class ContactBook {
  public:
   struct Entry {
     std::string contact;
+    std::uint16_t site = 0;  // zero if it is not known
     Instant offered_at = kLongAgo;
-    std::array<Instant, 2> dialed_at{kLongAgo, kLongAgo};  // by carrier, since it was offered
+    std::array<Instant, 2> dialed_at{kLongAgo, kLongAgo};  // by carrier
   };
 
   // The first is its home, which is never forgotten.
   explicit ContactBook(const std::vector<std::string>& contacts);
 
-  void add(Instant now, const std::string& contact);
+  void add(Instant now, const std::string& contact, std::uint16_t site = 0);
+  // It is also the next to be dialed.
+  void put_first(Instant now, const std::string& contact, std::uint16_t site = 0);
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
   void start_from_home(Instant now);
   // The same relay, with the newest pins that are known.
-  [[nodiscard]] std::string renewed(const std::string& contact) const;
+  [[nodiscard]] Entry renewed(const std::string& contact) const;
   // Of those that suit, the one that this carrier has left alone for longest. Empty if none suits.
   std::string take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits);
 

@@ -10,6 +10,7 @@ using State = Link::State;
 constexpr Duration kRace = 200ms;
 // An offer or a dial tells how things are for about this long.
 constexpr Duration kRecent = 1s;
+constexpr Duration kLongestSpareWait = 8s;
 constexpr std::size_t kMaxLinks = 10;
 
 }  // namespace
@@ -17,55 +18,57 @@ constexpr std::size_t kMaxLinks = 10;
 // While nothing at all is heard, WebSocket does most of the trying, since browsers do not punish it.
 void Dialer::search(Instant now) {
   if (!alarm_.reached(now, search_.at)) return;
-  const Link* primary = links_.primary();
+  const Link* feeder = links_.feeder();
   const bool udp_works = works(now, kWebTransport);
   const bool tcp_works = works(now, kWebSocket);
   const bool by_udp = (udp_works || !tcp_works) && may_use_webtransport(now, !udp_works);
-  const bool is_first_of_join = primary == nullptr && search_.count == 0;
+  const bool is_first_of_join = feeder == nullptr && search_.count == 0;
   const bool by_tcp = config_.has_websocket && (!by_udp || (!udp_works && !is_first_of_join));
-  const bool primary_answers = primary != nullptr && primary->answers(now) && !primary->drops_large_packets();
+  const bool feeder_answers = feeder != nullptr && feeder->answers(now) && !feeder->drops_large_packets();
   // If only UDP has stopped, or the relay has restarted, the viewer's own seat is still the best.
-  const bool redials_primary = primary != nullptr && !primary_answers && now >= redial_primary_at_;
+  const bool redials_feeder = feeder != nullptr && !feeder_answers && now >= redial_feeder_at_;
   for (const Carrier carrier : {kWebTransport, kWebSocket}) {
     if (!(carrier == kWebTransport ? by_udp : by_tcp)) continue;
     const bool has_other = dial_other(now, carrier);
-    if (redials_primary && (carrier == kWebSocket || !has_other) &&
-        !is_linked(now, primary->contact, carrier))
-      dial(now, primary->contact, carrier);
+    if (redials_feeder && (carrier == kWebSocket || !has_other) && !is_linked(now, feeder->contact, carrier))
+      dial(now, feeder->contact, carrier);
   }
   // When a whole fleet is starved, or the viewer's uplink is jammed, more dials only add to the trouble.
-  const bool is_heard = primary != nullptr && now - primary->heard_at < Link::kSilence;
+  const bool is_heard = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
   search_.step(now, is_heard ? 4 * kRace : kRace, is_heard ? 1600ms : 4 * kRace);
   alarm_.set(search_.at);
 }
 
-void Dialer::find_spare(Instant now, bool has_websocket_spare) {
-  if (!alarm_.reached(now, spare_.at)) return;
-  const Link& primary = *links_.primary();
-  const bool by_udp = primary.carrier == kWebTransport && may_use_webtransport(now, false);
-  if (!by_udp && (has_websocket_spare || !config_.has_websocket)) return;
-  const Carrier carrier = by_udp ? kWebTransport : kWebSocket;
-  for (const bool shares_host : {false, true}) {
-    const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
-      return now - entry.offered_at < kRecent && !is_same_relay(entry.contact, primary.contact) &&
-             !is_linked(now, entry.contact, carrier) &&
-             is_same_host(entry.contact, primary.contact) == shares_host;
-    });
-    if (contact.empty()) continue;
-    dial(now, contact, carrier);
-    spare_.step(now, 1s, 16s);
-    return;
-  }
+void Dialer::redial_feeder(Instant now) {
+  const Link& feeder = *links_.feeder();
+  if (redial_.at < feeder.heard_at) redial_ = {};
+  if (!config_.has_websocket || !alarm_.reached(now, redial_.at)) return;
+  redial_.step(now, kRace / 2, 4 * kRace);
+  const bool is_dialed = links_.any(
+      [&](const Link& link) { return &link != &feeder && links_.is_at_feeder(link) && link.answers(now); });
+  if (!is_dialed) dial(now, feeder.contact, kWebSocket);
 }
 
-// Only the first offer is known to be near.
-bool Dialer::is_offered_another_host(Instant now) const {
-  const std::string& primary = links_.primary()->contact;
-  const auto first = std::ranges::find_if(contacts_.entries(), [&](const ContactBook::Entry& entry) {
-    return !is_same_relay(entry.contact, primary);
-  });
-  return first != contacts_.entries().end() && now - first->offered_at < kRecent &&
-         !is_same_host(first->contact, primary);
+// Only a relay that was offered just now is known to be running.
+void Dialer::find_spare(Instant now, const SpareChoice& choose) {
+  if (!alarm_.reached(now, spare_.at)) return;
+  const Link& feeder = *links_.feeder();
+  const bool by_udp = feeder.carrier == kWebTransport && may_use_webtransport(now, false);
+  if (!by_udp && !config_.has_websocket) return;
+  const Carrier carrier = by_udp ? kWebTransport : kWebSocket;
+  std::vector<ContactBook::Entry> offered;
+  std::ranges::copy_if(
+      contacts_.entries(), std::back_inserter(offered), [&](const ContactBook::Entry& entry) {
+        return now - entry.offered_at < kRecent && !is_same_relay(entry.contact, feeder.contact) &&
+               !is_linked(now, entry.contact, carrier);
+      });
+  if (offered.empty()) return;
+  const std::string contact = choose(offered, carrier);
+  if (contact.empty()) return;
+  dial(now, contact, carrier);
+  if (now - spare_.at > kLongestSpareWait) spare_.count = 0;
+  spare_.step(now, kRace, kLongestSpareWait);
+  alarm_.set(spare_.at);
 }
 
 void Dialer::try_webtransport(Instant now, const std::string& contact) {
@@ -112,11 +115,11 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
     const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
       return !is_linked(now, entry.contact, carrier) && !links_.any([&](const Link& link) {
         if (!is_same_relay(link.contact, entry.contact) || link.state == State::kDialing) return false;
-        const bool is_primary = &link == links_.primary();
+        const bool is_feeder = &link == links_.feeder();
         // One that others still offer has restarted, and may have the only free seats.
         const bool is_offered = entry.offered_at >= link.heard_at + kRecent;
-        if (link.answers(now) || (is_primary && now < redial_primary_at_)) return true;
-        return !is_offered && (is_primary || !is_last_resort);
+        if (link.answers(now) || (is_feeder && now < redial_feeder_at_)) return true;
+        return !is_offered && (is_feeder || !is_last_resort);
       });
     });
     if (contact.empty()) continue;
@@ -134,7 +137,8 @@ void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
       return std::tuple(link.state == State::kSeated, is_costly, link.heard_at);
     }));
   }
-  links_.dial(now, contacts_.renewed(contact), carrier);
+  const ContactBook::Entry known = contacts_.renewed(contact);
+  links_.dial(now, known.contact, carrier).site = known.site;
   if (carrier == kWebTransport) budget_.on_dialed(now, links_.all().back().id);
 }
 

@@ -19,13 +19,17 @@ class Dialer {
 
   // Frames or a seat are needed, and no open connection has given them. It dials from `from` on.
   void begin_search(Instant from) { search_ = {.at = from}; }
-  void spare_primary_until(Instant until) { redial_primary_at_ = until; }
+  void spare_feeder_until(Instant until) { redial_feeder_at_ = until; }
   void search(Instant now);
-  // These two are in no hurry, and back off for as long as they are called.
-  void find_spare(Instant now, bool has_websocket_spare);
-  [[nodiscard]] bool is_offered_another_host(Instant now) const;
+  // By WebSocket, which costs nothing if it fails.
+  void redial_feeder(Instant now);
+  // These two are in no hurry, and back off.
+  // `choose` names one of the relays that could be dialed by that carrier, or none.
+  using SpareChoice = std::function<std::string(const std::vector<ContactBook::Entry>&, Carrier)>;
+  void find_spare(Instant now, const SpareChoice& choose);
   void try_webtransport(Instant now, const std::string& contact);
-  void on_spare_found() { spare_.count = 0; }
+  // So the silence was not that of UDP.
+  void on_relay_restarted() { has_udp_worked_ = false; }
   void on_webtransport_seated() {
     upgrade_.count = 0;
     has_udp_worked_ = true;
@@ -53,8 +57,9 @@ class Dialer {
   Alarm& alarm_;
   ContactBook contacts_;
   DialBudget budget_;
-  Instant redial_primary_at_ = kLongAgo;
+  Instant redial_feeder_at_ = kLongAgo;
   Backoff search_;
+  Backoff redial_;
   Backoff spare_;
   Backoff upgrade_;
   bool has_udp_worked_ = false;

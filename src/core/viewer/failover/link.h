@@ -25,18 +25,13 @@ struct Seating {
 
   wire::Notice notice;  // the newest
   Instant noticed_at = kLongAgo;
-  Instant fed_at = kLongAgo;      // the last piece that was wanted, or the last word that none is to be had
-  Instant resumed_at = kLongAgo;  // when packets came again after a pause
-  Instant woken_at = kLongAgo;    // before this, the viewer itself was not running
-  Instant answering_since = kNever;
-  Instant passed_at = kLongAgo;     // when a piece of full size or a spine frame last got through
-  std::uint64_t lost_since = 0;     // packets, since then
-  std::uint32_t holes_since = 0;    // runs of them
-  Instant troubled_since = kNever;  // the relay has been starved or cut off
-  std::uint32_t leads = 0;          // frames that it completed before the primary had begun them
-  Instant led_at = kLongAgo;
-  bool has_vouched = false;        // it let the viewer go, and another seat has been told so
-  bool is_vouched_for = false;     // it is that other seat
+  Instant fed_at = kLongAgo;       // the last piece that was wanted, or the last word that none is to be had
+  Instant resumed_at = kLongAgo;   // when packets came again after a pause
+  Instant woken_at = kLongAgo;     // before this, the viewer itself was not running
+  Instant passed_at = kLongAgo;    // when a piece of full size or a spine frame last got through
+  std::uint64_t lost_since = 0;    // packets, since then
+  std::uint32_t holes_since = 0;   // runs of them
+  Instant led_at = kLongAgo;       // when it last completed a frame that the feeder had not begun
   Instant told_at = kLongAgo;      // when feedback was last sent
   std::array<Instant, 32> told{};  // and the times before
   std::size_t told_count = 0;
@@ -67,7 +62,13 @@ struct Link {
   static constexpr Duration kLongestKeyWait = 2300ms;
 
   Link(Instant now, ConnectionId connection, std::string to, Carrier by)
-      : id(connection), contact(std::move(to)), carrier(by), since(now), heard_at(now), seat(now) {}
+      : id(connection),
+        contact(std::move(to)),
+        carrier(by),
+        since(now),
+        heard_at(now),
+        no_better_at(now),
+        seat(now) {}
 
   // From here on, the relay is late in showing that it hears this viewer.
   [[nodiscard]] Instant answer_due_at() const {
@@ -100,7 +101,12 @@ struct Link {
     const Duration thinned = seat.asked_fps == 0 ? Duration{} : Duration{3s} / seat.asked_fps;
     const Duration pause = has_picture ? round_trip + 50ms + thinned : kLongestKeyWait;
     const Instant excused_until = std::clamp(answer_due_at() + 30ms, seat.fed_at, seat.fed_at + pause);
-    return std::max(std::min(heard_at, excused_until), seat.woken_at) + (has_picture ? kStall : kSilence);
+    return std::max(std::min(heard_at, excused_until), seat.woken_at) + (has_picture ? kStall : 2 * kStall);
+  }
+
+  // It may still send frames, but the viewer should find another feeder.
+  [[nodiscard]] bool is_giving_up() const {
+    return seat.notice.cut_off ? seat.notice.source != SourceState::kEnded : seat.notice.leave;
   }
 
   // Small packets arrive and large ones do not, as in a tunnel that drops what it would have to split.
@@ -115,6 +121,8 @@ struct Link {
   Instant since;  // in this state
   Instant heard_at;
   Duration round_trip{};
+  std::uint16_t site = 0;  // zero if it is not known
+  Instant no_better_at;    // when it was last found to be no better than the feeder
 
   // While it waits or asks.
   std::uint64_t sequence_base = 0;

@@ -14,12 +14,14 @@ constexpr std::uint64_t kSequenceGap = 16384;
 
 }  // namespace
 
-bool LinkSet::is_at_primary(const Link& link) const {
-  return primary_ != nullptr && is_same_relay(link.contact, primary_->contact);
+bool LinkSet::is_at_feeder(const Link& link) const {
+  return feeder_ != nullptr && is_same_relay(link.contact, feeder_->contact);
 }
 
 bool LinkSet::is_at_seat(const Link& link) const {
-  return is_at_primary(link) || (helper_ != nullptr && is_same_relay(link.contact, helper_->contact));
+  return any([&](const Link& other) {
+    return other.state == State::kSeated && is_same_relay(link.contact, other.contact);
+  });
 }
 
 Link* LinkSet::find(ConnectionId id) {
@@ -27,46 +29,43 @@ Link* LinkSet::find(ConnectionId id) {
   return found == links_.end() ? nullptr : &*found;
 }
 
-void LinkSet::dial(Instant now, const std::string& contact, Carrier carrier) {
-  const Link& link = links_.emplace_back(now, ConnectionId{++dialed_}, contact, carrier);
+Link& LinkSet::dial(Instant now, const std::string& contact, Carrier carrier) {
+  Link& link = links_.emplace_back(now, ConnectionId{++dialed_}, contact, carrier);
   host_.connect(link.id, link.contact, carrier);
+  return link;
 }
 
 void LinkSet::wait(Instant now, Link& link) {
   enter(now, link, State::kWaiting);
+  link.no_better_at = now;
 }
 
 // The new base tells this seat's packets from the late ones of the last.
 void LinkSet::ask(Instant now, Link& link) {
-  const bool has_vouched = link.state == State::kSeated && link.seat.has_vouched;
   enter(now, link, State::kAsking);
   if (link.hello != 0) link.sequence_base += link.seat.arrivals.newest() + kSequenceGap;
   link.seat = Seating(now);
-  link.seat.has_vouched = has_vouched;
 }
 
 void LinkSet::seat(Instant now, Link& link) {
   // A relay has one seat for each viewer, so this link has taken over any other's there.
-  const auto is_here = [&](const Link* other) {
-    return other != nullptr && other->seat.notice.relay == link.seat.notice.relay;
-  };
-  if (is_here(primary_)) {
-    link.seat.has_vouched = primary_->seat.has_vouched;
-    Link* const helper = std::exchange(helper_, nullptr);
+  const auto former = std::ranges::find_if(links_, [&](const Link& other) {
+    return other.state == State::kSeated && other.seat.notice.relay == link.seat.notice.relay;
+  });
+  if (link.carrier == Carrier::kWebSocket) {
+    // Large datagrams may be what failed.
+    for (Link& other : links_) other.is_probed = other.is_probed && other.carrier == Carrier::kWebSocket;
+  }
+  if (feeder_ == nullptr || (former != links_.end() && feeder_ == &*former)) feeder_ = &link;
+  if (former != links_.end()) {
     // If UDP has only paused, that connection is the way back, and costs no handshake.
-    const bool may_resume = primary_->carrier == Carrier::kWebTransport &&
-                            link.carrier == Carrier::kWebSocket && link.seat.notice.keyed_in != SessionId{};
-    primary_->is_probed = false;
-    may_resume ? wait(now, *primary_) : close(*primary_);
-    helper_ = helper;
-  } else if (helper_ != nullptr) {
-    if (is_here(helper_)) link.seat.answering_since = helper_->seat.answering_since;
-    leave(*helper_);
+    const bool may_resume = former->carrier == Carrier::kWebTransport &&
+                            link.carrier == Carrier::kWebSocket && link.seat.notice.keyed;
+    may_resume ? wait(now, *former) : close(*former);
   }
   enter(now, link, State::kSeated);
   link.seat.fed_at = link.seat.passed_at = now;
   link.seat.feedback.request(now);
-  (primary_ == nullptr ? primary_ : helper_) = &link;
   recorder_.record({.kind = EventKind::kWelcomed, .viewer = viewer_, .relay = link.seat.notice.relay});
 }
 
@@ -94,8 +93,10 @@ void LinkSet::enter(Instant now, Link& link, State state) {
 void LinkSet::unseat(const Link& link) {
   if (link.state != State::kSeated) return;
   recorder_.record({.kind = EventKind::kParted, .viewer = viewer_, .relay = link.seat.notice.relay});
-  if (&link == helper_) helper_ = nullptr;
-  if (&link == primary_) primary_ = std::exchange(helper_, nullptr);
+  if (&link != feeder_) return;
+  const auto next = std::ranges::find_if(
+      links_, [&](const Link& other) { return &other != &link && other.state == State::kSeated; });
+  feeder_ = next == links_.end() ? nullptr : &*next;
 }
 
 }  // namespace holdfast::inline core

@@ -7,25 +7,26 @@
 
 namespace holdfast::inline core {
 
-// A viewer's connections, and their changes of state. At most two are seated: the primary, which counts the
-// viewer, and a helper, which only sends frames and becomes the primary when that one goes.
+// A viewer's connections, and their changes of state. One of those that are seated is the feeder. Any other
+// sends frames beside it for a moment, on trial.
 class LinkSet {
  public:
   LinkSet(ViewerId viewer, ViewerHost& host, Recorder& recorder)
       : viewer_(viewer), host_(host), recorder_(recorder) {}
 
   [[nodiscard]] std::list<Link>& all() { return links_; }
-  [[nodiscard]] Link* primary() const { return primary_; }
-  [[nodiscard]] Link* helper() const { return helper_; }
-  [[nodiscard]] bool is_at_primary(const Link& link) const;
+  [[nodiscard]] const std::list<Link>& all() const { return links_; }
+  [[nodiscard]] Link* feeder() const { return feeder_; }
+  [[nodiscard]] bool is_at_feeder(const Link& link) const;
   [[nodiscard]] bool is_at_seat(const Link& link) const;
   Link* find(ConnectionId id);
 
-  void dial(Instant now, const std::string& contact, Carrier carrier);
+  Link& dial(Instant now, const std::string& contact, Carrier carrier);
   void wait(Instant now, Link& link);
   void ask(Instant now, Link& link);
   // Its relay has welcomed the viewer.
   void seat(Instant now, Link& link);
+  void feed_from(Link& seated) { feeder_ = &seated; }
   // Gives up its seat too.
   void leave(Link& link, wire::Goodbye goodbye = {});
   void close(Link& link);
@@ -53,8 +54,7 @@ class LinkSet {
   ViewerHost& host_;
   Recorder& recorder_;
   std::list<Link> links_;
-  Link* primary_ = nullptr;
-  Link* helper_ = nullptr;
+  Link* feeder_ = nullptr;
   std::uint64_t dialed_ = 0;
 };
 

@@ -3,14 +3,13 @@
 #include <optional>
 
 #include "core/base/random.h"
-#include "core/viewer/failover/dialer.h"
+#include "core/viewer/failover/spares.h"
 #include "core/viewer/playout/playout.h"
 
 namespace holdfast::inline core {
 
-// Keeps a viewer fed and counted. Each poll compares the links with what is wanted, which is one primary and
-// one waiting spare on another relay, and takes the steps between. Who sends frames changes at once and with
-// no agreement. Who counts the viewer changes slowly, since that may cost a key.
+// Keeps a viewer fed. Each poll compares the links with what is wanted, which is one feeder that is well, and
+// takes the steps between. The feeder changes at once and at no cost, since the counter need not follow it.
 class Links {
  public:
   Links(const ViewerConfig& config, const Playout& playout, ViewerHost& host, Recorder& recorder);
@@ -21,7 +20,8 @@ class Links {
   void on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack);
   void on_notice(Instant now, Link& link, const wire::Notice& notice);
   void on_refusal(Instant now, Link& link, const wire::Refusal& refusal);
-  void on_frame(Instant now, Link& link, FrameId id);
+  void on_frame(Instant now, Link& link, const FrameHeader& frame);
+  void on_key_piece(Instant now, const Link& link, const wire::FrameTag& key);
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
   void on_woken(Instant now, Instant slept_from);
   void add_contact(const std::string& contact) { dialer_.contacts().add(kLongAgo, contact); }
@@ -32,11 +32,11 @@ class Links {
   wire::ViewerReport next_report(Instant now, const Link& link);
 
   [[nodiscard]] std::list<Link>& all() { return set_.all(); }
-  // The seat that the pictures are coming from, as far as it can tell.
-  [[nodiscard]] const Link* serving() const;
+  [[nodiscard]] const Link* feeder() const { return set_.feeder(); }
+  [[nodiscard]] bool is_member() const { return counter_.is_member(); }
   // Another connection has asked for its seat.
   [[nodiscard]] bool is_being_replaced(Instant now, const Link& link) const;
-  [[nodiscard]] bool has_spare() const { return has_spare_; }
+  [[nodiscard]] bool has_spare() const { return spares_.count() > 0; }
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return answer_; }
   [[nodiscard]] SeatPass pass() const { return pass_; }
   [[nodiscard]] Instant retry_at() const { return retry_at_; }
@@ -46,7 +46,7 @@ class Links {
     kNothing,
     kSeat,    // it has none
     kFrames,  // every seat that it has is stalled
-    kMove,    // its primary will not go on counting it
+    kMove,    // its feeder is giving up
   };
   struct Refused {
     RefusalReason reason;
@@ -56,22 +56,22 @@ class Links {
   };
 
   void on_no_key(Instant now, Link& link);
-  void settle_seats(Instant now);
-  bool is_primary_given_up(Instant now, const Link& primary, const Link& helper);
+  void choose_feeder(Instant now);
+  bool is_better(Instant now, const Link& link, const Link& feeder);
+  bool is_worth_its_seat(Instant now, const Link& link);
+  void give_up_seat(Instant now, Link& link);
   void hold_refusal(Instant now);
   Need find_need(Instant now);
   void record_asking();
   void begin_search(Instant now);
   void ask_next(Instant now);
-  void keep_one_spare(Instant now);
+  void ask_preferred(Instant now);
   void keep_webtransport(Instant now);
   void say_hello(Instant now, Link& link);
 
-  bool is_handover_under_way(Instant now);
+  bool may_have_restarted(Instant now, const Link& feeder);
   bool is_stalled(Instant now, const Link& link);
-  bool is_lost(Instant now, const Link& link, const Link& witness);
   bool is_silent(Instant now, const Link& link);
-  [[nodiscard]] bool is_fit_spare(Instant now, const Link& link) const;
   [[nodiscard]] bool has_picture_of(const Link& link) const;
 
   const ViewerConfig& config_;
@@ -82,13 +82,10 @@ class Links {
   Alarm alarm_;
   LinkSet set_;
   Dialer dialer_;
+  Counter counter_{set_, alarm_};
+  Spares spares_{set_, dialer_, counter_};
 
   Need need_ = Need::kNothing;
-  Instant doubted_until_ = kLongAgo;  // the primary answered and had no frames, so the spare is heard out
-  Instant covered_since_ = kNever;    // the helper has been sending frames, and the primary has not
-  bool is_leaving_ = false;           // for long enough to show that the fault is the primary's
-  bool has_voucher_ = false;
-  bool has_spare_ = false;
   Instant redirects_end_at_ = kNever;
   std::uint32_t redirects_ = 0;
   std::optional<Refused> refused_;
@@ -98,7 +95,7 @@ class Links {
   bool must_record_asking_ = true;
   std::uint64_t reports_ = 0;
   SeatPass pass_;
-  SessionId keyed_in_{};
+  std::uint16_t home_site_ = 0;
   std::uint32_t kbps_ = 0;
   bool left_ = false;
 };

@@ -43,6 +43,7 @@ class Playout {
 
   // Fills in all that a relay needs to know of the frames.
   void describe(wire::ViewerReport& report) const;
+  [[nodiscard]] Duration overdue(Instant now) const { return presenter_.overdue(now); }
   [[nodiscard]] Epoch epoch() const { return store_.run().epoch; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
   [[nodiscard]] Instant last_displayed_at() const { return presenter_.displayed_at(); }

@@ -1,0 +1,85 @@
+#include "core/viewer/failover/counter.h"
+
+#include <utility>
+
+#include "core/viewer/failover/contact_book.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kLongestAnswer = 1s;
+
+}  // namespace
+
+bool Counter::Tenure::is_at(const Link& link) const {
+  return number != 0 && is_same_relay(contact, link.contact);
+}
+
+void Counter::poll(Instant now, std::uint64_t next_report) {
+  const Link* feeder = links_.feeder();
+  // Only while another relay answers is it known that a silence is not the viewer's own link, or a queue on
+  // it.
+  const bool has_witness =
+      feeder != nullptr && feeder->answers(now) && now - feeder->seat.arrivals.answered_at() < kLongestAnswer;
+  if (!has_witness || is_able(now)) able_at_ = now;
+  if (!has_witness || is_at(*feeder)) return;
+  const bool is_draining = current_.standing.handover.proof != 0;
+  // One that has not begun to send a key has nothing to lose.
+  const bool is_unearned = !is_keyed() && drained_.number == 0 && !links_.any([&](const Link& link) {
+    return is_at(link) && link.seat.key_piece_at != kLongAgo;
+  });
+  const bool is_over = is_draining || is_unearned || alarm_.reached(now, able_at_ + Link::kPatience);
+  if (current_.number != 0 && (!is_over || feeder->is_giving_up())) return;
+  const Tenure former = current_;
+  move_to(now, *feeder, next_report);
+  if (is_draining) drained_ = former;
+}
+
+// One that is being asked for a seat does not say how it stands.
+bool Counter::is_able(Instant now) {
+  return links_.any([&](const Link& link) {
+    return is_at(link) && link.state != Link::State::kDialing && !alarm_.reached(now, link.silent_from()) &&
+           (link.state == Link::State::kAsking || !current_.standing.cut_off);
+  });
+}
+
+void Counter::move_to(Instant now, const Link& link, std::uint64_t number) {
+  current_ = {.contact = link.contact, .number = number};
+  drained_ = {};
+  able_at_ = now;
+}
+
+void Counter::on_key_piece(Instant now, const Link& link, std::uint64_t next_report) {
+  if (!is_at(link)) move_to(now, link, next_report);
+}
+
+void Counter::on_live() {
+  if (current_.number != 0 && std::exchange(current_.is_catching_up, false)) current_.standing.handover = {};
+}
+
+void Counter::on_notice(const Link& link, const wire::Notice& notice) {
+  if (!is_at(link)) return;
+  current_.standing = {.handover = current_.is_catching_up ? notice.handover : wire::Handover{},
+                       .cut_off = notice.cut_off,
+                       .keyed = notice.keyed,
+                       .member = notice.member};
+  if (notice.member) drained_ = {};
+}
+
+void Counter::on_wait_ack(const Link& link, const wire::WaitAck& ack) {
+  if (!is_at(link) || links_.is_at_seat(link) || ack.hello < current_.number) return;
+  current_.standing = ack;
+  current_.standing.padding = {};
+  if (ack.member) drained_ = {};
+  // Only a relay that feeds the viewer can send it a key.
+  if (!ack.keyed) current_ = {};
+}
+
+void Counter::describe(const Link& link, wire::ViewerReport& report) const {
+  report.tenure = is_at(link) ? current_.number : drained_.is_at(link) ? drained_.number : 0;
+  if (is_at(link)) report.handover = drained_.standing.handover;
+  report.catching_up = report.tenure != 0 && (is_at(link) ? current_ : drained_).is_catching_up;
+  report.member = is_member();
+}
+
+}  // namespace holdfast::inline core

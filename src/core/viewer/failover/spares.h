@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/viewer/failover/counter.h"
+#include "core/viewer/failover/dialer.h"
+
+namespace holdfast::inline core {
+
+// Keeps idle connections to two relays that are unlikely to fail with the feeder: one near the viewer, and
+// one in another site. So no failover waits for a handshake.
+class Spares {
+ public:
+  static constexpr std::size_t kWanted = 2;
+
+  Spares(LinkSet& links, Dialer& dialer, const Counter& counter)
+      : links_(links), dialer_(dialer), counter_(counter) {}
+
+  // Dials a relay that would make a better spare.
+  void fill(Instant now, std::uint16_t home_site);
+  // For when the feeder is well.
+  void close_others(Instant now, std::uint16_t home_site);
+  // As of the last close_others().
+  [[nodiscard]] std::size_t count() const { return count_; }
+  [[nodiscard]] bool is_full() const { return count_ >= kWanted; }
+  [[nodiscard]] static bool is_fit(Instant now, const Link& link);
+
+ private:
+  [[nodiscard]] bool is_surpassed(Instant now, const Link& link) const;
+  [[nodiscard]] std::vector<const Link*> fit_links(Instant now) const;
+
+  LinkSet& links_;
+  Dialer& dialer_;
+  const Counter& counter_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace holdfast::inline core
