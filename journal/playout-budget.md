@@ -17,7 +17,7 @@ delay alone does nothing, and that spreading the frames in hand over a coming ho
 
 The prototype estimated how long each hole would last. Rule 2 needs no estimate, and the same division gives the speed of catching up afterwards.
 
-The delay for a far viewer is worked out from its round trip, as the larger of 3.2 round trips (at most 360 ms) and 5 less 290 ms, and is not learned. Sound needs a point that
+The delay for a far viewer is worked out from its round trip, as the larger of 2.7 round trips and a term that grows five times as fast as the round trip, and is not learned. Sound needs a point that
 is right in the first second and then stands still. A learned point is also blind to the frames that came too late to be sent at all. A running 90th percentile
 of lateness moves the point further back on links that need it, and is two numbers where there were 256 samples.
 
@@ -65,7 +65,8 @@ one inner frame for each round trip at the gate.
 | the same, only where the round trip is over 70 ms and a step takes under half a spine period | 103 to 117 | kept |
 | replayed frames at least 33 ms apart | no better | dropped |
 
-The far delay went from 2.7 to 3.2 round trips, which leaves room for one resend behind the gate. The extra frames cost bytes, which parity paid for: under 120 ms a resend
+The far class now waits up to 1.5 times the budget, which leaves room for one resend behind the gate. We first gave every viewer 3.2 round trips, and that added 38 ms to the median of `egress-full` at a budget of 64 ms.
+The extra frames cost bytes, which parity paid for: under 120 ms a resend
 arrives within the budget, so the tolerated failure now grows with the power 3.6 of the shortness and not 3. On the whole lecture in `sim`, seeds 1 and 2, the worst gap is 106 and 150 ms, at 1.685 times the frames' bytes.
 
 The price is a late catch-up on `heavy-content`, seed 2: one far joiner, whose key was 3.5 s old, took 4,154 ms against the promised 4,000, since it now keeps frames in hand while it catches up. Eight other seeds hold.

@@ -18,9 +18,10 @@ void track(Duration& estimate, Duration sample, int odds, Duration step) {
 void PlayoutDelay::on_link(Instant now, Duration round_trip, Duration budget, Carrier carrier) {
   round_trip_.add(now, round_trip);
   const Duration least = round_trip_.value();
-  // Under the gate a leaf waits two round trips, and may need one more for a resend. Past 133 ms the heads of
-  // its step queue up as well.
-  Duration whole = std::max({budget, std::min<Duration>(least * 16 / 5, 360ms), 5 * least - 290ms});
+  // Under the gate a leaf waits two round trips. On a far link it may need another for a resend, and past
+  // 133 ms the heads of its step queue up as well.
+  const Duration far = std::clamp<Duration>(budget * 3 / 2, 5 * least - 290ms, 5 * least - 180ms);
+  Duration whole = std::max({budget, least * 27 / 10, far});
   // TCP holds everything up until it has resent a packet.
   if (carrier == Carrier::kWebSocket) whole += least + budget / 3;
   planned_ = whole - least / 2;
