@@ -66,8 +66,8 @@ one inner frame for each round trip at the gate.
 | replayed frames at least 33 ms apart | no better | dropped |
 
 The far class now waits up to 1.5 times the budget, which leaves room for one resend behind the gate. We first gave every viewer 3.2 round trips, and that added 38 ms to the median of `egress-full` at a budget of 64 ms.
-The extra frames cost bytes, which parity paid for: under 120 ms a resend
-arrives within the budget, so the tolerated failure now grows with the power 3.6 of the shortness and not 3. On the whole lecture in `sim`, seeds 1 and 2, the worst gap is 106 and 150 ms, at 1.685 times the frames' bytes.
+The extra frames cost bytes, which parity paid for: under 60 ms two resends
+fit the budget, so the tolerated failure there grows with the fourth power of the shortness and not the third. Cutting parity from 120 ms down added 4 ms to `egress-full`. The round trip that admits the extra frames is the least one, since a crowded radio's queue passed for a far link and its age p99 rose from 1,427 to 2,015 ms. Before those two corrections, on the whole lecture in `sim`, seeds 1 and 2, the worst gap was 106 and 150 ms, at 1.685 times the frames' bytes.
 
 The price is a late catch-up on `heavy-content`, seed 2: one far joiner, whose key was 3.5 s old, took 4,154 ms against the promised 4,000, since it now keeps frames in hand while it catches up. Eight other seeds hold.
 Asking for a key 300 ms sooner changed nothing.

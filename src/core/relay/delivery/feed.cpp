@@ -34,7 +34,7 @@ bool has_idle_replay(const FeedView& view) {
   const Duration wait = view.sender.path().round_trip();
   const Duration sending = from_seconds(2 * static_cast<double>(view.stream.cache.mean_spine_bytes()) /
                                         view.sender.bytes_per_second());
-  return wait > 70ms && wait + sending < view.spine_period() / 2;
+  return view.sender.path().least_round_trip() > 70ms && wait + sending < view.spine_period() / 2;
 }
 
 }  // namespace
