@@ -8,6 +8,12 @@
 #include "core/fleet/upward.h"
 
 namespace holdfast::inline core {
+namespace {
+
+// Past the lag limit, so that the common frame stays well under 4 s old.
+constexpr Duration kLongestHold = 1s;
+
+}  // namespace
 
 Children::Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
                    Directory& directory, ServerPort& port, Recorder& recorder)
@@ -247,8 +253,11 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     const bool trails = holdings.slowest != FrameId{} &&
                         cache_.trail(holdings.slowest, source_now) > lag_limit + kReportInterval;
     // While its session lasts, the root declares nothing rather than leave out members that may be well.
-    if (trails && self_ == kRoot && !holdings.abstains && child->report_age(now) > 2 * kReportInterval)
+    if (trails && self_ == kRoot && !holdings.abstains && child->report()->epoch == cache_.epoch() &&
+        child->report_age(now) > 2 * kReportInterval + child->path().least_round_trip() &&
+        cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
       tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
+    }
     if (trails || holdings.staleness > lag_limit + kReportInterval ||
         child->report()->epoch != cache_.epoch()) {
       tally.skipped_some = tally.skipped_some || !holdings.abstains;

@@ -66,7 +66,6 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
   connection_ = connection;
   carrier_ = carrier;
   sender_ = Sender(viewer_link(carrier, hello, context_.stream.clock.at(now)));
-  forget_key();
   freezes_before_ = std::min(freezes_before_, hello.report.freezes);
   attendee_.hear(hello.report);
   welcome(now);

@@ -20,7 +20,7 @@ class CatchUp {
   };
 
   void review_key(const FeedView& view) {
-    keys_.review(view.stream.cache.epoch(), view.attendee, view.sender);
+    keys_.review(view.now, view.stream.cache.epoch(), view.attendee, view.sender);
   }
   void plan(const FeedView& view, bool can_replay);
   void give_up();

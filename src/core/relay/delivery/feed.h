@@ -13,7 +13,7 @@ class Feed {
   // Comes after every report and every new frame, and before anything is sent.
   void plan(Instant now, const Stream& stream, Attendee& attendee, Sender& sender);
 
-  // For a key on its way that can no longer arrive, or would earn nothing.
+  // A key that is on its way earns nothing once the relay has lost its members.
   void forget_key() { catch_up_.forget_key(); }
 
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }

@@ -23,7 +23,7 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
   verified_before_ = gate.report().keys_verified;
 }
 
-void KeyDelivery::review(Epoch epoch, Attendee& attendee, const Sender& sender) {
+void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender) {
   if (!key_) return;
   const Gate& gate = attendee.gate();
   const Transfer* transfer = sender.find(key_->tag());
@@ -34,7 +34,12 @@ void KeyDelivery::review(Epoch epoch, Attendee& attendee, const Sender& sender) 
   const bool is_passed = gate.position(epoch) >= key_->header().id;
   const bool is_needless =
       is_passed ? attendee.is_keyed() || !attendee.asks_to_count() : purpose_ == Purpose::kMembership;
-  if (transfer == nullptr || is_delivered || !is_current || is_needless) give_up();
+  if (is_delivered || !is_current || is_needless) {
+    give_up();
+  } else if (transfer == nullptr) {
+    // The viewer has changed its connection, and may hold most of this key.
+    start(now, key_, purpose_, gate, sender);
+  }
 }
 
 void KeyDelivery::forget() {

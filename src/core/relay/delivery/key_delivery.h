@@ -16,7 +16,7 @@ class KeyDelivery {
 
   void start(Instant now, const SharedFrame& key, Purpose purpose, const Gate& gate, Sender& sender);
   // Notes a key that has been verified, and gives up one that is of no more use.
-  void review(Epoch epoch, Attendee& attendee, const Sender& sender);
+  void review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender);
   void give_up() { key_ = nullptr; }
   // Another may start at once.
   void forget();

@@ -26,7 +26,7 @@ class Attendee {
     standing_ = keyed && asks_to_count() ? std::max(standing_, Standing::kKeyed) : Standing::kUnkeyed;
   }
   // Since it earned that.
-  [[nodiscard]] bool has_counted() const { return standing_ == Standing::kHasCounted; }
+  [[nodiscard]] bool has_counted() const { return member_ || standing_ == Standing::kHasCounted; }
   [[nodiscard]] bool is_member() const { return member_; }
   void set_member(bool member) {
     member_ = member;
