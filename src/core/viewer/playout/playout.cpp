@@ -24,13 +24,13 @@ void Playout::on_notice(Instant now, const wire::Notice& notice, Carrier carrier
     presenter_.on_notice(now, notice, carrier);
 }
 
-// The terms of two epochs do not compare, but the ages of their runs do.
+// The terms of two epochs do not compare. A run's first frame can come long after its term, so only a run
+// that began after this one was seen is surely later.
 Term Playout::least_term(Instant now, Epoch epoch, SourceTime source_now) const {
   const Run own = store_.run();
   if (own == Run{} || epoch == Epoch{}) return {};
   if (epoch == own.epoch) return own.term;
-  // A term can be ahead of its clock, if that has stood still.
-  const Duration age = std::max(presenter_.source_now(now) - start_of(own.term), now - run_seen_at_);
+  const Duration age = now - run_seen_at_;
   return term_at(source_now - std::max(age - kAgeError, Duration{}));
 }
 
