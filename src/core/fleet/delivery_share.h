@@ -18,7 +18,8 @@ class DeliveryShare {
     std::shift_right(spans_.begin(), spans_.end(), 1);
     spans_.front() = static_cast<double>(in_time_) / (owed - counted_from_);
     restart_span(owed);
-    if (++spans_judged_ == kGrudge) least_ = kLeast;
+    good_spans_ = share() >= kLeast ? good_spans_ + 1 : 0;
+    if (good_spans_ == kGrudge) least_ = kLeast;
   }
 
   // `age` leaves out the path's own delay, so a leader is not blamed for being far away.
@@ -27,7 +28,8 @@ class DeliveryShare {
   // After a leader that fell short, the other must do far worse before the first is wanted back. So a fault
   // that both share, or that is this relay's own, does not send the lead to and fro.
   void on_other_encoder() {
-    *this = DeliveryShare(share() < kLeast ? std::ranges::min(spans_) * 2 / 3 : kLeast);
+    const double worst = std::ranges::min(spans_);
+    *this = DeliveryShare(std::min(least_, worst < kLeast ? worst * 2 / 3 : kLeast));
   }
 
   explicit DeliveryShare(double least = kLeast) : least_(least) {}
@@ -38,7 +40,7 @@ class DeliveryShare {
   static constexpr double kLeast = 0.9;
   static constexpr Duration kInTime = 180ms;
   static constexpr std::uint32_t kSpan = 18;     // captures
-  static constexpr std::uint32_t kGrudge = 100;  // spans, which is a minute
+  static constexpr std::uint32_t kGrudge = 100;  // good spans in a row, which is a minute
 
   // The best of the last spans, since one pause or slide flip can spoil two.
   [[nodiscard]] double share() const { return std::ranges::max(spans_); }
@@ -52,7 +54,7 @@ class DeliveryShare {
   std::array<double, 3> spans_{1, 1, 1};
   std::uint32_t counted_from_ = 0;
   std::uint32_t in_time_ = 0;
-  std::uint32_t spans_judged_ = 0;
+  std::uint32_t good_spans_ = 0;
 };
 
 }  // namespace holdfast::inline core

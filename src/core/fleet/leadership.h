@@ -29,9 +29,9 @@ inline bool needs_leader(const wire::Progress& relay, wire::Input input) {
   return is_starved(relay) || relay.cut_off || input > relay.standing.input;
 }
 
-// One that is only underfed would follow an elected leader, and no other.
-inline bool votes_for(const wire::Progress& relay, wire::Input input) {
-  return needs_leader(relay, input) || (relay.underfed && input == relay.standing.input);
+// Such a relay would follow an elected leader, and no other.
+inline bool wants_better_leader(const wire::Progress& relay, wire::Input input) {
+  return relay.underfed && input == relay.standing.input;
 }
 
 }  // namespace holdfast::inline core

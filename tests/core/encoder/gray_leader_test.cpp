@@ -57,10 +57,10 @@ TEST_F(GrayLeader, WhoseFramesAreLostGivesWay) {
   EXPECT_EQ(takeovers(), 1);
 }
 
-TEST_F(GrayLeader, AndAStandbyThatIsNoBetterChangePlacesOnceAMinute) {
+TEST_F(GrayLeader, AndAStandbyThatIsNoBetterChangePlacesOnlyOnce) {
   fleet.slow_encoder(0, 60ms);
-  fleet.slow_encoder(1, 60ms);
-  fleet.run(55s);
+  fleet.slow_encoder(1, 70ms);
+  fleet.run(200s);
   EXPECT_EQ(takeovers(), 1);
 }
 
@@ -70,6 +70,17 @@ TEST_F(GrayLeader, TakesTheLeadBackFromAStandbyThatIsFarWorse) {
   fleet.run(55s);
   EXPECT_EQ(takeovers(), 2);
   EXPECT_TRUE(leads(0));
+}
+
+TEST_F(GrayLeader, IsForgivenAfterAGoodMinute) {
+  fleet.slow_encoder(0, 200ms);
+  fleet.run(5s);
+  fleet.slow_encoder(0, 0ms);
+  fleet.run(65s);
+  fleet.slow_encoder(1, 30ms);
+  fleet.run(3s);
+  EXPECT_GE(fps_over(5s), 28);
+  EXPECT_EQ(takeovers(), 2);
 }
 
 TEST_F(GrayLeader, IsNotBlamedForOneRelaysLink) {

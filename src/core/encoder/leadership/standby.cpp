@@ -95,7 +95,7 @@ void Standby::take_survey(Instant now, wire::Input input) {
     if (is_witness(now, *child)) {
       survey_.witnesses += its.relays;
       if (needs_leader(its, input)) survey_.leaderless += its.relays;
-      if (votes_for(its, input)) survey_.votes += its.relays;
+      if (wants_better_leader(its, input)) survey_.underfed += its.relays;
     }
     survey_.fleet = std::max<std::uint64_t>(survey_.fleet, its.fleet_relays);
     survey_.recent_audience = std::max(survey_.recent_audience, its.recent_audience);
@@ -179,11 +179,11 @@ bool Standby::is_ready() const {
 
 // A lone encoder has no rival that the other half could elect.
 bool Standby::is_elected() const {
-  return 2 * survey_.votes + (config_.peer ? 0 : 1) > survey_.fleet && is_ready();
+  return 2 * survey_.votes() + (config_.peer ? 0 : 1) > survey_.fleet && is_ready();
 }
 
 bool Standby::should_lead(Instant now) const {
-  if (is_elected() && 2 * survey_.votes > survey_.witnesses) return true;
+  if (is_elected() && 2 * survey_.votes() > survey_.witnesses) return true;
   if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
   const Duration waited = now - leaderless_since_ - config_.index * kDeference;
   const bool is_first =

@@ -47,13 +47,16 @@ class Standby {
     std::uint64_t heard = 0;
     std::uint64_t witnesses = 0;  // heard for long enough to tell whether there is a leader
     std::uint64_t leaderless = 0;
-    std::uint64_t votes = 0;
+    std::uint64_t underfed = 0;
     std::uint64_t ahead = 0;  // of this encoder's picture
     std::uint64_t fleet = 0;
     std::uint32_t recent_audience = 0;
     wire::Progress newest;  // of the run that was heard last
     Term highest_term{};
     const Child* donor = nullptr;  // the best to fetch from; valid during poll()
+
+    // Not their sum, since on a lossy link some relay is always starved for a moment.
+    [[nodiscard]] std::uint64_t votes() const { return std::max(leaderless, underfed); }
   };
 
   void choose_run(Instant now);
