@@ -50,6 +50,8 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   const Duration phase = delivery.fleet_time % kLullInterval;
   in_lull_ = is_congested && phase < kLull && (queue >= kShortQueue || seems_shared);
   newest_queue_ = queue;
+  overflow_.add(queue, static_cast<double>(delivery.arrived_bytes) / kPacketBytes,
+                static_cast<double>(delivery.lost_bytes) / kPacketBytes);
   interval_.least_queue = std::min(interval_.least_queue, queue);
   // However quick the path, a burst spends its size over the link's rate on the wire.
   if (delivery.newest_sent_at > cut_at_)

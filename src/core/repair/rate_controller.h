@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "core/base/source_clock.h"
+#include "core/repair/overflow_limit.h"
 #include "core/repair/rate_jumps.h"
 
 namespace holdfast::inline core {
@@ -37,11 +38,14 @@ class RateController {
   // of it, so those who share a link leave out frames before any of them falls behind.
   void set_need(double bytes_per_second);
 
-  [[nodiscard]] double bytes_per_second() const { return rate_; }
+  [[nodiscard]] double bytes_per_second() const {
+    return std::min(rate_, std::max({overflow_.bytes_per_second(), need_ / 2, limits_.floor}));
+  }
   // What to pace at just now: less, during a lull.
   [[nodiscard]] double pace() const {
-    return in_lull_ ? std::max(limits_.floor, std::min(rate_, usual_offered_) / 4) : rate_;
+    return in_lull_ ? std::max(limits_.floor, std::min(rate_, usual_offered_) / 4) : bytes_per_second();
   }
+  [[nodiscard]] bool overflows() const { return overflow_.is_in_force(); }
   // How much may leave at one instant.
   [[nodiscard]] double burst_bytes() const;
 
@@ -69,6 +73,7 @@ class RateController {
 
   RateLimits limits_;
   double rate_;
+  OverflowLimit overflow_;
   RecentMinimum least_delay_{20s};
   RecentMinimum least_round_trip_{20s};
   Interval interval_;

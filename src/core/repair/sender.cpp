@@ -17,7 +17,9 @@ constexpr Duration kLongestFirstRoundTrip = 400ms;
 constexpr Duration kOldestAnswer = 2200ms;
 
 double burst_bytes(const RateController& rate) {
-  return std::clamp(rate.burst_bytes(), 2 * kPacketBytes, kMaxBurstPieces * kPacketBytes);
+  // Viewers behind one short queue all begin a frame at once, and the same ones would always find it full.
+  return std::clamp(rate.burst_bytes(), (rate.overflows() ? 1 : 2) * kPacketBytes,
+                    kMaxBurstPieces * kPacketBytes);
 }
 
 std::size_t packet_bytes(const Transfer& transfer) {

@@ -61,6 +61,20 @@ TEST(RateController, KeepsItsStreamBesideATcpDownloadWhenThereIsRoom) {
   }
 }
 
+// Thirty viewers take 69 Mbit/s.
+TEST(RateController, LeavesATcpDownloadWhatTheLectureDoesNotNeed) {
+  const Shares shares = share({.mbps = 100, .round_trip = 10ms, .viewers = 30, .has_tcp = true});
+  EXPECT_GT(shares.viewer_mbps.front(), 2);
+  EXPECT_GT(shares.tcp_mbps, 0.8 * 31);
+}
+
+TEST(RateController, TakesNoRandomLossOnAQuietShortLinkForOverflow) {
+  for (const double loss : {0.03, 0.08}) {
+    const Shares shares = share({.mbps = 50, .round_trip = 5ms, .loss = loss, .demand_mbps = 8});
+    EXPECT_GT(shares.viewer_mbps.front(), 8 * (1 - loss) * 0.97);
+  }
+}
+
 TEST(RateController, NeitherStarvesNorIsStarvedByTcpOnAThinLink) {
   const Shares shares = share({.mbps = 3, .has_tcp = true});
   EXPECT_GT(shares.viewer_mbps.front(), 0.9);

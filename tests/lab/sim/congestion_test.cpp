@@ -24,5 +24,30 @@ TEST_P(ThinEncoderLink, CarriesEveryFrameAndEveryJoin) {
 
 INSTANTIATE_TEST_SUITE_P(Mbps, ThinEncoderLink, testing::Values(50, 170));
 
+Report behind_uplink(double mbps) {
+  Scenario scenario = load_case("shared-uplink", 90);
+  scenario.cohorts.front().shared->mbps = {mbps, mbps};
+  return simulate_and_check(scenario, 1, {.threads = 1});
+}
+
+TEST(ABuildingsUplink, IsSentLittleMoreThanAFreeLink) {
+  const Report free = behind_uplink(20'000);
+  const Report shared = behind_uplink(520);
+  EXPECT_EQ(describe_failures(shared, false), "");
+  EXPECT_LT(*shared.all.bytes_ratio, 1.05 * *free.all.bytes_ratio);
+  EXPECT_GT(*shared.all.fps_min, 29);
+}
+
+// The link is back at 32 s. Every viewer then needs a replay, and a key to be a member again.
+TEST(ABuildingThatReturns, HasItsReplaysBeforeItsKeys) {
+  const SimulatedRun run(load_case("building-returns", 41));
+  std::map<ViewerId, TrueTime> live_at;
+  for (const auto& [at, event] : run.events(EventKind::kDisplayed)) {
+    if (at > 32s && at - capture_of(event.frame) * Duration{1s} / 30 < 1s) live_at.emplace(event.viewer, at);
+  }
+  EXPECT_EQ(live_at.size(), 200);
+  EXPECT_GT(std::ranges::count_if(live_at, [](const auto& each) { return each.second < 37500ms; }), 100);
+}
+
 }  // namespace
 }  // namespace holdfast
