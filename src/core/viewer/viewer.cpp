@@ -180,8 +180,6 @@ class Viewer::Core {
     link.seat.fed_at = now;
     if (is_key(piece.frame.kind)) link.seat.key_piece_at = now;
     if (is_key(piece.frame.kind)) links_.on_key_piece(now, link, piece.frame);
-    // The request did not tell of this key, so finishing it here would bring a second.
-    if (is_key(piece.frame.kind) && links_.is_being_replaced(now, link)) return;
     link.seat.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
     if (!frame) return;

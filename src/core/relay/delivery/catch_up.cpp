@@ -40,10 +40,11 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
   }
   if (has_picture) least_behind_ = std::min(least_behind_, behind);
   // The wait for a key begins once the relay can ask for one.
-  if (has_picture)
+  if (has_picture) {
     blank_since_ = kNever;
-  else if (!view.stream.is_cut_off(view.now))
+  } else if (!view.stream.is_cut_off(view.now)) {
     blank_since_ = std::min(blank_since_, view.now);
+  }
   const std::optional<FrameId> passed_over = std::exchange(passed_over_key_, std::nullopt);
   const bool has_just_begun_key = view.now - keys_.started_at() < 300ms && picture_key_ != FrameId{};
   if (has_picture && behind == Duration{} && !has_just_begun_key) return;

@@ -428,14 +428,6 @@ void Links::keep_webtransport(Instant now) {
   if (link != set_.all().end()) set_.ask(now, *link);
 }
 
-bool Links::is_being_replaced(Instant now, const Link& link) const {
-  return set_.any([&](const Link& other) {
-    return other.state == State::kAsking && other.carrier == Carrier::kWebTransport &&
-           link.carrier != other.carrier && other.is_probed && is_same_relay(other.contact, link.contact) &&
-           other.answers(now);
-  });
-}
-
 void Links::say_hello(Instant now, Link& link) {
   const bool waits = link.state == State::kWaiting;
   const Link* feeder = set_.feeder();

@@ -34,8 +34,6 @@ class Links {
   [[nodiscard]] std::list<Link>& all() { return set_.all(); }
   [[nodiscard]] const Link* feeder() const { return set_.feeder(); }
   [[nodiscard]] bool is_member() const { return counter_.is_member(); }
-  // Another connection has asked for its seat.
-  [[nodiscard]] bool is_being_replaced(Instant now, const Link& link) const;
   [[nodiscard]] bool has_spare() const { return spares_.count() > 0; }
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return answer_; }
   [[nodiscard]] SeatPass pass() const { return pass_; }
