@@ -55,8 +55,8 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   if (is_out_of_touch(view) ||
       std::max(gate.least_term(stream.cache.epoch()), term_of(position)) > term_of(stream.cache.newest())) {
     sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
-    // A key outlasts a change of connection, whose first answer is yet to come.
-    if (sender.path().is_measured() || sender.is_unanswered(now)) catch_up_.give_up();
+    // A key is only put off by a queue or a change of connection.
+    if (sender.is_unanswered(now) || !is_out_of_touch(view)) catch_up_.give_up();
     return;
   }
   catch_up_.review_key(view);

@@ -11,7 +11,7 @@ using State = Link::State;
 constexpr Duration kPing = 1s;
 constexpr Duration kCounterPing = 75ms;
 // A relay on trial that is still ahead of the feeder after this long takes its place.
-constexpr Duration kTrial = 2s;
+constexpr Duration kTrial = 1500ms;
 // A relay that waits is preferred once it has answered this much sooner than the feeder, for this long.
 constexpr Duration kMuchNearer = 50ms;
 constexpr Duration kSteady = 1900ms;
