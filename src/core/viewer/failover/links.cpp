@@ -190,6 +190,8 @@ void Links::on_no_key(Instant now, Link& link) {
 void Links::on_frame(Instant now, Link& link, const FrameHeader& frame) {
   if (counter_.is_at(link) && link.seat.source_now(now) - frame.captured < Link::kSilence) counter_.on_live();
   if (&link == set_.feeder() || set_.feeder()->seat.has_begun(frame.id)) return;
+  // Of two relays that both keep up, either may win a frame by a hair.
+  if (set_.feeder()->seat.has_begun(FrameId{raw(frame.id) - 1}) && !is_stalled(now, *set_.feeder())) return;
   link.seat.led_at = now;
   alarm_.set(now);
 }
@@ -412,18 +414,23 @@ void Links::ask_preferred(Instant now) {
 
 // The new connection takes the seat over once it has carried a message of full size. It is in most need of
 // that when it stalls, since TCP is slow to mend a loss.
+// Not only the feeder's seat is moved, since a key from the counter is as slow on TCP as frames are.
 void Links::keep_webtransport(Instant now) {
   if (set_.feeder() == nullptr) return;
-  Link& seated = *set_.feeder();
-  if (seated.carrier == Carrier::kWebTransport) {
+  const auto on_tcp = std::ranges::find_if(set_.all(), [&](const Link& each) {
+    return each.state == State::kSeated && each.carrier != Carrier::kWebTransport &&
+           (&each == set_.feeder() || counter_.is_at(each));
+  });
+  if (on_tcp == set_.all().end()) {
     dialer_.on_webtransport_seated();
     return;
   }
-  if (is_silent(now, seated)) return;
-  dialer_.try_webtransport(now, seated.contact);
+  if (is_silent(now, *on_tcp)) return;
+  const std::string contact = on_tcp->contact;
+  dialer_.try_webtransport(now, contact);
   const auto link = std::ranges::find_if(set_.all(), [&](const Link& each) {
     return each.state == State::kWaiting && each.is_probed && each.carrier == Carrier::kWebTransport &&
-           is_same_relay(each.contact, seated.contact);
+           is_same_relay(each.contact, contact);
   });
   if (link != set_.all().end()) set_.ask(now, *link);
 }
