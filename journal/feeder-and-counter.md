@@ -32,7 +32,7 @@ The second row was a surprise. Only two viewers had such gaps, and both had join
 
 | failure | cause | rule now |
 |---|---|---|
-| A gap of 591 ms in `dips.json` | The feed moved during a dip of the viewer's own link, to a relay that knew nothing of that link's usual speed. Free as a move is for the count, it is not free for the rate controller. | A relay on trial wins only if it is still ahead after 300 ms. |
+| A gap of 591 ms in `dips.json` | The feed moved during a dip of the viewer's own link, to a relay that knew nothing of that link's usual speed. Free as a move is for the count, it is not free for the rate controller. | A relay on trial wins only if it is still ahead after 1.5 s. |
 | Joiners were sent a second key | The count followed every piece of a key, also one that the viewer had just completed. | It follows only a key that the viewer needs. |
 | The same, when the first relay was cut off before it had promoted the joiner | Check 4 demands no key of a viewer that never counted, so check 5 allows none. | A relay hands such a viewer over, and never promotes it afterwards. |
 | The same, when that relay could no longer be reached | The viewer could not know whether it had been counted. | A joiner is not counted until it says that it is live, and holds a handover until then. |
@@ -51,3 +51,14 @@ We also tried ending a session after 1,700 ms of silence and not 1,500, since a 
 - In a full fleet, a viewer whose relay pauses for a moment may hold a second seat for up to 2 s. A viewer that had lost its own seat can then miss the one that was free.
 - A relay whose link is slower than it was told does not know it, and goes on admitting. Its viewers leave only if their frames stall or a spare answers 50 ms sooner.
 - Three relays that fail together, or two sites of three, still cost about 1.7 s.
+
+## Four faults that the old findings then showed
+
+Each change to the cores shifts the timing of every seeded scenario, so one or two of the 70 saved findings went red after each. It was tempting to call that noise. Each of these four was a real fault.
+
+| symptom | cause | cure |
+|---|---|---|
+| A displaced viewer stayed refused in a full fleet. | After a pause of 274 ms, two healthy relays fed one viewer for 1.5 s, since either won half the frames by a hair. | A relay on trial leads only when it is a whole frame ahead. |
+| A far viewer was no member for over 5 s. | Its counter's key came over TCP, while a WebTransport connection to that relay waited. Only the feeder's seat was ever moved. | The counter's seat is moved as well. |
+| A declaration left out a whole relay's members. | A relay that changed parent ended its old session at once, and the root declared before the new parent had reported. | The old session is ended two reports later. |
+| A gap of 594 ms when a relay died. | The viewer first asked a paused spare, whose answer to a ping was already overdue. | Such a spare is asked after the others. |

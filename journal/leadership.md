@@ -83,3 +83,6 @@ A standby whose replay would take over 4.5 s asks for a join key instead. A fixe
 | A relay's estimate of the source's clock could step back, which reordered two runs. | It never goes back. |
 | A consent could arrive after a long delay and still be counted. | It lives for 330 ms, which bounds a vote at 2.36 s. |
 | A standby on a slow link counted its key's transfer as replay, and asked for key after key. | The replay is timed from when the key is held. |
+
+The wider search then found one more, in 1 of 600 seeds with splits. A fresh encoder takes its term about 2 s before the fence lets its first key out. A viewer dated that run from its term, and went on to another
+epoch's run that had begun in between, which is the earlier one by its first frame. A viewer now dates its run from when it first saw it. That is simpler, and no definition of a run's start can be later.

@@ -9,6 +9,7 @@
 namespace holdfast::inline core {
 namespace {
 
+constexpr Duration kTwoReportsUp = 2 * kReportInterval;
 // A leader that has just started does not know the whole fleet yet.
 constexpr Duration kFleetSettles = 500ms;
 
@@ -196,6 +197,7 @@ bool Uplink::has_lost_members(Instant now) {
 void Uplink::poll(Instant now) {
   if (now < deadline_) return;
   check_lease(now);
+  if (now >= attached_at_ + kTwoReportsUp) close(now, left_);
   for (Slot* slot : slots()) {
     if (slot != &counted_ && *slot && now >= (*slot)->lease_end()) close(now, *slot);
   }
@@ -311,7 +313,9 @@ void Uplink::count_through(Instant now, Slot& slot) {
   if (is_failing(now)) ++failed_parents_;
   const SessionId left = stream_.session;
   if (is_move) {
-    close(now, counted_);
+    close(now, left_);
+    record_feed(*counted_, false);
+    left_ = std::exchange(counted_, std::nullopt);
     upward_.charge(now, slot->address());  // for the report that comes early
   } else {
     counted_at_ = reported_at_ = now;

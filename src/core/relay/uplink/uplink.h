@@ -106,6 +106,7 @@ class Uplink {
   Random random_;
 
   Slot counted_;
+  Slot left_;  // Its last report holds the common frame back until the new parent's has reached the root.
   Slot successor_;  // asks to be counted
   Slot spare_;
   std::array<Slot, 2> encoders_;  // of a relay at the top of the tree: to each encoder that does not count it

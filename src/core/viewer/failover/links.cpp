@@ -376,8 +376,9 @@ void Links::ask_next(Instant now) {
   }
   if (set_.feeder() != nullptr) {
     std::ranges::stable_sort(waiting, {}, [&](const Link* link) {
-      return std::tuple(!link->answers(now), !link->is_ready, link->carrier, link->site != home_site_,
-                        link->round_trip);
+      const bool is_overdue = link->unanswered_since < now - link->round_trip * 5 / 4;
+      return std::tuple(!link->answers(now), is_overdue, !link->is_ready, link->carrier,
+                        link->site != home_site_, link->round_trip);
     });
   }
   for (Link* next : waiting) {
