@@ -61,6 +61,7 @@ void LinkSet::seat(Instant now, Link& link) {
     // If UDP has only paused, that connection is the way back, and costs no handshake.
     const bool may_resume = former->carrier == Carrier::kWebTransport &&
                             link.carrier == Carrier::kWebSocket && link.seat.notice.keyed;
+    link.seat.key_piece_at = former->seat.key_piece_at;  // the key goes on over this link
     may_resume ? wait(now, *former) : close(*former);
   }
   enter(now, link, State::kSeated);
