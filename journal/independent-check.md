@@ -1,48 +1,29 @@
 # A second checker
 
-**Problem.** `src/check` grew up beside the system that it judges, and is changed whenever it raises a false alarm. `tools/outside_check/` is a second
-reading of the promises, written before reading `src/check`. Its only inputs are a run's notes and `holdfast dump`. The one that judged 0.2.0 knew nothing
-of terms, versions, spares, or checks 11 and 12, so it was replaced. Commit ee2a1f2 has it, and this page as it was then, with 17 earlier misses.
+**Problem.** The project's checker grew up beside the system that it judges, and is changed whenever it raises a false alarm. `tools/outside_check/` is a second
+reading of the promises, written without reading the first checker's code. Its only input is `holdfast dump`. Each release has had a new one.
 
 ```sh
 cd tools/outside_check
-../../build/holdfast sim scenarios/waking-leader.json --records /tmp/waking
-./judge.py /tmp/waking                  # exits 1 if a check fails
-../../build/holdfast sim scenarios/seedling.json --records /tmp/small
-./corrupt.py /tmp/small                 # shows that it can fail
+../../build/holdfast trial scenarios/clean-splits.json --records /tmp/splits
+./judge.py /tmp/splits                  # exits 1 if a promise is broken
+../../build/holdfast sim scenarios/specimen.json --records /tmp/specimen
+./corrupt.py /tmp/specimen              # shows that it can fail
+node pixels.mjs                         # real AV1 in Chromium and Firefox
+# As root on every host, with the same OUTSIDE_CHECK_SECRET. Then gather the folders, and judge them with --clock-error-ms.
+./host.py scenarios/lost-site.json --me $(hostname) --encoders e1,e2 --relays r1,r2,r3,r4,r5 --viewers v1,v2 --start-at $start --records /dev/shm/run
 ```
 
-| promise | clauses of `judge.py` |
-|---|---|
-| No frame is sent before its reference is confirmed. Every picture verifies, also across a change of encoder. | `references.*`, `checksums.*` |
-| A common frame is confirmed by all who count. Viewers of a lost relay count again only through a key. | `common.*`, `membership.lost_relay`, `membership.keyless` |
-| A picture again within 500 ms with no key, or within J + 1,500 ms of a long block, near live and at full rate. | `recovery.*`, `return.late`, `no_hiding.*` |
-| Keys are 2 s apart, even with two leaders, and a joiner waits at most J. | `key_frames.*`, `join.slow` |
-| A stalled viewer stops counting, a healthy one counts, and reports do not grow with the audience. | the other `membership.*`, `merging.*` |
-| A full fleet refuses newcomers, and those who were watching keep their seats. | the other `join.*`, `seats.lost` |
-| With spares, no student notices the loss of a server. | `masked.*`, and the raw gaps, age and failover figures |
+[The last section](#release-040) has the present checker and what it found.
 
-It deals the viewers to several processes, and judges 72 million events in about 140 s on 8 vCPUs. `corrupt.py` damages a run's records in 44 ways, at least
-two for each check but 6 and 11, which have one. Each is caught under its own clause. Where it can, this checker uses other evidence than the first:
-a relay is *lost* when no encoder hears its reports for 1,750 ms, whatever the notes say.
+## Release 0.3.0
 
-**Not covered.** AV1, sound and browsers; the codec's slots; and whether anybody was owed a key that the encoder made. Seats are summed every 100 ms, not at every
-moment. It treats a viewer as blocked by its relay even while a spare feeds it, which is kinder than the promise in checks 5, 6 and 8, but not in check 12.
-Both checkers trust the nodes to record what they do.
+Commit b9402d4 has the checker, the `host.py` and the scenarios that this section names. Commit ee2a1f2 has those of 0.2.0, with 17 earlier misses.
 
-## On separate hosts
+### On separate hosts
 
 `host.py` plays one host's part: it starts that host's servers or swarm, and makes the scenario's faults with SIGKILL, SIGSTOP and nftables. A filter drops
 packets where they arrive, since a rule at the sender would tell it. The hosts agree on the leader or the hub from the servers' metrics, a second before each fault.
-
-```sh
-# As root on every host, the collector too, with the same secrets in the environment:
-./host.py ../../scenarios/rough-day.json --me $(hostname) --collector c --encoders e1,e2 --relays r1,r2,... --viewers v1,v2,... \
-  --start-at $start --records /dev/shm/run --step-clock
-# Then on the collector:
-./probe.py /dev/shm/run                 # the clock error, and what the network itself did wrong
-./judge.py /dev/shm/run --clock-error-ms 10 --shards 7
-```
 
 Each run had 3,000 viewers on 30 hosts, the two encoders on a host each, and 40 relay hosts. In the tree a relay host ran 4 or 6 relays. They were virtual machines with 4 vCPUs of AMD EPYC,
 joined by a tunnel at MTU 1500. That is slower and less even than a real network, and such hosts can differ in speed by a factor of 2. The far site was 6 ms from the
@@ -67,7 +48,7 @@ as the leader was killed. The picture's age reaches 3.7 s, probably in the first
 follow each other too closely and join into one of over 30 s. We made no run without faults, so the age cannot be set against one.
 A first start was abandoned before any viewer joined, because its start time had already passed.
 
-## The repeat at 7d6c646
+### The repeat at 7d6c646
 
 The same two scenarios ran once each with seed 3, on fresh hosts of the same kind and layout. **Neither held all twelve checks.** Neither was run again.
 
@@ -107,7 +88,7 @@ of rolling restarts ran without them. Checks 1, 2, 3 and 9 to 12 hold in all 43.
 | `crash-ward` | holds | check 7: 3 joins of 3,174 to 3,557 ms. Miss 2 below. |
 | `tight-move` | check 7 | check 7. The scenario requires a refusal, and without its drains all 287 viewers fit in the 300 seats. |
 
-## On one machine
+### On one machine
 
 Each new scenario has 75 to 150 viewers, and ran in `sim` with three seeds at f758d02. None was changed after its first run. `parted-encoders` and `waking-leader`
 also ran once as trials, and `changing-shifts` only as one. Checks 1, 2, 3, 9 and 10 held in every run, by both checkers.
@@ -142,7 +123,7 @@ With a lone encoder down for 3 s, one seed of three overshot the target of its d
 **This checker's own faults.** It measured trailing across the two terms of a split. It let a hub that died for good block its children for good.
 It took any old picture for one that was under way at a block, and it judged check 11 when too few seats remained. Each raised false alarms, and each is mended.
 
-## A second reading of changed checks and tests
+### A second reading of changed checks and tests
 
 This was done after `judge.py` was written, from the differences since ee2a1f2.
 
@@ -164,7 +145,7 @@ This was done after `judge.py` was written, from the differences since ee2a1f2.
 | `liar_test` drops all but a liar's feedback | The same bounds on a **narrower** case: it no longer bounds what a liar draws from two relays. Mended: every lie runs both ways. One that claims loss for ever draws 2.3 times an honest stream from two relays, where the old bound was 2; that bound now holds for each relay, and 3 for the sum. |
 | The browser's pictures must equal the version that was shown; doorman, passphrase, fleet page and status tests | As strict. The test of an insecure page went with its refusal. |
 
-### Later changes, up to 7d6c646
+#### Later changes, up to 7d6c646
 
 These verdicts come from reading the differences. No mutant or test was run for them.
 
@@ -193,3 +174,76 @@ Not read line by line: the rewritten `diagnosis_test` and `server_session_test`,
 
 Two of these findings were then mended, and the runs on separate hosts were not repeated after that. A relay now records `detached` after it has promoted the members that it carries over, so
 the records have no hole. Check 4's 5 s start again only at a partition of 1,500 ms or more between a viewer and its relay.
+
+## Release 0.4.0
+
+At 7b99c71, **no run gave a wrong answer, and three of nine scenarios miss the promise of recovery.** A fourth has one late join in another seed.
+**Nothing ran on separate hosts**, since none could be had. Network namespaces stood in for them.
+
+The old checker knew nothing of sound, or of the stricter checks 6, 9 and 11, so it was replaced unread. The new one comes from the promises, `docs/records.md` and the manual.
+The manual's `promises.md` describes the first checker's rules, so the two readings are not wholly apart. It judges 1.6 million events in 22 s on one core of a busy machine.
+`corrupt.py` damages a good run in 46 ways, and each is seen under its own rule. At first one was not: a later block could excuse a wait that was already too long. That is mended.
+
+### The promises
+
+The cases are summed over the nine trials below.
+
+| promised | where | rules | cases | result |
+|---|---|---|---|---|
+| No frame is sent before its reference is confirmed. | check 1 | `references.*` | 11,248,794 | holds |
+| Every picture verifies, also across a change of encoder. | check 2 | `checksums.*` | 7,762,422 | holds |
+| A common frame is held by all who count. | check 3 | `common.*` | 196,452 | holds |
+| Stalled viewers and those of a lost relay stop counting, and the latter return through a key. | check 4 | `membership.trailing`, `.lost_relay`, `.key` | 242,455 | holds |
+| A healthy viewer is a member. | check 4 | `membership.member`, `.counted` | 247,373 | **miss 2** |
+| A picture comes again within 500 ms, with no key. | check 5 | `recovery.*` | 1,532,653 | **misses 1 to 3** |
+| Viewers return after a long block, and nobody is stuck. | check 6 | `return.*` | 6,804 | holds |
+| A joiner has a picture or a refusal within J, and nobody is evicted. | check 7 | `join.*` | 56,882 | holds here; **miss 4** in `sim` |
+| Pictures are near live and at full rate. | check 8 | `no_hiding.*` | 2,238,766 | holds |
+| Keys are 2 s apart, even with two leaders. | check 9 | `key_frames.*` | 319 | holds |
+| Reports do not grow with the audience. | check 10 | `merging.*` | 1,974,339 | holds |
+| A fault takes nobody's seat. | check 11 | `seats.kept` | 1,751 | holds |
+| Spares hide a server's fault, and a drain needs no key. | check 12, operations | `masked.*` | 957,651 | holds |
+| The sound is the encoder's, in order. Where spares cover, no hole is over 500 ms, which is this checker's own bound. | player | `sound.*` | 5,174,282 | holds |
+| Students watch 240 ms behind the capture. | README | the age below | | the picture on the screen is 260 to 263 ms old at the median |
+| Holes in the sound are as rare, one in two hours, while servers fail. | README, of the simulated lecture | the holes below | | not so here: one in 10 to 33 minutes where spares cover, and more in splits |
+| Browsers show the encoder's pixels. | presenting | `pixels.mjs` | 7,761 | holds |
+
+### The runs
+
+Each scenario ran as a `trial` on loopback at 7b99c71 with its first seed. It has 100 to 140 viewers with sound, and about a third of them join among the faults. None was changed after its first run.
+The machine had 32 vCPUs and was busy. A swarm was at most 27 ms late, or 68 ms in `empty-voters`. That may add short holes in the sound. It explains no miss, since `sim` shows each of them too.
+
+| scenario | `judge.py` | `holdfast check` | worst raw gap, ms | viewers over 250 ms | age p99, ms | holes a minute | longest hole, ms |
+|---|---|---|---|---|---|---|---|
+| `clean-splits` | **fails 4 and 5** | **fails 5** | 579 | 3 | 485 | 0.15 | 120 |
+| `one-way-splits` | **fails 5** | **fails 5** | 1,709 | 2 | 482 | 0.32 | 160 |
+| `partial-splits` | holds | holds | 162 | 0 | 461 | 0.14 | 140 |
+| `lost-site` | holds | holds | 213 | 0 | 511 | 0.71 | 180 |
+| `drowsy-leader` | holds | holds | 153 | 0 | 509 | 0.05 | 56 |
+| `empty-voters` | **fails 5** | **fails 5** | 2,178 | 86 | 1,322 | 2.97 | 1,900 |
+| `tall-tree`, 72 relays | holds | holds | 108 | 0 | 505 | 0.03 | 20 |
+| `rolling-drain` | holds | holds | 105 | 0 | 487 | 0.10 | 53 |
+| `packed-hall` | holds | holds | 4,180, with no seat free | 37 | 2,009 | 0.48 | 4,160 |
+
+`pixels.mjs` streamed 720p slides over links of 60 ms and 5% loss, through six takeovers, nine kills of relays and three pauses. Chromium painted 3,967 pictures and Firefox 3,794, some as late joiners, and none was wrong.
+Chromium's are compared with FFmpeg's dav1d, and Firefox's with its own decode of the whole stream. The longest gaps were 101 and 484 ms.
+
+Earlier, the nine ran as trials at d63fee2 and 3334c94, and in `sim` with one or two seeds each at 2f64c8c, 808e9d2 and 84ad04e. At de75b72 the first six ran by `host.py` in eight network namespaces, with
+nftables and signals for faults, and gave the results of the trials. `host.py` has never run on separate hosts. Checks 1, 2, 3, 9 and 10 held in every run, by both checkers.
+
+### What it found
+
+| # | miss | replay | state at 7b99c71 |
+|---|---|---|---|
+| 1 | When a split with two leaders heals, 1 to 4 of 100 viewers on the losing side freeze for 0.5 to 1.7 s and need a key (check 5). | `clean-splits` 26010 at 62 s; `one-way-splits` 26020 at 36 s | open, and the manual says so |
+| 2 | Others on that side play on, but are sent a key and are no members for up to a second (checks 4 and 5). `holdfast check` passes this, but no block touches them. | `clean-splits` 26010, viewer 81 at 48 s | open |
+| 3 | Relays restart for 0.2 to 0.4 s one after another, or during a split. Viewers freeze for up to 2.2 s after the block has ended (check 5): 38 gaps by `judge.py`, 27 by `holdfast check`. One that we traced had lost its first relay 2 s before, and took no other seat for 1.7 s. | `empty-voters` 26060 at 23 and 44 s | open |
+| 4 | A site and the leader are lost, and one of the three remaining voters restarts. No key can be made for 5.4 s, and a joiner has no picture or refusal until 60 ms past J (check 7). | `lost-site` 26042 in `sim`, viewer 74 | open |
+| 5 | A relay handed a viewer over and was killed 16 ms later, and the next relay counted it with no key (check 4). | `lost-site` 26040 at 2f64c8c | not seen since 84ad04e |
+| 6 | The start of a split, or the loss of a site, froze 4 to 16 of 100 viewers, the worst for 1.4 to 2.4 s. The checks allow that. | `clean-splits`, `lost-site` | cured by 84ad04e |
+| 7 | Relays restarted during a split, viewers froze for up to 7.8 s, and 24 were refused among free seats. | `empty-voters` 26060 at d63fee2 | not seen since 84ad04e |
+
+We did not trace the 11 gaps of miss 3 on which the checkers differ. This one takes the relay of the last picture as the carrier, and the first also a relay where the viewer has a seat, which is the likely cause.
+It also allows no key once pictures have returned after a long block, where the first allows one.
+
+**Not covered.** The codec's slots, and which viewer caused a key. Seats are summed every 100 ms. Both checkers trust the nodes to record what they do.
