@@ -1,5 +1,7 @@
 """Real servers on loopback, which end with the test that started them."""
 
+import atexit
+import contextlib
 import http.client
 import json
 import os
@@ -41,9 +43,19 @@ def get(port, target, headers=None):
         connection.close()
 
 
+CLAIMS = contextlib.ExitStack()
+atexit.register(CLAIMS.close)
+
+
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    """Below the ports that the kernel hands out, and claimed against the tests that run beside this one."""
+    while True:
+        port = 12_000 + secrets.randbelow(18_000)
+        with contextlib.suppress(OSError), socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+            CLAIMS.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0holdfast-test-port-{port}")
+            tcp.bind(("127.0.0.1", port))
+            udp.bind(("127.0.0.1", port))
+            return port
 
 
 def write_small_scenario(folder, seconds):
