@@ -132,7 +132,7 @@ ViewerPlan World::plan_viewer(std::uint32_t cohort, const WaveSpec& wave,
   return plan;
 }
 
-// As a relay's `/join` lists them: near ones first.
+// As a relay's `/join` lists them: near ones first, and the last from another site.
 void World::add_contacts(ViewerPlan& plan, Random& draws) const {
   const auto is_near = [&](std::uint32_t site) {
     return site == plan.home_site || sites_[site].core_rtt + sites_[plan.home_site].core_rtt <= kNearDetour;
@@ -143,7 +143,12 @@ void World::add_contacts(ViewerPlan& plan, Random& draws) const {
   while (plan.contacts.size() < std::min(kContactsEach, relays_.size())) {
     const RelayPlan& other = relays_[draws.below(relays_.size())];
     const bool wants_near = plan.contacts.size() < std::min(near, kContactsEach - 1);
-    if (std::ranges::count(plan.contacts, other.id) == 0 &&
+    const bool is_last_of_many =
+        near == relays_.size() && sites_.size() > 1 && plan.contacts.size() + 1 == kContactsEach;
+    const bool lacks_other_site =
+        is_last_of_many && other.site == plan.home_site &&
+        std::ranges::all_of(plan.contacts, [&](RelayId each) { return relay(each).site == plan.home_site; });
+    if (std::ranges::count(plan.contacts, other.id) == 0 && !lacks_other_site &&
         (near == relays_.size() || is_near(other.site) == wants_near))
       plan.contacts.push_back(other.id);
   }
