@@ -1,5 +1,5 @@
 // Freezes and delay in Chromium, counted as WebRTC counts them. One line of JSON a case; cases run side by side.
-//   node bench/browser/freezes.mjs [--seconds 60] [--input FILE] RTT_MS:LOSS_PERCENT[:OUTAGE_MS]...
+//   node bench/browser/freezes.mjs [--seconds 60] [--playout-ms 240] [--input FILE] RTT_MS:LOSS_PERCENT[:OUTAGE_MS]...
 // Each case has its own encoder, two relays (one is the viewer's spare), links and browser.
 // An outage comes once every 10 s.
 import { readFileSync, writeFileSync } from "node:fs";
@@ -91,15 +91,16 @@ function writeScenario(scope) {
 
 /**
  * @param {string} name
- * @param {{seconds?: string, input?: string}} options
+ * @param {{seconds?: string, "playout-ms"?: string, input?: string}} options
  * @returns {Promise<object>}
  */
-function measure(name, { seconds = "60", input }) {
+function measure(name, { seconds = "60", "playout-ms": playoutMs = "240", input }) {
   const [rttMs, lossPct, outageMs = 0] = name.split(":").map(Number);
   return withScope(async (scope) => {
     const seed = Math.floor(Math.random() * 1e9);
     const link = ["--rtt-ms", rttMs, "--loss-pct", lossPct, "--mbps", 1000];
-    const encoderArgs = input ? ["--input", input] : ["--scenario", writeScenario(scope)];
+    const source = input ? ["--input", input] : ["--scenario", writeScenario(scope)];
+    const encoderArgs = [...source, "--playout-ms", playoutMs];
     const browser = await launch(scope);
     const fleet = await startFleet(scope, { relays: 2, link, seed, encoderArgs });
     const tab = await Tab.open(browser, fleet.url, { inPage: [watchRefreshes] });
@@ -122,7 +123,7 @@ function measure(name, { seconds = "60", input }) {
     const capturedAt = new Map(captures.map(({ frame, at_us, count }) => [frame, (at_us - count) / 1000]));
     const mbps = (8e-6 * (after.receivedBytes - before.receivedBytes)) / Number(seconds);
     return {
-      system: "Holdfast",
+      system: `Holdfast, ${playoutMs} ms`,
       case: name,
       ...summarise(shown, capturedAt, sample),
       keys: after.keys - before.keys,
@@ -136,6 +137,6 @@ function measure(name, { seconds = "60", input }) {
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
-  options: { seconds: { type: "string" }, input: { type: "string" } },
+  options: { seconds: { type: "string" }, "playout-ms": { type: "string" }, input: { type: "string" } },
 });
 await Promise.all(positionals.map(async (name) => console.log(JSON.stringify(await measure(name, values)))));

@@ -1,14 +1,10 @@
-// Draws frozen time against delay, one mark a sample, from lines of freezes.mjs that also name their `system`.
+// Draws frozen time against delay, one mark a sample, from lines like those of freezes.mjs.
 //   node bench/browser/plot.mjs < bench/browser/webrtc.jsonl > docs/webrtc.svg
 import { readFileSync } from "node:fs";
 
 /** @typedef {{system: string, case: string, frozen_ms: number, delay_p50_ms: number}} Sample */
 
-const colours = {
-  Holdfast: "#0b8575",
-  "Janus, 500 ms buffer": "#3b62c4",
-  "Janus, default buffer": "#c2570c",
-};
+const colours = { Holdfast: "#0b8575", Janus: "#c2570c" };
 const plot = { left: 70, right: 700, top: 60, bottom: 350, maxDelayMs: 650, maxFrozenS: 36 };
 
 /**
@@ -71,7 +67,7 @@ const parts = [
   ]),
   ...[0, 100, 200, 300, 400, 500, 600].map((ms) => label(xOf(ms), plot.bottom + 26, ms, "middle")),
   label(xOf(plot.maxDelayMs / 2), plot.bottom + 48, "Median delay to the screen, ms", "middle"),
-  `<rect x="495" y="66" width="200" height="124" fill="#fff" stroke="#ddd"/>`,
+  `<rect x="495" y="66" width="200" height="102" fill="#fff" stroke="#ddd"/>`,
   ...legend.flatMap(([name, colour, filled], row) => [
     mark(513, 83 + 22 * row, colour, filled),
     label(528, 88 + 22 * row, name),
@@ -82,7 +78,7 @@ const parts = [
       mark(
         xOf(sample.delay_p50_ms),
         yOf(sample.frozen_ms / 1000),
-        colours[sample.system],
+        colours[sample.system.split(",")[0]],
         sample.case === "100:8",
       ),
     ),
