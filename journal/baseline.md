@@ -1,13 +1,113 @@
 # The baseline
 
 The baseline is commit 3a5ce1dd6301ce114ed7f21cdd228f7234f21f03: the first with the whole lecture on real processes, a real browser, the
-transport's tests and the first docs. The simulator came before it, so it already had join keys, parity by link and the frame in hand. That is why later
-versions gain little on `lecture.json`; `docs/performance.md` at commit ee2a1f2 has it beside 0.2.0, on an idle machine, three seeds each.
+transport's tests and the first docs. The simulator came before it, so it already had join keys, parity by link and the frame in hand. That is why 0.2.0 and 0.3.0
+gained little on `lecture.json`; `docs/performance.md` at commit ee2a1f2 has it beside 0.2.0, on an idle machine, three seeds each.
 
 What it lacked showed on other scenarios: a rate that was slow to return after a dip and unfair on a shared radio, join keys that overran a thin
 encoder link, and a tree that hung a whole site under one relay.
 
-## Its report
+## 0.4.0 against the baseline and 0.3.0
+
+These are runs of `holdfast trial scenarios/lecture.json` on an idle VM with 32 vCPUs of AMD EPYC. 0.3.0 (b9402d4) and 84ad04e alternated on seeds 204 to 206, and 84ad04e's checker judged both.
+2f64c8c, which brought [the playout budget](playout-budget.md), had alternated with 0.3.0 on seeds 201 to 203. There 0.3.0 had worst gaps of 292, 222 and 327 ms, and 36, 17 and 12 freezes.
+The baseline was not run again: its figures are from seeds 91 to 93 on another such VM. All checks held in every run, and the ratios are of the medians.
+
+| figure | baseline | 0.3.0 | 2f64c8c | 84ad04e | over the baseline | over 0.3.0 |
+|---|---|---|---|---|---|---|
+| worst net gap, ms | 325, 261, 235 | 260, 225, 243 | 201, 134, 130 | 226, 230, 263 | 0.88 | 0.95 |
+| freezes | 41, 29, 22 | 15, 12, 82 | 0, 0, 0 | 2, 1, 5 | 0.07 | 0.13 |
+| uneven share, % |  | 6.45, 6.51, 6.4 | 0.57, 0.54, 0.55 | 0.66, 0.63, 0.69 |  | 0.10 |
+| delay p50, ms | 78, 76, 77 | 75, 74, 76 | 240, 240, 240 | 240, 240, 240 | 3.12 | 3.20 |
+| delay p99, ms | 326, 337, 337 | 271, 261, 270 | 420, 403, 417 | 421, 412, 418 | 1.24 | 1.55 |
+| age p99, ms |  | 299, 289, 299 | 443, 427, 440 | 444, 434, 443 |  | 1.48 |
+| first picture p99, ms | 832, 863, 871 | 943, 938, 950 | 1075, 1014, 1077 | 1083, 1079, 1098 | 1.25 | 1.15 |
+| lowest fps | 28.9, 29.0, 28.9 | 29.1, 29.5, 29.5 | 29.1, 29.3, 29.2 | 26.6, 28.1, 26.7 | 0.92 | 0.91 |
+| bytes | 1.68, 1.68, 1.69 | 1.668, 1.674, 1.666 | 1.699, 1.702, 1.703 | 1.691, 1.695, 1.691 | 1.01 | 1.01 |
+| GB between servers |  |  | 2.495, 2.497, 2.49 | 2.547, 2.493, 2.536 |  |  |
+| relay CPU, s | 413, 362, 386 | 455, 445, 450 | 425, 430, 430 | 403, 435, 416 | 1.08 | 0.92 |
+
+0.3.0 does not record the bytes between servers. With `playout_ms` 64 and seed 206, 84ad04e had a median delay of 92 ms against 76, and a worst gap of 312 ms against 243, so that target is missed.
+
+**Far viewers got worse between 2f64c8c and 84ad04e, and only on real processes.** Every other class kept 29.9 frames a second and gaps of at most 133 ms. Single far viewers were bad for seconds with no outage:
+on seed 204, viewer 2931 had gaps of 209 and 217 ms at 34 and 36 s, each between frames that are two captures apart. In `sim` that class has 95 ms and 29.8 frames a second. We did not trace it. The suspects are
+the fuller replay for far viewers (47a8023) and the feed that moves freely (84ad04e).
+
+`docs/performance.md` has the figures of 84ad04e, and `docs/webrtc.md` those of 4dceb5b. The cores changed again up to 7b99c71, in the far viewer's delay, the key of a moving seat and the count of a moving relay.
+Those changes are not in these figures.
+
+### Every simulated scenario
+
+`bench/simulated/figures.py --before` prints these. They are for 84ad04e, with 0.3.0 in brackets, and each cell is the worst of its table's seeds. 0.3.0 cannot seat `quarrybend`, and fails check 4 on `rough-tree` with seed 201.
+
+These got worse in gaps, freezes or frame rate. We traced none of them.
+
+- On covered links, the worst gap grew on `dips` (421 ms against 375), `heavy-content` (392 against 367) and, under check 5, `faults` (467 against 307). At 4dceb5b, on two of the three seeds, the first two had 340 and 273.
+- Outside the promises, `crowded-radio`, the geostationary link and the thinnest link have longer gaps, and the first two have more freezes. WebSocket at 100 ms has more freezes at 4% loss and a lower frame rate at 8%.
+  The starved radio shows 12.5 frames a second against 12.8.
+
+| viewers | worst gap, ms | freezes | uneven | delay p50, ms | age p99, ms | lowest fps | bytes | first picture p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| wired | 53 (152) | 0 (0) | 0.0% (1.0%) | 241 (29) | 275 (73) | 30.0 (30.0) | 1.59 (1.38) | 557 (547) |
+| campus | 120 (190) | 0 (1) | 0.0% (3.6%) | 239 (47) | 274 (135) | 30.0 (30.0) | 1.62 (1.47) | 572 (540) |
+| campus_weak | 99 (216) | 0 (3) | 0.2% (10.1%) | 238 (118) | 276 (235) | 29.9 (29.6) | 1.87 (1.90) | 1,069 (964) |
+| home | 95 (203) | 0 (1) | 0.1% (7.6%) | 240 (93) | 274 (193) | 30.0 (29.8) | 1.66 (1.66) | 757 (685) |
+| home_weak | 95 (199) | 0 (0) | 0.3% (11.7%) | 240 (149) | 332 (291) | 29.9 (29.5) | 1.95 (1.96) | 1,796 (1,251) |
+| far | 95 (221) | 0 (2) | 1.3% (16.0%) | 361 (218) | 1,348 (989) | 29.8 (29.6) | 2.23 (3.18) | 2,635 (2,135) |
+| all | 120 (221) | 0 (6) | 0.1% (6.1%) | 240 (65) | 420 (263) | 29.8 (29.5) | 1.69 (1.64) | 1,114 (982) |
+
+| scenario | worst raw gap, ms | viewers with a raw gap over 150 ms | freezes | age p99, ms | lowest fps | bytes |
+|---|---|---|---|---|---|---|
+| `rough-day` | 211 (311) | 0.07% (55.03%) | 1 (23) | 410 (257) | 29.7 (29.4) | 1.64 (1.61) |
+| `rough-tree` | 109 (348) | 0.00% (35.17%) | 0 (4) | 416 (265) | 29.8 (29.5) | 1.69 (1.64) |
+| `quarrybend` | 149 | 0.00% | 0 | 414 | 29.7 | 1.64 |
+| `cases/sick-relay` | 95 (170) | 0.00% (5.00%) | 0 (0) | 449 (286) | 29.9 (29.7) | 1.69 (1.65) |
+
+| scenario | worst gap under check 5, ms | gap at a relay's death p50, ms | gap at a relay's death p99, ms | worst raw gap, ms | freezes |
+|---|---|---|---|---|---|
+| `faults` | 467 (307) | 35 (110) | 95 (1,597) | 875 (1,678) | 3,040 (5,129) |
+| `full-house` | 163 (201) | 16,302 (16,876) | 18,965 (19,524) | 18,965 (19,524) | 60 (64) |
+| `long-lecture` | 168 (199) | - (-) | - (-) | 168 (199) | 4 (14) |
+
+| scenario | viewers | worst gap, ms | freezes | delay p50, ms | age p99, ms | lowest fps |
+|---|---|---|---|---|---|---|
+| `shared-radios` | 32 viewers on 250 Mbit/s, with scans | 95 (255) | 0 (48) | 239 (98) | 274 (223) | 30.0 (30.1) |
+| `shared-radios` | 32 on 130 Mbit/s | 95 (360) | 0 (101) | 238 (123) | 331 (348) | 30.0 (29.7) |
+| `shared-radios` | *32 on 50 Mbit/s* | 994 (1,061) | 159 (187) | 420 (354) | 1,634 (1,024) | 12.5 (12.8) |
+| `shared-lecture` | 30 on 100 Mbit/s | 349 (376) | 1 (88) | 236 (150) | 402 (394) | 29.2 (28.6) |
+| `cases/crowded-radio` | *30 on 100 Mbit/s, in a film that needs 180* | 857 (699) | 237 (144) | 508 (351) | 2,085 (1,585) | 6.3 (5.7) |
+| `thin-links` | a policer at 8-15 Mbit/s | 95 (175) | 0 (0) | 240 (171) | 389 (342) | 29.5 (29.5) |
+| `thin-links` | 5-8 Mbit/s | 95 (260) | 0 (12) | 236 (151) | 1,298 (750) | 29.9 (29.9) |
+| `thin-links` | *1-2 Mbit/s* | 1,076 (1,250) | 64 (80) | 511 (403) | 7,897 (8,069) | 4.5 (4.1) |
+| `thin-links` | *0.15-0.3 Mbit/s* | 38,135 (32,525) | 1 (1) | 40,763 (38,732) | 65,077 (65,077) | 0.2 (0.1) |
+| `bufferbloat` | a queue of 2 s | 413 (452) | 4 (8) | 239 (118) | 613 (454) | 29.8 (29.8) |
+| `bufferbloat` | mobile, with holds of up to 500 ms | 160 (205) | 0 (1) | 270 (218) | 909 (976) | 29.8 (29.5) |
+| `dips` | the lecture's links, dipping to 0.3-5 Mbit/s or bloating | 421 (375) | 40 (77) | 241 (218) | 1,862 (1,853) | 29.2 (29.0) |
+| `satellite` | 170-240 ms, up to 6% loss | 195 (315) | 0 (3) | 812 (369) | 1,243 (1,208) | 29.0 (28.2) |
+| `satellite` | *geostationary* | 887 (843) | 8 (0) | 9,224 (10,191) | 22,905 (22,446) | 1.6 (1.5) |
+| `lossy-encoder` | the encoder 50 ms away, at 3% loss | 131 (191) | 0 (0) | 265 (139) | 504 (434) | 29.7 (29.4) |
+| `heavy-content` | fast scrolling, film, several flips a second | 392 (367) | 9 (101) | 240 (152) | 514 (514) | 29.5 (28.4) |
+
+| viewers | worst gap, ms | mean fps | delay p50, ms | bytes |
+|---|---|---|---|---|
+| the others, without the far viewer | 95 (144) | 30.1 (30.1) | 240 (103) | 2.73 (2.73) |
+| the others, with it | 95 (131) | 30.1 (30.1) | 240 (103) | 2.73 (2.73) |
+| *the far viewer* | 144 (219) | 29.0 (28.9) | 631 (556) | 2.83 (2.80) |
+
+| viewers | worst gap, ms | freezes | delay p50, ms | lowest fps | first picture p99, ms |
+|---|---|---|---|---|---|
+| 20 ms, 0.5% | 79 (184) | 0 (1) | 346 (63) | 30.0 (30.0) | 876 (858) |
+| 20 ms, 1% | 95 (168) | 0 (0) | 346 (87) | 30.0 (29.9) | 1,029 (994) |
+| 20 ms, 2% | 95 (148) | 0 (0) | 345 (106) | 30.0 (29.9) | 1,005 (1,012) |
+| 20 ms, 4% | 95 (151) | 0 (0) | 345 (140) | 30.0 (29.8) | 1,737 (1,719) |
+| 20 ms, 8% | 168 (250) | 0 (0) | 344 (191) | 30.0 (29.6) | 1,357 (1,204) |
+| 100 ms, 0.5% | 184 (302) | 0 (0) | 513 (335) | 29.9 (29.0) | 1,979 (1,962) |
+| 100 ms, 1% | 137 (302) | 0 (0) | 514 (396) | 29.5 (28.1) | 2,697 (2,631) |
+| 100 ms, 2% | 245 (479) | 1 (3) | 516 (465) | 28.4 (27.5) | 2,185 (2,083) |
+| 100 ms, 4% | 372 (533) | 15 (10) | 550 (541) | 23.7 (23.6) | 2,781 (2,424) |
+| 100 ms, 8% | 694 (831) | 106 (140) | 677 (624) | 13.7 (14.3) | 4,248 (3,596) |
+
+## The baseline's report
 
 `holdfast trial scenarios/lecture.json`, seed 1, on 32 vCPUs of AMD EPYC that other trials were using too, so its gaps and delays are worse than
 on an idle machine. These are all the fields that the promises define, rounded.
