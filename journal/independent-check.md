@@ -228,6 +228,8 @@ The machine had 32 vCPUs and was busy. A swarm was at most 27 ms late, or 68 ms 
 `pixels.mjs` streamed 720p slides over links of 60 ms and 5% loss, through six takeovers, nine kills of relays and three pauses. Chromium painted 3,967 pictures and Firefox 3,794, some as late joiners, and none was wrong.
 Chromium's are compared with FFmpeg's dav1d, and Firefox's with its own decode of the whole stream. The longest gaps were 101 and 484 ms.
 
+The cores changed once more, in fa0fb71. After it the nine ran in `sim` with their first seeds: the same six hold, and the other three show misses 1 to 3.
+
 Earlier, the nine ran as trials at d63fee2 and 3334c94, and in `sim` with one or two seeds each at 2f64c8c, 808e9d2 and 84ad04e. At de75b72 the first six ran by `host.py` in eight network namespaces, with
 nftables and signals for faults, and gave the results of the trials. `host.py` has never run on separate hosts. Checks 1, 2, 3, 9 and 10 held in every run, by both checkers.
 
