@@ -30,11 +30,18 @@ The baseline was not run again: its figures are from seeds 91 to 93 on another s
 0.3.0 does not record the bytes between servers. With `playout_ms` 64 and seed 206, 84ad04e had a median delay of 92 ms against 76, and a worst gap of 312 ms against 243, so that target is missed.
 
 **Far viewers got worse between 2f64c8c and 84ad04e, and only on real processes.** Every other class kept 29.9 frames a second and gaps of at most 133 ms. Single far viewers were bad for seconds with no outage:
-on seed 204, viewer 2931 had gaps of 209 and 217 ms at 34 and 36 s, each between frames that are two captures apart. In `sim` that class has 95 ms and 29.8 frames a second. We did not trace it. The suspects are
-the fuller replay for far viewers (47a8023) and the feed that moves freely (84ad04e).
+on seed 204, viewer 2931 had gaps of 209 and 217 ms at 34 and 36 s, each between frames that are two captures apart. In `sim` that class has 95 ms and 29.8 frames a second. We then ran `lecture-fifth.json` in `trial` with only its wired viewers and 90 far ones, on a busy machine.
+That puts the loss at 84ad04e, where the feed began to move freely, and it is still there after 7b99c71. We did not trace the mechanism.
+
+| commit | seeds | far viewers' worst gap, ms | freezes | lowest fps |
+|---|---|---|---|---|
+| 63a962b | 207, 208 | 176, 154 | 0, 0 | 29.3, 29.1 |
+| 47a8023 | 207, 208 | 149, 168 | 0, 0 | 29.4, 29.4 |
+| 84ad04e | 207 | 232 | 1 | 27.7 |
+| 4609117 | 207, 208 | 343, 195 | 7, 1 | 26.1, 27.6 |
 
 `docs/performance.md` has the figures of 84ad04e, and `docs/webrtc.md` those of 4dceb5b. The cores changed again up to 7b99c71, in the far viewer's delay, the key of a moving seat and the count of a moving relay.
-Those changes are not in these figures.
+Those changes are not in these figures. After them, the first 78 s of `quarrybend` with seed 202 still refused 52 joiners at the takeover.
 
 ### Every simulated scenario
 
