@@ -6,6 +6,7 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kAbsence = 1s;
+constexpr Duration kHeartbeatLife = 2s;
 constexpr double kPoorLoss = 0.05;
 constexpr Duration kPoorResendDelay = 30ms;
 // A replay gains one spine step each round trip, so past this a viewer that falls behind stays behind.
@@ -33,6 +34,8 @@ Census CensusTaker::take(Instant now, std::span<Seat* const> seats) const {
   Census census;
   std::uint32_t silent = 0;
   for (const Seat* seat : seats) {
+    // The last heartbeat of the relay that it has just left may still include it.
+    if (!seat->attendee().asks_to_count() && now - seat->admitted_at() < kHeartbeatLife) continue;
     if (now - seat->watched_at() > kAbsence) {
       // What a relay reads as it wakes was sent long before.
       if (seat->gate().report().settled && seat->watched_at() > woke_at_ + kAbsence) ++silent;
