@@ -241,3 +241,20 @@ and a run with no events keeps none.
 
 Two small ones remain. A packet in a server's own queue, which is 50 ms at most, escapes a partition of what that server sends if it begins meanwhile. And a packet that is
 already queued when a `rate` begins leaves at the old rate.
+
+## The searches before 0.4.0
+
+The aim was 10,000 fresh seeds with nobody stuck and no failure of checks 1, 2, 3, 9 or 10. We ran about 5,000, and the aim was missed.
+
+| commit | seeds | fail any check | stuck | checks 1, 2, 3, 9, 10, and who may be counted |
+|---|---|---|---|---|
+| 7b99c71 | about 2,700, from 6,000,000 | 329 | 4 | `membership.no_key` in 6001832 |
+| de174d2 | about 2,250, from 7,000,000 | 257 | 3 | `checksums.chain` in 7000455, and `key_frames.spacing` in 7002153 |
+
+Most failures are gaps and late joins around a split, or just after a short kill. The search runs no real codec, so it says nothing about pixels.
+
+- **Two stuck viewers knew only relays of a lost site.** A relay's `/join` already named one in another site, and the model of the world now does too. Both seeds then hold.
+- **6000903** is a lasting split of 73 relays, in which a viewer needs 11 s to find one on the leader's side. We did not trace the other four stuck seeds: 6000156, 7000390, 7000675 and 7001140.
+- **6001832.** Three viewers moved their count away from a relay, and verified a key for it. That relay was killed about 70 ms later, before it had reported that they were gone, so the checker wants a second key.
+- **7000455.** A standby led for 39 ms, and has no record of verifying frame 287, although it verified the next one. We think that it decoded the frame while it led, and did not record it. No viewer's chain broke.
+- **7002153** is the window that [the fence cannot close](leadership.md#the-fence): the leader was paused 10 ms before the first relay had its key. The keys were made 2.49 s apart, but the promise counts from the pause's end.

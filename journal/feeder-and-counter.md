@@ -62,3 +62,21 @@ Each change to the cores shifts the timing of every seeded scenario, so one or t
 | A far viewer was no member for over 5 s. | Its counter's key came over TCP, while a WebTransport connection to that relay waited. Only the feeder's seat was ever moved. | The counter's seat is moved as well. |
 | A declaration left out a whole relay's members. | A relay that changed parent ended its old session at once, and the root declared before the new parent had reported. | The old session is ended two reports later. |
 | A gap of 594 ms when a relay died. | The viewer first asked a paused spare, whose answer to a ping was already overdue. | Such a spare is asked after the others. |
+
+## False alarms on far links
+
+The split made the main job worse on real processes, and `sim` did not show it. On the whole lecture at 4609117, in three trials on an idle machine, the far viewers' worst gaps were 405, 438 and 266 ms, at 26 to 27.6 fps.
+Before the split they were 130 to 201 ms. The worst viewers had asked a spare for a seat 36 to 56 times in 100 s, and given it up as soon as it was granted. After each request the feeder's packets came about 60 ms late. We did not find out why.
+
+These are trials of the lecture's 90 far viewers on 8 relays, on a busy machine, with seeds from 207.
+
+| change | worst net gap, ms | lowest fps | verdict |
+|---|---|---|---|
+| none | 359 | 27.6 | |
+| a stall lasts two round trips | 141 | 29.7 | It delays every far failover. |
+| a stall lasts one round trip | 153, 132 | 28.9, 29.5 | Two saved findings then had gaps of 581 and 665 ms. |
+| two round trips, but only for 5 s after a false alarm | 363, 143, 145 | 27.4, 29.2, 29.2 | Too weak, and two findings failed. |
+| a spare's seat is kept for at least 300 ms | 142, 149 | 29.4, 29.2 | It costs 3% more bytes, and one finding had a gap of 779 ms. |
+| **a feeder that is still heard gets two round trips to show that it hears the viewer** | 136, 177, 139 | 28.9, 28.8, 29.1 | Chosen, since a silent feeder is left as soon as before. |
+
+That rule was measured for round trips over 50 ms, where it cost `backup-upload` one needless key. It is kept for those over 100 ms, which all far viewers have. `backup-upload` passes and fails by small shifts of timing, so its pass has little margin.
