@@ -79,4 +79,7 @@ These are trials of the lecture's 90 far viewers on 8 relays, on a busy machine,
 | a spare's seat is kept for at least 300 ms | 142, 149 | 29.4, 29.2 | It costs 3% more bytes, and one finding had a gap of 779 ms. |
 | **a feeder that is still heard gets two round trips to show that it hears the viewer** | 136, 177, 139 | 28.9, 28.8, 29.1 | Chosen, since a silent feeder is left as soon as before. |
 
-That rule was measured for round trips over 50 ms, where it cost `backup-upload` one needless key. It is kept for those over 100 ms, which all far viewers have. `backup-upload` passes and fails by small shifts of timing, so its pass has little margin.
+That rule was measured for every round trip over 50 ms. It is kept only for those of 100 to 200 ms, which all far viewers have. A longer one is a queue, and with it `deep-queues` had a gap of 1,247 ms.
+
+`backup-upload` meanwhile failed with and without the rule, because one viewer took 4.4 s to catch up where 4 are allowed. A replay was thought quick enough at 3 s, which left no room for the frames that a viewer now keeps in hand. It is 2.5 s now; 2 s passed too.
+A needless key also came and went in that scenario with small shifts of timing, and we did not trace it. So its pass has little margin.
