@@ -46,3 +46,24 @@ brief fault in the middle of a long one owes. Judged wholly by itself it would d
 
 A run of 1,400 s with 2,890 takeovers took the checker of 0.3.0 43 s of CPU on a busy machine, and 33 s after the mends above. The profile had three causes: each frame was found by scanning all runs (37%), each block sorted its relay's
 blocks again (30%), and each frame looked for its successor in every later run (7%). With an index and two caches it takes 4 s, and the report is the same byte for byte.
+
+## Two leaders
+
+The second checker flagged a key at the heal of a split that this one passed. The first guess was the allowance for one key after a severe block. That was wrong. This checker knew one leader for the whole
+fleet, the newest. So every viewer of the other leader counted as cut off for the whole split, though it watched at 30 frames a second, and earned a key and 5 s outside the membership at the heal.
+
+Each relay now has its own leaders, read from the frames that it sent. On `clean-splits` the two checkers then name the same two gaps, four keys and two viewers left out. Of 150 searched seeds, 17 failed before.
+
+The first form of this was too harsh. When the old leader was killed, its side was blocked only by the last half second of the cut, and a gap of 1.7 s went to check 5. A replaced leader's fault now
+counts until the new one can reach the relay.
+
+The key after a lost relay was also granted twice: once in the gap, and once more after it. A key that the viewer has confirmed since the loss now uses the allowance up.
+
+## The key after a severe block, again
+
+By its letter, check 5 allows no key in a gap that no block touches, so that allowance is kinder than the promise. Without it four seeded tests fail, in two shapes.
+
+| shape | where |
+|---|---|
+| After a long stall or a full uplink, the viewer shows a queued picture and is sent a key to catch up, 0.2 s later in the one traced. | `bloated-uplinks`, 21 keys; `backlog`, 4 keys |
+| The viewer is no member yet when its relay is killed or blocked. Deltas bring its pictures back, and a key follows so that it may count. | `refused_with_a_key_in_hand`, `far_viewer_is_left_on_tcp` |

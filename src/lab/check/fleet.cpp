@@ -115,6 +115,12 @@ const std::vector<Block>& Fleet::report_blocks_of(RelayId relay) const {
   return found == relays_.end() ? blocks_of(relay) : found->second.report_blocks;
 }
 
+const SpanSet& Fleet::with_old_leader(RelayId relay) const {
+  static const SpanSet never;
+  const auto found = relays_.find(relay);
+  return found == relays_.end() ? never : found->second.with_old_leader;
+}
+
 TrueTime Fleet::accepted_at(const Key& key) const {
   if (key.log->version == 1) {  // which does not say what the relays accepted
     return key.made;

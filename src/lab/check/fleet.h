@@ -14,6 +14,9 @@ struct RelayHistory {
   std::vector<const Session*> sessions;  // oldest first
   std::vector<Feed> counted_parents;     // one after another
   std::vector<Feed> feeds;               // by their start, with no time between them
+  std::vector<Feed> leaders;             // whose stream it carries, one after another
+  SpanSet with_old_leader;               // while that is not the fleet's newest leader
+  std::vector<Feed> old_leaders;         // each from its replacement until this relay passes on a later run
   // On it, on the relays above it, and on the links between them.
   std::vector<Block> blocks;         // of the stream, while they act on every parent's path
   std::vector<Block> report_blocks;  // on the path of its reports
@@ -31,6 +34,8 @@ class Fleet {
   [[nodiscard]] const std::vector<Block>& report_blocks_of(RelayId relay) const;
   // On the encoder that leads, and on its standby while it is needed.
   [[nodiscard]] const std::vector<Block>& source_blocks() const { return source_blocks_; }
+  // Those do not reach a relay while it carries another leader's stream.
+  [[nodiscard]] const SpanSet& with_old_leader(RelayId relay) const;
   // When a relay first accepted it, or kForever.
   [[nodiscard]] TrueTime accepted_at(const Key& key) const;
   // While anyone was a member.

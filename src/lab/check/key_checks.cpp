@@ -15,29 +15,45 @@ TimeSpan until_settled(const Watch& watch, TimeSpan upset) {
   return {upset.from - error, std::min(member_again, watch.until) + error};
 }
 
-bool was_sent_key(const Watch& watch, TimeSpan span) {
-  return std::ranges::any_of(watch.keys_sent,
-                             [&](const KeySent& key) { return meets({key.at, key.at}, span); });
-}
-
-// Each span allows one key while the viewer has pictures. One is check 4's, after the loss of the relay that
-// counted it. The other is the key that check 6 lets it wait for, if its pictures came back sooner without
-// one.
-std::vector<TimeSpan> single_keys(const Watch& watch) {
-  const SpanSet losses = counting_losses(watch);
-  std::vector<TimeSpan> windows;
-  for (const TimeSpan& loss : losses.spans()) {
-    windows.push_back(until_settled(watch, loss));
-  }
+// The key that check 6 lets it wait for, if its pictures came back sooner without one. This is kinder than
+// the text of check 5, and docs/promises.md says so.
+SpanSet late_keys(const Watch& watch) {
+  const SpanSet losses(counting_losses(watch));
   std::vector<TimeSpan> waits;
   for (const Gap& gap : watch.gaps) {
-    if (gap.is_return() && losses.inside(gap.span) == Duration{} && !was_sent_key(watch, gap.span)) {
+    if (gap.is_return() && losses.inside(gap.span) == Duration{} &&
+        std::ranges::none_of(watch.keys_sent,
+                             [&](const KeySent& key) { return meets({key.at, key.at}, gap.span); })) {
       const Duration bound =
           watch.join_bound({gap.span.from, gap.returns_from + kJoinBase + kReturnExtra}) + kReturnExtra;
       waits.push_back({gap.span.until, gap.returns_from + bound + watch.evidence.clock_error});
     }
   }
-  std::ranges::copy(SpanSet(std::move(waits)).spans(), std::back_inserter(windows));
+  return SpanSet(std::move(waits));
+}
+
+// When it first confirmed a key that was sent to it after `since`.
+TrueTime rejoined(const Watch& watch, TrueTime since) {
+  TrueTime first = kForever;
+  for (const KeySent& key : watch.keys_sent) {
+    const auto [from, until] = watch.keys_confirmed.equal_range(key.frame);
+    for (const auto& [frame, at] : std::ranges::subrange(from, until)) {
+      first = key.at > since && at >= key.at ? std::min(first, at) : first;
+    }
+  }
+  return first;
+}
+
+// Each span allows the one key that check 4 demands after the loss of a relay that counted the viewer. A key
+// that ended its wait for a picture meets that demand too.
+std::vector<TimeSpan> single_keys(const Watch& watch) {
+  std::vector<TimeSpan> windows;
+  for (const TimeSpan& loss : counting_losses(watch)) {
+    const TrueTime met = rejoined(watch, loss.from + watch.evidence.clock_error);
+    windows.push_back(clip(until_settled(watch, loss), {-kForever, met}));
+  }
+  std::ranges::copy(late_keys(watch).spans(), std::back_inserter(windows));
+  std::ranges::sort(windows, {}, &TimeSpan::until);
   return windows;
 }
 

@@ -8,8 +8,9 @@ namespace {
 std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration round_trip) {
   const Evidence& evidence = watch.evidence;
   std::vector<Block> blocks = watch.blocks_via(relay);
-  for (const auto* more : {&evidence.fleet.report_blocks_of(relay), &evidence.fleet.source_blocks()}) {
-    blocks.insert(blocks.end(), more->begin(), more->end());
+  std::ranges::copy(evidence.fleet.report_blocks_of(relay), std::back_inserter(blocks));
+  for (const Block& block : evidence.fleet.source_blocks()) {
+    add_outside(evidence.fleet.with_old_leader(relay), block, blocks);
   }
   const Duration slack = kJoinedBlocks + round_trip - 1us;
   std::vector<TimeSpan> losses;
@@ -38,9 +39,9 @@ std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration roun
 
 }  // namespace
 
-SpanSet counting_losses(const Watch& watch) {
+std::vector<TimeSpan> counting_losses(const Watch& watch) {
   std::map<std::pair<RelayId, Duration>, std::vector<TimeSpan>> known;
-  std::vector<TimeSpan> losses;
+  std::map<RelayId, std::vector<TimeSpan>> by_relay;
   for (const Membership* membership : watch.memberships) {
     const Session& session = *membership->session;
     const Duration round_trip = watch.evidence.world.round_trip(session.parent, session.relay);
@@ -50,12 +51,16 @@ SpanSet counting_losses(const Watch& watch) {
     }
     for (const TimeSpan& loss : of_relay->second) {
       if (meets(loss, {membership->span.from, membership->span.until + kSameMoment})) {
-        losses.push_back(
+        by_relay[session.relay].push_back(
             {loss.from, std::max(loss.from + 1us, std::min(loss.until, membership->span.until + kLease))});
       }
     }
   }
-  return SpanSet(std::move(losses));
+  std::vector<TimeSpan> losses;
+  for (auto& [relay, spans] : by_relay) {
+    std::ranges::copy(SpanSet(std::move(spans)).spans(), std::back_inserter(losses));
+  }
+  return losses;
 }
 
 }  // namespace holdfast::inline lab::check

@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "lab/check/leaders.h"
+
 namespace holdfast::inline lab::check {
 namespace {
 
@@ -13,25 +15,6 @@ std::span<const Feed> overlapping(const std::vector<Feed>& feeds, TimeSpan span)
       std::ranges::upper_bound(feeds, span.from, {}, [](const Feed& feed) { return feed.span.until; });
   return {first,
           std::find_if(first, feeds.end(), [&](const Feed& feed) { return feed.span.from >= span.until; })};
-}
-
-// An encoder leads from the first frame of a run that reached a viewer until that of the next such run.
-std::vector<Feed> find_leaders(const Stream& stream, const Relays& relays) {
-  std::vector<Feed> leaders;
-  for (std::size_t index = 0; index < stream.runs.size(); ++index) {
-    const bool was_sent = std::ranges::any_of(relays, [&](const auto& entry) {
-      return std::ranges::any_of(entry.second.logs,
-                                 [&](const ScannedLog* log) { return log->runs_sent[index]; });
-    });
-    if (was_sent) {
-      const Run& run = stream.runs[index];
-      const TrueTime from = leaders.empty()
-                                ? -kForever
-                                : (leaders.back().span.until = std::max(run.began, leaders.back().span.from));
-      leaders.push_back({encoder_id(run.log->owner.encoder), {from, kForever}});
-    }
-  }
-  return leaders.empty() ? std::vector<Feed>{{kRoot, {-kForever, kForever}}} : leaders;
 }
 
 // A relay hangs from its last parent until it attaches to another.
@@ -144,12 +127,24 @@ class Tracer {
     }
   }
 
+  // A replaced leader's faults still block a relay that carries its stream, or that the new one cannot feed.
+  void add_old_leaders_blocks(RelayHistory& relay) const {
+    std::vector<TimeSpan> unreached = spans_of(relay.blocks).spans();
+    std::ranges::copy(relay.with_old_leader.spans(), std::back_inserter(unreached));
+    const SpanSet apart(std::move(unreached));
+    for (const TimeSpan& span : apart.spans()) {
+      for (const Feed& leader : overlapping(relay.old_leaders, span)) {
+        add_own(leader.parent, clip(leader.span, span), relay.blocks);
+      }
+    }
+  }
+
  private:
   [[nodiscard]] std::vector<Block> blocks_through(RelayId parent, TimeSpan during,
                                                   const std::vector<RelayId>& below) const {
     std::vector<Block> found;
     if (is_encoder(parent)) {
-      for (const Feed& leader : overlapping(leaders_, during)) {
+      for (const Feed& leader : overlapping(relays_.at(below.front()).leaders, during)) {
         add_cuts(leader.parent, below.back(), clip(leader.span, during), found);
       }
     } else {
@@ -200,6 +195,7 @@ std::vector<Block> trace_blocks(const World& world, const Stream& stream, Relays
       tracer.add_stream_blocks(id, span, {}, relay.blocks);
       tracer.add_report_blocks(id, span, 0, relay.report_blocks);
     }
+    tracer.add_old_leaders_blocks(relay);
   }
   return tracer.source_blocks();
 }

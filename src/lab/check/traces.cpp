@@ -149,7 +149,8 @@ class LogScan {
     }
     Trace& trace = trace_of(event);
     add_step(trace, {.at = at, .frame = frame, .kind = event.kind, .frame_kind = event.frame_kind});
-    out_.runs_sent[context_.stream.frames[frame].run] = true;
+    const Frame& made = context_.stream.frames[frame];
+    out_.runs_sent[made.run].add({at, made.made});
     if (is_key(event.frame_kind)) {
       out_.keys[{frame, event.frame_kind == FrameKind::kJoinKey}].add({.sent = at});
     }

@@ -120,6 +120,16 @@ struct KeyUse {
 // By its frame, and whether it is a join key.
 using KeyUses = std::map<std::pair<FrameIndex, bool>, KeyUse>;
 
+// What a relay sent to viewers of one run of an encoder.
+struct RunUse {
+  TrueTime first_sent = kForever;
+  TrueTime newest_made = -kForever;
+
+  void add(const RunUse& other) {
+    *this = {std::min(first_sent, other.first_sent), std::max(newest_made, other.newest_made)};
+  }
+};
+
 struct ScannedLog {
   LogOwner owner;
   TimeSpan written{kForever, TrueTime{}};
@@ -133,7 +143,7 @@ struct ScannedLog {
   std::vector<Feed> feeds;
   std::vector<UpwardMessage> sent_upward;
   KeyUses keys;
-  std::vector<bool> runs_sent;  // to any viewer
+  std::vector<RunUse> runs_sent;
   std::map<std::int64_t, std::uint64_t> confirmations_by_second;
   std::uint64_t key_bytes_to_members = 0;
 };

@@ -29,6 +29,18 @@ TrueTime end_of_watch(const World& world, const Subject& subject) {
   return until;
 }
 
+SpanSet with_old_leader(const Fleet& fleet, const std::vector<Seat>& carriers) {
+  std::vector<TimeSpan> spans;
+  for (const Seat& carrier : carriers) {
+    for (const TimeSpan& span : fleet.with_old_leader(carrier.relay).spans()) {
+      if (meets(span, carrier.span)) {
+        spans.push_back(clip(span, carrier.span));
+      }
+    }
+  }
+  return SpanSet(std::move(spans));
+}
+
 }  // namespace
 
 Watch::Watch(const Evidence& known, const Subject& viewer)
@@ -104,6 +116,8 @@ void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
     } else if (step.kind == EventKind::kAsked && !refusals.empty() &&
                (opens_life || refusals.back() >= pictures.back().at)) {
       asked = std::min(asked, step.at);
+    } else if (step.kind == EventKind::kConfirmed && is_key(step.frame_kind)) {
+      keys_confirmed.emplace(step.frame, step.at);
     } else if (step.kind == EventKind::kWelcomed) {
       seats.push_back({evidence.numbering.id_of(step.relay), {step.at, life_ends}, life.id});
     } else if (step.kind == EventKind::kParted) {
@@ -291,12 +305,16 @@ void Watch::find_blocks() {
       add({span_of(*fault), fault}, always);
     }
   }
+  const std::vector<Seat> carried = carriers();
+  const SpanSet apart = with_old_leader(evidence.fleet, carried);
   for (const Block& block : evidence.fleet.source_blocks()) {
-    add(block, always);
+    if (meets(block.span, always)) {
+      add_outside(apart, {clip(block.span, always), block.fault}, blocks);
+    }
   }
   std::map<RelayId, SpanSet> unable;
   std::map<RelayId, std::vector<Block>> via;
-  for (const Seat& carrier : carriers()) {
+  for (const Seat& carrier : carried) {
     if (!via.contains(carrier.relay)) {
       via[carrier.relay] = blocks_via(carrier.relay);
     }

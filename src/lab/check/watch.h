@@ -84,6 +84,7 @@ class Watch {
   std::vector<TrueTime> refusals;
   std::vector<Seat> seats;  // by its own record
   std::vector<KeySent> keys_sent;
+  std::multimap<FrameIndex, TrueTime> keys_confirmed;
   std::vector<Block> blocks;  // by their start
   SpanSet blocked;
   SpanSet blocked_for_a_while;  // without the blocks that never end

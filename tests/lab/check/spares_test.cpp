@@ -154,6 +154,23 @@ TEST_F(Spares, LosingTheRelayThatCountsItEarnsOneKey) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
+TEST_F(Spares, AKeyThatEndedTheWaitIsThatOneKey) {
+  count_ann_at_relay_1(5s);
+  fault(kKill, kRelay, 1, 5s, 6s);
+  freeze(180, 600ms);
+  fault(kSleep, FaultTarget::kViewer, 0, 6100ms, 6200ms);
+  give_key(193);
+  give_key(257);
+  erase([](const Line& line) {
+    return line.event.kind == kConfirmed && line.event.frame_kind == FrameKind::kJoinKey;
+  });
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 0U) << "the first never arrived";
+  Event whole = about(kConfirmed, kAnn, 193);
+  whole.frame_kind = FrameKind::kJoinKey;
+  add(kViewers, 6500ms, whole);
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U);
+}
+
 TEST_F(Spares, AKillThatComesDuringAPauseEarnsThatKeyToo) {
   give_key(193);
   count_ann_at_relay_1(5s);

@@ -122,6 +122,46 @@ TEST_F(Standby, OnlyTheEncoderThatLeadsBlocks) {
   EXPECT_THAT(failing(), fails());
 }
 
+// Relay 0 is cut off from the second encoder, which leads for Bob at relay 1 from 10,168 ms.
+class TwoLeaders : public testing::Test, public Script {
+ protected:
+  TwoLeaders() {
+    start.encoders = 2;
+    Event key = about(kMade, {}, 1);
+    key.frame = in_term(kFirstOfTerm);
+    add(kNextEncoder, captured(kFirstOfTerm), {.kind = kCaptured, .epoch = kEpoch, .frame = key.frame});
+    add(kNextEncoder, captured(kFirstOfTerm) + 2ms, key);
+    key.kind = kSent;
+    key.viewer = kBob;
+    add(kRelay1, captured(kFirstOfTerm) + 10ms, key);
+    fault(FaultKind::kPartition, FaultTarget::kRelay, 0, 10s, 19s).peer_encoders = {1};
+    freeze(450, 600ms);
+  }
+};
+
+TEST_F(TwoLeaders, ACutFromTheOtherLeaderExcusesNoGapAndNoKey) {
+  make_join_key(385);
+  send_join_key(kRelay0, 385);
+  const Report report = judge();
+  EXPECT_EQ(report.violations(Rule::kGap), 1U);
+  EXPECT_EQ(report.violations(Rule::kKeySent), 1U);
+}
+
+TEST_F(TwoLeaders, OnlyTheLeaderOfItsOwnSideBlocksAViewer) {
+  fault(FaultKind::kPause, FaultTarget::kEncoder, 1, 15100ms, 15200ms);
+  EXPECT_EQ(judge().violations(Rule::kGap), 1U);
+  faults.back().id = 0;
+  EXPECT_EQ(judge().violations(Rule::kGap), 0U);
+}
+
+TEST_F(TwoLeaders, ALeaderThatDiesBlocksItsSideWhileTheOtherIsCutOff) {
+  faults[0].until = 15100ms;
+  erase([](const Line& line) { return line.log == kRelay0 && is(kSent, {}, 436, kFrames)(line); });
+  EXPECT_EQ(judge().violations(Rule::kGap), 1U) << "the rest of the cut is short";
+  fault(FaultKind::kKill, FaultTarget::kEncoder, 0, captured(436), 16s);
+  EXPECT_EQ(judge().violations(Rule::kGap), 0U);
+}
+
 TEST_F(Standby, ExplainsAKeyOnlyWhileItIsBehind) {
   make_join_key(193);
   EXPECT_EQ(judge().violations(Rule::kKeyCaused), 1U);
