@@ -1,0 +1,142 @@
+// Two encoders: what each says of the other, and of the standby.
+#include "staged_fleet.h"
+
+namespace holdfast {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST_F(DiagnosisTest, AStandbyThatIsMissingOrUnreadyIsAWarning) {
+  has_peer = true;
+  start_encoder();
+  pass(6s);
+  EXPECT_THAT(blamed(), only("encoder warning: Encoder 1 leads. Encoder 2 has not been heard"));
+  EXPECT_FALSE(is_well());
+  start_peer();
+  pass(2s);
+  EXPECT_THAT(blamed(), IsEmpty());
+  EXPECT_TRUE(is_well());
+  peer_status.ready = false;
+  pass(500ms);
+  EXPECT_TRUE(watch->peer()->heartbeat.ready);
+  pass(8s);
+  EXPECT_THAT(blamed(), only("encoder warning: Encoder 1 leads. The standby, encoder 2, is not ready"));
+}
+
+TEST_F(DiagnosisTest, AStandbySeesNoFaultInMakingNoFramesAndTellsOfItsTakeover) {
+  has_peer = true;
+  std::swap(status, peer_status);
+  fps = 0;
+  start_encoder();
+  start_peer();
+  pass(30s);
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  EXPECT_THAT(diagnose(*watch).findings[1].text,
+              HasSubstr("Encoder 2 leads. The standby, encoder 1, is ready."));
+  peer.reset();
+  status.leads = true;
+  fps = 32;
+  pass(20s);
+  EXPECT_THAT(ever_blamed, always("encoder warning: Encoder 1 leads. It took over"));
+}
+
+// This encoder leads, and the other stands by.
+class PairTest : public DiagnosisTest {
+ protected:
+  PairTest() {
+    has_peer = true;
+    start_encoder();
+    start_peer();
+    pass(10s);
+  }
+
+  void swap_roles() {
+    std::swap(status.leads, peer_status.leads);
+    std::swap(status.ready, peer_status.ready);
+    fps = status.leads ? 32 : 0;
+  }
+};
+
+TEST_F(PairTest, AStandbyWithNoSourceIsAWarningOnBothPages) {
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_standby_ready 1\n"));
+  peer_status.source = SourceState::kNotStarted;
+  pass(7s);
+  EXPECT_THAT(blamed(), only("encoder warning: Encoder 1 leads. The standby, encoder 2, has no source"));
+  EXPECT_FALSE(is_well());
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_standby_ready 0\n"));
+  swap_roles();
+  peer_status.source = SourceState::kLive;
+  status.source = SourceState::kDisconnected;
+  pass(7s);
+  EXPECT_THAT(blamed(), only("The standby, encoder 1, has no source"));
+  EXPECT_FALSE(is_well());
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_standby_ready 0\n"));
+}
+
+TEST_F(PairTest, BlockedKeysAreAFaultOfTheEncoderAndLeaveNoCapacity) {
+  status.keys_blocked = true;
+  pass(1s);
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("encoder bad"), HasSubstr("`holdfast declare-dead 2`")),
+                                    HasSubstr("capacity bad: 200 free seats. Nobody can take one")));
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_keys_blocked 1\n"));
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(PairTest, VotersThatDifferAreAFaultOnEitherEncodersWord) {
+  peer_status.voters_differ = true;
+  pass(1s);
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("encoder bad"), HasSubstr("different voters"))));
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_voters_differ 1\n"));
+}
+
+TEST_F(PairTest, AWrongPictureIsOnBothPagesForAMinute) {
+  status.wrong_pictures = 2;
+  pass(50s);
+  EXPECT_THAT(blamed(), only("found 2 wrong pictures"));
+  pass(15s);
+  EXPECT_THAT(blamed(), IsEmpty());
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_wrong_pictures_total 2\n"));
+  swap_roles();
+  peer_status.wrong_pictures = 1;
+  pass(2s);
+  EXPECT_THAT(blamed(), only("found 1 wrong picture,"));
+}
+
+TEST_F(PairTest, AStandbyWhoseSourceAloneLacksSoundIsAWarning) {
+  sound.state = SoundState::kHeard;
+  peers_sound.state = SoundState::kAbsent;
+  pass(2s);
+  EXPECT_THAT(
+      blamed(),
+      only("encoder warning: Encoder 1 leads. The standby, encoder 2, is ready. Its source has no sound"));
+}
+
+TEST_F(PairTest, AStandbysChartsShowTheLeadersStreamAndAGapForWhatItDidNotKnow) {
+  swap_roles();
+  pass(5s);
+  peer.reset();
+  pass(2s);
+  const nlohmann::json shown = status_json()["history"]["fps"];
+  EXPECT_EQ(shown.size(), 17);
+  EXPECT_THAT(std::vector(shown.begin(), shown.end() - 2), Each(32));
+  EXPECT_THAT(std::vector(shown.end() - 2, shown.end()), Each(nlohmann::json()));
+}
+
+TEST_F(PairTest, EachLinksToTheOthersPageWhereABrowserCouldReachIt) {
+  const auto other_at = [&](const std::string& listen, const std::string& host) {
+    peer->set_admin_address(listen);
+    pass(1s);
+    return status_json(host)["encoder"]["other"];
+  };
+  EXPECT_EQ(status_json()["encoder"]["leader"], 1);
+  EXPECT_EQ(other_at("0.0.0.0:7401", "b.example.edu")["page"], "http://b.example.edu:7401/");
+  EXPECT_EQ(other_at("127.0.0.1:7399", "127.0.0.1")["page"], "http://127.0.0.1:7399/");
+  EXPECT_EQ(other_at("127.0.0.1:7401", "b.example.edu")["page"], nullptr);
+}
+
+}  // namespace
+}  // namespace holdfast

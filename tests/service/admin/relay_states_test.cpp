@@ -1,0 +1,154 @@
+// What is said of a relay that pauses, dies, drains, restarts or is cut off.
+#include "staged_fleet.h"
+
+namespace holdfast {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST_F(DiagnosisTest, BlamesOnlyTheRelayThatPaused) {
+  relays[2].runs = false;
+  pass(1s);
+  relays[2].runs = true;
+  relays[2].status.census.frozen = 50;
+  relays[1].status.census.frozen = 30;
+  thaw();
+  EXPECT_THAT(ever_blamed,
+              always("relays warning: 4 relays attached. Relay 2 (paused): Its process stood still for 1 s"));
+  pass(kFaultMemory);
+  EXPECT_THAT(blamed(), IsEmpty());
+}
+
+TEST_F(DiagnosisTest, BlamesOnlyTheDeadRelayThoughItsViewersTellOfTheirFreezesFirst) {
+  relays[3].runs = false;
+  relays[0].status.census = {.viewers = 100, .members = 50, .on_poor_links = 40, .frozen = 50};
+  thaw();
+  EXPECT_THAT(ever_blamed, always("relays warning: 3 of 4 relays attached. Relay 3 (down)"));
+  EXPECT_EQ(watch->census().viewers, 200);
+}
+
+TEST_F(DiagnosisTest, BlamesARelayWhoseUplinkFlaps) {
+  for (int round = 0; round < 5; ++round) {
+    relays[1].status.starved = true;
+    pass(1s);
+    relays[1].status.starved = false;
+    relays[1].status.census.frozen = 50;
+    pass(2s);
+  }
+  EXPECT_THAT(ever_blamed, always("Relay 1 (interrupted): It was cut off"));
+}
+
+TEST_F(DiagnosisTest, BlamesARelayThatHadToLeaveAParentWhichRuns) {
+  ++relays[1].status.failed_parents;
+  pass(5s);
+  EXPECT_THAT(ever_blamed, always("Relay 1 (interrupted)"));
+}
+
+TEST_F(DiagnosisTest, BlamesADeadHubAndNotTheRelaysThatItStarved) {
+  relays[0].runs = false;
+  relays[1].status.starved = true;
+  pass(2s);
+  relays[1].status.starved = false;
+  pass(20s);
+  start_relay(0);
+  pass(10s);
+  EXPECT_THAT(ever_blamed, always("Relay 0 ("));
+  EXPECT_EQ(state_of(0), "restarted");
+  EXPECT_EQ(state_of(1), "good");
+}
+
+TEST_F(DiagnosisTest, AListedRelayIsMissingUntilItIsBack) {
+  relays[3].runs = false;
+  pass(7200s);
+  EXPECT_THAT(blamed(), only("Relay 3 (down): Not heard for 2 h, and last seen with 50 viewers"));
+  start_encoder();
+  pass(10s);
+  EXPECT_THAT(blamed(), only("Relay 3 (down): Not heard since the encoder started"));
+  EXPECT_FALSE(is_well());
+  start_relay(3);
+  pass(2s);
+  EXPECT_THAT(blamed(), IsEmpty());
+  EXPECT_TRUE(is_well());
+}
+
+TEST_F(DiagnosisTest, AnUnlistedRelayIsKnownAgainByItsAddressAndForgottenOnceDrained) {
+  listed.clear();
+  start_encoder();
+  pass(10s);
+  relays[3].runs = false;
+  pass(5s);
+  start_relay(3, 777);
+  pass(2s);
+  EXPECT_EQ(watch->relays().size(), 4);
+  EXPECT_EQ(state_of(777), "restarted");
+  relays[3].status.draining = true;
+  pass(1s);
+  relays[3].runs = false;
+  pass(70s);
+  EXPECT_EQ(watch->relays().size(), 3);
+  EXPECT_TRUE(is_well());
+}
+
+TEST_F(DiagnosisTest, ADrainIsNoFaultAndTheNewestFaultComesFirst) {
+  relays[1].status.draining = true;
+  pass(2s);
+  EXPECT_EQ(state_of(1), "draining");
+  relays[1].status.census = {};
+  pass(1s);
+  relays[1].status.draining = false;
+  start_relay(1);
+  pass(5s);
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  for (const std::uint32_t id : {0, 3}) {
+    relays[id].runs = false;
+    pass(5s);
+  }
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("Relay 3 (down)"), HasSubstr("trouble: relay 0."))));
+}
+
+TEST_F(DiagnosisTest, SaysHowManyViewersADrainThatWasCutShortDropped) {
+  relays[1].status.draining = true;
+  relays[1].status.census = {.viewers = 12, .members = 12};
+  pass(2s);
+  relays[1].runs = false;
+  pass(5s);
+  EXPECT_THAT(blamed(), only("Relay 1 (stopped): It stopped in mid-drain 5 s ago, and dropped 12 viewers."));
+  relays[1].status.draining = false;
+  start_relay(1);
+  pass(5s);
+  EXPECT_THAT(blamed(), only("Relay 1 (restarted): It dropped 12 viewers in mid-drain"));
+}
+
+TEST_F(DiagnosisTest, NamesTheVersionOfARelayThatSpeaksAnotherProtocol) {
+  for (StagedRelay& relay : relays) relay.runs = false;
+  start_encoder();
+  wire::Writer datagram;
+  datagram.fixed(SessionId{});
+  // As protocols 1 and 2 have it: a nonce, the stream "a", relay 2, no site, and a role.
+  datagram.rest(Bytes{wire::Attach::kType, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 'a', 2, 0, 0});
+  for (int second = 0; second < 8; ++second) {
+    EXPECT_FALSE(keeper->on_datagram(now, {}, datagram.view())) << "the core must refuse it";
+    pass(1s);
+  }
+  EXPECT_EQ(state_of(2), "rejected");
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("relays bad: Refused for its version: relay 2"),
+                                          HasSubstr("protocol 1"), testing::Not(HasSubstr("secret")))));
+}
+
+TEST_F(DiagnosisTest, TotalsSurviveARelaysRestart) {
+  relays[0].status.own.freezes = 9;
+  pass(2s);
+  relays[0].status.own.freezes = 0;
+  start_relay(0);
+  pass(2s);
+  relays[0].status.own.freezes = 2;
+  pass(400s);
+  EXPECT_EQ(watch->freezes(), 11);
+  EXPECT_EQ(watch->history().size(), 300);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,136 @@
+// Whose link is named when viewers suffer: the students', a relay's or the leader's.
+#include "staged_fleet.h"
+
+namespace holdfast {
+namespace {
+
+using testing::IsEmpty;
+
+TEST_F(DiagnosisTest, BlamesARelayWhoseViewersSufferOnCleanLinks) {
+  relays[2].status.census.frozen = 30;
+  pass(6s);
+  EXPECT_THAT(ever_blamed, always("relays warning: 4 relays attached. Relay 2 (slow)"));
+  relays[2].status.census.members = 0;
+  pass(9s);
+  EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. Relay 2 (slow): Most of its viewers trail"));
+}
+
+TEST_F(DiagnosisTest, BlamesTheWiFiWhenTheSameViewersLosePackets) {
+  relays[2].status.census.on_poor_links = 40;
+  relays[2].status.census.frozen = 50;
+  pass(6s);
+  EXPECT_THAT(blamed(), only("links bad"));
+  EXPECT_THAT(blamed(), only("Most are at south"));
+}
+
+TEST_F(DiagnosisTest, BlamesLinksThatLookCleanOnlyForFreezesThatGoOn) {
+  freeze_everyone();
+  thaw();
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  freeze_everyone();
+  pass(20s);
+  EXPECT_THAT(ever_blamed, always("links warning"));
+}
+
+TEST_F(DiagnosisTest, OneViewerWhoKeepsFreezingIsNoEvidenceAgainstItsRelay) {
+  for_all([](RelayStatus& relay) { relay.census = {.viewers = 4, .members = 4}; });
+  relays[1].status.census = {.viewers = 4, .members = 4, .on_websocket = 1, .on_poor_links = 1, .frozen = 1};
+  for (int second = 0; second < 20; ++second) {
+    relays[1].status.own.freezes += 2;
+    pass(1s);
+  }
+  EXPECT_THAT(ever_blamed, always("links warning: 1 of 16 viewers on poor links"));
+}
+
+TEST_F(DiagnosisTest, TellsOneRelaysLinkFromTheEncoders) {
+  relays[1].status.uplink_loss = 0.2;
+  pass(5s);
+  EXPECT_THAT(blamed(), only("Relay 1 (lossy): Its link from the encoder loses 20%"));
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0.2; });
+  pass(5s);
+  EXPECT_THAT(blamed(), only("encoder bad: Every relay loses packets"));
+}
+
+TEST_F(DiagnosisTest, LossThatAllShareIsTheEncodersThoughItComesAndGoesUnevenly) {
+  relays[1].status.uplink_loss = 0.7;
+  pass(1s);
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0.7; });
+  pass(10s);
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0.07; });
+  relays[2].status.uplink_loss = 0.04;
+  pass(2s);
+  EXPECT_THAT(ever_blamed, always("encoder bad: Every relay loses packets"));
+}
+
+TEST_F(DiagnosisTest, NamesTheLinksOfViewersWhoAreFarOrOnThinLinks) {
+  relays[1].status.census = {.viewers = 4, .on_poor_links = 4, .on_slow_links = 4};
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("links warning: 4 of 154 viewers on poor links"));
+  EXPECT_THAT(blamed(), only("4 have a round trip over 300 ms, or under 1 Mbit/s"));
+}
+
+TEST_F(DiagnosisTest, NamesARelaysFullLinkAndNotItsStudents) {
+  relays[1].queues.outward = 80ms;
+  relays[1].status.census = {.viewers = 50, .on_poor_links = 50, .frozen = 50, .on_slow_links = 50};
+  pass(40s);
+  EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. Relay 1 (congested): Its own link is full"));
+  relays[1].queues = {};
+  relays[1].status.census = {.viewers = 5, .members = 5};
+  pass(20s);
+  EXPECT_THAT(blamed(),
+              only("relays warning: 4 relays attached. Relay 1 (congested): Its own link was full"));
+  EXPECT_THAT(ever_blamed, always("Relay 1 (congested)"));
+}
+
+TEST_F(DiagnosisTest, AShortQueueIsTheRelaysFaultIfItsViewersLinksTurnPoorJustThen) {
+  relays[1].queues.outward = 100ms;
+  relays[1].status.census = {.viewers = 50, .members = 50, .on_poor_links = 50, .frozen = 50};
+  pass(1s);
+  relays[1].queues = {};
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("relays warning: 4 relays attached. Relay 1 (congested)"));
+  pass(kFaultMemory);
+  relays[1].queues.outward = 100ms;
+  pass(500ms);
+  relays[1].queues = {};
+  pass(5s);
+  EXPECT_THAT(blamed(), only("links bad")) << "links that were poor long before are not its fault";
+}
+
+TEST_F(DiagnosisTest, HeartbeatsThatWaitedForAPausedEncoderAreNoQueue) {
+  heartbeats.clear();
+  encoder_runs = false;
+  pass(9s);
+  replay_heartbeats();
+  encoder_runs = true;
+  freeze_everyone();
+  thaw();
+  EXPECT_THAT(ever_blamed, always("This encoder"));
+}
+
+TEST_F(DiagnosisTest, ALongerRouteThatHarmsNobodyIsNoFault) {
+  relays[1].queues = {40ms, 40ms};
+  pass(30s);
+  EXPECT_THAT(ever_blamed, IsEmpty());
+}
+
+TEST_F(DiagnosisTest, TellsAFullLinkToOneRelayFromTheLeadersOwn) {
+  relays[1].queues.inward = 100ms;
+  relays[1].status.uplink_loss = 0.5;
+  pass(10s);
+  EXPECT_THAT(ever_blamed, always("Relay 1 (congested): The link from the encoder to it is full"));
+  start_fleet(4);
+  ever_blamed.clear();
+  relays[0].queues.inward = 100ms;
+  relays[0].status.uplink_loss = 0.8;
+  pass(1s);
+  for (StagedRelay& relay : relays) relay.queues.inward = 100ms;
+  relays[1].status.attached = false;
+  freeze_everyone();
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("The leader's own link is full"));
+  EXPECT_THAT(blamed(), only("encoder bad"));
+}
+
+}  // namespace
+}  // namespace holdfast
