@@ -164,6 +164,9 @@ void Fleet::take_parents_word(const ScannedLog& parent) {
       session->ended = std::min(session->ended, event.at);
     } else if (event.kind == EventKind::kReportHeard) {
       session->heard = {std::min(session->heard.from, event.at), std::max(session->heard.until, event.at)};
+      if (const auto report = session->reports.find(event.report); report != session->reports.end()) {
+        report->second.heard = std::min(report->second.heard, event.at);
+      }
     }
   }
 }

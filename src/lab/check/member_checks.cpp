@@ -79,7 +79,8 @@ class CountingJudge {
     const TrueTime last_heard = std::max(session.heard.until, session.attached);
     // A relay demotes its members and ends their session in any order.
     if (session.heard_again - last_heard > allowed && session.ended != kForever &&
-        session.ended <= membership.span.until + kSameMoment && !is_drained(membership, trace)) {
+        session.ended <= membership.span.until + kSameMoment && !had_left(membership) &&
+        !is_drained(membership, trace)) {
       since =
           std::min(since, session.died <= session.ended ? session.died : std::min(last_heard, session.ended));
       for (const Block& block : evidence_.fleet.report_blocks_of(session.relay)) {
@@ -89,6 +90,15 @@ class CountingJudge {
       }
     }
     return since;
+  }
+
+  // The parent had heard a view without it while the session still lived, so it was not there to be dropped.
+  [[nodiscard]] bool had_left(const Membership& membership) const {
+    const Session& session = *membership.session;
+    return std::ranges::any_of(session.reports, [&](const auto& entry) {
+      return entry.second.view >= membership.end_view &&
+             entry.second.heard < session.ended + evidence_.clock_error;
+    });
   }
 
   static bool is_member_elsewhere(const Life& life, const Trace& here, TrueTime at) {

@@ -106,7 +106,7 @@ class LogScan {
   void take_from_parent(TrueTime at, const Event& event) {
     if (event.kind == EventKind::kSessionGranted || event.kind == EventKind::kSessionEnded ||
         event.kind == EventKind::kReportHeard) {
-      out_.as_parent.push_back({at, event.session, event.kind});
+      out_.as_parent.push_back({at, event.session, event.report, event.kind});
     }
   }
 

@@ -69,6 +69,7 @@ struct Trace {
 struct SentReport {
   TrueTime at{};
   std::uint32_t view = 0;
+  TrueTime heard = kForever;
   std::vector<Citation> cited;
 };
 
@@ -96,6 +97,7 @@ struct Session {
 struct ParentEvent {
   TrueTime at{};
   SessionId session{};
+  std::uint32_t report = 0;
   EventKind kind{};
 };
 

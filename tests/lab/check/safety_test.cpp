@@ -239,6 +239,15 @@ TEST_F(Safety, AViewerDroppedWithItsRelayNeedsAKeyWhateverThatRelaySays) {
   EXPECT_EQ(judge().violations(Rule::kNoKey), 1U);
 }
 
+TEST_F(Safety, AViewerWhoseDemotionWasHeardBeforeTheKillIsNotDropped) {
+  fail_over();
+  add(kRelay0, 4950ms, {.kind = kDemoted, .viewer = kAnn, .session = kSession0, .view = 148});
+  add(kRelay0, 4950ms, {.kind = kReportSent, .session = kSession0, .report = 148, .view = 148});
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 1U) << "the encoder still counted it";
+  add(kEncoder, 4952ms, {.kind = kReportHeard, .session = kSession0, .report = 148});
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
+}
+
 TEST_F(Safety, ADrainIsNoFaultAndNeedsNoKey) {
   fail_over();
   faults.clear();
