@@ -30,6 +30,7 @@ include(cmake/install.cmake)
 include(cmake/embed.cmake)
 include(cmake/libaom.cmake)
 include(cmake/decoders.cmake)
+include(cmake/wasm.cmake)
 include(cmake/layers.cmake)
 include(cmake/targets.cmake)
 

@@ -1,30 +1,40 @@
-# Sets dav1d_wasm and opus_wasm: the player's own decoders, as the npm package ogv builds them.
-# web/src/worker/ogv.ts knows the short names of this build's imports and exports.
+# Fetches what the player's own decoders are made from, and sets dav1d_wasm and opus_wasm.
+# src/apps/dav1d_wasm builds dav1d from Debian's source. libopus comes built, in the npm package ogv, and
+# web/src/worker/opus_decoder.ts knows the short names of that build's imports and exports.
+set(dav1d_version 1.0.0)
+set(dav1d_sha256 51737db7e4897e599684f873a4725176dd3c779e639411d7c4fce134bb5ebb82)
+set(dav1d_root ${CMAKE_BINARY_DIR}/dav1d-${dav1d_version})
+set(dav1d_source ${dav1d_root}/dav1d-${dav1d_version})
+set(dav1d_wasm ${CMAKE_BINARY_DIR}/web/dav1d.wasm)
+
 set(ogv_version 1.9.0)
 set(ogv_sha256 f2cc2d3830a74743944af2cbf0aba6a7c2316fb1824a0306c66c656afde00c97)
 set(ogv_root ${CMAKE_BINARY_DIR}/ogv-${ogv_version})
 set(ogv_files ${ogv_root}/package/dist)
-set(dav1d_wasm ${ogv_files}/ogv-decoder-video-av1-simd-wasm.wasm)
 set(opus_wasm ${ogv_files}/ogv-decoder-audio-opus-wasm.wasm)
 
-function(holdfast_fetch_ogv)
-  set(archive ${ogv_root}/ogv-${ogv_version}.tgz)
-  file(MAKE_DIRECTORY ${ogv_root})
-  execute_process(
-    COMMAND npm pack --silent --fetch-retry-mintimeout 1000 --fetch-retry-maxtimeout 3000 ogv@${ogv_version}
-    WORKING_DIRECTORY ${ogv_root} TIMEOUT 180 OUTPUT_QUIET)
+# Unpacks `archive` into its own folder, if the command that follows puts it there.
+function(holdfast_fetch archive sha256)
+  cmake_path(GET archive PARENT_PATH folder)
+  file(MAKE_DIRECTORY ${folder})
+  execute_process(COMMAND ${ARGN} WORKING_DIRECTORY ${folder} TIMEOUT 180 OUTPUT_QUIET)
   if(NOT EXISTS ${archive})
     return()
   endif()
   file(SHA256 ${archive} found)
-  if(NOT found STREQUAL ogv_sha256)
-    message(FATAL_ERROR "${archive} has the SHA-256 ${found}, and not ${ogv_sha256}")
+  if(NOT found STREQUAL sha256)
+    message(FATAL_ERROR "${archive} has the SHA-256 ${found}, and not ${sha256}")
   endif()
-  file(ARCHIVE_EXTRACT INPUT ${archive} DESTINATION ${ogv_root} TOUCH)
+  file(ARCHIVE_EXTRACT INPUT ${archive} DESTINATION ${folder} TOUCH)
 endfunction()
 
-if(NOT EXISTS ${dav1d_wasm})
-  holdfast_fetch_ogv()
+if(NOT EXISTS ${dav1d_source})
+  holdfast_fetch(${dav1d_root}/dav1d_${dav1d_version}.orig.tar.xz ${dav1d_sha256}
+    ${PROJECT_SOURCE_DIR}/tools/debian_source.sh dav1d)
+endif()
+if(NOT EXISTS ${opus_wasm})
+  holdfast_fetch(${ogv_root}/ogv-${ogv_version}.tgz ${ogv_sha256}
+    npm pack --silent --fetch-retry-mintimeout 1000 --fetch-retry-maxtimeout 3000 ogv@${ogv_version})
 endif()
 
 # What a relay serves as /licenses.txt.
@@ -37,22 +47,32 @@ function(holdfast_add_notice title file)
 endfunction()
 holdfast_add_notice("Holdfast" ${PROJECT_SOURCE_DIR}/LICENSE)
 
-if(EXISTS ${dav1d_wasm})
+# A host that cannot fetch a decoder must still be able to build. Its relays say that they lack the file.
+set(absent_decoder ${CMAKE_BINARY_DIR}/absent-decoder)
+file(CONFIGURE OUTPUT ${absent_decoder} CONTENT "")
+
+if(EXISTS ${dav1d_source})
+  holdfast_install_in_both(FILES ${dav1d_source}/COPYING DESTINATION share/doc/holdfast RENAME copyright.dav1d)
+  holdfast_add_notice(dav1d ${dav1d_source}/COPYING)
+else()
+  list(APPEND holdfast_lacks "the source of dav1d could not be had from Debian")
+  message(WARNING "The source of dav1d could not be had from Debian 12, so this build cannot be packaged. "
+    "Browsers without AV1 in WebCodecs, as most Apple devices are, will not be able to watch.")
+  set(dav1d_wasm ${absent_decoder})
+endif()
+
+if(EXISTS ${opus_wasm})
   holdfast_install_in_both(FILES ${ogv_files}/COPYING DESTINATION share/doc/holdfast RENAME copyright.ogv)
   holdfast_add_notice("ogv.js" ${ogv_files}/COPYING)
-  foreach(library ogg opus dav1d)
+  foreach(library ogg opus)
     holdfast_install_in_both(FILES ${ogv_files}/COPYING-${library}.txt DESTINATION share/doc/holdfast RENAME copyright.${library})
     holdfast_add_notice(${library} ${ogv_files}/COPYING-${library}.txt)
   endforeach()
 else()
-  # A host that reaches only Debian's packages must still be able to build.
-  list(APPEND holdfast_lacks "the player's decoders could not be had from npm")
-  message(WARNING "ogv ${ogv_version} could not be had from npm, so this build's player has no decoders of its own, "
-    "and it cannot be packaged. "
-    "Browsers without AV1 in WebCodecs, as most Apple devices are, will not be able to watch.")
-  set(dav1d_wasm ${ogv_root}/absent)
-  set(opus_wasm ${ogv_root}/absent)
-  file(CONFIGURE OUTPUT ${ogv_root}/absent CONTENT "")
+  list(APPEND holdfast_lacks "the player's decoder of sound could not be had from npm")
+  message(WARNING "ogv ${ogv_version} could not be had from npm, so this build cannot be packaged. "
+    "Browsers without Opus in WebCodecs, as Safari before 26 is, will have no sound.")
+  set(opus_wasm ${absent_decoder})
 endif()
 
 # The patent grant for AV1 holds only where this text goes with libaom and dav1d.

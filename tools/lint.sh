@@ -22,8 +22,8 @@ if printf '%s\n' "${files[@]}" | grep -E '\.ts$' >/dev/null; then
   { [[ -d web/node_modules ]] || npm --prefix web ci; } &&
     npm --prefix web run --silent lint && npm --prefix web run --silent typecheck || status=1
 fi
-# src/apps/wasm is compiled apart, for another target.
-mapfile -t files < <(printf '%s\n' "${files[@]}" | grep -v '^src/apps/wasm/')
+# WebAssembly is compiled apart, for another target.
+mapfile -t files < <(printf '%s\n' "${files[@]}" | grep -v '^src/apps/[^/]*wasm/')
 lint '\.cpp$' -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 -p build --quiet --extra-arg=-fno-caret-diagnostics \
   --extra-arg=-Wno-unknown-warning-option
 exit "$status"

@@ -18,7 +18,8 @@ class LayersTest(unittest.TestCase):
         for name in ("CHANGELOG.md", "CMakeLists.txt", "LICENSE", "cmake", "packaging", "third_party", "tools", "web"):
             (cls.root / name).symlink_to(SOURCE / name)
         # The build goes on without what it would download.
-        (cls.root / "npm").symlink_to(shutil.which("false"))
+        for client in ("npm", "apt-get"):
+            (cls.root / client).symlink_to(shutil.which("false"))
         cls.configure().check_returncode()
 
     @classmethod

@@ -35,12 +35,13 @@ class InstallTest(ProcessTest):
                 self.assertIn(notice.read_text(), notices)
 
     def test_a_build_that_could_fetch_nothing_goes_on_but_cannot_be_packaged(self):
-        (self.folder / "npm").symlink_to(shutil.which("false"))
+        for client in ("npm", "apt-get"):
+            (self.folder / client).symlink_to(shutil.which("false"))
         offline = os.environ | {"PATH": f"{self.folder}:{os.environ['PATH']}"}
         build = self.folder / "offline"
         self.run_to_end("cmake", "-S", SOURCE, "-B", build, "-G", "Ninja", "-DBUILD_TESTING=OFF", env=offline)
         refusal = " ".join(self.run_to_end("cpack", cwd=build, code=1).split())
-        self.assertRegex(refusal, "cannot be packaged: libaom .* the player's decoders")
+        self.assertRegex(refusal, "cannot be packaged: libaom .* dav1d .* the player's decoder of sound")
         self.assertEqual(list(build.glob("*.deb")), [])
 
     def test_a_relays_host_needs_few_libraries_and_no_codec(self):

@@ -1,6 +1,6 @@
 // Turns the core's Opus packets into samples.
 import type { Sound } from "../terms";
-import { AbsentDecoder } from "./ogv";
+import { NotFound } from "./download";
 import { loadOpus } from "./opus_decoder";
 import type { DecodeOpus } from "./opus_decoder";
 
@@ -90,7 +90,7 @@ export class Audio {
     try {
       this.ownDecoder = await loadOpus();
     } catch (error) {
-      if (error instanceof AbsentDecoder) this.listener.unsupported();
+      if (error instanceof NotFound) this.listener.unsupported();
       else setTimeout(() => (this.isFetching = false), refetchMs);
     }
   }

@@ -43,7 +43,7 @@ export function takeHashes(tab) {
   });
 }
 
-function readIvf(file) {
+export function readIvf(file) {
   const bytes = readFileSync(file);
   const frames = [];
   for (let at = 32; at + 12 <= bytes.length; at += 12 + bytes.readUInt32LE(at)) {
