@@ -131,10 +131,11 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
 
 void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
   if (links_.all().size() >= kMaxLinks) {
-    // Abandoning a WebTransport handshake is what browsers punish, so those go last.
+    // Abandoning a WebTransport handshake is what browsers punish, so those go late. A request goes later
+    // still, since a paused relay may have the viewer's seat on that connection.
     links_.close(*std::ranges::min_element(links_.all(), {}, [](const Link& link) {
       const bool is_costly = link.state == State::kDialing && link.carrier == kWebTransport;
-      return std::tuple(link.state == State::kSeated, is_costly, link.heard_at);
+      return std::tuple(link.state == State::kSeated, link.state == State::kAsking, is_costly, link.heard_at);
     }));
   }
   const ContactBook::Entry known = contacts_.renewed(contact);

@@ -375,10 +375,11 @@ void Links::ask_next(Instant now) {
       waiting.push_back(&link);
   }
   if (set_.feeder() != nullptr) {
+    // The counter was heard a moment ago, and any other may have stopped since its last ping.
     std::ranges::stable_sort(waiting, {}, [&](const Link* link) {
       const bool is_overdue = link->unanswered_since < now - link->round_trip * 5 / 4;
       return std::tuple(!link->answers(now), is_overdue, !link->is_ready, link->carrier,
-                        link->site != home_site_, link->round_trip);
+                        link->site != home_site_, !counter_.is_at(*link), link->round_trip);
     });
   }
   for (Link* next : waiting) {
