@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
+#include "core/base/ids.h"
 #include "core/base/terms.h"
 
 namespace holdfast::inline core {
@@ -37,6 +39,9 @@ constexpr std::string_view how_to_raise(RefusalReason limit) {
 
 // A relay and all its descendants, summed.
 struct Load {
+  // How many of each list a message carries.
+  static constexpr std::size_t kMaxListed = 4;
+
   std::uint32_t relays = 0;
   std::uint32_t members = 0;
   std::uint32_t guests = 0;
@@ -48,7 +53,11 @@ struct Load {
   // Relays whose limit is their egress, or their CPU. That of the rest is max_viewers.
   std::uint32_t egress_bound = 0;
   std::uint32_t cpu_bound = 0;
-  std::uint32_t overloaded = 0;  // relays that leave frames out, because they cannot keep up
+  std::uint32_t overloaded = 0;          // relays that leave frames out, because they cannot keep up
+  std::uint32_t lent = 0;                // seats of viewers that have their own elsewhere
+  std::vector<RelayId> first_with_room;  // the lowest ids of the relays that have a free seat, in order
+  // Marks of passes that are counted in `displaced`. One that two relays name is counted once.
+  std::vector<std::uint32_t> claims;
 };
 
 }  // namespace holdfast::inline core

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/saturating.h"
 #include "core/wire/server_messages.h"
 
 namespace holdfast::inline core {
@@ -23,6 +24,13 @@ inline wire::Holdings merge(wire::Holdings left, const wire::Holdings& right) {
   return left;
 }
 
+// Cuts one of a Load's lists to what a message carries.
+void keep_lowest(auto& list) {
+  std::ranges::sort(list);
+  list.erase(std::ranges::unique(list).begin(), list.end());
+  list.resize(std::min(list.size(), Load::kMaxListed));
+}
+
 inline Load& operator+=(Load& sum, const Load& more) {
   sum.relays += more.relays;
   sum.members += more.members;
@@ -35,6 +43,17 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.egress_bound += more.egress_bound;
   sum.cpu_bound += more.cpu_bound;
   sum.overloaded += more.overloaded;
+  sum.lent += more.lent;
+  sum.first_with_room.insert(sum.first_with_room.end(), more.first_with_room.begin(),
+                             more.first_with_room.end());
+  keep_lowest(sum.first_with_room);
+  for (const std::uint32_t mark : more.claims) {
+    if (std::ranges::find(sum.claims, mark) == sum.claims.end()) {
+      sum.claims.push_back(mark);
+    } else {
+      sum.displaced = minus_or_zero(sum.displaced, 1);
+    }
+  }
   return sum;
 }
 

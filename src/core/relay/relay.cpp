@@ -197,6 +197,7 @@ class Relay::Core final : private Uplink::Listener {
                         .load = children_.load(now),
                         .takes_children = admission_.has_room_for_child(viewers_.seats().size())};
     report.load += own_load(now);
+    keep_lowest(report.load.claims);
     last_report_at_ = now;
     uplink_.send_report(now, std::move(report), membership_.view(), tally.cited.size(),
                         [&] { children_.record_citations(tally); });
@@ -208,6 +209,7 @@ class Relay::Core final : private Uplink::Listener {
     for (const Seat* seat : viewers_.seats()) {
       ++(seat->attendee().is_member_anywhere() ? load.members : load.guests);
       if (seat->path().whole_loss() > 0.05) ++load.lossy;
+      if (!seat->gate().report().settled) ++load.lent;
     }
     return load;
   }

@@ -101,6 +101,8 @@ void load_fields(auto& io, auto& load) {
   io.number(load.egress_bound);
   io.number(load.cpu_bound);
   io.number(load.overloaded);
+  io.number(load.lent);
+  io.list(load.first_with_room, Load::kMaxListed, [&](auto& relay) { io.number(relay); });
 }
 
 // What an encoder has to show, from the worst to the best. A live source is kMoving even while its screen
@@ -252,6 +254,7 @@ struct Report {
     io.number(self.holdings.slowest);
     io.duration(self.holdings.staleness);
     load_fields(io, self.load);
+    io.list(self.load.claims, Load::kMaxListed, [&](auto& mark) { io.fixed(mark); });
   }
 };
 

@@ -116,6 +116,41 @@ TEST_F(SeatPasses, ThatAreCopiedTakeNothingFromAPageThatRuns) {
   EXPECT_TRUE(fleet.events(EventKind::kReleased, began).empty());
 }
 
+TEST_F(SeatPasses, HoldOneSeatThoughShownAtEveryRelay) {
+  std::vector<std::size_t> relays{kFull, kRoomy};
+  while (relays.size() < 10)
+    relays.push_back(fleet.add_relay(relays.size() % 2 * kRoomy, {.max_viewers = 1}));
+  fleet.relay(kRoomy).set_cpu_budget({.seats = 1});
+  fleet.run(8s);
+  for (const std::size_t relay : relays) say(connect(relay), fleet.viewer(0).pass(), true);
+  EXPECT_EQ(held(), 1U);
+
+  // Nine seats are free, one at each relay. The first of those relays holds its own.
+  for (const std::size_t relay : relays) fleet.add_viewer(relay);
+  fleet.run(3s);
+  EXPECT_EQ(status().fleet.free_seats, 1U);
+  EXPECT_EQ(fleet.relay(kRoomy).status(fleet.now()).own.free_seats, 1U);
+}
+
+TEST(ASeatThatIsLent, IsWaitedForAndNotRefused) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_relay(0, {.max_viewers = 1});
+  fleet.add_relay(0, {.max_viewers = 1});
+  fleet.add_viewer(1);
+  fleet.run(8s);
+  fleet.tamper = [](Packet& packet) {
+    return packet.hop != Hop::kToViewer || packet.from != 1 || packet.bytes[0] != wire::Piece::kType;
+  };
+  fleet.run(400ms);
+  ASSERT_EQ(fleet.encoder().status(fleet.now()).fleet.free_seats, 0U);
+  const std::size_t newcomer = fleet.add_viewer(1);
+  fleet.run(100ms);
+  fleet.tamper = [](Packet& /*packet*/) { return true; };
+  fleet.run(2s);
+  EXPECT_TRUE(fleet.events(EventKind::kRefused).empty());
+  EXPECT_TRUE(fleet.viewer(newcomer).status(fleet.now()).seated);
+}
+
 TEST(ARelayWithNoSeats, RedirectsAndIsNeverOffered) {
   MiniFleet fleet(steady_screen(4000));
   const std::size_t voter = fleet.add_relay(0, {.max_viewers = 0});

@@ -81,6 +81,33 @@ TEST(Message, WithAFieldPastItsLimitIsRefused) {
       is_read<wire::Refusal>(Bytes{wire::Refusal::kType, raw(RefusalReason::kUnavailable) + 1, 0, 0}));
 }
 
+TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
+  const FrameId frame = frame_id(Term{7 * 86'400 * 20}, 7 * 86'400 * 60);
+  constexpr std::uint32_t kRelays = 10'000;
+  constexpr std::uint32_t kViewers = 1'000'000;
+  const wire::Report report{.number = 7 * 86'400 * 10,
+                            .stamp = 7 * 24h,
+                            .echo = 7 * 24h,
+                            .holdings = {.frames = std::vector(wire::Holdings::kMaxFrames, frame),
+                                         .slowest = frame,
+                                         .staleness = 2s},
+                            .load = {.relays = kRelays,
+                                     .members = kViewers,
+                                     .guests = kViewers,
+                                     .free_seats = 100 * kViewers,
+                                     .displaced = kViewers,
+                                     .refusals = 100 * kViewers,
+                                     .freezes = 100 * kViewers,
+                                     .lossy = kViewers,
+                                     .egress_bound = kRelays,
+                                     .cpu_bound = kRelays,
+                                     .overloaded = kRelays,
+                                     .lent = kViewers,
+                                     .first_with_room = std::vector(Load::kMaxListed, RelayId{0xfffffffe}),
+                                     .claims = std::vector<std::uint32_t>(Load::kMaxListed)}};
+  EXPECT_LE(sizeof(SessionId) + bytes_of(report).size(), 256U);
+}
+
 TEST(Message, APieceOfAWeekLongStreamFitsBetweenServers) {
   const Bytes data(wire::kMaxPieceBytes);
   const wire::Piece piece{.sequence = 7ULL * 86'400 * 10'000,

@@ -3,6 +3,7 @@
 #include <gnutls/crypto.h>
 
 #include <cstring>
+#include <utility>
 
 #include "core/base/invariant.h"
 #include "core/base/saturating.h"
@@ -151,9 +152,13 @@ Room Admission::room(std::size_t seated) const {
   const bool is_alone = fleet.relays <= 1;
   const std::uint32_t owed =
       std::max(is_alone ? 0 : fleet.displaced, reservations_.named() + kept_empty(seated));
+  // Shares are rounded up, so each relay before this one holds a seat. If those suffice, it holds none.
+  const auto before =
+      std::ranges::count_if(fleet.first_with_room, [&](RelayId id) { return id < config_.id; });
+  const std::uint32_t share = std::cmp_less(before, owed) ? share_of(owed, seated) : 0;
   return {.free_here = free_seats(seated),
-          .held_here = std::max({share_of(owed, seated), awaited(seated), kept_empty(seated)}),
-          .free_in_fleet = fleet.free_seats,
+          .held_here = std::max({share, awaited(seated), kept_empty(seated)}),
+          .free_in_fleet = fleet.free_seats + fleet.lent,
           .held_in_fleet = owed};
 }
 
@@ -166,7 +171,9 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
       .refusals = refusals_,
       .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
       .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
-      .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U};
+      .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U,
+      .first_with_room = free_seats(seated) > 0 ? std::vector{config_.id} : std::vector<RelayId>{},
+      .claims = reservations_.marks()};
 }
 
 }  // namespace holdfast::inline core

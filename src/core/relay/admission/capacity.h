@@ -28,8 +28,8 @@ Capacity capacity_of(const Limits& limits);
 
 struct Room {
   std::uint32_t free_here = 0;
-  std::uint32_t held_here = 0;  // of those, for viewers who lost their seats
-  std::uint32_t free_in_fleet = 0;
+  std::uint32_t held_here = 0;      // of those, for viewers who lost their seats
+  std::uint32_t free_in_fleet = 0;  // or only lent, so that they will soon be free
   std::uint32_t held_in_fleet = 0;
 };
 

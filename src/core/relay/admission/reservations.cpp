@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/saturating.h"
+#include "core/fleet/holdings.h"
 
 namespace holdfast::inline core {
 namespace {
@@ -78,6 +79,15 @@ void Reservations::watch_fleet(Instant now, const wire::StreamStatus* stream_sta
 bool Reservations::is_counting_returns(Instant now) const {
   const bool is_young = now - started_at_.value_or(now) < kLongestFault;
   return is_young && !knows_audience_.value_or(false) && now - returned_at_ < kBetweenReturns;
+}
+
+std::vector<std::uint32_t> Reservations::marks() const {
+  std::vector<std::uint32_t> marks;
+  marks.reserve(named_.size());
+  for (const auto& [holder, reservation] : named_)
+    marks.push_back(static_cast<std::uint32_t>(raw(holder) ^ raw(holder) >> 32));
+  keep_lowest(marks);
+  return marks;
 }
 
 // The fleet's count is a moment old, and so may lack those that are seated here.

@@ -28,6 +28,8 @@ class Reservations {
   void review(Instant now, const wire::StreamStatus* stream_status);
 
   [[nodiscard]] std::uint32_t named() const { return static_cast<std::uint32_t>(named_.size()); }
+  // For Load::claims.
+  [[nodiscard]] std::vector<std::uint32_t> marks() const;
   [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
   // Every server has restarted, so only the viewers that are still coming back know that there was an
   // audience.
