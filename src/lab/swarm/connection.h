@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <memory>
 
@@ -18,8 +17,7 @@ struct SwarmCommons {
   const World& world;
   const SwarmDirectory& directory;
   RunClock clock;
-  std::deque<ServerGate> gates;        // in the order of World::relays()
-  std::atomic<TrueTime> calm_until{};  // no fault starts before this
+  std::deque<ServerGate> gates;  // in the order of World::relays()
 };
 
 // What all the viewers of one thread share.

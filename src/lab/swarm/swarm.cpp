@@ -112,10 +112,6 @@ void Swarm::apply(const Fault& fault) {
   }
 }
 
-void Swarm::expect_calm_until(TrueTime until) {
-  state_->commons.calm_until = until;
-}
-
 SwarmStatus Swarm::status() const {
   SwarmStatus status{.threads = static_cast<unsigned>(state_->workers.size())};
   for (std::size_t viewer = 0; viewer < state_->standings.size(); ++viewer) {

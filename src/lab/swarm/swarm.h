@@ -47,8 +47,6 @@ class Swarm {
   [[nodiscard]] bool is_admitted(std::uint32_t viewer) const;
   // Of a fault on a relay, it produces the part between that relay and its viewers.
   void apply(const Fault& fault);
-  // A promise that apply() will start no fault before then, which lets the swarm work ahead.
-  void expect_calm_until(TrueTime until);
   // Throws if a thread has failed.
   [[nodiscard]] SwarmStatus status() const;
   // Stops the viewers where they stand, and notes the bytes that each was sent.

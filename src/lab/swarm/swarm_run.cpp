@@ -108,7 +108,6 @@ void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream&
                          .hub = [&] { return read_hub(world, *options.hubs); }});
   Progress meter(progress, world.end());
   while (clock.now() < world.end() && interrupt() == 0) {
-    swarm.expect_calm_until(schedule.calm_until());
     const auto faults = schedule.wait(std::min(world.end(), clock.now() + kLongestSleep));
     for (const Fault& fault : faults) swarm.apply(fault);
     for (const Fault& fault : faults) {

@@ -9,8 +9,6 @@ namespace {
 
 // Half a minute of a held stream.
 constexpr std::size_t kMaxPacketsUnderWay = 16384;
-// A packet that a relay's gate keeps this long may be overtaken.
-constexpr Duration kHeld = 2ms;
 
 // A UDP socket that the thread's loop reads for as long as it exists.
 class WatchedSocket {
@@ -132,24 +130,10 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     device_.down_bytes += packet.size();
     const TrueTime now = swarm().clock.now();
     const PacketShape shape = PacketShape::udp(packet.size());
-    for (const TrueTime leaves : gate_.send(now, shape, self())) {
-      const TrueTime at_link = leaves + propagation_;
-      if (leaves < now + kHeld && fate_is_known(at_link)) {
-        under_way_.add(device_.link.down(at_link, shape, relay_), {}, {Leg::kAtViewer, binding},
-                       pool_.copy(packet));
-      } else {
-        ++short_of_link_;
-        const Leg leg = device_.shared_link != nullptr ? Leg::kAtSharedLink : Leg::kAtLink;
-        under_way_.add(Arrivals(at_link), {}, {leg, binding}, pool_.copy(packet));
-      }
-    }
+    // The link is shared with the viewer's other connections, and must meet their packets in order of time.
+    const Leg leg = device_.shared_link != nullptr ? Leg::kAtSharedLink : Leg::kAtLink;
+    under_way_.add(gate_.send(now, shape, self()), propagation_, {leg, binding}, pool_.copy(packet));
     device_.wake_at = std::min(device_.wake_at, under_way_.next_due());
-  }
-
-  // Whether nothing can change the link, or reach it first. Asking it at once saves waking the viewer then.
-  [[nodiscard]] bool fate_is_known(TrueTime at_link) const {
-    return device_.shared_link == nullptr && short_of_link_ == 0 &&
-           at_link < swarm().calm_until.load(std::memory_order_relaxed);
   }
 
   void advance(Line::Packet& packet) {
@@ -168,7 +152,6 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
           onward(Arrivals(*out), Leg::kAtLink);
         break;
       case Leg::kAtLink:
-        --short_of_link_;
         onward(device_.link.down(packet.at, shape, relay_), Leg::kAtViewer);
         break;
       case Leg::kAtViewer:
@@ -213,7 +196,6 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
   std::vector<Bytes> inbox_;
   TrueTime now_{};
   TrueTime poll_at_{};
-  std::size_t short_of_link_ = 0;  // packets that have yet to meet the viewer's link
   bool alive_ = true;
   std::uint8_t binding_ = 0;
   std::unique_ptr<WatchedSocket> socket_;
