@@ -9,12 +9,130 @@ cd tools/outside_check
 ./judge.py /tmp/splits                  # exits 1 if a promise is broken
 ../../build/holdfast sim scenarios/specimen.json --records /tmp/specimen
 ./corrupt.py /tmp/specimen              # shows that it can fail
-node pixels.mjs                         # real AV1 in Chromium and Firefox
-# As root on every host, with the same OUTSIDE_CHECK_SECRET. Then gather the folders, and judge them with --clock-error-ms.
-./host.py scenarios/lost-site.json --me $(hostname) --encoders e1,e2 --relays r1,r2,r3,r4,r5 --viewers v1,v2 --start-at $start --records /dev/shm/run
+sudo ./pixels.sh                        # real AV1 in Chromium and Firefox
+# As root on every host, with the same OUTSIDE_CHECK_SECRET. It plays the scenarios, gathers the records and judges them.
+./round.py clean-splits lost-site --me $(hostname) --encoders e1,e2 --relays r1,r2,r3,r4,r5 --viewers v1,v2 \
+  --start-at $start --records /dev/shm/run --results results
 ```
 
-[The last section](#release-040) has the present checker and what it found.
+## Release 0.4.0 on separate hosts
+
+At 3ee61a8, **no run gave a wrong picture or left a viewer stuck, and seven of twelve scenarios miss a promise of timing or of membership.**
+
+### Method
+
+Each scenario had 18 hosts: one for each encoder, ten for the relays and six for the viewers. They were virtual machines with 2 vCPUs of AMD EPYC, joined by a tunnel at MTU 1500.
+That is slower and less even than a real network, and such hosts can differ in speed by a factor of 2. Four of the relays' hosts were 12 ms from the encoders and 14 ms from the other six.
+`round.py --viewers-times 3` ran each file of `scenarios/` with its first seed, with three times its viewers and twice its relays. So a relay had a host to itself, except in `tall-tree`,
+whose 72 relays shared the ten. `lone-encoder` kept its seven. Four such fleets ran side by side, and the twelve scenarios took seven minutes with their judging.
+
+Faults were SIGKILL, SIGSTOP, SIGTERM and nftables. The viewers' links and their own faults were the swarm's model, on top of the real network. No clock was stepped, a pause was not
+aimed at a key, and a split that should hold its packets dropped them. The clocks agreed within 5 to 7 ms, which both checkers were allowed.
+
+A probe on each host timed its own wake-ups and sent 40 echoes a second. In eleven scenarios no echo was lost or 100 ms late, and no host stood still for 40 ms. In `tall-tree` most hubs
+shared one host, which was up to 95% busy and stood still for up to 186 ms, so that run cannot tell the fleet's faults from the host's.
+
+A reader who wrote none of the product read `judge.py` against the promises first, and changed four things:
+
+- No scenario had a viewer that stalls or drops out, so the fourth promise had never had a case. `restless-class` has those, with reloads, lost decoders, thin links and TCP.
+  `dark-site` cuts a site off from its viewers too, and brings it back with its old state.
+- It now checks that a viewer really confirmed what a relay says that it heard, and counts a key that was sent even if no relay recorded accepting it.
+- **It was too kind to late joins.** A relay that was dead for good counted as blocked anew by any later fault, which excused the wait of miss 2. `holdfast check` saw that miss, and this checker now does.
+- `pixels.mjs` had no split, which is where two encoders make different pictures. It now has three.
+
+`corrupt.py` damages a good run in 47 ways, and each is seen under its own rule.
+
+### The runs
+
+| scenario | rules that fail, by `judge.py` | checks that fail, by `holdfast check` | worst raw gap, ms | viewers over 250 ms | holes a minute | longest hole, ms |
+|---|---|---|---|---|---|---|
+| `clean-splits` | 4, 5 | 5 | 1,238 | 9 | 0.27 | 160 |
+| `one-way-splits` | 4, 5 | 5 | 614 | 8 | 0.17 | 140 |
+| `partial-splits` | none | none | 101 | 0 | 0.12 | 100 |
+| `lost-site` | 7 | 7 | 300 | 14 | 0.56 | 200 |
+| `dark-site` | 4 | none | 418 | 2 | 0.79 | 220 |
+| `drowsy-leader` | none | none | 123 | 0 | 0.02 | 81 |
+| `empty-voters` | 5 | 5 | 1,953 | 103 | 0.47 | 1,560 |
+| `tall-tree` | 4, 5, 12 | 4, 5, 12 | 541 | 14 | 0.05 | 99 |
+| `rolling-drain` | none | none | 116 | 0 | 0.13 | 100 |
+| `packed-hall` | none | none | 4,762 | 44 | 0.18 | 4,399 |
+| `restless-class` | 5 | none | 457 | 1 | 0.09 | 627 |
+| `lone-encoder` | none | none | 3,482 | 219 | no sound | |
+
+## Release 0.4.0 on one machine, earlier
+
+At 7b99c71, **no run gave a wrong answer, and three of nine scenarios miss the promise of recovery.** A fourth has one late join in another seed.
+Nothing ran on separate hosts then, since none could be had. Network namespaces stood in for them.
+
+The old checker knew nothing of sound, or of the stricter checks 6, 9 and 11, so it was replaced unread. The new one comes from the promises, `docs/records.md` and the manual.
+The manual's `promises.md` describes the first checker's rules, so the two readings are not wholly apart. It judges 1.6 million events in 22 s on one core of a busy machine.
+`corrupt.py` damages a good run in 46 ways, and each is seen under its own rule. At first one was not: a later block could excuse a wait that was already too long. That is mended.
+
+### The promises
+
+The cases are summed over the nine trials below.
+
+| promised | where | rules | cases | result |
+|---|---|---|---|---|
+| No frame is sent before its reference is confirmed. | check 1 | `references.*` | 11,248,794 | holds |
+| Every picture verifies, also across a change of encoder. | check 2 | `checksums.*` | 7,762,422 | holds |
+| A common frame is held by all who count. | check 3 | `common.*` | 196,452 | holds |
+| Stalled viewers and those of a lost relay stop counting, and the latter return through a key. | check 4 | `membership.trailing`, `.lost_relay`, `.key` | 242,455 | holds |
+| A healthy viewer is a member. | check 4 | `membership.member`, `.counted` | 247,373 | **miss 2** |
+| A picture comes again within 500 ms, with no key. | check 5 | `recovery.*` | 1,532,653 | **misses 1 to 3** |
+| Viewers return after a long block, and nobody is stuck. | check 6 | `return.*` | 6,804 | holds |
+| A joiner has a picture or a refusal within J, and nobody is evicted. | check 7 | `join.*` | 56,882 | holds here; **miss 4** in `sim` |
+| Pictures are near live and at full rate. | check 8 | `no_hiding.*` | 2,238,766 | holds |
+| Keys are 2 s apart, even with two leaders. | check 9 | `key_frames.*` | 319 | holds |
+| Reports do not grow with the audience. | check 10 | `merging.*` | 1,974,339 | holds |
+| A fault takes nobody's seat. | check 11 | `seats.kept` | 1,751 | holds |
+| Spares hide a server's fault, and a drain needs no key. | check 12, operations | `masked.*` | 957,651 | holds |
+| The sound is the encoder's, in order. Where spares cover, no hole is over 500 ms, which is this checker's own bound. | player | `sound.*` | 5,174,282 | holds |
+| Students watch 240 ms behind the capture. | README | the age below | | the picture on the screen is 260 to 263 ms old at the median |
+| Holes in the sound are as rare, one in two hours, while servers fail. | README, of the simulated lecture | the holes below | | not so here: one in 10 to 33 minutes where spares cover, and more in splits |
+| Browsers show the encoder's pixels. | presenting | `pixels.mjs` | 7,761 | holds |
+
+### The runs
+
+Each scenario ran as a `trial` on loopback at 7b99c71 with its first seed. It has 100 to 140 viewers with sound, and about a third of them join among the faults. None was changed after its first run.
+The machine had 32 vCPUs and was busy. A swarm was at most 27 ms late, or 68 ms in `empty-voters`. That may add short holes in the sound. It explains no miss, since `sim` shows each of them too.
+
+| scenario | `judge.py` | `holdfast check` | worst raw gap, ms | viewers over 250 ms | age p99, ms | holes a minute | longest hole, ms |
+|---|---|---|---|---|---|---|---|
+| `clean-splits` | **fails 4 and 5** | **fails 5** | 579 | 3 | 485 | 0.15 | 120 |
+| `one-way-splits` | **fails 5** | **fails 5** | 1,709 | 2 | 482 | 0.32 | 160 |
+| `partial-splits` | holds | holds | 162 | 0 | 461 | 0.14 | 140 |
+| `lost-site` | holds | holds | 213 | 0 | 511 | 0.71 | 180 |
+| `drowsy-leader` | holds | holds | 153 | 0 | 509 | 0.05 | 56 |
+| `empty-voters` | **fails 5** | **fails 5** | 2,178 | 86 | 1,322 | 2.97 | 1,900 |
+| `tall-tree`, 72 relays | holds | holds | 108 | 0 | 505 | 0.03 | 20 |
+| `rolling-drain` | holds | holds | 105 | 0 | 487 | 0.10 | 53 |
+| `packed-hall` | holds | holds | 4,180, with no seat free | 37 | 2,009 | 0.48 | 4,160 |
+
+`pixels.mjs` streamed 720p slides over links of 60 ms and 5% loss, through six takeovers, nine kills of relays and three pauses. Chromium painted 3,967 pictures and Firefox 3,794, some as late joiners, and none was wrong.
+Chromium's are compared with FFmpeg's dav1d, and Firefox's with its own decode of the whole stream. The longest gaps were 101 and 484 ms.
+
+The cores changed once more, in fa0fb71. After it the nine ran in `sim` with their first seeds: the same six hold, and the other three show misses 1 to 3.
+
+Earlier, the nine ran as trials at d63fee2 and 3334c94, and in `sim` with one or two seeds each at 2f64c8c, 808e9d2 and 84ad04e. At de75b72 the first six ran by `host.py` in eight network namespaces, with
+nftables and signals for faults, and gave the results of the trials. `host.py` has never run on separate hosts. Checks 1, 2, 3, 9 and 10 held in every run, by both checkers.
+
+### What it found
+
+| # | miss | replay | state at 7b99c71 |
+|---|---|---|---|
+| 1 | When a split with two leaders heals, 1 to 4 of 100 viewers on the losing side freeze for 0.5 to 1.7 s and need a key (check 5). | `clean-splits` 26010 at 62 s; `one-way-splits` 26020 at 36 s | open, and the manual says so |
+| 2 | Others on that side play on, but are sent a key and are no members for up to a second (checks 4 and 5). `holdfast check` passes this, but no block touches them. | `clean-splits` 26010, viewer 81 at 48 s | open |
+| 3 | Relays restart for 0.2 to 0.4 s one after another, or during a split. Viewers freeze for up to 2.2 s after the block has ended (check 5): 38 gaps by `judge.py`, 27 by `holdfast check`. One that we traced had lost its first relay 2 s before, and took no other seat for 1.7 s. | `empty-voters` 26060 at 23 and 44 s | open |
+| 4 | A site and the leader are lost, and one of the three remaining voters restarts. No key can be made for 5.4 s, and a joiner has no picture or refusal until 60 ms past J (check 7). | `lost-site` 26042 in `sim`, viewer 74 | open |
+| 5 | A relay handed a viewer over and was killed 16 ms later, and the next relay counted it with no key (check 4). | `lost-site` 26040 at 2f64c8c | not seen since 84ad04e |
+| 6 | The start of a split, or the loss of a site, froze 4 to 16 of 100 viewers, the worst for 1.4 to 2.4 s. The checks allow that. | `clean-splits`, `lost-site` | cured by 84ad04e |
+| 7 | Relays restarted during a split, viewers froze for up to 7.8 s, and 24 were refused among free seats. | `empty-voters` 26060 at d63fee2 | not seen since 84ad04e |
+
+We did not trace the 11 gaps of miss 3 on which the checkers differ. This one takes the relay of the last picture as the carrier, and the first also a relay where the viewer has a seat, which is the likely cause.
+It also allows no key once pictures have returned after a long block, where the first allows one.
+
+**Not covered.** The codec's slots, and which viewer caused a key. Seats are summed every 100 ms. Both checkers trust the nodes to record what they do.
 
 ## Release 0.3.0
 
@@ -174,78 +292,3 @@ Not read line by line: the rewritten `diagnosis_test` and `server_session_test`,
 
 Two of these findings were then mended, and the runs on separate hosts were not repeated after that. A relay now records `detached` after it has promoted the members that it carries over, so
 the records have no hole. Check 4's 5 s start again only at a partition of 1,500 ms or more between a viewer and its relay.
-
-## Release 0.4.0
-
-At 7b99c71, **no run gave a wrong answer, and three of nine scenarios miss the promise of recovery.** A fourth has one late join in another seed.
-**Nothing ran on separate hosts**, since none could be had. Network namespaces stood in for them.
-
-The old checker knew nothing of sound, or of the stricter checks 6, 9 and 11, so it was replaced unread. The new one comes from the promises, `docs/records.md` and the manual.
-The manual's `promises.md` describes the first checker's rules, so the two readings are not wholly apart. It judges 1.6 million events in 22 s on one core of a busy machine.
-`corrupt.py` damages a good run in 46 ways, and each is seen under its own rule. At first one was not: a later block could excuse a wait that was already too long. That is mended.
-
-### The promises
-
-The cases are summed over the nine trials below.
-
-| promised | where | rules | cases | result |
-|---|---|---|---|---|
-| No frame is sent before its reference is confirmed. | check 1 | `references.*` | 11,248,794 | holds |
-| Every picture verifies, also across a change of encoder. | check 2 | `checksums.*` | 7,762,422 | holds |
-| A common frame is held by all who count. | check 3 | `common.*` | 196,452 | holds |
-| Stalled viewers and those of a lost relay stop counting, and the latter return through a key. | check 4 | `membership.trailing`, `.lost_relay`, `.key` | 242,455 | holds |
-| A healthy viewer is a member. | check 4 | `membership.member`, `.counted` | 247,373 | **miss 2** |
-| A picture comes again within 500 ms, with no key. | check 5 | `recovery.*` | 1,532,653 | **misses 1 to 3** |
-| Viewers return after a long block, and nobody is stuck. | check 6 | `return.*` | 6,804 | holds |
-| A joiner has a picture or a refusal within J, and nobody is evicted. | check 7 | `join.*` | 56,882 | holds here; **miss 4** in `sim` |
-| Pictures are near live and at full rate. | check 8 | `no_hiding.*` | 2,238,766 | holds |
-| Keys are 2 s apart, even with two leaders. | check 9 | `key_frames.*` | 319 | holds |
-| Reports do not grow with the audience. | check 10 | `merging.*` | 1,974,339 | holds |
-| A fault takes nobody's seat. | check 11 | `seats.kept` | 1,751 | holds |
-| Spares hide a server's fault, and a drain needs no key. | check 12, operations | `masked.*` | 957,651 | holds |
-| The sound is the encoder's, in order. Where spares cover, no hole is over 500 ms, which is this checker's own bound. | player | `sound.*` | 5,174,282 | holds |
-| Students watch 240 ms behind the capture. | README | the age below | | the picture on the screen is 260 to 263 ms old at the median |
-| Holes in the sound are as rare, one in two hours, while servers fail. | README, of the simulated lecture | the holes below | | not so here: one in 10 to 33 minutes where spares cover, and more in splits |
-| Browsers show the encoder's pixels. | presenting | `pixels.mjs` | 7,761 | holds |
-
-### The runs
-
-Each scenario ran as a `trial` on loopback at 7b99c71 with its first seed. It has 100 to 140 viewers with sound, and about a third of them join among the faults. None was changed after its first run.
-The machine had 32 vCPUs and was busy. A swarm was at most 27 ms late, or 68 ms in `empty-voters`. That may add short holes in the sound. It explains no miss, since `sim` shows each of them too.
-
-| scenario | `judge.py` | `holdfast check` | worst raw gap, ms | viewers over 250 ms | age p99, ms | holes a minute | longest hole, ms |
-|---|---|---|---|---|---|---|---|
-| `clean-splits` | **fails 4 and 5** | **fails 5** | 579 | 3 | 485 | 0.15 | 120 |
-| `one-way-splits` | **fails 5** | **fails 5** | 1,709 | 2 | 482 | 0.32 | 160 |
-| `partial-splits` | holds | holds | 162 | 0 | 461 | 0.14 | 140 |
-| `lost-site` | holds | holds | 213 | 0 | 511 | 0.71 | 180 |
-| `drowsy-leader` | holds | holds | 153 | 0 | 509 | 0.05 | 56 |
-| `empty-voters` | **fails 5** | **fails 5** | 2,178 | 86 | 1,322 | 2.97 | 1,900 |
-| `tall-tree`, 72 relays | holds | holds | 108 | 0 | 505 | 0.03 | 20 |
-| `rolling-drain` | holds | holds | 105 | 0 | 487 | 0.10 | 53 |
-| `packed-hall` | holds | holds | 4,180, with no seat free | 37 | 2,009 | 0.48 | 4,160 |
-
-`pixels.mjs` streamed 720p slides over links of 60 ms and 5% loss, through six takeovers, nine kills of relays and three pauses. Chromium painted 3,967 pictures and Firefox 3,794, some as late joiners, and none was wrong.
-Chromium's are compared with FFmpeg's dav1d, and Firefox's with its own decode of the whole stream. The longest gaps were 101 and 484 ms.
-
-The cores changed once more, in fa0fb71. After it the nine ran in `sim` with their first seeds: the same six hold, and the other three show misses 1 to 3.
-
-Earlier, the nine ran as trials at d63fee2 and 3334c94, and in `sim` with one or two seeds each at 2f64c8c, 808e9d2 and 84ad04e. At de75b72 the first six ran by `host.py` in eight network namespaces, with
-nftables and signals for faults, and gave the results of the trials. `host.py` has never run on separate hosts. Checks 1, 2, 3, 9 and 10 held in every run, by both checkers.
-
-### What it found
-
-| # | miss | replay | state at 7b99c71 |
-|---|---|---|---|
-| 1 | When a split with two leaders heals, 1 to 4 of 100 viewers on the losing side freeze for 0.5 to 1.7 s and need a key (check 5). | `clean-splits` 26010 at 62 s; `one-way-splits` 26020 at 36 s | open, and the manual says so |
-| 2 | Others on that side play on, but are sent a key and are no members for up to a second (checks 4 and 5). `holdfast check` passes this, but no block touches them. | `clean-splits` 26010, viewer 81 at 48 s | open |
-| 3 | Relays restart for 0.2 to 0.4 s one after another, or during a split. Viewers freeze for up to 2.2 s after the block has ended (check 5): 38 gaps by `judge.py`, 27 by `holdfast check`. One that we traced had lost its first relay 2 s before, and took no other seat for 1.7 s. | `empty-voters` 26060 at 23 and 44 s | open |
-| 4 | A site and the leader are lost, and one of the three remaining voters restarts. No key can be made for 5.4 s, and a joiner has no picture or refusal until 60 ms past J (check 7). | `lost-site` 26042 in `sim`, viewer 74 | open |
-| 5 | A relay handed a viewer over and was killed 16 ms later, and the next relay counted it with no key (check 4). | `lost-site` 26040 at 2f64c8c | not seen since 84ad04e |
-| 6 | The start of a split, or the loss of a site, froze 4 to 16 of 100 viewers, the worst for 1.4 to 2.4 s. The checks allow that. | `clean-splits`, `lost-site` | cured by 84ad04e |
-| 7 | Relays restarted during a split, viewers froze for up to 7.8 s, and 24 were refused among free seats. | `empty-voters` 26060 at d63fee2 | not seen since 84ad04e |
-
-We did not trace the 11 gaps of miss 3 on which the checkers differ. This one takes the relay of the last picture as the carrier, and the first also a relay where the viewer has a seat, which is the likely cause.
-It also allows no key once pictures have returned after a long block, where the first allows one.
-
-**Not covered.** The codec's slots, and which viewer caused a key. Seats are summed every 100 ms. Both checkers trust the nodes to record what they do.

@@ -21,6 +21,8 @@ def check_references(run: Run, viewer: Viewer, verdict: Verdict) -> None:
             continue
         if each.name == "heard":
             heard[each.log].add(each.frame)
+            verdict.expect("references.said", confirmed.get(each.frame, NEVER) <= each.at + run.clock_error, each.at,
+                           describe)
         elif each.name in ("heard_withdrawal", "released"):
             heard[each.log].clear()
         elif each.name in ("sent", "received"):

@@ -55,6 +55,7 @@ def safety_damage(damage: Damage, run: Run, viewer: str) -> Iterator[tuple[str, 
     yield "references.heard", drop(of(viewer, "heard", CALM, SECOND))
     yield "references.heard", add(replace(first("heard", viewer=viewer), name="heard_withdrawal"))
     yield "references.confirmed", damage.delay(of(viewer, "confirmed", CALM, SECOND), 300 * MS)
+    yield "references.said", add(replace(first("heard", CALM + SECOND, viewer=viewer), at=CALM))
     yield "references.known", change(first("sent", kind="inner"), kind="join_key")
     yield "checksums.match", change(shown, checksum="0")
     yield "checksums.chain", add(replace(shown, name="withdrew"))

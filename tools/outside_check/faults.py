@@ -112,6 +112,8 @@ class Faults:
                 and not self.is_fed(relay, encoder, fault.start - 1, faults))]
             if not causes:
                 continue
+            # Once the relay is lost for good, a later fault elsewhere does nothing more to it.
+            causes = [each for each in causes if each.end == NEVER and each.stops(relay)] or causes
             block = Block(start, end, any(each.kind == "kill" for each in causes),
                           all(each.end == NEVER for each in causes))
             if blocks and replace(blocks[-1], start=blocks[-1].end, end=end) == block:

@@ -18,6 +18,19 @@ def percentile(weights: Counter[int], share: float) -> int | None:
     return None
 
 
+def worst_cases(run: Run, count: int) -> list[str]:
+    """The longest raw gap and hole of each of the viewers who had the longest."""
+    gaps: list[tuple[int, int, str]] = []
+    holes: list[tuple[int, int, str]] = []
+    for viewer in run.covered:
+        own = spans_of(viewer.own_blocks)
+        raw = [gap for gap in viewer.gaps if not touches(own, *gap)]
+        for cases, spans in ((gaps, raw), (holes, listen(run, viewer).holes)):
+            cases.append((*max(((end - start, start) for start, end in spans), default=(0, 0)), viewer.name))
+    return [f"{what} of {length // MS} ms at {start / SECOND:.3f} s, {name}"
+            for what, cases in (("raw gap", gaps), ("hole", holes)) for length, start, name in sorted(cases)[-count:]]
+
+
 def measure(run: Run) -> dict[str, float | None]:
     ages: Counter[int] = Counter()  # milliseconds spent at each age
     skews: Counter[int] = Counter()
@@ -43,6 +56,7 @@ def measure(run: Run) -> dict[str, float | None]:
     minutes = max(watched, 1) / (60 * SECOND)
     return {
         "viewers": len(worst_gaps), "refused": sum(bool(each.refusals) for each in run.covered), "raw_gaps": gaps,
+        "shared_keys": sum(each.kind == "shared_key" for each in run.named["made"]),
         "raw_gap_max_ms": max(worst_gaps, default=0) // MS,
         "viewers_over_150ms": sum(gap > 150 * MS for gap in worst_gaps),
         "viewers_over_250ms": sum(gap > 250 * MS for gap in worst_gaps),

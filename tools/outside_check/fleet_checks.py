@@ -9,7 +9,10 @@ from verdict import Verdict
 
 
 def check_keys(run: Run, verdict: Verdict) -> None:
-    accepted = {(each.frame, each.kind): each.at for each in reversed(run.named["key_accepted"])}
+    # A key that a relay sends is one that it accepted, whether or not it recorded so.
+    accepted = {(each.frame, each.kind): each.at for viewer in run.viewers.values() for each in viewer.named["sent"]
+                if each.kind in KEYS}
+    accepted |= {(each.frame, each.kind): each.at for each in reversed(run.named["key_accepted"])}
     key_free = [(each["from_us"], each["until_us"]) for each in run.setting["key_free"]]
     keys = []
     for made in run.named["made"]:

@@ -1,8 +1,7 @@
-#!/usr/bin/env python3
 """Plays one host's part of a scenario on separate hosts: its servers or its swarm, and the faults that hit it.
 
-Start it as root on every host, with the same arguments but --me, and the same OUTSIDE_CHECK_SECRET in the environment.
-A partition drops packets whatever its `effect`, and `after_key_ms` is not waited for. The notes say what was done.
+A partition drops packets whatever its `effect`, `after_key_ms` is not waited for, and no `clock` event is made.
+The notes say what was done.
 """
 
 import argparse
@@ -13,12 +12,11 @@ import re
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 import urllib.request
 from pathlib import Path
 
-from placement import Json, Server, config, derived, enlarged, place
+from placement import Json, Server, config, derived, place
 
 ROOT = Path(__file__).resolve().parents[2]
 sys.path.append(str(ROOT / "bench/fleet"))
@@ -26,47 +24,34 @@ from probe import Probe  # noqa: E402
 
 CLOCK_S, ENCODERS_S, RELAYS_S, SWARM_S = -14, -12, -10, -6
 DRAIN_STEP_S = 2
-
-
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", type=Path)
-    parser.add_argument("--me", required=True)
-    for role in ("encoders", "relays", "viewers"):
-        parser.add_argument(f"--{role}", required=True, type=lambda text: text.split(","), metavar="HOST,...")
-    parser.add_argument("--start-at", required=True, type=int, help="seconds since 1970, at least 18 ahead")
-    parser.add_argument("--records", required=True, type=Path)
-    parser.add_argument("--relays-times", type=int, default=1)
-    parser.add_argument("--viewers-times", type=int, default=1)
-    parser.add_argument("--rolling-restart-at", type=float)
-    parser.add_argument("--set-clock", action="store_true", help="first step this host's clock to the first encoder's")
-    parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
-    return parser.parse_args()
+DRAINS_AT_S = {"rolling-drain": 15}  # A scenario file has no event for a drain.
 
 
 class Host:
-    def __init__(self, arguments: argparse.Namespace, folder: Path) -> None:
-        self.arguments = arguments
+    def __init__(self, arguments: argparse.Namespace, scenario: Json, start_at: int) -> None:
+        self.arguments, self.scenario, self.start_at = arguments, scenario, start_at
+        self.records: Path = arguments.records / scenario["name"] / arguments.me
+        self.records.mkdir(parents=True)
         self.secret = os.environ["OUTSIDE_CHECK_SECRET"]
-        self.scenario = enlarged(json.loads(arguments.scenario.read_text()), arguments.relays_times,
-                                 arguments.viewers_times)
         self.servers = place(self.scenario, arguments.encoders, arguments.relays)
         self.mine = [each for each in self.servers if each.host == arguments.me]
         self.running: dict[Server, subprocess.Popen[bytes]] = {}
-        self.scenario_file, self.config_file = folder / "scenario.json", folder / "holdfast.toml"
-        self.scenario_file.write_text(json.dumps(self.scenario))
+        self.scenario_file, self.config_file = self.records / "scenario.json", self.records / "holdfast.toml"
+        # A swarm refuses a fault on the hub, which it cannot see and need not know of.
+        events = [each for each in scenario["events"] if each["who"] != {"role": "hub"}]
+        self.scenario_file.write_text(json.dumps(scenario | {"events": events}))
         self.config_file.write_text(config(self.scenario, self.servers, self.secret))
 
     async def until(self, at_s: float) -> None:
-        await asyncio.sleep(self.arguments.start_at + at_s - time.time())
+        await asyncio.sleep(self.start_at + at_s - time.time())
 
     def launch(self, name: str, *words: object) -> subprocess.Popen[bytes]:
-        with open(self.arguments.records / f"{name}.log", "a") as log:
+        with open(self.records / f"{name}.log", "a") as log:
             return subprocess.Popen(["setpriv", "--pdeathsig=KILL", self.arguments.program, *map(str, words),
-                                     "--records", self.arguments.records], stdout=log, stderr=log)
+                                     "--records", self.records], stdout=log, stderr=log)
 
     def start(self, server: Server) -> None:
-        screen_started = (self.arguments.start_at + CLOCK_S) * 1_000_000
+        screen_started = (self.start_at + CLOCK_S) * 1_000_000
         words = ["--id", server.number] if server.role == "relay" else [
             "--id", server.number + 1, "--scenario", self.scenario_file, "--screen-started-us", screen_started]
         self.running[server] = self.launch(f"{server.role}-{server.number}", server.role, "--config",
@@ -79,7 +64,7 @@ class Host:
             os.environ["HOLDFAST_TICKET"] = subprocess.check_output(
                 [self.arguments.program, "ticket", "--bare", "--config", self.config_file], text=True).strip()
             swarm = self.launch(
-                "swarm", "swarm", self.scenario_file, "--viewer-events-only", "--start-at", self.arguments.start_at,
+                "swarm", "swarm", self.scenario_file, "--viewer-events-only", "--start-at", self.start_at,
                 "--share", f"{hosts.index(self.arguments.me) + 1}/{len(hosts)}",
                 "--relay", ",".join(each.viewer_address for each in self.servers if each.role == "relay"))
             await asyncio.to_thread(swarm.wait)
@@ -131,7 +116,8 @@ class Host:
                 self.running[server].send_signal(signal.SIGCONT)
 
     async def produce(self, index: int, event: Json) -> None:
-        if "cohort" in event["who"] or not self.mine:
+        is_swarms = "cohort" in event["who"] or event.get("peer") == {"role": "its_viewers"}
+        if is_swarms or event["kind"] == "clock" or not self.mine:
             return
         await self.until(event["at_s"] - 1.5)
         targets = await self.find(event["who"], [])
@@ -144,7 +130,7 @@ class Host:
             await asyncio.gather(*(self.strike(event, each) for each in mine))
         else:
             raise ValueError(f"events[{index}].kind: {event['kind']} is not supported")
-        with open(self.arguments.records / "host.hfnotes", "a") as notes:
+        with open(self.records / "host.hfnotes", "a") as notes:
             for server in mine:
                 print(json.dumps({
                     "note": "fault", "version": 2, "kind": event["kind"], "target": server.role, "id": server.number,
@@ -156,8 +142,8 @@ class Host:
     async def serve(self, server: Server) -> None:
         await self.until(RELAYS_S + server.number / 50 if server.role == "relay" else ENCODERS_S + server.number)
         self.start(server)
-        if server.role == "relay" and self.arguments.rolling_restart_at:
-            await self.until(self.arguments.rolling_restart_at + DRAIN_STEP_S * server.number)
+        if server.role == "relay" and self.scenario["name"] in DRAINS_AT_S:
+            await self.until(DRAINS_AT_S[self.scenario["name"]] + DRAIN_STEP_S * server.number)
             self.running[server].terminate()
             await asyncio.to_thread(self.running[server].wait)
             self.start(server)
@@ -168,20 +154,14 @@ class Host:
         probing = asyncio.create_task(probe.run())
         await self.until(CLOCK_S)
         if self.arguments.set_clock and self.arguments.me != hosts[0]:
-            time.clock_settime(time.CLOCK_REALTIME, time.time() - probe.offset(0, time.time()))
+            time.clock_settime(time.CLOCK_REALTIME, time.time() - (probe.offset(0, time.time()) or 0))
         await asyncio.gather(self.watch(), *map(self.serve, self.mine), self.until(self.scenario["duration_s"] + 1),
                              *(self.produce(*each) for each in enumerate(self.scenario["events"])))
         probing.cancel()
-        readings = probe.sum_up(self.arguments.start_at, self.arguments.start_at + self.scenario["duration_s"])
-        (self.arguments.records / "probe.json").write_text(json.dumps(readings))
-
-
-def main() -> None:
-    arguments = parse_arguments()
-    arguments.records.mkdir(parents=True)
-    with tempfile.TemporaryDirectory() as folder:
-        asyncio.run(Host(arguments, Path(folder)).run())
-
-
-if __name__ == "__main__":
-    main()
+        probe.transport.close()
+        for process in self.running.values():
+            process.kill()
+            process.wait()
+        self.config_file.unlink()
+        readings = probe.sum_up(self.start_at, self.start_at + self.scenario["duration_s"])
+        (self.records / "probe.json").write_text(json.dumps(readings))

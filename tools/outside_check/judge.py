@@ -14,7 +14,7 @@ import picture_checks
 import progress_checks
 import seat_checks
 import sound
-from figures import measure
+from figures import measure, worst_cases
 from records import MS, Records, read
 from run import Run
 from verdict import Verdict
@@ -47,6 +47,7 @@ def main() -> int:
     verdict = judge(run)
     print(f"{run.setting['scenario']}, seed {run.setting['seed']}: {len(records.events)} events")
     print(verdict.text(arguments.examples))
+    print(*worst_cases(run, arguments.examples), sep="\n")
     print(json.dumps(measure(run)))
     return 1 if verdict.broken else 0
 

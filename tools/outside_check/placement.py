@@ -49,6 +49,7 @@ def enlarged(scenario: Json, relays: int, viewers: int) -> Json:
 
 def place(scenario: Json, encoder_hosts: list[str], relay_hosts: list[str]) -> list[Server]:
     count = scenario["sites"][-1]["relays"][1] + 1
+    encoder_hosts = encoder_hosts[:scenario.get("encoders", 1)]
     return [Server("encoder", index, "", host) for index, host in enumerate(encoder_hosts)] + [
         Server("relay", relay, site["name"], relay_hosts[relay * len(relay_hosts) // count])
         for site in scenario["sites"] for relay in range(site["relays"][0], site["relays"][1] + 1)]
@@ -64,9 +65,10 @@ def config(scenario: Json, servers: list[Server], secret: str) -> str:
     sites = {site["name"]: site for site in scenario["sites"]}
     sections: dict[str, Json] = {
         "fleet": {"encoder": [f"{each.host}:{each.fleet_port}" for each in encoders],
-                  "voters": [relays[index * len(relays) // VOTERS].number for index in range(VOTERS)],
                   "secret": derived(secret, "fleet"), "admin_token": derived(secret, "admin")},
         "access": {"signing_keys": [derived(secret, "tickets")]}}
+    if len(encoders) > 1:
+        sections["fleet"]["voters"] = [relays[index * len(relays) // VOTERS].number for index in range(VOTERS)]
     for each in encoders:
         sections[f"encoders.{each.number + 1}"] = {"listen": f"0.0.0.0:{each.fleet_port}",
                                                    "admin_listen": f"0.0.0.0:{each.admin_port}"}
