@@ -34,11 +34,12 @@ class StandbyTest(ProcessTest):
         token = tomllib.loads(self.config.read_text())["fleet"]["admin_token"]
         return json.loads(get(self.admin_ports[number], "/status", {"Authorization": f"Bearer {token}"})[1])
 
-    def await_pair(self, leader: int) -> None:
-        until("a leader with three relays",
-              lambda: (status := self.standing(leader))["encoder"]["leads"] and status["fleet"]["relays"] == 3)
+    def await_pair(self, leader: int, relays: int = 3) -> None:
+        until("a leader with all relays",
+              lambda: (status := self.standing(leader))["encoder"]["leads"] and status["fleet"]["relays"] == relays)
         until("a ready standby that hears them all",
-              lambda: (status := self.standing(3 - leader))["encoder"]["ready"] and status["fleet"]["relays"] == 3)
+              lambda: (status := self.standing(3 - leader))["encoder"]["ready"]
+              and status["fleet"]["relays"] == relays)
 
     def test_an_encoder_must_be_told_which_it_is(self) -> None:
         self.assertIn("--id 1 or --id 2", self.holdfast("encoder", code=2))
@@ -105,6 +106,8 @@ class StandbyTest(ProcessTest):
         for number in (2, 3, 9):
             self.start_relay(number)
         self.assertRegex(self.holdfast("status", "--wait", str(PATIENCE_S)), r"9 +annex +good .*takes no viewers")
+        # That was the leader's word, and the standby's own figures can be a second older.
+        self.await_pair(leader=1, relays=4)
         self.assertNotRegex(self.holdfast("doctor"), "warn")
         for server in north:
             server.kill()
