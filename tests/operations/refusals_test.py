@@ -59,8 +59,12 @@ class RefusalsTest(SecuredFleetTest):
         self.assertIn("another fleet.secret", self.doctor(env=wrong, code=1))
 
     def test_a_relay_of_another_stream_is_refused_by_name(self):
-        relay = self.serve("relay", "--stream", "seminar")
+        relay = self.serve("relay", "--id", 0, "--stream", "seminar")
         until("the cause", lambda: "another fleet.stream" in get(relay.ports["admin_port"], "/readyz")[1])
+        until("the encoder to know", lambda: any(each["state"] == "rejected" for each in self.status()["relays"]))
+        text = self.config.read_text()
+        self.config.write_text(text.replace("\n[relays.1]", "\n[relays.0]\nmax_viewers = 0\n\n[relays.1]"))
+        self.assertIn("relay 0 is rejected. It has another fleet.stream", self.doctor(code=1))
 
     def test_students_reach_no_admin_page(self):
         student = {"Authorization": f"Bearer {self.ticket()}"}

@@ -83,9 +83,8 @@ bool judge_pair(const FleetWatch& watch, Finding& finding) {
   const auto& peer = *watch.peer();
   const bool leads = watch.status().leads;
   if (const auto leader = watch.leader_id()) add(finding, kGood, fmt::format("Encoder {} leads.", *leader));
-  if (const Instant changed_at = watch.own().changed_role_at;
-      watch.leader_id() && now - changed_at < kFaultMemory &&
-      changed_at - watch.own().started_at > kSettling) {
+  if (const Instant changed_at = watch.own().takeover_at;
+      watch.leader_id() && now - changed_at < kFaultMemory) {
     add(finding, kGood, fmt::format("It took over {} ago.", in_words(now - changed_at)));
   }
   if (!peer.is_present()) {
@@ -159,46 +158,30 @@ void judge_stops(const FleetWatch& watch, Finding& finding) {
 
 // What is wrong with all the relays that an encoder feeds is the encoder's fault.
 void judge_link(const FleetWatch& watch, std::vector<RelayVerdict>& relays, Finding& finding) {
+  // Returns whether any relay was in that state.
+  const auto take_blame = [&](std::string_view state) {
+    bool has_taken = false;
+    for (RelayVerdict& verdict : relays) {
+      if (verdict.state != state) continue;
+      verdict.finding.area = "encoder";
+      has_taken = true;
+    }
+    return has_taken;
+  };
   // The replies that would prove the queue are lost too, so the loss may be known first.
   const Jam& jam = watch.leaders_jam();
   if (jam.was_just_seen(watch.now()) || watch.now() - jam.episode().ended_at < Census::kLately) {
-    for (RelayVerdict& verdict : relays) {
-      if (verdict.state == "lossy" || verdict.state == "detached") verdict.finding.area = "encoder";
-    }
+    take_blame("lossy");
+    take_blame("detached");
     return;
   }
-  const auto shift_blame = [&](std::string_view state, auto is_witness, auto is_hit, const char* sentence) {
-    const auto clears = [&](const RelayVerdict& each) {
-      return is_witness(each) && !is_hit(each.relay->heartbeat);
-    };
-    const auto accuses = [&](const RelayVerdict& each) { return is_witness(each) && each.state == state; };
-    if (std::ranges::count_if(relays, is_witness) < 2 || std::ranges::any_of(relays, clears) ||
-        std::ranges::none_of(relays, accuses)) {
-      return;
-    }
-    add(finding, kBad, sentence);
-    for (RelayVerdict& verdict : relays) {
-      if (accuses(verdict)) verdict.finding.area = "encoder";
-    }
-  };
-  const auto is_present = [](const RelayVerdict& verdict) { return verdict.relay->is_present(); };
-  const auto is_fed = [&](const RelayVerdict& each) {
-    return is_present(each) && each.relay->heartbeat.parent == kRoot;
-  };
-  shift_blame(
-      "detached", is_present, [](const wire::RelayHeartbeat& heartbeat) { return !heartbeat.attached; },
-      "The relays run, but none hears the encoder.");
-  // Loss that all share crosses the limit at a different moment for each.
-  double worst = 0;
-  for (const RelayVerdict& verdict : relays) {
-    if (is_fed(verdict)) worst = std::max<double>(worst, verdict.relay->heartbeat.uplink_loss_percent);
-  }
-  shift_blame(
-      "lossy", is_fed,
-      [&](const wire::RelayHeartbeat& heartbeat) {
-        return heartbeat.uplink_loss_percent > std::min(100 * kLossyServerLink, worst / 3);
-      },
-      "Every relay loses packets from the encoder, so suspect the encoder's own link.");
+  const auto present =
+      std::ranges::count_if(relays, [](const RelayVerdict& each) { return each.relay->is_present(); });
+  if (present >= 2 && watch.attached_relays() == 0 && take_blame("detached"))
+    add(finding, kBad, "The relays run, but none hears the encoder.");
+  // A full link serves some relays first, so the loss does not stay even.
+  if (watch.now() - watch.shared_loss_at() < Census::kLately && take_blame("lossy"))
+    add(finding, kBad, "Every relay loses packets from the encoder, so suspect the encoder's own link.");
 }
 
 }  // namespace

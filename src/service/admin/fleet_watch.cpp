@@ -106,6 +106,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, const HeartbeatNews&
   for (const ChildStatus& child : status_.children) {
     if (relays_.contains(child.relay)) relays_.at(child.relay).round_trip = child.round_trip;
   }
+  if (is_loss_shared()) shared_loss_at_ = now;
   judge_starvations();
   if (status_.leads && sample.frames == 0) disturbed_at_ = now;
 
@@ -154,8 +155,10 @@ void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNe
     peer_.emplace();
   } else if (status.leads != status_.leads) {
     own_.changed_role_at = now_;
+    if (has_had_leader_) own_.takeover_at = now_;
   }
   if (news.peer) take_heartbeat(*peer_, *news.peer);
+  has_had_leader_ = has_had_leader_ || status.leads || peer_->heartbeat.leads;
   if (peer_->heard_at && silence(*peer_->heard_at) > kPeerSilence) peer_->is_silent = true;
   const wire::EncoderHeartbeat& other = peer_->heartbeat;
   no_single_leader_.note(now_, status.leads == (peer_->is_present() && other.leads));
@@ -241,6 +244,18 @@ void FleetWatch::review(WatchedRelay& relay) {
   free_seats_ += heartbeat.free_seats;
   // Its viewers may be counted elsewhere before it is known to be down.
   if (silence(*relay.heard_at) < 3 * heartbeat.interval) census_ += heartbeat.census;
+}
+
+// Loss that all share crosses the limit at a different moment for each.
+bool FleetWatch::is_loss_shared() const {
+  std::vector<double> losses;
+  for (const auto& [id, relay] : relays_) {
+    if (relay.is_present() && relay.heartbeat.parent == kRoot)
+      losses.push_back(relay.heartbeat.uplink_loss_percent);
+  }
+  if (losses.size() < 2) return false;
+  const auto [least, worst] = std::ranges::minmax(losses);
+  return worst > 100 * kLossyServerLink && least > std::min(100 * kLossyServerLink, worst / 3);
 }
 
 // A relay that gets nothing is at fault only if no server above it stopped at about that time.

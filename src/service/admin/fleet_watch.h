@@ -137,6 +137,7 @@ class FleetWatch {
     Outage pause;
     Outage unheard;  // most relays were starved at once, and no server had stopped
     Instant changed_role_at = kLongAgo;
+    Instant takeover_at = kLongAgo;  // the last such change that replaced a leader
     SoundReading sound;
   };
   [[nodiscard]] const Own& own() const { return own_; }
@@ -161,6 +162,8 @@ class FleetWatch {
     return says_either(status_.voters_differ, &wire::EncoderHeartbeat::voters_differ);
   }
   [[nodiscard]] const Jam& leaders_jam() const { return leaders_jam_; }
+  // When all the relays that an encoder feeds were last seen to lose packets together.
+  [[nodiscard]] Instant shared_loss_at() const { return shared_loss_at_; }
   [[nodiscard]] const Streak& standby_without_source() const { return standby_without_source_; }
   [[nodiscard]] const Streak& standby_unready() const { return standby_unready_; }
   [[nodiscard]] const Streak& no_single_leader() const { return no_single_leader_; }
@@ -175,6 +178,7 @@ class FleetWatch {
   void observe_encoders(const EncoderStatus& status, const HeartbeatNews& news);
   void hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample);
   void review(WatchedRelay& relay);
+  [[nodiscard]] bool is_loss_shared() const;
   void judge_starvations();
   [[nodiscard]] std::vector<Outage> stops() const;
   [[nodiscard]] Duration silence(Instant heard_at) const;
@@ -184,6 +188,8 @@ class FleetWatch {
   Own own_;
   std::optional<WatchedServer<wire::EncoderHeartbeat>> peer_;
   Jam leaders_jam_;
+  Instant shared_loss_at_ = kLongAgo;
+  bool has_had_leader_ = false;
   Streak standby_without_source_;
   Streak standby_unready_;
   Streak no_single_leader_;

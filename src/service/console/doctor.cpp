@@ -258,8 +258,13 @@ void check_roster(Checkup& checkup, const Settings& settings, const std::vector<
     check_voters(checkup, status["encoder"], settings.encoder.voters);
   }
   for (const RelaySettings& relay : relays) {
-    const auto is_it = [&](const json& seen) { return seen["id"] == *relay.id && seen["present"] == true; };
-    if (relay.id && std::ranges::none_of(status.at("relays"), is_it)) {
+    if (!relay.id) continue;
+    const json& all = status.at("relays");
+    const auto seen = std::ranges::find_if(all, [&](const json& each) { return each["id"] == *relay.id; });
+    if (seen != all.end() && seen->at("state") == "rejected") {
+      checkup.fail("fleet",
+                   fmt::format("relay {} is rejected. {}", *relay.id, seen->at("finding").value("text", "")));
+    } else if (seen == all.end() || seen->at("present") != true) {
       checkup.fail(
           "fleet",
           fmt::format("relay {0} is not attached; run `holdfast doctor --id {0}` on its host", *relay.id));

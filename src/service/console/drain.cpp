@@ -56,8 +56,8 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
   if (left == 0) {
     out << "It has stopped.\n";
   } else if (time_left(last) > kLastMoment) {
-    out << fmt::format("It ended in mid-drain with {} viewers left, who must fail over. See its log.\n",
-                       left);
+    out << fmt::format(
+        "It ended or hung in mid-drain with {} viewers left, who must fail over. See its log.\n", left);
   } else {
     out << fmt::format("Time ran out with {} viewers left, who must fail over. Do other relays have room?\n",
                        left);

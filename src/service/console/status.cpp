@@ -142,7 +142,8 @@ bool show_status(const Sources& sources, const StatusOptions& options, std::ostr
     out << status << '\n';
   } else if (status.value("protocol", 0) != kProtocolVersion) {
     // Its figures have other names.
-    out << fill("That server runs version {version}; use its own `holdfast status`, or --json.\n", status);
+    out << (status.value("/encoder/leads"_json_pointer, false) ? "The encoder that leads" : "That server")
+        << fill(" runs version {version}; use its own `holdfast status`, or --json.\n", status);
   } else if (status.at("role") == "relay") {
     print_relay(status, out);
   } else {

@@ -44,6 +44,17 @@ TEST_F(DiagnosisTest, AStandbySeesNoFaultInMakingNoFramesAndTellsOfItsTakeover) 
   EXPECT_THAT(ever_blamed, always("encoder warning: Encoder 1 leads. It took over"));
 }
 
+TEST_F(DiagnosisTest, TheFirstToLeadHasTakenOverFromNobody) {
+  has_peer = true;
+  status.leads = false;
+  start_encoder();
+  start_peer();
+  pass(20s);
+  status.leads = true;
+  pass(2s);
+  EXPECT_THAT(diagnose(*watch).findings[1].text, HasSubstr("Encoder 1 leads. The standby"));
+}
+
 // This encoder leads, and the other stands by.
 class PairTest : public DiagnosisTest {
  protected:

@@ -42,6 +42,17 @@ TEST_F(DiagnosisTest, OneViewerWhoKeepsFreezingIsNoEvidenceAgainstItsRelay) {
   EXPECT_THAT(ever_blamed, always("links warning: 1 of 16 viewers on poor links"));
 }
 
+// As in the demo, whose links are lossy.
+TEST_F(DiagnosisTest, OneViewerWhoStallsIsNoEvidenceAgainstPoorLinks) {
+  for_all([](RelayStatus& relay) { relay.census = {.viewers = 3, .members = 3, .on_poor_links = 1}; });
+  relays[1].status.census.frozen = 1;
+  thaw();
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  for_all([](RelayStatus& relay) { relay.census.frozen = 1; });
+  pass(5s);
+  EXPECT_THAT(blamed(), only("4 froze in 10 s"));
+}
+
 TEST_F(DiagnosisTest, TellsOneRelaysLinkFromTheEncoders) {
   relays[1].status.uplink_loss = 0.2;
   pass(5s);
@@ -60,6 +71,25 @@ TEST_F(DiagnosisTest, LossThatAllShareIsTheEncodersThoughItComesAndGoesUnevenly)
   relays[2].status.uplink_loss = 0.04;
   pass(2s);
   EXPECT_THAT(ever_blamed, always("encoder bad: Every relay loses packets"));
+}
+
+TEST_F(DiagnosisTest, SharedLossStaysTheEncodersForAWhileAfterItServesOneRelayFirst) {
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0.3; });
+  pass(5s);
+  relays[2].status.uplink_loss = 0;
+  pass(8s);
+  EXPECT_THAT(ever_blamed, always("encoder bad: Every relay loses packets"));
+  pass(4s);
+  EXPECT_THAT(blamed(), only("(lossy)"));
+}
+
+TEST_F(DiagnosisTest, BlamesTheEncoderWhenNoRelayHearsIt) {
+  relays[0].status.attached = false;
+  pass(7s);
+  EXPECT_THAT(blamed(), only("Relay 0 (detached)"));
+  for_all([](RelayStatus& relay) { relay.attached = false; });
+  pass(7s);
+  EXPECT_THAT(blamed(), only("encoder bad: The relays run, but none hears the encoder"));
 }
 
 TEST_F(DiagnosisTest, NamesTheLinksOfViewersWhoAreFarOrOnThinLinks) {

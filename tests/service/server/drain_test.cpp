@@ -81,7 +81,7 @@ TEST(DrainAlone, TheCommandAndTheEncoderSayHowManyAKillInMidDrainDropped) {
   EXPECT_TRUE(eventually([&] { return encoder.status()["relays"][0]["state"] == "draining"; }));
   relay.process().kill();
   EXPECT_FALSE(is_clean.get());
-  EXPECT_THAT(out.str(), testing::HasSubstr("It ended in mid-drain with 2 viewers left"));
+  EXPECT_THAT(out.str(), testing::HasSubstr("It ended or hung in mid-drain with 2 viewers left"));
   ASSERT_TRUE(eventually([&] { return encoder.status()["relays"][0]["state"] == "stopped"; }));
   EXPECT_THAT(encoder.status()["relays"][0]["finding"]["text"], testing::HasSubstr("dropped 2 viewers"));
 }
