@@ -1,10 +1,12 @@
 // Whom the fleet page and `status` blame for real faults, and whom they must not.
 import assert from "node:assert/strict";
-import { scopedTest } from "./rig/checks.js";
+import { sideBySide } from "./rig/checks.js";
 import { startViewers } from "./rig/crowd.js";
 import { startFleet, startRelay } from "./rig/fleet.js";
 import { FleetPage, runStatus } from "./rig/fleet_page.js";
 import { freePort, holdfast, sleep, start } from "./rig/processes.js";
+
+const scopedTest = sideBySide(5);
 
 // Viewers tell of a freeze for 10 s, and the page takes a few more to believe them.
 const aftermathMs = 18_000;

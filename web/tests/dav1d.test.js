@@ -7,9 +7,11 @@ import { dirname, join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { runInThisContext } from "node:vm";
-import { scopedTest } from "./rig/checks.js";
+import { sideBySide } from "./rig/checks.js";
 import { readIvf } from "./rig/pixels.js";
 import { holdfast, makeFolder } from "./rig/processes.js";
+
+const scopedTest = sideBySide(3);
 
 const source = fileURLToPath(new URL("../src/decoder/dav1d.ts", import.meta.url));
 const script = execFileSync("esbuild", [source, "--bundle", "--global-name=decoder"]);

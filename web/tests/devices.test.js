@@ -1,11 +1,13 @@
 // Browsers whose own decoders are missing or of no use. How fast they are is for bench/browser/devices.mjs to say.
 import assert from "node:assert/strict";
-import { assertFaithful, scopedTest } from "./rig/checks.js";
+import { assertFaithful, sideBySide } from "./rig/checks.js";
 import { asSafariBefore26, openAsDevice, startEngine, withoutAv1, withoutWebCodecs } from "./rig/device.js";
 import { startFleet } from "./rig/fleet.js";
 import { watchSound } from "./rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
 import { until } from "./rig/processes.js";
+
+const scopedTest = sideBySide(2);
 
 // dav1d pads rows of this width.
 const picture = "lavfi:testsrc2=s=600x338:r=30,drawbox=0:0:64:64:0xc86432:fill";

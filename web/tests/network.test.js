@@ -5,9 +5,11 @@ import { createHash, X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { launch, Tab } from "./rig/browser.js";
-import { assertFaithful, longestGapMs, scopedTest } from "./rig/checks.js";
+import { assertFaithful, longestGapMs, sideBySide } from "./rig/checks.js";
 import { cleanLink, lossyLink, startFleet } from "./rig/fleet.js";
 import { makeFolder, sleep } from "./rig/processes.js";
+
+const scopedTest = sideBySide(3);
 
 function keepSessions() {
   self.sessions = [];

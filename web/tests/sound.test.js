@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
-import { scopedTest } from "./rig/checks.js";
+import { sideBySide } from "./rig/checks.js";
 import { cleanLink, startFleet } from "./rig/fleet.js";
 import { clapOffsets, makeClapper, percentile, watchClaps } from "./rig/media.js";
 import { sleep } from "./rig/processes.js";
 import { measureSteps, watchSpeaker } from "./rig/sound.js";
+
+const scopedTest = sideBySide(2);
 
 async function listen(scope, { inWorker, inPage = [] } = {}) {
   const encoderArgs = ["--input", await makeClapper(scope, 120)];

@@ -2,11 +2,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { launch, Tab } from "./rig/browser.js";
-import { assertFaithful, scopedTest } from "./rig/checks.js";
+import { assertFaithful, sideBySide } from "./rig/checks.js";
 import { startDesktop } from "./rig/desktop.js";
 import { cleanLink, startFleet } from "./rig/fleet.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
 import { sleep } from "./rig/processes.js";
+
+const scopedTest = sideBySide(2);
 
 const long = process.env.LONG === "1";
 

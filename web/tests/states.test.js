@@ -1,11 +1,13 @@
 // Every state of the player, brought about for real.
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
-import { assertFaithful, scopedTest } from "./rig/checks.js";
+import { assertFaithful, sideBySide } from "./rig/checks.js";
 import { openAsDevice, startEngine, withoutAv1 } from "./rig/device.js";
 import { cleanLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
 import { makeClapper } from "./rig/media.js";
 import { freePort, holdfast, sleep, start } from "./rig/processes.js";
+
+const scopedTest = sideBySide(3);
 
 async function expectState(tab, state, words, picture) {
   await tab.untilState(state);

@@ -1,10 +1,23 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { availableParallelism } from "node:os";
+import { describe, test } from "node:test";
 import { withScope } from "./processes.js";
 
 /** A test whose processes end with it. `note` reports a time without judging it. */
 export function scopedTest(name, body) {
   test(name, (context) => withScope((scope) => body(scope, (text) => context.diagnostic(text))));
+}
+
+/** Gives a `scopedTest` that runs up to `most` cases at once, since they mostly wait. A small machine runs fewer. */
+export function sideBySide(most) {
+  const cases = [];
+  const concurrency = Math.min(most, Math.ceil(availableParallelism() / 4));
+  describe(`${concurrency} at a time`, { concurrency }, async () => {
+    // By then the file has declared them all.
+    await Promise.resolve();
+    for (const each of cases) scopedTest(...each);
+  });
+  return (...each) => cases.push(each);
 }
 
 /** Every picture is a frame that the encoder made, by the encoder's own record, and none goes back in time. */
