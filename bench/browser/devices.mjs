@@ -4,14 +4,14 @@
 // `--slowness` stretches each decode. `--core` puts the whole browser on one core, drawing included.
 // `--webcodecs` leaves the browser its AV1. `--width` is that of the window, which is otherwise 1280.
 // `join` times first pictures with each decoder, 100 ms away and with nothing cached.
-import { execFileSync, spawnSync } from "node:child_process";
+import { spawnSync } from "node:child_process";
 import { basename } from "node:path";
 import { parseArgs } from "node:util";
 import { openAsDevice, slowDecoder, startEngine, withoutAv1 } from "../../web/tests/rig/device.js";
 import { startFleet } from "../../web/tests/rig/fleet.js";
-import { percentile } from "../../web/tests/rig/media.js";
+import { looping, percentile } from "../../web/tests/rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "../../web/tests/rig/pixels.js";
-import { freePort, makeFolder, sleep, withScope } from "../../web/tests/rig/processes.js";
+import { freePort, sleep, withScope } from "../../web/tests/rig/processes.js";
 import { enterFarNetwork, farAddress } from "./far_network.mjs";
 
 /** @typedef {{defer: (cleanup: () => unknown) => void}} Scope */
@@ -19,30 +19,6 @@ import { enterFarNetwork, farAddress } from "./far_network.mjs";
 const settleMs = 5000;
 const sampleMs = 20_000;
 const joins = 7;
-
-/**
- * @param {Scope} scope
- * @param {string} clip
- * @param {number} seconds
- * @returns {string[]}
- */
-function looping(scope, clip, seconds) {
-  const file = `${makeFolder(scope)}/looped.mkv`;
-  execFileSync("ffmpeg", [
-    "-v",
-    "error",
-    "-stream_loop",
-    "-1",
-    "-i",
-    clip,
-    "-t",
-    String(seconds),
-    "-c",
-    "copy",
-    file,
-  ]);
-  return ["--input", file];
-}
 
 /**
  * @param {number | string} pid

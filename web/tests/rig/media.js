@@ -1,4 +1,4 @@
-import { execFile } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { makeFolder } from "./processes.js";
@@ -25,6 +25,14 @@ export async function makePageTurn(scope, seconds) {
   const input = ["-f", "lavfi", "-i", held, "-t", String(seconds)];
   await promisify(execFile)("ffmpeg", ["-v", "error", ...input, ...codec, file]);
   return file;
+}
+
+/** An encoder's arguments to play `clip` over and over. */
+export function looping(scope, clip, seconds) {
+  const file = join(makeFolder(scope), "looped.mkv");
+  const input = ["-stream_loop", "-1", "-i", clip, "-t", String(seconds)];
+  execFileSync("ffmpeg", ["-v", "error", ...input, "-c", "copy", file]);
+  return ["--input", file];
 }
 
 /** Runs in the page: notes when each clap is painted and when it is due at the loudspeaker. */
