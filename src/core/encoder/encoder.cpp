@@ -44,6 +44,7 @@ class Encoder::Core {
 
   void set_peer(const Address& peer) { config_.peer = peer; }
   bool declare_peer_dead(Instant now) { return fence_.declare_peer_dead(now); }
+  [[nodiscard]] std::vector<Address> children() const { return children_.relay_addresses(); }
 
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
@@ -205,6 +206,10 @@ Instant Encoder::poll(Instant now) {
 
 EncoderStatus Encoder::status(Instant now) const {
   return core_->status(now);
+}
+
+std::vector<Address> Encoder::children() const {
+  return core_->children();
 }
 
 }  // namespace holdfast::inline core

@@ -72,6 +72,8 @@ class Encoder {
   Instant poll(Instant now);
 
   [[nodiscard]] EncoderStatus status(Instant now) const;
+  // Where the relays are that have a session with it, counted or spare.
+  [[nodiscard]] std::vector<Address> children() const;
 
  private:
   class Core;

@@ -65,6 +65,14 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   return is_new_report;
 }
 
+std::vector<Address> Children::relay_addresses() const {
+  std::vector<Address> addresses;
+  for (const auto& child : children_) {
+    if (!child->is_follower()) addresses.push_back(child->address());
+  }
+  return addresses;
+}
+
 // The session may be one that this server had just before it restarted, and then its members need not be
 // lost.
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {

@@ -59,6 +59,8 @@ class Children {
   // `own` or a child's offer, drawn in proportion to the free seats.
   wire::Offer pick_capacity_offer(Instant now, wire::Offer own);
   [[nodiscard]] const ChildList& list() const { return children_; }
+  // Of the relays among them.
+  [[nodiscard]] std::vector<Address> relay_addresses() const;
   // Bytes sent since the last call.
   std::uint64_t take_sent_bytes();
 

@@ -47,11 +47,14 @@ class Upward {
 
   template <typename Message>
   void send_uncharged(const Address& to, SessionId session, const Message& message) {
-    const wire::Writer writer = wire::write(message);
+    send_written(to, session, wire::write(message).view());
+  }
+
+  void send_written(const Address& to, SessionId session, ByteView message) {
     recorder_.record({.kind = EventKind::kSentUpward,
-                      .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + writer.view().size()),
+                      .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.size()),
                       .peer = peer_label(to)});
-    send_in_session(port_, to, session, writer.view());
+    send_in_session(port_, to, session, message);
   }
 
  private:

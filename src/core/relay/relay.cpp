@@ -90,6 +90,11 @@ class Relay::Core final : private Uplink::Listener {
     children_.ask_all_to_move();
   }
 
+  [[nodiscard]] const Children& children() const { return children_; }
+  [[nodiscard]] std::span<Seat* const> seats() const { return viewers_.seats(); }
+  [[nodiscard]] const Stream& stream() const { return stream_; }
+  Upward& upward() { return upward_; }
+
   [[nodiscard]] RelayStatus status(Instant now) const {
     RelayStatus status{
         .attached = uplink_.is_attached() && !stream_.is_cut_off(now),
@@ -276,6 +281,25 @@ void Relay::drain(Instant now) {
 
 RelayStatus Relay::status(Instant now) const {
   return core_->status(now);
+}
+
+std::vector<Address> Relay::children() const {
+  return core_->children().relay_addresses();
+}
+
+std::vector<ConnectionId> Relay::seats() const {
+  std::vector<ConnectionId> connections;
+  for (const Seat* seat : core_->seats()) connections.push_back(seat->connection());
+  return connections;
+}
+
+std::pair<Epoch, SourceTime> Relay::source_time(Instant now) const {
+  return {core_->stream().cache.epoch(), core_->stream().clock.at(now)};
+}
+
+void Relay::send_upward(Instant now, const Address& to, ByteView message) {
+  core_->upward().charge(now, to);
+  core_->upward().send_written(to, {}, message);
 }
 
 }  // namespace holdfast::inline core

@@ -81,6 +81,14 @@ class Relay {
 
   [[nodiscard]] RelayStatus status(Instant now) const;
 
+  // For what travels beside the stream, as captions do.
+  [[nodiscard]] std::vector<Address> children() const;
+  [[nodiscard]] std::vector<ConnectionId> seats() const;
+  [[nodiscard]] std::pair<Epoch, SourceTime> source_time(Instant now) const;
+  // Outside any session. The relay then sends that much less of its own, so the caller must keep to a few a
+  // second.
+  void send_upward(Instant now, const Address& to, ByteView message);
+
  private:
   class Core;
   std::unique_ptr<Core> core_;

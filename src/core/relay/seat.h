@@ -48,6 +48,7 @@ class Seat final : private PieceSink {
   [[nodiscard]] Term least_term(Instant now) const;
 
   [[nodiscard]] ViewerId viewer() const { return attendee_.viewer(); }
+  [[nodiscard]] ConnectionId connection() const { return connection_; }
   [[nodiscard]] Instant admitted_at() const { return admitted_at_; }
   [[nodiscard]] Attendee& attendee() { return attendee_; }
   [[nodiscard]] const Attendee& attendee() const { return attendee_; }

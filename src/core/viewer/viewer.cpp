@@ -332,6 +332,10 @@ SeatPass Viewer::pass() const {
   return core_->links().pass();
 }
 
+Instant Viewer::heard_at(Instant now, std::uint32_t epoch, SourceTime captured) const {
+  return core_->playout().heard_at(now, epoch, captured);
+}
+
 ViewerStatus Viewer::status(Instant now) const {
   return core_->status(now);
 }

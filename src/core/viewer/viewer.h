@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/source_clock.h"
 #include "core/viewer/viewer_host.h"
 
 namespace holdfast::inline core {
@@ -80,6 +81,8 @@ class Viewer {
 
   [[nodiscard]] ViewerStatus status(Instant now) const;
   [[nodiscard]] SeatPass pass() const;
+  // When the sound of that moment plays. It is `now` if the viewer follows no epoch with that low half.
+  [[nodiscard]] Instant heard_at(Instant now, std::uint32_t epoch, SourceTime captured) const;
 
  private:
   class Core;

@@ -44,6 +44,10 @@ class Playout {
   // Fills in all that a relay needs to know of the frames.
   void describe(wire::ViewerReport& report) const;
   [[nodiscard]] Duration overdue(Instant now) const { return presenter_.overdue(now); }
+  [[nodiscard]] Instant heard_at(Instant now, std::uint32_t epoch, SourceTime captured) const {
+    const SoundBuffer::Point point = sound_point(now);
+    return epoch != 0 && epoch == wire::epoch_tag(point.epoch) ? sound_.heard_at(now, point, captured) : now;
+  }
   [[nodiscard]] Epoch epoch() const { return store_.run().epoch; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
   [[nodiscard]] Instant last_displayed_at() const { return presenter_.displayed_at(); }

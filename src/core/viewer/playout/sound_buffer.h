@@ -22,6 +22,10 @@ class SoundBuffer {
   bool add(Instant now, const Point& point, const wire::Sound& sound);
   void poll(Instant now, const Point& point);
   [[nodiscard]] Instant deadline() const { return deadline_; }
+  // With no sound, when the picture of that moment is shown.
+  [[nodiscard]] Instant heard_at(Instant now, const Point& point, SourceTime captured) const {
+    return (lateness_.empty() ? now - point.source_now + point.delay : origin_) + captured;
+  }
   [[nodiscard]] const wire::SoundHeld& held() const { return held_; }
 
  private:
