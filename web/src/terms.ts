@@ -136,6 +136,14 @@ export interface Sound {
   concealed: boolean;
 }
 
+export interface Caption {
+  id: string;
+  text: string;
+  /** When the sound plays that was captured as it was posted. */
+  showAt: number;
+  ageMs: number;
+}
+
 /** The answer of the join endpoint. */
 export interface Invitation {
   stream: string;
@@ -159,6 +167,7 @@ export type ToWorker =
 export type FromWorker =
   | { type: "picture"; picture: Picture }
   | { type: "sound"; sound: Sound }
+  | { type: "captions"; captions: Caption[] }
   | { type: "status"; status: ViewerStatus; decoder: DecoderName }
   | { type: "unsupported"; what: "video" | "sound" };
 

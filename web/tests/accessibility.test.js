@@ -4,6 +4,7 @@ import { execFileSync } from "node:child_process";
 import { fileURLToPath } from "node:url";
 import axe from "axe-core";
 import { launch, Tab } from "./rig/browser.js";
+import { postCaption } from "./rig/captions.js";
 import { scopedTest } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
 import { startProxy } from "./rig/site.js";
@@ -27,7 +28,7 @@ async function audit({ page }, where) {
   assert.ok(passes.length > 10, where);
 }
 
-scopedTest("a live lecture passes an audit of WCAG 2.2 AA, large and small", async (scope) => {
+scopedTest("a live lecture with captions passes an audit of WCAG 2.2 AA, large and small", async (scope) => {
   const encoderArgs = ["--input", "lavfi:color=white:s=320x180:r=30", "--audio-input", "lavfi:sine"];
   const [fleet, browser] = await Promise.all([startFleet(scope, { encoderArgs }), launch(scope)]);
   const tab = await Tab.open(browser, fleet.url);
@@ -38,6 +39,9 @@ scopedTest("a live lecture passes an audit of WCAG 2.2 AA, large and small", asy
   for (const key of ["s", "z"]) await tab.page.keyboard.press(key);
   for (const viewport of [{ width: 1280, height: 720 }, { width: 390, height: 844 }, smallestFrame]) {
     await tab.page.setViewport(viewport);
+    const line = `This caption is shown ${viewport.width} pixels wide.`;
+    await postCaption(fleet.url, `שלום, עולם! 👩‍🔬\n${line}`);
+    await tab.until("a caption", async () => (await tab.text("captions")).includes(line));
     await tab.screenshot(`live-${viewport.width}`);
     await audit(tab, `${viewport.width} pixels wide`);
   }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/base/invariant.h"
+#include "core/captions/caption_reader.h"
 #include "core/viewer/viewer.h"
 #include "service/page/support_code.h"
 
@@ -20,6 +21,8 @@ void host_decode(int codec, std::uint64_t epoch, double frame, double reference,
                  std::uint64_t checksum, const std::uint8_t* payload, std::size_t size, bool display,
                  double show_at_ms, double delay_ms);
 FROM_HOST(play) void host_play(const std::uint8_t* opus, std::size_t size, double play_at_ms);
+FROM_HOST(caption)
+void host_caption(std::uint64_t id, const char* text, std::size_t size, double show_at_ms, double age_ms);
 FROM_HOST(statusField) void host_status_field(const char* name, std::size_t size, double value);
 
 namespace holdfast::inline apps {
@@ -74,6 +77,7 @@ struct Module {
   // dav1d takes up to 45 ms over a large frame here, and the page paints at the next refresh.
   ViewerConfig config{.decode_time = 55ms};
   std::optional<Viewer> started;
+  CaptionReader captions;
 
   [[nodiscard]] ByteView mail(std::size_t size) const {
     invariant(size <= mailbox.size(), "mail fits the mailbox");
@@ -92,6 +96,16 @@ struct Module {
 Module& module() {
   static Module instance;
   return instance;
+}
+
+void read_captions(Instant now, ConnectionId connection, const wire::Captions& captions) {
+  const auto [lines, request] = module().captions.on_captions(now, captions);
+  if (request) module().host.send(connection, wire::write(*request).view());
+  for (const wire::CaptionLine& line : lines) {
+    const Instant show_at = module().viewer().heard_at(now, line.epoch, line.posted);
+    host_caption(line.id, line.text.data(), line.text.size(), to_ms(show_at.time_since_epoch()),
+                 to_ms(line.age));
+  }
 }
 
 template <typename Number>
@@ -165,6 +179,9 @@ FOR_HOST(onOpened) void on_opened(double now, double connection) {
 
 FOR_HOST(onMessage) void on_message(double now, double connection, std::size_t size) {
   module().viewer().on_message(to_instant(now), to_connection(connection), module().mail(size));
+  wire::dispatch<wire::Captions>(module().mail(size), [&](const wire::Captions& captions) {
+    read_captions(to_instant(now), to_connection(connection), captions);
+  });
 }
 
 FOR_HOST(onClosed) void on_closed(double now, double connection) {

@@ -97,6 +97,7 @@ std::vector<Key> bind_keys(Settings& settings) {
       {"access", "platform_audience", &access.platform_audience},
       {"access", "max_devices", &access.max_devices, kAny, "", 1, 1000},
       {"access", "visit_hours", &access.visit_hours, kAny, "", 1, 168},
+      {"access", "caption_token", &access.caption_token, kSecret},
 
       {"encoder", "id", &encoder.id, kAny, "Which of two encoders this is, which selects [encoders.ID]", 1,
        2},

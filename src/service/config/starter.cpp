@@ -43,6 +43,8 @@ signing_keys = ["{signing_key}"]
 max_devices = 2
 # How long a student who came in on a good ticket may stay, even if it expires.
 visit_hours = 4
+# Lets a captioner post captions, and do nothing else.
+caption_token = "{caption_token}"
 # To accept a learning platform's JWTs, name its keys (PEM or JWKS) or its HS256 secrets, and this fleet.
 # platform_public_keys = ["platform-jwks.json"]
 # platform_secrets = []
@@ -153,6 +155,7 @@ std::string starter_text(const FleetPlan& plan) {
       fmt::arg("voters", standby ? voters_lines(relays.size()) : ""),
       fmt::arg("encoder_listen", listen_for(encoder)), fmt::arg("secret", make_secret()),
       fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
+      fmt::arg("caption_token", make_secret()),
       fmt::arg("class_size",
                plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size) : "# class_size = 300"),
       fmt::arg("max_mbps", kDefaultMaxMbps),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <istream>
 #include <ostream>
 #include <stdexcept>
 #include <string>
@@ -25,6 +26,10 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
 
 // Tells the other encoder that `dead` is. Throws ServerError if that one still hears it.
 void declare_dead(const Sources& sources, std::uint32_t dead, const std::string& admin, std::ostream& out);
+
+// Posts each line as it comes. One that cannot be delivered is named in `errors`, and the rest still go.
+bool post_captions(const Settings& settings, const std::string& ca_file, std::istream& in,
+                   std::ostream& errors);
 
 // Checks the relay that the settings select, or else every listed one, as a student would reach it.
 bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream& out);

@@ -11,7 +11,6 @@
 namespace holdfast::inline service {
 namespace {
 
-constexpr long kTimeoutMs = 5000;
 constexpr std::size_t kMaxBodyBytes = std::size_t{16} << 20;
 
 std::size_t append(const char* data, std::size_t /*one*/, std::size_t size, std::string* body) {
@@ -40,23 +39,29 @@ CURLcode trust(CURL* /*curl*/, SSL_CTX* context, const std::string* ca_file) {
 
 }  // namespace
 
-tl::expected<Reply, std::string> fetch(const Call& call) {
-  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(), &curl_easy_cleanup);
+HttpClient::HttpClient() : curl_(curl_easy_init(), &curl_easy_cleanup) {}
+
+tl::expected<Reply, std::string> HttpClient::fetch(const Call& call) {
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, &curl_slist_free_all);
   for (const std::string& line : call.headers)
     headers.reset(curl_slist_append(headers.release(), line.c_str()));
   Reply reply;
   std::array<char, CURL_ERROR_SIZE> cause{};
-  CURL* curl = owner.get();
+  CURL* curl = curl_.get();
+  // The options point into this frame.
+  const std::unique_ptr<CURL, decltype(&curl_easy_reset)> options(curl, &curl_easy_reset);
   curl_easy_setopt(curl, CURLOPT_URL, call.url.c_str());
   curl_easy_setopt(curl, CURLOPT_PROXY, "");
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, kTimeoutMs);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, long{call.timeout / 1ms});
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, cause.data());
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &append);
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &reply.body);
-  if (call.post) curl_easy_setopt(curl, CURLOPT_POSTFIELDS, "");
+  if (call.post) {
+    curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, std::ssize(call.body));
+    curl_easy_setopt(curl, CURLOPT_POSTFIELDS, call.body.data());
+  }
   curl_easy_setopt(curl, CURLOPT_CAINFO, nullptr);
   curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
   curl_easy_setopt(curl, CURLOPT_SSL_CTX_FUNCTION, &trust);

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <tl/expected.hpp>
 #include <vector>
+
+#include "core/base/time.h"
 
 namespace holdfast::inline service {
 
@@ -10,7 +13,9 @@ struct Call {
   std::string url;
   std::vector<std::string> headers;  // whole lines
   bool post = false;
+  std::string body;
   std::string ca_file;  // if empty, the system's CAs are trusted
+  Duration timeout = 5s;
 };
 
 struct Reply {
@@ -19,7 +24,19 @@ struct Reply {
   std::string content_type;
 };
 
-// Blocks for at most 5 s, and never goes through a proxy. An error names the cause, and never the query.
-tl::expected<Reply, std::string> fetch(const Call& call);
+// Keeps its connections open from one call to the next.
+class HttpClient {
+ public:
+  HttpClient();
+  // Blocks, and never goes through a proxy. An error names the cause, and never the query.
+  tl::expected<Reply, std::string> fetch(const Call& call);
+
+ private:
+  std::unique_ptr<void, void (*)(void*)> curl_;
+};
+
+inline tl::expected<Reply, std::string> fetch(const Call& call) {
+  return HttpClient().fetch(call);
+}
 
 }  // namespace holdfast::inline service

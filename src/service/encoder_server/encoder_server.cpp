@@ -54,8 +54,10 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
               }),
       fleet_(basics_.loop(), resolve_setting("listen", settings.listen), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
-               if (!heartbeats_.on_datagram(monotonic_now(), from, message))
-                 encoder_.on_server_message(basics_.clock().now(), from, message);
+               const Instant now = basics_.clock().now();
+               if (!heartbeats_.on_datagram(monotonic_now(), from, message) &&
+                   !captions_.on_server_message(now, from, message))
+                 encoder_.on_server_message(now, from, message);
              }),
       sound_(settings.input.empty() ? std::nullopt : std::optional<SoundMeter>(std::in_place)),
       source_(open_source(basics_.loop(), [this](ByteView opus) { sound_->add(monotonic_now(), opus); })),
@@ -104,12 +106,13 @@ void EncoderServer::run() {
     const Instant now = clock.from_machine(machine_now);
     const Instant next_wake = heartbeats_.on_wake(machine_now);
     const Instant due = encoder_.poll(now);
+    if (now >= captions_.deadline()) captions_.announce(now, encoder_.children());
     fleet_.flush();
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
     }
-    return std::min(next_wake, clock.to_machine(std::min(due, housekeeping)));
+    return std::min(next_wake, clock.to_machine(std::min({due, captions_.deadline(), housekeeping})));
   });
   log_event(LogLevel::kInfo, "encoder stopped");
 }

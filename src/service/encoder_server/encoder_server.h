@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/captions/caption_servers.h"
 #include "core/encoder/encoder.h"
 #include "media/input/sound_meter.h"
 #include "service/admin/admin.h"
@@ -48,6 +49,7 @@ class EncoderServer {
   AddressBook peer_;  // the other encoder, if any
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
+  EncoderCaptions captions_{draw_seed(), fleet_};
   Snapshot<Published> published_;
   AdminListener admin_;
 };

@@ -63,15 +63,19 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       reread_(std::move(reread)),
       basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.clock().wall()),
-      router_(settings, basics_.clock()),
+      router_(settings, basics_.clock(), [this] { basics_.loop().wake(); }),
       encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
                 [this] { relay_->set_encoders(encoders_.addresses()); }),
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
-               if (!heartbeats_->on_datagram(monotonic_now(), message))
-                 relay_->on_server_message(basics_.clock().now(), from, message);
+               const Instant now = basics_.clock().now();
+               if (!heartbeats_->on_datagram(monotonic_now(), message) &&
+                   !caption_port_.captions().on_server_message(now, from, message))
+                 relay_->on_server_message(now, from, message);
              }),
-      ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), router_, relay_),
+      caption_port_(basics_.clock(), router_.desk(), encoders_, relay_, *this),
+      ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), router_, relay_,
+             caption_port_.captions()),
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
       gauge_({.at = monotonic_now()}, settings.threads),
@@ -119,7 +123,8 @@ void RelayServer::run() {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
     }
-    const Instant due = clock.to_machine(std::min(relay_->poll(now), housekeeping));
+    const Instant due =
+        clock.to_machine(std::min({relay_->poll(now), caption_port_.poll(machine_now), housekeeping}));
     fleet_.flush();
     return std::min({due, next_wake, ports_.flush(machine_now)});
   });
@@ -165,7 +170,9 @@ void RelayServer::reload() {
   refresh_certificate(true);
   try {
     if (reread_) {
-      router_.verifier().reload(reread_());
+      const RelaySettings settings = reread_();
+      router_.verifier().reload(settings);
+      router_.desk().reload(settings.access);
       log_event(LogLevel::kInfo, "ticket keys reloaded");
     }
   } catch (const std::exception& error) {
@@ -266,6 +273,7 @@ void RelayServer::publish(RelayStatus status) {
                    static_cast<double>(quic.shed_handshakes)},
                   {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
                    static_cast<double>(ports_.endpoint().udp_counters().unsent_packets)}});
+  std::ranges::move(caption_port_.figures(), std::back_inserter(figures));
   const Duration drain_left =
       drain_deadline_ == kNever ? drain_timeout_ : drain_deadline_ - basics_.clock().now();
   published_.publish({std::move(status), std::move(figures), drain_left});

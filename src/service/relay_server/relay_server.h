@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "service/relay_server/caption_port.h"
 #include "service/relay_server/cpu_gauge.h"
 #include "service/relay_server/frame_dropper.h"
 #include "service/relay_server/relay_certificate.h"
@@ -67,6 +68,7 @@ class RelayServer final : private RelayHost {
   AddressBook encoders_;
   FleetSocket fleet_;
   std::optional<Relay> relay_;  // made last, once the contact is known
+  CaptionPort caption_port_;
   ViewerPorts ports_;
   HostPort advertised_;
   RelayLog log_;

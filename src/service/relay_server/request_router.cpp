@@ -51,14 +51,17 @@ std::string host_of(std::string_view authority) {
 
 }  // namespace
 
-RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& clock)
+RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& clock,
+                             std::function<void()> on_captions)
     : stream_(settings.server.stream),
       advertised_host_(host_of(settings.advertise)),
       asks_for_tickets_(!settings.access.signing_keys.empty()),
       clock_(clock),
-      verifier_(settings) {}
+      verifier_(settings),
+      desk_(settings.access, std::move(on_captions)) {}
 
-HttpResponse RequestRouter::answer(const HttpRequest& request) const {
+HttpResponse RequestRouter::answer(const HttpRequest& request) {
+  if (request.path() == "/captions") return post_captions(request);
   if (request.method != "GET") {
     return {.status = 405, .body = "only GET and HEAD are served\n", .headers = {{"Allow", "GET, HEAD"}}};
   }
@@ -79,6 +82,18 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
     body["not_started"] = true;
   }
   return json_response(200, body);
+}
+
+HttpResponse RequestRouter::post_captions(const HttpRequest& request) {
+  if (request.method != "POST") {
+    return {.status = 405, .body = "captions are sent with POST\n", .headers = {{"Allow", "POST"}}};
+  }
+  const auto [status, error, id] = desk_.answer(monotonic_now(), request);
+  if (error.empty()) return json_response(status, {{"id", id}, {"contacts", contacts_.get()}});
+  HttpResponse response = json_response(status, {{"error", error}});
+  if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
+  if (status == 429) response.headers["Retry-After"] = "1";
+  return response;
 }
 
 WatchDecision RequestRouter::watch(const HttpRequest& request) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "service/access/ticket_verifier.h"
+#include "service/caption_desk/caption_desk.h"
 #include "service/server/snapshot.h"
 #include "service/settings/settings.h"
 #include "transport/http/message.h"
@@ -17,13 +18,15 @@ struct WatchDecision {
   TicketHold hold;        // to be kept for as long as the connection
 };
 
-// Every request that a student can make of a relay: the page, /join, and /watch on either carrier.
+// Every request to a relay's public port: the page, /join, /watch on either carrier, and /captions.
 // Thread-safe.
 class RequestRouter {
  public:
-  RequestRouter(const RelaySettings& settings, const ServerClock& clock);
+  // `on_captions` is called when the desk has lines to take.
+  RequestRouter(
+      const RelaySettings& settings, const ServerClock& clock, std::function<void()> on_captions = [] {});
 
-  [[nodiscard]] HttpResponse answer(const HttpRequest& request) const;
+  [[nodiscard]] HttpResponse answer(const HttpRequest& request);
   [[nodiscard]] WatchDecision watch(const HttpRequest& request);
 
   // What /join offers, this relay first.
@@ -31,9 +34,11 @@ class RequestRouter {
   // A relay with no encoder seats nobody, so only the join endpoint can tell an early student why.
   void set_not_started(bool not_started) { not_started_ = not_started; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }
+  [[nodiscard]] CaptionDesk& desk() { return desk_; }
 
  private:
   [[nodiscard]] HttpResponse join(const HttpRequest& request) const;
+  [[nodiscard]] HttpResponse post_captions(const HttpRequest& request);
   [[nodiscard]] bool trusts_origin(std::string_view origin) const;
 
   std::string stream_;
@@ -41,6 +46,7 @@ class RequestRouter {
   bool asks_for_tickets_;
   const ServerClock& clock_;
   TicketVerifier verifier_;
+  CaptionDesk desk_;
   Snapshot<std::vector<std::string>> contacts_;
   std::atomic<bool> not_started_ = false;
 };

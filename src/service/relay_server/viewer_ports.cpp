@@ -26,8 +26,9 @@ std::size_t tcp_connection_cap() {
 }  // namespace
 
 ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-                         const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay)
-    : loop_(loop), clock_(clock), router_(router), relay_(relay) {
+                         const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay,
+                         RelayCaptions& captions)
+    : loop_(loop), clock_(clock), router_(router), relay_(relay), captions_(captions) {
   listen(settings, certificate);
   if (!http_->has_bbr()) {
     log_event(LogLevel::kWarn, "no BBR",
@@ -88,6 +89,11 @@ void ViewerPorts::set_certificate(const Certificate& certificate) {
   endpoint_->set_certificate(certificate);
 }
 
+void ViewerPorts::deliver(Instant now, ConnectionId connection, ByteView message) {
+  if (!captions_.on_viewer_message(now, connection, message))
+    relay_->on_viewer_message(now, connection, message);
+}
+
 int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std::string_view path,
                            std::string_view origin) {
   WatchDecision decision =
@@ -103,7 +109,7 @@ void ViewerPorts::on_opened(Instant now, ConnectionId connection) {
 }
 
 void ViewerPorts::on_message(Instant now, ConnectionId connection, ByteView message) {
-  relay_->on_viewer_message(clock_.from_machine(now), connection, message);
+  deliver(clock_.from_machine(now), connection, message);
 }
 
 void ViewerPorts::on_closed(Instant now, ConnectionId connection) {
@@ -130,7 +136,7 @@ void ViewerPorts::on_opened(ConnectionId connection) {
 void ViewerPorts::on_message(ConnectionId connection, ByteView message) {
   loop_.post([this, connection, copy = Bytes(message.begin(), message.end())] {
     if (websockets_.contains(connection)) {
-      relay_->on_viewer_message(clock_.now(), connection, copy);
+      deliver(clock_.now(), connection, copy);
     }
   });
 }

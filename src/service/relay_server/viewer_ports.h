@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "core/captions/caption_servers.h"
 #include "core/relay/relay.h"
 #include "service/relay_server/request_router.h"
 #include "transport/endpoint/quic_endpoint.h"
@@ -17,7 +18,8 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
  public:
   // `relay` is first used once the loop runs.
   ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-              const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay);
+              const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay,
+              RelayCaptions& captions);
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
@@ -33,6 +35,7 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
 
  private:
   void listen(const RelaySettings& settings, const Certificate& certificate);
+  void deliver(Instant now, ConnectionId connection, ByteView message);
 
   int authorise(ConnectionId connection, const Address& from, std::string_view path,
                 std::string_view origin) override;
@@ -50,6 +53,7 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   const ServerClock& clock_;
   RequestRouter& router_;
   std::optional<Relay>& relay_;
+  RelayCaptions& captions_;
   std::unordered_map<ConnectionId, TicketHold> sessions_;
   std::unordered_set<ConnectionId> websockets_;                     // those that the core knows
   std::unordered_map<ConnectionId, TicketHold> websocket_tickets_;  // the HTTP thread's

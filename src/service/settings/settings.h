@@ -28,6 +28,7 @@ struct AccessSettings {
   std::string platform_audience;
   std::uint32_t max_devices = 2;  // for each personal ticket
   std::uint32_t visit_hours = 4;  // how long a viewer who came in on a good ticket may stay
+  std::string caption_token;      // lets its holder post captions, and nothing else
 };
 
 // One [relays.ID] section, as far as the encoder needs it.

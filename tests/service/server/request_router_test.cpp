@@ -43,7 +43,7 @@ TEST(RequestRouter, JoinGivesTheStreamAndTheContacts) {
 }
 
 TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {
-  const RequestRouter router({}, kClock);
+  RequestRouter router({}, kClock);
   HttpRequest request = get("/?ticket=x");
   const HttpResponse page = router.answer(request);
   EXPECT_EQ(page.status, 200);
@@ -53,7 +53,7 @@ TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {
 }
 
 TEST(RequestRouter, CompressesEachFileForThoseWhoAcceptIt) {
-  const RequestRouter router({}, kClock);
+  RequestRouter router({}, kClock);
   for (const char* path : {"/", "/player.css", "/icon.svg", "/player.js", "/worker.js", "/viewer.wasm"}) {
     HttpRequest request = get(path);
     const HttpResponse plain = router.answer(request);

@@ -117,7 +117,7 @@ export class Controls {
 
   private onKey(event: KeyboardEvent): void {
     if (event.ctrlKey || event.metaKey || event.altKey) return;
-    const buttons = [this.mute, this.enlarge, this.inspect, this.fill];
+    const buttons = Array.from(document.querySelectorAll<HTMLElement>("#bar button"));
     const button = buttons.find((each) => each.getAttribute("aria-keyshortcuts") === letterOf(event));
     const hasOwnArrows = [this.volume, this.statistics].some((each) => each.matches(":focus-within"));
     const [x, y] = (hasOwnArrows ? undefined : arrows[event.key]) ?? [0, 0];

@@ -1,5 +1,6 @@
 // Joins, runs the Worker, and keeps the page telling the truth.
 import type { DecoderName, FromWorker, Invitation, Picture, ViewerStatus } from "../terms";
+import { Captions } from "./captions";
 import { Controls } from "./controls";
 import { sleep, spread } from "./dom";
 import { Joiner } from "./join";
@@ -40,6 +41,7 @@ export class Player {
   private readonly statistics = new Statistics();
   private readonly speaker = new Speaker(this.render.bind(this));
   private readonly controls = new Controls(this.speaker, this.surface);
+  private readonly captions = new Captions();
   private readonly joiner = new Joiner();
   private readonly localNetwork = new LocalNetwork();
   private readonly witness = new Witness(this.screen, this.localNetwork);
@@ -102,6 +104,10 @@ export class Player {
     if (message.type === "unsupported") {
       if (message.what === "sound") this.soundUnsupported = true;
       else this.finish("unsupported");
+      return;
+    }
+    if (message.type === "captions") {
+      this.captions.add(message.captions, this.screen.lagMs + this.speaker.pictureHoldMs());
       return;
     }
     this.worker.tell({ type: "taken", what: message.type });

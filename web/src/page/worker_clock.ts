@@ -9,6 +9,7 @@ export class WorkerClock {
   translate(message: Stamped): FromWorker {
     this.offsetMs = Math.min(this.offsetMs, performance.now() - message.sentAt);
     if (message.type === "sound") message.sound.playAt += this.offsetMs;
+    if (message.type === "captions") for (const caption of message.captions) caption.showAt += this.offsetMs;
     if (message.type === "picture") {
       const { picture } = message;
       picture.readyAt += this.offsetMs;

@@ -1,6 +1,6 @@
 // The C++ viewer core, as src/apps/wasm/bindings.cpp exposes it.
 import { carriers, codecs, frameKinds, refusalReasons, viewerStates } from "../terms";
-import type { Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
+import type { Caption, Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
 import { download } from "./download";
 
 /** ViewerHost in C++. No method may call the core, and bytes are valid only during the call. */
@@ -12,6 +12,8 @@ export interface Host {
   decode(frame: FrameNote, payload: Uint8Array): void;
   /** `playAt` is by performance.now(). */
   play(opus: Uint8Array, playAt: number): void;
+  /** The lines that one message has brought, in order. */
+  caption(captions: Caption[]): void;
 }
 
 interface Exports {
@@ -62,9 +64,12 @@ function hex(value: bigint): string {
 export class Core {
   private wasm!: Exports;
   private readonly statusFields = new Map<string, number>();
+  private readonly captions: Caption[] = [];
+
+  private constructor(private readonly host: Host) {}
 
   static async load(host: Host): Promise<Core> {
-    const core = new Core();
+    const core = new Core(host);
     const { instance } = await WebAssembly.instantiate(await download("viewer.wasm"), {
       host: core.hostImports(host),
       wasi_snapshot_preview1: core.libcImports(),
@@ -96,6 +101,7 @@ export class Core {
 
   onMessage(connection: number, message: Uint8Array): void {
     if (this.mail(message)) this.wasm.onMessage(performance.now(), connection, message.length);
+    if (this.captions.length > 0) this.host.caption(this.captions.splice(0));
   }
 
   onClosed(connection: number): void {
@@ -194,6 +200,9 @@ export class Core {
       },
       play: (address: number, size: number, playAt: number) => {
         host.play(this.bytes(address, size), playAt);
+      },
+      caption: (id: bigint, address: number, size: number, showAt: number, ageMs: number) => {
+        this.captions.push({ id: hex(id), text: this.text(address, size), showAt, ageMs });
       },
       statusField: (address: number, size: number, value: number) => {
         this.statusFields.set(this.text(address, size), value);

@@ -1,5 +1,5 @@
 // Drives the viewer core from the browser's connections, decoders and timers. It decides nothing itself.
-import type { Carrier, FrameNote, ToWorker, ViewerState } from "../terms";
+import type { Caption, Carrier, FrameNote, ToWorker, ViewerState } from "../terms";
 import { Audio } from "./audio";
 import { Connections } from "./connections";
 import { Core } from "./core";
@@ -100,6 +100,10 @@ export class Driver implements Host {
 
   play(opus: Uint8Array, playAt: number): void {
     this.audio.decode(opus, playAt);
+  }
+
+  caption(captions: Caption[]): void {
+    this.outbox.captions(captions);
   }
 
   private input(give: (core: Core) => void): void {

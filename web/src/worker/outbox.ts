@@ -1,6 +1,7 @@
 // Everything that the Worker tells the page. A page that is blocked takes nothing, so each kind has a cap.
 import { release, transferable } from "../terms";
 import type {
+  Caption,
   DecoderName,
   FrameNote,
   FromWorker,
@@ -42,6 +43,11 @@ export class Outbox {
 
   status(status: ViewerStatus, decoder: DecoderName): void {
     if (this.reserve("status")) post({ type: "status", status, decoder });
+  }
+
+  /** None may be dropped, and the relays limit their rate. */
+  captions(captions: Caption[]): void {
+    post({ type: "captions", captions });
   }
 
   unsupported(what: "video" | "sound"): void {

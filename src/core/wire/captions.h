@@ -1,0 +1,60 @@
+#pragma once
+
+#include "core/wire/link_messages.h"
+
+// Captions use the same two messages between servers, where they have session id 0, and toward viewers.
+namespace holdfast::inline core::wire {
+
+// One line then fits the 256 bytes that a relay may send upward.
+inline constexpr std::size_t kMaxCaptionBytes = 180;
+
+struct CaptionLine {
+  std::uint64_t id = 0;
+  std::uint64_t after = 0;  // the line that it follows, or zero
+  std::uint32_t epoch = 0;  // the low half
+  SourceTime posted{};      // on that epoch's clock
+  Duration age{};           // as the message is sent; it needs no clock, so it outlasts an epoch
+  std::string text;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.id);
+    io.fixed(self.after);
+    io.fixed(self.epoch);
+    io.duration(self.posted);
+    io.duration(self.age);
+    io.text(self.text, kMaxCaptionBytes);
+  }
+};
+
+// A stretch of the sender's log, whose lines are numbered from 0 in the order in which it got them.
+struct Captions {
+  static constexpr std::uint8_t kType = 9;
+  static constexpr std::size_t kMaxLines = 32;
+  std::uint64_t log = 0;     // drawn at each start
+  std::uint32_t oldest = 0;  // earlier lines have expired
+  std::uint32_t first = 0;   // the number of lines[0]
+  std::uint32_t end = 0;     // the number that its next line will get
+  std::vector<CaptionLine> lines;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.log);
+    io.number(self.oldest);
+    io.number(self.first);
+    io.number(self.end);
+    io.list(self.lines, kMaxLines, [&](auto& line) { CaptionLine::fields(io, line); });
+  }
+};
+
+// The receiver has all lines of that log before `next`, and wants the rest.
+struct CaptionRequest {
+  static constexpr std::uint8_t kType = 10;
+  std::uint64_t log = 0;
+  std::uint32_t next = 0;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.log);
+    io.number(self.next);
+  }
+};
+
+}  // namespace holdfast::inline core::wire

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "core/captions/caption_servers.h"
+#include "core/relay/relay.h"
+#include "service/admin/admin.h"
+#include "service/caption_desk/caption_desk.h"
+#include "service/server/address_book.h"
+#include "transport/net/server_clock.h"
+
+namespace holdfast::inline service {
+
+// Connects a relay's captions to its desk, its core and its sockets. It belongs to the loop's thread.
+class CaptionPort final : private RelayCaptions::Host {
+ public:
+  // `relay` and `host` are first used once the loop runs.
+  CaptionPort(const ServerClock& clock, CaptionDesk& desk, const AddressBook& encoders,
+              std::optional<Relay>& relay, RelayHost& host);
+
+  [[nodiscard]] RelayCaptions& captions() { return captions_; }
+  // Returns when to call it again, on the server's clock.
+  Instant poll(Instant machine_now);
+  [[nodiscard]] std::vector<Figure> figures();
+
+ private:
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    host_.send_to_server(to, head, body);
+  }
+  void send_upward(const Address& to, ByteView message) override {
+    relay_->send_upward(clock_.now(), to, message);
+  }
+  void send_to_viewer(ConnectionId connection, ByteView message) override {
+    host_.send_to_viewer(connection, message, {});
+  }
+  std::vector<Address> encoders() override { return encoders_.addresses(); }
+  std::vector<Address> children() override { return relay_->children(); }
+  std::vector<ConnectionId> seats() override { return relay_->seats(); }
+
+  const ServerClock& clock_;
+  CaptionDesk& desk_;
+  const AddressBook& encoders_;
+  std::optional<Relay>& relay_;
+  RelayHost& host_;
+  RelayCaptions captions_;
+};
+
+}  // namespace holdfast::inline service

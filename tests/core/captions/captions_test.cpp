@@ -1,0 +1,256 @@
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <random>
+
+#include "core/captions/caption_reader.h"
+#include "core/captions/caption_servers.h"
+#include "core/fleet/envelope.h"
+
+namespace holdfast {
+namespace {
+
+// Nodes 0 and 1 are the encoders. Relays 2 and 3 have both as parents, and relays 4 and 5 have those two.
+constexpr std::uint16_t kServers = 6;
+constexpr std::uint16_t kViewer = 100;
+
+Address at(std::uint16_t node) {
+  return {.port = node};
+}
+
+class Fleet {
+ public:
+  Fleet(std::uint64_t seed, double loss) : random_(seed), loss_(loss) {
+    for (std::uint16_t node = 0; node < kServers; ++node) start(node);
+  }
+
+  void start(std::uint16_t node) { servers_[node] = std::make_unique<Server>(*this, node); }
+  void kill(std::uint16_t node) { servers_.erase(node); }
+  void seat(std::uint16_t viewer, std::uint16_t relay) { viewers_[viewer].relay = relay; }
+  void post(std::uint16_t relay, std::uint64_t id, const std::string& text, std::uint64_t after = 0) {
+    servers_.at(relay)->relay.post(now_, {.id = id, .after = after, .text = text});
+  }
+  bool came_back(std::uint16_t relay, std::uint64_t id) { return servers_.at(relay)->relay.log().has(id); }
+  const std::vector<std::string>& shown(std::uint16_t viewer) { return viewers_.at(viewer).shown; }
+
+  void run(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; now_ += 5ms) {
+      while (!flights_.empty() && flights_.begin()->first <= now_)
+        land(flights_.extract(flights_.begin()).mapped());
+      for (const auto& [node, server] : servers_) {
+        if (node < 2) server->encoder.announce(now_, server->children());
+        if (node >= 2) server->relay.poll(now_);
+      }
+    }
+  }
+
+  std::size_t datagrams = 0;
+  std::size_t most_upward = 0;  // from one relay to one server, in any second
+
+ private:
+  struct Server final : RelayCaptions::Host {
+    Server(Fleet& own_fleet, std::uint16_t own_node) : fleet(own_fleet), node(own_node) {}
+
+    void send_to_server(const Address& to, ByteView head, ByteView body) override {
+      Bytes datagram(head.begin(), head.end());
+      datagram.insert(datagram.end(), body.begin(), body.end());
+      fleet.send(node, to.port, datagram);
+    }
+    void send_upward(const Address& to, ByteView message) override {
+      EXPECT_LE(sizeof(SessionId) + message.size(), 256U);
+      std::vector<Instant>& times = upward[to.port];
+      times.push_back(fleet.now_);
+      std::erase_if(times, [&](Instant time) { return time <= fleet.now_ - 1s; });
+      fleet.most_upward = std::max(fleet.most_upward, times.size());
+      send_in_session(*this, to, {}, message);
+    }
+    void send_to_viewer(ConnectionId connection, ByteView message) override {
+      fleet.send(node, static_cast<std::uint16_t>(raw(connection)), message);
+    }
+    std::vector<Address> encoders() override { return {at(0), at(1)}; }
+    std::vector<Address> children() override {
+      return node < 2   ? std::vector{at(2), at(3)}
+             : node < 4 ? std::vector{at(4), at(5)}
+                        : std::vector<Address>{};
+    }
+    std::vector<ConnectionId> seats() override {
+      std::vector<ConnectionId> seated;
+      for (const auto& [id, viewer] : fleet.viewers_) {
+        if (viewer.relay == node) seated.push_back(ConnectionId{id});
+      }
+      return seated;
+    }
+
+    Fleet& fleet;
+    std::uint16_t node;
+    EncoderCaptions encoder{fleet.random_(), *this};
+    RelayCaptions relay{fleet.random_(), *this};
+    std::map<std::uint16_t, std::vector<Instant>> upward;
+  };
+  struct Student {
+    std::uint16_t relay = 0;
+    CaptionReader reader;
+    std::vector<std::string> shown;
+  };
+  struct Flight {
+    std::uint16_t from = 0;
+    std::uint16_t to = 0;
+    Bytes bytes;
+  };
+
+  // Each of two copies may be lost, and may overtake others.
+  void send(std::uint16_t from, std::uint16_t to, ByteView bytes) {
+    ++datagrams;
+    EXPECT_LE(bytes.size(), kMaxMessageBytes);
+    for (const double chance : {1 - loss_, 0.05}) {
+      if (std::bernoulli_distribution(chance)(random_))
+        flights_.emplace(now_ + 1ms * (random_() % 150), Flight{from, to, {bytes.begin(), bytes.end()}});
+    }
+  }
+
+  void land(const Flight& flight) {
+    if (flight.to >= kViewer) {
+      Student& viewer = viewers_.at(flight.to);
+      wire::dispatch<wire::Captions>(flight.bytes, [&](const wire::Captions& captions) {
+        const auto [lines, request] = viewer.reader.on_captions(now_, captions);
+        for (const wire::CaptionLine& line : lines) viewer.shown.push_back(line.text);
+        if (request) send(flight.to, flight.from, wire::write(*request).view());
+      });
+    } else if (servers_.contains(flight.to)) {
+      Server& server = *servers_.at(flight.to);
+      EXPECT_TRUE(flight.to < 2 ? server.encoder.on_server_message(now_, at(flight.from), flight.bytes)
+                  : flight.from < kViewer
+                      ? server.relay.on_server_message(now_, at(flight.from), flight.bytes)
+                      : server.relay.on_viewer_message(now_, ConnectionId{flight.from}, flight.bytes));
+    }
+  }
+
+  std::mt19937_64 random_;
+  double loss_;
+  Instant now_{1000s};
+  std::map<std::uint16_t, std::unique_ptr<Server>> servers_;
+  std::map<std::uint16_t, Student> viewers_;
+  std::multimap<Instant, Flight> flights_;
+};
+
+std::string text_of(std::uint64_t id) {
+  return std::to_string(id) + std::string(id * 37 % 179, '.');
+}
+
+TEST(Captions, NothingIsSentBeforeTheFirstLineOrAfterTheLastHasExpired) {
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 4);
+  fleet.run(5s);
+  EXPECT_EQ(fleet.datagrams, 0U);
+  fleet.post(4, 1, "hello");
+  fleet.run(kCaptionLife + 2s);
+  fleet.datagrams = 0;
+  fleet.seat(kViewer + 1, 4);
+  fleet.run(5s);
+  EXPECT_EQ(fleet.datagrams, 0U);
+  EXPECT_EQ(fleet.shown(kViewer), std::vector<std::string>{"hello"});
+  EXPECT_TRUE(fleet.shown(kViewer + 1).empty());
+}
+
+// Like `holdfast caption`, the poster names the line before, goes on once a line has come back, and repeats
+// it if its relay dies. Unlike the command, it changes its relay with every line, and so do the viewers.
+TEST(Captions, EveryViewerGetsEachLineOnceAndInOrderWhicheverServerRestarts) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Fleet fleet(seed, 0.2);
+    std::mt19937_64 dice(seed);
+    const auto any_relay_but = [&](std::uint16_t dead) {
+      const auto relay = static_cast<std::uint16_t>(2 + dice() % 4);
+      return relay == dead ? static_cast<std::uint16_t>(relay ^ 1U) : relay;
+    };
+    const auto victim = static_cast<std::uint16_t>(seed % kServers);
+    std::vector<std::string> posted;
+    for (std::uint64_t id = 1; id < 30; ++id) {
+      const std::uint16_t dead = id % 10 >= 3 && id % 10 < 7 ? victim : kServers;
+      if (id % 10 == 7) fleet.start(victim);
+      for (std::uint16_t viewer = 0; viewer < 4; ++viewer) fleet.seat(kViewer + viewer, any_relay_but(dead));
+      posted.push_back(text_of(id));
+      if (id % 10 == 3) {
+        fleet.post(victim < 2 ? 2 : victim, id, posted.back(), id - 1);
+        fleet.run(1ms * (dice() % 300));
+        fleet.kill(victim);
+      }
+      const std::uint16_t relay = any_relay_but(dead);
+      fleet.post(relay, id, posted.back(), id - 1);
+      for (int turns = 0; turns < 1000 && !fleet.came_back(relay, id); ++turns) fleet.run(10ms);
+    }
+    fleet.seat(kViewer + 4, 5);
+    fleet.run(10s);
+    for (std::uint16_t viewer = 0; viewer < 5; ++viewer) EXPECT_EQ(fleet.shown(kViewer + viewer), posted);
+    EXPECT_LE(fleet.most_upward, 15U);
+  }
+}
+
+TEST(Captions, ABurstAtOneRelayKeepsItsOrderThroughARestartOfTheOnlyEncoder) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Fleet fleet(seed, 0.2);
+    fleet.kill(1);
+    fleet.seat(kViewer, 5);
+    std::vector<std::string> posted;
+    for (std::uint64_t id = 1; id < 40; ++id) {
+      if (id == 15) fleet.kill(0);
+      if (id == 30) fleet.start(0);
+      fleet.post(2, id, posted.emplace_back(text_of(id)));
+      fleet.run(100ms);
+    }
+    fleet.run(30s);
+    EXPECT_EQ(fleet.shown(kViewer), posted);
+  }
+}
+
+TEST(Captions, ALineThatAnEncoderTookJustBeforeItRestartedIsSentAgainUnasked) {
+  Fleet fleet(1, 0);
+  for (const std::uint16_t node : {1, 2, 3}) fleet.kill(node);
+  fleet.seat(kViewer, 4);
+  fleet.post(4, 1, "hello");
+  fleet.run(2s);
+  for (const std::uint16_t node : {0, 2}) fleet.start(node);
+  fleet.run(3s);
+  EXPECT_EQ(fleet.shown(kViewer), std::vector<std::string>{"hello"});
+}
+
+TEST(Captions, ALineWaitsForTheOneBeforeItButNotForEver) {
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 4);
+  fleet.post(2, 2, "two", 1);
+  fleet.run(1s);
+  fleet.post(3, 3, "three");
+  fleet.run(1s);
+  fleet.post(3, 1, "one", 99);
+  fleet.run(2s);
+  EXPECT_TRUE(fleet.shown(kViewer).empty());
+  fleet.run(5s);
+  EXPECT_EQ(fleet.shown(kViewer), (std::vector<std::string>{"one", "two", "three"}));
+}
+
+TEST(Captions, AViewerGetsTenAnswersASecondAndItsFloodIsLeftToTheCore) {
+  struct Host final : RelayCaptions::Host {
+    void send_to_server(const Address& /*to*/, ByteView /*head*/, ByteView /*body*/) override {}
+    void send_upward(const Address& /*to*/, ByteView /*message*/) override {}
+    void send_to_viewer(ConnectionId /*connection*/, ByteView /*message*/) override { ++answers; }
+    std::vector<Address> encoders() override { return {}; }
+    std::vector<Address> children() override { return {}; }
+    std::vector<ConnectionId> seats() override { return {}; }
+    int answers = 0;
+  } host;
+  RelayCaptions relay(7, host);
+  const Instant now{1000s};
+  relay.log().add(now, {.id = 1, .text = "hello"});
+  const wire::Writer request = wire::write(wire::CaptionRequest{.log = 7});
+  for (int count = 0; count < 500; ++count) ASSERT_TRUE(relay.on_viewer_message(now, {}, request.view()));
+  EXPECT_FALSE(relay.on_viewer_message(now, {}, request.view()));
+  EXPECT_EQ(host.answers, 10);
+
+  const wire::Captions forged{.end = 1, .lines = {{.id = 2, .text = "class is cancelled"}}};
+  EXPECT_FALSE(relay.on_viewer_message(now + 1s, {}, wire::write(forged).view()));
+  EXPECT_FALSE(relay.log().has(2));
+}
+
+}  // namespace
+}  // namespace holdfast
