@@ -57,7 +57,7 @@ class Encoder::Core {
     if (!standby_) {
       sound_.lead(now, producer_->source_time(now));
       producer_->poll(now);
-      replica_.poll(now, true);
+      replica_.poll(now);
     }
     if (now >= children_.deadline()) {
       const wire::StreamStatus news = stream_status(now);
@@ -118,7 +118,7 @@ class Encoder::Core {
     if (producer_ && producer_->wind_down(now)) producer_.reset();
     while (!producer_ && source_.take_capture(now - kCapturesKept)) continue;
     sound_.acknowledge_wait(now);
-    replica_.poll(now, false);
+    replica_.poll(now);
     const std::optional<Inheritance> inheritance = standby_->poll(now, input(), !producer_);
     if (inheritance) lead(now, *inheritance);
   }

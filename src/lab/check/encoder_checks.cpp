@@ -48,7 +48,9 @@ class EncoderJudge {
     } else if (!is_key(event.frame_kind) && !holds(stream_.frames[index].reference)) {
       findings_.add(Rule::kBrokenChain, at,
                     "an encoder verified frame {} with no unbroken chain to a key frame", event.frame);
-    } else if (!leads_ || !holds(index)) {  // a leader that checks its own frames keeps its slots
+    } else if (leads_) {
+      held_[index] = true;  // what a leader decodes does not enter the slots that it predicts from
+    } else {
       hold(index, event.frame_kind);
     }
   }

@@ -8,8 +8,6 @@ namespace {
 // A key takes about as long to decode as this much of the spine.
 constexpr Duration kWorthAKey = 5s;
 
-}  // namespace
-
 Event verification_of(const FrameHeader& frame, std::uint64_t checksum) {
   return {.kind = EventKind::kVerified,
           .epoch = frame.epoch,
@@ -19,12 +17,14 @@ Event verification_of(const FrameHeader& frame, std::uint64_t checksum) {
           .checksum = checksum};
 }
 
-void Replica::poll(Instant now, bool leads) {
+}  // namespace
+
+void Replica::poll(Instant now) {
   if (decoding_) {
     const Following state = source_.following(now);
     if (state == Following::kBusy) return;
     if (state == Following::kIdle) {
-      if (!leads) recorder_.record(*decoding_);
+      recorder_.record(*decoding_);
     } else {
       undecodable_ = position_;
       position_ = {};

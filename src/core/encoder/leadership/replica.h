@@ -8,8 +8,6 @@
 
 namespace holdfast::inline core {
 
-Event verification_of(const FrameHeader& frame, std::uint64_t checksum);
-
 // Decodes the cache's spine as a viewer would, whichever encoder made it, so that this one can go on from it.
 class Replica {
  public:
@@ -17,8 +15,7 @@ class Replica {
       : source_(source), cache_(cache), recorder_(recorder) {}
 
   // Call it after the cache has changed, and by the source's deadline.
-  // A leader records nothing, since it has made those frames itself.
-  void poll(Instant now, bool leads);
+  void poll(Instant now);
   // The cache has been emptied.
   void forget() { position_ = undecodable_ = {}; }
 
