@@ -330,7 +330,8 @@ struct VoteRequest {
   std::uint64_t echoed_life = 0;
   Duration echo{};
   std::uint8_t index = 0;
-  Run run;  // none if it does not lead
+  Run run;              // none if it does not lead
+  Duration key_wait{};  // until its last key is old enough for another
   bool wants_vote = false;
   Voters voters;
 
@@ -341,6 +342,7 @@ struct VoteRequest {
     io.duration(self.echo);
     io.number(self.index, std::uint8_t{1});
     Run::fields(io, self.run);
+    io.duration(self.key_wait);
     io.flags(self.wants_vote);
     voter_list(io, self.voters);
   }

@@ -51,6 +51,7 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   if (!is_fresh) return;
   peer_heard_at_ = std::max(peer_heard_at_, echoed_at);
   is_peer_declared_dead_ = false;
+  limiter_.on_others_wait(now, std::min(vote_request.key_wait, kKeySpacing));
   // A relay may remember an older file of the other encoder's, and its word counts for as long as it is
   // repeated.
   std::erase_if(electorates_, [&](const auto& each) { return each.second < now - kPeerSilence; });
@@ -99,6 +100,7 @@ void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote
                                        .echo = peer_.stamp,
                                        .index = static_cast<std::uint8_t>(config_.index),
                                        .run = led_,
+                                       .key_wait = limiter_.own_wait(now),
                                        .wants_vote = wants_vote,
                                        .voters = config_.voters};
   send_in_session(port_, to, {}, wire::write(vote_request).view());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "core/fleet/key_vote.h"
@@ -14,18 +15,24 @@ class KeyLimiter {
   static constexpr Duration kSpacing = kKeySpacing;
 
   // An earlier encoder may have made a key just before this one started.
-  explicit KeyLimiter(Instant now) : opens_at_(now + kSpacing) {}
+  explicit KeyLimiter(Instant now) : others_end_at_(now + kSpacing) {}
 
-  [[nodiscard]] Instant opens_at() const { return is_on_its_way_ ? kNever : opens_at_; }
+  [[nodiscard]] Instant opens_at() const {
+    return is_on_its_way_ ? kNever : std::max(own_ends_at_, others_end_at_);
+  }
+  [[nodiscard]] Duration own_wait(Instant now) const { return std::max(own_ends_at_, now) - now; }
 
+  // The other encoder's votes may have lapsed while it stood still, just after its key had left.
+  void on_others_wait(Instant now, Duration wait) { others_end_at_ = std::max(others_end_at_, now + wait); }
   void on_published() { is_on_its_way_ = true; }
   // `is_on_its_way`: the newest key is being sent, and no relay is known to have it.
   void on_clock_read(Instant now, bool is_on_its_way) {
-    if (std::exchange(is_on_its_way_, is_on_its_way)) opens_at_ = now + kSpacing;
+    if (std::exchange(is_on_its_way_, is_on_its_way)) own_ends_at_ = now + kSpacing;
   }
 
  private:
-  Instant opens_at_;
+  Instant own_ends_at_ = kLongAgo;
+  Instant others_end_at_;
   bool is_on_its_way_ = false;
 };
 
