@@ -17,6 +17,8 @@ constexpr Duration kSameCapture = 16ms;
 constexpr Duration kElectionLasts = 1s;
 // The frame after a shared key pays for all that has changed since.
 constexpr Duration kLongestHold = 700ms;
+constexpr Duration kFirstRenewalWait = 1s;
+constexpr Duration kLongestRenewalWait = 16s;
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -161,14 +163,16 @@ bool Producer::is_term_too_low(Instant now) const {
 void Producer::renew_term(Instant now, Capture& capture) {
   const std::optional<FrameHeader> picture = replica_.picture();
   const bool has_picture = needs_shared_key_ || (picture && picture->id == cache_.newest_spine());
-  if (!has_picture || is_making_key() || !renewals_.try_spend(now, 1)) return;
+  if (!has_picture || is_making_key() || now < next_renewal_at_) return;
+  const bool is_soon = now < next_renewal_at_ + renewal_wait_;
+  renewal_wait_ = is_soon ? std::min(2 * renewal_wait_, kLongestRenewalWait) : kFirstRenewalWait;
+  next_renewal_at_ = now + renewal_wait_;
   // If this machine was suspended, the other encoder has taken the epoch's clock further.
   for (const auto& child : children_.list()) {
     if (child->is_heard(now) && child->progress()->run.epoch == cache_.epoch())
       origin_ = std::min(origin_, child->progress_at() - child->progress()->source_now);
   }
   record_term(EventKind::kSteppedDown);
-  if (!needs_shared_key_) recorder_.record(verification_of(*picture, replica_.checksum()));
   term_ = next_term(source_time(now), children_.requests(now, {}).least_term, raw(term_) % 2);
   record_term(EventKind::kLed);
   capture.id = frame_id(term_, capture_of(capture.id));
@@ -215,7 +219,7 @@ void Producer::start_join_key(Instant now) {
   }
   const FrameHeader& spine = cache_.spine().back()->header();
   // A new term waits for the key in hand, and then makes it useless to whoever asked.
-  if (term_of(spine.id) != term_ || (is_term_too_low(now) && renewals_.tokens(now) >= 1)) return;
+  if (term_of(spine.id) != term_ || (is_term_too_low(now) && now >= next_renewal_at_)) return;
   keying_ = {.epoch = spine.epoch,
              .id = spine.id,
              .serial = spine.serial,

@@ -84,7 +84,9 @@ class Producer {
   Duration playout_;
   ReferencePlanner planner_;
   TokenBucket byte_budget_;
-  TokenBucket renewals_{0.1, 2};  // of the term, which any viewer can ask for
+  // Any viewer can ask for a new term, so each that follows soon on the last must wait twice as long.
+  Instant next_renewal_at_ = kLongAgo;
+  Duration renewal_wait_{};
   bool has_begun_ = false;
   FrameId newest_made_{};
   FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key
