@@ -59,7 +59,7 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
     is_new_report = child.on_report(now, report);
     if (!is_new_report) return;
     recorder_.record({.kind = EventKind::kReportHeard, .session = child.session(), .report = report.number});
-    if (child.is_responsive(now)) directory_.add(now, child.offer());
+    if (child.is_heard(now) && !is_starved(*child.progress())) directory_.add(now, child.offer());
   });
   deadline_ = std::min(deadline_, deadline_of(child));
   return is_new_report;

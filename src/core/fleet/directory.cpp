@@ -32,6 +32,10 @@ wire::Location locate(std::string_view site, Duration from_root) {
   return {std::max<std::uint16_t>(hash, 1), from_root};
 }
 
+Directory::Directory(Random random, const std::vector<wire::Offer>& listed) : random_(random) {
+  for (const wire::Offer& offer : listed) entries_.push_back({offer, kLongAgo});
+}
+
 void Directory::add(Instant now, const wire::Offer& offer) {
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.offer.relay == offer.relay || now - entry.heard_at > kEntryLife;

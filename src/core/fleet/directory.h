@@ -10,11 +10,12 @@ namespace holdfast::inline core {
 
 wire::Location locate(std::string_view site, Duration from_root);
 
-// Relays that had room lately. Entries age only as others are added, so a server that is cut off keeps its
-// last knowledge.
+// Relays that had room lately. Entries age only as others are added, and a server that hears no leader adds
+// none. So after a split it still knows relays of the other side.
 class Directory {
  public:
-  explicit Directory(Random random) : random_(random) {}
+  // `listed` is all that it knows until the first is added.
+  explicit Directory(Random random, const std::vector<wire::Offer>& listed = {});
 
   void add(Instant now, const wire::Offer& offer);
   void move_to(wire::Location here) { here_ = here; }

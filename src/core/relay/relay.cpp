@@ -14,13 +14,20 @@ namespace {
 
 constexpr Duration kCapacityOfferInterval = 520ms;
 
+std::vector<wire::Offer> offers_of(const std::vector<ListedContact>& listed) {
+  std::vector<wire::Offer> offers;
+  offers.reserve(listed.size());
+  for (const auto& [id, site, contact] : listed) offers.push_back({id, 1, contact, locate(site, {})});
+  return offers;
+}
+
 }  // namespace
 
 class Relay::Core final : private Uplink::Listener {
  public:
   Core(Instant now, RelayConfig config, RelayHost& host, Recorder& recorder)
       : config_(std::move(config)),
-        directory_(Random(config_.seed).fork(1)),
+        directory_(Random(config_.seed).fork(1), offers_of(config_.listed)),
         context_{config_.id, stream_, directory_, host, recorder},
         admission_(config_, stream_, directory_),
         membership_(stream_, recorder),

@@ -13,13 +13,20 @@
 
 namespace holdfast::inline core {
 
+struct ListedContact {
+  RelayId id{};
+  std::string site;
+  std::string contact;
+};
+
 struct RelayConfig {
   std::uint64_t seed = 0;  // must differ at each start
   RelayId id{};
   std::string stream = "lecture";
   std::string site;     // at most kMaxNameBytes
   std::string contact;  // how viewers reach this relay; opaque to the cores, at most kMaxContactBytes
-  std::vector<Address> encoders;  // one or two
+  std::vector<Address> encoders;      // one or two
+  std::vector<ListedContact> listed;  // other relays, which it names to viewers until it has found the fleet
   std::uint32_t max_viewers = 1000;
   double egress_mbps = 10000;
   std::string fleet_secret;  // signs seat passes

@@ -16,6 +16,7 @@ struct Stream {
   Instant heard_at = kLongAgo;       // the last new frame or beat, by any path
   Instant resumed_at = kLongAgo;     // when it last stopped being starved
   Instant fresh_until = kLongAgo;
+  Instant cut_off_at = kLongAgo;     // when it was last found to be
   bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
   std::uint64_t received_bytes = 0;

@@ -96,6 +96,8 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
   for (std::uint32_t encoder = 0; encoder < setting().world.encoder_count(); ++encoder) {
     config.encoders.push_back(address_of(Party::encoder(encoder)));
   }
+  for (const RelayPlan& each : setting().world.relays())
+    config.listed.push_back({each.id, setting().world.scenario().sites[each.site].name, contact_of(each.id)});
   core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);
 }
 

@@ -11,6 +11,7 @@
 
 #include "service/config/dotted_keys.h"
 #include "service/config/voters.h"
+#include "transport/net/places.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -270,6 +271,11 @@ Settings load_settings(const Sources& sources) {
   }
   for (const RelaySettings& relay : relays) {
     settings.encoder.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
+    // A relay's own certificate is trusted only by its pins, which no file has.
+    if (relay.advertise.empty() || relay.certificate.empty() || relay.max_viewers == 0) continue;
+    const HostPort place =
+        parse_advertised(relay.advertise, parse_host_port(relay.listen).value().port).value();
+    settings.relay.reachable.push_back({relay.id.value_or(0), relay.site, format_host_port(place)});
   }
   if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;

@@ -40,6 +40,14 @@ HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening
                                     : parse_advertised(settings.advertise, listening_port).value();
 }
 
+std::vector<ListedContact> listed_contacts(const RelaySettings& settings) {
+  std::vector<ListedContact> listed;
+  for (const auto& [id, site, advertise] : settings.reachable) {
+    if (advertise.size() <= kMaxContactBytes) listed.push_back({RelayId{id}, site, advertise});
+  }
+  return listed;
+}
+
 std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings) {
   if (settings.input.empty()) return nullptr;
   std::vector<CopyTarget> targets;
@@ -93,6 +101,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                              .site = settings.site,
                              .contact = contact(),
                              .encoders = encoders_.addresses(),
+                             .listed = listed_contacts(settings),
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
                              .egress_mbps = egress_mbps_,
                              .fleet_secret = settings.server.fleet_secret},

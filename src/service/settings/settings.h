@@ -31,7 +31,7 @@ struct AccessSettings {
   std::string caption_token;      // lets its holder post captions, and nothing else
 };
 
-// One [relays.ID] section, as far as the encoder needs it.
+// One [relays.ID] section, as far as other servers need it.
 struct ListedRelay {
   std::uint32_t id = 0;
   std::string site;
@@ -82,6 +82,7 @@ struct RelaySettings {
   double drain_timeout_s = 20;
   std::string input;                        // an SRT listener, whose caller is copied to each encoder
   std::vector<ListedInput> encoder_inputs;  // in the order of `encoders`
+  std::vector<ListedRelay> reachable;       // those that a student can dial with no more than the file says
 };
 
 }  // namespace holdfast::inline service

@@ -1,6 +1,7 @@
 #include "core/relay/admission/reservations.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/saturating.h"
 #include "core/fleet/holdings.h"
@@ -49,7 +50,11 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
   if (!started_at_) started_at_ = heard_at_ = informed_at_ = now;
   watch_fleet(now, stream_status);
 
-  // While it hears no viewer at all the fault may be its own, and reservations do not age.
+  // While it hears no viewer at all the fault may be its own, and reservations do not age. But where others
+  // turn viewers away, those that it misses could wait there, and hold their seats by name.
+  if (stream_status != nullptr &&
+      std::exchange(refusals_, stream_status->fleet.refusals) < stream_status->fleet.refusals)
+    heard_at_ = now;
   if (now - heard_at_ > kDeafAfter && now - heard_at_ < kLongestFault) deaf_at_ = now;
   const auto has_lapsed = [&](const Reservation& reservation) {
     return now - std::max(reservation.renewed_at, deaf_at_) > reservation.life;

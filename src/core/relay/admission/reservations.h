@@ -57,6 +57,7 @@ class Reservations {
   Instant returned_at_ = kLongAgo;
   std::optional<bool> knows_audience_;  // from the first stream status, or once no more viewers come back
   bool is_blind_ = true;
+  std::uint64_t refusals_ = 0;            // the fleet's, at the last review
   std::uint32_t expected_ = 0;            // the fleet's audience before the absence
   std::uint32_t newcomers_admitted_ = 0;  // since then
 };

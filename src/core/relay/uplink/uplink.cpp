@@ -135,13 +135,14 @@ void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
     awaited_spine_ = beacon.stream_status.newest_spine;
     awaited_since_ = now;
   }
+  if (stream_.is_cut_off(now)) stream_.cut_off_at = now;
   if (place_.cut_off) {
     stream_.fresh_until = kLongAgo;
   } else if (is_in_own_run(*counted_)) {
     counted_at_ = now;
     if (now - awaited_since_ < stream_.lag_limit) stream_.fresh_until = counted_->echoed_at() + kCutOffAfter;
   }
-  if (!is_fresh(now, *counted_)) return;
+  if (!is_fresh(now, *counted_) || place_.starved) return;
   for (const wire::Offer& offer : beacon.offers) directory_.add(now, offer);
 }
 
