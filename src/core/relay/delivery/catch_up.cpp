@@ -118,6 +118,8 @@ void CatchUp::earn_membership(const FeedView& view) {
   const FrameCache& cache = view.stream.cache;
   if (view.attendee.is_keyed() || !view.attendee.asks_to_count() || view.stream.is_cut_off(view.now)) return;
   if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
+  // Until the viewer has heard that this relay is well again, it may be leaving for another.
+  if (view.sender.reached_at() <= view.stream.cut_off_at) return;
   // It would only slow the replay, which must end first in any case.
   if (cache.spine_trail(view.position, view.source_now) > kRootLagLimit) return;
   if (!cache.newest_key()) {
