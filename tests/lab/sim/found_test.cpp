@@ -1,4 +1,6 @@
 // Scenarios that the fault search made, each of which once broke a check.
+#include <gmock/gmock.h>
+
 #include "run.h"
 
 namespace holdfast {
@@ -13,11 +15,14 @@ void PrintTo(const Finding& finding, std::ostream* out) {
   *out << finding.name;
 }
 
+Scenario load_found(const std::string& name) {
+  return load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/" + name + ".json");
+}
+
 class Found : public testing::TestWithParam<Finding> {};
 
 TEST_P(Found, StaysFixed) {
-  const Scenario scenario =
-      load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/" + std::string(GetParam().name) + ".json");
+  const Scenario scenario = load_found(GetParam().name);
   const SimulatedRun run(scenario, scenario.seeds.front());
   EXPECT_EQ(run.report.violations(GetParam().broke), 0) << run.failures();
   EXPECT_EQ(describe_failures(run.report, true), "");
@@ -79,7 +84,23 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"parted_from_its_primary_under_a_helper", Check::kMembership},
         Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery},
         Finding{"relay_is_cut_off_during_a_key", Check::kRecovery},
+        Finding{"leader_is_paused_as_its_key_lands", Check::kKeyFrames},
+        Finding{"standby_leads_in_mid_replay", Check::kChecksums},
         Finding{"member_that_owes_a_key", Check::kMembership}));
+
+class OnceStuck : public testing::TestWithParam<const char*> {};
+
+TEST_P(OnceStuck, GetsAPictureOrARefusal) {
+  const Scenario scenario = load_found(GetParam());
+  const SimulatedRun run(scenario, scenario.seeds.front());
+  EXPECT_THAT(run.failures(), testing::Not(testing::ContainsRegex("return.(stuck|unsettled)")));
+  EXPECT_EQ(describe_failures(run.report, true), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Search, OnceStuck,
+                         testing::Values("handshakes_crowd_out_live_links", "starved_side_offers_only_itself",
+                                         "joiner_knows_only_restarted_relays",
+                                         "only_a_far_relay_has_the_stream", "third_new_term_in_a_second"));
 
 }  // namespace
 }  // namespace holdfast

@@ -11,7 +11,17 @@ constexpr Duration kRace = 200ms;
 // An offer or a dial tells how things are for about this long.
 constexpr Duration kRecent = 1s;
 constexpr Duration kLongestSpareWait = 8s;
-constexpr std::size_t kMaxLinks = 10;
+constexpr std::ptrdiff_t kMaxLinks = 10;
+
+// A connection that does not answer may be to a process that has since restarted.
+bool is_live(Instant now, const Link& link) {
+  return link.state == State::kDialing ? now - link.since < kRecent : link.answers(now);
+}
+
+// Browsers punish a WebTransport handshake that is abandoned, and the dial budget keeps those few.
+bool may_close(const Link& link) {
+  return link.state != State::kDialing || link.carrier != kWebTransport;
+}
 
 }  // namespace
 
@@ -23,19 +33,22 @@ void Dialer::search(Instant now) {
   const bool tcp_works = works(now, kWebSocket);
   const bool by_udp = (udp_works || !tcp_works) && may_use_webtransport(now, !udp_works);
   const bool is_first_of_join = feeder == nullptr && search_.count == 0;
-  const bool by_tcp = config_.has_websocket && (!by_udp || (!udp_works && !is_first_of_join));
+  bool by_tcp = !by_udp || (!udp_works && !is_first_of_join);
   const bool feeder_answers = feeder != nullptr && feeder->answers(now) && !feeder->drops_large_packets();
   // If only UDP has stopped, or the relay has restarted, the viewer's own seat is still the best.
   const bool redials_feeder = feeder != nullptr && !feeder_answers && now >= redial_feeder_at_;
   for (const Carrier carrier : {kWebTransport, kWebSocket}) {
-    if (!(carrier == kWebTransport ? by_udp : by_tcp)) continue;
+    if (!(carrier == kWebTransport ? by_udp : by_tcp && config_.has_websocket)) continue;
     const bool has_other = dial_other(now, carrier);
+    by_tcp = by_tcp || (udp_works && !has_other);
     if (redials_feeder && (carrier == kWebSocket || !has_other) && !is_linked(now, feeder->contact, carrier))
       dial(now, feeder->contact, carrier);
   }
-  // When a whole fleet is starved, or the viewer's uplink is jammed, more dials only add to the trouble.
+  // When a whole fleet is starved, more dials only add to the trouble. Each open link tells when that is
+  // over.
   const bool is_heard = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
-  search_.step(now, is_heard ? 4 * kRace : kRace, is_heard ? 1600ms : 4 * kRace);
+  const Duration pause = (is_full() ? 8 : 2) * kRace;
+  search_.step(now, is_heard ? pause : kRace, is_heard ? pause : 4 * kRace);
   alarm_.set(search_.at);
 }
 
@@ -101,20 +114,22 @@ bool Dialer::may_use_webtransport(Instant now, bool is_blind) {
   return config_.has_webtransport && alarm_.reached(now, budget_.next_dial_at(now, is_blind));
 }
 
-// A connection that does not answer may be to a process that has since restarted.
 bool Dialer::is_linked(Instant now, const std::string& contact, Carrier carrier) const {
   return links_.any([&](const Link& link) {
-    const bool is_live = link.state == State::kDialing ? now - link.since < kRecent : link.answers(now);
-    return link.carrier == carrier && is_same_relay(link.contact, contact) && is_live;
+    return link.carrier == carrier && is_same_relay(link.contact, contact) && is_live(now, link);
   });
 }
 
 // A relay that has already been silent on one connection is the last to be tried.
 bool Dialer::dial_other(Instant now, Carrier carrier) {
+  // While UDP works, a handshake that hangs shows a relay that is down, and another would only be punished
+  // too.
+  const bool spares_budget = carrier == kWebTransport && config_.has_websocket && works(now, kWebTransport);
   for (const bool is_last_resort : {false, true}) {
     const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
       return !is_linked(now, entry.contact, carrier) && !links_.any([&](const Link& link) {
-        if (!is_same_relay(link.contact, entry.contact) || link.state == State::kDialing) return false;
+        if (!is_same_relay(link.contact, entry.contact)) return false;
+        if (link.state == State::kDialing) return spares_budget && link.carrier == carrier;
         const bool is_feeder = &link == links_.feeder();
         // One that others still offer has restarted, and may have the only free seats.
         const bool is_offered = entry.offered_at >= link.heard_at + kRecent;
@@ -129,13 +144,16 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
   return false;
 }
 
+bool Dialer::is_full() const {
+  return std::ranges::count_if(links_.all(), may_close) >= kMaxLinks;
+}
+
 void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
-  if (links_.all().size() >= kMaxLinks) {
-    // Abandoning a WebTransport handshake is what browsers punish, so those go late. A request goes later
-    // still, since a paused relay may have the viewer's seat on that connection.
-    links_.close(*std::ranges::min_element(links_.all(), {}, [](const Link& link) {
-      const bool is_costly = link.state == State::kDialing && link.carrier == kWebTransport;
-      return std::tuple(link.state == State::kSeated, link.state == State::kAsking, is_costly, link.heard_at);
+  if (is_full()) {
+    // A request goes late, since a paused relay may have the viewer's seat on that connection.
+    links_.close(*std::ranges::min_element(links_.all(), {}, [&](const Link& link) {
+      return std::tuple(!may_close(link), std::max(link.state, State::kWaiting), is_live(now, link),
+                        link.since);
     }));
   }
   const ContactBook::Entry known = contacts_.renewed(contact);

@@ -49,6 +49,7 @@ class Dialer {
   [[nodiscard]] bool works(Instant now, Carrier carrier) const;
   bool may_use_webtransport(Instant now, bool is_blind);
   [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
+  [[nodiscard]] bool is_full() const;
   bool dial_other(Instant now, Carrier carrier);
   void dial(Instant now, const std::string& contact, Carrier carrier);
 

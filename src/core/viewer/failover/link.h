@@ -75,6 +75,8 @@ struct Link {
     return std::max(seat.arrivals.answered_at(), since) + round_trip;
   }
 
+  [[nodiscard]] bool is_prompt(Instant now) const { return now < answer_due_at() + kStall; }
+
   // A relay that does not hear the viewer is as useless as one that the viewer does not hear.
   [[nodiscard]] Instant answers_until() const {
     return std::max(std::min(heard_at, answer_due_at() + 150ms), seat.woken_at);

@@ -44,16 +44,24 @@ Links::Links(const ViewerConfig& config, const Playout& playout, ViewerHost& hos
 
 void Links::on_opened(Instant now, Link& link) {
   if (link.state != State::kDialing) return;
-  const Link* feeder = set_.feeder();
-  const Duration guess = (now - link.since) / (link.carrier == Carrier::kWebTransport ? 2 : 3);
-  // While the feeder is heard, a slow handshake may be the viewer's own jammed uplink. Otherwise it is
-  // distance.
-  const bool hears_feeder = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
-  link.round_trip = std::min({guess, Link::kSilence, hears_feeder ? feeder->round_trip : guess});
-  link.heard_at = now;
-  set_.wait(now, link);
   dialer_.on_opened(link);
   alarm_.set(now);
+  const auto has_won_the_race = [&](const Link& other) {
+    return is_same_relay(other.contact, link.contact) && other.carrier == link.carrier &&
+           other.state != State::kDialing && other.heard_at > link.since && other.answers(now);
+  };
+  if (set_.any(has_won_the_race)) {
+    set_.close(link);
+    return;
+  }
+  const Link* feeder = set_.feeder();
+  const Duration guess = (now - link.since) / (link.carrier == Carrier::kWebTransport ? 2 : 3);
+  // A slow handshake is distance, unless the feeder shows that the viewer's own uplink is jammed.
+  const bool is_jammed =
+      feeder != nullptr && now - feeder->heard_at < Link::kSilence && !feeder->is_prompt(now);
+  link.round_trip = std::min({guess, Link::kSilence, is_jammed ? feeder->round_trip : guess});
+  link.heard_at = now;
+  set_.wait(now, link);
 }
 
 void Links::on_closed(Instant now, Link& link) {
@@ -67,7 +75,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   // From afar, the answer to the newest hello follows that to an earlier one.
   const Duration ping = ack.hello == link.hello ? now - link.hello_at : link.round_trip;
   if (ack.hello == link.hello) {
-    const bool is_own_link_clear = feeder != nullptr && now < feeder->answer_due_at() + Link::kStall;
+    const bool is_own_link_clear = feeder != nullptr && feeder->is_prompt(now);
     const Duration rise = is_own_link_clear && !std::exchange(link.is_timed, true) ? Link::kSilence : 20ms;
     link.round_trip = std::min({ping, link.round_trip + rise, Link::kSilence});
   }
@@ -134,6 +142,8 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   // It has nothing to give just now, which may change at any moment.
   if (refusal.reason == RefusalReason::kUnavailable) {
     if (set_.feeder() != nullptr) return;
+    for (const wire::Offer& offer : refusal.offers)
+      dialer_.contacts().add(now, offer.contact, offer.location.site);
     // Relays with nothing take turns, since any of them may be the first to have the stream again.
     for (Link& other : set_.all()) {
       const bool is_better = other.carrier == Carrier::kWebTransport && link.carrier != other.carrier;
@@ -381,6 +391,8 @@ void Links::ask_next(Instant now) {
       return std::tuple(!link->answers(now), is_overdue, !link->is_ready, link->carrier,
                         link->site != home_site_, !counter_.is_at(*link), link->round_trip);
     });
+  } else {
+    std::ranges::stable_sort(waiting, {}, &Link::refused_at);
   }
   for (Link* next : waiting) {
     Link& link = *next;
