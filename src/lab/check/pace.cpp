@@ -51,7 +51,9 @@ TimeSpan catch_up(const Watch& watch, std::size_t start, Pace& pace) {
     } else if (in_time) {
       behind.until = watch.gaps[index].span.until;
     }
-    if (watch.gaps[index].is_return() || (!in_time && first_live != kForever)) {
+    // With a clock error, the block that it is catching up from can touch the next gap too.
+    const bool is_cut_short = watch.gaps[index].is_return() && watch.gaps[index].returns_from >= from;
+    if (is_cut_short || (!in_time && first_live != kForever)) {
       break;
     }
     reached = watch.gaps[index].span.until;

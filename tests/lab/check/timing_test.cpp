@@ -158,6 +158,15 @@ TEST_F(Timing, CatchingUpIsJudgedWhileTheLostRelayStaysLost) {
   EXPECT_THAT(failing(), testing::Contains("no_hiding"));
 }
 
+TEST_F(Timing, AClockErrorDoesNotEndTheCatchingUpAtItsFirstPicture) {
+  lag(151, 180, 2s);
+  block_ann(kStall, 5040ms, captured(151) + 2s - 1ms);
+  EXPECT_EQ(judge().violations(Rule::kDelay), 0U);
+  EXPECT_EQ(judge(3ms).violations(Rule::kDelay), 0U);
+  lag(400, 430, 1100ms);
+  EXPECT_EQ(judge(3ms).violations(Rule::kDelay), 1U);
+}
+
 TEST_F(Timing, AHardBlockExcusesOnlyTheGapThatItTouches) {
   freeze(150, 2s);
   block_ann(kRebind, 5030ms, 5030ms);
