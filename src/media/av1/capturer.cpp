@@ -23,8 +23,8 @@ Capturer::Capturer(std::function<void()> wake)
 void Capturer::show(SharedPicture picture, Instant at) {
   const std::scoped_lock lock(mutex_);
   fresh_ = std::move(picture);
-  fresh_at_ = at;
   fresh_shown_ = monotonic_now();
+  fresh_at_ = std::min(at, fresh_shown_);
   shown_.notify_one();
 }
 
@@ -34,7 +34,7 @@ void Capturer::stop() {
 
 std::optional<Capturer::Taken> Capturer::take(Instant until) {
   const std::scoped_lock lock(mutex_);
-  if (untaken_.empty() || untaken_.front().made > until) return std::nullopt;
+  if (untaken_.empty() || untaken_.front().capture.at > until) return std::nullopt;
   Taken taken{untaken_.front().capture,
               untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)].picture};
   untaken_.pop_front();
@@ -74,7 +74,7 @@ void Capturer::run(const std::stop_token& stop) {
 void Capturer::offer(Capture capture, SharedPicture picture) {
   {
     const std::scoped_lock lock(mutex_);
-    untaken_.push_back({{capture, std::move(picture)}, std::min(capture.at, monotonic_now())});
+    untaken_.push_back({capture, std::move(picture)});
     if (untaken_.size() > kMaxPictures) untaken_[untaken_.size() - kMaxPictures - 1].picture = nullptr;
     if (untaken_.size() > kMaxUntaken) {
       std::uint32_t& change_bytes = untaken_[1].capture.change_bytes;

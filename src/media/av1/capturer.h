@@ -26,16 +26,13 @@ class Capturer {
 
   explicit Capturer(std::function<void()> wake);
 
+  // A time in the future is taken as now.
   void show(SharedPicture picture, Instant at);
   void stop();
-  // The oldest, if it was made by `until`.
+  // The oldest, if it was captured by `until`.
   std::optional<Taken> take(Instant until);
 
  private:
-  struct Untaken : Taken {
-    Instant made;  // never in the future, as an input's own times may be
-  };
-
   void run(const std::stop_token& stop);
   void offer(Capture capture, SharedPicture picture);
 
@@ -45,7 +42,7 @@ class Capturer {
   SharedPicture fresh_;  // shown, and not yet captured
   Instant fresh_at_;
   Instant fresh_shown_;
-  std::deque<Untaken> untaken_;
+  std::deque<Taken> untaken_;
   std::jthread thread_;
 };
 
