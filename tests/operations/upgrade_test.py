@@ -1,9 +1,11 @@
 """What dashboards and scripts took from release 0.3.0 is still there. The samples in 0.3.0/ are its output."""
 
 import re
+import threading
 import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from rig import SOURCE, SecuredFleetTest, until
+from rig import HOLDFAST, SOURCE, ProcessTest, SecuredFleetTest, free_port, until, write_small_scenario
 
 SAMPLES = SOURCE / "tests/operations/0.3.0"
 
@@ -29,6 +31,48 @@ class UpgradeTest(SecuredFleetTest):
             now = re.findall(r"--[a-z0-9-]+", self.holdfast(command, "--help"))
             # The changelog says that this one is gone.
             self.assertEqual(set(flags) - set(now) - {"--save-versions"}, set(), command)
+
+
+class OldAnswers(BaseHTTPRequestHandler):
+    """Answers /status as an encoder of 0.3.0 did, and /join as its relay did."""
+
+    def do_GET(self):
+        text = (SAMPLES / f"{self.path[1:].partition('?')[0]}.json").read_text()
+        self.send_response(200)
+        body = re.sub(r"127.0.0.1:\d+", f"127.0.0.1:{self.server.server_port}", text).encode()
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+class OldServersTest(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", free_port()), OldAnswers))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.place = f"127.0.0.1:{server.server_port}"
+
+    def test_swarm_names_the_protocol(self):
+        told = self.run_to_end(HOLDFAST, "swarm", write_small_scenario(self.folder, 5),
+                               "--relay", f"{self.place},{self.place}", code=2)
+        self.assertIn("it speaks protocol 2", told)
+
+    def test_status_names_the_version(self):
+        self.assertIn("runs version 0.3.0", self.run_to_end(HOLDFAST, "status", "--admin", self.place))
+
+    def test_doctor_names_the_version_of_each(self):
+        config = self.folder / "fleet.toml"
+        config.write_text(f"""fleet.encoder = "{self.place}"
+            encoder = {{listen = "{self.place}", admin_listen = "{self.place}"}}
+            relays.1 = {{listen = "{self.place}", admin_listen = "{self.place}"}}""")
+        told = self.run_to_end(HOLDFAST, "doctor", "--config", config, code=1)
+        self.assertRegex(told, r"FAIL +encoder +version +0.3.0 there.*upgrade and restart it")
+        self.assertRegex(told, r"FAIL +relay 1 +version +protocol 2 there")
+        self.assertNotIn("exception", told)
 
 
 if __name__ == "__main__":
