@@ -5,6 +5,7 @@
 // `--webcodecs` leaves the browser its AV1. `--width` is that of the window, which is otherwise 1280.
 // `join` times first pictures with each decoder, 100 ms away and with nothing cached.
 import { spawnSync } from "node:child_process";
+import { loadavg } from "node:os";
 import { basename } from "node:path";
 import { parseArgs } from "node:util";
 import { openAsDevice, slowDecoder, startEngine, withoutAv1 } from "../../web/tests/rig/device.js";
@@ -19,6 +20,9 @@ import { enterFarNetwork, farAddress } from "./far_network.mjs";
 const settleMs = 5000;
 const sampleMs = 20_000;
 const joins = 7;
+
+// With no GPU, WebKit would otherwise keep two cores busy imitating one.
+process.env.WEBKIT_DISABLE_COMPOSITING_MODE = "1";
 
 /**
  * @param {number | string} pid
@@ -140,4 +144,4 @@ const { values, positionals } = parseArgs({
 });
 const [mode, engine, clip] = positionals;
 const figures = await withScope((scope) => ({ pace, join })[mode](scope, engine, clip, values));
-console.log(JSON.stringify({ engine, clip: basename(clip), ...figures }));
+console.log(JSON.stringify({ engine, clip: basename(clip), ...figures, load: Math.round(loadavg()[0]) }));

@@ -43,8 +43,8 @@ for (const [engine, lack, everywhere] of [
     await tab.watch(45);
     assert.equal(await tab.decoder(), "WebAssembly");
     const colour = await tab.pixel(30, 30);
-    // WebKit converts coarsely, and is 5 off. The wrong matrix would be 9 off.
-    const isNear = [200, 100, 50].every((value, channel) => Math.abs(colour[channel] - value) <= 6);
+    // The wrong matrix would be 9 off.
+    const isNear = [200, 100, 50].every((value, channel) => Math.abs(colour[channel] - value) <= 4);
     assert.ok(isNear, `the orange square is ${colour}`);
     const isTone = () => window.sounds.filter(({ peak }) => peak > 0.07 && peak < 0.14).length > 25;
     await tab.until("half a second of the tone", () => tab.page.evaluate(isTone));

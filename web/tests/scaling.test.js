@@ -42,7 +42,7 @@ for (const [engine, how, everywhere, widths] of [
   scopedTest(`${engine}${how} shows every line of one pixel in a smaller frame`, async (scope, note) => {
     const [fleet, browser] = await Promise.all([
       startFleet(scope, { encoderArgs: ["--input", makeLines(scope)] }),
-      startEngine(scope, engine, how ? { args: ["--enable-unsafe-swiftshader"] } : {}),
+      startEngine(scope, engine),
     ]);
     const tab = await openAsDevice(scope, browser, fleet.url, { everywhere });
     for (const shownWidth of widths) {

@@ -12,8 +12,8 @@ add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder
   COMMAND ${CMAKE_COMMAND} -E env NODE_PATH=${built}
     ${ESBUILD} player=${web}/src/page/main.ts worker=${web}/src/worker/main.ts
     decoder=${web}/src/decoder/main.ts
-    --bundle --minify --target=es2020 --log-level=warning --outdir=${built}
-  DEPENDS ${scripts} ${built}/decoder-trial.json
+    --bundle --minify --loader:.wasm=binary --target=es2020 --log-level=warning --outdir=${built}
+  DEPENDS ${scripts} ${built}/decoder-trial.json ${built}/colour.wasm
   COMMENT "Bundling the player"
   VERBATIM)
 
@@ -25,7 +25,7 @@ function(embed_asset name file)
 endfunction()
 
 holdfast_library(holdfast_base)
-add_dependencies(holdfast_page viewer_wasm dav1d_wasm)
+add_dependencies(holdfast_page viewer_wasm dav1d_wasm colour_wasm)
 embed_asset(player_html ${web}/static/index.html)
 embed_asset(player_css ${web}/static/player.css)
 embed_asset(licenses_txt ${player_licenses})

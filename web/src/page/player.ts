@@ -59,8 +59,7 @@ export class Player {
   private soundUnsupported = false;
 
   async run(): Promise<void> {
-    if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal && this.surface.canShow()))
-      this.final = "unsupported";
+    if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal)) this.final = "unsupported";
     // A frame with no origin may start no Worker.
     if (self.origin === "null") this.final = "sandboxed";
     document.addEventListener("visibilitychange", () => {

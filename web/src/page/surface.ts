@@ -1,8 +1,9 @@
 // Where pictures go: a video element where the browser can feed one, and otherwise a canvas.
+import { release } from "../terms";
 import type { Image } from "../terms";
+import { Colourer } from "./colourer";
 import { element } from "./dom";
 import { Halver } from "./halver";
-import { PlanesPainter } from "./planes_painter";
 
 declare const MediaStreamTrackGenerator:
   (new (init: { kind: "video" }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> }) | undefined;
@@ -26,10 +27,10 @@ export class Surface {
   private readonly frame = element("picture", HTMLElement);
   private readonly canvas = element("canvas", HTMLCanvasElement);
   private readonly video = element("video", HTMLVideoElement);
-  private readonly planes = element("planes", HTMLCanvasElement);
-  private readonly painter = "VideoFrame" in self ? undefined : PlanesPainter.on(this.planes);
+  private readonly coloured = document.createElement("canvas");
   private readonly halves: HTMLCanvasElement[] = [];
   private readonly halver = new Halver();
+  private colourer: Colourer | undefined;
   private fed = Promise.resolve();
   private feed: WritableStreamDefaultWriter<VideoFrame> | undefined;
   private box = { width: Infinity, height: Infinity };
@@ -42,25 +43,13 @@ export class Surface {
     new ResizeObserver(() => (this.box = this.frame.getBoundingClientRect())).observe(this.frame);
   }
 
-  canShow(): boolean {
-    return "VideoFrame" in self || this.painter !== undefined;
-  }
-
   show(image: Image): void {
     [this.width, this.height] = [image.displayWidth, image.displayHeight];
-    if ("bytes" in image) {
-      this.painter?.paint(image);
-      if (this.shownWidth() === this.width) this.use(this.planes);
-      else this.shrink(this.planes);
-    } else if (
-      image.format === "I420" &&
-      !this.keepsFullSize &&
-      typeof MediaStreamTrackGenerator !== "undefined"
-    ) {
-      this.play(image, this.halvings(), MediaStreamTrackGenerator);
-    } else {
-      this.shrink(image);
-    }
+    if ("bytes" in image) this.paint(image);
+    else if (image.format !== "I420") this.shrink(image, this.steps());
+    else if (this.keepsFullSize || typeof MediaStreamTrackGenerator === "undefined")
+      this.paint(image.clone());
+    else this.play(image, this.halvings(), MediaStreamTrackGenerator);
   }
 
   draw(width: number, height: number, paint: (context: CanvasRenderingContext2D) => void): void {
@@ -72,7 +61,7 @@ export class Surface {
 
   /** What is painted at full size from now on. */
   capture(): MediaStream {
-    return (this.painter ? this.planes : this.canvas).captureStream();
+    return this.canvas.captureStream();
   }
 
   /** In the display's pixels, and no more than the picture has. */
@@ -89,9 +78,25 @@ export class Surface {
   }
 
   /** Each halving averages four pixels. The last step is drawn too, since WebKit would take only the nearest pixel. */
-  private shrink(source: CanvasImageSource): void {
+  private steps(): number[] {
     const widths = Array.from({ length: this.halvings() }, (_, step) => this.width / 2 ** (step + 1));
     if (this.shownWidth() < (widths.at(-1) ?? Infinity)) widths.push(this.shownWidth());
+    return widths;
+  }
+
+  /** Takes over the image. */
+  private paint(image: Image): void {
+    this.inTurn(image, async () => {
+      this.colourer ??= new Colourer();
+      const pixels = await this.colourer.colour(image, this.width > maxShrink * this.shownWidth());
+      const widths = this.steps().filter((width) => Math.floor(width) < pixels.width);
+      const target = widths.length > 0 ? this.coloured : this.canvas;
+      contextOf(target, pixels.width, pixels.height)?.putImageData(pixels, 0, 0);
+      this.shrink(target, widths);
+    });
+  }
+
+  private shrink(source: CanvasImageSource, widths: number[]): void {
     for (const [step, exactWidth] of widths.entries()) {
       const target =
         step === widths.length - 1 ? this.canvas : (this.halves[step] ??= document.createElement("canvas"));
@@ -121,14 +126,19 @@ export class Surface {
     if (this.video.paused) this.video.play().catch(console.warn);
     // Frames with no timestamp are shown as they come. The moment has already been chosen.
     const [feed, whole] = [this.feed, new VideoFrame(image, { timestamp: 0 })];
+    this.inTurn(whole, async () =>
+      feed.write(halvings === 0 ? whole : await this.halver.halve(whole, halvings)),
+    );
+  }
+
+  private inTurn(image: Image, work: () => Promise<void>): void {
     this.fed = this.fed
-      .then(async () => feed.write(halvings === 0 ? whole : await this.halver.halve(whole, halvings)))
+      .then(work)
       .catch(console.error)
-      .finally(() => whole.close());
+      .finally(() => release(image));
   }
 
   private use(target: HTMLElement): void {
-    if (target.hidden)
-      for (const each of [this.canvas, this.planes, this.video]) each.hidden = each !== target;
+    if (target.hidden) for (const each of [this.canvas, this.video]) each.hidden = each !== target;
   }
 }
