@@ -80,13 +80,16 @@ export class Captions {
     this.log.append(row);
   }
 
+  /** Lines that do not fit come into sight as those above them leave. */
   private oldestLeavesAt(): number {
-    return (this.shown[0]?.readAt ?? Infinity) + (this.shown.length > lingeringLines ? 0 : lingerMs);
+    const isCrowded = this.shown.length > lingeringLines || this.log.scrollHeight > this.log.clientHeight + 1;
+    return (this.shown[0]?.readAt ?? Infinity) + (isCrowded ? 0 : lingerMs);
   }
 
   private choose(change: Partial<Choice>): void {
     this.choice = { ...this.choice, ...change };
     this.reflect();
+    this.advance();
     try {
       localStorage.setItem(storageKey, JSON.stringify(this.choice));
     } catch {
