@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { postCaption } from "./rig/captions.js";
 import { scopedTest } from "./rig/checks.js";
 import { startRelay } from "./rig/fleet.js";
 import { FleetPage, runStatus } from "./rig/fleet_page.js";
@@ -41,6 +42,8 @@ scopedTest(
     assert.equal((await status()).code, 0);
 
     const leaves = await until("a tree", async () => (await behindHubs()).length > 3 && behindHubs());
+    const post = () => postCaption(relays[leaves[0].id].url, "hello", { "Idempotency-Key": "1" });
+    await until("a caption to come back down the tree", async () => (await post()).status === 200);
     const dead = [leaves[0].id, leaves[1].id, leaves.at(-1).parent];
     await Promise.all(dead.map((id) => relays[id].stop("SIGKILL")));
     for (const id of dead) await page.expectFinding("relays", "warning", `(Relay|relays|,) ${id}[ ,.]`);
