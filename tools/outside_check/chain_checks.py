@@ -40,7 +40,7 @@ def check_references(run: Run, viewer: Viewer, verdict: Verdict) -> None:
 def check_pictures(run: Run, viewer: Viewer, verdict: Verdict) -> None:
     held: set[FrameId] = set()
     verified: set[FrameId] = set()
-    latest_run = (-NEVER, 0)
+    runs_shown: dict[tuple[str, int], FrameId] = {}
 
     def describe() -> str:
         return f"{viewer.name}: {each.name} {each.frame[1:3]}"
@@ -57,8 +57,9 @@ def check_pictures(run: Run, viewer: Viewer, verdict: Verdict) -> None:
                     held.add(each.frame)
                     verified.add(each.frame)
             else:
-                verdict.expect("checksums.run_order", run.stream.run_of(each.frame) >= latest_run, each.at, describe)
-                latest_run = max(latest_run, run.stream.run_of(each.frame))
+                goes_back = any(run.stream.is_of_earlier_run(each.frame, shown) for shown in runs_shown.values())
+                verdict.expect("checksums.run_order", not goes_back, each.at, describe)
+                runs_shown[each.frame[:2]] = each.frame
             verdict.expect("checksums.chain", each.frame in (held if each.name == "confirmed" else verified),
                            each.at, describe)
 

@@ -13,19 +13,19 @@ class Stream:
         self.sounds = {(each.epoch, each.report, each.checksum): each.at - each.count for each in events["sounded"]}
         self.captures = {each.frame[:3]: each.at - each.count for each in events["captured"]}
         self.made_times: dict[str, list[int]] = defaultdict(list)
-        self.epoch_starts: dict[str, int] = {}
+        self.run_starts: dict[tuple[str, int], int] = {}
         self.leaders: list[tuple[int, str]] = []  # when each encoder made the first frame of a later run
-        newest = (-NEVER, 0)
         for each in self.made.values():
             self.made_times[each.node].append(each.at)
-            self.epoch_starts.setdefault(each.epoch, each.at)
-            if self.run_of(each.frame) > newest:
-                newest = self.run_of(each.frame)
+            if each.frame[:2] not in self.run_starts:
+                self.run_starts[each.frame[:2]] = each.at
                 self.leaders.append((each.at, each.node))
 
-    def run_of(self, frame: FrameId) -> tuple[int, int]:
-        """Later runs compare greater."""
-        return self.epoch_starts.get(frame[0], NEVER), frame[1]
+    def is_of_earlier_run(self, frame: FrameId, other: FrameId) -> bool:
+        """Terms order the runs of one epoch. Two epochs can overlap in a split, so their runs go by their starts."""
+        if frame[0] == other[0]:
+            return frame[1] < other[1]
+        return self.run_starts.get(frame[:2], NEVER) < self.run_starts.get(other[:2], NEVER)
 
     def making(self, frame: FrameId, kind: str) -> Event | None:
         made = (self.join_keys if kind == "join_key" else self.made).get(frame)
