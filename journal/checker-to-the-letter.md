@@ -59,6 +59,18 @@ counts until the new one can reach the relay.
 
 The key after a lost relay was also granted twice: once in the gap, and once more after it. A key that the viewer has confirmed since the loss now uses the allowance up.
 
+## Three false alarms
+
+| alarm | cause | now |
+|---|---|---|
+| A viewer counted again with no key. | Any demotion in a relay's last 100 ms was taken for a drop with that relay, even one that the encoder had heard. | Only one that the parent had not heard is a drop. |
+| Late pictures after a stall, on separate hosts. | With a clock error the stall also touched the gap after its first picture, which ended the catching up. | Only a later block ends it. |
+| A key after the loss of a relay that had long been degraded. | The loss was dated from before that relay counted the viewer, so the allowance was over too soon. | It begins with the membership at the earliest. |
+
+Both checkers then judged the 35 of 240 searched seeds that failed here. The second failed 30 of them too. Of the other five, one was the third alarm above, and one is a join 5 ms past J, which was not traced.
+Three are keys that the letter forbids: after a pause of 1,478 ms, to a joiner that already had a picture, and a second key after the first was cut short. The second checker also failed check 2 in two seeds,
+where viewers went from a short-lived epoch to a later term of an older one. That term began later, so this checker passes it.
+
 ## The key after a severe block, again
 
 By its letter, check 5 allows no key in a gap that no block touches, so that allowance is kinder than the promise. Without it four seeded tests fail, in two shapes.

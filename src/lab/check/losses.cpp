@@ -51,8 +51,10 @@ std::vector<TimeSpan> counting_losses(const Watch& watch) {
     }
     for (const TimeSpan& loss : of_relay->second) {
       if (meets(loss, {membership->span.from, membership->span.until + kSameMoment})) {
+        // A key from before this membership cannot be the one that its loss demands.
+        const TrueTime from = std::max(loss.from, membership->span.from);
         by_relay[session.relay].push_back(
-            {loss.from, std::max(loss.from + 1us, std::min(loss.until, membership->span.until + kLease))});
+            {from, std::max(from + 1us, std::min(loss.until, membership->span.until + kLease))});
       }
     }
   }

@@ -171,6 +171,19 @@ TEST_F(Spares, AKeyThatEndedTheWaitIsThatOneKey) {
   EXPECT_EQ(judge().violations(Rule::kKeySent), 1U);
 }
 
+TEST_F(Spares, AKeyFromBeforeTheRelayCountedItIsNotThatKey) {
+  fault(kDegrade, kRelay, 1, 1s, 6s);
+  give_key(97);
+  Event whole = about(kConfirmed, kAnn, 97);
+  whole.frame_kind = FrameKind::kJoinKey;
+  add(kViewers, 3500ms, whole);
+  freeze(90, 600ms);
+  fault(kSleep, FaultTarget::kViewer, 0, 3100ms, 3200ms);
+  count_ann_at_relay_1(5s);
+  give_key(193);
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 0U);
+}
+
 TEST_F(Spares, AKillThatComesDuringAPauseEarnsThatKeyToo) {
   give_key(193);
   count_ann_at_relay_1(5s);
