@@ -84,6 +84,8 @@ FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std:
 void FleetWatch::observe(Instant now, EncoderStatus status, const HeartbeatNews& news) {
   FleetSample sample = sample_stream(now, status, news);
   const Duration since_last = now - std::exchange(now_, now);
+  // A rate over a time in which this process stood still is nobody's rate.
+  if (since_last >= 2 * kWatchPeriod) sample.knows_stream = false;
   status.ready = news.ready;
   observe_encoders(status, news);
   status_ = std::move(status);
@@ -155,7 +157,9 @@ void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNe
     peer_.emplace();
   } else if (status.leads != status_.leads) {
     own_.changed_role_at = now_;
-    if (has_had_leader_) own_.takeover_at = now_;
+    // One that was replaced in its sleep cannot tell when.
+    const bool has_slept = !status.leads && now_ - own_.pause.ended_at < kSettling;
+    own_.takeover_at = has_had_leader_ && !has_slept ? now_ : kLongAgo;
   }
   if (news.peer) take_heartbeat(*peer_, *news.peer);
   has_had_leader_ = has_had_leader_ || status.leads || peer_->heartbeat.leads;

@@ -137,6 +137,15 @@ TEST_F(PairTest, AStandbysChartsShowTheLeadersStreamAndAGapForWhatItDidNotKnow) 
   EXPECT_THAT(std::vector(shown.end() - 2, shown.end()), Each(nlohmann::json()));
 }
 
+TEST_F(PairTest, ALeaderThatWakesReplacedDoesNotGuessWhatItMissed) {
+  now += 13s;
+  swap_roles();
+  pass(kRollTick);
+  EXPECT_TRUE(status_json()["history"]["fps"].back().is_null());
+  pass(3s);
+  EXPECT_THAT(diagnose(*watch).findings[1].text, HasSubstr("Encoder 2 leads. The standby"));
+}
+
 TEST_F(PairTest, EachLinksToTheOthersPageWhereABrowserCouldReachIt) {
   const auto other_at = [&](const std::string& listen, const std::string& host) {
     peer->set_admin_address(listen);
