@@ -33,6 +33,13 @@ class UpgradeTest(SecuredFleetTest):
             self.assertEqual(set(flags) - set(now) - {"--save-versions"}, set(), command)
 
 
+class OldScenariosTest(ProcessTest):
+    def test_those_of_the_stored_records_still_run(self):
+        for folder in ("version-1", "version-1-full-pause", "version-2"):
+            told = self.run_to_end(HOLDFAST, "sim", SOURCE / "tests/lab/check" / folder / "scenario.json")
+            self.assertIn("All twelve checks hold", told)
+
+
 class OldAnswers(BaseHTTPRequestHandler):
     """Answers /status as an encoder of 0.3.0 did, and /join as its relay did."""
 
