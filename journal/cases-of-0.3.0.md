@@ -15,7 +15,7 @@ Each scenario ran in `sim` with seeds 1, 2, 3 and 41.
 | `lost-term` | All twelve checks hold, and the longest gap is 4.5 s. | The other side restarts: all hold. Behind a cut of 9 s, 9 to 13 viewers are refused for want of a key, and the longest gap is 6.5 s. | `Leadership.ViewersOfATermThatEveryServerHasForgottenAreLiveAgain` |
 | `old-epoch-returns` | All hold, and the longest gap is 2.9 s. | Three relays return in place of one: all hold. | `Leadership.ARestartedEncoderGoesOnWithTheEpochThatWasHeardLast` |
 | `first-site-is-lost` | All hold, and ten joiners are refused. On real processes a joiner's page named the cause, `holdfast_keys_blocked` was 1, and it played 2.9 s after `declare-dead`. | The leader dies 5 s after its site; or the second site is lost. All hold. | `Leadership.JoinersAreToldWhyWhenMostVotersAreLostWithTheLeader`, `standby_test.py` |
-| `bridge-flap` | One leader and no gap over 96 ms, also in `trial`. | One-way cuts: all hold. **The bridge restarts: check 2 failed in one seed of four.** A standby that led for 156 ms left four decodes out of its record. | `Leadership.OneLeaderReachesBothSitesThroughTheRelayThatJoinsThem` |
+| `bridge-flap` | One leader and no gap over 96 ms, also in `trial`. | One-way cuts: all hold. **The bridge restarts: check 2 failed in one seed of four.** A standby that led for 156 ms left four decodes out of its record. Every decode is now recorded. | `Leadership.OneLeaderReachesBothSitesThroughTheRelayThatJoinsThem` |
 | A restarted standby was not ready. | On real AV1 at 960x540, it was ready 1.3 to 3.6 s after each of 20 restarts, among kills and pauses of relays, over 4 minutes. | The test restarts it after 400 s. Two hours were not tried. | `Leadership.ARestartedStandbyIsReadyInFiveSecondsLateInALecture` |
 | Keys were 9 ms apart when the encoders named other voters. | The tests pass, and `doctor` and `status` name the difference. | None. | `KeyFence.KeepsKeysApartWhenTheEncodersNameOtherVoters`, `standby_test.py` |
 | `late-key` | All hold, also in `trial`. | Pauses of 700 ms; two encoders. All hold. | `Leadership.AKeyThatAPauseHeldBackPutsOffTheNext` |
