@@ -41,6 +41,9 @@ Each scenario ran in `sim` with seeds 1, 2, 3 and 41.
 | A capture is stamped in the future. | Three SRT senders whose stamps ran ahead gave true delays, but they did on 0.3.0 too, so they show nothing. | A new test handed the capturer such a stamp, and it passed it on. It now takes it as the present. | `Capturer.GivesNoCaptureFromTheFuture` |
 | `lossy-link` left TCP clean. | On the link `far`, Chromium stays on WebTransport, at 130 ms and 7.6% loss. | With UDP blocked and 200 ms, its WebSocket has a round trip of 207 ms. | `network.test.js`, `LossyLink` |
 
+The first mend for the stall blamed a few poor links only after 15 s of freezing with no break. A student on WebSocket at 12% loss was then named after 19 to 43 s in eight runs, as its
+freezes come in bouts. A second freeze within 15 s is now enough, and all eight were named after 17 s, when the encoder's start stops excusing them.
+
 ## The upgrade
 
 A fleet of 0.3.0 with two encoders and three relays was upgraded one server at a time, on the config file and the ticket that 0.3.0 had made. Chromium watched real AV1, and a fleet page stayed open.

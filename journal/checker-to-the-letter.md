@@ -73,7 +73,7 @@ where viewers went from a short-lived epoch to a later term of an older one. Tha
 
 ## The key after a severe block, again
 
-By its letter, check 5 allows no key in a gap that no block touches, so that allowance is kinder than the promise. Without it four seeded tests fail, in two shapes.
+By its letter, check 5 allows no key in a gap that no block touches, so that allowance is kinder than the promise. Without it five seeded tests fail. The four that were read have two shapes.
 
 | shape | where |
 |---|---|

@@ -148,11 +148,12 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   if (frozen == 0 || has_sick_relay || are_freezes_explained(watch)) return finding;
   // One freeze is evidence against the links only if they look poor and several viewers had it, since a
   // device that stalls freezes too. Freezes that go on need only one of the two.
-  const std::uint32_t repeated =
-      lasting(watch, &Census::frozen, (Census::kLately + kSettling) / kWatchPeriod);
+  constexpr std::size_t kUnexplained = (Census::kLately + kSettling) / kWatchPeriod;
+  const std::uint32_t repeated = lasting(watch, &Census::frozen, kUnexplained);
   const bool are_links_poor = poor * 2 >= frozen;
-  std::uint32_t blamed = are_links_poor || repeated >= kTellingViewers ? repeated : 0;
-  if (are_links_poor && frozen >= kTellingViewers) blamed = frozen;
+  const bool go_on = repeated > 0 || watch.recent(&FleetSample::freezes, kUnexplained) > frozen;
+  std::uint32_t blamed = repeated >= kTellingViewers ? repeated : 0;
+  if (are_links_poor && (go_on || frozen >= kTellingViewers)) blamed = frozen;
   Level level = blamed * 50 >= census.viewers ? kWarning : kGood;
   if (are_links_poor && blamed >= std::max(census.viewers / 4, kTellingViewers)) level = kBad;
   add(finding, level, fmt::format("{} froze in 10 s, while no server had a fault.", frozen));

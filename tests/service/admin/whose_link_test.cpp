@@ -46,8 +46,14 @@ TEST_F(DiagnosisTest, OneViewerWhoKeepsFreezingIsNoEvidenceAgainstItsRelay) {
 TEST_F(DiagnosisTest, OneViewerWhoStallsIsNoEvidenceAgainstPoorLinks) {
   for_all([](RelayStatus& relay) { relay.census = {.viewers = 3, .members = 3, .on_poor_links = 1}; });
   relays[1].status.census.frozen = 1;
+  relays[1].status.own.freezes = 1;
   thaw();
   EXPECT_THAT(ever_blamed, IsEmpty());
+  relays[1].status.census.frozen = 1;
+  relays[1].status.own.freezes += 2;
+  pass(5s);
+  EXPECT_THAT(blamed(), only("1 froze in 10 s")) << "it froze twice";
+  thaw();
   for_all([](RelayStatus& relay) { relay.census.frozen = 1; });
   pass(5s);
   EXPECT_THAT(blamed(), only("4 froze in 10 s"));
