@@ -13,8 +13,8 @@ export interface VideoListener {
   unsupported(): void;
 }
 
-// Enough to keep a pipelined decoder busy. Beyond it the core skips frames, so delay cannot build up here.
-const maxUnfinished = 4;
+// Enough to keep it busy, and the browser's is pipelined. Beyond it the core skips frames, so delay cannot build up here.
+const maxUnfinished: Record<DecoderName, number> = { WebCodecs: 4, WebAssembly: 2 };
 const maxSilentTicks = 20;
 // The first time, it may still be on its way over a slow line.
 const maxLoadingTicks = 120;
@@ -56,7 +56,9 @@ export class Video {
   }
 
   isReady(): boolean {
-    return !this.failing && [...this.unfinished.values()].filter(Boolean).length < maxUnfinished;
+    return (
+      !this.failing && [...this.unfinished.values()].filter(Boolean).length < maxUnfinished[this.decoderName]
+    );
   }
 
   decode(frame: FrameNote, payload: Uint8Array): void {
