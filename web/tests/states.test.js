@@ -53,7 +53,8 @@ scopedTest("no picture is left once the lecture has ended", async (scope) => {
 });
 
 scopedTest("it outlasts a restart of its encoder, and of its only relay", async (scope) => {
-  const fleet = await startFleet(scope);
+  // A port of the kernel's choosing could go to another test while its server is down.
+  const fleet = await startFleet(scope, { encoderPort: await freePort(), port: await freePort() });
   const tab = await Tab.open(await launch(scope), fleet.url);
   await tab.watch();
   await fleet.encoder.stop("SIGKILL");

@@ -55,10 +55,13 @@ export async function readEvents(scope, folder, ...kinds) {
   return events.filter(({ event }) => kinds.includes(event));
 }
 
-export async function startFleet(scope, { relays: count = 1, encoderArgs = [], ...options } = {}) {
+export async function startFleet(
+  scope,
+  { relays: count = 1, encoderArgs = [], encoderPort, ...options } = {},
+) {
   const folder = makeFolder(scope);
   const records = ["--records", folder];
-  const encoder = await startEncoder(scope, [...records, ...encoderArgs]);
+  const encoder = await startEncoder(scope, [...records, ...encoderArgs], encoderPort);
   const relayArgs = [...records, ...(options.relayArgs ?? [])];
   const relays = [];
   for (let id = 0; id < count; id++) {
