@@ -50,7 +50,7 @@ atexit.register(CLAIMS.close)
 def free_port():
     """Below the ports that the kernel hands out, and claimed against the tests that run beside this one."""
     while True:
-        port = 12_000 + secrets.randbelow(18_000)
+        port = 12_000 + secrets.randbelow(8_000)
         with contextlib.suppress(OSError), socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
             CLAIMS.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0holdfast-test-port-{port}")
             tcp.bind(("127.0.0.1", port))

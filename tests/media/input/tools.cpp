@@ -1,14 +1,40 @@
 #include "tools.h"
 
 #include <opus.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <random>
 
 #include "media/input/opus_packer.h"
 
 namespace holdfast {
+namespace {
+
+// Against the tests that run beside this one, until the process ends. The operations tests use the same
+// names.
+bool claim(std::uint16_t port) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  const std::string text = "holdfast-test-port-" + std::to_string(port);
+  std::ranges::copy(text, std::next(std::begin(name.sun_path)));
+  return bind(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), reinterpret_cast<sockaddr*>(&name),
+              offsetof(sockaddr_un, sun_path) + 1 + text.size()) == 0;
+}
+
+}  // namespace
+
+HeldPort::HeldPort(int type) : descriptor(socket(AF_INET, type | SOCK_CLOEXEC, 0)) {
+  std::random_device random;
+  while (address.empty()) {
+    const auto port = static_cast<std::uint16_t>(12'000 + random() % 8'000);
+    sockaddr_in bound{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    if (claim(port) && bind(descriptor, reinterpret_cast<sockaddr*>(&bound), sizeof bound) == 0)
+      address = "127.0.0.1:" + std::to_string(port);
+  }
+  url = "srt://" + address;
+}
 namespace {
 
 std::vector<Instant> beep_starts(const std::vector<AudioPacket>& audio) {

@@ -28,16 +28,9 @@ class ToolCommand : public Process {
   }
 };
 
-// Holds a port of loopback.
+// Holds a port of loopback. It is one that the kernel never hands out, so it stays free once it is let go.
 struct HeldPort {
-  explicit HeldPort(int type = SOCK_DGRAM) : descriptor(socket(AF_INET, type | SOCK_CLOEXEC, 0)) {
-    sockaddr_in bound{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof bound;
-    EXPECT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&bound), size), 0);
-    getsockname(descriptor, reinterpret_cast<sockaddr*>(&bound), &size);
-    address = "127.0.0.1:" + std::to_string(ntohs(bound.sin_port));
-    url = "srt://" + address;
-  }
+  explicit HeldPort(int type = SOCK_DGRAM);
   ~HeldPort() { close(descriptor); }
 
   int descriptor;
