@@ -22,6 +22,10 @@ constexpr Duration kLongestRenewalWait = 16s;
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
+std::uint8_t slot_of(const FrameHeader& spine) {
+  return is_key(spine.kind) ? 0 : spine.refresh_slot;
+}
+
 }  // namespace
 
 Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheritance& inheritance,
@@ -147,7 +151,7 @@ void Producer::begin_term(Instant now, Capture& capture) {
   source_.renumber(capture.id);
   note_capture(now, capture);
   if (!picture) return;
-  const std::uint8_t slot = is_key(picture->kind) ? 0 : picture->refresh_slot;
+  const std::uint8_t slot = slot_of(*picture);
   if (!source_.resume(now, picture->id, slot)) return;
   needs_shared_key_ = false;
   serial_ = picture->serial + (number - capture_of(picture->id) - 1);
@@ -173,6 +177,8 @@ void Producer::renew_term(Instant now, Capture& capture) {
       origin_ = std::min(origin_, child->progress_at() - child->progress()->source_now);
   }
   record_term(EventKind::kSteppedDown);
+  // The old term's frames can no longer become common, and would keep the slots of those that can.
+  if (!needs_shared_key_) planner_.resume(picture->id, slot_of(*picture));
   term_ = next_term(source_time(now), children_.requests(now, {}).least_term, raw(term_) % 2);
   record_term(EventKind::kLed);
   capture.id = frame_id(term_, capture_of(capture.id));
@@ -226,7 +232,7 @@ void Producer::start_join_key(Instant now) {
              .captured = spine.captured,
              .codec = spine.codec,
              .kind = FrameKind::kJoinKey,
-             .reference_checksum = slot_checksums_[is_key(spine.kind) ? 0 : spine.refresh_slot]};
+             .reference_checksum = slot_checksums_[slot_of(spine)]};
   planner_.on_join_key(spine.id);
   source_.encode_join_key(now, spine.id);
 }
