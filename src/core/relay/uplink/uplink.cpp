@@ -262,8 +262,10 @@ void Uplink::find_successor(Instant now) {
   const bool needs_parent = borrows || !counted_ || must_move_ || is_hub_failing;
   const bool is_unanswered = borrows && successor_ && successor_->stamp(now) > kStandInSilence;
   if (borrows != std::exchange(borrows_, borrows) || !needs_parent || is_unanswered) successor_.reset();
-  if (needs_parent && !successor_)
-    dial(now, successor_, borrows ? std::vector{relay} : config_.encoders, wire::ChildRole::kCounted);
+  if (!needs_parent || successor_) return;
+  std::vector<Address> servers = config_.encoders;
+  std::ranges::copy(last_relays_, std::back_inserter(servers));
+  dial(now, successor_, borrows ? std::vector{relay} : servers, wire::ChildRole::kCounted);
 }
 
 // If the root has stopped hearing everyone, the spare's beacons say so a moment after this relay knows it.
@@ -327,7 +329,8 @@ void Uplink::count_through(Instant now, Slot& slot) {
   parent_ = counted_->parent();
   attached_at_ = now;
   settling_until_ = now + kFleetSettles;
-  must_move_ = borrows_ && parent_ != kRoot;
+  must_move_ = (borrows_ || std::ranges::count(last_relays_, counted_->address()) > 0) && parent_ != kRoot;
+  last_relays_.clear();
   reports_ = 0;
   awaited_spine_ = {};
   recorder_.record({.kind = EventKind::kAttached, .relay = parent_, .session = stream_.session});
@@ -343,7 +346,10 @@ void Uplink::count_through(Instant now, Slot& slot) {
 
 void Uplink::detach(Instant now) {
   recorder_.record({.kind = EventKind::kDetached, .session = stream_.session});
+  if (parent_ != kRoot) last_relays_.push_back(counted_->address());
+  if (has_spare()) last_relays_.push_back(spare_->address());
   close(now, counted_);
+  if (successor_ && !successor_->is_granted()) successor_.reset();
   stream_.session = {};
   stream_.fresh_until = kLongAgo;
   deadline_ = now;

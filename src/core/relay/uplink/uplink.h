@@ -113,6 +113,8 @@ class Uplink {
 
   RelayId parent_ = kRoot;
   wire::Place place_;
+  std::vector<Address>
+      last_relays_;  // its parents when it was detached, which may reach the root when it cannot
   bool must_move_ = false;
   bool borrows_ = false;  // the successor is a relay that stands in for the root
   Instant attached_at_ = kLongAgo;
