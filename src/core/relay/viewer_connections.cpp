@@ -280,7 +280,10 @@ bool ViewerConnections::is_of_use(Instant now, const wire::Hello& hello) const {
 }
 
 void ViewerConnections::refuse(Instant now, Connection& connection, const wire::Hello& hello,
-                               const wire::Refusal& refusal) {
+                               wire::Refusal refusal) {
+  // A relay that is cut off may be on the starved side of a split.
+  if (refusal.reason == RefusalReason::kUnavailable && context_.stream.is_cut_off(now))
+    refusal.offers = context_.directory.pick(3, context_.relay);
   send(connection, refusal);
   // This one may change at any moment, so each repeat of the request is judged afresh.
   if (refusal.reason == RefusalReason::kUnavailable) return;

@@ -76,7 +76,7 @@ class ViewerConnections {
   [[nodiscard]] bool is_of_use(Instant now, const wire::Hello& hello) const;
   void on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye);
   void on_feedback(Instant now, Connection& connection, const wire::Feedback& feedback);
-  void refuse(Instant now, Connection& connection, const wire::Hello& hello, const wire::Refusal& refusal);
+  void refuse(Instant now, Connection& connection, const wire::Hello& hello, wire::Refusal refusal);
   void after_plan(Instant now, Connection& connection);
   void queue(Instant now, Connection& connection);
   void hold_seat(Instant now, const Connection& connection);

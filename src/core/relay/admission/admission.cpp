@@ -67,8 +67,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
     return wire::Refusal{capacity().limit, kRetryAfter,
                          directory_.pick(decision == Decision::kRedirect ? 3 : 0, config_.id)};
   }
-  if (!is_watcher && must_newcomers_wait(now))
-    return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter, directory_.pick(3, config_.id)};
+  if (!is_watcher && must_newcomers_wait(now)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
   if (hello.has_seat && is_watcher) {
     reservations_.remove(pass.holder);

@@ -116,7 +116,7 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.
 void CatchUp::earn_membership(const FeedView& view) {
   const FrameCache& cache = view.stream.cache;
-  if (view.attendee.is_keyed() || !view.attendee.asks_to_count() || view.stream.is_cut_off(view.now)) return;
+  if (!view.attendee.needs_key() || view.stream.is_cut_off(view.now)) return;
   if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
   // Until the viewer has heard that this relay is well again, it may be leaving for another.
   if (view.sender.reached_at() <= view.stream.cut_off_at) return;

@@ -32,8 +32,7 @@ void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& s
   // Another relay may have brought some of its pieces.
   if (is_current && gate.report().keys_verified != verified_before_) attendee.set_keyed(true);
   const bool is_passed = gate.position(epoch) >= key_->header().id;
-  const bool is_needless =
-      is_passed ? attendee.is_keyed() || !attendee.asks_to_count() : purpose_ == Purpose::kMembership;
+  const bool is_needless = is_passed ? !attendee.needs_key() : purpose_ == Purpose::kMembership;
   if (is_delivered || !is_current || is_needless) {
     give_up();
   } else if (transfer == nullptr) {

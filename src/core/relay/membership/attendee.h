@@ -22,6 +22,7 @@ class Attendee {
   [[nodiscard]] bool asks_to_count() const { return gate_.report().tenure != 0; }
   // It has earned membership, in this tenure and since the relay last lost its members.
   [[nodiscard]] bool is_keyed() const { return standing_ != Standing::kUnkeyed; }
+  [[nodiscard]] bool needs_key() const { return asks_to_count() && !is_keyed(); }
   void set_keyed(bool keyed) {
     standing_ = keyed && asks_to_count() ? std::max(standing_, Standing::kKeyed) : Standing::kUnkeyed;
   }

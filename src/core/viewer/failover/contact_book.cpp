@@ -63,14 +63,18 @@ ContactBook::Entry ContactBook::renewed(const std::string& contact) const {
   return known == entries_.end() ? Entry{contact} : *known;
 }
 
-std::string ContactBook::take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits) {
-  const std::size_t by = raw(carrier);
+std::string ContactBook::take(Instant now, Carrier carrier,
+                              const std::function<std::optional<Turn>(const Entry&)>& turn_of) {
   Entry* best = nullptr;
+  std::optional<Turn> first;
   for (Entry& entry : entries_) {
-    if (suits(entry) && (best == nullptr || entry.dialed_at.at(by) < best->dialed_at.at(by))) best = &entry;
+    const std::optional<Turn> turn = turn_of(entry);
+    if (!turn || (first && turn >= first)) continue;
+    best = &entry;
+    first = turn;
   }
   if (best == nullptr) return {};
-  best->dialed_at.at(by) = now;
+  best->dialed_at.at(raw(carrier)) = now;
   return best->contact;
 }
 

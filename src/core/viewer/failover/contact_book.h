@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,8 +31,11 @@ class ContactBook {
   void start_from_home(Instant now);
   // The same relay, with the newest pins that are known.
   [[nodiscard]] Entry renewed(const std::string& contact) const;
-  // Of those that suit, the one that this carrier has left alone for longest. Empty if none suits.
-  std::string take(Instant now, Carrier carrier, const std::function<bool(const Entry&)>& suits);
+  // Whether it should be put off, and when it was last tried.
+  using Turn = std::pair<bool, Instant>;
+  // The one with the first turn, which is then noted as dialed. Empty if none has a turn.
+  std::string take(Instant now, Carrier carrier,
+                   const std::function<std::optional<Turn>(const Entry&)>& turn_of);
 
  private:
   std::string home_;

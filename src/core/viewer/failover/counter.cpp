@@ -32,7 +32,10 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
   if (current_.number != 0 && (!is_over || feeder->is_giving_up())) return;
   const Tenure former = current_;
   move_to(now, *feeder, next_report);
-  if (is_draining) drained_ = former;
+  if (!is_draining) return;
+  // It may go on counting the viewer, and must not begin to, since the new counter could be lost meanwhile.
+  drained_ = former;
+  drained_.is_catching_up = true;
 }
 
 // One that is being asked for a seat does not say how it stands.
@@ -66,8 +69,10 @@ void Counter::on_notice(const Link& link, const wire::Notice& notice) {
   if (notice.member) drained_ = {};
 }
 
-void Counter::on_wait_ack(const Link& link, const wire::WaitAck& ack) {
+void Counter::on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack) {
   if (!is_at(link) || links_.is_at_seat(link) || ack.hello < current_.number) return;
+  // One that is back from a silence has as long again to get through to the encoder.
+  if (!current_.standing.cut_off) able_at_ = now;
   current_.standing = ack;
   current_.standing.padding = {};
   if (ack.member) drained_ = {};

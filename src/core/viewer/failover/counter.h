@@ -16,7 +16,7 @@ class Counter {
   // A key that the viewer is sent in any case earns it membership there for nothing.
   void on_key_piece(Instant now, const Link& link, std::uint64_t next_report);
   void on_notice(const Link& link, const wire::Notice& notice);
-  void on_wait_ack(const Link& link, const wire::WaitAck& ack);
+  void on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack);
   // From now on it may be counted, and can no longer be sure that it was not.
   void on_live();
   void on_woken(Instant now) { able_at_ = now; }

@@ -18,14 +18,13 @@ bool is_live(Instant now, const Link& link) {
   return link.state == State::kDialing ? now - link.since < kRecent : link.answers(now);
 }
 
-// Browsers punish a WebTransport handshake that is abandoned, and the dial budget keeps those few.
-bool may_close(const Link& link) {
-  return link.state != State::kDialing || link.carrier != kWebTransport;
+bool is_open(const Link& link) {
+  return link.state != State::kDialing;
 }
 
 }  // namespace
 
-// While nothing at all is heard, WebSocket does most of the trying, since browsers do not punish it.
+// While nothing at all is heard, WebSocket does most of the trying, since browsers punish it less.
 void Dialer::search(Instant now) {
   if (!alarm_.reached(now, search_.at)) return;
   const Link* feeder = links_.feeder();
@@ -41,14 +40,17 @@ void Dialer::search(Instant now) {
     if (!(carrier == kWebTransport ? by_udp : by_tcp && config_.has_websocket)) continue;
     const bool has_other = dial_other(now, carrier);
     by_tcp = by_tcp || (udp_works && !has_other);
-    if (redials_feeder && (carrier == kWebSocket || !has_other) && !is_linked(now, feeder->contact, carrier))
+    // After that it takes its turn with the others, since browsers also hold back sockets when many have
+    // failed.
+    const bool is_its_turn =
+        !has_other || (carrier == kWebSocket && search_.at <= redial_feeder_at_ + 4 * kRace);
+    if (redials_feeder && is_its_turn && !is_linked(now, feeder->contact, carrier))
       dial(now, feeder->contact, carrier);
   }
   // When a whole fleet is starved, more dials only add to the trouble. Each open link tells when that is
   // over.
   const bool is_heard = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
-  const Duration pause = (is_full() ? 8 : 2) * kRace;
-  search_.step(now, is_heard ? pause : kRace, is_heard ? pause : 4 * kRace);
+  search_.step(now, is_heard ? 2 * kRace : kRace, (is_heard && !is_full() ? 2 : 4) * kRace);
   alarm_.set(search_.at);
 }
 
@@ -87,15 +89,17 @@ void Dialer::find_spare(Instant now, const SpareChoice& choose) {
 void Dialer::try_webtransport(Instant now, const std::string& contact) {
   const bool udp_works = works(now, kWebTransport);
   const bool is_under_way = links_.any([&](const Link& link) {
-    if (link.carrier != kWebTransport) return false;
+    if (link.carrier != kWebTransport || !is_same_relay(link.contact, contact)) return false;
     // A handshake repeats itself, so once UDP has stopped a second one only fails beside it. At a join, a
     // slow one is more likely unlucky, and is raced.
     if (link.state == State::kDialing) return has_udp_worked_ && !udp_works;
     // One that is silent although UDP works is to a process that has gone.
-    return is_same_relay(link.contact, contact) && (link.answers(now) || !udp_works);
+    return link.answers(now) || !udp_works;
   });
+  // Relays that are down may have spent the budget, and this one is up.
+  const bool is_first = upgrade_.count == 0 && config_.has_webtransport;
   if (is_under_way || is_linked(now, contact, kWebTransport) || !alarm_.reached(now, upgrade_.at) ||
-      !may_use_webtransport(now, false)) {
+      !(is_first || may_use_webtransport(now, false))) {
     return;
   }
   dial(now, contact, kWebTransport);
@@ -120,40 +124,45 @@ bool Dialer::is_linked(Instant now, const std::string& contact, Carrier carrier)
   });
 }
 
-// A relay that has already been silent on one connection is the last to be tried.
+// Each relay has its turn, and those that have already been silent on one connection come last.
 bool Dialer::dial_other(Instant now, Carrier carrier) {
-  // While UDP works, a handshake that hangs shows a relay that is down, and another would only be punished
-  // too.
+  // While UDP works, a handshake that hangs shows a relay that is down, and another would be punished too.
   const bool spares_budget = carrier == kWebTransport && config_.has_websocket && works(now, kWebTransport);
-  for (const bool is_last_resort : {false, true}) {
-    const std::string contact = contacts_.take(now, carrier, [&](const ContactBook::Entry& entry) {
-      return !is_linked(now, entry.contact, carrier) && !links_.any([&](const Link& link) {
-        if (!is_same_relay(link.contact, entry.contact)) return false;
-        if (link.state == State::kDialing) return spares_budget && link.carrier == carrier;
-        const bool is_feeder = &link == links_.feeder();
-        // One that others still offer has restarted, and may have the only free seats.
-        const bool is_offered = entry.offered_at >= link.heard_at + kRecent;
-        if (link.answers(now) || (is_feeder && now < redial_feeder_at_)) return true;
-        return !is_offered && (is_feeder || !is_last_resort);
-      });
-    });
-    if (contact.empty()) continue;
-    dial(now, contact, carrier);
-    return true;
-  }
-  return false;
+  const auto turn = [&](const ContactBook::Entry& entry) -> std::optional<ContactBook::Turn> {
+    if (is_linked(now, entry.contact, carrier)) return std::nullopt;
+    Instant tried_at = entry.dialed_at.at(raw(carrier));
+    for (const Link& link : links_.all()) {
+      if (!is_same_relay(link.contact, entry.contact)) continue;
+      if (link.state == State::kDialing) {
+        if (spares_budget && link.carrier == carrier) return std::nullopt;
+        continue;
+      }
+      // One that others still offer has restarted, and may have the only free seats.
+      const bool is_offered = entry.offered_at >= link.heard_at + kRecent;
+      const bool is_feeder = &link == links_.feeder();
+      if (link.answers(now) || (is_feeder && now < redial_feeder_at_)) return std::nullopt;
+      if (!is_offered) tried_at = std::max(tried_at, link.heard_at);
+    }
+    // When several in a row have failed, their whole site may be down.
+    return ContactBook::Turn{search_.count > 2 && entry.site == last_site_, tried_at};
+  };
+  const std::string contact = contacts_.take(now, carrier, turn);
+  if (contact.empty()) return false;
+  last_site_ = contacts_.renewed(contact).site;
+  dial(now, contact, carrier);
+  return true;
 }
 
 bool Dialer::is_full() const {
-  return std::ranges::count_if(links_.all(), may_close) >= kMaxLinks;
+  return std::ranges::count_if(links_.all(), is_open) >= kMaxLinks;
 }
 
 void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
   if (is_full()) {
-    // A request goes late, since a paused relay may have the viewer's seat on that connection.
+    // Browsers punish a handshake that is abandoned, and a paused relay may have the viewer's seat on a
+    // request.
     links_.close(*std::ranges::min_element(links_.all(), {}, [&](const Link& link) {
-      return std::tuple(!may_close(link), std::max(link.state, State::kWaiting), is_live(now, link),
-                        link.since);
+      return std::tuple(!is_open(link), link.state, link.answers(now), link.since);
     }));
   }
   const ContactBook::Entry known = contacts_.renewed(contact);

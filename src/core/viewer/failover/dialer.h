@@ -15,6 +15,7 @@ class Dialer {
       : config_(config), links_(links), alarm_(alarm), contacts_(config.contacts) {}
 
   [[nodiscard]] ContactBook& contacts() { return contacts_; }
+  [[nodiscard]] bool works(Instant now, Carrier carrier) const;
   void on_opened(const Link& link) { budget_.on_opened(link.id); }
 
   // Frames or a seat are needed, and no open connection has given them. It dials from `from` on.
@@ -46,7 +47,6 @@ class Dialer {
     int count = 0;
   };
 
-  [[nodiscard]] bool works(Instant now, Carrier carrier) const;
   bool may_use_webtransport(Instant now, bool is_blind);
   [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
   [[nodiscard]] bool is_full() const;
@@ -63,6 +63,7 @@ class Dialer {
   Backoff redial_;
   Backoff spare_;
   Backoff upgrade_;
+  std::uint16_t last_site_ = 0;  // that the search dialed
   bool has_udp_worked_ = false;
 };
 

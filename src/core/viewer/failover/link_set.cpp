@@ -70,8 +70,12 @@ void LinkSet::seat(Instant now, Link& link) {
   recorder_.record({.kind = EventKind::kWelcomed, .viewer = viewer_, .relay = link.seat.notice.relay});
 }
 
-void LinkSet::leave(Link& link, wire::Goodbye goodbye) {
+void LinkSet::say_goodbye(const Link& link, wire::Goodbye goodbye) {
   if (link.state != State::kDialing) host_.send(link.id, wire::write(goodbye).view());
+}
+
+void LinkSet::leave(Link& link, wire::Goodbye goodbye) {
+  say_goodbye(link, goodbye);
   close(link);
 }
 

@@ -27,6 +27,7 @@ class LinkSet {
   // Its relay has welcomed the viewer.
   void seat(Instant now, Link& link);
   void feed_from(Link& seated) { feeder_ = &seated; }
+  void say_goodbye(const Link& link, wire::Goodbye goodbye = {});
   // Gives up its seat too.
   void leave(Link& link, wire::Goodbye goodbye = {});
   void close(Link& link);

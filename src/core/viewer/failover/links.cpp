@@ -19,6 +19,8 @@ constexpr Duration kSteady = 1900ms;
 constexpr Duration kRefusalMemory = 750ms;
 // Longer than any break that must cost nothing, and well within the time in which an answer is promised.
 constexpr Duration kFreezeBeforeRefusal = 2s;
+// A replay that falls further behind than this is no better than a freeze.
+constexpr Duration kOldestPicture = 5s;
 // When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
 constexpr Duration kLongestRedirectChain = 3s;
 constexpr std::uint32_t kFewSeats = 8;
@@ -90,7 +92,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   link.site = ack.site;
   link.is_ready = ack.ready;
   link.is_probed = link.is_probed || !ack.padding.empty() || link.carrier == Carrier::kWebSocket;
-  counter_.on_wait_ack(link, ack);
+  counter_.on_wait_ack(now, link, ack);
   link.next_hello_at = counter_.needs(link) ? link.hello_at + kCounterPing : now + kPing;
   alarm_.set(now);
 }
@@ -141,9 +143,9 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   link.no_better_at = now + kSteady;
   // It has nothing to give just now, which may change at any moment.
   if (refusal.reason == RefusalReason::kUnavailable) {
-    if (set_.feeder() != nullptr) return;
     for (const wire::Offer& offer : refusal.offers)
       dialer_.contacts().add(now, offer.contact, offer.location.site);
+    if (set_.feeder() != nullptr) return;
     // Relays with nothing take turns, since any of them may be the first to have the stream again.
     for (Link& other : set_.all()) {
       const bool is_better = other.carrier == Carrier::kWebTransport && link.carrier != other.carrier;
@@ -310,6 +312,7 @@ bool Links::is_worth_its_seat(Instant now, const Link& link) {
 void Links::give_up_seat(Instant now, Link& link) {
   set_.wait(now, link);
   link.no_better_at = now + kSteady;
+  if (link.is_giving_up()) link.refused_at = now;
 }
 
 // A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the
@@ -318,8 +321,9 @@ void Links::hold_refusal(Instant now) {
   Instant final_at = refused_->final_at;
   if (const Link* feeder = set_.feeder()) {
     if (need_ != Need::kFrames || !is_stalled(now, *feeder)) return;
-    const Instant served_at =
-        std::max({playout_.last_displayed_at(), feeder->since, feeder->seat.finished_key_at});
+    const Instant shown_at =
+        playout_.last_displayed_at() - std::max(playout_.counts().delay - kOldestPicture, Duration{});
+    const Instant served_at = std::max({shown_at, feeder->since, feeder->seat.finished_key_at});
     final_at = std::max({final_at, served_at + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence});
   }
   // Later requests are not waited for, since a chain of redirects always has one under way.
@@ -367,8 +371,8 @@ void Links::begin_search(Instant now) {
   record_asking();
   redirects_ = 0;
   redirects_end_at_ = now + kLongestRedirectChain;
-  const bool has_other =
-      set_.any([&](const Link& link) { return !set_.is_at_feeder(link) && Spares::is_fit(now, link); });
+  const bool has_other = set_.any(
+      [&](const Link& link) { return !set_.is_at_feeder(link) && link.answers(now) && link.is_ready; });
   // If a second relay does no better, the fault is likely the viewer's own link or the encoder, and brief.
   const bool has_key_to_save = need_ != Need::kSeat && playout_.counts().displayed > 0;
   const Instant patient_until = now + (has_key_to_save ? Link::kPatience - Link::kStall : Link::kSilence);
@@ -401,10 +405,10 @@ void Links::ask_next(Instant now) {
       if (other.state == State::kSeated)
         return is_there && !is_silent(now, other) && !other.drops_large_packets();
       if (other.state != State::kAsking) return false;
+      if (is_there) return !is_silent(now, other);
       // It has said that it has nothing.
-      if (!is_there && set_.feeder() != nullptr && other.heard_at > other.since) return false;
-      return !alarm_.reached(now, is_there ? std::max(other.since, other.heard_at) + kPing
-                                           : other.since + other.round_trip + Link::kStall);
+      if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
+      return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
     };
     if (!set_.any(is_in_the_way)) set_.ask(now, link);
   }
@@ -502,7 +506,8 @@ bool Links::may_have_restarted(Instant now, const Link& feeder) {
   const auto is_other = [&](const Link& link) {
     return link.state != State::kDialing && !set_.is_at_feeder(link);
   };
-  return alarm_.reached(now, doubted_at) &&
+  // Later it has no more to offer than any other relay, and takes its turn with them.
+  return alarm_.reached(now, doubted_at) && now < doubted_at + Link::kPatience &&
          (!has_picture_of(feeder) || !set_.any(is_other) || set_.any([&](const Link& link) {
            return is_other(link) && link.heard_at > feeder.heard_at + Link::kStall;
          }));

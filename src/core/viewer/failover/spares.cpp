@@ -51,12 +51,12 @@ std::vector<Candidate> choose(std::vector<Candidate> all, const Link& feeder, st
   return all;
 }
 
-}  // namespace
-
-bool Spares::is_fit(Instant now, const Link& link) {
+bool is_fit(Instant now, const Link& link) {
   return link.state != State::kDialing && link.is_ready &&
          now - std::min(now, link.unanswered_since) < kLongestSilence;
 }
+
+}  // namespace
 
 // Of two connections to one relay, only the better is of use.
 bool Spares::is_surpassed(Instant now, const Link& link) const {
@@ -106,14 +106,22 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
   const Link& feeder = *links_.feeder();
   const std::vector<Candidate> kept = choose(candidates(fit_links(now)), feeder, home_site);
   count_ = kept.size();
-  links_.close_if([&](const Link& link) {
+  const bool udp_works = dialer_.works(now, Carrier::kWebTransport);
+  const auto is_unwanted = [&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
     if (link.state == State::kDialing) return is_websocket && (is_full() || links_.is_at_seat(link));
     if (link.state != State::kWaiting || std::ranges::count(kept, &link, &Candidate::link) > 0) return false;
-    // It may be the way back from WebSocket.
-    if (links_.is_at_seat(link)) return is_websocket || feeder.carrier == link.carrier;
+    // It may be the way back from WebSocket, unless it is silent although UDP works.
+    if (links_.is_at_seat(link))
+      return is_websocket || feeder.carrier == link.carrier || (udp_works && !link.answers(now));
     // One that is not ready is better than none.
     return is_surpassed(now, link) || !(counter_.needs(link) || (count_ == 0 && link.answers(now)));
+  };
+  links_.close_if([&](const Link& link) {
+    if (!is_unwanted(link)) return false;
+    // A relay that was its counter would otherwise go on counting it, and could die doing so.
+    if (!counter_.needs(link)) links_.say_goodbye(link);
+    return true;
   });
 }
 

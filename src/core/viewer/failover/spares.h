@@ -21,7 +21,6 @@ class Spares {
   // As of the last close_others().
   [[nodiscard]] std::size_t count() const { return count_; }
   [[nodiscard]] bool is_full() const { return count_ >= kWanted; }
-  [[nodiscard]] static bool is_fit(Instant now, const Link& link);
 
  private:
   [[nodiscard]] bool is_surpassed(Instant now, const Link& link) const;
