@@ -61,10 +61,15 @@ export function start(scope, program, args, { env = {}, stopSignal = "SIGKILL" }
   return running;
 }
 
-/** A port that is free for TCP and for UDP, below the range from which the kernel hands them out. */
+/**
+ * A port that is free for TCP and for UDP, above the operator's tests' and below those that the kernel hands out.
+ * A socket's name claims it for as long as this process runs, so that no test is given it again.
+ */
 export async function freePort() {
   for (;;) {
-    const port = 20_000 + Math.floor(Math.random() * 12_000);
+    const port = 30_000 + Math.floor(Math.random() * 2768);
+    const claim = createServer().listen(`\0holdfast-test-port-${port}`).unref();
+    if (!(await once(claim, "listening").catch(() => false))) continue;
     const sockets = [createServer().listen(port, "127.0.0.1"), createSocket("udp4").bind(port, "127.0.0.1")];
     const bound = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
     await Promise.all(sockets.map((socket) => new Promise((resolve) => socket.close(resolve))));
