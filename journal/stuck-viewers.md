@@ -1,0 +1,57 @@
+# Viewers who stay stuck
+
+**Problem.** Check 6 calls a viewer stuck if it has a route to a running encoder, and gets neither a fresh picture nor a refusal for 10 s. The [fault search](fault-search.md) found one
+in about 700 seeds, and we had not traced them. The aim was none in 10,000 fresh seeds, with no failure of checks 1, 2, 3, 9 or 10 or of the rules on who may be counted.
+
+The records show nothing of a viewer's dials, so we printed each dial, request and close of one viewer beside them. That made most causes plain in a minute.
+
+## The causes
+
+We had guessed that leadership was at fault, since the earlier stuck viewers were its. Only one of these was. Most were a viewer that did not find a relay that was there.
+
+| seed | cause | cure |
+|---|---|---|
+| 8001899 | Handshakes to dead relays filled the table of ten links, and pushed out the three that answered. | Only open links count toward the ten. The loser of a race is closed. |
+| 8205847 | Requests to dead processes filled it, so each new dial was closed by the next. | The same. |
+| 8200838 | A relay that had been silent once was tried last, and three dead ones always came before it. | One order for all: the longest untried, and a silence counts as a try. |
+| 6000903 | After a split, the starved side's relays went on offering each other, and flushed the other side from every list. | A relay that hears no leader takes no offers, so it keeps its last view of the whole fleet. |
+| 6000156 | Every relay that a joiner knew had restarted behind a cut, and knew of no other. New links also waited behind those that had said that they had nothing. | A relay starts from those that its file lists, and names them while it is cut off. The link refused longest ago is asked first. |
+| 8307505, 8205847 | A viewer dialed its dead relay every 800 ms. After about 14 failed sockets Chromium delays each new one by up to 5 s. | After 1.5 s that relay takes its turn with the others. |
+| 8202881, 8303485, 8406168 | A far viewer with 8% loss stayed on TCP, where a replay barely gains. Dead relays had spent its WebTransport budget, or a link to a dead process passed for the way back. | The first handshake to a relay that answers is free, and a new seat shows that the silence was not UDP's. |
+| 7000675 | A viewer told a far relay that it was as near as its feeder. The relay took the difference for a queue and sent nothing, so it never became the feeder. | A slow handshake is distance unless the feeder's answers are late too. |
+| 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. |
+| 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s, which allows a liar no more than before. |
+| 8201194, 8404252 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | Only fresh pictures put it off for long. |
+
+The same searches broke other checks:
+
+| seed | check | cause | cure |
+|---|---|---|---|
+| 7000455 | 2 | A standby that led for a moment did not record the frames that it decoded meanwhile. No picture was wrong. | It records them all. |
+| 8308216 | 3 | After a new term, four of the five spine slots held frames that could never become common. The fifth was always newer than the slowest member. | A new term frees them, as a new leader does. |
+| 8306074 | 4 | A relay vouched for a guest, whose new counter counted it and died. The first then began to count it, with no key. | A relay that has vouched never begins to count. |
+| 8204781 | 4 | A viewer closed the link to its former counter with no goodbye, and that relay died still counting it. | It says goodbye. |
+| 7002153 | 9 | A leader was paused as its key landed, so the key counted from the pause's end, when its votes had run on. | Each encoder tells the other when its last key counts from. |
+
+One case of check 9 stays open, and no design can close it. If that pause ends after the other encoder has made its key, nobody could have known. It needs a pause that begins within half a round trip of a key's last packet.
+
+## What we tried and dropped
+
+- **A refusal whenever nothing comes for 8 s.** It would pass check 6 in every case above, and show no student a picture. It would also break `refusals: none` in any long outage of a lone encoder. We did not build it.
+- **Dialing faster.** This was our first thought for every seed. It helps only while the dials succeed, since browsers punish those that fail. So the pace is 400 ms only while the feeder answers and the table has room.
+- **No long replay for a viewer who needs a key in any case.** On `building-returns` the median viewer was live 1.9 s sooner, but the last was 1 to 2 s later and had no picture for 6 s. Stopping a replay that had begun raised the seeds with a gap over 500 ms from 462 to 629 in 10,000.
+- **Judging a viewer from the other side of a split by its capture number.** A leader that inherits no frame starts those numbers again, and 2 seeds in 10,000 then left whole classes stuck.
+
+## The searches
+
+Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
+
+| cores | first seed | fail any check | stuck | checks 1, 2, 3, 9, 10, and who may be counted |
+|---|---|---|---|---|
+| 3ee61a8, 3,000 seeds | 8,000,000 | 331 | 2 | 1 |
+| about b658e5e | 8,200,000 | 1,199 | 7 | 1 |
+| after the second round of cures, the same seeds | 8,200,000 | 1,183 | 0 | 0 |
+| about the same cores | 8,300,000 | 1,153 | 6 | 3 |
+| after the third | 8,400,000 | 1,087 | 3 | 1 |
+
+The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.
