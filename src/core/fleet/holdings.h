@@ -37,6 +37,7 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.guests += more.guests;
   sum.free_seats += more.free_seats;
   sum.displaced += more.displaced;
+  sum.kept_empty += more.kept_empty;
   sum.refusals += more.refusals;
   sum.freezes += more.freezes;
   sum.lossy += more.lossy;

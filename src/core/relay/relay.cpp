@@ -221,7 +221,7 @@ class Relay::Core final : private Uplink::Listener {
     for (const Seat* seat : viewers_.seats()) {
       ++(seat->attendee().is_member_anywhere() ? load.members : load.guests);
       if (seat->path().whole_loss() > 0.05) ++load.lossy;
-      if (!seat->gate().report().settled) ++load.lent;
+      if (seat->is_lent()) ++load.lent;
     }
     return load;
   }

@@ -55,6 +55,7 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       admitted_at_(now),
       freezes_before_(hello.report.freezes),
       home_site_(hello.home_site),
+      is_borrowed_(hello.borrows),
       attendee_(attendee),
       sender_(viewer_link(carrier, hello, context_.stream.clock.at(now))) {
   gate().record_all();

@@ -49,6 +49,8 @@ class Seat final : private PieceSink {
 
   [[nodiscard]] ViewerId viewer() const { return attendee_.viewer(); }
   [[nodiscard]] ConnectionId connection() const { return connection_; }
+  // Its viewer has a seat elsewhere, and is expected to go back to it.
+  [[nodiscard]] bool is_lent() const { return is_borrowed_ && watched_at_ == kLongAgo; }
   [[nodiscard]] Instant admitted_at() const { return admitted_at_; }
   [[nodiscard]] Attendee& attendee() { return attendee_; }
   [[nodiscard]] const Attendee& attendee() const { return attendee_; }
@@ -81,6 +83,7 @@ class Seat final : private PieceSink {
   Instant watched_at_ = kLongAgo;
   Instant froze_at_ = kLongAgo;
   std::uint16_t home_site_;
+  bool is_borrowed_;
   Attendee attendee_;
   Sender sender_;
   SoundSender sound_{{}};

@@ -28,11 +28,6 @@ bool is_in_same_run(const Stream& stream, const wire::Hello& hello) {
          term_of(confirmed.newest) == term_of(stream.cache.newest());
 }
 
-// Its frames are late, but its feeder is there and has the stream. So it has a seat, and is owed no other.
-bool only_borrows(const wire::Hello& hello) {
-  return hello.stalled && hello.source_now != SourceTime{};
-}
-
 }  // namespace
 
 ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& context, Admission& admission,
@@ -127,6 +122,7 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
   } else if (is_of_use(now, hello)) {
     admit(now, connection, hello);
   } else {
+    if (connection.pass != SeatPass{}) admission_.reservations().on_returning(now);
     refuse(now, connection, hello, {RefusalReason::kUnavailable});
   }
 }
@@ -289,7 +285,7 @@ void ViewerConnections::refuse(Instant now, Connection& connection, const wire::
   if (refusal.reason == RefusalReason::kUnavailable) return;
   connection.answered_request = hello.sequence_base;
   connection.refusal = refusal;
-  if (connection.pass != SeatPass{} && !only_borrows(hello))
+  if (connection.pass != SeatPass{} && !hello.borrows)
     admission_.reservations().on_waiting(now, connection.pass.holder, connection.id);
   if (refusal.offers.empty()) {
     admission_.on_turned_away();

@@ -81,6 +81,7 @@ struct Hello {
   bool has_seat = false;        // elsewhere, so this relay is of use only if it does better
   bool stalled = false;         // it asks because frames have stopped, and not in order to move
   bool by_choice = false;       // its feeder serves it, so it takes no seat that another may need
+  bool borrows = false;         // it has stalled, but its feeder is there, so it is owed no other seat
   ViewerReport report;
 
   static void fields(auto& io, auto& self) {
@@ -93,7 +94,7 @@ struct Hello {
     io.duration(self.source_now);
     io.fixed(self.home_site);
     pass_fields(io, self.pass);
-    io.flags(self.waits, self.padded, self.has_seat, self.stalled, self.by_choice);
+    io.flags(self.waits, self.padded, self.has_seat, self.stalled, self.by_choice, self.borrows);
     ViewerReport::fields(io, self.report);
   }
 };

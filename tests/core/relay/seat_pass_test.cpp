@@ -7,6 +7,12 @@
 namespace holdfast {
 namespace {
 
+// The relay still hears its leader, and its viewers still hear it.
+bool keeps_frames_from_first_relay(Packet& packet) {
+  return packet.hop != Hop::kServerToRelay || packet.to != 1 ||
+         packet.bytes[sizeof(SessionId)] != wire::Piece::kType;
+}
+
 // Viewer 0 has the only seat of relay 1, and the test speaks for it on further connections.
 class SeatPasses : public testing::Test {
  protected:
@@ -132,15 +138,38 @@ TEST_F(SeatPasses, HoldOneSeatThoughShownAtEveryRelay) {
   EXPECT_EQ(fleet.relay(kRoomy).status(fleet.now()).own.free_seats, 1U);
 }
 
+TEST_F(SeatPasses, OfOneWhoHasASeatBorrowNoneThatIsOwedToAnother) {
+  const SeatPass other = collect_passes().front();
+  fleet.relay(kRoomy).set_cpu_budget({.seats = 1});
+  const ConnectionId waiting = connect(kFull);
+  say(waiting, other, true);
+  ASSERT_EQ(held(), 1U);
+  const Instant began = fleet.now();
+  fleet.tamper = keeps_frames_from_first_relay;
+  fleet.run(500ms);
+  EXPECT_TRUE(fleet.events(EventKind::kAdmitted, began).empty());
+  fleet.close(0, waiting);
+  fleet.run(500ms);
+  EXPECT_FALSE(fleet.events(EventKind::kAdmitted, began).empty());
+}
+
+TEST_F(SeatPasses, OfOneWhoHasASeatReserveNoSecond) {
+  fleet.relay(kRoomy).set_cpu_budget({.seats = 0});
+  const Instant began = fleet.now();
+  fleet.tamper = keeps_frames_from_first_relay;
+  fleet.run(300ms);
+  EXPECT_EQ(held(), 0U);
+  EXPECT_FALSE(fleet.events(EventKind::kTurnedAway, began).empty() &&
+               fleet.events(EventKind::kRedirected, began).empty());
+}
+
 TEST(ASeatThatIsLent, IsWaitedForAndNotRefused) {
   MiniFleet fleet(steady_screen(4000));
   fleet.add_relay(0, {.max_viewers = 1});
   fleet.add_relay(0, {.max_viewers = 1});
   fleet.add_viewer(1);
   fleet.run(8s);
-  fleet.tamper = [](Packet& packet) {
-    return packet.hop != Hop::kToViewer || packet.from != 1 || packet.bytes[0] != wire::Piece::kType;
-  };
+  fleet.tamper = keeps_frames_from_first_relay;
   fleet.run(400ms);
   ASSERT_EQ(fleet.encoder().status(fleet.now()).fleet.free_seats, 0U);
   const std::size_t newcomer = fleet.add_viewer(1);

@@ -36,6 +36,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"quiet_screen_after_a_dip", Check::kRecovery}, Finding{"long_encoder_pause", Check::kCommon},
         Finding{"two_encoder_pauses_and_a_stall", Check::kCommon},
         Finding{"seats_only_out_of_reach", Check::kJoin}, Finding{"slow_chase_for_seats", Check::kJoin},
+        Finding{"watchers_wait_for_a_restarted_encoder", Check::kSeats},
         Finding{"request_to_a_paused_relay_is_closed", Check::kSeats},
         Finding{"tidying_beside_a_cut_site", Check::kMembership},
         Finding{"replayed_notice_of_an_old_epoch", Check::kRecovery},

@@ -61,6 +61,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   reservations_.on_viewer_heard(now);
   const bool is_watcher = pass != SeatPass{};
+  if (hello.borrows && are_all_owed(seated)) return wire::Refusal{RefusalReason::kUnavailable};
   const Decision decision = decide(room(seated), is_watcher && !hello.by_choice);
   if (decision != Decision::kAdmit && hello.by_choice) return wire::Refusal{RefusalReason::kUnavailable};
   if (decision != Decision::kAdmit) {
@@ -146,18 +147,29 @@ std::uint32_t Admission::kept_empty(std::size_t seated) const {
   return std::min(capacity().seats - with_losses.seats, free_seats(seated));
 }
 
+// Shares are rounded up, so each relay before this one holds a seat. If those suffice, it takes no share.
+std::uint32_t Admission::held_for(std::uint32_t owed, std::size_t seated) const {
+  const auto before = std::ranges::count_if(stream_.stream_status.fleet.first_with_room,
+                                            [&](RelayId id) { return id < config_.id; });
+  return std::max(std::cmp_less(before, owed) ? share_of(owed, seated) : 0, awaited(seated));
+}
+
+// It has free seats, and holds them all for viewers who have none.
+bool Admission::are_all_owed(std::size_t seated) const {
+  const Load& fleet = stream_.stream_status.fleet;
+  const std::uint32_t owed =
+      std::max(minus_or_zero(fleet.displaced, fleet.kept_empty), reservations_.named());
+  return free_seats(seated) > 0 && free_seats(seated) <= held_for(owed, seated);
+}
+
 Room Admission::room(std::size_t seated) const {
   const Load& fleet = stream_.stream_status.fleet;
   // Alone, it knows better than the root.
   const bool is_alone = fleet.relays <= 1;
   const std::uint32_t owed =
       std::max(is_alone ? 0 : fleet.displaced, reservations_.named() + kept_empty(seated));
-  // Shares are rounded up, so each relay before this one holds a seat. If those suffice, it holds none.
-  const auto before =
-      std::ranges::count_if(fleet.first_with_room, [&](RelayId id) { return id < config_.id; });
-  const std::uint32_t share = std::cmp_less(before, owed) ? share_of(owed, seated) : 0;
   return {.free_here = free_seats(seated),
-          .held_here = std::max({share, awaited(seated), kept_empty(seated)}),
+          .held_here = std::max(held_for(owed, seated), kept_empty(seated)),
           .free_in_fleet = fleet.free_seats + fleet.lent,
           .held_in_fleet = owed};
 }
@@ -168,6 +180,7 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
       .relays = 1,
       .free_seats = free_seats(seated),
       .displaced = std::max(reservations_.named(), awaited(seated)) + surplus(seated) + kept_empty(seated),
+      .kept_empty = kept_empty(seated),
       .refusals = refusals_,
       .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
       .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,

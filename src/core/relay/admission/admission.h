@@ -45,6 +45,8 @@ class Admission {
   [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at) const;
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
+  [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;
+  [[nodiscard]] bool are_all_owed(std::size_t seated) const;
   [[nodiscard]] std::uint32_t awaited(std::size_t seated) const;
   [[nodiscard]] std::uint32_t kept_empty(std::size_t seated) const;
   [[nodiscard]] Room room(std::size_t seated) const;

@@ -37,9 +37,13 @@ void Reservations::on_vanished(Instant now, ViewerId holder, Duration used) {
   add(holder, {now, std::min(used, kReservationLife)});
 }
 
+void Reservations::on_returning(Instant now) {
+  if (is_blind_ || is_counting_returns(now)) returned_at_ = now;
+}
+
 void Reservations::on_admitted(Instant now, ViewerId holder, bool was_watching) {
-  if (was_watching && (is_blind_ || is_counting_returns(now))) returned_at_ = now;
   if (was_watching) {
+    on_returning(now);
     remove(holder);
   } else {
     ++newcomers_admitted_;

@@ -22,6 +22,8 @@ class Reservations {
   // A seat is held no longer than it was used, so that taking seat after seat gains nothing.
   void on_vanished(Instant now, ViewerId holder, Duration used);
   void remove(ViewerId holder) { named_.erase(holder); }
+  // One who was watching asks for a seat, though there may be no stream to give it yet.
+  void on_returning(Instant now);
   void on_admitted(Instant now, ViewerId holder, bool was_watching);
   void on_viewer_heard(Instant now) { heard_at_ = now; }
   // Only a stream status that is fresh says who is missing.

@@ -473,6 +473,8 @@ void Links::say_hello(Instant now, Link& link) {
                           .has_seat = feeder != nullptr,
                           .stalled = need_ == Need::kFrames || !(waits || by_choice || need_ == Need::kMove),
                           .by_choice = by_choice,
+                          .borrows = need_ != Need::kMove && hears_feeder && !feeder->seat.notice.starved &&
+                                     now - feeder->heard_at < Link::kStall,
                           .report = next_report(now, link)};
   host_.send(link.id, wire::write(hello).view());
   // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be
