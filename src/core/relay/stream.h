@@ -14,7 +14,7 @@ struct Stream {
   wire::StreamStatus stream_status;  // the newest
   SessionId session{};               // the counted one
   Instant heard_at = kLongAgo;       // the last new frame or beat, by any path
-  Instant resumed_at = kLongAgo;     // when it last stopped being starved
+  Instant resumed_at = kLongAgo;     // when it last stopped being starved, or had a new run's first frame
   Instant fresh_until = kLongAgo;
   Instant cut_off_at = kLongAgo;     // when it was last found to be
   bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet

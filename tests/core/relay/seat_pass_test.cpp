@@ -180,6 +180,22 @@ TEST(ASeatThatIsLent, IsWaitedForAndNotRefused) {
   EXPECT_TRUE(fleet.viewer(newcomer).status(fleet.now()).seated);
 }
 
+// The new leader's first beat ends the silence well before its first frame ends the pause.
+TEST(ATakeover, SeatsNoViewerAtItsSpare) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_viewer(fleet.add_relay());
+  fleet.run(10s);
+  const Instant began = fleet.now();
+  fleet.slow_encoder(1, 80ms);
+  fleet.tamper = [](Packet& packet) { return packet.hop > Hop::kServerToRelay || packet.from != 0; };
+  while (!fleet.encoder(1).status(fleet.now()).leads && fleet.now() < began + 1s) fleet.run(5ms);
+  ASSERT_TRUE(fleet.encoder(1).status(fleet.now()).leads);
+  fleet.run(50ms);
+  fleet.slow_encoder(1, 0ms);
+  fleet.run(1s);
+  EXPECT_EQ(fleet.events(EventKind::kAdmitted, began).size(), 0U);
+}
+
 TEST(ARelayWithNoSeats, RedirectsAndIsNeverOffered) {
   MiniFleet fleet(steady_screen(4000));
   const std::size_t voter = fleet.add_relay(0, {.max_viewers = 0});

@@ -163,6 +163,7 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
     if (link.beacon()) link.discard(now, piece);
     return;
   }
+  const Term term_before = term_of(stream_.cache.newest());
   const SharedFrame frame = link.on_piece(now, piece, assembler_, stream_.cache);
   if (!frame) return;
   const FrameHeader& header = frame->header();
@@ -176,6 +177,7 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
     delivery_.on_frame(stream_.clock.at(now) - header.captured);
   }
   if (header.id == stream_.cache.newest()) stream_.hear(now);
+  if (term_of(stream_.cache.newest()) != term_before) stream_.resumed_at = now;
   listener_.on_frame(now, frame);
 }
 
