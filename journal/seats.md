@@ -22,8 +22,55 @@ reloads. It did not make the code smaller: `relay` went from 3,074 lines to 3,13
 What is left:
 
 - A pass does not expire, since the cores share no clock that outlasts an epoch. A changed client can use an old pass to come before newcomers, for one seat.
-- Relays do not compare passes. One pass can hold a seat at each relay to which its bearer keeps a connection, just as those connections could each take a real seat.
-  Only personal tickets limit connections.
+- Each connection can still take a real seat, with or without a pass. Only personal tickets limit connections, and they do so at each relay.
+
+## One pass held a seat at every relay
+
+One pass, shown at ten relays, was counted ten times. We took that for the fault, and it was the smaller half. Each relay rounds its share of the reservations up, so
+even one claim at one relay held the last seat of all of them. In `HoldOneSeatThoughShownAtEveryRelay`, counting the pass once still left nine free seats of nine held.
+
+| option | verdict |
+|---|---|
+| a pass that is good only at the viewer's own few relays | Rejected on paper. A displaced viewer must come first wherever a seat is free. If a redirect extends the pass, its bearer can walk it round the fleet. It also leaves the rounding. |
+| round shares down, or at random | Rejected on paper. Five relays with one seat each would all give it away at once, and the viewer who is owed one would get none. |
+| parents divide the reservations among their children | Exact, but not built. Every relay would need its own figure in each beacon, and a rule for when that is stale. |
+| two lists of four in the fleet's sum (2d41f6e) | Chosen. |
+
+A report names four of the passes that it counts, and a parent counts each once. The sum also names the first four relays that have room, and a relay holds nothing if those before it
+suffice. Four is what fits: a test keeps the fullest report within the 256 bytes of check 10. With more than four reservations, rounding can again hold up to one seat at each relay.
+
+## A hiccup filled the fleet
+
+On seed 202 of `quarrybend.json`, 53 joiners were refused in the second after the leader died. Within 150 ms, 857 viewers had been seated a second time at their spares, and 675 requests
+had been redirected. Each of those left a reservation until the viewer's next ping, a second later.
+
+We had thought that the takeover itself was the cause. But 30 takeovers in a fleet a fifth the size, each 3 ms later than the last, seated two viewers twice. On seed 202 the new leader's first frame came 40 ms after its first beat.
+Spares measured the viewers' wait from that beat, and so blamed the feeders. A takeover's pause now ends at its first frame.
+
+Other hiccups will come, so the count had to be right as well. A viewer that stalls while it still hears its feeder only *borrows*. It reserves nothing, and the fleet counts a borrowed seat as
+room, so a newcomer is redirected and not refused. The hard part was when a feeder counts as heard. These are 160 seeds of `far_viewer_is_left_on_tcp`, an overfull fleet in which a relay dies every 1.2 s:
+
+| a viewer only borrows | runs with a gap over 500 ms | runs with a late join | refused on seed 202 |
+|---|---|---|---|
+| never, as before | 32 | 0 | 53 |
+| if it heard its feeder within 300 ms, and every second seat counts as lent (2d41f6e, with the next section's rule) | 59 | 12 | 0, without that rule |
+| if it heard its feeder within 100 ms, and only such seats count as lent (chosen) | 38 | 2 | 4, before the pause ended at the first frame; then 0 |
+
+The second row needed no new field, and we landed it first. It made a dead relay's viewers wait 200 ms longer for their rights, and newcomers chased seats that were never coming back.
+The third has a price. If every relay falls silent at once for over 100 ms, each viewer must take its own for dead, and a nearly full fleet can refuse joiners for about a second.
+
+## Borrowers took the seats that were held
+
+`crowded-door.json` held on the seed that its test runs, and failed check 11 on 4 of its first 24. The returned relay held its last seat for one viewer. Seated viewers on weak links
+borrowed that seat again and again for 100 ms, since a pass came before any reservation, and its owner was refused whenever it asked in such a moment.
+
+A borrower now gets no seat that is owed. It may still have those that are only kept empty for repairs, so the fleet's sum tells the two apart.
+
+What is left, by the fault search on fleets that are short of seats, where about 1 seed in 100 fails check 11:
+
+- When every server restarts, newcomers can reach a relay before any viewer that was watching. Nothing then says that there was an audience.
+- A pass does not name a relay. When two faults overlap, the viewers of one can take the seats of a relay that returns from the other.
+- At the heal of a split, a viewer that is told that no key can be made gives up its seat, and another may take it.
 
 ## A reload
 
