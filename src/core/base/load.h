@@ -46,11 +46,11 @@ struct Load {
   std::uint32_t members = 0;
   std::uint32_t guests = 0;
   std::uint32_t free_seats = 0;
-  std::uint32_t displaced = 0;   // seats that are kept from newcomers, for those who were or are watching
-  std::uint32_t kept_empty = 0;  // those of them that are kept for lossy viewers' repairs
-  std::uint32_t refusals = 0;    // since each relay started
-  std::uint32_t freezes = 0;     // as told by viewers, since each relay started
-  std::uint32_t lossy = 0;       // viewers whose link now loses over 5%
+  std::uint32_t displaced = 0;  // seats that are kept from newcomers, for those who were or are watching
+  std::uint32_t seatless = 0;   // those of them that are for viewers who wait with no seat at all
+  std::uint32_t refusals = 0;   // since each relay started
+  std::uint32_t freezes = 0;    // as told by viewers, since each relay started
+  std::uint32_t lossy = 0;      // viewers whose link now loses over 5%
   // Relays whose limit is their egress, or their CPU. That of the rest is max_viewers.
   std::uint32_t egress_bound = 0;
   std::uint32_t cpu_bound = 0;

@@ -37,7 +37,7 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.guests += more.guests;
   sum.free_seats += more.free_seats;
   sum.displaced += more.displaced;
-  sum.kept_empty += more.kept_empty;
+  sum.seatless += more.seatless;
   sum.refusals += more.refusals;
   sum.freezes += more.freezes;
   sum.lossy += more.lossy;
@@ -53,6 +53,7 @@ inline Load& operator+=(Load& sum, const Load& more) {
       sum.claims.push_back(mark);
     } else {
       sum.displaced = minus_or_zero(sum.displaced, 1);
+      sum.seatless = minus_or_zero(sum.seatless, 1);
     }
   }
   return sum;

@@ -199,7 +199,7 @@ void ViewerConnections::acknowledge_wait(Instant now, Connection& connection, co
   reservations.on_viewer_heard(now);
   if (connection.pass != SeatPass{}) {
     if (hello.has_seat && !hello.stalled) reservations.remove(connection.pass.holder);
-    if (!hello.has_seat) reservations.on_waiting(now, connection.pass.holder, connection.id);
+    if (!hello.has_seat) reservations.on_waiting(now, connection.pass.holder, connection.id, hello.has_seat);
   }
   wire::WaitAck ack = standing(now, hello);
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
@@ -286,7 +286,7 @@ void ViewerConnections::refuse(Instant now, Connection& connection, const wire::
   connection.answered_request = hello.sequence_base;
   connection.refusal = refusal;
   if (connection.pass != SeatPass{} && !hello.borrows)
-    admission_.reservations().on_waiting(now, connection.pass.holder, connection.id);
+    admission_.reservations().on_waiting(now, connection.pass.holder, connection.id, hello.has_seat);
   if (refusal.offers.empty()) {
     admission_.on_turned_away();
     context_.recorder.record(

@@ -95,7 +95,7 @@ void load_fields(auto& io, auto& load) {
   io.number(load.guests);
   io.number(load.free_seats);
   io.number(load.displaced);
-  io.number(load.kept_empty);
+  io.number(load.seatless);
   io.number(load.refusals);
   io.number(load.freezes);
   io.number(load.lossy);

@@ -96,7 +96,7 @@ TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
                                      .guests = kViewers,
                                      .free_seats = 100 * kViewers,
                                      .displaced = kViewers,
-                                     .kept_empty = kViewers,
+                                     .seatless = kViewers,
                                      .refusals = 100 * kViewers,
                                      .freezes = 100 * kViewers,
                                      .lossy = kViewers,

@@ -61,7 +61,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   reservations_.on_viewer_heard(now);
   const bool is_watcher = pass != SeatPass{};
-  if (hello.borrows && are_all_owed(seated)) return wire::Refusal{RefusalReason::kUnavailable};
+  if (hello.has_seat && are_all_owed(seated)) return wire::Refusal{RefusalReason::kUnavailable};
   const Decision decision = decide(room(seated), is_watcher && !hello.by_choice);
   if (decision != Decision::kAdmit && hello.by_choice) return wire::Refusal{RefusalReason::kUnavailable};
   if (decision != Decision::kAdmit) {
@@ -151,14 +151,12 @@ std::uint32_t Admission::kept_empty(std::size_t seated) const {
 std::uint32_t Admission::held_for(std::uint32_t owed, std::size_t seated) const {
   const auto before = std::ranges::count_if(stream_.stream_status.fleet.first_with_room,
                                             [&](RelayId id) { return id < config_.id; });
-  return std::max(std::cmp_less(before, owed) ? share_of(owed, seated) : 0, awaited(seated));
+  return std::cmp_less(before, owed) ? share_of(owed, seated) : 0;
 }
 
 // It has free seats, and holds them all for viewers who have none.
 bool Admission::are_all_owed(std::size_t seated) const {
-  const Load& fleet = stream_.stream_status.fleet;
-  const std::uint32_t owed =
-      std::max(minus_or_zero(fleet.displaced, fleet.kept_empty), reservations_.named());
+  const std::uint32_t owed = std::max(stream_.stream_status.fleet.seatless, reservations_.seatless());
   return free_seats(seated) > 0 && free_seats(seated) <= held_for(owed, seated);
 }
 
@@ -169,7 +167,7 @@ Room Admission::room(std::size_t seated) const {
   const std::uint32_t owed =
       std::max(is_alone ? 0 : fleet.displaced, reservations_.named() + kept_empty(seated));
   return {.free_here = free_seats(seated),
-          .held_here = std::max(held_for(owed, seated), kept_empty(seated)),
+          .held_here = std::max({held_for(owed, seated), awaited(seated), kept_empty(seated)}),
           .free_in_fleet = fleet.free_seats + fleet.lent,
           .held_in_fleet = owed};
 }
@@ -180,7 +178,7 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
       .relays = 1,
       .free_seats = free_seats(seated),
       .displaced = std::max(reservations_.named(), awaited(seated)) + surplus(seated) + kept_empty(seated),
-      .kept_empty = kept_empty(seated),
+      .seatless = reservations_.seatless(),
       .refusals = refusals_,
       .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
       .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,

@@ -24,8 +24,8 @@ void Reservations::add(ViewerId holder, Reservation reservation) {
   if (named_.size() < kMaxReservations || named_.contains(holder)) named_[holder] = reservation;
 }
 
-void Reservations::on_waiting(Instant now, ViewerId holder, ConnectionId connection) {
-  add(holder, {now, kReservationLife, connection});
+void Reservations::on_waiting(Instant now, ViewerId holder, ConnectionId connection, bool has_seat) {
+  add(holder, {now, kReservationLife, connection, !has_seat});
 }
 
 void Reservations::on_hung_up(ViewerId holder, ConnectionId connection) {
@@ -64,6 +64,8 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
     return now - std::max(reservation.renewed_at, deaf_at_) > reservation.life;
   };
   boost::unordered::erase_if(named_, [&](const auto& reservation) { return has_lapsed(reservation.second); });
+  seatless_ = static_cast<std::uint32_t>(
+      std::ranges::count_if(named_, [](const auto& each) { return each.second.is_seatless; }));
   if (stream_status != nullptr && has_lapsed({back_since_, kReservationLife})) expected_ = 0;
 }
 

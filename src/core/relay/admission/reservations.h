@@ -17,7 +17,7 @@ class Reservations {
   static constexpr Duration kLongestFault = 35s;
 
   // A viewer that waits renews its reservation with each hello, and gives it up with that connection.
-  void on_waiting(Instant now, ViewerId holder, ConnectionId connection);
+  void on_waiting(Instant now, ViewerId holder, ConnectionId connection, bool has_seat);
   void on_hung_up(ViewerId holder, ConnectionId connection);
   // A seat is held no longer than it was used, so that taking seat after seat gains nothing.
   void on_vanished(Instant now, ViewerId holder, Duration used);
@@ -30,6 +30,8 @@ class Reservations {
   void review(Instant now, const wire::StreamStatus* stream_status);
 
   [[nodiscard]] std::uint32_t named() const { return static_cast<std::uint32_t>(named_.size()); }
+  // Those of them that wait with no seat, not even a stalled one.
+  [[nodiscard]] std::uint32_t seatless() const { return seatless_; }
   // For Load::claims.
   [[nodiscard]] std::vector<std::uint32_t> marks() const;
   [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
@@ -44,12 +46,14 @@ class Reservations {
     Instant renewed_at;
     Duration life;
     std::optional<ConnectionId> connection;
+    bool is_seatless = false;
   };
 
   void add(ViewerId holder, Reservation reservation);
   void watch_fleet(Instant now, const wire::StreamStatus* stream_status);
 
   boost::unordered_flat_map<ViewerId, Reservation> named_;
+  std::uint32_t seatless_ = 0;  // at the last review
   Instant heard_at_ = kLongAgo;
   Instant deaf_at_ = kLongAgo;
 
