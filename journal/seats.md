@@ -53,7 +53,7 @@ room, so a newcomer is redirected and not refused. The hard part was when a feed
 | a viewer only borrows | runs with a gap over 500 ms | runs with a late join | refused on seed 202 |
 |---|---|---|---|
 | never, as before | 32 | 0 | 53 |
-| if it heard its feeder within 300 ms, and every second seat counts as lent (2d41f6e, with the next section's rule) | 59 | 12 | 0, without that rule |
+| if it heard its feeder within 300 ms, and every second seat counts as lent (2d41f6e, and borrowers get no owed seat) | 59 | 12 | 0 at 2d41f6e |
 | if it heard its feeder within 100 ms, and only such seats count as lent (chosen) | 38 | 2 | 4, before the pause ended at the first frame; then 0 |
 
 The second row needed no new field, and we landed it first. It made a dead relay's viewers wait 200 ms longer for their rights, and newcomers chased seats that were never coming back.
@@ -64,7 +64,15 @@ The third has a price. If every relay falls silent at once for over 100 ms, each
 `crowded-door.json` held on the seed that its test runs, and failed check 11 on 4 of its first 24. The returned relay held its last seat for one viewer. Seated viewers on weak links
 borrowed that seat again and again for 100 ms, since a pass came before any reservation, and its owner was refused whenever it asked in such a moment.
 
-A borrower now gets no seat that is owed. It may still have those that are only kept empty for repairs, so the fleet's sum tells the two apart.
+| rule | runs of `crowded-door.json` that fail check 11 |
+|---|---|
+| none | 4 of 24 |
+| a borrower gets no seat that is owed | 2 of 60 |
+| that, and a viewer with no seat is asked to wait while a second seat is under 400 ms old | 5 of 100 |
+| a viewer that has a seat, however stalled, gets none that is owed to one who has none (chosen) | 2 of 100 |
+
+The second rule missed viewers whose feeder had been silent for 100 ms, which a weak link often causes. The third added a timer and gained nothing. The chosen rule is a plain order: those with no seat, then those with a
+stalled one, then newcomers. In its two misses, a far viewer followed offers among near relays for 1.5 s and never reached the returned one. Following the largest offer first cured one of the two, so we left that.
 
 What is left, by the fault search on fleets that are short of seats, where about 1 seed in 100 fails check 11:
 
