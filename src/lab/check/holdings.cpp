@@ -78,6 +78,8 @@ Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life&
   const std::vector<Frame>& frames = evidence.stream.frames;
   std::vector<bool> held(frames.size());
   std::uint32_t latest_run = 0;
+  // While two encoders lead, a later run's frame can be older than an earlier run's.
+  const auto making_order = [&](FrameIndex frame) { return std::pair(frames[frame].made, frame); };
   findings.looked_at(Check::kChecksums, std::ranges::count(life.own, EventKind::kDisplayed, &Step::kind));
   for (const Step& step : life.own) {
     if (step.kind == EventKind::kDisplayed && frames[step.frame].run < latest_run) {
@@ -103,7 +105,7 @@ Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life&
       }
       held[step.frame] = true;
       by_frame_.emplace_back(step.frame, step.at);
-      if (newest_.empty() || step.frame > newest_.back().second) {
+      if (newest_.empty() || making_order(step.frame) > making_order(newest_.back().second)) {
         newest_.emplace_back(step.at, step.frame);
       }
     }

@@ -13,7 +13,7 @@ class Holdings {
 
   [[nodiscard]] bool confirmed(FrameIndex frame, TimeSpan within) const;
   [[nodiscard]] bool confirmed_key(TimeSpan within) const;
-  // kNoFrame if it had confirmed none.
+  // The one that was made last, or kNoFrame if it had confirmed none.
   [[nodiscard]] FrameIndex newest_by(TrueTime at) const;
   [[nodiscard]] const std::vector<TrueTime>& withdrawals() const { return withdrawals_; }
 

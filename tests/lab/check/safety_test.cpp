@@ -222,6 +222,36 @@ TEST_F(Safety, AMemberMayTrailByTheLimitAndNoMore) {
   EXPECT_THAT(failing(), fails("membership"));
 }
 
+TEST_F(Safety, AMemberTrailsFromTheFrameMadeLastWhicheverRunItIsOf) {
+  const auto rival = [](std::uint32_t capture) {
+    Event key = about(kMade, {}, 1);
+    key.frame = frame_id(Term{9}, capture);
+    return key;
+  };
+  const auto confirm = [&](std::uint32_t capture, TrueTime at) {
+    Event key = rival(capture);
+    key.kind = kConfirmed;
+    key.viewer = kAnn;
+    add(kViewers, at, key);
+  };
+  start.encoders = 2;
+  for (const std::uint32_t capture : {50, 51, 140, 141}) {
+    add(kNextEncoder, captured(capture), {.kind = kCaptured, .epoch = kEpoch, .frame = rival(capture).frame});
+    add(kNextEncoder, captured(capture) + 3ms, rival(capture));
+  }
+  confirm(50, captured(130));
+  EXPECT_EQ(judge().violations(Rule::kTrailing), 0U) << "it is live in the first run";
+
+  erase([](const Line& line) { return line.event.viewer == kAnn && raw(line.event.frame) - 141 < kFrames; });
+  add(kRelay0, captured(141), {.kind = kDemoted, .viewer = kAnn, .session = kSession0, .view = 141});
+  declare_again(captured(141) + 1760ms);
+  EXPECT_EQ(judge().violations(Rule::kTrailing), 0U);
+  declare_again(captured(141) + 1761ms);
+  EXPECT_EQ(judge().violations(Rule::kTrailing), 1U);
+  confirm(140, captured(141) + 1700ms);
+  EXPECT_EQ(judge().violations(Rule::kTrailing), 1U) << "an old frame hides nothing, however late it comes";
+}
+
 TEST_F(Safety, ADeadRelaysViewersCountForTheLimitAndNoMore) {
   fail_over();
   make_join_key(225);
