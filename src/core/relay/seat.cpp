@@ -140,10 +140,14 @@ void Seat::notify(Instant now) {
                       .keyed = attendee_.is_keyed(),
                       .member = attendee_.is_member(),
                       .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now)};
-  const bool is_news = standing(notice) != standing(told_);
+  // It goes along with the key, since this relay may die before it hears that the key has arrived.
+  const bool vouches =
+      !attendee_.has_counted() && (attendee_.is_keyed() ? gate().report().catching_up : feed_.sends_key());
+  const bool is_news = (vouches && !vouched_) || standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;
   told_ = notice;
+  vouched_ = vouches;
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
   const bool is_looking = notice.leave || gate().report().wants_offers;
@@ -151,8 +155,7 @@ void Seat::notify(Instant now) {
     offered_at_ = now;
     notice.offers = offers();
   }
-  if (attendee_.is_keyed() && !attendee_.has_counted() && gate().report().catching_up)
-    notice.handover = context_.admission->handover_for(now, viewer());
+  if (vouches) notice.handover = context_.admission->handover_for(now, viewer());
   notice.sequence = sender_.number_message(now);
   notice.echo = sender_.echo();
   send(wire::write(notice).view(), {});

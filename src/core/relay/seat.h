@@ -89,6 +89,7 @@ class Seat final : private PieceSink {
   SoundSender sound_{{}};
   Feed feed_;
   bool is_asked_to_leave_ = false;
+  bool vouched_ = false;  // the last notice had a handover
   wire::Notice told_;
   Instant next_notice_at_ = kLongAgo;
   Instant news_until_ = kLongAgo;

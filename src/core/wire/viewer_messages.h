@@ -149,7 +149,7 @@ struct Notice {
   Duration round_trip{};
   std::uint32_t kbps = 0;  // what the viewer's link carries
   SeatPass pass;
-  Handover handover;     // while the viewer is keyed and catching up
+  Handover handover;     // from when it is sent a key until it has caught up
   bool starved = false;  // nothing is coming from the encoder just now
   bool cut_off = false;  // the relay is not being counted
   bool leave = false;    // the viewer is to take its frames from another relay

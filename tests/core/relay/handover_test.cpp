@@ -61,6 +61,23 @@ TEST_F(Handover, IsSpentOnTheFirstRelayThatTakesIt) {
   EXPECT_EQ(status().keys, 2U);
 }
 
+TEST(JoinersHandover, SavesAKeyThatItsRelayNeverHeardOf) {
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(1s);
+  fleet.add_viewer(1);
+  fleet.tamper = [&](Packet& packet) {
+    const bool is_dead = fleet.viewer(0).status(fleet.now()).keys > 0;
+    return !is_dead || !((packet.hop == Hop::kToViewer && packet.from == 1) ||
+                         (packet.hop == Hop::kViewerToRelay && packet.to == 1));
+  };
+  fleet.run(8s);
+  const ViewerStatus status = fleet.viewer(0).status(fleet.now());
+  EXPECT_NE(status.relay, RelayId{1});
+  EXPECT_TRUE(status.member);
+  EXPECT_EQ(status.keys, 1U);
+}
+
 // Its relay is cut off until it is dropped. It is then kept from every key, and shows `handover` in each of
 // many new tenures.
 class FalseHandover : public Handover {

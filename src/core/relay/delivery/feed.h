@@ -16,6 +16,7 @@ class Feed {
   // A key that is on its way earns nothing once the relay has lost its members.
   void forget_key() { catch_up_.forget_key(); }
 
+  [[nodiscard]] bool sends_key() const { return catch_up_.keys().is_sending(); }
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }
   [[nodiscard]] bool wants_anchor() const { return catch_up_.wants().anchor; }
   [[nodiscard]] bool lacks_key() const { return catch_up_.wants().impossible_key; }

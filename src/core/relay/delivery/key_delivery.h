@@ -21,6 +21,7 @@ class KeyDelivery {
   // Another may start at once.
   void forget();
 
+  [[nodiscard]] bool is_sending() const { return key_ != nullptr; }
   [[nodiscard]] bool is_sending(const CutFrame& frame) const { return &frame == key_.get(); }
   [[nodiscard]] bool may_start(Instant now, Purpose purpose) const;
   [[nodiscard]] Instant started_at() const { return started_at_; }

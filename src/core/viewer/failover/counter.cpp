@@ -23,7 +23,7 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
       feeder != nullptr && feeder->answers(now) && now - feeder->seat.arrivals.answered_at() < kLongestAnswer;
   if (!has_witness || is_able(now)) able_at_ = now;
   if (!has_witness || is_at(*feeder)) return;
-  const bool is_draining = current_.standing.handover.proof != 0;
+  const bool is_draining = current_.standing.handover.proof != 0 && (is_keyed() || current_.has_key);
   // One that has not begun to send a key has nothing to lose.
   const bool is_unearned = !is_keyed() && drained_.number == 0 && !links_.any([&](const Link& link) {
     return is_at(link) && link.seat.key_piece_at != kLongAgo;

@@ -15,6 +15,7 @@ class Counter {
   void poll(Instant now, std::uint64_t next_report);
   // A key that the viewer is sent in any case earns it membership there for nothing.
   void on_key_piece(Instant now, const Link& link, std::uint64_t next_report);
+  void on_key() { current_.has_key = true; }
   void on_notice(const Link& link, const wire::Notice& notice);
   void on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack);
   // From now on it may be counted, and can no longer be sure that it was not.
@@ -34,6 +35,7 @@ class Counter {
 
     std::string contact;
     bool is_catching_up = true;
+    bool has_key = false;      // verified in this tenure, whether or not the relay has heard so
     std::uint64_t number = 0;  // zero if there is none
     wire::WaitAck standing;    // the relay's last word
   };

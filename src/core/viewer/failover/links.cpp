@@ -200,6 +200,7 @@ void Links::on_no_key(Instant now, Link& link) {
 }
 
 void Links::on_frame(Instant now, Link& link, const FrameHeader& frame) {
+  if (is_key(frame.kind)) counter_.on_key();
   if (counter_.is_at(link) && link.seat.source_now(now) - frame.captured < Link::kSilence) counter_.on_live();
   if (&link == set_.feeder() || set_.feeder()->seat.has_begun(frame.id)) return;
   // Of two relays that both keep up, either may win a frame by a hair.
