@@ -133,7 +133,9 @@ void CatchUp::earn_membership(const FeedView& view) {
 bool CatchUp::is_present(const FeedView& view) {
   // The hello to a spare may have waited for seconds in the jammed uplink that made the viewer send it.
   if (!view.gate.report().settled && !view.sender.path().is_measured()) return false;
-  return view.now - view.sender.reached_at() < 400ms + 2 * view.sender.path().round_trip() &&
+  const Instant reached_at = view.sender.reached_at();
+  const bool has_just_asked = reached_at == kLongAgo;
+  return (has_just_asked || view.now - reached_at < 400ms + 2 * view.sender.path().round_trip()) &&
          !view.stream.is_starved(view.now) && view.stream.stream_status.source == SourceState::kLive;
 }
 
