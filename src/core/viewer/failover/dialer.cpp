@@ -26,6 +26,7 @@ bool is_open(const Link& link) {
 
 // While nothing at all is heard, WebSocket does most of the trying, since browsers punish it less.
 void Dialer::search(Instant now) {
+  race_first_handshake(now);
   if (!alarm_.reached(now, search_.at)) return;
   const Link* feeder = links_.feeder();
   const bool udp_works = works(now, kWebTransport);
@@ -52,6 +53,16 @@ void Dialer::search(Instant now) {
   const bool is_heard = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
   search_.step(now, is_heard ? 2 * kRace : kRace, (is_heard && !is_full() ? 2 : 4) * kRace);
   alarm_.set(search_.at);
+}
+
+// At 8% loss, one handshake in four loses a packet. A second costs nothing if the first was only far, since
+// the viewer needs a spare in any case.
+void Dialer::race_first_handshake(Instant now) {
+  if (search_.count != 1 || links_.all().size() != 1) return;
+  const Link& first = links_.all().front();
+  if (first.state == State::kDialing && first.carrier == kWebTransport &&
+      alarm_.reached(now, first.since + kRace / 2) && may_use_webtransport(now, true))
+    dial_other(now, kWebTransport);
 }
 
 void Dialer::redial_feeder(Instant now) {

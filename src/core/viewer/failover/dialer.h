@@ -47,6 +47,7 @@ class Dialer {
     int count = 0;
   };
 
+  void race_first_handshake(Instant now);
   bool may_use_webtransport(Instant now, bool is_blind);
   [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
   [[nodiscard]] bool is_full() const;
