@@ -102,12 +102,9 @@ struct Link {
       return has_picture ? kLongAgo : seat.fed_at + kStall;
     const Duration thinned = seat.asked_fps == 0 ? Duration{} : Duration{3s} / seat.asked_fps;
     const Duration pause = has_picture ? round_trip + 50ms + thinned : kLongestKeyWait;
-    const Instant excused_until = std::clamp(answer_due_at() + 30ms, seat.fed_at, seat.fed_at + pause);
-    // From afar, one lost report looks like a relay that does not hear, until the next has been answered.
-    const bool is_far = round_trip > kStall && round_trip < 2 * kStall;  // any longer is a queue
-    const Duration doubt = is_far ? 2 * round_trip - kStall : Duration{};
-    return std::max(std::min(heard_at, excused_until + doubt), seat.woken_at) +
-           (has_picture ? kStall : 2 * kStall);
+    // One lost report must not look like a relay that does not hear.
+    const Instant excused_until = std::clamp(answer_due_at() + 60ms, seat.fed_at, seat.fed_at + pause);
+    return std::max(std::min(heard_at, excused_until), seat.woken_at) + (has_picture ? kStall : 2 * kStall);
   }
 
   // It may still send frames, but the viewer should find another feeder.
