@@ -36,6 +36,9 @@ Link& LinkSet::dial(Instant now, const std::string& contact, Carrier carrier) {
 }
 
 void LinkSet::wait(Instant now, Link& link) {
+  // Giving up a silent relay's seat does not make it look well again.
+  if (link.state == State::kSeated && now - link.heard_at > Link::kSilence)
+    link.unanswered_since = link.heard_at;
   enter(now, link, State::kWaiting);
   link.no_better_at = now;
 }
