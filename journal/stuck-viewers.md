@@ -21,7 +21,7 @@ We had guessed that leadership was at fault, since the earlier stuck viewers wer
 | 7000675 | A viewer told a far relay that it was as near as its feeder. The relay took the difference for a queue and sent nothing, so it never became the feeder. | A slow handshake is distance unless the feeder's answers are late too. |
 | 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. |
 | 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s, which allows a liar no more than before. |
-| 8201194, 8404252 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | Only fresh pictures put it off for long. |
+| 8201194 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | A picture over 5 s old no longer does. |
 
 The same searches broke other checks:
 
@@ -40,6 +40,7 @@ One case of check 9 stays open, and no design can close it. If that pause ends a
 - **A refusal whenever nothing comes for 8 s.** It would pass check 6 in every case above, and show no student a picture. It would also break `refusals: none` in any long outage of a lone encoder. We did not build it.
 - **Dialing faster.** This was our first thought for every seed. It helps only while the dials succeed, since browsers punish those that fail. So the pace is 400 ms only while the feeder answers and the table has room.
 - **No long replay for a viewer who needs a key in any case.** On `building-returns` the median viewer was live 1.9 s sooner, but the last was 1 to 2 s later and had no picture for 6 s. Stopping a replay that had begun raised the seeds with a gap over 500 ms from 462 to 629 in 10,000.
+- **A refusal 7 s after the last fresh picture.** It cured one of two viewers in 8404252, whose relay hears them a quarter of the time while the other is full. Each burst of frames ends the other's chain of redirects, so it never holds a refusal. That seed still fails.
 - **Judging a viewer from the other side of a split by its capture number.** A leader that inherits no frame starts those numbers again, and 2 seeds in 10,000 then left whole classes stuck.
 
 ## The searches

@@ -101,11 +101,9 @@ void Dialer::try_webtransport(Instant now, const std::string& contact) {
   const bool udp_works = works(now, kWebTransport);
   const bool is_under_way = links_.any([&](const Link& link) {
     if (link.carrier != kWebTransport || !is_same_relay(link.contact, contact)) return false;
-    // A handshake repeats itself, so once UDP has stopped a second one only fails beside it. At a join, a
-    // slow one is more likely unlucky, and is raced.
-    if (link.state == State::kDialing) return has_udp_worked_ && !udp_works;
-    // One that is silent although UDP works is to a process that has gone.
-    return link.answers(now) || !udp_works;
+    // Once UDP has stopped, a second handshake only fails beside the first. Otherwise a slow one is unlucky,
+    // and a silent link is to a process that has gone.
+    return link.answers(now) || (has_udp_worked_ && !udp_works);
   });
   // Relays that are down may have spent the budget, and this one is up.
   const bool is_first = upgrade_.count == 0 && config_.has_webtransport;

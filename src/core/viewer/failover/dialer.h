@@ -15,7 +15,6 @@ class Dialer {
       : config_(config), links_(links), alarm_(alarm), contacts_(config.contacts) {}
 
   [[nodiscard]] ContactBook& contacts() { return contacts_; }
-  [[nodiscard]] bool works(Instant now, Carrier carrier) const;
   void on_opened(const Link& link) { budget_.on_opened(link.id); }
 
   // Frames or a seat are needed, and no open connection has given them. It dials from `from` on.
@@ -29,8 +28,8 @@ class Dialer {
   using SpareChoice = std::function<std::string(const std::vector<ContactBook::Entry>&, Carrier)>;
   void find_spare(Instant now, const SpareChoice& choose);
   void try_webtransport(Instant now, const std::string& contact);
-  // So the silence was not that of UDP.
-  void on_relay_restarted() { has_udp_worked_ = false; }
+  // The relay did not know the viewer, so no silence of that relay's shows that UDP has stopped.
+  void on_new_seat() { has_udp_worked_ = false; }
   void on_webtransport_seated() {
     upgrade_.count = 0;
     has_udp_worked_ = true;
@@ -48,6 +47,7 @@ class Dialer {
   };
 
   void race_first_handshake(Instant now);
+  [[nodiscard]] bool works(Instant now, Carrier carrier) const;
   bool may_use_webtransport(Instant now, bool is_blind);
   [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
   [[nodiscard]] bool is_full() const;

@@ -119,7 +119,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     dialer_.contacts().add(now, offer.contact, offer.location.site);
   counter_.on_notice(link, notice);
   if (link.state == State::kAsking) {
-    if (counter_.is_at(link) && !notice.keyed) dialer_.on_relay_restarted();
+    if (!notice.keyed) dialer_.on_new_seat();
     // One relay at a time is on trial.
     for (Link& other : set_.all()) {
       if (set_.is_at_feeder(link) || other.state != State::kSeated || &other == set_.feeder() ||

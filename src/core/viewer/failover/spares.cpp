@@ -106,14 +106,12 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
   const Link& feeder = *links_.feeder();
   const std::vector<Candidate> kept = choose(candidates(fit_links(now)), feeder, home_site);
   count_ = kept.size();
-  const bool udp_works = dialer_.works(now, Carrier::kWebTransport);
   const auto is_unwanted = [&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
     if (link.state == State::kDialing) return is_websocket && (is_full() || links_.is_at_seat(link));
     if (link.state != State::kWaiting || std::ranges::count(kept, &link, &Candidate::link) > 0) return false;
-    // It may be the way back from WebSocket, unless it is silent although UDP works.
-    if (links_.is_at_seat(link))
-      return is_websocket || feeder.carrier == link.carrier || (udp_works && !link.answers(now));
+    // It may be the way back from WebSocket.
+    if (links_.is_at_seat(link)) return is_websocket || feeder.carrier == link.carrier;
     // One that is not ready is better than none.
     return is_surpassed(now, link) || !(counter_.needs(link) || (count_ == 0 && link.answers(now)));
   };
