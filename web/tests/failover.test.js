@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
-import { assertFaithful, longestGapMs, scopedTest } from "./rig/checks.js";
+import { assertFaithful, longestGapMs, sideBySide } from "./rig/checks.js";
 import { cleanLink, lossyLink, startFleet } from "./rig/fleet.js";
 import { sleep, until } from "./rig/processes.js";
+
+const scopedTest = sideBySide(3);
 
 for (const name of ["chromium", "firefox"]) {
   scopedTest(

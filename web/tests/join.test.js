@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
-import { scopedTest } from "./rig/checks.js";
+import { sideBySide } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
 import { makePageTurn } from "./rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
 import { until } from "./rig/processes.js";
+
+const scopedTest = sideBySide(2);
 
 for (const name of ["chromium", "firefox"]) {
   scopedTest(

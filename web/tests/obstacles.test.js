@@ -1,12 +1,14 @@
 // Course pages, proxies and links that stand in the player's way. It plays, or it names the cause.
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
-import { scopedTest } from "./rig/checks.js";
+import { sideBySide } from "./rig/checks.js";
 import { asSafariBefore26, openAsDevice, startEngine } from "./rig/device.js";
 import { startEncoder, startFleet, startRelay } from "./rig/fleet.js";
 import { makeClapper, watchSound } from "./rig/media.js";
 import { freePort, holdfast, sleep, start } from "./rig/processes.js";
 import { openInCourse, startProxy } from "./rig/site.js";
+
+const scopedTest = sideBySide(2);
 
 function countWorkers() {
   window.workers = 0;

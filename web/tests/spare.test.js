@@ -1,9 +1,11 @@
 // One relay fault after another, each of which the spare must hide. Set FAULTS for a longer run.
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
-import { assertFaithful, longestGapMs, scopedTest } from "./rig/checks.js";
+import { assertFaithful, longestGapMs, sideBySide } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
 import { sleep } from "./rig/processes.js";
+
+const scopedTest = sideBySide(2);
 
 const faultCount = Number(process.env.FAULTS ?? 4);
 
