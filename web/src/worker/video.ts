@@ -14,7 +14,7 @@ export interface VideoListener {
 }
 
 // Enough to keep it busy, and the browser's is pipelined. Beyond it the core skips frames, so delay cannot build up here.
-const maxUnfinished: Record<DecoderName, number> = { WebCodecs: 4, WebAssembly: 2 };
+const maxUnfinished: Record<DecoderName, number> = { WebCodecs: 4, WebAssembly: 3 };
 const maxSilentTicks = 20;
 // The first time, it may still be on its way over a slow line.
 const maxLoadingTicks = 120;
