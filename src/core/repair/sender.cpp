@@ -82,7 +82,6 @@ void Sender::on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrival
   echo_ = static_cast<wire::Echo>((arrivals.newest_at + arrivals.waited) / wire::kEchoTick % 256);
   mark_arrived(arrivals);
   if (arrivals.newest > newest_arrived_ && arrivals.newest >= first_logged_) learn(now, fleet_time, arrivals);
-  if (!profile_.reliable) mark_lost_tail(arrivals);
   while (!log_.empty() && first_logged_ <= newest_arrived_ &&
          (log_.front().fate == Fate::kArrived || log_.front().at + kLongestReordering < reached_at_)) {
     log_.pop_front();
@@ -96,11 +95,7 @@ void Sender::mark_arrived(const wire::Arrivals& arrivals) {
   for (const wire::Arrivals::Run& run : arrivals.runs) {
     if (end <= first_logged_) break;
     const std::uint64_t first = end - std::min<std::uint64_t>(run.arrived, end - first_logged_);
-    for (std::uint64_t at = first; at < end; ++at) {
-      Sent& sent = log_[at - first_logged_];
-      if (sent.fate == Fate::kLost && at <= newest_arrived_) ++overtaken_;
-      settle(sent, Fate::kArrived);
-    }
+    for (std::uint64_t at = first; at < end; ++at) settle(log_[at - first_logged_], Fate::kArrived);
     end = first - std::min<std::uint64_t>(run.missing, first);
   }
 }
@@ -117,14 +112,11 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at <= arrivals.newest; ++at) {
     Sent& sent = log_[at - first_logged_];
     settle(sent, Fate::kLost);
-    // Each packet that was counted as lost and was only late makes up for one that is missing now.
-    const bool is_excused = sent.fate == Fate::kLost && overtaken_ > 0;
-    if (is_excused) --overtaken_;
-    const bool is_lost = sent.fate == Fate::kLost && !is_excused;
+    const bool is_lost = sent.fate == Fate::kLost;
     ++(is_lost ? lost : arrived);
     (is_lost ? delivery.lost_bytes : delivery.arrived_bytes) += sent.bytes;
     if (std::exchange(burst_sent_at_, sent.at) != sent.at) burst_arrived_bytes_ = 0;
-    if (sent.fate == Fate::kArrived) burst_arrived_bytes_ += sent.bytes;
+    if (!is_lost) burst_arrived_bytes_ += sent.bytes;
   }
   delivery.burst_bytes = burst_arrived_bytes_;
   outcomes_.arrived_bytes += delivery.arrived_bytes;
@@ -146,19 +138,6 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
       return each.number() == sent.transfer && awaits_answer(each);
     };
     if (std::any_of(transfers_.begin(), transfers_.end(), is_its)) unanswered_since_ = sent.at;
-  }
-}
-
-// The receiver says how long it has heard nothing. What left that soon after the newest arrival is lost,
-// which shows a lost tail without waiting for a timeout.
-void Sender::mark_lost_tail(const wire::Arrivals& arrivals) {
-  const Duration spacing = 2ms + from_seconds(2 * kPacketBytes / rate_.pace());
-  for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at < next_sequence(); ++at) {
-    Sent& sent = log_[at - first_logged_];
-    const Duration behind = sent.at - reached_at_;
-    const Duration jitter = std::min(behind, 3 * path_.variation() + 5ms);
-    if (behind + jitter + spacing >= arrivals.waited) break;
-    settle(sent, Fate::kLost);
   }
 }
 

@@ -88,7 +88,6 @@ class Sender {
   void settle(Sent& sent, Fate fate);
   void mark_arrived(const wire::Arrivals& arrivals);
   void learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
-  void mark_lost_tail(const wire::Arrivals& arrivals);
   void emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink);
   [[nodiscard]] std::size_t burst_pieces(const Transfer& transfer) const;
   [[nodiscard]] bool awaits_answer(const Transfer& transfer) const;
@@ -111,7 +110,6 @@ class Sender {
   std::uint64_t newest_arrived_ = 0;
   Instant reached_at_ = kLongAgo;
   std::size_t bytes_in_flight_ = 0;
-  std::size_t overtaken_ = 0;
   Instant burst_sent_at_ = kLongAgo;
   std::size_t burst_arrived_bytes_ = 0;
   Outcomes outcomes_;
