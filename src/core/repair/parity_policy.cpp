@@ -4,15 +4,13 @@
 
 namespace holdfast::inline core {
 
-double tolerable_failure(const FrameHeader& frame, const Path& path, RepairPriority priority) {
+double tolerable_failure(const FrameHeader& frame, const Path& path) {
   // A resend costs one round trip, and a short one hides in the playout delay.
   const double shortness = 120e-3 / std::clamp(to_seconds(path.round_trip()), 1e-3, 250e-3);
   // Leaves cost only themselves when lost, and a key's delay is a wait, not a freeze.
   const double on_far_link = frame.is_leaf() ? 0.05 : frame.on_spine() && !is_key(frame.kind) ? 0.002 : 0.01;
   // Under 60 ms a second resend hides there too.
-  const double failure = on_far_link * std::pow(shortness, 3) * std::max(1.0, shortness / 2);
-  if (priority == RepairPriority::kReplay) return failure / 20;
-  return priority == RepairPriority::kTopUp ? std::min(failure / 4, 0.05) : failure;
+  return on_far_link * std::pow(shortness, 3) * std::max(1.0, shortness / 2);
 }
 
 std::size_t pieces_to_send(std::size_t needed, double loss, double failure) {

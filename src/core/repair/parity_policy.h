@@ -7,14 +7,8 @@
 
 namespace holdfast::inline core {
 
-enum class RepairPriority : std::uint8_t {
-  kUsual,
-  kReplay,  // the viewer has no frames in hand, so a resend is a freeze
-  kTopUp,
-};
-
 // The chance of needing another round trip that is worth its saving in parity, for this frame on this link.
-double tolerable_failure(const FrameHeader& frame, const Path& path, RepairPriority priority);
+double tolerable_failure(const FrameHeader& frame, const Path& path);
 
 // The fewest pieces to send so that `needed` of them arrive, except with the chance `failure`.
 std::size_t pieces_to_send(std::size_t needed, double loss, double failure);

@@ -48,12 +48,11 @@ Sender::Sender(const LinkProfile& profile)
       pacer_(profile.rate.initial, burst_bytes(rate_)),
       key_pacer_(profile.rate.ceiling, kMaxBurstPieces * kPacketBytes) {}
 
-void Sender::start(const Clearance& clearance, RepairPriority priority) {
+void Sender::start(const Clearance& clearance) {
   const auto later = std::find_if(transfers_.begin(), transfers_.end(), [&](const Transfer& each) {
     return urgency(each.frame().header()) > urgency(clearance.frame()->header());
   });
-  transfers_.emplace(later, ++transfers_started_, clearance.frame(), profile_.reliable ? Path({}) : path_,
-                     priority);
+  transfers_.emplace(later, ++transfers_started_, clearance.frame(), profile_.reliable ? Path({}) : path_);
 }
 
 const Transfer* Sender::find(const wire::FrameTag& tag) const {

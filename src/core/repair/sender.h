@@ -40,7 +40,7 @@ class Sender {
 
   explicit Sender(const LinkProfile& profile);
 
-  void start(const Clearance& clearance, RepairPriority priority = RepairPriority::kUsual);
+  void start(const Clearance& clearance);
   [[nodiscard]] const Transfer* find(const wire::FrameTag& tag) const;
 
   template <typename Predicate>

@@ -2,12 +2,12 @@
 
 namespace holdfast::inline core {
 
-Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path, RepairPriority priority)
+Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path)
     : number_(number),
       frame_(std::move(frame)),
       blocks_(frame_->layout().blocks()),
       missing_(frame_->layout().pieces()) {
-  const double failure = tolerable_failure(frame_->header(), path, priority);
+  const double failure = tolerable_failure(frame_->header(), path);
   for (std::size_t at = 0; at < blocks_.size(); ++at) {
     blocks_[at].missing = frame_->layout().data_pieces(at);
     owe(blocks_[at], pieces_to_send(blocks_[at].missing, path.loss(), failure));
@@ -54,7 +54,8 @@ void Transfer::on_lost(PiecePlace place) {
 void Transfer::top_up(const Path& path) {
   for (Block& block : blocks_) {
     if (block.in_flight + block.owed >= block.missing) continue;
-    const double failure = tolerable_failure(frame_->header(), path, RepairPriority::kTopUp);
+    // One round trip is spent already.
+    const double failure = std::min(tolerable_failure(frame_->header(), path) / 4, 0.05);
     owe(block, pieces_to_send(block.missing, path.loss(), failure) - block.in_flight);
   }
 }

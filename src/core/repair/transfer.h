@@ -16,7 +16,7 @@ struct PiecePlace {
 // One frame on its way over one link. It counts pieces, since any will do in place of a lost one.
 class Transfer {
  public:
-  Transfer(std::uint32_t number, SharedFrame frame, const Path& path, RepairPriority priority);
+  Transfer(std::uint32_t number, SharedFrame frame, const Path& path);
 
   // The next piece that is owed.
   PiecePlace take_piece();

@@ -12,8 +12,8 @@ constexpr Duration kJammedQueue = 120ms;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
 constexpr Duration kSpineRetry = 250ms;
 
-// By level: on a link that is falling behind, the frames that fewest others need are left out first.
-constexpr std::array<Duration, kDeepestLevel + 1> kBacklogLimit{0ms, 150ms, 100ms, 70ms, 60ms};
+// Divided by a frame's level, so a link that falls behind first loses the frames that fewest others need.
+constexpr Duration kLongestBacklog = 210ms;
 constexpr Duration kLongestSpineWait = 20ms;  // behind one inner frame
 
 // For a slow decoder: the tree's levels add up to 2.5, 7.5, 15 and 30 frames a second. The last level
@@ -26,15 +26,6 @@ bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   const std::uint64_t before = inner.level == 2 ? 7 : 15;
   const std::uint64_t turn = capture_of(inner.id) / (inner.level == 2 ? 4 : 2);
   return fps > before && turn * (fps - before) % (before + 1) < fps - before;
-}
-
-// Each step of a replay waits at the gate for longer than two pictures last, and still gains fast on the live
-// edge.
-bool has_idle_replay(const FeedView& view) {
-  const Duration wait = view.sender.path().round_trip();
-  const Duration sending = from_seconds(2 * static_cast<double>(view.stream.cache.mean_spine_bytes()) /
-                                        view.sender.bytes_per_second());
-  return view.sender.path().least_round_trip() > 70ms && wait + sending < view.spine_period() / 2;
 }
 
 }  // namespace
@@ -93,10 +84,9 @@ bool Feed::continue_spine(const FeedView& view) const {
     if (!clearance) continue;
     if (view.gate.holds((*frame)->header().epoch, (*frame)->header().id)) return true;
     if (!leads_to_live(view, (*frame)->header())) return false;
-    const bool is_late = view.source_now - (*frame)->header().captured > 150ms;
     if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
       view.sender.set_need(view.now, need_for(view, **frame));
-      view.sender.start(*clearance, is_late ? RepairPriority::kReplay : RepairPriority::kUsual);
+      view.sender.start(*clearance);
     }
     return true;
   }
@@ -133,7 +123,7 @@ void Feed::add_inner_frames(const FeedView& view) {
 bool Feed::has_time_for(const FeedView& view, const CutFrame& inner) {
   const Duration sending = from_seconds(inner.bytes() / view.sender.bytes_per_second());
   const bool holds_up_spine = view.stream.cache.newest_spine() > view.position && sending > kLongestSpineWait;
-  return !holds_up_spine && view.sender.backlog() + sending <= kBacklogLimit[inner.header().level];
+  return !holds_up_spine && (view.sender.backlog() + sending) * inner.header().level <= kLongestBacklog;
 }
 
 // A spare adds nothing to a queue on the viewer's own link. And a hello from far behind may itself have
@@ -152,10 +142,8 @@ Duration Feed::inner_life(const FeedView& view) {
 }
 
 // The rest of a step hangs on the heads of its groups, so they are of use until the next step is confirmed.
-// In a replay they are the pictures that fill the wait at the gate.
 bool Feed::is_expired(const FeedView& view, const FrameHeader& inner) {
   if (term_of(inner.id) < term_of(view.position)) return true;
-  if (inner.reference == view.position && has_idle_replay(view)) return false;
   return (inner.level > 1 || inner.id < view.position) && view.source_now - inner.captured > inner_life(view);
 }
 
