@@ -46,9 +46,8 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   // A latecomer to a queue that never empties takes it for the path's own delay, and crowds the others out.
   // So all who have met congestion lately hold back at the same moment, and everyone sees the empty link.
   const bool is_congested = cuts_in_a_row_ >= 3 && now - cut_at_ < kCongestionMemory;
-  const bool seems_shared = jumps_.failed_lately(now) && !jumps_.are_on_trial();
   const Duration phase = delivery.fleet_time % kLullInterval;
-  in_lull_ = is_congested && phase < kLull && (queue >= kShortQueue || seems_shared);
+  in_lull_ = is_congested && phase < kLull && queue >= kShortQueue;
   newest_queue_ = queue;
   overflow_.add(queue, static_cast<double>(delivery.arrived_bytes) / kPacketBytes,
                 static_cast<double>(delivery.lost_bytes) / kPacketBytes);

@@ -18,7 +18,6 @@ class RateJumps {
   }
 
   [[nodiscard]] bool failed_lately(Instant now) const { return now - next_at_ <= 10s; }
-  [[nodiscard]] bool are_on_trial() const { return trial_.has_value(); }
 
   void on_jump(Instant now, double from, double proven) {
     if (!trial_) trial_ = {.began = now, .from = from};
