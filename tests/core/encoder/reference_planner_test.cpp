@@ -12,7 +12,7 @@ constexpr std::uint32_t kChange = 3000;
 // A planner after a shared key of capture 1. Its slot table aborts if a slot read does not hold the
 // reference.
 struct Planning {
-  explicit Planning(const TreeShape& shape = {8, 8, {4, 2}}) : planner(shape) { key(); }
+  explicit Planning(const TreeShape& shape = {8, {4, 2}}) : planner(shape) { key(); }
 
   Capture capture(std::uint32_t change) {
     const Capture next{.id = FrameId{++captures}, .change_bytes = change};
@@ -67,14 +67,6 @@ TEST(ReferencePlanner, LeavesEachSpineFrameInItsSlotForFiveMoreSteps) {
     slots.insert(spine.refresh_slot);
   }
   EXPECT_EQ(slots.size(), 6);
-}
-
-TEST(ReferencePlanner, ShortensTheStepWhileSpineFramesAreLarge) {
-  Planning planning(tree_shape(30));
-  planning.steps(1);
-  planning.planner.on_spine_made(150'000);
-  EXPECT_EQ(planning.steps(1).id, FrameId{1 + 12 + 8});
-  EXPECT_EQ(planning.steps(1).id, FrameId{1 + 12 + 8 + 12});
 }
 
 TEST(ReferencePlanner, OnAStillScreenPredictsFromTheSpine) {

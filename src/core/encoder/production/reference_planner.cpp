@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::uint64_t kOldestAnchorReference = 56;  // captures; the promise is under 60
 constexpr double kLargeChangeBytes = 20'000;
-// A larger spine frame takes so long to make that a capture is missed.
-constexpr std::size_t kHeavySpineBytes = 100'000;
 constexpr std::uint64_t kFreeInnerBytes = 200;
 constexpr std::size_t kFreeAnchorBytes = 1000;
 // Everyone fetches an anchor, and a larger one would be a freeze on a slow link.
@@ -32,7 +30,7 @@ void ReferencePlanner::on_capture(const Capture& capture) {
 
 void ReferencePlanner::resume(FrameId spine, std::uint8_t slot) {
   spine_ = {{.id = spine, .slot = slot, .change_before = total_change_}};
-  whole_step_ = 0;
+  is_whole_step_ = false;
   levels_.assign(shape_.strides.size() + 1, spine_.back());
   pinned_ = newest_anchor_ = {};
   large_change_ = false;
@@ -48,14 +46,13 @@ Plan ReferencePlanner::plan(const Capture& capture, bool anchor_wanted) {
   const bool is_large = std::exchange(large_change_, false);
   const std::uint64_t span = raw(capture.id) - raw(spine_.back().id);
   if (span < period() && !(is_large && spare_steps_ >= 1)) return plan_inner(capture, is_large);
-  whole_step_ = is_large ? 0 : span;
+  is_whole_step_ = !is_large;
   return plan_spine(capture, anchor_wanted);
 }
 
 void ReferencePlanner::on_spine_made(std::size_t bytes) {
   spine_.back().bytes = bytes;
-  if (whole_step_ == 0) return;
-  is_heavy_ = bytes * shape_.period > kHeavySpineBytes * std::min(whole_step_, shape_.period);
+  if (!is_whole_step_) return;
   carried_share_ = std::min(1.0, static_cast<double>(bytes) / static_cast<double>(step_change_ + 1));
 }
 
@@ -66,7 +63,7 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
   for (std::size_t at = 1; at < spine_.size(); ++at) bypassed += spine_[at].bytes;
   step_change_ = total_change_ - spine_.back().change_before;
   const auto own_step =
-      static_cast<std::size_t>(static_cast<double>(step_change_) * (whole_step_ > 0 ? carried_share_ : 1));
+      static_cast<std::size_t>(static_cast<double>(step_change_) * (is_whole_step_ ? carried_share_ : 1));
   const bool is_affordable =
       bypassed <= kFreeAnchorBytes || (anchor_wanted && bypassed + own_step <= kLargestAnchorBytes);
   const std::uint8_t newest_slot = spine_.back().slot;

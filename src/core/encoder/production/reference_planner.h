@@ -32,7 +32,7 @@ class ReferencePlanner {
   [[nodiscard]] std::vector<FrameId> candidates() const;
   void pin(FrameId common);
 
-  [[nodiscard]] std::uint64_t period() const { return is_heavy_ ? shape_.short_period : shape_.period; }
+  [[nodiscard]] std::uint64_t period() const { return shape_.period; }
   [[nodiscard]] std::uint32_t references_kept() const;
 
  private:
@@ -63,10 +63,9 @@ class ReferencePlanner {
   double usual_change_ = 0;
   bool large_change_ = false;
   double spare_steps_ = 0;
-  std::uint64_t whole_step_ = 0;   // the captures that the newest spine frame spans, unless it came early
-  std::uint64_t step_change_ = 0;  // the guessed cost of those captures, one by one
+  bool is_whole_step_ = false;     // the newest spine frame holds no large change
+  std::uint64_t step_change_ = 0;  // the guessed cost of its captures, one by one
   double carried_share_ = 1;       // how much of that a spine frame has to pay
-  bool is_heavy_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -12,14 +12,12 @@ namespace {
 constexpr Duration kGroup = 133ms;
 // Replay advances one spine step a round trip, and must gain on the live edge.
 constexpr std::uint64_t kGroupsInStep = 3;
-constexpr std::uint64_t kGroupsInShortStep = 2;
 
 }  // namespace
 
 TreeShape tree_shape(int fps) {
   const auto group = static_cast<std::uint64_t>(std::max(1.0, std::round(to_seconds(kGroup) * fps)));
   return {.period = kGroupsInStep * group,
-          .short_period = kGroupsInShortStep * group,
           .strides = group >= 4 ? std::vector{group, group / 2} : std::vector{group}};
 }
 
