@@ -28,7 +28,6 @@ void PlayoutDelay::on_link(Instant now, Duration round_trip, Duration budget, Ca
 }
 
 void PlayoutDelay::on_arrival(Duration lateness) {
-  if (is_replayed(lateness)) return;
   track(median_, lateness, 1, 1ms);
   track(high_, lateness, 9, 300us);
 }

@@ -13,10 +13,10 @@ class PlayoutDelay {
   void on_arrival(Duration lateness);
 
   [[nodiscard]] Duration value() const;
-  // It is catching up, and not merely late.
-  [[nodiscard]] bool is_replayed(Duration lateness) const { return lateness > value() + 300ms; }
   // Half of the frames arrive sooner than this.
   [[nodiscard]] Duration usual() const { return median_; }
+  // How long a usual frame is in hand.
+  [[nodiscard]] Duration slack() const { return value() - median_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_.empty() ? Duration{} : round_trip_.value(); }
 
  private:

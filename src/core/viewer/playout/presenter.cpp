@@ -8,9 +8,9 @@ namespace {
 constexpr Duration kLongestGap = 95ms;       // with a frame in hand
 constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
 constexpr Duration kFrameInterval = 33ms;
-constexpr Duration kReplayInterval = 50ms;
 constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once a later one is decoded
 constexpr Duration kBreak = 250ms;
+constexpr Duration kReplayedBeyond = 300ms;
 constexpr Duration kFirstPictureDue = 2200ms;  // a joiner is promised it in 2.5 s
 constexpr Duration kJammed = 1900ms;
 constexpr Duration kLongAsleep = 3s;
@@ -69,9 +69,11 @@ void Presenter::set_visible(bool visible) {
 Instant Presenter::due_at(Instant now) const {
   if (const std::optional<Instant> at = restart_at()) return *at;
   // A link that carries few frames has longer holes to cover.
-  const Duration longest = std::clamp(usual_gap_ * 5 / 2, kLongestGap, kBreak);
-  const Duration spread = std::min(3 * overdue(now), longest) / std::ssize(store_.queue());
-  const Duration spacing = std::max(spread, is_replayed(now, first()) ? kReplayInterval : kRefreshInterval);
+  const Duration longest = std::clamp(2 * usual_gap_, kLongestGap, kBreak);
+  // The longer a hole has lasted, the longer it is likely to go on.
+  const Duration hole = 3 * overdue(now);
+  const Duration to_cover = std::max(std::min(hole, longest), hole - delay_.slack());
+  const Duration spacing = std::clamp(to_cover / std::ssize(store_.queue()), kRefreshInterval, longest);
   const Instant on_time =
       now + delay_.value() - lateness(now, first()) + (store_.has_hole() ? kHoleWait : 0ms);
   const Instant latest = gap_counts_ ? displayed_at_ + longest : kNever;
@@ -81,31 +83,29 @@ Instant Presenter::due_at(Instant now) const {
 // Nothing can follow a first frame until its confirmation has been to the relay and back, so it waits a
 // little for company.
 std::optional<Instant> Presenter::restart_at() const {
+  if (store_.queue().size() > 1) return std::nullopt;
   const Duration round_trip = delay_.round_trip();
-  const std::size_t in_hand = store_.queue().size();
   const Instant promised_at = std::min(welcomed_at_, resumed_at_) + kFirstPictureDue;
-  if (displayed_ == FrameId{} && in_hand < (round_trip > 2 * kFrameInterval ? 3 : 2))
-    return std::min(resumed_at_ + round_trip + kBreak, promised_at);
-  if (in_hand == 1 && first().on_spine() && resumed_at_ - displayed_at_ > kBreak)
-    return resumed_at_ + round_trip / 7;
+  if (displayed_ == FrameId{}) return std::min(resumed_at_ + round_trip + kBreak, promised_at);
+  if (first().on_spine() && resumed_at_ - displayed_at_ > kLongestGap) return resumed_at_ + round_trip / 4;
   return std::nullopt;
 }
 
 Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const {
-  std::size_t due = 0;
-  bool spine_is_due = false;
-  for (const ReferenceStore::Queued& queued : store_.queue()) {
-    if (lateness(now, queued.frame.header()) < delay_.value()) break;
-    spine_is_due = spine_is_due || (due > 0 && queued.frame.header().on_spine());
-    ++due;
-  }
-  // A replay keeps only the frames that it needs to last a round trip.
-  const auto reserve = static_cast<std::size_t>(2 + delay_.round_trip() / kReplayInterval);
+  const auto& queue = store_.queue();
+  const auto not_due = std::ranges::find_if(queue, [&](const ReferenceStore::Queued& each) {
+    return lateness(now, each.frame.header()) < delay_.value();
+  });
+  // A replay keeps only the frames that it needs to last a round trip, and passes over none of those.
+  const std::ptrdiff_t reserve = 2 + delay_.round_trip() / 50ms;
+  const auto first_kept = not_due - std::min(reserve, not_due - queue.begin());
   const bool is_worth_showing =
-      !is_replayed(now, first()) || due <= reserve || (may_never_catch_up && first().on_spine());
+      first_kept == queue.begin() || !is_replayed(now, first()) || (may_never_catch_up && first().on_spine());
   if (!is_hidden(now) && first().id > displayed_ && is_worth_showing) return Action::kDisplay;
   if (first().is_leaf()) return Action::kPassOver;
-  return !first().on_spine() && spine_is_due ? Action::kPassOverToSpine : Action::kDecodeOnly;
+  const auto spine =
+      std::ranges::find_if(queue, [](const auto& each) { return each.frame.header().on_spine(); });
+  return !first().on_spine() && spine <= first_kept ? Action::kPassOverToSpine : Action::kDecodeOnly;
 }
 
 bool Presenter::is_hidden(Instant now) const {
@@ -122,7 +122,7 @@ Duration Presenter::overdue(Instant now) const {
 }
 
 bool Presenter::is_replayed(Instant now, const FrameHeader& header) const {
-  return delay_.is_replayed(lateness(now, header));
+  return lateness(now, header) > delay_.value() + kReplayedBeyond;
 }
 
 Duration Presenter::age(Instant now, const FrameHeader& header) const {
