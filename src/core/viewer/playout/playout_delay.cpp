@@ -22,8 +22,8 @@ void PlayoutDelay::on_link(Instant now, Duration round_trip, Duration budget, Ca
   // 133 ms the heads of its step queue up as well.
   const Duration far = std::clamp<Duration>(budget * 3 / 2, 5 * least - 290ms, 5 * least - 180ms);
   Duration whole = std::max({budget, least * 27 / 10, far});
-  // TCP holds everything up until it has resent a packet.
-  if (carrier == Carrier::kWebSocket) whole += least + budget / 3;
+  // TCP holds everything up until it has resent a packet, and may lose that too.
+  if (carrier == Carrier::kWebSocket) whole += 2 * least + budget / 3;
   planned_ = whole - least / 2;
 }
 
