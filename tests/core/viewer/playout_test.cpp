@@ -130,17 +130,6 @@ TEST_F(ThePlayout, WhileHiddenDecodesWhatLaterFramesNeedAndShowsNothing) {
   EXPECT_TRUE(displayed.empty());
 }
 
-TEST_F(ThePlayout, ShowsNothingThatComesThroughAJammedLink) {
-  wait(2500ms);
-  accept(spine);
-  wait(200ms);
-  EXPECT_EQ(displayed, ids(1));
-  tell_time(capture_time(1) + 2700ms);
-  accept(after);
-  wait(200ms);
-  EXPECT_EQ(displayed, ids(1, 6));
-}
-
 TEST_F(ThePlayout, WithdrawsRatherThanQueueWithoutEndForAStuckDecoder) {
   is_ready = false;
   for (std::uint64_t id = 2; id < 200; ++id) accept(predicted(id, FrameKind::kInner, key));

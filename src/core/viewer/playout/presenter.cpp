@@ -12,7 +12,6 @@ constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once
 constexpr Duration kBreak = 250ms;
 constexpr Duration kReplayedBeyond = 300ms;
 constexpr Duration kFirstPictureDue = 2200ms;  // a joiner is promised it in 2.5 s
-constexpr Duration kJammed = 1900ms;
 constexpr Duration kLongAsleep = 3s;
 constexpr Duration kLongestHiding = 2s;
 
@@ -27,10 +26,9 @@ void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carri
 void Presenter::set_clock(Instant now, Epoch epoch, SourceTime reading) {
   if (std::exchange(clock_epoch_, epoch) != epoch) {
     clock_ = {};
-    newest_news_ = newest_captured_ = {};
+    newest_captured_ = {};
     displayed_ = {};
   }
-  newest_news_ = std::max(newest_news_, reading);
   clock_.observe(now, reading);
 }
 
@@ -38,12 +36,10 @@ void Presenter::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
   if (epoch != clock_epoch_) return;
   clock_ = {};
   clock_.observe(now, reading);
-  newest_news_ = reading;
 }
 
 void Presenter::on_arrival(Instant now, const FrameHeader& header) {
   if (header.epoch != clock_epoch_) set_clock(now, header.epoch, header.captured);
-  newest_news_ = std::max(newest_news_, header.captured);
   newest_captured_ = std::max(newest_captured_, header.captured);
   if (store_.queue().size() == 1) resumed_at_ = now;
   delay_.on_arrival(lateness(now, header));
@@ -111,10 +107,8 @@ Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const 
 bool Presenter::is_hidden(Instant now) const {
   if (!visible_) return true;
   if (displayed_ == FrameId{}) return false;
-  // What trickles through a jammed link leads nowhere, since relays send nothing more until it has cleared.
-  const bool is_jammed = clock_.at(now) - newest_news_ > kJammed;
   // A page that wakes resumes near the live edge, and not with a fast-forward.
-  return is_jammed || (now - woken_at_ < kLongestHiding && lateness(now, first()) > kLongAsleep);
+  return now - woken_at_ < kLongestHiding && lateness(now, first()) > kLongAsleep;
 }
 
 Duration Presenter::overdue(Instant now) const {

@@ -56,7 +56,6 @@ class Presenter {
   Epoch clock_epoch_{};
   SourceClock clock_;
   PlayoutDelay delay_;
-  SourceTime newest_news_{};  // the latest reading of the clock, or capture, that has arrived
   SourceTime newest_captured_{};
   Instant resumed_at_ = kLongAgo;  // when a frame last came with none in hand
   Instant welcomed_at_ = kNever;
