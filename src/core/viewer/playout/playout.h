@@ -48,9 +48,6 @@ class Playout {
     const SoundBuffer::Point point = sound_point(now);
     return epoch != 0 && epoch == wire::epoch_tag(point.epoch) ? sound_.heard_at(now, point, captured) : now;
   }
-  [[nodiscard]] bool is_replayed(Instant now, const FrameHeader& frame) const {
-    return presenter_.is_replayed(now, frame);
-  }
   [[nodiscard]] Epoch epoch() const { return store_.run().epoch; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
   [[nodiscard]] Instant last_displayed_at() const { return presenter_.displayed_at(); }

@@ -15,8 +15,6 @@ class PlayoutDelay {
   [[nodiscard]] Duration value() const;
   // Half of the frames arrive sooner than this.
   [[nodiscard]] Duration usual() const { return median_; }
-  // How long a usual frame is in hand.
-  [[nodiscard]] Duration slack() const { return value() - median_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_.empty() ? Duration{} : round_trip_.value(); }
 
  private:

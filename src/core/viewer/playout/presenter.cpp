@@ -8,9 +8,9 @@ namespace {
 constexpr Duration kLongestGap = 95ms;       // with a frame in hand
 constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
 constexpr Duration kFrameInterval = 33ms;
+constexpr Duration kReplayInterval = 50ms;
 constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once a later one is decoded
 constexpr Duration kBreak = 250ms;
-constexpr Duration kReplayedBeyond = 300ms;
 constexpr Duration kFirstPictureDue = 2200ms;  // a joiner is promised it in 2.5 s
 constexpr Duration kLongAsleep = 3s;
 constexpr Duration kLongestHiding = 2s;
@@ -42,7 +42,7 @@ void Presenter::on_arrival(Instant now, const FrameHeader& header) {
   if (header.epoch != clock_epoch_) set_clock(now, header.epoch, header.captured);
   newest_captured_ = std::max(newest_captured_, header.captured);
   if (store_.queue().size() == 1) resumed_at_ = now;
-  delay_.on_arrival(lateness(now, header));
+  if (!is_replayed(now, header)) delay_.on_arrival(lateness(now, header));
 }
 
 std::optional<Duration> Presenter::on_displayed(Instant at, const FrameHeader& header) {
@@ -66,10 +66,8 @@ Instant Presenter::due_at(Instant now) const {
   if (const std::optional<Instant> at = restart_at()) return *at;
   // A link that carries few frames has longer holes to cover.
   const Duration longest = std::clamp(2 * usual_gap_, kLongestGap, kBreak);
-  // The longer a hole has lasted, the longer it is likely to go on.
-  const Duration hole = 3 * overdue(now);
-  const Duration to_cover = std::max(std::min(hole, longest), hole - delay_.slack());
-  const Duration spacing = std::clamp(to_cover / std::ssize(store_.queue()), kRefreshInterval, longest);
+  const Duration spread = std::min(3 * overdue(now), longest) / std::ssize(store_.queue());
+  const Duration spacing = std::max(spread, is_replayed(now, first()) ? kReplayInterval : kRefreshInterval);
   const Instant on_time =
       now + delay_.value() - lateness(now, first()) + (store_.has_hole() ? kHoleWait : 0ms);
   const Instant latest = gap_counts_ ? displayed_at_ + longest : kNever;
@@ -93,7 +91,7 @@ Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const 
     return lateness(now, each.frame.header()) < delay_.value();
   });
   // A replay keeps only the frames that it needs to last a round trip, and passes over none of those.
-  const std::ptrdiff_t reserve = 2 + delay_.round_trip() / 50ms;
+  const std::ptrdiff_t reserve = 2 + delay_.round_trip() / kReplayInterval;
   const auto first_kept = not_due - std::min(reserve, not_due - queue.begin());
   const bool is_worth_showing =
       first_kept == queue.begin() || !is_replayed(now, first()) || (may_never_catch_up && first().on_spine());
@@ -115,8 +113,9 @@ Duration Presenter::overdue(Instant now) const {
   return clock_.at(now) - newest_captured_ - std::max(kFrameInterval, usual_gap_) - delay_.usual();
 }
 
+// The viewer is catching up, and the frame is not merely late.
 bool Presenter::is_replayed(Instant now, const FrameHeader& header) const {
-  return lateness(now, header) > delay_.value() + kReplayedBeyond;
+  return lateness(now, header) > delay_.value() + 300ms;
 }
 
 Duration Presenter::age(Instant now, const FrameHeader& header) const {

@@ -13,8 +13,8 @@ namespace holdfast::inline core {
 // picture.
 //
 // A frame is shown a fixed delay after its capture, so several are in hand. When the next ones are overdue,
-// those in hand are spread evenly over the hole that is expected, up to kLongestGap apart. So a hole slows
-// the picture down and does not stop it, and the same rule speeds it up again afterwards.
+// those in hand are spread out: with n of them left, the next waits kLongestGap / n. So a hole slows the
+// picture down and does not stop it, and the same rule speeds it up again afterwards.
 class Presenter {
  public:
   enum class Action : std::uint8_t { kDisplay, kDecodeOnly, kPassOver, kPassOverToSpine };
@@ -40,8 +40,6 @@ class Presenter {
   [[nodiscard]] Duration age(Instant now, const FrameHeader& header) const;
   // How much later than usual the frame after the newest is.
   [[nodiscard]] Duration overdue(Instant now) const;
-  // The viewer is catching up, and the frame is not merely late.
-  [[nodiscard]] bool is_replayed(Instant now, const FrameHeader& header) const;
   [[nodiscard]] Epoch clock_epoch() const { return clock_epoch_; }
   [[nodiscard]] Instant displayed_at() const { return displayed_at_; }
 
@@ -50,6 +48,7 @@ class Presenter {
   [[nodiscard]] Duration lateness(Instant now, const FrameHeader& header) const;
   [[nodiscard]] std::optional<Instant> restart_at() const;
   [[nodiscard]] bool is_hidden(Instant now) const;
+  [[nodiscard]] bool is_replayed(Instant now, const FrameHeader& header) const;
   [[nodiscard]] const FrameHeader& first() const { return store_.queue().front().frame.header(); }
 
   const ReferenceStore& store_;
