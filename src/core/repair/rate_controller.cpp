@@ -28,7 +28,6 @@ constexpr double kIdleGrowth = 1.5;     // of the rate, each second
 
 // Of what the link carries. In a queue that overflows, a flow's share follows what it sends.
 constexpr double kMostPush = 3;
-constexpr Duration kDeepQueue = 150ms;  // pushing into this would only add delay
 
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
@@ -48,7 +47,6 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   const bool is_congested = cuts_in_a_row_ >= 3 && now - cut_at_ < kCongestionMemory;
   const Duration phase = delivery.fleet_time % kLullInterval;
   in_lull_ = is_congested && phase < kLull && queue >= kShortQueue;
-  newest_queue_ = queue;
   overflow_.add(queue, static_cast<double>(delivery.arrived_bytes) / kPacketBytes,
                 static_cast<double>(delivery.lost_bytes) / kPacketBytes);
   interval_.least_queue = std::min(interval_.least_queue, queue);
@@ -88,7 +86,6 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
 
 void RateController::set_need(double bytes_per_second) {
   need_ = std::min(bytes_per_second, limits_.initial);
-  if (newest_queue_ > kDeepQueue) return;
   rate_ = std::max(rate_, std::min(need_, kMostPush * carried_));
 }
 

@@ -80,7 +80,6 @@ class RateController {
   Instant cut_at_ = kLongAgo;
   bool cut_for_queue_ = false;  // and not for loss alone
   RateJumps jumps_;
-  Duration newest_queue_{};
   Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
   double need_ = 0;
