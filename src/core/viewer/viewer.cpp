@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kLongPause = 120ms;
 constexpr Duration kIdleFeedback = 75ms;
-constexpr Duration kWaitingFeedback = 20ms;  // while a frame lacks pieces
 constexpr Duration kFirstRepeat = 4ms;
 constexpr Duration kProbeSpacing = 10ms;
 constexpr Duration kFirstDoubt = 30ms;
@@ -254,8 +253,7 @@ class Viewer::Core {
       link.seat.feedback.request(now + link.seat.repeat_wait);
       link.seat.repeat_wait *= 3;
     } else {
-      const bool is_waiting = !assembler_.empty() && link.carrier == Carrier::kWebTransport;
-      link.seat.feedback.request(now + (is_waiting ? kWaitingFeedback : kIdleFeedback));
+      link.seat.feedback.request(now + kIdleFeedback);
     }
   }
 
