@@ -1,5 +1,6 @@
 #include "core/relay/delivery/feed.h"
 
+#include <cmath>
 #include <ranges>
 
 namespace holdfast::inline core {
@@ -93,11 +94,14 @@ bool Feed::continue_spine(const FeedView& view) const {
   return false;
 }
 
-// The rate that brings this spine frame in half a step, or in a quarter if the next is waiting already.
+// The rate that brings this spine frame in half a step, and sooner for each of two steps that wait behind it.
 double Feed::need_for(const FeedView& view, const CutFrame& spine) {
   const FrameCache& cache = view.stream.cache;
   const auto bytes = static_cast<double>(std::max<std::size_t>(spine.bytes(), cache.mean_spine_bytes()));
-  return (cache.newest_spine() > spine.header().id ? 4 : 2) * bytes / to_seconds(view.spine_period());
+  const double period = to_seconds(view.spine_period());
+  const double waiting =
+      std::ceil(to_seconds(cache.spine_trail(spine.header().id, view.source_now)) / period);
+  return 2 * (1 + std::min(waiting, 2.0)) * bytes / period;
 }
 
 // A hole in the cache may yet be filled, so it rules out only a replay that a key could replace.

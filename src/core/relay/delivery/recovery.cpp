@@ -9,7 +9,7 @@ namespace {
 // quicker than this.
 constexpr Duration kQuickWithoutAnchor = 1s;
 // A viewer is promised to be within 1 s of live 4 s after its first picture, which a key's own time precedes.
-constexpr Duration kQuickReplay = 2500ms;  // leaves room for the frames that it keeps in hand
+constexpr Duration kQuickReplay = 3200ms;  // leaves room for the frames that it keeps in hand
 constexpr Duration kQuickKey = 3800ms;
 constexpr double kMuchQuicker = 0.7;
 // Keys are made 2 s apart. Each takes about 300 ms, and more to reach the relay.
