@@ -17,6 +17,14 @@ TEST_F(Counted, AViewerThatAloneFallsSilentIsAGuest) {
   EXPECT_EQ(census().guests(), 1U);
 }
 
+TEST(ALateStream, StillMakesItsViewersMembers) {
+  MiniFleet fleet{steady_screen(2000)};
+  fleet.slow_encoder(0, 350ms);
+  const std::size_t viewer = fleet.add_viewer(fleet.add_relay());
+  fleet.run(8s);
+  EXPECT_TRUE(fleet.viewer(viewer).status(fleet.now()).member);
+}
+
 TEST_F(Counted, ViewersWhoCannotReachTheirRelayAreNotCountedThere) {
   start(2);
   fleet.add_viewer(1);

@@ -201,7 +201,9 @@ void Links::on_no_key(Instant now, Link& link) {
 
 void Links::on_frame(Instant now, Link& link, const FrameHeader& frame) {
   if (is_key(frame.kind)) counter_.on_key();
-  if (counter_.is_at(link) && link.seat.source_now(now) - frame.captured < Link::kSilence) counter_.on_live();
+  // Behind a slow encoder no frame is ever young, so the viewer asks for less as time goes on.
+  const Duration live_age = std::max(Link::kSilence, (now - link.since) / 5);
+  if (counter_.is_at(link) && link.seat.source_now(now) - frame.captured < live_age) counter_.on_live();
   if (&link == set_.feeder() || set_.feeder()->seat.has_begun(frame.id)) return;
   // Of two relays that both keep up, either may win a frame by a hair.
   if (set_.feeder()->seat.has_begun(FrameId{raw(frame.id) - 1}) && !is_stalled(now, *set_.feeder())) return;
