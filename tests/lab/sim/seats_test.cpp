@@ -18,15 +18,21 @@ TEST(Seats, APausedRelaysViewersGetThemBack) {
 
 TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
   Scenario scenario = known_case("egress-full");
-  // The default budget would hide a queue.
-  for (const std::uint32_t playout_ms : {240, 64}) {
+  const auto delay_with = [&](std::uint32_t playout_ms) {
     scenario.playout_ms = playout_ms;
     const SimulatedRun run(scenario);
     EXPECT_EQ(run.failures(), "");
     EXPECT_GE(*run.report.all.fps_min, 28);
-    EXPECT_LE(*run.report.all.delay_ms.p50, std::max(224U, playout_ms));
     EXPECT_GE(run.report.all.join_ms.samples, 30);
-  }
+    return run.report.all.delay_ms;
+  };
+  EXPECT_LE(*delay_with(240).p50, 240);
+  // The default budget would hide a queue.
+  const auto full = delay_with(64);
+  scenario.sites.front().egress_mbps *= 10;
+  const auto roomy = delay_with(64);
+  EXPECT_LE(*full.p50, 1.15 * *roomy.p50);
+  EXPECT_LE(*full.p99, 1.15 * *roomy.p99);
 }
 
 TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {
