@@ -155,6 +155,12 @@ TEST_F(ThePresenter, PassesOverALongBacklog) {
   EXPECT_NEAR(last_delay_ms(), 240, 2);
 }
 
+TEST_F(ThePresenter, KeepsAReserveOfABacklog) {
+  round_trip = 140ms;
+  play(150, [](std::uint64_t id) { return id < 60 ? captured_at(id) : id < 72 ? captured_at(120) : kNever; });
+  for (std::uint64_t id = 68; id < 72; ++id) EXPECT_TRUE(was_shown(id)) << id;
+}
+
 TEST_F(ThePresenter, WaitsBrieflyForAMissingFrame) {
   play(100, [](std::uint64_t id) { return captured_at(id) + (id == 60 ? 280ms : kUsualLateness); });
   EXPECT_TRUE(was_shown(60));
