@@ -101,7 +101,9 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
       blank_since_ < view.now + key_wait - kLongestKeyWait && is_cached_key_of_use &&
       cached.age < kOldestStandInKey &&
       key->header().id >= std::max(view.stream.stream_status.newest_key, cache.chain_from());
-  return {.round_trip = view.sender.path().round_trip(),
+  // A queue that has just drained is still in the average, and would make a replay look hopeless.
+  const Path& path = view.sender.path();
+  return {.round_trip = std::min(path.round_trip(), path.least_round_trip() + path.queue()),
           .bytes_per_second = view.sender.bytes_per_second(),
           .spine_period = view.spine_period(),
           .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
