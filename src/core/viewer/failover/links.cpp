@@ -10,27 +10,10 @@ using State = Link::State;
 
 constexpr Duration kPing = 1s;
 constexpr Duration kCounterPing = 75ms;
-// A relay on trial that is still ahead of the feeder after this long takes its place.
-constexpr Duration kTrial = 1500ms;
-// A relay that waits is preferred once it has answered this much sooner than the feeder, for this long.
-constexpr Duration kMuchNearer = 50ms;
-constexpr Duration kSteady = 1900ms;
 // A relay that has turned the viewer away would say the same for this long.
 constexpr Duration kRefusalMemory = 750ms;
-// Longer than any break that must cost nothing, and well within the time in which an answer is promised.
-constexpr Duration kFreezeBeforeRefusal = 2s;
-// A replay that falls further behind than this is no better than a freeze.
-constexpr Duration kOldestPicture = 5s;
-// When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
-constexpr Duration kLongestRedirectChain = 3s;
-constexpr std::uint32_t kFewSeats = 8;
 // By then a relay has freed the seat, and a browser has given up the handshake.
 constexpr Duration kGiveUp = 10s;
-
-// It has been well and better than the feeder in each of its answers for a while.
-bool is_preferred(const Link& link) {
-  return link.heard_at - link.no_better_at >= kSteady;
-}
 
 }  // namespace
 
@@ -38,10 +21,9 @@ Links::Links(const ViewerConfig& config, const Playout& playout, ViewerHost& hos
     : config_(config),
       playout_(playout),
       host_(host),
-      recorder_(recorder),
-      random_(config.seed),
       set_(config.id, host, recorder),
       dialer_(config, set_, alarm_),
+      refusals_(config, playout, set_, dialer_.contacts(), alarm_, recorder),
       pass_(config.pass) {}
 
 void Links::on_opened(Instant now, Link& link) {
@@ -82,12 +64,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
     link.round_trip = std::min({ping, link.round_trip + rise, Link::kSilence});
   }
   if (link.unanswered_since == kNever) return;
-  // At the counter, one stream of reports does for both jobs.
-  const bool is_better = feeder != nullptr && !set_.is_at_feeder(link) && link.carrier <= feeder->carrier &&
-                         (ping + kMuchNearer < feeder->round_trip ||
-                          (counter_.is_at(link) && link.round_trip < feeder->round_trip + kMuchNearer / 2));
-  if (!is_better || !ack.ready || ack.starved || ack.cut_off || !link.answers(now))
-    link.no_better_at = std::max(link.no_better_at, now);
+  choice_.on_wait_ack(now, link, ack, ping);
   link.on_answer(now);
   link.site = ack.site;
   link.is_ready = ack.ready;
@@ -123,16 +100,13 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     // One relay at a time is on trial.
     for (Link& other : set_.all()) {
       if (set_.is_at_feeder(link) || other.state != State::kSeated || &other == set_.feeder() ||
-          !is_stalled(now, other) || is_same_relay(other.contact, link.contact))
+          !choice_.is_stalled(now, other) || is_same_relay(other.contact, link.contact))
         continue;
-      give_up_seat(now, other);
+      choice_.give_up_seat(now, other);
       other.refused_at = now;
     }
     set_.seat(now, link);
-    refused_.reset();
-    answer_.reset();
-    record_asking();
-    retry_at_ = kLongAgo;
+    refusals_.on_seated();
   }
   alarm_.set(now);
 }
@@ -140,7 +114,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
 void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   if (link.state != State::kAsking) return;
   link.on_answer(now);
-  link.no_better_at = now + kSteady;
+  FeederChoice::put_off(now, link);
   // It has nothing to give just now, which may change at any moment.
   if (refusal.reason == RefusalReason::kUnavailable) {
     for (const wire::Offer& offer : refusal.offers)
@@ -166,26 +140,8 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   link.refused_at = now;
   link.next_hello_at = now + (counter_.needs(link) ? kCounterPing : kPing);
   alarm_.set(now);
-  // Offered seats may be gone before the viewer gets there, or be held for others, so a chain of redirects
-  // has an end.
-  const bool is_final = refusal.offers.empty();
-  const Instant first_at = refused_ ? refused_->at : now;
-  if (is_final || redirects_ > 0)
-    refused_ = {refusal.reason, first_at, is_final ? now : redirects_end_at_, refusal.retry_after};
-  if (is_final) {
-    dialer_.begin_search(now + kRefusalMemory + kPing);
-    return;
-  }
-  // Relays with a last seat or two may go on offering each other, so a second try goes where there is room.
-  std::vector<wire::Offer> offers = refusal.offers;
-  if (redirects_ > 0) {
-    std::ranges::stable_partition(offers,
-                                  [](const wire::Offer& offer) { return offer.free_seats >= kFewSeats; });
-  }
-  for (const wire::Offer& offer : std::views::reverse(offers))
-    dialer_.contacts().put_first(now, offer.contact, offer.location.site);
-  if (redirects_++ == 0 && need_ != Need::kFrames) redirects_end_at_ = now + Link::kPatience;
-  dialer_.begin_search(now);
+  refusals_.on_refusal(now, refusal, need_ == Need::kFrames);
+  dialer_.begin_search(refusal.offers.empty() ? now + kRefusalMemory + kPing : now);
 }
 
 // Another relay may be on the side of a split that can make keys.
@@ -194,8 +150,7 @@ void Links::on_no_key(Instant now, Link& link) {
   set_.wait(now, link);
   link.refused_at = now;
   alarm_.set(now);
-  if (no_key_since_ <= std::max(playout_.last_displayed_at(), retry_at_)) no_key_since_ = now;
-  refused_ = {RefusalReason::kNoKey, no_key_since_, no_key_since_ + Link::kPatience, 3s};
+  refusals_.on_no_key(now);
   dialer_.begin_search(now);
 }
 
@@ -204,17 +159,13 @@ void Links::on_frame(Instant now, Link& link, const FrameHeader& frame) {
   // Behind a slow encoder no frame is ever young, so the viewer asks for less as time goes on.
   const Duration live_age = std::max(Link::kSilence, (now - link.since) / 5);
   if (counter_.is_at(link) && link.seat.source_now(now) - frame.captured < live_age) counter_.on_live();
-  if (&link == set_.feeder() || set_.feeder()->seat.has_begun(frame.id)) return;
-  // Of two relays that both keep up, either may win a frame by a hair.
-  if (set_.feeder()->seat.has_begun(FrameId{raw(frame.id) - 1}) && !is_stalled(now, *set_.feeder())) return;
-  link.seat.led_at = now;
-  alarm_.set(now);
+  choice_.on_frame(now, link, frame);
 }
 
 void Links::on_key_piece(Instant now, const Link& link, const wire::FrameTag& key) {
   wire::ViewerReport held;
   playout_.describe(held);
-  if (!has_picture_of(link) || (key.kind == FrameKind::kJoinKey && key.id > held.newest_spine))
+  if (!choice_.has_picture_of(link) || (key.kind == FrameKind::kJoinKey && key.id > held.newest_spine))
     counter_.on_key_piece(now, link, reports_ + 1);
 }
 
@@ -238,21 +189,23 @@ void Links::poll(Instant now) {
   if (now < alarm_.at() && need_ == Need::kNothing) return;
   alarm_.clear();
   if (left_) return;
-  choose_feeder(now);
+  choice_.poll(now);
   if (const Link* feeder = set_.feeder()) kbps_ = feeder->seat.notice.kbps;
   counter_.poll(now, reports_ + 1);
-  if (refused_) hold_refusal(now);
+  if (refusals_.is_pending() &&
+      (set_.feeder() == nullptr || (need_ == Need::kFrames && choice_.is_stalled(now, *set_.feeder()))))
+    refusals_.hold(now);
   set_.close_if([&](const Link& link) {
     return alarm_.reached(now, std::max(link.heard_at, link.seat.woken_at) + kGiveUp);
   });
 
   const Need before = std::exchange(need_, find_need(now));
   if (need_ == Need::kNothing) {
-    refused_.reset();
-    ask_preferred(now);
+    refusals_.forget_pending();
+    choice_.ask_preferred(now);
     spares_.close_others(now, home_site_);
-  } else if (alarm_.reached(now, retry_at_)) {
-    if (before == Need::kNothing || must_record_asking_ || (need_ == Need::kSeat && before != need_))
+  } else if (alarm_.reached(now, refusals_.retry_at())) {
+    if (before == Need::kNothing || refusals_.is_asking_anew() || (need_ == Need::kSeat && before != need_))
       begin_search(now);
     ask_next(now);
     dialer_.search(now);
@@ -262,125 +215,32 @@ void Links::poll(Instant now) {
     dialer_.search(now);
   }
   if (set_.feeder() != nullptr && set_.feeder()->answers(now)) spares_.fill(now, home_site_);
-  keep_webtransport(now);
+  choice_.keep_webtransport(now);
   for (Link& link : set_.all()) {
     const bool speaks = link.state == State::kWaiting || link.state == State::kAsking;
     if (speaks && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
   }
 }
 
-// Ends a time with several seats.
-void Links::choose_feeder(Instant now) {
-  for (Link& link : set_.all()) {
-    Link* feeder = set_.feeder();
-    if (link.state != State::kSeated || &link == feeder || !is_better(now, link, *feeder)) continue;
-    feeder->no_better_at = link.no_better_at = now + kSteady;
-    link.seat.led_at = kLongAgo;
-    set_.feed_from(link);
-  }
-  for (Link& link : set_.all()) {
-    if (link.state == State::kSeated && &link != set_.feeder() && !is_worth_its_seat(now, link))
-      give_up_seat(now, link);
-  }
-}
-
-bool Links::is_better(Instant now, const Link& link, const Link& feeder) {
-  // A welcome may have waited long in a jammed uplink, so only an echo shows that the relay hears the viewer.
-  if (is_stalled(now, link) || link.seat.arrivals.answered_at() < link.since - wire::kEchoTick) return false;
-  // After a break of the viewer's own link, the feeder needs a moment to show that it is back too.
-  const bool is_idle =
-      feeder.seat.noticed_at == feeder.heard_at || is_silent(now, feeder) || feeder.seat.notice.starved;
-  if (is_stalled(now, feeder) && is_idle) {
-    const bool has_frames = has_picture_of(link) && link.seat.notice.source == SourceState::kLive;
-    return (has_frames ? link.seat.led_at : link.seat.fed_at) >= link.since + Link::kSilence;
-  }
-  return !link.is_giving_up() &&
-         (feeder.is_giving_up() || is_preferred(link) || link.seat.led_at > link.since + kTrial);
-}
-
-bool Links::is_worth_its_seat(Instant now, const Link& link) {
-  const Link& feeder = *set_.feeder();
-  if (is_stalled(now, feeder)) return true;
-  // The next counter would have to send another key.
-  if (counter_.is_at(link) && !counter_.is_keyed() &&
-      !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))
-    return true;
-  // A feeder that trickles ends each stall, and yet the frames stay late.
-  const Instant useful_at = std::max(
-      link.seat.led_at, playout_.overdue(now) > Link::kStall ? std::max(link.since, feeder.since) : kLongAgo);
-  const bool is_wanted = !is_stalled(now, link) && (feeder.is_giving_up() || is_preferred(link));
-  return !link.is_giving_up() && (is_wanted || !alarm_.reached(now, useful_at + Link::kSilence));
-}
-
-void Links::give_up_seat(Instant now, Link& link) {
-  set_.wait(now, link);
-  link.no_better_at = now + kSteady;
-  if (link.is_giving_up()) link.refused_at = now;
-}
-
-// A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the
-// relay that had it, which gives the seat back if it wakes.
-void Links::hold_refusal(Instant now) {
-  Instant final_at = refused_->final_at;
-  if (const Link* feeder = set_.feeder()) {
-    if (need_ != Need::kFrames || !is_stalled(now, *feeder)) return;
-    const Instant shown_at =
-        playout_.last_displayed_at() - std::max(playout_.counts().delay - kOldestPicture, Duration{});
-    const Instant served_at = std::max({shown_at, feeder->since, feeder->seat.finished_key_at});
-    final_at = std::max({final_at, served_at + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence});
-  }
-  // Later requests are not waited for, since a chain of redirects always has one under way.
-  const auto may_yet_welcome = [&](const Link& link) {
-    return link.state == State::kAsking && link.since <= final_at &&
-           !alarm_.reached(now, link.since + link.round_trip + Link::kSilence);
-  };
-  if (!alarm_.reached(now, final_at) || set_.any(may_yet_welcome)) return;
-  while (set_.feeder() != nullptr) {
-    if (playout_.counts().displayed > 0) {
-      set_.ask(now, *set_.feeder());
-    } else {
-      set_.leave(*set_.feeder());
-    }
-  }
-  const bool takes_advice = config_.retry_max == Duration{};
-  const Duration least =
-      takes_advice ? std::clamp<Duration>(refused_->advised_wait * 2 / 3, 1s, 60s) : config_.retry_min;
-  const Duration most = takes_advice ? 2 * least : config_.retry_max;
-  retry_at_ = now + least + from_seconds(to_seconds(most - least) * random_.unit());
-  must_record_asking_ = true;
-  answer_ = std::exchange(refused_, std::nullopt)->reason;
-  recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(*answer_)});
-}
-
 Links::Need Links::find_need(Instant now) {
   Need need = set_.feeder() == nullptr ? Need::kSeat : Need::kFrames;
   for (const Link& link : set_.all()) {
-    if (link.state != State::kSeated || is_stalled(now, link)) continue;
+    if (link.state != State::kSeated || choice_.is_stalled(now, link)) continue;
     need = link.is_giving_up() && need != Need::kNothing ? Need::kMove : Need::kNothing;
   }
   return need;
 }
 
-void Links::record_asking() {
-  if (std::exchange(must_record_asking_, false))
-    recorder_.record({.kind = EventKind::kAsked, .viewer = config_.id});
-}
-
 void Links::begin_search(Instant now) {
-  if (must_record_asking_) {
-    dialer_.contacts().start_from_home(now);
-    for (Link& link : set_.all()) link.refused_at = kLongAgo;
-  }
-  record_asking();
-  redirects_ = 0;
-  redirects_end_at_ = now + kLongestRedirectChain;
+  refusals_.on_search(now);
   const bool has_other = set_.any(
       [&](const Link& link) { return !set_.is_at_feeder(link) && link.answers(now) && link.is_ready; });
   // If a second relay does no better, the fault is likely the viewer's own link or the encoder, and brief.
   const bool has_key_to_save = need_ != Need::kSeat && playout_.counts().displayed > 0;
   const Instant patient_until = now + (has_key_to_save ? Link::kPatience - Link::kStall : Link::kSilence);
   const Instant unaided_at = now + (need_ == Need::kFrames ? Link::kSilence - Link::kStall : Duration{});
-  dialer_.begin_search(has_other ? patient_until + (answer_ ? Link::kSilence : Duration{}) : unaided_at);
+  dialer_.begin_search(has_other ? patient_until + (refusals_.answer() ? Link::kSilence : Duration{})
+                                 : unaided_at);
   dialer_.spare_feeder_until(patient_until);
 }
 
@@ -406,9 +266,9 @@ void Links::ask_next(Instant now) {
     const auto is_in_the_way = [&](const Link& other) {
       const bool is_there = is_same_relay(other.contact, link.contact);
       if (other.state == State::kSeated)
-        return is_there && !is_silent(now, other) && !other.drops_large_packets();
+        return is_there && !choice_.is_silent(now, other) && !other.drops_large_packets();
       if (other.state != State::kAsking) return false;
-      if (is_there) return !is_silent(now, other);
+      if (is_there) return !choice_.is_silent(now, other);
       // It has said that it has nothing.
       if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
       return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
@@ -417,50 +277,11 @@ void Links::ask_next(Instant now) {
   }
 }
 
-// A request is heard out, since a feeder that trickles may end each stall before the answer comes.
-void Links::ask_preferred(Instant now) {
-  for (Link& link : set_.all()) {
-    // One that asks where the viewer has a seat may have taken that seat over already.
-    if (link.state == State::kAsking && !set_.is_at_seat(link) &&
-        alarm_.reached(now, link.since + link.round_trip + Link::kStall / 2))
-      give_up_seat(now, link);
-  }
-  const bool is_settled =
-      !set_.any([&](const Link& link) { return link.state >= State::kAsking && &link != set_.feeder(); });
-  const auto preferred = std::ranges::find_if(set_.all(), [&](const Link& link) {
-    return link.state == State::kWaiting && is_preferred(link) && link.answers(now);
-  });
-  if (is_settled && preferred != set_.all().end()) set_.ask(now, *preferred);
-}
-
-// The new connection takes the seat over once it has carried a message of full size. It is in most need of
-// that when it stalls, since TCP is slow to mend a loss.
-// Not only the feeder's seat is moved, since a key from the counter is as slow on TCP as frames are.
-void Links::keep_webtransport(Instant now) {
-  if (set_.feeder() == nullptr) return;
-  const auto on_tcp = std::ranges::find_if(set_.all(), [&](const Link& each) {
-    return each.state == State::kSeated && each.carrier != Carrier::kWebTransport &&
-           (&each == set_.feeder() || counter_.is_at(each));
-  });
-  if (on_tcp == set_.all().end()) {
-    dialer_.on_webtransport_seated();
-    return;
-  }
-  if (is_silent(now, *on_tcp)) return;
-  const std::string contact = on_tcp->contact;
-  dialer_.try_webtransport(now, contact);
-  const auto link = std::ranges::find_if(set_.all(), [&](const Link& each) {
-    return each.state == State::kWaiting && each.is_probed && each.carrier == Carrier::kWebTransport &&
-           is_same_relay(each.contact, contact);
-  });
-  if (link != set_.all().end()) set_.ask(now, *link);
-}
-
 void Links::say_hello(Instant now, Link& link) {
   const bool waits = link.state == State::kWaiting;
   const Link* feeder = set_.feeder();
   const bool hears_feeder = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
-  const bool by_choice = !waits && need_ == Need::kNothing && is_preferred(link);
+  const bool by_choice = !waits && need_ == Need::kNothing && FeederChoice::is_preferred(link);
   const wire::Hello hello{.stream = config_.stream,
                           .viewer = config_.id,
                           .sequence_base = link.sequence_base,
@@ -485,9 +306,9 @@ void Links::say_hello(Instant now, Link& link) {
   link.unanswered_since = std::min(link.unanswered_since, now);
   const Duration unanswered = now - (waits ? link.unanswered_since : link.since);
   const Duration ping = counter_.needs(link) ? kCounterPing : link.round_trip + Link::kStall;
-  const Duration least = answer_ ? Link::kSilence : waits ? ping : 30ms;
+  const Duration least = refusals_.answer() ? Link::kSilence : waits ? ping : 30ms;
   const Duration longest = unanswered > Link::kPatience ? Link::kSilence : Link::kSilence / 2;
-  const bool is_first = !waits && !answer_ && unanswered == Duration{};
+  const bool is_first = !waits && !refusals_.answer() && unanswered == Duration{};
   link.next_hello_at = now + (is_first ? 8ms : std::max(least, std::min(unanswered / 4, longest)));
   link.hello = hello.report.number;
   link.hello_at = now;
@@ -513,23 +334,9 @@ bool Links::may_have_restarted(Instant now, const Link& feeder) {
   };
   // Later it has no more to offer than any other relay, and takes its turn with them.
   return alarm_.reached(now, doubted_at) && now < doubted_at + Link::kPatience &&
-         (!has_picture_of(feeder) || !set_.any(is_other) || set_.any([&](const Link& link) {
+         (!choice_.has_picture_of(feeder) || !set_.any(is_other) || set_.any([&](const Link& link) {
            return is_other(link) && link.heard_at > feeder.heard_at + Link::kStall;
          }));
-}
-
-bool Links::is_stalled(Instant now, const Link& link) {
-  return link.drops_large_packets() || alarm_.reached(now, link.stalls_at(has_picture_of(link)));
-}
-
-bool Links::is_silent(Instant now, const Link& link) {
-  return alarm_.reached(now, link.silent_from());
-}
-
-bool Links::has_picture_of(const Link& link) const {
-  wire::ViewerReport held;
-  playout_.describe(held);
-  return held.confirmed.epoch == link.seat.notice.epoch && held.newest_spine != FrameId{};
 }
 
 }  // namespace holdfast::inline core

@@ -2,7 +2,8 @@
 
 #include <optional>
 
-#include "core/base/random.h"
+#include "core/viewer/failover/feeder_choice.h"
+#include "core/viewer/failover/refusals.h"
 #include "core/viewer/failover/spares.h"
 #include "core/viewer/playout/playout.h"
 
@@ -35,9 +36,9 @@ class Links {
   [[nodiscard]] const Link* feeder() const { return set_.feeder(); }
   [[nodiscard]] bool is_member() const { return counter_.is_member(); }
   [[nodiscard]] bool has_spare() const { return spares_.count() > 0; }
-  [[nodiscard]] std::optional<RefusalReason> refusal() const { return answer_; }
+  [[nodiscard]] std::optional<RefusalReason> refusal() const { return refusals_.answer(); }
   [[nodiscard]] SeatPass pass() const { return pass_; }
-  [[nodiscard]] Instant retry_at() const { return retry_at_; }
+  [[nodiscard]] Instant retry_at() const { return refusals_.retry_at(); }
 
  private:
   enum class Need : std::uint8_t {
@@ -46,51 +47,26 @@ class Links {
     kFrames,  // every seat that it has is stalled
     kMove,    // its feeder is giving up
   };
-  struct Refused {
-    RefusalReason reason;
-    Instant at;        // the first since it last needed nothing
-    Instant final_at;  // a redirect becomes a refusal when its time runs out
-    Duration advised_wait;
-  };
 
   void on_no_key(Instant now, Link& link);
-  void choose_feeder(Instant now);
-  bool is_better(Instant now, const Link& link, const Link& feeder);
-  bool is_worth_its_seat(Instant now, const Link& link);
-  void give_up_seat(Instant now, Link& link);
-  void hold_refusal(Instant now);
   Need find_need(Instant now);
-  void record_asking();
   void begin_search(Instant now);
   void ask_next(Instant now);
-  void ask_preferred(Instant now);
-  void keep_webtransport(Instant now);
   void say_hello(Instant now, Link& link);
-
   bool may_have_restarted(Instant now, const Link& feeder);
-  bool is_stalled(Instant now, const Link& link);
-  bool is_silent(Instant now, const Link& link);
-  [[nodiscard]] bool has_picture_of(const Link& link) const;
 
   const ViewerConfig& config_;
   const Playout& playout_;
   ViewerHost& host_;
-  Recorder& recorder_;
-  Random random_;
   Alarm alarm_;
   LinkSet set_;
   Dialer dialer_;
   Counter counter_{set_, alarm_};
   Spares spares_{set_, dialer_, counter_};
+  FeederChoice choice_{playout_, set_, dialer_, counter_, alarm_};
+  Refusals refusals_;
 
   Need need_ = Need::kNothing;
-  Instant redirects_end_at_ = kNever;
-  std::uint32_t redirects_ = 0;
-  std::optional<Refused> refused_;
-  std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
-  Instant retry_at_ = kLongAgo;
-  Instant no_key_since_ = kLongAgo;  // it outlasts the seats that lead to no picture
-  bool must_record_asking_ = true;
   std::uint64_t reports_ = 0;
   SeatPass pass_;
   std::uint16_t home_site_ = 0;

@@ -1,0 +1,145 @@
+#include "core/viewer/failover/feeder_choice.h"
+
+namespace holdfast::inline core {
+namespace {
+
+using State = Link::State;
+
+// A relay on trial that is still ahead of the feeder after this long takes its place.
+constexpr Duration kTrial = 1500ms;
+// A relay that waits is preferred once it has answered this much sooner than the feeder, for this long.
+constexpr Duration kMuchNearer = 50ms;
+constexpr Duration kSteady = 1900ms;
+
+}  // namespace
+
+bool FeederChoice::is_preferred(const Link& link) {
+  return link.heard_at - link.no_better_at >= kSteady;
+}
+
+void FeederChoice::put_off(Instant now, Link& link) {
+  link.no_better_at = now + kSteady;
+}
+
+void FeederChoice::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack, Duration ping) {
+  const Link* feeder = set_.feeder();
+  // At the counter, one stream of reports does for both jobs.
+  const bool is_nearer = feeder != nullptr && !set_.is_at_feeder(link) && link.carrier <= feeder->carrier &&
+                         (ping + kMuchNearer < feeder->round_trip ||
+                          (counter_.is_at(link) && link.round_trip < feeder->round_trip + kMuchNearer / 2));
+  if (!is_nearer || !ack.ready || ack.starved || ack.cut_off || !link.answers(now))
+    link.no_better_at = std::max(link.no_better_at, now);
+}
+
+void FeederChoice::on_frame(Instant now, Link& link, const FrameHeader& frame) {
+  if (&link == set_.feeder() || set_.feeder()->seat.has_begun(frame.id)) return;
+  // Of two relays that both keep up, either may win a frame by a hair.
+  if (set_.feeder()->seat.has_begun(FrameId{raw(frame.id) - 1}) && !is_stalled(now, *set_.feeder())) return;
+  link.seat.led_at = now;
+  alarm_.set(now);
+}
+
+// Ends a time with several seats.
+void FeederChoice::poll(Instant now) {
+  for (Link& link : set_.all()) {
+    Link* feeder = set_.feeder();
+    if (link.state != State::kSeated || &link == feeder || !is_better(now, link, *feeder)) continue;
+    put_off(now, *feeder);
+    put_off(now, link);
+    link.seat.led_at = kLongAgo;
+    set_.feed_from(link);
+  }
+  for (Link& link : set_.all()) {
+    if (link.state == State::kSeated && &link != set_.feeder() && !is_worth_its_seat(now, link))
+      give_up_seat(now, link);
+  }
+}
+
+bool FeederChoice::is_better(Instant now, const Link& link, const Link& feeder) {
+  // A welcome may have waited long in a jammed uplink, so only an echo shows that the relay hears the viewer.
+  if (is_stalled(now, link) || link.seat.arrivals.answered_at() < link.since - wire::kEchoTick) return false;
+  // After a break of the viewer's own link, the feeder needs a moment to show that it is back too.
+  const bool is_idle =
+      feeder.seat.noticed_at == feeder.heard_at || is_silent(now, feeder) || feeder.seat.notice.starved;
+  if (is_stalled(now, feeder) && is_idle) {
+    const bool has_frames = has_picture_of(link) && link.seat.notice.source == SourceState::kLive;
+    return (has_frames ? link.seat.led_at : link.seat.fed_at) >= link.since + Link::kSilence;
+  }
+  return !link.is_giving_up() &&
+         (feeder.is_giving_up() || is_preferred(link) || link.seat.led_at > link.since + kTrial);
+}
+
+bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
+  const Link& feeder = *set_.feeder();
+  if (is_stalled(now, feeder)) return true;
+  // The next counter would have to send another key.
+  if (counter_.is_at(link) && !counter_.is_keyed() &&
+      !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))
+    return true;
+  // A feeder that trickles ends each stall, and yet the frames stay late.
+  const Instant useful_at = std::max(
+      link.seat.led_at, playout_.overdue(now) > Link::kStall ? std::max(link.since, feeder.since) : kLongAgo);
+  const bool is_wanted = !is_stalled(now, link) && (feeder.is_giving_up() || is_preferred(link));
+  return !link.is_giving_up() && (is_wanted || !alarm_.reached(now, useful_at + Link::kSilence));
+}
+
+void FeederChoice::give_up_seat(Instant now, Link& link) {
+  set_.wait(now, link);
+  put_off(now, link);
+  if (link.is_giving_up()) link.refused_at = now;
+}
+
+// A request is heard out, since a feeder that trickles may end each stall before the answer comes.
+void FeederChoice::ask_preferred(Instant now) {
+  for (Link& link : set_.all()) {
+    // One that asks where the viewer has a seat may have taken that seat over already.
+    if (link.state == State::kAsking && !set_.is_at_seat(link) &&
+        alarm_.reached(now, link.since + link.round_trip + Link::kStall / 2))
+      give_up_seat(now, link);
+  }
+  const bool is_settled =
+      !set_.any([&](const Link& link) { return link.state >= State::kAsking && &link != set_.feeder(); });
+  const auto preferred = std::ranges::find_if(set_.all(), [&](const Link& link) {
+    return link.state == State::kWaiting && is_preferred(link) && link.answers(now);
+  });
+  if (is_settled && preferred != set_.all().end()) set_.ask(now, *preferred);
+}
+
+// The new connection takes the seat over once it has carried a message of full size. It is in most need of
+// that when it stalls, since TCP is slow to mend a loss.
+// Not only the feeder's seat is moved, since a key from the counter is as slow on TCP as frames are.
+void FeederChoice::keep_webtransport(Instant now) {
+  if (set_.feeder() == nullptr) return;
+  const auto on_tcp = std::ranges::find_if(set_.all(), [&](const Link& each) {
+    return each.state == State::kSeated && each.carrier != Carrier::kWebTransport &&
+           (&each == set_.feeder() || counter_.is_at(each));
+  });
+  if (on_tcp == set_.all().end()) {
+    dialer_.on_webtransport_seated();
+    return;
+  }
+  if (is_silent(now, *on_tcp)) return;
+  const std::string contact = on_tcp->contact;
+  dialer_.try_webtransport(now, contact);
+  const auto link = std::ranges::find_if(set_.all(), [&](const Link& each) {
+    return each.state == State::kWaiting && each.is_probed && each.carrier == Carrier::kWebTransport &&
+           is_same_relay(each.contact, contact);
+  });
+  if (link != set_.all().end()) set_.ask(now, *link);
+}
+
+bool FeederChoice::is_stalled(Instant now, const Link& link) {
+  return link.drops_large_packets() || alarm_.reached(now, link.stalls_at(has_picture_of(link)));
+}
+
+bool FeederChoice::is_silent(Instant now, const Link& link) {
+  return alarm_.reached(now, link.silent_from());
+}
+
+bool FeederChoice::has_picture_of(const Link& link) const {
+  wire::ViewerReport held;
+  playout_.describe(held);
+  return held.confirmed.epoch == link.seat.notice.epoch && held.newest_spine != FrameId{};
+}
+
+}  // namespace holdfast::inline core

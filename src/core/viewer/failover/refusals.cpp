@@ -1,0 +1,100 @@
+#include "core/viewer/failover/refusals.h"
+
+#include <ranges>
+#include <utility>
+
+namespace holdfast::inline core {
+namespace {
+
+using State = Link::State;
+
+// Longer than any break that must cost nothing, and well within the time in which an answer is promised.
+constexpr Duration kFreezeBeforeRefusal = 2s;
+// A replay that falls further behind than this is no better than a freeze.
+constexpr Duration kOldestPicture = 5s;
+// When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
+constexpr Duration kLongestRedirectChain = 3s;
+constexpr std::uint32_t kFewSeats = 8;
+
+}  // namespace
+
+void Refusals::on_search(Instant now) {
+  if (must_record_asking_) {
+    contacts_.start_from_home(now);
+    for (Link& link : set_.all()) link.refused_at = kLongAgo;
+  }
+  record_asking();
+  redirects_ = 0;
+  redirects_end_at_ = now + kLongestRedirectChain;
+}
+
+void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_stalled) {
+  // Offered seats may be gone before the viewer gets there, or be held for others, so a chain of redirects
+  // has an end.
+  const bool is_final = refusal.offers.empty();
+  const Instant first_at = refused_ ? refused_->at : now;
+  if (is_final || redirects_ > 0)
+    refused_ = {refusal.reason, first_at, is_final ? now : redirects_end_at_, refusal.retry_after};
+  if (is_final) return;
+  // Relays with a last seat or two may go on offering each other, so a second try goes where there is room.
+  std::vector<wire::Offer> offers = refusal.offers;
+  if (redirects_ > 0) {
+    std::ranges::stable_partition(offers,
+                                  [](const wire::Offer& offer) { return offer.free_seats >= kFewSeats; });
+  }
+  for (const wire::Offer& offer : std::views::reverse(offers))
+    contacts_.put_first(now, offer.contact, offer.location.site);
+  if (redirects_++ == 0 && !is_stalled) redirects_end_at_ = now + Link::kPatience;
+}
+
+void Refusals::on_no_key(Instant now) {
+  if (no_key_since_ <= std::max(playout_.last_displayed_at(), retry_at_)) no_key_since_ = now;
+  refused_ = {RefusalReason::kNoKey, no_key_since_, no_key_since_ + Link::kPatience, 3s};
+}
+
+void Refusals::on_seated() {
+  refused_.reset();
+  answer_.reset();
+  record_asking();
+  retry_at_ = kLongAgo;
+}
+
+// A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the
+// relay that had it, which gives the seat back if it wakes.
+void Refusals::hold(Instant now) {
+  Instant final_at = refused_->final_at;
+  if (const Link* feeder = set_.feeder()) {
+    const Instant shown_at =
+        playout_.last_displayed_at() - std::max(playout_.counts().delay - kOldestPicture, Duration{});
+    const Instant served_at = std::max({shown_at, feeder->since, feeder->seat.finished_key_at});
+    final_at = std::max({final_at, served_at + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence});
+  }
+  // Later requests are not waited for, since a chain of redirects always has one under way.
+  const auto may_yet_welcome = [&](const Link& link) {
+    return link.state == State::kAsking && link.since <= final_at &&
+           !alarm_.reached(now, link.since + link.round_trip + Link::kSilence);
+  };
+  if (!alarm_.reached(now, final_at) || set_.any(may_yet_welcome)) return;
+  while (set_.feeder() != nullptr) {
+    if (playout_.counts().displayed > 0) {
+      set_.ask(now, *set_.feeder());
+    } else {
+      set_.leave(*set_.feeder());
+    }
+  }
+  const bool takes_advice = config_.retry_max == Duration{};
+  const Duration least =
+      takes_advice ? std::clamp<Duration>(refused_->advised_wait * 2 / 3, 1s, 60s) : config_.retry_min;
+  const Duration most = takes_advice ? 2 * least : config_.retry_max;
+  retry_at_ = now + least + from_seconds(to_seconds(most - least) * random_.unit());
+  must_record_asking_ = true;
+  answer_ = std::exchange(refused_, std::nullopt)->reason;
+  recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(*answer_)});
+}
+
+void Refusals::record_asking() {
+  if (std::exchange(must_record_asking_, false))
+    recorder_.record({.kind = EventKind::kAsked, .viewer = config_.id});
+}
+
+}  // namespace holdfast::inline core

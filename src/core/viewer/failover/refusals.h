@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/random.h"
+#include "core/viewer/failover/dialer.h"
+#include "core/viewer/playout/playout.h"
+
+namespace holdfast::inline core {
+
+// Follows a viewer's redirects, takes a refusal as its answer when nothing else is left, and says when it may
+// ask again.
+class Refusals {
+ public:
+  Refusals(const ViewerConfig& config, const Playout& playout, LinkSet& set, ContactBook& contacts,
+           Alarm& alarm, Recorder& recorder)
+      : config_(config),
+        playout_(playout),
+        set_(set),
+        contacts_(contacts),
+        alarm_(alarm),
+        recorder_(recorder),
+        random_(config.seed) {}
+
+  void on_search(Instant now);
+  // `is_stalled` if the viewer has seats, and none of them brings frames.
+  void on_refusal(Instant now, const wire::Refusal& refusal, bool is_stalled);
+  void on_no_key(Instant now);
+  void on_seated();
+
+  // A refusal has come, and is not yet the answer.
+  [[nodiscard]] bool is_pending() const { return refused_.has_value(); }
+  void hold(Instant now);
+  void forget_pending() { refused_.reset(); }
+
+  [[nodiscard]] std::optional<RefusalReason> answer() const { return answer_; }
+  [[nodiscard]] Instant retry_at() const { return retry_at_; }
+  // Its next search is its first, or the first since an answer.
+  [[nodiscard]] bool is_asking_anew() const { return must_record_asking_; }
+
+ private:
+  struct Refused {
+    RefusalReason reason;
+    Instant at;        // the first since it last needed nothing
+    Instant final_at;  // a redirect becomes a refusal when its time runs out
+    Duration advised_wait;
+  };
+
+  void record_asking();
+
+  const ViewerConfig& config_;
+  const Playout& playout_;
+  LinkSet& set_;
+  ContactBook& contacts_;
+  Alarm& alarm_;
+  Recorder& recorder_;
+  Random random_;
+
+  Instant redirects_end_at_ = kNever;
+  std::uint32_t redirects_ = 0;
+  std::optional<Refused> refused_;
+  std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
+  Instant retry_at_ = kLongAgo;
+  Instant no_key_since_ = kLongAgo;  // it outlasts the seats that lead to no picture
+  bool must_record_asking_ = true;
+};
+
+}  // namespace holdfast::inline core
