@@ -74,7 +74,9 @@ borrowed that seat again and again for 100 ms, since a pass came before any rese
 The second rule missed viewers whose feeder had been silent for 100 ms, which a weak link often causes. The third added a timer and gained nothing. The chosen rule is a plain order: those with no seat, then those with a
 stalled one, then newcomers. In its two misses, a far viewer followed offers among near relays for 1.5 s and never reached the returned one. Following the largest offer first cured one of the two, so we left that.
 
-What is left, by the fault search on fleets that are short of seats, where about 1 seed in 100 fails check 11:
+With all of this (cfa7396), `quarrybend.json` holds all twelve checks on seeds 201 to 205, and `rough-day.json` and `small-fleet.json` hold them on seed 201.
+
+The fault search gained little. Of 500 fleets that are short of seats (`search --first 70000 --seeds 500 --full`), 4 failed check 11 before and 3 after, and 20 had a late join both times. These causes are left:
 
 - When every server restarts, newcomers can reach a relay before any viewer that was watching. Nothing then says that there was an audience.
 - A pass does not name a relay. When two faults overlap, the viewers of one can take the seats of a relay that returns from the other.
