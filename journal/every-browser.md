@@ -10,12 +10,9 @@ keys. The figures that hold today are in docs/player.md.
 |---|---|
 | a second rendition in VP9 | an earlier probe measured 9.4 Mbit/s for scrolling prose, against 1.45 in AV1, and it needs a second encoder |
 | one in H.264 | no lossless join key |
-| dav1d built from source | not tried: it needs a source archive and a build description of our own, and ogv's build was already known to be exact |
+| dav1d as the npm package ogv builds it | used until 2995622. It is exact, but half as fast as our own build |
 
-The price is that ogv 1.9.0 has had no release since 2024. We call its module directly, since its script copies each picture twice, so
-the one-letter names of its imports are pinned with its hash.
-
-dav1d runs in a Worker of its own. A key takes it 80 to 170 ms on a fast core, and the core's Worker would confirm nothing meanwhile.
+dav1d runs in a Worker of its own. A key takes it 40 to 100 ms on a fast core, and the core's Worker would confirm nothing meanwhile.
 Only the ability to run it is checked before the seat. The download overlaps the dial and the wait for a key, which is why the first
 picture comes about 0.1 s later and not several round trips.
 
@@ -25,6 +22,47 @@ browser's decoder fails.
 **A wrong guess.** We first made each VideoFrame straight from dav1d's memory, with a `layout` of offsets and strides. Chromium was right.
 Firefox and WebKit both drew an orange square blue. The planes are now packed first, and the tests look at a colour on the screen as well as
 at the hash.
+
+## Making dav1d twice as fast
+
+With each decode slowed four times the player showed 4 to 7 frames a second, against an aim of 10. We had suspected the encoder, and
+which frames a slow device asks for. A profile of dav1d, built from Debian's source with names, showed something plainer: on the film,
+the loop filter took 23%, copying and interpolating blocks 23%, and CDEF 13%. dav1d has vector code for those on every processor, but none for
+WebAssembly, and the compiler makes little of its C.
+
+So `src/apps/dav1d_wasm` has those three in WebAssembly SIMD. The linker's `--wrap` puts them into dav1d's tables, and its source is
+not patched. The figures are the mean ms a frame in Node, taking each frame's best of five decodes, at a load average of 26:
+
+| build | film | scrolling |
+|---|---|---|
+| ogv's | 13.5 | 16.4 |
+| ours, with `-O3` and bulk memory | 7.5 | 8.8 |
+| without bulk memory | 7.2 | 8.0 |
+| with link-time optimisation | 7.0 | 8.4 |
+| with that and `-O2`, without bulk memory | 8.6 | 8.4 |
+
+We had hoped that a newer compiler alone would do. In the first profiles, plain dav1d 1.0.0 was no faster than ogv's build, and the flags above differ by
+little more than the noise. What is left is spread thin. Scrolling spends 27% on reading symbols and palettes, and a film that fills the screen a fifth on its
+transforms. That film takes about 45 ms a frame on the busy machine, so it would be thinned even on a fast core.
+
+The price is 540 lines that must match the specification to the bit. `web/tests/dav1d.test.js` compares them with FFmpeg's dav1d on 20 streams made
+to work each filter hard.
+
+## Drawing cost more than decoding
+
+Firefox's page thread then took 70% of a core, and WebKitGTK showed 19 frames a second. Timing each way of drawing at 1280x720, in ms a call:
+
+| way | Firefox | WebKitGTK with no GPU compositing |
+|---|---|---|
+| `drawImage` of the 1440p VideoFrame | 22 | 37 |
+| of a frame halved to I444, as for Chromium's video element | not supported | not supported |
+| of a frame halved to I420, which loses colour | 6 | 6 |
+| `putImageData` | 1 | 1 |
+
+So a vector loop of 1 kB makes the colours, and halves the picture on the way where it is shown small. The whole browser went from 53 to 34 ms of
+CPU a picture in Firefox, and from 67 to 42 in WebKitGTK. It replaced a WebGL painter (last in c29c4ef) that served only browsers without WebCodecs.
+On a device with a GPU, handing WebGL the planes may well be cheaper still, but we had none to measure on. A window over 1,505 pixels wide is not halved, and
+was not measured.
 
 ## The trial of a browser's decoder
 
@@ -63,31 +101,35 @@ Two faults turned up only when we looked for them:
 - A device too slow even for the spine decoded towards the live edge for ever, and showed nothing. It now shows each spine frame, and
   withdraws when it is 5 s behind.
 
+The player's decoder is not pipelined, so each frame that it is handed early only adds delay. But the pace is found from waiting, and a short queue makes frames wait.
+These are frames a second, and the longest delay in ms, for scrolling with each decode slowed four times:
+
+| decoder, and frames handed over at once | Chromium | Firefox | WebKitGTK |
+|---|---|---|---|
+| ogv's, 4 | 7.2, 1,024 | 7.3, 1,227 | 4.3, 1,325 |
+| ours, 4 (a7f1c94) | 11.3, 897 | 16.6, 776 | 11.8, 1,066 |
+| ours, 2 (fc839cf) | 14.1, 718; 10.4, 708 | 9.6, 743 | 10.5, 860; 4.3, 1,162 |
+| ours, 3 | 15.2, 739 | 11.4, 756 | 8.7, 1,374; 11.6, 888 |
+
+The load average moved between 17 and 41, and waiting for a core is stretched fourfold too, so the last three rows differ by little more than the noise. We kept 3.
+
 ## What is missed
 
-The aims were 28 frames a second on one core, and 10 within 1 s of live on a core four times slower. On a quiet core dav1d takes 13 to
-15 ms for a frame of film or scrolling, so the first has room, and in eight runs of nine the engines showed all that the encoder made.
-But we have had no idle machine, so only four of those reached 28. With the whole browser on one core, drawing in software included,
-version 0.3.0 showed 24 of 24 frames of scrolling in Chromium, 14 of 24 in Firefox and 7 of 24 in WebKitGTK.
+The aims were 28 frames a second on one core, and 10 within 1 s of live on a core four times slower. We have still had no idle machine.
 
-The second aim is missed: 4 to 7 frames a second, and up to 1.8 s late. One slowed run in Firefox ended with an error that we did not
-keep, and its repeat is the one reported. Version 0.3.0 had reached 10 on film, so we suspected the new encoder. Run back to back in
-Chromium, the old showed 9.0 and the new 7.8, at load averages of 41 and 60, which settles nothing. Skipping frames saves less than it
-seems, since the frames that remain predict from further back and cost more. Not tried: a run on an idle machine, a newer dav1d than
-ogv's of 2020, dav1d's threads (which need cross-origin isolation, and so cannot work in most course pages), and turning off CDEF in
-the encoder.
+- With the whole browser on one core, WebKitGTK reached 28 in some runs and 22 to 24 in others. It needs 28 to 39 ms a picture, as the machine's
+  load varies. With more cores for its drawing it showed 28.9 of 28.9 on film and 29.5 of 29.5 on scrolling.
+- Slowed, it missed in its first pair of runs and held in the quieter second. Only the decoding is slowed in those runs, and not the drawing.
+- WebKitGTK has no AV1 of its own that passes the trial, so its first picture has nothing to be compared with.
 
-## Frame rates and joins, before the playout budget
+Not tried: dav1d's threads, which need cross-origin isolation and so cannot work in most course pages, and turning off CDEF in the encoder.
 
-**The player's own decoder.** `node bench/browser/devices.mjs pace|join ENGINE CLIP` plays the clips of `bench/av1/make_clips.py`
-with the browser's AV1 removed. dav1d uses one thread. The machine's load average was 17 to 60, so the
-encoder often made fewer than 30 frames a second; each cell is frames shown of frames made.
+## Two gaps that are not the page's
 
-| engine | slides | film | scrolling | film, decoder 4 times slower | scrolling, 4 times slower | first picture, 100 ms away: WebCodecs / dav1d |
-|---|---|---|---|---|---|---|
-| Chromium | 30 of 30 | 22 of 22 | 29 of 29 | 5 of 18, at most 0.9 s late | 6 of 21, at most 1.2 s late | 1.80 / 1.89 s |
-| Firefox | 28 of 28 | 20 of 20 | 18 of 18 | 6 of 30, at most 1.0 s late | 5 of 23, at most 1.1 s late | 2.05 / 2.04 s |
-| WebKitGTK | 22 of 29 | 30 of 30 | 28 of 28 | 7 of 30, at most 1.0 s late | 4 of 23, at most 1.8 s late | none / 2.89 s |
+**A turn to a photograph.** In Chromium the painted gaps followed those that the core had planned to within a refresh, except where the photograph
+itself arrived with no time in hand. Its decoding, about 55 ms, then adds to the gap. One run at ordinary priority had 155 ms for that reason.
 
-Each cell is one run of 20 s, and a first picture is the median of 7 visits with nothing cached. In the slowed runs, waiting for a core
-is stretched fourfold too. Every picture compared equalled a loss-free decode.
+**UDP is blocked in mid-lecture.** Every connection goes silent at once, which the core takes for a break of the viewer's own link, so it dials
+nothing for 1.4 s. At a lone relay it redials by WebSocket after 200 ms, and the gap is 0.1 s in place of 1.3. We tried doing so always, which deletes a
+rule. A test of three relays then had no freeze, and the gaps of eight simulated scenarios hardly moved. But each real break of 1.3 s then costs up to four TCP
+handshakes, where a test demands none, so it was not kept.
