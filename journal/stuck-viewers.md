@@ -21,19 +21,22 @@ We had guessed that leadership was at fault, since the earlier stuck viewers wer
 | 7000675 | A viewer told a far relay that it was as near as its feeder. The relay took the difference for a queue and sent nothing, so it never became the feeder. | A slow handshake is distance unless the feeder's answers are late too. |
 | 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. |
 | 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s, which allows a liar no more than before. |
+| 8601240 | The leader could make no key and so no frame. A relay with no frame to give turned the viewer down, and only a seat says why. | It seats the viewer, and says so. |
 | 8201194 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | A picture over 5 s old no longer does. |
 
 The same searches broke other checks:
 
 | seed | check | cause | cure |
 |---|---|---|---|
+| 8604317 | 1 | A relay heard a withdrawal and gave the seat up. An older hello, held up on another connection, then opened a new seat, and was sent a frame whose reference the viewer had lost. The viewer dropped it. | A relay remembers each withdrawal for 30 s. |
+| 8608432 | 4 | A hub that heard no encoder died before it could dismiss its relays, which carried their members to a new parent 1.9 s after the break began. | A parent's word counts only while it hears the root. |
 | 7000455 | 2 | A standby that led for a moment did not record the frames that it decoded meanwhile. No picture was wrong. | It records them all. |
 | 8308216 | 3 | After a new term, four of the five spine slots held frames that could never become common. The fifth was always newer than the slowest member. | A new term frees them, as a new leader does. |
 | 8306074 | 4 | A relay vouched for a guest, whose new counter counted it and died. The first then began to count it, with no key. | A relay that has vouched never begins to count. |
 | 8204781 | 4 | A viewer closed the link to its former counter with no goodbye, and that relay died still counting it. | It says goodbye. |
 | 7002153 | 9 | A leader was paused as its key landed, so the key counted from the pause's end, when its votes had run on. | Each encoder tells the other when its last key counts from. |
 
-One case of check 9 stays open, and no design can close it. If that pause ends after the other encoder has made its key, nobody could have known. It needs a pause that begins within half a round trip of a key's last packet.
+One case of check 9 stays open, and no design can close it. If that pause ends after the other encoder has made its key, nobody could have known. It needs a pause that begins while a key's last packet is on its way to the first relay, and came once in 60,000 seeds (8607482).
 
 ## What we tried and dropped
 
@@ -53,6 +56,7 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | about b658e5e | 8,200,000 | 1,199 | 7 | 1 |
 | after the second round of cures, the same seeds | 8,200,000 | 1,183 | 0 | 0 |
 | about the same cores | 8,300,000 | 1,153 | 6 | 3 |
-| after the third | 8,400,000 | 1,087 | 3 | 1 |
+| after the third | 8,400,000 | 1,087 | 3 | 1, a false alarm |
+| about ffd30b6 | 8,600,000 | 1,158 | 4 | 3 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.

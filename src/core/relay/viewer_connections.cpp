@@ -93,6 +93,8 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
   if (hello.report.number < connection.newest_hello ||
       hello.viewer != connection.viewer.value_or(hello.viewer))
     return;
+  if (withdrawals_.is_outdated(hello.viewer, hello.report.confirmed.withdrawals)) return;
+  withdrawals_.hear(now, hello.viewer, hello.report.confirmed.withdrawals);
   connection.newest_hello = hello.report.number;
   connection.viewer = hello.viewer;
   if (connection.pass == SeatPass{} && hello.pass != SeatPass{} &&
@@ -365,6 +367,7 @@ void ViewerConnections::sweep(Instant now) {
   if (!seats_.empty() && now - next_sweep_at_ > kSeatSilence - kPresenceCheck)
     presence_check_at_ = now + kPresenceCheck / 4;
   next_sweep_at_ = now + 500ms;
+  withdrawals_.forget_old(now);
   // The newest are the first to be asked to move.
   const std::size_t staying = seats_.size() - admission_.to_move(seats_.size());
   for (std::size_t at = 0; at < seats_.size(); ++at) seats_[at]->ask_to_leave(at >= staying);
@@ -405,6 +408,7 @@ void ViewerConnections::unseat(Instant now, Connection& connection, VisitEnd end
   context_.host.visit_ended(seat.visit(now, end));
   // A viewer that is done with its seat says so.
   if (end == VisitEnd::kSilent || end == VisitEnd::kClosed) hold_seat(now, connection);
+  withdrawals_.hear(now, seat.viewer(), seat.gate().report().confirmed.withdrawals);
   by_viewer_.erase(seat.viewer());
   std::erase(seated_, &connection);
   std::erase(seats_, &seat);

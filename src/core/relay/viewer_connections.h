@@ -7,6 +7,7 @@
 #include <queue>
 
 #include "core/relay/admission/admission.h"
+#include "core/relay/delivery/withdrawals.h"
 #include "core/relay/membership/membership.h"
 #include "core/relay/seat.h"
 
@@ -104,6 +105,7 @@ class ViewerConnections {
   std::vector<Seat*> seats_;                                            // in the same order
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date
   std::map<ViewerId, Unseated> unseated_;
+  Withdrawals withdrawals_;
   wire::Requests requests_;
   Instant next_sweep_at_ = kLongAgo;
   Instant presence_check_at_ = kLongAgo;

@@ -306,5 +306,30 @@ TEST(BadViewers, OnHalfTheSeatsOfAFullLinkCostTheRestNoPicture) {
   EXPECT_EQ(after.freezes, before.freezes);
 }
 
+// No lie is needed for this: a hello can be held up on one connection while the viewer uses another.
+TEST_F(BadViewer, OpensNoGateWithAHelloFromBeforeItsWithdrawal) {
+  wire::Hello held = hello();
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop == Hop::kViewerToRelay && packet.viewer == bad)
+      rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& each) { held.report = each.report; });
+    return true;
+  };
+  fleet.run(200ms);
+  ASSERT_NE(held.report.newest_spine, FrameId{});
+  silence_its_core();
+  held.viewer = ViewerId{77};
+  wire::Hello later = held;
+  later.report = {.number = held.report.number + 1, .confirmed = {.withdrawals = 1}};
+  const ConnectionId quick = connect();
+  say(quick, later);
+  say(quick, wire::Goodbye{});
+  fleet.run(50ms);
+  const Instant from = fleet.now();
+  say(connect(), held);
+  fleet.run(500ms);
+  for (const auto& [at, sent] : fleet.events(EventKind::kSent, from)) EXPECT_NE(sent.viewer, held.viewer);
+  EXPECT_TRUE(fleet.events(EventKind::kAdmitted, from).empty());
+}
+
 }  // namespace
 }  // namespace holdfast

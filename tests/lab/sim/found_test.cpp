@@ -89,6 +89,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"standby_leads_in_mid_replay", Check::kChecksums},
         Finding{"former_counter_is_not_told", Check::kMembership},
         Finding{"promoted_where_it_was_handed_over", Check::kMembership},
+        Finding{"carried_over_behind_a_dead_hub", Check::kMembership},
         Finding{"old_term_keeps_the_slots", Check::kCommon},
         Finding{"member_that_owes_a_key", Check::kMembership}));
 
@@ -101,15 +102,14 @@ TEST_P(OnceStuck, GetsAPictureOrARefusal) {
   EXPECT_EQ(describe_failures(run.report, true), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Search, OnceStuck,
-                         testing::Values("handshakes_crowd_out_live_links", "starved_side_offers_only_itself",
-                                         "joiner_knows_only_restarted_relays",
-                                         "only_a_far_relay_has_the_stream", "third_new_term_in_a_second",
-                                         "detached_relay_has_a_spare",
-                                         "restarted_relay_waits_behind_dead_ones",
-                                         "replay_falls_ever_further_behind",
-                                         "dead_relays_spend_the_dial_budget", "dead_requests_fill_the_table",
-                                         "silent_link_is_not_the_way_back"));
+INSTANTIATE_TEST_SUITE_P(
+    Search, OnceStuck,
+    testing::Values("handshakes_crowd_out_live_links", "starved_side_offers_only_itself",
+                    "joiner_knows_only_restarted_relays", "only_a_far_relay_has_the_stream",
+                    "third_new_term_in_a_second", "detached_relay_has_a_spare",
+                    "restarted_relay_waits_behind_dead_ones", "replay_falls_ever_further_behind",
+                    "dead_relays_spend_the_dial_budget", "dead_requests_fill_the_table",
+                    "silent_link_is_not_the_way_back", "dead_feeder_hides_a_blocked_fence"));
 
 }  // namespace
 }  // namespace holdfast
