@@ -15,13 +15,13 @@ We had guessed that leadership was at fault, since the earlier stuck viewers wer
 | 8205847 | Requests to dead processes filled it, so each new dial was closed by the next. | The same. |
 | 8200838 | A relay that had been silent once was tried last, and three dead ones always came before it. | One order for all: the longest untried, and a silence counts as a try. |
 | 6000903 | After a split, the starved side's relays went on offering each other, and flushed the other side from every list. | A relay that hears no leader takes no offers, so it keeps its last view of the whole fleet. |
-| 6000156 | Every relay that a joiner knew had restarted behind a cut, and knew of no other. New links also waited behind those that had said that they had nothing. | A relay starts from those that its file lists, and names them while it is cut off. The link refused longest ago is asked first. |
+| 6000156 | Every relay that a joiner knew had restarted behind a cut, and knew of no other. New links also waited behind those that had said that they had nothing. | A relay starts from those that its file lists, and names them while it is cut off. The link refused longest ago is asked first. The list has only relays with certificate files, as in `sim`, so this seed is not cured for a fleet of pinned certificates. |
 | 8307505, 8205847 | A viewer dialed its dead relay every 800 ms. After about 14 failed sockets Chromium delays each new one by up to 5 s. | After 1.5 s that relay takes its turn with the others. |
 | 8202881, 8303485, 8406168 | A far viewer with 8% loss stayed on TCP, where a replay barely gains. Dead relays had spent its WebTransport budget, or a link to a dead process passed for the way back. | The first handshake to a relay that answers is free, and a new seat shows that the silence was not UDP's. |
 | 7000675 | A viewer told a far relay that it was as near as its feeder. The relay took the difference for a queue and sent nothing, so it never became the feeder. | A slow handshake is distance unless the feeder's answers are late too. |
 | 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. |
-| 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s, which allows a liar no more than before. |
-| 8601240 | The leader could make no key and so no frame. A relay with no frame to give turned the viewer down, and only a seat says why. | It seats the viewer, and says so. |
+| 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s to 9 s, which allows a liar no more than before. |
+| 8601240 | A viewer whose relay was dead still said that it had a seat. A relay whose free seats were owed to others so put it off, with no refusal. | Only a viewer that borrows is put off. |
 | 8201194 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | A picture over 5 s old no longer does. |
 
 The same searches broke other checks:

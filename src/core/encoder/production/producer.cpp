@@ -18,7 +18,7 @@ constexpr Duration kElectionLasts = 1s;
 // The frame after a shared key pays for all that has changed since.
 constexpr Duration kLongestHold = 700ms;
 constexpr Duration kFirstRenewalWait = 1s;
-constexpr Duration kLongestRenewalWait = 16s;
+constexpr Duration kLongestRenewalWait = 9s;
 // The share of the stream's bytes that requested anchors may add.
 constexpr double kAnchorShare = 0.03;
 
@@ -168,8 +168,8 @@ void Producer::renew_term(Instant now, Capture& capture) {
   const std::optional<FrameHeader> picture = replica_.picture();
   const bool has_picture = needs_shared_key_ || (picture && picture->id == cache_.newest_spine());
   if (!has_picture || is_making_key() || now < next_renewal_at_) return;
-  const bool is_soon = now < next_renewal_at_ + renewal_wait_;
-  renewal_wait_ = is_soon ? std::min(2 * renewal_wait_, kLongestRenewalWait) : kFirstRenewalWait;
+  const bool is_soon = now < next_renewal_at_ + kLongestRenewalWait;
+  renewal_wait_ = is_soon ? std::min(4 * renewal_wait_, kLongestRenewalWait) : kFirstRenewalWait;
   next_renewal_at_ = now + renewal_wait_;
   // If this machine was suspended, the other encoder has taken the epoch's clock further.
   for (const auto& child : children_.list()) {

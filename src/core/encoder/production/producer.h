@@ -84,7 +84,7 @@ class Producer {
   Duration playout_;
   ReferencePlanner planner_;
   TokenBucket byte_budget_;
-  // Any viewer can ask for a new term, so each that follows soon on the last must wait twice as long.
+  // Any viewer can ask for a new term, so each that follows soon on the last must wait longer.
   Instant next_renewal_at_ = kLongAgo;
   Duration renewal_wait_{};
   bool has_begun_ = false;

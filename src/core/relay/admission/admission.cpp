@@ -61,8 +61,9 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   reservations_.on_viewer_heard(now);
   const bool is_watcher = pass != SeatPass{};
-  if (hello.has_seat && are_all_owed(seated)) return wire::Refusal{RefusalReason::kUnavailable};
-  const Decision decision = decide(room(seated), is_watcher && !hello.by_choice);
+  const bool is_owed_to_others = hello.has_seat && are_all_owed(seated);
+  if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
+  const Decision decision = decide(room(seated), is_watcher && !hello.by_choice && !is_owed_to_others);
   if (decision != Decision::kAdmit && hello.by_choice) return wire::Refusal{RefusalReason::kUnavailable};
   if (decision != Decision::kAdmit) {
     return wire::Refusal{capacity().limit, kRetryAfter,
