@@ -1,6 +1,7 @@
 #include "core/encoder/production/reference_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/base/invariant.h"
@@ -8,6 +9,10 @@
 namespace holdfast::inline core {
 namespace {
 
+// The heads of a step's groups form a chain, which falls behind unless each is confirmed before the next.
+constexpr Duration kGroup = 133ms;
+// Replay advances one spine step a round trip, and must gain on the live edge.
+constexpr std::uint64_t kGroupsInStep = 3;
 constexpr std::uint64_t kOldestAnchorReference = 56;  // captures; the promise is under 60
 constexpr double kLargeChangeBytes = 20'000;
 constexpr std::uint64_t kFreeInnerBytes = 200;
@@ -16,6 +21,12 @@ constexpr std::size_t kFreeAnchorBytes = 1000;
 constexpr std::size_t kLargestAnchorBytes = 80'000;
 
 }  // namespace
+
+TreeShape tree_shape(int fps) {
+  const auto group = static_cast<std::uint64_t>(std::max(1.0, std::round(to_seconds(kGroup) * fps)));
+  return {.period = kGroupsInStep * group,
+          .strides = group >= 4 ? std::vector{group, group / 2} : std::vector{group}};
+}
 
 ReferencePlanner::ReferencePlanner(TreeShape shape) : shape_(std::move(shape)) {}
 
