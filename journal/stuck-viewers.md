@@ -15,12 +15,13 @@ We had guessed that leadership was at fault, since the earlier stuck viewers wer
 | 8205847 | Requests to dead processes filled it, so each new dial was closed by the next. | The same. |
 | 8200838 | A relay that had been silent once was tried last, and three dead ones always came before it. | One order for all: the longest untried, and a silence counts as a try. |
 | 6000903 | After a split, the starved side's relays went on offering each other, and flushed the other side from every list. | A relay that hears no leader takes no offers, so it keeps its last view of the whole fleet. |
-| 6000156 | Every relay that a joiner knew had restarted behind a cut, and knew of no other. New links also waited behind those that had said that they had nothing. | A relay starts from those that its file lists, and names them while it is cut off. The link refused longest ago is asked first. The list has only relays with certificate files, as in `sim`, so this seed is not cured for a fleet of pinned certificates. |
+| 6000156 | Every relay that a joiner knew had restarted behind a cut, and knew of no other. New links also waited behind those that had said that they had nothing. | A relay that is cut off names those that its file lists. The link refused longest ago is asked first. The list has only relays with certificate files, as in `sim`, so this seed is not cured for a fleet of pinned certificates. |
 | 8307505, 8205847 | A viewer dialed its dead relay every 800 ms. After about 14 failed sockets Chromium delays each new one by up to 5 s. | After 1.5 s that relay takes its turn with the others. |
-| 8202881, 8303485, 8406168 | A far viewer with 8% loss stayed on TCP, where a replay barely gains. Dead relays had spent its WebTransport budget, or a link to a dead process passed for the way back. | The first handshake to a relay that answers is free, and a new seat shows that the silence was not UDP's. |
+| 8202881, 8303485, 8406168, 8800173 | A far viewer with 8% loss stayed on TCP, where a replay barely gains. Dead relays had spent its WebTransport budget, or a link to a dead process passed for the way back. | The first handshake to a relay that answers is free, and a new seat shows that the silence was not UDP's. |
 | 7000675 | A viewer told a far relay that it was as near as its feeder. The relay took the difference for a queue and sent nothing, so it never became the feeder. | A slow handshake is distance unless the feeder's answers are late too. |
 | 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. |
 | 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s to 9 s, which allows a liar no more than before. |
+| 8706470 | The only relay with the stream was full, so nobody offered it, and it could not refuse the viewer. | The same list. |
 | 8601240 | A viewer whose relay was dead still said that it had a seat. A relay whose free seats were owed to others so put it off, with no refusal. | Only a viewer that borrows is put off. |
 | 8201194 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | A picture over 5 s old no longer does. |
 
@@ -44,6 +45,7 @@ One case of check 9 stays open, and no design can close it. If that pause ends a
 - **Dialing faster.** This was our first thought for every seed. It helps only while the dials succeed, since browsers punish those that fail. So the pace is 400 ms only while the feeder answers and the table has room.
 - **No long replay for a viewer who needs a key in any case.** On `building-returns` the median viewer was live 1.9 s sooner, but the last was 1 to 2 s later and had no picture for 6 s. Stopping a replay that had begun raised the seeds with a gap over 500 ms from 462 to 629 in 10,000.
 - **A refusal 7 s after the last fresh picture.** It cured one of two viewers in 8404252, whose relay hears them a quarter of the time while the other is full. Each burst of frames ends the other's chain of redirects, so it never holds a refusal. That seed still fails.
+- **Telling a new seat of other relays twice a second.** In 8705628 four of five relays are lost, and viewers who had watched for 3 s had not heard of the fifth. It cured them, but not the joiners, whose four contacts are all dead. That seed still fails.
 - **Judging a viewer from the other side of a split by its capture number.** A leader that inherits no frame starts those numbers again, and 2 seeds in 10,000 then left whole classes stuck.
 
 ## The searches
@@ -58,5 +60,7 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | about the same cores | 8,300,000 | 1,153 | 6 | 3 |
 | after the third | 8,400,000 | 1,087 | 3 | 1, a false alarm |
 | about ffd30b6 | 8,600,000 | 1,158 | 4 | 3 |
+| a little before 86ca034 | 8,700,000 | 1,103 | 5 | 0 |
+| 86ca034 | 8,800,000 | 1,079 | 1 | 0 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.

@@ -32,10 +32,6 @@ wire::Location locate(std::string_view site, Duration from_root) {
   return {std::max<std::uint16_t>(hash, 1), from_root};
 }
 
-Directory::Directory(Random random, const std::vector<wire::Offer>& listed) : random_(random) {
-  for (const wire::Offer& offer : listed) entries_.push_back({offer, kLongAgo});
-}
-
 void Directory::add(Instant now, const wire::Offer& offer) {
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.offer.relay == offer.relay || now - entry.heard_at > kEntryLife;
@@ -60,6 +56,17 @@ std::vector<wire::Offer> Directory::pick(std::size_t count, RelayId except, wire
     }
     picked.push_back(draw(near.empty() ? far : near, random_));
   }
+  return picked;
+}
+
+std::vector<wire::Offer> Directory::pick_blindly(std::size_t count, RelayId except) {
+  std::vector<const wire::Offer*> others;
+  for (const wire::Offer& offer : listed_) {
+    if (offer.relay != except) others.push_back(&offer);
+  }
+  if (others.empty()) return pick(count, except);
+  std::vector<wire::Offer> picked;
+  while (picked.size() < count && !others.empty()) picked.push_back(draw(others, random_));
   return picked;
 }
 

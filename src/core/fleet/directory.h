@@ -14,8 +14,8 @@ wire::Location locate(std::string_view site, Duration from_root);
 // none. So after a split it still knows relays of the other side.
 class Directory {
  public:
-  // `listed` is all that it knows until the first is added.
-  explicit Directory(Random random, const std::vector<wire::Offer>& listed = {});
+  explicit Directory(Random random, std::vector<wire::Offer> listed = {})
+      : random_(random), listed_(std::move(listed)) {}
 
   void add(Instant now, const wire::Offer& offer);
   void move_to(wire::Location here) { here_ = here; }
@@ -25,6 +25,8 @@ class Directory {
   // come first. The last is in another site, in case the whole of that one fails.
   std::vector<wire::Offer> pick(std::size_t count, RelayId except, wire::Location asker);
   std::vector<wire::Offer> pick(std::size_t count, RelayId except) { return pick(count, except, here_); }
+  // For when it cannot tell which are running: any of those that its file lists, or else as above.
+  std::vector<wire::Offer> pick_blindly(std::size_t count, RelayId except);
   std::optional<wire::Offer> pick_in(std::uint16_t site);
 
  private:
@@ -34,6 +36,7 @@ class Directory {
   };
 
   Random random_;
+  std::vector<wire::Offer> listed_;
   wire::Location here_;
   std::vector<Entry> entries_;
 };

@@ -26,7 +26,7 @@ struct RelayConfig {
   std::string site;     // at most kMaxNameBytes
   std::string contact;  // how viewers reach this relay; opaque to the cores, at most kMaxContactBytes
   std::vector<Address> encoders;      // one or two
-  std::vector<ListedContact> listed;  // other relays, which it names to viewers until it has found the fleet
+  std::vector<ListedContact> listed;  // the fleet's relays, which it names to viewers while it is cut off
   std::uint32_t max_viewers = 1000;
   double egress_mbps = 10000;
   std::string fleet_secret;  // signs seat passes

@@ -281,7 +281,7 @@ void ViewerConnections::refuse(Instant now, Connection& connection, const wire::
                                wire::Refusal refusal) {
   // A relay that is cut off may be on the starved side of a split.
   if (refusal.reason == RefusalReason::kUnavailable && context_.stream.is_cut_off(now))
-    refusal.offers = context_.directory.pick(3, context_.relay);
+    refusal.offers = context_.directory.pick_blindly(3, context_.relay);
   send(connection, refusal);
   // This one may change at any moment, so each repeat of the request is judged afresh.
   if (refusal.reason == RefusalReason::kUnavailable) return;

@@ -115,7 +115,7 @@ void FeederChoice::keep_webtransport(Instant now) {
            (&each == set_.feeder() || counter_.is_at(each));
   });
   if (on_tcp == set_.all().end()) {
-    dialer_.on_webtransport_seated();
+    if (set_.feeder()->answers(now)) dialer_.on_webtransport_seated();
     return;
   }
   if (is_silent(now, *on_tcp)) return;
