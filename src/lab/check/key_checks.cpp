@@ -57,6 +57,21 @@ std::vector<TimeSpan> single_keys(const Watch& watch) {
   return windows;
 }
 
+// Check 4 demands a key that is confirmed, so it still demands one when the relay that was sending it is
+// killed.
+bool died_with_its_relay(const Watch& watch, const KeySent& key) {
+  const auto next = std::ranges::upper_bound(watch.keys_sent, key.at, {}, &KeySent::at);
+  const TimeSpan on_its_way{key.at, next == watch.keys_sent.end() ? watch.until : next->at};
+  return !watch.keys_confirmed.contains(key.frame) &&
+         std::ranges::any_of(watch.evidence.world.faults_of(key.relay), [&](const FaultNote* fault) {
+           const TimeSpan kill{fault->from, fault->from};
+           return fault->kind == FaultKind::kKill && meets(kill, on_its_way) &&
+                  std::ranges::any_of(watch.seats, [&](const Seat& seat) {
+                    return seat.relay == key.relay && meets(kill, seat.span);
+                  });
+         });
+}
+
 }  // namespace
 
 SpanSet key_entitlement(const Watch& watch) {
@@ -107,12 +122,12 @@ SpanSet judge_keys(const Watch& watch, Findings& findings) {
     }
     const auto window =
         std::ranges::find_if(unused, [&](TimeSpan span) { return meets({key.at, key.at}, span); });
-    if (window != unused.end()) {
-      unused.erase(window);
-    } else {
+    if (window == unused.end()) {
       findings.add(Rule::kKeySent, key.at,
                    "relay {} sent the join key of frame {} to {}, which had a picture and no long block",
                    raw(key.relay), watch.evidence.stream.frames[key.frame].id, watch.subject.name);
+    } else if (!died_with_its_relay(watch, key)) {
+      unused.erase(window);
     }
   }
   owed.insert(owed.end(), entitled.spans().begin(), entitled.spans().end());

@@ -154,6 +154,26 @@ TEST_F(Spares, LosingTheRelayThatCountsItEarnsOneKey) {
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
+TEST_F(Spares, AKeyThatDiedWithItsRelayIsNotThatOneKey) {
+  count_ann_at_relay_1(5s);
+  fault(kKill, kRelay, 1, 5s, 5500ms);
+  make_join_key(193);
+  send_join_key(kRelay1, 193);
+  give_key(257);
+  fault(kKill, kRelay, 1, 6500ms, 7s);
+  add(kViewers, 6s, {.kind = kWelcomed, .viewer = kAnn, .relay = RelayId{1}});
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U) << "the first arrived";
+  erase([](const Line& line) {
+    return is(kConfirmed, kAnn, 193)(line) && line.event.frame_kind == FrameKind::kJoinKey;
+  });
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 0U);
+  faults.back().kind = kPause;
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U) << "its relay could have finished it";
+  faults.back().kind = kKill;
+  add(kViewers, 6450ms, {.kind = kParted, .viewer = kAnn, .relay = RelayId{1}});
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U) << "the viewer had walked away from it";
+}
+
 TEST_F(Spares, AKeyThatEndedTheWaitIsThatOneKey) {
   count_ann_at_relay_1(5s);
   fault(kKill, kRelay, 1, 5s, 6s);
