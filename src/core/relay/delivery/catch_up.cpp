@@ -89,7 +89,9 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
           : RecoveryCase::Key{.age = kOldestKey};
   // Only lost ground counts, so one that is still catching up from a key is not sent another.
   const bool is_lost = view.position == FrameId{} || (!can_replay && cache.is_abandoned(view.position));
-  const bool is_owed_key = is_lost || behind > least_behind_ + kAlwaysReplayed;
+  // Whether a replay is cut short is for the feeder to choose, and not for a spare that helps with it.
+  const bool is_owed_key =
+      is_lost || (behind > least_behind_ + kAlwaysReplayed && (view.gate.report().settled || !can_replay));
   const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
