@@ -109,17 +109,19 @@ These are frames a second, and the longest delay in ms, for scrolling with each 
 | ogv's, 4 | 7.2, 1,024 | 7.3, 1,227 | 4.3, 1,325 |
 | ours, 4 (a7f1c94) | 11.3, 897 | 16.6, 776 | 11.8, 1,066 |
 | ours, 2 (fc839cf) | 14.1, 718; 10.4, 708 | 9.6, 743 | 10.5, 860; 4.3, 1,162 |
-| ours, 3 | 15.2, 739 | 11.4, 756 | 8.7, 1,374; 11.6, 888 |
+| ours, 3 | 15.2, 739; 12.8, 838 | 11.4, 756; 13.1, 813 | 8.7, 1,374; 11.6, 888; 11.1, 1,018 |
 
-The load average moved between 17 and 41, and waiting for a core is stretched fourfold too, so the last three rows differ by little more than the noise. We kept 3.
+The load average moved between 13 and 41, and waiting for a core is stretched fourfold too, so the last three rows differ by little more than the noise. We kept 3.
 
 ## What is missed
 
 The aims were 28 frames a second on one core, and 10 within 1 s of live on a core four times slower. We have still had no idle machine.
 
-- With the whole browser on one core, WebKitGTK reached 28 in some runs and 22 to 24 in others. It needs 28 to 39 ms a picture, as the machine's
+- With the whole browser on one core, WebKitGTK reached 28 in some runs, and 22 to 26 in most. It needs 28 to 39 ms a picture, as the machine's
   load varies. With more cores for its drawing it showed 28.9 of 28.9 on film and 29.5 of 29.5 on scrolling.
-- Slowed, it missed in its first pair of runs and held in the quieter second. Only the decoding is slowed in those runs, and not the drawing.
+- Slowed, it showed 11 to 14 in five runs of six, and 8.7 in one. In three of them its worst picture was over 1 s late, by up to 0.4 s.
+  Only the decoding is slowed in those runs, and not the drawing.
+- At a load average of 42 the encoder made only 27.4 frames a second of scrolling, and Chromium showed them all.
 - WebKitGTK has no AV1 of its own that passes the trial, so its first picture has nothing to be compared with.
 
 Not tried: dav1d's threads, which need cross-origin isolation and so cannot work in most course pages, and turning off CDEF in the encoder.
