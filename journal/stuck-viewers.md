@@ -30,7 +30,7 @@ The same searches broke other checks:
 | seed | check | cause | cure |
 |---|---|---|---|
 | 8604317 | 1 | A relay heard a withdrawal and gave the seat up. An older hello, held up on another connection, then opened a new seat, and was sent a frame whose reference the viewer had lost. The viewer dropped it. | A relay remembers each withdrawal for 30 s. |
-| 8608432 | 4 | A hub that heard no encoder died before it could dismiss its relays, which carried their members to a new parent 1.9 s after the break began. | A parent's word counts only while it hears the root. |
+| 8608432, 9008998 | 4 | A hub that was cut from the encoder, either way, died before it could dismiss its relays, which carried their members to a new parent 1.9 s after the break began. | Each beacon says how long ago the root last heard that parent. |
 | 7000455 | 2 | A standby that led for a moment did not record the frames that it decoded meanwhile. No picture was wrong. | It records them all. |
 | 8308216 | 3 | After a new term, four of the five spine slots held frames that could never become common. The fifth was always newer than the slowest member. | A new term frees them, as a new leader does. |
 | 8306074 | 4 | A relay vouched for a guest, whose new counter counted it and died. The first then began to count it, with no key. | A relay that has vouched never begins to count. |
@@ -62,5 +62,6 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | about ffd30b6 | 8,600,000 | 1,158 | 4 | 3 |
 | a little before 86ca034 | 8,700,000 | 1,103 | 5 | 0 |
 | 86ca034 | 8,800,000 | 1,079 | 1 | 0 |
+| cc1dfcf | 9,000,000 | 1,082 | 1 | 1 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.

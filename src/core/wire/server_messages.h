@@ -178,6 +178,7 @@ struct Place {
   bool cut_off = false;    // the parent is not being counted itself
   bool starved = false;    // nothing of its leader reaches the parent
   Duration lag_limit{};    // how far behind anyone whom the child counts may be
+  Duration unheard{};      // since the root was last known to hear this parent
   Address spare;           // who could be the child's spare parent
   Address sibling;         // who could be that for the child's own children
   Address bridge;          // from an encoder: a relay that has a better stream than the child has
@@ -187,6 +188,7 @@ struct Place {
     io.fixed(self.depth);
     io.flags(self.cut_off, self.starved);
     io.duration(self.lag_limit);
+    io.duration(self.unheard);
     address_fields(io, self.spare);
     address_fields(io, self.sibling);
     address_fields(io, self.bridge);

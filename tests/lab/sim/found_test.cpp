@@ -90,6 +90,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"former_counter_is_not_told", Check::kMembership},
         Finding{"promoted_where_it_was_handed_over", Check::kMembership},
         Finding{"carried_over_behind_a_dead_hub", Check::kMembership},
+        Finding{"carried_over_from_an_unheard_hub", Check::kMembership},
         Finding{"old_term_keeps_the_slots", Check::kCommon},
         Finding{"member_that_owes_a_key", Check::kMembership}));
 

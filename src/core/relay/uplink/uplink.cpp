@@ -139,7 +139,7 @@ void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
   if (place_.cut_off) {
     stream_.fresh_until = kLongAgo;
   } else if (is_in_own_run(*counted_)) {
-    if (!place_.starved) counted_at_ = now;
+    counted_at_ = std::max(counted_at_, std::min(counted_->echoed_at(), now - place_.unheard));
     if (now - awaited_since_ < stream_.lag_limit) stream_.fresh_until = counted_->echoed_at() + kCutOffAfter;
   }
   if (!is_fresh(now, *counted_) || place_.starved) return;
@@ -313,7 +313,8 @@ void Uplink::on_encoders_moved() {
 }
 
 void Uplink::count_through(Instant now, Slot& slot) {
-  if (counted_ && now - std::min(counted_->echoed_at(), counted_at_) >= kSessionSilence) detach(now);
+  if (counted_ && (now - counted_->echoed_at() >= kSessionSilence || now - counted_at_ >= kParentLease))
+    detach(now);
   const bool is_move = counted_.has_value();
   if (is_failing(now)) ++failed_parents_;
   const SessionId left = stream_.session;
@@ -383,6 +384,7 @@ wire::Place Uplink::place(Instant now) const {
           .cut_off = stream_.is_cut_off(now),
           .starved = stream_.is_starved(now),
           .lag_limit = stream_.lag_limit,
+          .unheard = std::min<Duration>(now - counted_at_, kChildLease),
           .spare = place_.sibling,
           .from_root = place_.from_root};
 }

@@ -118,7 +118,7 @@ class Uplink {
   bool must_move_ = false;
   bool borrows_ = false;  // the successor is a relay that stands in for the root
   Instant attached_at_ = kLongAgo;
-  Instant counted_at_ = kLongAgo;   // when a parent last said that it was counted, and heard the root
+  Instant counted_at_ = kLongAgo;   // when the root was last known to hear it, through any parents
   Instant reported_at_ = kLongAgo;  // when the newest report that a parent has heard was sent
   Instant settling_until_ = kLongAgo;
   FrameId awaited_spine_{};
