@@ -19,7 +19,7 @@ We had guessed that leadership was at fault, since the earlier stuck viewers wer
 | 8307505, 8205847 | A viewer dialed its dead relay every 800 ms. After about 14 failed sockets Chromium delays each new one by up to 5 s. | After 1.5 s that relay takes its turn with the others. |
 | 8202881, 8303485, 8406168, 8800173 | A far viewer with 8% loss stayed on TCP, where a replay barely gains. Dead relays had spent its WebTransport budget, or a link to a dead process passed for the way back. | The first handshake to a relay that answers is free, and a new seat shows that the silence was not UDP's. |
 | 7000675 | A viewer told a far relay that it was as near as its feeder. The relay took the difference for a queue and sent nothing, so it never became the feeder. | A slow handshake is distance unless the feeder's answers are late too. |
-| 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. |
+| 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. At first they adopted each other in rings when the encoder was slow (9200382, 712 changes of parent against 310), so one that is not counted takes only those referred to it. |
 | 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s to 9 s, which allows a liar no more than before. |
 | 8706470 | The only relay with the stream was full, so nobody offered it, and it could not refuse the viewer. | The same list. |
 | 8601240 | A viewer whose relay was dead still said that it had a seat. A relay whose free seats were owed to others so put it off, with no refusal. | Only a viewer that borrows is put off. |
@@ -33,6 +33,7 @@ The same searches broke other checks:
 | 8608432, 9008998 | 4 | A hub that was cut from the encoder, either way, died before it could dismiss its relays, which carried their members to a new parent 1.9 s after the break began. | Each beacon says how long ago the root last heard that parent. |
 | 7000455 | 2 | A standby that led for a moment did not record the frames that it decoded meanwhile. No picture was wrong. | It records them all. |
 | 8308216 | 3 | After a new term, four of the five spine slots held frames that could never become common. The fifth was always newer than the slowest member. | A new term frees them, as a new leader does. |
+| 9100783, 9200436, 9205276 | 3 | A relay drops its members before the common frame is 4 s old. After a new term it took that term's first frame for the common one. | It goes by the frame that was declared. |
 | 8306074 | 4 | A relay vouched for a guest, whose new counter counted it and died. The first then began to count it, with no key. | A relay that has vouched never begins to count. |
 | 8204781 | 4 | A viewer closed the link to its former counter with no goodbye, and that relay died still counting it. | It says goodbye. |
 | 7002153 | 9 | A leader was paused as its key landed, so the key counted from the pause's end, when its votes had run on. | Each encoder tells the other when its last key counts from. |
@@ -63,5 +64,7 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | a little before 86ca034 | 8,700,000 | 1,103 | 5 | 0 |
 | 86ca034 | 8,800,000 | 1,079 | 1 | 0 |
 | cc1dfcf | 9,000,000 | 1,082 | 1 | 1 |
+| 8b65e7d | 9,100,000 | 1,075 | 3 | 1 |
+| b11327d | 9,200,000 | 1,112 | 2 | 3 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.

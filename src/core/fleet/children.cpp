@@ -92,7 +92,7 @@ Placement Children::placement_of(Instant now, const wire::Attach& attach) const 
   if (attach.role == wire::ChildRole::kSpare) return {.here = welcome_.spares && has_room};
   const bool is_rivals =
       welcome_.own_run && attach.fed_by != Run{} && !have_same_encoder(attach.fed_by, *welcome_.own_run);
-  if (!welcome_.counted || is_rivals) return {};
+  if (!welcome_.counted || is_rivals || (welcome_.only_referred && !attach.is_referred)) return {};
   if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
   return place(now, children_, attach, self_ == kRoot);
 }

@@ -32,6 +32,7 @@ class Children {
 
   struct Welcome {
     bool counted = true;
+    bool only_referred = false;  // relays that are not counted themselves could otherwise form a ring
     bool spares = true;
     bool followers = false;
     std::optional<Address> leader;  // where to send those who want to be counted

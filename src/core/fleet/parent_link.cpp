@@ -34,6 +34,7 @@ bool ParentLink::on_answer(Instant now, const Address& from, const Envelope& env
       rejection_ = answer.reason;
     } else if constexpr (std::is_same_v<Answer, wire::Referral>) {
       asked_ = answer.to;
+      attach_.is_referred = true;
       tries_left_ = kAttachesPerReferral;
       attach_due_ = now;
     } else {
@@ -87,7 +88,10 @@ void ParentLink::discard(Instant now, const wire::Piece& piece) {
 void ParentLink::poll(Instant now, const wire::Requests& requests, const wire::Progress& progress) {
   if (now < deadline()) return;
   if (!is_granted()) {
-    if (tries_left_-- <= 0) asked_ = servers_[++turn_ % servers_.size()];
+    if (tries_left_-- <= 0) {
+      asked_ = servers_[++turn_ % servers_.size()];
+      attach_.is_referred = false;
+    }
     attach_due_ = now + kAttachInterval;
     attach_.fed_by = is_starved(progress) ? Run{} : progress.run;
     attach_.is_stranded = is_starved(progress) && stamp(now) > kCutOffAfter;

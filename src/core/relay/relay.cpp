@@ -166,6 +166,7 @@ class Relay::Core final : private Uplink::Listener {
   void update_welcome(Instant now) {
     children_.set_welcome(
         {.counted = !context_.draining && uplink_.is_attached() && !uplink_.is_failing(now),
+         .only_referred = stream_.is_cut_off(now),
          .spares = !context_.draining && admission_.has_room_for_child(viewers_.seats().size()),
          .followers = !context_.draining});
   }

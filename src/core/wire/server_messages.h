@@ -25,6 +25,7 @@ struct Attach {
   ChildRole role{};
   Run fed_by;                // none if it is starved. A leader does not count a relay that its rival feeds.
   bool is_stranded = false;  // it is starved, and has been asking for a while
+  bool is_referred = false;  // another server sent it here
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.version);
@@ -34,7 +35,7 @@ struct Attach {
     io.text(self.site, kMaxNameBytes);
     io.number(self.role, ChildRole::kFollower);
     Run::fields(io, self.fed_by);
-    io.flags(self.is_stranded);
+    io.flags(self.is_stranded, self.is_referred);
   }
 };
 

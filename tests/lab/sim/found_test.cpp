@@ -91,6 +91,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"promoted_where_it_was_handed_over", Check::kMembership},
         Finding{"carried_over_behind_a_dead_hub", Check::kMembership},
         Finding{"carried_over_from_an_unheard_hub", Check::kMembership},
+        Finding{"common_frame_of_a_lost_term", Check::kCommon},
+        Finding{"detached_relays_adopt_each_other", Check::kCommon},
         Finding{"old_term_keeps_the_slots", Check::kCommon},
         Finding{"member_that_owes_a_key", Check::kMembership}));
 

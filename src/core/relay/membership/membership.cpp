@@ -1,5 +1,7 @@
 #include "core/relay/membership/membership.h"
 
+#include <utility>
+
 #include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
@@ -17,11 +19,14 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   const Epoch epoch = stream_.cache.epoch();
   const SourceTime source_now = stream_.clock.at(now);
   Spine live = stream_.cache.live_spine(stream_.stream_status.common);
-  common_age_ = live.empty() ? Duration{} : source_now - live.front()->captured;
+  // A new term may take the common frame out of the cache.
+  const FrameId common = stream_.stream_status.common;
+  if (common == FrameId{} || std::exchange(common_, common) != common)
+    common_captured_ = source_now - stream_.cache.spine_age(common, source_now);
+  common_age_ = source_now - std::min(common_captured_, live.empty() ? source_now : live.front()->captured);
   // A relay that has just started may lack the common frame, and so not know how old it is.
-  const bool is_common_young =
-      !live.empty() && common_age_ <= kOldestCommonForJoining &&
-      (live.front()->id == stream_.stream_status.common || live.front()->kind == FrameKind::kSharedKey);
+  const bool is_common_young = !live.empty() && common_age_ <= kOldestCommonForJoining &&
+                               (live.front()->id == common || live.front()->kind == FrameKind::kSharedKey);
   // A viewer forgets its confirmations of an earlier term, whose frames can no longer become common.
   std::erase_if(
       live, [&](const FrameHeader* frame) { return term_of(frame->id) < term_of(stream_.cache.newest()); });
@@ -126,6 +131,7 @@ void Membership::carry_over(std::span<Attendee* const> viewers) {
 }
 
 void Membership::end_epoch(std::span<Attendee* const> viewers) {
+  common_ = {};
   for (Attendee* viewer : viewers) demote(*viewer);
   reported_.clear();
 }

@@ -40,6 +40,8 @@ class Membership {
   const Stream& stream_;
   Recorder& recorder_;
   std::uint32_t view_ = 0;
+  FrameId common_{};
+  SourceTime common_captured_{};
   Duration common_age_{};  // at the last review
   std::vector<FrameId> reported_;
   std::map<ViewerId, Instant> lagged_at_;  // those demoted for trailing, lately
