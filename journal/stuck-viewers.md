@@ -21,7 +21,8 @@ We had guessed that leadership was at fault, since the earlier stuck viewers wer
 | 7000675 | A viewer told a far relay that it was as near as its feeder. The relay took the difference for a queue and sent nothing, so it never became the feeder. | A slow handshake is distance unless the feeder's answers are late too. |
 | 8204284 | A relay lost its session while its spare fed it, and then asked only the encoder, which it could not reach. Its viewers' requests for keys went nowhere. | It also asks the relays that it last had. At first they adopted each other in rings when the encoder was slow (9200382, 712 changes of parent against 310), so one that is not counted takes only those referred to it. |
 | 7001140 | A viewer's least term moves with the clock for 500 ms. Two new terms chased it and spent the ration, and the third waited 10 s. | New terms back off from 1 s to 9 s, which allows a liar no more than before. |
-| 8706470 | The only relay with the stream was full, so nobody offered it, and it could not refuse the viewer. | The same list. |
+| 8706470 | The only relay with the stream was full, so nobody offered it, and it could not refuse the viewer. | The same list, with the same limit. |
+| 9309268 | The leader could make no key and so no frame. A relay with no frame to give put a viewer off, until its dead feeder was given up after 10 s. | It seats the viewer, and so tells it why. |
 | 8601240 | A viewer whose relay was dead still said that it had a seat. A relay whose free seats were owed to others so put it off, with no refusal. | Only a viewer that borrows is put off. |
 | 8201194 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | A picture over 5 s old no longer does. |
 
@@ -30,7 +31,7 @@ The same searches broke other checks:
 | seed | check | cause | cure |
 |---|---|---|---|
 | 8604317 | 1 | A relay heard a withdrawal and gave the seat up. An older hello, held up on another connection, then opened a new seat, and was sent a frame whose reference the viewer had lost. The viewer dropped it. | A relay remembers each withdrawal for 30 s. |
-| 8608432, 9008998 | 4 | A hub that was cut from the encoder, either way, died before it could dismiss its relays, which carried their members to a new parent 1.9 s after the break began. | Each beacon says how long ago the root last heard that parent. |
+| 8608432, 9008998 | 4 | A hub that was cut from the encoder, either way, died before it could dismiss its relays, which carried their members to a new parent 1.9 s after the break began. | Each beacon says how long ago the root last heard that parent. This has a cost: in a tree whose site is 150 ms from the encoder, a cut of 1,300 ms now sends 17 viewers a key, where it sent 5. Up to 100 ms it sends none. |
 | 7000455 | 2 | A standby that led for a moment did not record the frames that it decoded meanwhile. No picture was wrong. | It records them all. |
 | 8308216 | 3 | After a new term, four of the five spine slots held frames that could never become common. The fifth was always newer than the slowest member. | A new term frees them, as a new leader does. |
 | 9100783, 9200436, 9205276 | 3 | A relay drops its members before the common frame is 4 s old. After a new term it took that term's first frame for the common one. | It goes by the frame that was declared. |
@@ -66,5 +67,16 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | cc1dfcf | 9,000,000 | 1,082 | 1 | 1 |
 | 8b65e7d | 9,100,000 | 1,075 | 3 | 1 |
 | b11327d | 9,200,000 | 1,112 | 2 | 3 |
+| ae3949b, 20,000 seeds | 9,300,000 | 2,169 | 3 | 0 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.
+
+## What remains
+
+The aim is missed: about 2 seeds in 10,000 still have a stuck viewer. Those that we traced are of three kinds.
+
+| kind | seeds | why it was left |
+|---|---|---|
+| The viewer's relay fails again and again, and every other is full. It is shown old pictures, and never holds a refusal. | 8404252, 8606524, 8607372, 9307753, 9313331 | A refusal that the next burst of frames takes back would pass the check, and tell the student nothing. |
+| Every relay that the viewer knows is dead or out of its reach, and the one that works was never named to it. | 8705628, 9101340 | Only a list of the whole fleet in each player would cure it. |
+| A far viewer searches for some seconds, and then needs as long again to catch up. | 7000390, 8504510 | At a round trip of 250 to 360 ms a replay barely gains on the stream. |

@@ -262,7 +262,8 @@ void ViewerConnections::take_over(Instant now, Connection& connection, Connectio
 bool ViewerConnections::is_of_use(Instant now, const wire::Hello& hello) const {
   const Stream& stream = context_.stream;
   const Confirmations& confirmed = hello.report.confirmed;
-  if (!hello.has_seat) return true;
+  // Only a seat can tell it that no key can be made.
+  if (!hello.has_seat || (hello.stalled && stream.is_stopped_by_fence(now))) return true;
   if (hello.by_choice && !is_in_same_run(stream, hello)) return false;
   const bool is_in_other_run =
       confirmed.epoch != stream.cache.epoch() || term_of(confirmed.newest) > stream.stream_status.run.term;

@@ -112,8 +112,9 @@ INSTANTIATE_TEST_SUITE_P(
                     "third_new_term_in_a_second", "detached_relay_has_a_spare",
                     "restarted_relay_waits_behind_dead_ones", "replay_falls_ever_further_behind",
                     "dead_relays_spend_the_dial_budget", "dead_requests_fill_the_table",
-                    "silent_link_is_not_the_way_back", "only_a_full_relay_has_the_stream",
-                    "dead_feeder_passes_for_working_udp", "free_seats_are_owed_to_others"));
+                    "silent_link_is_not_the_way_back", "dead_feeder_hides_a_blocked_fence",
+                    "only_a_full_relay_has_the_stream", "dead_feeder_passes_for_working_udp",
+                    "free_seats_are_owed_to_others"));
 
 }  // namespace
 }  // namespace holdfast
