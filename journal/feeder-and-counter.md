@@ -5,7 +5,7 @@ count after it, by a handover that a browser ran between two relays over two los
 in the report and four flags in the seat, and by their names 14 of the 64 scenarios that the fault search had found were of this kind. The fault search still found viewers that counted again with no key.
 The handover was also only the viewer's word, so a dropped viewer could set one bit and count again. And a move cost so much that a viewer that had failed over to a far region stayed there.
 
-**The design.** The two are now really apart (`viewer/failover/links.cpp` and `counter.cpp`).
+**The design.** The two are now really apart (`viewer/failover/feeder_choice.cpp` and `counter.cpp`).
 
 - A relay may count a viewer that it does not feed. That needed no new message: the hello of a waiting connection already holds the viewer's whole state, and is sent every 75 ms and not every second.
 - A key is earned in a *tenure*, a number that the viewer raises whenever it chooses a counter. That replaced the rules for a seat whose goodbye was lost, for a helper's key and for a handover whose target was lost.
@@ -66,7 +66,7 @@ Each change to the cores shifts the timing of every seeded scenario, so one or t
 ## False alarms on far links
 
 The split made the main job worse on real processes, and `sim` did not show it. On the whole lecture at 4609117, in three trials on an idle machine, the far viewers' worst gaps were 405, 438 and 266 ms, at 26 to 27.6 fps.
-Before the split they were 130 to 201 ms. The worst viewers had asked a spare for a seat 36 to 56 times in 100 s, and given it up as soon as it was granted. After each request the feeder's packets came about 60 ms late. We did not find out why.
+Before the split they were 130 to 201 ms. The worst viewers had asked a spare for a seat 36 to 56 times in 100 s, and given it up as soon as it was granted. After each request the feeder's packets came about 60 ms late. The cause was [a fault of the swarm](gaps-on-real-processes.md), and the rule below has since been deleted.
 
 These are trials of the lecture's 90 far viewers on 8 relays, on a busy machine, with seeds from 207.
 

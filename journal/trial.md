@@ -55,7 +55,7 @@ each viewer's memory. Pairs below ran side by side, with 300 viewers.
 
 | change | swarm CPU s, before and after |
 |---|---|
-| Ask the link for a packet's fate on receipt, when no event can start before it gets there; prefetch a packet on arrival | 21.9, 20.6 |
+| Ask the link for a packet's fate on receipt, when no event can start before it gets there ([wrong, and removed](gaps-on-real-processes.md)); prefetch a packet on arrival | 21.9, 20.6 |
 | A heap in huge pages, grown before the run | 22.2, 20.2 |
 | Prefetch all due viewers before running any, and a viewer's link during its socket's read (two pairs) | 12.2, 11.6; 14.4, 14.1 |
 | A thread for 50 viewers in place of 125 (two pairs; dropped) | 8.4, 9.9; 10.2, 12.0 |
