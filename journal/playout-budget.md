@@ -82,10 +82,92 @@ The prototype made `satellite`, `dips` and `bufferbloat` worse. Our first model 
 | `shared-radios`: 206 freezes | At 12 fps, frames in hand were spent in a burst and a long gap followed. | The 95 ms grows to 2.5 times the usual gap, up to 250. That gave 120, against 331 before the budget. |
 | a decoder of 4 fps was 1.1 s behind | It kept five overdue frames. | The reserve follows the round trip. |
 
+## Switching the older rules off
+
+The budget had left the rest of the path as it was tuned for one frame in hand, and a few scenarios were worse than in 0.3.0. `bench/simulated/figures.py --before OLD` shows both builds side by side.
+We put a switch on each of about 45 rules, and ran `sim` with seeds 1 to 4 on `dips`, `heavy-content`, `crowded-radio`, `bufferbloat`, `thin-links`, `shared-radios`, `websocket`, and the lecture cut down to its
+weak links. Each rule ran on the scenarios that it could affect. The worst gap of a run turned out to be too noisy to choose by: a rule that changed nothing else moved it by a third. So we counted the gaps over 100, 150 and 300 ms,
+and wrote two scenarios that repeat one trouble: about 200 outages of far viewers, and 180 far joiners.
+
+Four regressions had a cause that we could remove.
+
+| seen | cause | cure |
+|---|---|---|
+| `bufferbloat`: gaps of 550 to 1,180 ms after a dip | The sender took a silence at the receiver for a lost tail. A deep queue looks the same, so it was fed resends. | The rule is deleted, and probes bring the tail. The worst gaps of four seeds went from 551, 1,180, 202 and 431 ms to 170, 337, 278 and 354. |
+| far joiners: gaps of 120 to 140 ms | A replay skipped to the next spine frame, and threw away its own reserve on the way. | It skips only what lies before the reserve. No gap was over 95 ms after that, and the wait for a third frame could go. |
+| `heavy-content`: a far joiner missed check 8 | Steps of eight captures and the extra inner frames both slowed its replay. | Both are deleted. Either deletion alone cured it. |
+| WebSocket at 100 ms and 4% loss: 11 freezes, as in 0.3.0 | The delay had room for one resend by TCP. | It has room for two: 6.5 freezes, and 26.5 fps against 24.6, for 80 ms more delay. |
+
+Also deleted, because no figure moved: more parity for a replayed frame, making up for overtaken packets, a table of backlog limits (now one limit divided by the frame's level), joining a lull on a guess that the link is shared,
+holding the spine's need back at a deep queue, repeated feedback while a frame lacks pieces, and hiding what comes through a jammed link. One deletion has a price. Without the short step, fast scrolling
+costs 2.90 times a chain, against 2.73.
+
+These rules looked needless and were not.
+
+| switched off | what happened |
+|---|---|
+| leaving out inner frames while a spine frame waits | `dips` had 24 freezes against 37, but `crowded-radio` fell 3.6 s behind. A budget for the whole step failed in the same way. |
+| the wait for a missing frame; nearer references on a still screen | The lowest frame rate on `heavy-content` fell from 29.4 to 29.0 and 29.1. |
+| a lone spine frame's wait; keeping an expired frame that is past all that the viewer holds | There were 40 and 47 gaps over 100 ms in 200 far outages, against 12. The wait is now a quarter of a round trip, after any stop of 95 ms, which gives 3 to 4. |
+| the slower key for membership | A relay's death under a shared radio cost 65 freezes against 34. |
+| asking for the next key early, with the anchor's test for a queue | The first picture's p99 went from 1,022 to 1,225 ms. |
+| the spare's first window | `bufferbloat` broke check 5 eleven times in four runs. |
+| the spare's guards against a jammed link; the detector of heavy loss | Only `building-returns` showed it, with a third fewer viewers live in time. |
+| skipping to a spine frame | A decoder of 4 fps fell 1.9 s behind. |
+| taking back a failed jump; feedback after a pause in the pieces | The tests of a starved radio's fairness and of a building's bytes failed, though narrowly. |
+
+### Spreading further, which lost
+
+Rule 2 covers at most 95 ms, however many frames are in hand. In eeb6ed9 the presenter expected a hole to go on for three times as long as it had lasted, and spread its frames over that. a10ce56 takes it back.
+
+| seeds 1 and 2 | rule 2 | spread further |
+|---|---|---|
+| `heavy-content`: freezes | 4.5 | 1.5 |
+| `crowded-radio`: freezes | 181 | 137 |
+| the lecture's weak links: uneven | 0.66% | 1.73% |
+| of 400 random mixes of faults, those with a gap that breaks check 5 | 18 | 25 |
+
+The last row decided, though other changes are in it too. Frames that last longer can outlast a kill of 500 ms. The student's freeze is then shorter, but no block touches it any more, so 500 ms is owed where seconds were.
+Spreading further only while pieces are arriving avoided that, and gained nothing on `heavy-content`.
+
+### A building that returns
+
+When 200 viewers behind one link come back after 12 s, each new sender takes the building's queue of 50 ms for the path, and believes in its first rate of 20 Mbit/s. It judged the replay at 2.65 s, just over its
+limit of 2.5, and sent a key beside it. Then the last viewers got no larger a share than those who were live already.
+
+| seeds 1 to 3 | live within 5.5 s, of 200 | live within 9 s |
+|---|---|---|
+| as it was | 55 to 75 | 164 to 191 |
+| judge by the least round trip | 79 to 98 | 190 to 199 |
+| allow a replay 3.2 s | 118 to 131 | 197 to 199 |
+| **and let one that is two steps behind push half as hard again** | 129 to 150 | 200 |
+| and twice as hard | 138 to 157 | 200, but links of 1-2 Mbit/s lost 5% of their frames |
+
+### Lines and rules
+
+The count takes every `.h` and `.cpp` file of `viewer/playout`, `relay/delivery`, `repair` and `encoder/production`, except the sound's, and the same files at b9402d4 with those of the versions. Rules are named constants,
+other durations, stored instants and stored flags. Branches are `if`, `?`, `&&` and `||`.
+
+| | lines | rules | branches |
+|---|---|---|---|
+| 0.3.0 | 3,693 | 201 | 510 |
+| before this pass | 3,789 | 208 | 536 |
+| after it | 3,766 | 205 | 516 |
+| after it, less the three additions below | 3,531 | | |
+
+So the aim of fewer lines and rules than 0.3.0 is missed, by 2%. The budget and this pass took out more than they put in. But the same files gained 91 lines for leadership in the producer,
+105 for `overflow_limit` and 39 for `withdrawals`, which cure faults that 0.3.0 had.
+
 ## What is left
 
 - **A far viewer after an outage.** Its first packet takes 70 ms to arrive, and what follows the first frames takes another round trip at the gate. If the only frame that the gate admits is a slide flip, probes need 110 ms to carry it, and the net gap is 200 ms. Probing at the link's full rate would halve that, but an outage cannot be told from a link that is full.
 - **After an outage of the uplink,** the relay must first hear the viewer, which has slowed its feedback to spare the browser's congestion window. The gap is then 200 to 350 ms at 140 ms, as in 0.3.0.
 - Keeping one frame back until the link returns would lower the net gap and change nothing that a student sees, so we did not.
+- **`crowded-radio`** has more freezes than in 0.3.0, at a higher frame rate. A freeze is three times the recent mean gap, so the threshold falls as the frame rate rises, and there it lies just above the spine's period.
+  The gap at p99.9 was the same, 483 against 488 ms.
+- **`playout_ms` 64** has 0.3.0's median delay in `sim`, 68 against 65 ms on 7% of the lecture's viewers, and worst gaps of 173 to 220 ms against 161 and 192. Following the 95th percentile of lateness, and not the 90th, took the gaps over 100 ms
+  from 145 to 57 in one variant, and the median to 77. With one frame in hand the two targets pull against each other, as they did in 0.3.0.
+- **Two relays can send the same large frame** through one thin link, when a slow encode makes a viewer ask its spare. That is the worst gap of `heavy-content`. Letting the spare begin with parity, from the last block, took that scenario's freezes
+  from 4.5 to 0.5. We left it out because it is one more mechanism, and its cost in a browser's CPU is not known.
 - **The first picture** waits a round trip for the second. The gate allows no way to bring the second sooner.
 - **A short fault is judged more strictly.** A kill of 100 ms now ends before the frames in hand do, so no block touches the gap and 500 ms is owed. A lone encoder's replay can take longer than that.
