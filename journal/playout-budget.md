@@ -85,22 +85,24 @@ The prototype made `satellite`, `dips` and `bufferbloat` worse. Our first model 
 ## Switching the older rules off
 
 The budget had left the rest of the path as it was tuned for one frame in hand, and a few scenarios were worse than in 0.3.0. `bench/simulated/figures.py --before OLD` shows both builds side by side.
-We put a switch on each of about 45 rules, and ran `sim` with seeds 1 to 4 on `dips`, `heavy-content`, `crowded-radio`, `bufferbloat`, `thin-links`, `shared-radios`, `websocket`, and the lecture cut down to its
+We put a switch on each of about 45 rules, and ran `sim` with two to four seeds on `dips`, `heavy-content`, `crowded-radio`, `bufferbloat`, `thin-links`, `shared-radios`, `websocket`, and the lecture cut down to its
 weak links. Each rule ran on the scenarios that it could affect. The worst gap of a run turned out to be too noisy to choose by: a rule that changed nothing else moved it by a third. So we counted the gaps over 100, 150 and 300 ms,
 and wrote two scenarios that repeat one trouble: about 200 outages of far viewers, and 180 far joiners.
 
-Four regressions had a cause that we could remove.
+Three regressions had a cause that we could remove.
 
 | seen | cause | cure |
 |---|---|---|
 | `bufferbloat`: gaps of 550 to 1,180 ms after a dip | The sender took a silence at the receiver for a lost tail. A deep queue looks the same, so it was fed resends. | The rule is deleted, and probes bring the tail. The worst gaps of four seeds went from 551, 1,180, 202 and 431 ms to 170, 337, 278 and 354. |
-| far joiners: gaps of 120 to 140 ms | A replay skipped to the next spine frame, and threw away its own reserve on the way. | It skips only what lies before the reserve. No gap was over 95 ms after that, and the wait for a third frame could go. |
 | `heavy-content`: a far joiner missed check 8 | Steps of eight captures and the extra inner frames both slowed its replay. | Both are deleted. Either deletion alone cured it. |
 | WebSocket at 100 ms and 4% loss: 11 freezes, as in 0.3.0 | The delay had room for one resend by TCP. | It has room for two: 6.5 freezes, and 26.5 fps against 24.6, for 80 ms more delay. |
 
+With the extra frames gone and a slower replay, far joiners had gaps of 120 to 140 ms. A replay skipped to the next spine frame, and threw away its own reserve on the way. It now skips only what lies before the reserve.
+No joiner's gap was over 95 ms after that, so the wait for a third frame could go too.
+
 Also deleted, because no figure moved: more parity for a replayed frame, making up for overtaken packets, a table of backlog limits (now one limit divided by the frame's level), joining a lull on a guess that the link is shared,
-holding the spine's need back at a deep queue, repeated feedback while a frame lacks pieces, and hiding what comes through a jammed link. One deletion has a price. Without the short step, fast scrolling
-costs 2.90 times a chain, against 2.73.
+holding the spine's need back at a deep queue, repeated feedback while a frame lacks pieces, and hiding what comes through a jammed link. Three deletions have a price. Without the short step, fast scrolling
+costs 2.90 times a chain, against 2.73. Without the extra frames and the lost tail, far viewers with repeated outages have 5.8% of uneven time against 4.1%, and a lowest frame rate of 28.8 against 29.1.
 
 These rules looked needless and were not.
 
@@ -112,9 +114,9 @@ These rules looked needless and were not.
 | the slower key for membership | A relay's death under a shared radio cost 65 freezes against 34. |
 | asking for the next key early, with the anchor's test for a queue | The first picture's p99 went from 1,022 to 1,225 ms. |
 | the spare's first window | `bufferbloat` broke check 5 eleven times in four runs. |
-| the spare's guards against a jammed link; the detector of heavy loss | Only `building-returns` showed it, with a third fewer viewers live in time. |
+| the spare's guards against a jammed link | Only `building-returns` showed it, with a third fewer viewers live in time. |
 | skipping to a spine frame | A decoder of 4 fps fell 1.9 s behind. |
-| taking back a failed jump; feedback after a pause in the pieces | The tests of a starved radio's fairness and of a building's bytes failed, though narrowly. |
+| taking back a failed jump; the detector of heavy loss; feedback after a pause in the pieces | The tests of a starved radio's fairness and of a building's bytes failed, though narrowly. |
 
 ### Spreading further, which lost
 
@@ -152,14 +154,42 @@ other durations, stored instants and stored flags. Branches are `if`, `?`, `&&` 
 |---|---|---|---|
 | 0.3.0 | 3,693 | 201 | 510 |
 | before this pass | 3,789 | 208 | 536 |
-| after it | 3,766 | 205 | 516 |
-| after it, less the three additions below | 3,531 | | |
+| after it | 3,768 | 205 | 518 |
+| after it, less the three additions below | 3,533 | | |
 
 So the aim of fewer lines and rules than 0.3.0 is missed, by 2%. The budget and this pass took out more than they put in. But the same files gained 91 lines for leadership in the producer,
 105 for `overflow_limit` and 39 for `withdrawals`, which cure faults that 0.3.0 had.
 
+### On other seeds
+
+These are the worst of seeds 201 to 203, or of 201 and 202 for the large scenarios, at bd4992e. Nothing was tuned to them.
+
+| worst gap, ms; freezes | 0.3.0 | before this pass | after it |
+|---|---|---|---|
+| `lecture` | 221; 6 | 120; 0 | 149; 0 |
+| `rough-day`, raw | 311; 23 | 211; 1 | 158; 0 |
+| `rough-tree`, raw | 348; 4 | 109; 0 | 137; 0 |
+| `quarrybend`, raw | | 149; 0 | 157; 0 |
+| `bufferbloat`, the deep queue | 452; 8 | 413; 4 | 290; 3 |
+| `heavy-content` | 367; 101 | 392; 9 | 363; 11 |
+| `dips` | 375; 77 | 421; 40 | 562; 40 |
+| `lossy-encoder` | 191; 0 | 131; 0 | 257; 1 |
+| `crowded-radio` | 699; 144 | 857; 237 | 718; 199 |
+| `satellite`, geostationary | 843; 0 | 887; 8 | 1,224; 8 |
+| WebSocket at 100 ms and 4% | 533; 10 | 372; 15 | 373; 12 |
+| WebSocket at 100 ms and 8% | 831; 140 | 694; 106 | 767; 113 |
+
+The lecture and the rough days still miss their targets, and three of those four cells are worse than before. We suspected the deleted rule for a lost tail, since most of the worst gaps are on `campus_weak`.
+But 600 such viewers had 1.5 gaps over 100 ms in a run without the rule, and 2.5 with it. A worst gap is one event in 8 million frames, so two seeds cannot tell these builds apart, and the pass did not improve it.
+Covering 140 ms in place of 95 did lower those counts on weak links, and tripled the uneven time on `campus_weak`. It is the next thing to try, once check 5 has been searched with it.
+
 ## What is left
 
+- **`dips`** can break check 5. The case that we traced is a far viewer whose rate is still 2.4 Mbit/s when a slide flips, just after its queue has cleared. It happened before this pass too, on seed 3.
+- **`faults`** has a longer gap under check 5 than in 0.3.0, 410 against 307 ms, and fewer freezes. The last frame in hand is shown after a short kill of the encoder has ended, so the rest of that freeze counts in full.
+- **A flip through a lossy relay.** With a fifth of `rough-day`'s viewers, seed 201, the flip that passes the relay with 60% loss now gives raw gaps of 156 ms, where the run's worst had been 99. With 81 viewers on that relay and four seeds,
+  the older build had the worse gap, 157 against 95 ms. So we found no cause.
+- **Not traced:** the 8 freezes of the geostationary viewers, who get under 2 fps in both versions, and the 80 of `full-house`, against 64 in 0.3.0.
 - **A far viewer after an outage.** Its first packet takes 70 ms to arrive, and what follows the first frames takes another round trip at the gate. If the only frame that the gate admits is a slide flip, probes need 110 ms to carry it, and the net gap is 200 ms. Probing at the link's full rate would halve that, but an outage cannot be told from a link that is full.
 - **After an outage of the uplink,** the relay must first hear the viewer, which has slowed its feedback to spare the browser's congestion window. The gap is then 200 to 350 ms at 140 ms, as in 0.3.0.
 - Keeping one frame back until the link returns would lower the net gap and change nothing that a student sees, so we did not.
