@@ -41,6 +41,20 @@ The same searches broke other checks:
 
 One case of check 9 stays open, and no design can close it. If that pause ends after the other encoder has made its key, nobody could have known. It needs a pause that begins while a key's last packet is on its way to the first relay, and came once in 60,000 seeds (8607482).
 
+## A key that was begun in a jam
+
+In `cases/backup-upload.json` a viewer's uplink queues for half a minute. The relay begins a key, gives it up when no answer comes, and may begin the next only 2 s later. If the jam cleared meanwhile, the viewer
+replayed 24 s of the spine, which took 4.4 s where check 8 allows 4.
+
+| option | seeds of 16 that fail a check |
+|---|---|
+| as it was | 6 |
+| begin no key into a jam, if a replay is possible | 6 |
+| **a key that the relay gave up does not put off the next** | 0 |
+| both | 0 |
+
+The second was our guess, and only moved the key to just after the first picture, which check 5 forbids.
+
 ## What we tried and dropped
 
 - **A refusal whenever nothing comes for 8 s.** It would pass check 6 in every case above, and show no student a picture. It would also break `refusals: none` in any long outage of a lone encoder. We did not build it.

@@ -25,7 +25,7 @@ void CatchUp::plan(const FeedView& view, bool can_replay) {
 
 void CatchUp::give_up() {
   wants_ = {};
-  keys_.give_up();
+  keys_.forget();
 }
 
 void CatchUp::recover(const FeedView& view, bool can_replay) {
