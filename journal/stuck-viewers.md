@@ -82,6 +82,7 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | 8b65e7d | 9,100,000 | 1,075 | 3 | 1 |
 | b11327d | 9,200,000 | 1,112 | 2 | 3 |
 | ae3949b, 20,000 seeds | 9,300,000 | 2,169 | 3 | 0 |
+| efd09fd | 9,400,000 | 1,088 | 1 | 2 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.
 
@@ -94,3 +95,6 @@ The aim is missed: about 2 seeds in 10,000 still have a stuck viewer. Those that
 | The viewer's relay fails again and again, and every other is full. It is shown old pictures, and never holds a refusal. | 8404252, 8606524, 8607372, 9307753, 9313331 | A refusal that the next burst of frames takes back would pass the check, and tell the student nothing. |
 | Every relay that the viewer knows is dead or out of its reach, and the one that works was never named to it. | 8705628, 9101340 | Only a list of the whole fleet in each player would cure it. |
 | A far viewer searches for some seconds, and then needs as long again to catch up. | 7000390, 8504510 | At a round trip of 250 to 360 ms a replay barely gains on the stream. |
+
+Check 4 also fails in about 1 seed of 15,000 (9404544, 9404325). A viewer moves its count, and confirms a key for the new relay. The old one has not heard the goodbye, or has not got its report through, and is lost
+before the new one counts the viewer. So the viewer was dropped with the old relay, and its key came up to 0.4 s too early. Repeating the goodbye until it is answered would cure the first seed and not the second. We did not build it.
