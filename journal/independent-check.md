@@ -17,7 +17,8 @@ sudo ./pixels.sh                        # real AV1 in Chromium and Firefox
 
 ## Release 0.4.0 on separate hosts
 
-At 3ee61a8, **no run gave a wrong picture or left a viewer stuck, and seven of twelve scenarios miss a promise of timing or of membership.**
+The check ran twice, at 3ee61a8 and then at efd09fd after the last change to the cores, with the same scenarios, seeds and limits. **Neither round gave a wrong picture or left a viewer stuck.
+In both, the same seven of twelve scenarios miss a promise of timing, of needless keys, or that a healthy viewer is a member.** The second round is better in places and worse in others.
 
 ### Method
 
@@ -30,7 +31,8 @@ Faults were SIGKILL, SIGSTOP, SIGTERM and nftables. The viewers' links and their
 aimed at a key, and a split that should hold its packets dropped them. The clocks agreed within 5 to 7 ms, which both checkers were allowed.
 
 A probe on each host timed its own wake-ups and sent 40 echoes a second. In eleven scenarios no echo was lost or 100 ms late, and no host stood still for 40 ms. In `tall-tree` most hubs
-shared one host, which was up to 95% busy and stood still for up to 186 ms, so that run cannot tell the fleet's faults from the host's.
+shared one host, which was up to 95% busy and stood still for up to 186 ms, so neither of its runs can tell the fleet's faults from the host's.
+Two starts were repeated before any viewer had joined: the first `tall-tree`, for a fault of `host.py`, and the second round, whose start time had passed. No finished run was repeated.
 
 A reader who wrote none of the product read `judge.py` against the promises first, and changed four things:
 
@@ -42,22 +44,74 @@ A reader who wrote none of the product read `judge.py` against the promises firs
 
 `corrupt.py` damages a good run in 47 ways, and each is seen under its own rule.
 
+### The promises
+
+The cases are those of the second round, which recorded 48 million events.
+
+| promised | where | cases | at efd09fd |
+|---|---|---|---|
+| No frame is sent before its reference is confirmed. | check 1 | 50,823,046 | holds |
+| Every picture verifies, also across a change of encoder. | check 2 | 30,467,176 | holds |
+| A common frame is held by all who count. | check 3 | 576,728 | holds |
+| Stalled viewers and those of a lost relay stop counting, and the latter return through a key. A healthy viewer is a member. | check 4 | 1,914,857 | the first holds; the second has **misses 1, 3, 4 and 6** |
+| A picture comes again within 500 ms, with no key. | check 5 | 6,037,700 | **misses 1, 3 and 5** |
+| Viewers return after a long block, and nobody is stuck. | check 6 | 26,749 | holds |
+| A joiner has a picture or a refusal within J, and nobody is evicted. | check 7 | 117,506 | nobody is evicted; **misses 2 and 6** |
+| Pictures are near live and at full rate. | check 8 | 9,497,769 | holds |
+| Keys are 2 s apart, even with two leaders. | check 9 | 592 | holds |
+| Reports do not grow with the audience. | check 10 | 3,763,551 | holds |
+| A fault takes nobody's seat. | check 11 | 8,125 | holds |
+| Spares hide a server's fault, and a drain needs no key. | check 12, operations | 2,885,971 | holds; it failed in the first `tall-tree` |
+| The sound is the encoder's, in order. | player | 19,516,420 | holds |
+| Students watch 240 ms behind the capture. | README | | the picture on the screen is 258 to 261 ms old at the median |
+| A split or a lost site causes up to 0.7 holes a minute. | README | | up to 0.78 here; where spares cover, one in 14 to 60 minutes |
+| Browsers show the encoder's pixels. | presenting | 10,158 | holds |
+
 ### The runs
 
-| scenario | rules that fail, by `judge.py` | checks that fail, by `holdfast check` | worst raw gap, ms | viewers over 250 ms | holes a minute | longest hole, ms |
+Each has 225 to 420 viewers. A cell gives the first round, and then the second.
+
+| scenario | checks that fail, by `judge.py` | by `holdfast check` | worst raw gap, ms | viewers over 250 ms | holes a minute | longest hole, ms |
 |---|---|---|---|---|---|---|
-| `clean-splits` | 4, 5 | 5 | 1,238 | 9 | 0.27 | 160 |
-| `one-way-splits` | 4, 5 | 5 | 614 | 8 | 0.17 | 140 |
-| `partial-splits` | none | none | 101 | 0 | 0.12 | 100 |
-| `lost-site` | 7 | 7 | 300 | 14 | 0.56 | 200 |
-| `dark-site` | 4 | none | 418 | 2 | 0.79 | 220 |
-| `drowsy-leader` | none | none | 123 | 0 | 0.02 | 81 |
-| `empty-voters` | 5 | 5 | 1,953 | 103 | 0.47 | 1,560 |
-| `tall-tree` | 4, 5, 12 | 4, 5, 12 | 541 | 14 | 0.05 | 99 |
-| `rolling-drain` | none | none | 116 | 0 | 0.13 | 100 |
-| `packed-hall` | none | none | 4,762 | 44 | 0.18 | 4,399 |
-| `restless-class` | 5 | none | 457 | 1 | 0.09 | 627 |
-| `lone-encoder` | none | none | 3,482 | 219 | no sound | |
+| `clean-splits` | 4, 5 → 5 | 5 → 5 | 1,238 → **2,330** | 9 → 6 | 0.27 → **0.73** | 160 → 140 |
+| `one-way-splits` | 4, 5 → 4, 5 | 5 → 4, 5 | 614 → 462 | 8 → 4 | 0.17 → 0.14 | 140 → 99 |
+| `partial-splits` | none | none | 101 → 147 | 0 → 0 | 0.12 → 0.11 | 100 → 100 |
+| `lost-site` | 7 → 7 | 7 → 7 | 300 → 300 | 14 → 15 | 0.56 → 0.64 | 200 → 199 |
+| `dark-site` | 4 → 4 | none | 418 → 234 | 2 → 0 | 0.79 → 0.78 | 220 → 180 |
+| `drowsy-leader` | none | none | 123 → 98 | 0 → 0 | 0.02 → 0.02 | 81 → 59 |
+| `empty-voters` | 5 → 4, 5 | 5 → 4, 5 | 1,953 → 1,988 | 103 → 102 | 0.47 → 0.43 | 1,560 → 290 |
+| `tall-tree` | 4, 5, 12 → 4, 7 | 4, 5, 12 → 4, 7 | 541 → 432 | 14 → 6 | 0.05 → 0.05 | 99 → 120 |
+| `rolling-drain` | none | none | 116 → 112 | 0 → 0 | 0.13 → 0.07 | 100 → 99 |
+| `packed-hall`, with no seat free | none | none | 4,762 → 5,958 | 44 → 48 | 0.18 → 0.18 | 4,399 → 5,680 |
+| `restless-class` | 5 → 5 | none → 5 | 457 → 318 | 1 → 1 | 0.09 → 0.06 | 627 → 200 |
+| `lone-encoder`, down for 3 s | none | none | 3,482 → 3,673 | 219 → 219 | no sound | |
+
+`holdfast check` became stricter between the rounds. Each figure is one run, so a difference may be the luck of when a key fell.
+
+The browsers ran on one busy machine. `pixels.sh` streamed 720p slides over links of 60 ms and 5% loss, through three kills and three pauses of the leader, nine kills and three pauses
+of relays, and three splits, one of them one-way. They painted 10,259 pictures and then 10,158, and none was wrong. Chromium's are compared with FFmpeg's dav1d, and Firefox's with its own
+decode of what the encoders saved. The longest gaps were 683 and then 124 ms in Chromium, and 115 and then 275 ms in Firefox. Their sound was not judged.
+
+### What it found
+
+| # | miss | at 3ee61a8 | at efd09fd |
+|---|---|---|---|
+| 1 | When a split with two leaders heals, viewers of the losing side need a key though no block touches them (`clean-splits` at 48 s, `one-way-splits` at 36 s). | 11 gaps over 500 ms, and 26 keys | **Open, and the worst is longer.** 6 gaps, of up to 2.3 s, and 19 keys. The winner made a key at 47.98 s and took a new term at 48.13 s, so the key that these viewers needed came at 50.11 s. |
+| 2 | A site and the leader are lost, and a voter restarts. A joiner whose home is dead has no picture or refusal for 6.2 s (`lost-site`, viewer 125 at 39.7 s). In the first round it reached a live relay only after 3.4 s, and then waited for a key. | open | **Open.** Another joiner is now refused, which this scenario does not allow. |
+| 3 | Relays restart one after another, and then behind a split (`empty-voters`). | 88 gaps over 500 ms, and 2 keys. At 19 s, viewers whose relay died 2 s after two others had no seat for 1.6 s. | **Open** for the restart at 44 s, with 90 gaps and 79 keys in all. No gap at 19 s is among the worst now, and the sound goes on. One viewer is no member for 1.5 s. |
+| 4 | A viewer that a healthy relay feeds is counted by one that it can no longer reach, and is a member nowhere for about 1.5 s (`dark-site` at 53 s). It does not freeze. `holdfast check` passes this, but no block touches its stream. | open | open |
+| 5 | A viewer whose pictures have returned after a long stall or outage is then sent a key (`restless-class`). | twice | twice |
+| 6 | In the tree, declarations leave out members. The hubs' overloaded host may be the cause, and `sim` at 3ee61a8 does not show it. | also 3 gaps of up to 541 ms | also 5 late joins, when that host lost echoes |
+
+At 3ee61a8, `sim` showed misses 1 to 3 with nearly the same counts: 11 gaps, a join of 6,177 ms against 6,228, and 95 gaps. So separate hosts found no fault of their own,
+except perhaps miss 6. The second round's misses were not replayed in `sim`, and only miss 1 was traced again.
+
+Between the rounds, at db8e79d, 279 of 2,500 fresh seeds of the fault search failed some check, and `judge.py` judged those 279 too. None broke checks 1, 2, 3, 9 or 10. **Three had a stuck viewer,** by both
+checkers: 26500199 until the run's end, behind two one-way splits of 68 relays, and 26500429 and 26502552 for just over 10 s. They were not run again at efd09fd.
+`judge.py` raised two kinds of false alarm there. It ordered two epochs' runs by when the epochs began, which is mended. It also takes a relay whose reports are lost for 1.9 s as lost, even if its session
+lives on (26502987), which is not.
+
+**Not covered.** The full 3,000 viewers, clock steps, a host's loss of power, a leader paused just after a key, and 1440p in the browsers. Both checkers trust the nodes to record what they do.
 
 ## Release 0.4.0 on one machine, earlier
 
