@@ -9,6 +9,51 @@ encoder link, and a tree that hung a whole site under one relay.
 
 ## 0.4.0 against the baseline and 0.3.0
 
+These are runs of `holdfast trial scenarios/lecture.json` on an idle VM with 32 vCPUs of AMD EPYC. 0.3.0 (b9402d4) and efd09fd alternated on seeds 221 to 223, which nobody had used, and efd09fd's checker judged both.
+They are all the runs that we made. All twelve checks held in each, and the ratios are of the medians.
+
+0.3.0's swarm had [a fault in the order of packets](gaps-on-real-processes.md#the-cause-was-the-swarm), which lengthened far viewers' gaps. We switched it off by making the branch on `fate_is_known` in
+`src/swarm/webtransport_connection.cpp` never run. The baseline was not run again. Its figures are from seeds 91 to 93 on another such VM, and were made with the faulty swarm, so the ratios to it may flatter 0.4.0.
+
+| figure | baseline | 0.3.0 | efd09fd | over the baseline | over 0.3.0 | target |
+|---|---|---|---|---|---|---|
+| worst net gap, ms | 325, 261, 235 | 238, 234, 233 | 147, 193, 129 | 0.56 | 0.63 | 130, missed in two runs |
+| worst raw gap, ms | | 238, 234, 233 | 147, 193, 129 | | 0.63 | |
+| net gap p99.9, ms | | 130, 130, 116 | 51, 51, 51 | | 0.39 | |
+| viewers with a raw gap over 150 ms | | 707, 798, 109 | 0, 1, 0 | | 0 | |
+| freezes | 41, 29, 22 | 48, 49, 7 | 0, 0, 0 | 0 | 0 | 0, met |
+| uneven share, % | | 6.36, 6.42, 6.55 | 0.50, 0.50, 0.47 | | 0.08 | half of 0.3.0's, met |
+| delay p50, ms | 78, 76, 77 | 77, 75, 73 | 240, 240, 240 | 3.12 | 3.21 | 250, met |
+| delay p99, ms | 326, 337, 337 | 270, 247, 251 | 427, 414, 427 | 1.27 | 1.70 | 420, missed in two runs |
+| age p99, ms | | 301, 273, 278 | 446, 434, 446 | | 1.61 | 440, missed in two runs |
+| first picture p99, ms | 832, 863, 871 | 909, 876, 923 | 999, 996, 991 | 1.15 | 1.10 | 1,000, met with no margin |
+| lowest fps | 28.9, 29.0, 28.9 | 29.3, 29.5, 29.4 | 29.8, 29.7, 29.7 | 1.03 | 1.01 | 29.5, met |
+| bytes | 1.68, 1.68, 1.69 | 1.661, 1.662, 1.664 | 1.686, 1.685, 1.688 | 1.00 | 1.01 | 1.70, met |
+| GB between servers | | not recorded | 2.558, 2.530, 2.536 | | | 2.5, missed |
+| relay CPU, s | 413, 362, 386 | 467, 447, 456 | 425, 432, 417 | 1.10 | 0.93 | |
+
+We kept the two longest gaps of each run, and three of efd09fd's six were over 130 ms. On seed 221 a viewer on weak Wi-Fi had 147 ms at 48 s, long after it had joined. On seed 222 one had 193 ms at 12 s, and a far viewer had 142 ms at 76 s. Those two fell
+in or just after a wave of joins, between frames that are four captures apart, so we think that they are [a joiner's first seconds](gaps-on-real-processes.md#what-is-left). We traced none of the three.
+The far viewers, who are 3% of the class, set the delay and the age at p99. No other class had a delay p99 over 311 ms.
+
+The swarm was 26 to 39 ms late at worst in each run. In 0.3.0's first run the host kept the VM's CPUs waiting for 55 s in all, against under 3 s in the other five.
+
+### What the manual's tables measured
+
+| in `docs/performance.md` | commit |
+|---|---|
+| the lecture in `trial` | efd09fd |
+| `rough-day` and `quarrybend` in `trial` | 4f30f52 |
+| `rough-tree` in `trial` | between 439a576 and 4f30f52 |
+| the tables from `sim` | about bd4992e |
+| the `trial` with `playout_ms` 64 | 84ad04e, with the faulty swarm |
+
+`docs/webrtc.md` has the figures of 4dceb5b.
+
+## Earlier trials, with the faulty swarm
+
+Every trial in this section was made with the faulty swarm, on both sides. They overstate the gaps and freezes of far viewers, and understate their frame rate.
+
 These are runs of `holdfast trial scenarios/lecture.json` on an idle VM with 32 vCPUs of AMD EPYC. 0.3.0 (b9402d4) and 84ad04e alternated on seeds 204 to 206, and 84ad04e's checker judged both.
 2f64c8c, which brought [the playout budget](playout-budget.md), had alternated with 0.3.0 on seeds 201 to 203. There 0.3.0 had worst gaps of 292, 222 and 327 ms, and 36, 17 and 12 freezes.
 The baseline was not run again: its figures are from seeds 91 to 93 on another such VM. All checks held in every run, and the ratios are of the medians.
@@ -31,7 +76,7 @@ The baseline was not run again: its figures are from seeds 91 to 93 on another s
 
 **Far viewers got worse between 2f64c8c and 84ad04e, and only on real processes.** Every other class kept 29.9 frames a second and gaps of at most 133 ms. Single far viewers were bad for seconds with no outage:
 on seed 204, viewer 2931 had gaps of 209 and 217 ms at 34 and 36 s, each between frames that are two captures apart. In `sim` that class has 95 ms and 29.8 frames a second. We then ran `lecture-fifth.json` in `trial` with only its wired viewers and 90 far ones, on a busy machine.
-That puts the loss at 84ad04e, where the feed began to move freely, and it is still there after 7b99c71. We did not trace the mechanism.
+That puts the loss at 84ad04e, where the feed began to move freely, and it is still there after 7b99c71. The cause turned out to be [the swarm's fault](gaps-on-real-processes.md#the-cause-was-the-swarm).
 
 | commit | seeds | far viewers' worst gap, ms | freezes | lowest fps |
 |---|---|---|---|---|
@@ -40,10 +85,7 @@ That puts the loss at 84ad04e, where the feed began to move freely, and it is st
 | 84ad04e | 207 | 232 | 1 | 27.7 |
 | 4609117 | 207, 208 | 343, 195 | 7, 1 | 26.1, 27.6 |
 
-`docs/performance.md` has the figures of 84ad04e, and `docs/webrtc.md` those of 4dceb5b. The cores changed again up to 7b99c71, in the far viewer's delay, the key of a moving seat and the count of a moving relay.
-Those changes are not in these figures. After them, the first 78 s of `quarrybend` with seed 202 still refused 52 joiners at the takeover.
-
-### Every simulated scenario
+## Every simulated scenario, at 84ad04e
 
 `bench/simulated/figures.py --before` prints these. They are for 84ad04e, with 0.3.0 in brackets, and each cell is the worst of its table's seeds. 0.3.0 cannot seat `quarrybend`, and fails check 4 on `rough-tree` with seed 201.
 
@@ -117,7 +159,7 @@ These got worse in gaps, freezes or frame rate. We traced none of them.
 ## The baseline's report
 
 `holdfast trial scenarios/lecture.json`, seed 1, on 32 vCPUs of AMD EPYC that other trials were using too, so its gaps and delays are worse than
-on an idle machine. These are all the fields that the promises define, rounded.
+on an idle machine. It was made with the faulty swarm. These are all the fields that the promises define, rounded.
 
 ```json
 {

@@ -63,7 +63,7 @@ These are pairs of trials, in turn, on the same machine and on new seeds. 0.3.0'
 | `rough-day`, 213 | 464, 151 | 55, 0 | 7.0%, 0.4% | 896, 1,007 | none, none |
 | `quarrybend`, 214 | 4,285, 169 | 251, 0 | 6.9%, 0.4% | 1,049, 1,013 | 7 and 12, none |
 
-The lecture had worst gaps of 102, 121, 134 and 195 ms in four runs, as the cores changed between 439a576 and 4f30f52. Only the last is of today's code.
+The lecture had worst gaps of 102, 121, 134 and 195 ms in four runs, as the cores changed between 439a576 and 4f30f52. [The baseline](baseline.md#040-against-the-baseline-and-030) has three later pairs, with efd09fd.
 
 ## What is left
 
