@@ -83,6 +83,7 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | b11327d | 9,200,000 | 1,112 | 2 | 3 |
 | ae3949b, 20,000 seeds | 9,300,000 | 2,169 | 3 | 0 |
 | efd09fd | 9,400,000 | 1,088 | 1 | 2 |
+| efd09fd, 100,000 seeds | 10,000,000 | 10,676 | 19 | 3 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.
 
@@ -96,5 +97,15 @@ The aim is missed: about 2 seeds in 10,000 still have a stuck viewer. Those that
 | Every relay that the viewer knows is dead or out of its reach, and the one that works was never named to it. | 8705628, 9101340 | Only a list of the whole fleet in each player would cure it. |
 | A far viewer searches for some seconds, and then needs as long again to catch up. | 7000390, 8504510 | At a round trip of 250 to 360 ms a replay barely gains on the stream. |
 
-Check 4 also fails in about 1 seed of 15,000 (9404544, 9404325). A viewer moves its count, and confirms a key for the new relay. The old one has not heard the goodbye, or has not got its report through, and is lost
+Check 4 failed in 3 of the 110,000 seeds of the last two rows, and we traced two of them (9404544, 9404325). A viewer moves its count, and confirms a key for the new relay. The old one has not heard the goodbye, or has not got its report through, and is lost
 before the new one counts the viewer. So the viewer was dropped with the old relay, and its key came up to 0.4 s too early. Repeating the goodbye until it is answered would cure the first seed and not the second. We did not build it.
+
+The search of 100,000 seeds came after the last change to the cores, so nothing that it found is cured. Of its 19 stuck seeds, none was traced. In 17 the first such viewer is on a `far` or `home_weak` link, and the longest reported wait is 21 s.
+No seed of it showed a wrong picture. These are its other failures that are not about a gap or a join:
+
+| rule | seeds | what we know |
+|---|---|---|
+| `common.unconfirmed` | 10059922 | The message is misleading: the relay had sent the report. After three kills of the encoder and a partition, citations of 78 relays ran more than 16 deep, which is as far as the checker follows them. With that limit at 128 the rule holds. We left the limit, because so deep a tree is itself a fault, and we do not know how it formed. |
+| `common.age` | 10040774 | The newest common frame grew 4,057 ms old while the only encoder was killed every 1.8 s and cut off in between. Not traced further. |
+| `membership.no_key` | 10022820 | It has the same message as the race above. Not traced. |
+| `return.leaders` | 10029783, 10005232 | The lead changed two or three times while no fault began or ended. Not traced. |
