@@ -38,15 +38,34 @@ The far viewers, who are 3% of the class, set the delay and the age at p99. No o
 
 The swarm was 26 to 39 ms late at worst in each run. In 0.3.0's first run the host kept the VM's CPUs waiting for 55 s in all, against under 3 s in the other five.
 
+### The rough days, and the shortest delay
+
+These six trials of efd09fd ran in this order on a second such VM, and all twelve checks held in each. 0.3.0 was not run beside them. This VM's host was busier, so the table says how long it kept the CPUs waiting.
+
+| scenario | seed | worst raw gap, ms | freezes | uneven, % | delay p50, p99, ms | first picture p99, ms | lowest fps | the swarm's worst lateness, ms | CPUs kept waiting, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `lecture`, `playout_ms` 64 | 221 | 420 | 2,008 | 5.19 | 81, 421 | 1,011 | 29.6 | 215 | 64 |
+| `quarrybend` | 224 | 189 | 1 | 0.55 | 240, 422 | 1,149 | 29.7 | 85 | 38 |
+| `lecture`, `playout_ms` 64 | 222 | 318 | 247 | 4.89 | 80, 405 | 1,002 | 29.4 | 73 | 26 |
+| `rough-day` | 225 | 139 | 0 | 0.40 | 240, 403 | 982 | 29.8 | 42 | 19 |
+| `lecture`, `playout_ms` 64 | 223 | 215 | 21 | 4.66 | 78, 422 | 996 | 29.6 | 27 | 7 |
+| `quarrybend` | 226 | 132 | 0 | 0.44 | 240, 408 | 1,088 | 29.7 | 29 | 5 |
+
+The rough days meet their targets of 150 ms and no freeze in two runs of three. On seed 224 two viewers on weak Wi-Fi had 189 and 158 ms. Neither gap was at the swarm's worst moment, and we did not trace them.
+No failover took over 97 ms, and nobody was refused. [Earlier pairs with 0.3.0](gaps-on-real-processes.md#against-030) had 151 and 169 ms at 4f30f52.
+
+With `playout_ms` 64 the target was 0.3.0's median delay and no worse a gap, and it is missed. The median is 4 to 5 ms above 0.3.0's on the same seeds, and the worst gap is longer on two seeds of three.
+On those two it came at 30 s, just when the swarm was at its latest. So the rig may be the cause, but we have no quiet run of those seeds to show it.
+
 ### What the manual's tables measured
 
 | in `docs/performance.md` | commit |
 |---|---|
 | the lecture in `trial` | efd09fd |
-| `rough-day` and `quarrybend` in `trial` | 4f30f52 |
-| `rough-tree` in `trial` | between 439a576 and 4f30f52 |
+| `rough-day`, `quarrybend` and `playout_ms` 64 in `trial` | efd09fd |
+| `rough-tree` in `trial` | [an earlier commit](gaps-on-real-processes.md#what-is-left), which was not recorded |
+| the holes in the sound of `rough-day` in `trial` | an earlier commit, with the faulty swarm |
 | the tables from `sim` | about bd4992e |
-| the `trial` with `playout_ms` 64 | 84ad04e, with the faulty swarm |
 
 `docs/webrtc.md` has the figures of 4dceb5b.
 
