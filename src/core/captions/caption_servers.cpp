@@ -20,17 +20,15 @@ ByteView outside_sessions(ByteView datagram) {
   return envelope && envelope->session == SessionId{} ? envelope->message : ByteView{};
 }
 
-void send(ServerPort& port, const Address& to, const auto& message) {
-  send_in_session(port, to, {}, wire::write(message).view());
-}
-
 }  // namespace
 
 bool EncoderCaptions::on_server_message(Instant now, const Address& from, ByteView datagram) {
   const ByteView message = outside_sessions(datagram);
-  const auto on_posts = [&](const wire::Captions& posts) { send(port_, from, log_.take(now, posts)); };
+  const auto on_posts = [&](const wire::Captions& posts) {
+    send_message(port_, from, {}, log_.take(now, posts));
+  };
   const auto on_request = [&](const wire::CaptionRequest& request) {
-    for (const wire::Captions& captions : log_.answer(now, request)) send(port_, from, captions);
+    for (const wire::Captions& captions : log_.answer(now, request)) send_message(port_, from, {}, captions);
   };
   return wire::dispatch<wire::Captions>(message, on_posts) ||
          wire::dispatch<wire::CaptionRequest>(message, on_request);
@@ -38,7 +36,7 @@ bool EncoderCaptions::on_server_message(Instant now, const Address& from, ByteVi
 
 void EncoderCaptions::announce(Instant now, std::span<const Address> children) {
   if (const std::optional<wire::Captions> captions = log_.announce(now)) {
-    for (const Address& child : children) send(port_, child, *captions);
+    for (const Address& child : children) send_message(port_, child, {}, *captions);
   }
 }
 
@@ -57,7 +55,7 @@ bool RelayCaptions::on_server_message(Instant now, const Address& from, ByteView
       host_.send_upward(from, wire::write(place).view());
   };
   const auto on_request = [&](const wire::CaptionRequest& request) {
-    for (const wire::Captions& captions : log_.answer(now, request)) send(host_, from, captions);
+    for (const wire::Captions& captions : log_.answer(now, request)) send_message(host_, from, {}, captions);
     const std::uint64_t encoder = request.log - posts_.id();
     if (encoder >= deliveries_.size()) return;
     Delivery& delivery = deliveries_.at(encoder);

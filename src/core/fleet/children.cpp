@@ -78,7 +78,7 @@ std::vector<Address> Children::relay_addresses() const {
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
   const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
   const auto answer = [&](const auto& /*message*/) {
-    send_in_session(port_, from, envelope.session, wire::write(dismissal).view());
+    send_message(port_, from, envelope.session, dismissal);
   };
   wire::dispatch<wire::Report>(envelope.message, answer);
   // A relay's receipt may be from an encoder, to which it may send only so much.
@@ -104,7 +104,7 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
   }
   if (attach.role == wire::ChildRole::kFollower && !follower_grants_.try_spend(now, 1)) return;
   const auto refer = [&](const Address& to) {
-    send_in_session(port_, from, {}, wire::write(wire::Referral{.nonce = attach.nonce, .to = to}).view());
+    send_message(port_, from, {}, wire::Referral{.nonce = attach.nonce, .to = to});
   };
   if (attach.role == wire::ChildRole::kCounted && welcome_.leader) {
     refer(attach.is_stranded && welcome_.bridge.port != 0 ? welcome_.bridge : *welcome_.leader);
@@ -140,7 +140,7 @@ void Children::note_sent_to(const Child& child, std::size_t bytes) {
 }
 
 void Children::reject(const Address& to, std::uint64_t nonce, RefusalReason reason) {
-  send_in_session(port_, to, {}, wire::write(wire::Rejection{.nonce = nonce, .reason = reason}).view());
+  send_message(port_, to, {}, wire::Rejection{.nonce = nonce, .reason = reason});
 }
 
 void Children::on_frame(const SharedFrame& frame) {
@@ -231,7 +231,7 @@ Instant Children::deadline_of(const Child& child) const {
 void Children::dismiss(const Child& child) {
   recorder_.record(
       {.kind = EventKind::kSessionEnded, .relay = child.attach().relay, .session = child.session()});
-  send_in_session(port_, child.address(), child.session(), wire::write(wire::Dismissal{}).view());
+  send_message(port_, child.address(), child.session(), wire::Dismissal{});
   std::erase_if(children_, [&](const auto& each) { return each.get() == &child; });
 }
 

@@ -29,4 +29,8 @@ inline void send_in_session(ServerPort& port, const Address& to, SessionId sessi
   port.send_to_server(to, writer.view(), body);
 }
 
+void send_message(ServerPort& port, const Address& to, SessionId session, const auto& message) {
+  send_in_session(port, to, session, wire::write(message).view());
+}
+
 }  // namespace holdfast::inline core

@@ -127,8 +127,7 @@ bool HeartbeatCollector::answer(Instant now, const Address& from, Sender& sender
   const wire::ReplyEcho& echo = heartbeat.echo;
   const bool is_echo_ours = echo.encoder.life == life_;
   const bool is_taken = is_same_life || (is_echo_ours && began_at_ + echo.encoder.uptime > sender.heard_at);
-  send_in_session(port_, from, {},
-                  wire::write(wire::HeartbeatReply{heartbeat.stamp, to_second, is_taken, stamp(now)}).view());
+  send_message(port_, from, {}, wire::HeartbeatReply{heartbeat.stamp, to_second, is_taken, stamp(now)});
   if (!is_taken) return false;
   if (!is_same_life) sender.gauge = {};
   sender.newest = heartbeat.stamp;
@@ -212,7 +211,7 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .common_age = status.common_age,
                                            .made = made_by(status),
                                            .admin = admin_address_};
-    send_in_session(port_, *peer, SessionId{}, wire::write(heartbeat).view());
+    send_message(port_, *peer, SessionId{}, heartbeat);
   }
   const std::scoped_lock lock(mutex_);
   news_.awake_at = now;

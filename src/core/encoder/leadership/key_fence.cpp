@@ -57,8 +57,7 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   std::erase_if(electorates_, [&](const auto& each) { return each.second < now - kPeerSilence; });
   if (vote_request.voters != config_.voters) electorates_[vote_request.voters] = now;
   if (vote_request.wants_vote && led_ == Run{} && own_vote_.consent(now, vote_request.life)) {
-    send_in_session(port_, from, {},
-                    wire::write(wire::KeyConsent{vote_request.life, vote_request.stamp}).view());
+    send_message(port_, from, {}, wire::KeyConsent{vote_request.life, vote_request.stamp});
   }
 }
 
@@ -103,7 +102,7 @@ void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote
                                        .key_wait = limiter_.own_wait(now),
                                        .wants_vote = wants_vote,
                                        .voters = config_.voters};
-  send_in_session(port_, to, {}, wire::write(vote_request).view());
+  send_message(port_, to, {}, vote_request);
 }
 
 bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
