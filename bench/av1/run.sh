@@ -10,5 +10,5 @@ for clip in "$1"/*.ts; do
   echo "== $(basename "$clip" .ts)"
   taskset -c "${CORES:-0-3}" "$build/av1_bytes_bench" "$clip" "${clip%.ts}.mkv" "${MAX_MBPS:-3.2}"
   ffmpeg -nostdin -v error -y -stream_loop 2 -i "$clip" -c copy "$work/long.mkv"
-  taskset -c "${CORES:-0-3}" "$build/av1_live_bench" "$work/long.mkv"
+  taskset -c "${CORES:-0-3}" "$build/av1_live_bench" "$work/long.mkv" "${MAX_MBPS:-3.2}"
 done
