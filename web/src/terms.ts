@@ -11,6 +11,7 @@ export const viewerStates = [
   "tooSlow",
   "ended",
   "outdated",
+  "stranded",
 ] as const;
 export const refusalReasons = [
   "version",

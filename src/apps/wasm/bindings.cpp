@@ -29,7 +29,7 @@ namespace holdfast::inline apps {
 namespace {
 
 // web/src/terms.ts lists these enumerations by position.
-static_assert(raw(ViewerState::kOutdated) == 8 && raw(RefusalReason::kUnavailable) == 5 &&
+static_assert(raw(ViewerState::kStranded) == 9 && raw(RefusalReason::kUnavailable) == 5 &&
               raw(FrameKind::kJoinKey) == 4 && raw(Carrier::kWebSocket) == 1 && raw(CodecId::kAv1) == 1);
 
 Instant to_instant(double ms) {

@@ -151,7 +151,9 @@ void Seat::notify(Instant now) {
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
   const bool is_looking = notice.leave || gate().report().wants_offers;
-  if (now >= offered_at_ + (is_looking ? kNoticeInterval : kOffersInterval)) {
+  // A new viewer knows few relays, and is stuck for good if it loses them all.
+  if (now >=
+      offered_at_ + (is_looking ? kNoticeInterval : std::min((now - admitted_at_) / 4, kOffersInterval))) {
     offered_at_ = now;
     notice.offers = offers();
   }

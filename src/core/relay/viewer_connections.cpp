@@ -201,7 +201,8 @@ void ViewerConnections::acknowledge_wait(Instant now, Connection& connection, co
   reservations.on_viewer_heard(now);
   if (connection.pass != SeatPass{}) {
     if (hello.has_seat && !hello.stalled) reservations.remove(connection.pass.holder);
-    if (!hello.has_seat) reservations.on_waiting(now, connection.pass.holder, connection.id, hello.has_seat);
+    if (!hello.has_seat || (hello.stalled && !hello.borrows && is_of_use(now, hello)))
+      reservations.on_waiting(now, connection.pass.holder, connection.id, hello.has_seat);
   }
   wire::WaitAck ack = standing(now, hello);
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};

@@ -273,6 +273,7 @@ class Viewer::Core {
       }
       if (link->seat.notice.too_slow && now - link->heard_at < kStalePicture) return ViewerState::kTooSlow;
     }
+    if (links_.is_stranded()) return ViewerState::kStranded;
     if (is_fresh && playout_.counts().delay < 2 * kStalePicture) return ViewerState::kLive;
     return has_watched && !is_fresh ? ViewerState::kReconnecting : ViewerState::kJoining;
   }

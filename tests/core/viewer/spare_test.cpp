@@ -33,6 +33,24 @@ TEST_F(Spare, HidesALostRelayAndEarnsMembershipWithOneKey) {
   EXPECT_TRUE(status().has_spare);
 }
 
+TEST_F(Spare, ThatIsFullIsNamedUntilAFailingRelayGivesALivePicture) {
+  start(2, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  bool is_slow = true;
+  edit = [&](Packet& packet) {
+    if (!is_slow || packet.from != 1 || packet.bytes[0] != wire::Piece::kType) return true;
+    fleet.send(packet, 1100ms);
+    return false;
+  };
+  fleet.run(9s);
+  EXPECT_EQ(status().state, ViewerState::kStranded);
+  EXPECT_EQ(count(EventKind::kRefused), 1U);
+  is_slow = false;
+  fleet.run(5s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+}
+
 TEST_F(Spare, HidesARelayThatNoLongerHearsTheViewer) {
   start(3);
   deaf = {1};

@@ -94,6 +94,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"common_frame_of_a_lost_term", Check::kCommon},
         Finding{"detached_relays_adopt_each_other", Check::kCommon},
         Finding{"old_term_keeps_the_slots", Check::kCommon},
+        Finding{"former_counter_hears_late", Check::kMembership},
+        Finding{"common_frame_ages_across_restarts", Check::kCommon},
         Finding{"member_that_owes_a_key", Check::kMembership}));
 
 class OnceStuck : public testing::TestWithParam<const char*> {};
@@ -114,7 +116,10 @@ INSTANTIATE_TEST_SUITE_P(
                     "dead_relays_spend_the_dial_budget", "dead_requests_fill_the_table",
                     "silent_link_is_not_the_way_back", "dead_feeder_hides_a_blocked_fence",
                     "only_a_full_relay_has_the_stream", "dead_feeder_passes_for_working_udp",
-                    "free_seats_are_owed_to_others"));
+                    "free_seats_are_owed_to_others", "flapping_relay_in_a_full_fleet",
+                    "lossy_relay_in_a_full_fleet", "two_starved_relays_take_turns",
+                    "dead_relays_are_tried_by_each_carrier", "young_viewer_knows_few_relays",
+                    "key_grows_old_on_its_way"));
 
 }  // namespace
 }  // namespace holdfast

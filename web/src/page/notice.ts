@@ -92,6 +92,12 @@ export const wordings: Record<PlayerState, Wording> = {
   ],
   ended: ["over", "Ended", "The lecture has ended", "You can close this page."],
   full: ["idle", "Full", "The lecture is full", `${keepOpen} you will be let in when there is room.`],
+  stranded: [
+    "warn",
+    "No other server",
+    "The picture is late, and the other servers are full",
+    `Your server may be failing. ${keepOpen} you will be moved when there is room.`,
+  ],
   unavailable: [
     "trouble",
     "Waiting",
@@ -160,7 +166,7 @@ export const wordings: Record<PlayerState, Wording> = {
 
 /** Whether pictures arrive in that state, however late. */
 export function isPlaying(state: PlayerState): boolean {
-  return state === "live" || state === "tooSlow" || state === "slowDevice";
+  return ["live", "tooSlow", "slowDevice", "stranded"].includes(state);
 }
 
 export class Notice {

@@ -88,8 +88,7 @@ bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime 
     return false;
   }
   if (!viewer.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= stream_.lag_limit;
-  if (stream_.stream_status.source == SourceState::kLive && common_age_ > kOldestCommonForMembers)
-    return false;
+  if (common_age_ > kOldestCommonForMembers) return false;
   return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) {
     return now - frame->captured > stream_.lag_limit && !is_reported(frame->id) &&
            !gate.holds(epoch, frame->id);

@@ -24,8 +24,11 @@ class Counter {
 
   void describe(const Link& link, wire::ViewerReport& report) const;
   [[nodiscard]] bool is_at(const Link& link) const { return current_.is_at(link); }
-  // Whether that relay must hear the viewer's confirmations, even if it sends no frames.
-  [[nodiscard]] bool needs(const Link& link) const { return current_.is_at(link) || drained_.is_at(link); }
+  // Whether that relay must hear from the viewer, even if it sends no frames. A former counter must hear that
+  // it is one, or it could be lost while it still counts the viewer.
+  [[nodiscard]] bool needs(const Link& link) const {
+    return link.counts_viewer || current_.is_at(link) || drained_.is_at(link);
+  }
   [[nodiscard]] bool is_member() const { return current_.standing.member || drained_.standing.member; }
   [[nodiscard]] bool is_keyed() const { return current_.standing.keyed; }
 

@@ -139,7 +139,9 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
   const bool spares_budget = carrier == kWebTransport && config_.has_websocket && works(now, kWebTransport);
   const auto turn = [&](const ContactBook::Entry& entry) -> std::optional<ContactBook::Turn> {
     if (is_linked(now, entry.contact, carrier)) return std::nullopt;
-    Instant tried_at = entry.dialed_at.at(raw(carrier));
+    // Once both carriers have failed, the relay is more likely at fault than either.
+    Instant tried_at =
+        search_.count > 1 ? std::ranges::max(entry.dialed_at) : entry.dialed_at.at(raw(carrier));
     for (const Link& link : links_.all()) {
       if (!is_same_relay(link.contact, entry.contact)) continue;
       if (link.state == State::kDialing) {

@@ -134,9 +134,10 @@ struct Link {
   Instant unanswered_since = kNever;
   Instant next_hello_at = kLongAgo;
   Instant refused_at = kLongAgo;
-  bool is_ready = true;    // by the relay's word, until it says otherwise
-  bool is_probed = false;  // a message of full size has come
-  bool is_timed = false;   // its round trip is no longer a guess
+  bool is_ready = true;        // by the relay's word, until it says otherwise
+  bool counts_viewer = false;  // by the same
+  bool is_probed = false;      // a message of full size has come
+  bool is_timed = false;       // its round trip is no longer a guess
 
   Seating seat;
 };

@@ -68,6 +68,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   link.on_answer(now);
   link.site = ack.site;
   link.is_ready = ack.ready;
+  link.counts_viewer = ack.member;
   link.is_probed = link.is_probed || !ack.padding.empty() || link.carrier == Carrier::kWebSocket;
   counter_.on_wait_ack(now, link, ack);
   link.next_hello_at = counter_.needs(link) ? link.hello_at + kCounterPing : now + kPing;
@@ -91,6 +92,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (is_idle) link.seat.fed_at = now;
   if (notice.source != SourceState::kLive || notice.starved) link.seat.on_passage(now);
   link.site = notice.site;
+  link.counts_viewer = notice.member;
   if (home_site_ == 0) home_site_ = notice.site;
   for (const wire::Offer& offer : std::views::reverse(notice.offers))
     dialer_.contacts().add(now, offer.contact, offer.location.site);
@@ -200,6 +202,11 @@ void Links::poll(Instant now) {
   });
 
   const Need before = std::exchange(need_, find_need(now));
+  // Its spares hold a seat for it while it has lost its own, so they hear at once of either change.
+  for (Link& link : set_.all()) {
+    if (link.state == State::kWaiting && need_ != before)
+      link.next_hello_at = std::min(link.next_hello_at, link.hello_at + Link::kStall);
+  }
   if (need_ == Need::kNothing) {
     refusals_.forget_pending();
     choice_.ask_preferred(now);
@@ -233,6 +240,10 @@ Links::Need Links::find_need(Instant now) {
 
 void Links::begin_search(Instant now) {
   refusals_.on_search(now);
+  // A seat that brought nothing has not ended the last search, or two starved relays could keep it for ever.
+  const std::uint64_t verified = playout_.counts().verified;
+  if (std::exchange(verified_at_search_, verified) == verified && need_ == Need::kFrames && verified > 0)
+    return;
   const bool has_other = set_.any(
       [&](const Link& link) { return !set_.is_at_feeder(link) && link.answers(now) && link.is_ready; });
   // If a second relay does no better, the fault is likely the viewer's own link or the encoder, and brief.

@@ -37,6 +37,7 @@ class Links {
   [[nodiscard]] bool is_member() const { return counter_.is_member(); }
   [[nodiscard]] bool has_spare() const { return spares_.count() > 0; }
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return refusals_.answer(); }
+  [[nodiscard]] bool is_stranded() const { return refusals_.is_stranded(); }
   [[nodiscard]] SeatPass pass() const { return pass_; }
   [[nodiscard]] Instant retry_at() const { return refusals_.retry_at(); }
 
@@ -68,6 +69,7 @@ class Links {
 
   Need need_ = Need::kNothing;
   std::uint64_t reports_ = 0;
+  std::uint64_t verified_at_search_ = 0;
   SeatPass pass_;
   std::uint16_t home_site_ = 0;
   std::uint32_t kbps_ = 0;

@@ -10,8 +10,8 @@ using State = Link::State;
 
 // Longer than any break that must cost nothing, and well within the time in which an answer is promised.
 constexpr Duration kFreezeBeforeRefusal = 2s;
-// A replay that falls further behind than this is no better than a freeze.
-constexpr Duration kOldestPicture = 5s;
+// Within 10 s a viewer is promised a live picture or a refusal.
+constexpr Duration kLongestSearch = 5s;
 // When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
 constexpr Duration kLongestRedirectChain = 3s;
 constexpr std::uint32_t kFewSeats = 8;
@@ -32,6 +32,8 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
   // Offered seats may be gone before the viewer gets there, or be held for others, so a chain of redirects
   // has an end.
   const bool is_final = refusal.offers.empty();
+  // A viewer whose relay answers may only have a poor link, and is let in where it is sent.
+  if (is_final || set_.feeder() == nullptr || !set_.feeder()->answers(now)) note_no_room(now, refusal.reason);
   const Instant first_at = refused_ ? refused_->at : now;
   if (is_final || redirects_ > 0)
     refused_ = {refusal.reason, first_at, is_final ? now : redirects_end_at_, refusal.retry_after};
@@ -45,6 +47,15 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
   for (const wire::Offer& offer : std::views::reverse(offers))
     contacts_.put_first(now, offer.contact, offer.location.site);
   if (redirects_++ == 0 && !is_stalled) redirects_end_at_ = now + Link::kPatience;
+}
+
+// A relay that fails again and again ends each search with a few old pictures, and those are no answer.
+void Refusals::note_no_room(Instant now, RefusalReason reason) {
+  if (answer_) return;
+  if (no_room_since_ < std::max(playout_.counts().live_at, now - 2 * kLongestSearch)) no_room_since_ = now;
+  if (now < no_room_since_ + kLongestSearch) return;
+  no_room_since_ = stranded_at_ = now;
+  recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(reason)});
 }
 
 void Refusals::on_no_key(Instant now) {
@@ -64,9 +75,8 @@ void Refusals::on_seated() {
 void Refusals::hold(Instant now) {
   Instant final_at = refused_->final_at;
   if (const Link* feeder = set_.feeder()) {
-    const Instant shown_at =
-        playout_.last_displayed_at() - std::max(playout_.counts().delay - kOldestPicture, Duration{});
-    const Instant served_at = std::max({shown_at, feeder->since, feeder->seat.finished_key_at});
+    const Instant served_at =
+        std::max({playout_.last_displayed_at(), feeder->since, feeder->seat.finished_key_at});
     final_at = std::max({final_at, served_at + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence});
   }
   // Later requests are not waited for, since a chain of redirects always has one under way.

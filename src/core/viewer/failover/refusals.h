@@ -34,6 +34,8 @@ class Refusals {
   void forget_pending() { refused_.reset(); }
 
   [[nodiscard]] std::optional<RefusalReason> answer() const { return answer_; }
+  // It has long been turned away by all but a failing relay, and keeps what that one gives until it is live.
+  [[nodiscard]] bool is_stranded() const { return stranded_at_ > playout_.counts().live_at; }
   [[nodiscard]] Instant retry_at() const { return retry_at_; }
   // Its next search is its first, or the first since an answer.
   [[nodiscard]] bool is_asking_anew() const { return must_record_asking_; }
@@ -46,6 +48,7 @@ class Refusals {
     Duration advised_wait;
   };
 
+  void note_no_room(Instant now, RefusalReason reason);
   void record_asking();
 
   const ViewerConfig& config_;
@@ -61,7 +64,9 @@ class Refusals {
   std::optional<Refused> refused_;
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
   Instant retry_at_ = kLongAgo;
-  Instant no_key_since_ = kLongAgo;  // it outlasts the seats that lead to no picture
+  Instant no_key_since_ = kLongAgo;   // it outlasts the seats that lead to no picture
+  Instant no_room_since_ = kLongAgo;  // and this those that lead to no live one
+  Instant stranded_at_ = kLongAgo;
   bool must_record_asking_ = true;
 };
 

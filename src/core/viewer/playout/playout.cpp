@@ -4,6 +4,7 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kFreeze = 250ms;
+constexpr Duration kLiveAge = 900ms;  // its clock may be behind by the way from the relay
 // A run is dated by its term, and by clock readings that were on their way for a while.
 constexpr Duration kAgeError = 500ms;
 constexpr Duration kLongestBacklog = 5s;
@@ -122,6 +123,7 @@ void Playout::note_display(Instant at, const ReferenceStore::Queued& shown) {
   }
   ++counts_.displayed;
   counts_.delay = presenter_.age(at, header);
+  if (counts_.delay < kLiveAge) counts_.live_at = at;
 }
 
 void Playout::describe(wire::ViewerReport& report) const {

@@ -17,6 +17,7 @@ class Playout {
     std::uint32_t freezes = 0;
     Duration longest_gap{};
     Duration delay{};
+    Instant live_at = kLongAgo;  // when it last showed a picture that was under a second old
   };
 
   // Each decode is ordered up to `decode_time` before its picture is to be shown.
