@@ -1,18 +1,20 @@
 // The player's own AV1 decoder on a real clip, in a browser whose AV1 has been taken away. It prints a line of JSON.
-//   node bench/browser/devices.mjs pace  chromium|firefox|webkit CLIP [--slowness 4] [--core N] [--webcodecs] [--width N]
+//   node bench/browser/devices.mjs pace  chromium|firefox|webkit CLIP [--slowness 4] [--core N[,N]] [--webcodecs] [--width N]
 //   node bench/browser/devices.mjs join  chromium|firefox|webkit CLIP
-// `--slowness` stretches each decode. `--core` puts the whole browser on one core, drawing included.
-// `--webcodecs` leaves the browser its AV1. `--width` is that of the window, which is otherwise 1280.
+// `--core` confines the whole browser, drawing included. `--slowness` slows those cores, or else only each decode.
+// `--webcodecs` leaves the browser its AV1. `--width` is that of the window, which is otherwise 1280, or 1024 in WebKit.
 // `join` times first pictures with each decoder, 100 ms away and with nothing cached.
+// WebKitGTK has AV1 of its own only with Debian's gstreamer1.0-plugins-bad.
 import { spawnSync } from "node:child_process";
 import { loadavg } from "node:os";
 import { basename } from "node:path";
+import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { openAsDevice, slowDecoder, startEngine, withoutAv1 } from "../../web/tests/rig/device.js";
 import { startFleet } from "../../web/tests/rig/fleet.js";
 import { looping, percentile } from "../../web/tests/rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "../../web/tests/rig/pixels.js";
-import { freePort, sleep, withScope } from "../../web/tests/rig/processes.js";
+import { freePort, sleep, start, withScope } from "../../web/tests/rig/processes.js";
 import { enterFarNetwork, farAddress } from "./far_network.mjs";
 
 /** @typedef {{defer: (cleanup: () => unknown) => void}} Scope */
@@ -20,6 +22,7 @@ import { enterFarNetwork, farAddress } from "./far_network.mjs";
 const settleMs = 5000;
 const sampleMs = 20_000;
 const joins = 7;
+const slowCore = fileURLToPath(new URL("slow_core.py", import.meta.url));
 
 // With no GPU, WebKit would otherwise keep two cores busy imitating one.
 process.env.WEBKIT_DISABLE_COMPOSITING_MODE = "1";
@@ -61,7 +64,7 @@ async function pace(scope, engine, clip, { slowness = "1", core, webcodecs, widt
   const browser = await startEngine(scope, engine);
   const stream = keepStream(scope);
   const fleet = await startFleet(scope, { encoderArgs: [...looping(scope, clip, 45), ...stream.args()] });
-  const inDecoder = [`self.slowness = ${Number(slowness)};`, slowDecoder];
+  const inDecoder = core ? [] : [`self.slowness = ${Number(slowness)};`, slowDecoder];
   const tab = await openAsDevice(scope, browser, fleet.url, {
     everywhere: webcodecs ? [] : [withoutAv1],
     inDecoder,
@@ -70,10 +73,14 @@ async function pace(scope, engine, clip, { slowness = "1", core, webcodecs, widt
   await tab.watch(1);
   const pids = treeOf(browser.pid);
   if (core) pids.forEach((pid) => spawnSync("taskset", ["--all-tasks", "--pid", "--cpu-list", core, pid]));
+  const slowed = core && slowness > 1 ? core.split(",") : [];
+  const hogs = slowed.map((each) => start(scope, slowCore, [each, slowness]));
+  await Promise.all(hogs.map(({ firstLine }) => firstLine));
   await sleep(settleMs);
   const [from, before, cpuBefore] = [Date.now(), await tab.status(), cpuMs(pids)];
   await sleep(sampleMs);
   const [after, cpuAfter] = [await tab.status(), cpuMs(pids)];
+  await Promise.all(hogs.map((hog) => hog.stop()));
   const shown = (await tab.pictures()).filter(({ at }) => at > from && at < from + sampleMs);
 
   // Hashing takes the browser's time, so it comes after the sample.
@@ -92,7 +99,7 @@ async function pace(scope, engine, clip, { slowness = "1", core, webcodecs, widt
   return {
     decoder: await tab.decoder(),
     slowness: Number(slowness),
-    one_core: Boolean(core),
+    cores: core?.split(",").length,
     made_fps: perSecond(new Set(made.map(({ frame }) => frame)).size),
     sent_fps: perSecond(after.framesVerified - before.framesVerified),
     fps: perSecond(shown.length),

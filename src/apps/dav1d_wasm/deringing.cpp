@@ -55,8 +55,16 @@ template <int kRun>
 
 int find_direction(const std::uint8_t* block, std::ptrdiff_t stride, unsigned* variance) {
   std::array<I16x8, 8> rows;
+  I16x8 differences = 0;
 #pragma unroll
-  for (int row = 0; row < 8; ++row) rows[row] = load_widened(block + row * stride) - 128;
+  for (int row = 0; row < 8; ++row) {
+    rows[row] = load_widened(block + row * stride) - 128;
+    differences |= rows[row] ^ rows[0].s00000000;
+  }
+  // Every direction fits a plain block alike, and the first wins.
+  *variance = 0;
+  if (!any(differences)) return 0;
+
   const std::array columns = transposed(rows);
   const std::array fits{fit<2>(rows),  fit<1>(columns), fit<0>(columns), fit<-1>(columns),
                         fit<-2>(rows), fit<-1>(rows),   fit<0>(rows),    fit<1>(rows)};
@@ -129,6 +137,8 @@ void filter_block(std::uint8_t* block, std::ptrdiff_t stride, const std::uint8_t
                                         damping, edges);
 
   std::array<std::uint8_t, kStride * kStride + sizeof(U8x16)> padded;
+  const v128_t corner = wasm_v128_load8_splat(block);
+  v128_t differences = wasm_i64x2_splat(0);
 #pragma unroll
   for (int row = -kBorder; row < kSize + kBorder; ++row) {
     const std::uint8_t* from = row < 0       ? above + (row + kBorder) * stride
@@ -138,7 +148,12 @@ void filter_block(std::uint8_t* block, std::ptrdiff_t stride, const std::uint8_t
     // The block to the left has been filtered already.
     if (row >= 0 && row < kSize) pixels = wasm_v128_load16_lane(left[row], pixels, 0);
     store(&padded[(row + kBorder) * kStride], pixels);
+    differences |= pixels ^ corner;
   }
+  // Nothing pulls at a block in plain surroundings, such as the colours of black text.
+  constexpr U8x16 kColumns{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  if (!any(differences & bits(kColumns < kSize + 2 * kBorder))) return;
+
   constexpr int kRowsInVector = sizeof(U8x16) / kSize;
   for (int row = 0; row < kSize; row += kRowsInVector) {
     const U8x16 pixels = Neighbourhood<kSize>{&padded[(row + kBorder) * kStride + kBorder], damping}.filtered(

@@ -3,6 +3,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <vector>
 
 namespace {
 
@@ -10,6 +12,7 @@ struct Decoder {
   Dav1dContext* context = nullptr;
   Dav1dData input{};
   Dav1dPicture picture{};
+  std::vector<std::uint8_t> packed;
 };
 
 Decoder& decoder() {
@@ -35,7 +38,7 @@ EXPORT(input) std::uint8_t* input(std::size_t size) {
 }
 
 EXPORT(decode) int decode() {
-  auto& [context, input, picture] = decoder();
+  auto& [context, input, picture, packed] = decoder();
   dav1d_picture_unref(&picture);
   const int error = dav1d_send_data(context, &input);
   return error != 0 ? error : dav1d_get_picture(context, &picture);
@@ -47,9 +50,18 @@ EXPORT(width) int width() {
 EXPORT(height) int height() {
   return decoder().picture.p.h;
 }
-EXPORT(plane) void* plane(int index) {
-  return decoder().picture.data[index];
-}
-EXPORT(stride) std::ptrdiff_t stride(int index) {
-  return decoder().picture.stride[index == 0 ? 0 : 1];
+
+// Firefox and WebKit misread planes with room between them, which is how dav1d keeps its own.
+EXPORT(pack) std::uint8_t* pack(std::size_t bytes) {
+  auto& [context, input, picture, packed] = decoder();
+  packed.resize(bytes);
+  std::uint8_t* to = packed.data();
+  for (int plane = 0; plane < 3; ++plane) {
+    const int half = plane == 0 ? 0 : 1;
+    const int columns = (picture.p.w + half) >> half, rows = (picture.p.h + half) >> half;
+    const auto* from = static_cast<const std::uint8_t*>(picture.data[plane]);
+    for (int row = 0; row < rows; ++row, to += columns)
+      std::memcpy(to, from + row * picture.stride[half], columns);
+  }
+  return packed.data();
 }

@@ -10,13 +10,10 @@ interface Exports {
   decode(): number;
   width(): number;
   height(): number;
-  plane(index: number): number;
-  stride(index: number): number;
+  pack(bytes: number): number;
 }
 
 export class Dav1d {
-  private packed = new Uint8Array();
-
   private constructor(private readonly module: Exports) {}
 
   static async start(code: BufferSource): Promise<Dav1d> {
@@ -37,20 +34,11 @@ export class Dav1d {
     if (error !== 0) throw new Error(`the decoder failed with error ${error}`);
   }
 
-  /**
-   * The last that it decoded, in bytes that the next call uses again unless they were given away.
-   * Firefox and WebKit misread planes with room between them, which is how dav1d keeps its own.
-   */
+  /** The last that it decoded, in bytes that are valid until the next call of any method. */
   picture(): Planes {
     const [displayWidth, displayHeight] = [this.module.width(), this.module.height()];
-    const { planes, bytes } = planeLayout(displayWidth, displayHeight);
-    if (this.packed.length !== bytes) this.packed = new Uint8Array(bytes);
-    const heap = new Uint8Array(this.module.memory.buffer);
-    planes.forEach(({ offset, width, height }, plane) => {
-      const stride = this.module.stride(plane);
-      for (let row = 0, from = this.module.plane(plane); row < height; row++, from += stride)
-        this.packed.set(heap.subarray(from, from + width), offset + row * width);
-    });
-    return { displayWidth, displayHeight, bytes: this.packed };
+    const { bytes } = planeLayout(displayWidth, displayHeight);
+    const address = this.module.pack(bytes);
+    return { displayWidth, displayHeight, bytes: new Uint8Array(this.module.memory.buffer, address, bytes) };
   }
 }

@@ -14,7 +14,7 @@ const colorSpace: VideoColorSpaceInit = {
 };
 
 function toImage(planes: Planes): Image {
-  if (!("VideoFrame" in self)) return planes;
+  if (!("VideoFrame" in self)) return { ...planes, bytes: planes.bytes.slice() };
   const { bytes, displayWidth: codedWidth, displayHeight: codedHeight } = planes;
   return new VideoFrame(bytes, { format: "I420", timestamp: 0, codedWidth, codedHeight, colorSpace });
 }

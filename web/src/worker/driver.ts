@@ -16,14 +16,11 @@ export class Driver implements Host {
   private readonly connections: Connections;
   private readonly video: Video;
   private readonly audio: Audio;
-  // A task that runs after the inputs already queued, with none of setTimeout's minimum delay.
-  private readonly soon = new MessageChannel();
   private pollIsQueued = false;
   private timer: number | undefined;
   private toldState: ViewerState | undefined;
 
   constructor() {
-    this.soon.port1.onmessage = this.poll.bind(this);
     this.connections = new Connections({
       opened: (connection) => this.input((core) => core.onOpened(connection)),
       message: (connection, message) => this.input((core) => core.onMessage(connection, message)),
@@ -122,17 +119,22 @@ export class Driver implements Host {
     }
   }
 
+  /** After the inputs that already wait. WebKit would send a MessageChannel's message through another process. */
   private queuePoll(): void {
-    if (!this.pollIsQueued) this.soon.port2.postMessage(null);
+    if (!this.pollIsQueued) this.pollIn(0);
     this.pollIsQueued = true;
+  }
+
+  private pollIn(ms: number): void {
+    clearTimeout(this.timer);
+    this.timer = setTimeout(this.poll.bind(this), ms);
   }
 
   private poll(): void {
     this.pollIsQueued = false;
-    clearTimeout(this.timer);
     this.use((core) => {
       const waitMs = Math.min(core.poll() - performance.now(), tickMs);
-      this.timer = setTimeout(this.queuePoll.bind(this), Math.ceil(waitMs));
+      if (!this.pollIsQueued) this.pollIn(Math.ceil(waitMs));
     });
   }
 
