@@ -25,6 +25,7 @@ ROOT = Path(__file__).resolve().parents[2]
 # Seconds before the start. The first relays to attach become hubs, so each host starts one ahead of its others.
 CLOCK_SET_S, ENCODERS_S, FIRST_RELAY_S, OTHER_RELAYS_S, SWARM_S = 30, 28, 25, 22, 15
 EVERY_ENCODER = 0xFFFFFFFF
+HUB_AGREED_S = 1.2
 JUDGE_PATIENCE_S = 1800
 
 
@@ -36,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--records", required=True, type=Path, help="a new folder, best in /dev/shm")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--set-clock", action="store_true", help="first step this host's clock to the first host's")
+    parser.add_argument("--keep", action="store_true", help="leave the records in place, for you to copy")
     parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
     return parser.parse_args()
 
@@ -53,7 +55,7 @@ class Host:
         self.probe = Probe(self.layout.hosts, self.index)
         self.servers: dict[int, subprocess.Popen[bytes]] = {}  # by relay id, or the encoder's index
         self.swarm: subprocess.Popen[bytes] | None = None
-        self.summary: dict[str, Any] = {"host": arguments.host, "cpu_s": 0.0, "troubles": []}
+        self.summary: dict[str, Any] = {"host": arguments.host, "cpu_s": 0.0, "most_children": 0, "troubles": []}
 
     async def until(self, at_s: float) -> None:
         await asyncio.sleep(self.arguments.start_at + at_s - time.time())
@@ -98,9 +100,9 @@ class Host:
         if not self.is_encoder:
             self.note("relay_cpu", relay=number, seconds=usage.ru_utime + usage.ru_stime)
 
-    async def metrics(self, host: str, port: int) -> str:
+    async def metrics(self, port: int) -> str:
         def fetch() -> str:
-            request = urllib.request.Request(f"http://{host}:{port}/metrics",
+            request = urllib.request.Request(f"http://127.0.0.1:{port}/metrics",
                                              headers={"Authorization": f"Bearer {self.layout.admin_token}"})
             with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=1) as answer:
                 return str(answer.read().decode())
@@ -109,24 +111,23 @@ class Host:
         except OSError:
             return ""
 
-    async def children_of(self, relay: int) -> float:
-        text = await self.metrics(self.layout.host_of(relay), ADMIN_PORTS + relay)
-        return sum(map(float, re.findall(r"^holdfast_relay_children\S* (\S+)", text, re.M)))
+    async def children_of(self, relay: int) -> int:
+        text = await self.metrics(ADMIN_PORTS + relay)
+        return sum(map(int, re.findall(r"^holdfast_relay_children\S* (\d+)", text, re.M)))
 
     async def find_hub(self) -> list[int]:
-        """Of the encoder's children, the one that feeds most. Only the hosts of those children need to know."""
-        texts = await asyncio.gather(
-            *(self.metrics(host, ENCODER_ADMIN_PORT) for host in self.layout.hosts[:ENCODER_HOSTS]))
-        branches = set(map(int, re.findall(r'^holdfast_branch_members\{relay="(\d+)"', "".join(texts), re.M)))
-        if not branches & self.servers.keys():
-            return []
-        return [max(zip(await asyncio.gather(*map(self.children_of, branches)), branches))[1]]
+        """The relay that feeds most. Asking the encoder from every host would add to the cost that is measured."""
+        self.probe.own_hub = max([(await self.children_of(relay), relay) for relay in list(self.servers)])
+        await asyncio.sleep(HUB_AGREED_S)
+        children, relay = self.probe.fleet_hub
+        self.summary["most_children"] = max(self.summary["most_children"], children)
+        return [relay]
 
     async def find_targets(self, who: str | list[int]) -> list[int]:
         if self.is_encoder != (who == "encoder"):
             return []
         if who == "encoder":
-            text = await self.metrics("127.0.0.1", ENCODER_ADMIN_PORT)
+            text = await self.metrics(ENCODER_ADMIN_PORT)
             return [self.index] if re.search(r"^holdfast_encoder_leads\S* 1", text, re.M) else []
         return who if isinstance(who, list) else await self.find_hub()
 
@@ -224,7 +225,8 @@ def main() -> None:
     host = Host(arguments)
     arguments.records.mkdir(parents=True)
     asyncio.run(host.run())
-    hand_over(arguments.records, host.layout.hosts[0])
+    if not arguments.keep:
+        hand_over(arguments.records, host.layout.hosts[0])
 
 
 if __name__ == "__main__":

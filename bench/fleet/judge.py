@@ -76,6 +76,7 @@ def print_rig(hosts: list[Any]) -> None:
                  for way in ("in_mbps", "out_mbps")}
         print(f"The encoder on {host['host']} used {host['cpu_s']:.1f} CPU s; its host sent "
               f"{means['out_mbps']:.1f} Mbit/s and received {means['in_mbps']:.1f}.")
+    print(f"The busiest hub fed {max(host['most_children'] for host in hosts)} relays.")
     late = sorted((host["swarm_late_ms"], host["host"]) for host in hosts[ENCODER_HOSTS:])
     print(f"The swarms ran {late[len(late) // 2][0]} ms late at the median, and {late[-1][0]} on {late[-1][1]}.")
 

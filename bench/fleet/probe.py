@@ -1,6 +1,7 @@
 """Watches a host and its network beside the fleet, so that what the rig caused can be told apart.
 
 It answers the other hosts' echoes and sends its own: to the first host, for the clocks, and to the others in turn.
+The echoes also tell the first host of each host's busiest relay, and bring back the busiest of all.
 """
 
 import asyncio
@@ -14,7 +15,8 @@ from typing import Any
 
 from layout import PROBE_PORT
 
-ECHO = struct.Struct("!Hdd")  # the host asked; when; its clock as it answered, or 0 in the request
+ECHO = struct.Struct("!HddHH")  # the host asked; when; its clock as it answered, or 0 in the request; a Hub
+Hub = tuple[int, int]  # how many relays it feeds, and its id
 PERIOD_S = 0.05
 CLOCK_WINDOW_S = 10
 
@@ -34,6 +36,9 @@ class Probe(asyncio.DatagramProtocol):
     def __init__(self, hosts: list[str], own: int) -> None:
         self.addresses = [(socket.gethostbyname(host), PROBE_PORT) for host in hosts]
         self.own = own
+        self.own_hub: Hub = (0, 0)
+        self.fleet_hub: Hub = (0, 0)
+        self.hubs: dict[str, Hub] = {}  # by the host that told of it
         self.sent: list[tuple[int, float]] = []
         self.answers: dict[tuple[int, float], tuple[float, float]] = {}  # the round trip, and the clock's offset
         self.seconds: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
@@ -41,11 +46,14 @@ class Probe(asyncio.DatagramProtocol):
     def datagram_received(self, data: bytes, addr: tuple[Any, ...]) -> None:
         if len(data) != ECHO.size:
             return
-        host, asked, answered = ECHO.unpack(data)
+        host, asked, answered, children, relay = ECHO.unpack(data)
         now = time.time()
         if answered == 0:
-            self.transport.sendto(ECHO.pack(host, asked, now), addr)
+            self.hubs[addr[0]] = children, relay
+            self.transport.sendto(ECHO.pack(host, asked, now, *max(self.hubs.values())), addr)
         else:
+            if host == 0:
+                self.fleet_hub = children, relay
             self.answers[host, asked] = now - asked, (asked + now) / 2 - answered
 
     async def run(self) -> None:
@@ -55,7 +63,7 @@ class Probe(asyncio.DatagramProtocol):
         for turn in itertools.count(self.own + 1):
             for host in {0, turn % len(self.addresses)}:
                 self.sent.append((host, time.time()))
-                self.transport.sendto(ECHO.pack(*self.sent[-1], 0), self.addresses[host])
+                self.transport.sendto(ECHO.pack(*self.sent[-1], 0, *self.own_hub), self.addresses[host])
             due = time.monotonic() + PERIOD_S
             await asyncio.sleep(PERIOD_S)
             now, second = time.monotonic(), self.seconds[int(time.time())]
