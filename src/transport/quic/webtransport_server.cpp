@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <queue>
 #include <set>
 #include <utility>
 
 #include "core/base/prefetch.h"
 #include "core/base/terms.h"
+#include "transport/quic/deadlines.h"
 #include "transport/quic/ended_connections.h"
 #include "transport/quic/handshake_gate.h"
 #include "transport/quic/server_connection.h"
@@ -25,7 +25,6 @@ constexpr int kStatusNotFound = 404;
 constexpr int kStatusUnavailable = 503;
 // Firefox opens a second connection that never asks for a session.
 constexpr Duration kTimeToOpen = 10s;
-constexpr Duration kLongestTimer = 200ms;
 // What every packet touches of a Peer, beside its keys, lies at its start.
 constexpr std::size_t kBusyPeerBytes = 320;
 
@@ -57,7 +56,9 @@ class WebTransportServer::State {
     prefetch_bytes(peer, kBusyPeerBytes);
     if (!peer->open()) return;
     if (head.size() + body.size() <= kMaxMessageBytes) {
-      peer->connection.session()->send_datagram(now, head, body);
+      quic::ServerSession& session = *peer->connection.session();
+      session.send_datagram(now, head, body);
+      set_timer(*peer, std::max(now, session.deadline()));
     } else {
       ++counters_.unsent_messages;
     }
@@ -90,13 +91,10 @@ class WebTransportServer::State {
 
   Instant poll(Instant now) {
     const Instant next_handshake = gate_.poll(now);
-    while (!timers_.empty() && timers_.top().first <= now) {
-      const auto [due, id] = timers_.top();
-      timers_.pop();
-      Peer* peer = find(id);
-      if (peer != nullptr && peer->timer == due) on_timer(now, *peer);
+    for (const ConnectionId id : deadlines_.take_due(now)) {
+      if (Peer* peer = find(id)) on_timer(now, *peer);
     }
-    return std::min(next_handshake, timers_.empty() ? kNever : timers_.top().first);
+    return std::min(next_handshake, deadlines_.earliest());
   }
 
   void set_certificate(const Certificate& certificate) {
@@ -109,6 +107,7 @@ class WebTransportServer::State {
   struct Peer {
     Peer(Instant now, State& server, const quic::Arrival& arrival, const ngtcp2_cid& own_id)
         : id(ConnectionId{++server.counters_.handshakes}),
+          timer(server.deadlines_.add(id)),
           open_by(now + kTimeToOpen),
           connection(now, server.sink_, server.credentials_, arrival,
                      {own_id, server.ended_.reset_token(own_id.data)}, server.limits_.packets_per_key),
@@ -118,14 +117,12 @@ class WebTransportServer::State {
     [[nodiscard]] bool open() const { return open_by == kNever; }
 
     ConnectionId id;
-    Instant timer = kNever;  // its live entry in timers_
+    quic::Deadlines::Slot timer;
     Instant open_by;
     quic::ServerConnection connection;
     ngtcp2_cid server_id;
     std::string first_id;  // of the client's choosing
   };
-
-  using Timer = std::pair<Instant, ConnectionId>;
 
   Peer* find(ConnectionId id) {
     const auto found = peers_.find(id);
@@ -213,18 +210,12 @@ class WebTransportServer::State {
     if (status != kStatusLater) answer(now, id, status);
   }
 
-  void set_timer(Peer& peer, Instant due) {
-    if (due >= peer.timer) return;
-    peer.timer = due;
-    timers_.emplace(due, peer.id);
-  }
+  void set_timer(const Peer& peer, Instant due) { deadlines_.set(peer.timer, due); }
 
   void on_timer(Instant now, Peer& peer) {
-    peer.timer = kNever;
     const Instant due = peer.connection.service(now);
     if (peer.connection.ended() || now >= peer.open_by) return lose(now, peer);
-    // Looking early keeps overtaken timers from piling up for as long as the idle timeout.
-    set_timer(peer, std::clamp(std::min(due, peer.open_by), now + 1us, now + kLongestTimer));
+    set_timer(peer, std::max(std::min(due, peer.open_by), now + 1us));
   }
 
   void lose(Instant now, Peer& peer) {
@@ -242,6 +233,7 @@ class WebTransportServer::State {
     if (const quic::ServerSession* session = peer.connection.session()) {
       ended_.add(now, peer.server_id.data, session->peer(), std::move(closing_packet));
     }
+    deadlines_.remove(peer.timer);
     routes_.erase(route_key(peer.server_id.data));
     first_routes_.erase(peer.first_id);
     pending_.erase(id);
@@ -260,7 +252,7 @@ class WebTransportServer::State {
   std::map<std::string, Peer*> first_routes_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Peer>> peers_;
   std::set<ConnectionId> pending_;  // oldest first
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  quic::Deadlines deadlines_;
   quic::ByteList inbox_;
 };
 
