@@ -18,6 +18,7 @@ from layout import (ADMIN_PORTS, ENCODER_ADMIN_PORT, ENCODER_HOSTS, ENCODER_PORT
 ROOT = Path(__file__).resolve().parents[2]
 DURATION_S = 100
 SEATS_PER_VIEWER = 1.6
+VOTERS = 5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -86,10 +87,17 @@ def plan_scenario(arguments: argparse.Namespace, layout: Layout, regions: list[t
                        "duration_s": DURATION_S, "sites": sites, "cohorts": cohorts, "events": events}
 
 
+def plan_voters(layout: Layout, sites: list[dict[str, Any]]) -> list[int]:
+    """From the regions in turn, and each on a host of its own, since voters become hubs."""
+    firsts = [range(site["relays"][0], site["relays"][1] + 1, layout.relays_per_host) for site in sites]
+    return [relay for turn in range(VOTERS) for region in firsts for relay in region[turn:turn + 1]][:VOTERS]
+
+
 def write_config(file: Path, layout: Layout, sites: list[dict[str, Any]]) -> None:
     encoders = [f"{host}:{ENCODER_PORT}" for host in layout.hosts[:ENCODER_HOSTS]]
     sections: dict[str, dict[str, Any]] = {
-        "fleet": {"encoder": encoders, "secret": secrets.token_hex(), "admin_token": layout.admin_token},
+        "fleet": {"encoder": encoders, "secret": secrets.token_hex(), "admin_token": layout.admin_token,
+                  "voters": plan_voters(layout, sites)},
         "access": {"signing_keys": [secrets.token_hex()]},
         "encoder": {"listen": f"0.0.0.0:{ENCODER_PORT}", "admin_listen": f"0.0.0.0:{ENCODER_ADMIN_PORT}"},
     }
