@@ -33,7 +33,7 @@ enum class ViewerState : std::uint8_t {
   kTooSlow,
   kEnded,
   kOutdated,  // the relay speaks another protocol version
-  kStranded,  // its relay keeps failing, and the others have no room
+  kStranded,  // it has long had no live picture, and no other relay has room
 };
 
 struct ViewerStatus {

@@ -67,6 +67,32 @@ TEST_F(Spare, HidesARelayThatAnswersAndSendsNoFrames) {
   EXPECT_NE(relay(), 1U);
 }
 
+TEST_F(Spare, IsSoughtElsewhereWhenBothGiveASeatAndNoFrames) {
+  start(5);
+  const std::set linked{fleet.dials[0].relay, fleet.dials[1].relay, fleet.dials[2].relay};
+  edit = [&](Packet& packet) {
+    return packet.hop != Hop::kToViewer || !linked.contains(packet.from) ||
+           packet.bytes[0] != wire::Piece::kType;
+  };
+  fleet.run(5s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_FALSE(linked.contains(relay()));
+}
+
+TEST_F(Spare, TellsARelayAgainAndAgainThatItMustNoLongerCountTheViewer) {
+  start(2);
+  std::size_t answers = 0;
+  edit = [&](Packet& packet) {
+    rewrite<wire::WaitAck>(packet.bytes, [&](wire::WaitAck& ack) {
+      ack.member = true;
+      ++answers;
+    });
+    return true;
+  };
+  fleet.run(2s);
+  EXPECT_GE(answers, 10U);
+}
+
 TEST_F(Spare, TakesASickRelaysViewerWithNoKey) {
   start(3);
   for (int flap = 0; flap < 3; ++flap) {

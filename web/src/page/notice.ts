@@ -95,8 +95,8 @@ export const wordings: Record<PlayerState, Wording> = {
   stranded: [
     "warn",
     "No other server",
-    "The picture is late, and the other servers are full",
-    `Your server may be failing. ${keepOpen} you will be moved when there is room.`,
+    "The picture is late or stands still",
+    `Your server or your connection is failing, and no other server has room. ${keepOpen} it keeps trying.`,
   ],
   unavailable: [
     "trouble",

@@ -127,7 +127,8 @@ export class Witness {
     if (["ended", "notStarted", "outdated"].includes(status.state)) return { state: status.state };
     const isFlowing = now - this.verifiedAt < flowMs;
     if (!isFlowing && now - this.starvedSince > flowMs / 2) return { state: "encoderLost" };
-    if (["sourceDisconnected", "tooSlow", "stranded"].includes(status.state)) return { state: status.state };
+    if (["sourceDisconnected", "tooSlow"].includes(status.state)) return { state: status.state };
+    if (status.state === "stranded" && !this.screen.isDecoderSlow()) return { state: "stranded" };
     if (status.delayMs > tooLateMs && now - this.lateSince > catchUpMs)
       return { state: this.screen.isDecoderSlow() ? "slowDevice" : "tooSlow" };
     if (status.state === "joining" && this.wasLive) return { state: "reconnecting" };

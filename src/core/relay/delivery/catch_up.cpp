@@ -36,7 +36,7 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
   if (has_picture && picture_key_ != FrameId{} && view.position >= picture_key_) {
     picture_key_ = {};
     // One that had to make do with an old key is still owed a new one.
-    least_behind_ = behind >= kOldestKey ? Duration{} : behind;
+    least_behind_ = is_picture_key_old_ ? Duration{} : behind;
   }
   if (has_picture) least_behind_ = std::min(least_behind_, behind);
   // The wait for a key begins once the relay can ask for one.
@@ -72,6 +72,7 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
     case Remedy::kCachedKey:
       keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.gate, view.sender);
       picture_key_ = cache.newest_key_id();
+      is_picture_key_old_ = known.cached_key.age >= kOldestKey;
       break;
     case Remedy::kNextKey:
       passed_over_key_ = cache.newest_key_id();

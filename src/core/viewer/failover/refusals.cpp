@@ -32,8 +32,7 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
   // Offered seats may be gone before the viewer gets there, or be held for others, so a chain of redirects
   // has an end.
   const bool is_final = refusal.offers.empty();
-  // A viewer whose relay answers may only have a poor link, and is let in where it is sent.
-  if (is_final || set_.feeder() == nullptr || !set_.feeder()->answers(now)) note_no_room(now, refusal.reason);
+  note_no_room(now, refusal);
   const Instant first_at = refused_ ? refused_->at : now;
   if (is_final || redirects_ > 0)
     refused_ = {refusal.reason, first_at, is_final ? now : redirects_end_at_, refusal.retry_after};
@@ -50,12 +49,17 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
 }
 
 // A relay that fails again and again ends each search with a few old pictures, and those are no answer.
-void Refusals::note_no_room(Instant now, RefusalReason reason) {
-  if (answer_) return;
+void Refusals::note_no_room(Instant now, const wire::Refusal& refusal) {
+  // While its relay answers, the fault may be its own link's. That is no matter of room if it is sent on, or
+  // the relay says so.
+  const Link* feeder = set_.feeder();
+  if (answer_ || (feeder != nullptr && feeder->answers(now) &&
+                  (!refusal.offers.empty() || feeder->seat.notice.too_slow)))
+    return;
   if (no_room_since_ < std::max(playout_.counts().live_at, now - 2 * kLongestSearch)) no_room_since_ = now;
   if (now < no_room_since_ + kLongestSearch) return;
   no_room_since_ = stranded_at_ = now;
-  recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(reason)});
+  recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(refusal.reason)});
 }
 
 void Refusals::on_no_key(Instant now) {

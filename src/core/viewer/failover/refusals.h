@@ -48,7 +48,7 @@ class Refusals {
     Duration advised_wait;
   };
 
-  void note_no_room(Instant now, RefusalReason reason);
+  void note_no_room(Instant now, const wire::Refusal& refusal);
   void record_asking();
 
   const ViewerConfig& config_;
