@@ -24,7 +24,7 @@ We had guessed that leadership was at fault, since the earlier stuck viewers wer
 | 8706470 | The only relay with the stream was full, so nobody offered it, and it could not refuse the viewer. | The same list, with the same limit. |
 | 9309268 | The leader could make no key and so no frame. A relay with no frame to give put a viewer off, until its dead feeder was given up after 10 s. | It seats the viewer, and so tells it why. |
 | 8601240 | A viewer whose relay was dead still said that it had a seat. A relay whose free seats were owed to others so put it off, with no refusal. | Only a viewer that borrows is put off. |
-| 8201194 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | A picture over 5 s old no longer does. |
+| 8201194 | A viewer whom every other relay refused was shown a picture ever older, and each picture put the refusal off. | A picture over 5 s old no longer did. [A standing refusal](#a-failing-relay-in-a-full-fleet) has since replaced that rule. |
 
 The same searches broke other checks:
 
@@ -40,6 +40,46 @@ The same searches broke other checks:
 | 7002153 | 9 | A leader was paused as its key landed, so the key counted from the pause's end, when its votes had run on. | Each encoder tells the other when its last key counts from. |
 
 One case of check 9 stays open, and no design can close it. If that pause ends after the other encoder has made its key, nobody could have known. It needs a pause that begins while a key's last packet is on its way to the first relay, and came once in 60,000 seeds (8607482).
+
+## The stuck seeds of the first 100,000
+
+We traced all 19, and seven older ones that still failed. A line for each second, with the viewer's links, its refusals and the age of its pictures, sorted them in a few minutes. We had guessed that far viewers were slow to
+catch up, since 17 of the 19 were far or weak. That was only why the same faults hit them first.
+
+| seeds | cause | cure |
+|---|---|---|
+| 15 of the 26, such as 10076931 and 10029510 | The viewer's relay fails again and again, and the others are full. | [Below](#a-failing-relay-in-a-full-fleet). |
+| 10031347 | Two starved relays seated the viewer in turn. Each seat ended the search, and each new search first waited 1.4 s, so it never dialed a third. | A search goes on until a frame has been verified. |
+| 10072504 | A joiner whose site was dead tried its three dead relays by TCP too, before the one that it had not tried at all. | After the second try, a relay's turn goes by its last dial on either carrier. |
+| 10037836, 9101340 | A viewer who had watched for a few seconds knew 7 relays of 66, and lost them all. | A relay names others at intervals of a quarter of the seat's age, up to 4 s. |
+| 10013255, 10019484, 10046348, 10049364, 10050276 | Several faults and a wait for the fence add up to just over 10 s. | None. They pass now, but only because the cures above moved their timing. |
+| 10080875, 8705628 | See [what remains](#what-remains). | |
+
+Three failures of other checks were traced with them.
+
+| seed | check | cause | cure |
+|---|---|---|---|
+| 9404544, 10022820 | 4 | The count moved while the old counter's answer was on its way, and that answer put the next hello off for a second. The old relay was lost in that second, still counting the viewer. | A relay that says that it counts the viewer is told the viewer's state every 75 ms. |
+| 10040774 | 3 | A relay dropped its members for an old common frame only while the source was live. So they were still members in the 50 ms after a restarted encoder came back. | The condition is deleted. |
+| `newcomer_overtakes_a_redirect` | 11 | This saved finding went red again. A far viewer asked its two spares in turn, and a newcomer took the second one's last seat meanwhile. | Both spares hear at once that it has stalled, and hold a seat. In 3,000 full fleets check 11 failed 17 times with this and without it, so it closes only that window. |
+
+### A failing relay in a full fleet
+
+Such a viewer is shown a few old pictures in each moment that its relay works, and is turned away everywhere else. The page said "Slow connection", which blamed the student.
+
+| option | verdict |
+|---|---|
+| an ordinary refusal after 7 s with no live picture | The viewer gives up its seat, gets it back at the next good moment, and the notice flashes. It passes the check and tells the student nothing. |
+| **a refusal that stands until a live picture comes** | Chosen. The viewer keeps its seat and its old pictures, and the page says that no other server has room. It needs two refusals 5 s apart with no live picture between. |
+| the same, for final refusals only | Five seeds stay stuck. In a small fleet the full relay redirects the viewer to the failing one. |
+
+The viewer cannot tell a failing relay from a failing link of its own. A second reader showed that with a link that drops for 700 ms in every 4 s, so the notice names both.
+
+Where the relay's breaks last under 1,300 ms, the checks conflict. Check 6 demands a picture or a refusal, and our checker counts a refusal in so short a block as an eviction, though the viewer keeps its seat.
+Four of the 15 seeds now fail `join.evicted` for that reason. We left the checker as it is.
+
+**A wrong turn.** We also let a viewer have another key whenever its key was over 3.2 s old on arrival, which deleted a flag and cured two seeds. The second reader found that a link of 1 Mbit/s then drew 12 to 28 keys in three minutes where it had drawn 2,
+and showed as few as a fifth of the frames. No test had caught that. It was in 51f4971, and d2af1e2 takes it back.
 
 ## A key that was begun in a jam
 
@@ -60,8 +100,8 @@ The second was our guess, and only moved the key to just after the first picture
 - **A refusal whenever nothing comes for 8 s.** It would pass check 6 in every case above, and show no student a picture. It would also break `refusals: none` in any long outage of a lone encoder. We did not build it.
 - **Dialing faster.** This was our first thought for every seed. It helps only while the dials succeed, since browsers punish those that fail. So the pace is 400 ms only while the feeder answers and the table has room.
 - **No long replay for a viewer who needs a key in any case.** On `building-returns` the median viewer was live 1.9 s sooner, but the last was 1 to 2 s later and had no picture for 6 s. Stopping a replay that had begun raised the seeds with a gap over 500 ms from 462 to 629 in 10,000.
-- **A refusal 7 s after the last fresh picture.** It cured one of two viewers in 8404252, whose relay hears them a quarter of the time while the other is full. Each burst of frames ends the other's chain of redirects, so it never holds a refusal. That seed still fails.
-- **Telling a new seat of other relays twice a second.** In 8705628 four of five relays are lost, and viewers who had watched for 3 s had not heard of the fifth. It cured them, but not the joiners, whose four contacts are all dead. That seed still fails.
+- **A refusal 7 s after the last fresh picture.** It cured one of two viewers in 8404252, whose relay hears them a quarter of the time while the other is full. Each burst of frames ended the other's chain of redirects.
+- **Telling a new seat of other relays twice a second.** In 8705628 four of five relays are lost, and viewers who had watched for 3 s had not heard of the fifth. It cured them, but not the joiners, whose four contacts are all dead. Dropping it for that was a mistake, and it is back in another form.
 - **Judging a viewer from the other side of a split by its capture number.** A leader that inherits no frame starts those numbers again, and 2 seeds in 10,000 then left whole classes stuck.
 
 ## The searches
@@ -89,23 +129,15 @@ The third row is why only fresh seeds count. Curing every seed of a range says l
 
 ## What remains
 
-The aim is missed: about 2 seeds in 10,000 still have a stuck viewer. Those that we traced are of three kinds.
-
 | kind | seeds | why it was left |
 |---|---|---|
-| The viewer's relay fails again and again, and every other is full. It is shown old pictures, and never holds a refusal. | 8404252, 8606524, 8607372, 9307753, 9313331 | A refusal that the next burst of frames takes back would pass the check, and tell the student nothing. |
-| Every relay that the viewer knows is dead or out of its reach, and the one that works was never named to it. | 8705628, 9101340 | Only a list of the whole fleet in each player would cure it. |
-| A far viewer searches for some seconds, and then needs as long again to catch up. | 7000390, 8504510 | At a round trip of 250 to 360 ms a replay barely gains on the stream. |
+| A joiner's four contacts are all dead. | 8705628 | A real page has just had them from a running relay. Only a list of the whole fleet would cure it. |
+| Kills, new terms and the fence each put the viewer's key off, for over 10 s in all. | 10080875 | No single wait is too long. |
+| A few relays of 70 have the stream, and the viewer dials one every 800 ms. | 10019484, at times | Dialing faster would storm a fleet whose only encoder is down. |
 
-Check 4 failed in 3 of the 110,000 seeds of the last two rows, and we traced two of them (9404544, 9404325). A viewer moves its count, and confirms a key for the new relay. The old one has not heard the goodbye, or has not got its report through, and is lost
-before the new one counts the viewer. So the viewer was dropped with the old relay, and its key came up to 0.4 s too early. Repeating the goodbye until it is answered would cure the first seed and not the second. We did not build it.
+These are the failures of other checks that are traced and not cured.
 
-The search of 100,000 seeds came after the last change to the cores, so nothing that it found is cured. Of its 19 stuck seeds, none was traced. In 17 the first such viewer is on a `far` or `home_weak` link, and the longest reported wait is 21 s.
-No seed of it showed a wrong picture. These are its other failures that are not about a gap or a join:
-
-| rule | seeds | what we know |
+| rule | seed | cause |
 |---|---|---|
-| `common.unconfirmed` | 10059922 | The message is misleading: the relay had sent the report. After three kills of the encoder and a partition, citations of 78 relays ran more than 16 deep, which is as far as the checker follows them. With that limit at 128 the rule holds. We left the limit, because so deep a tree is itself a fault, and we do not know how it formed. |
-| `common.age` | 10040774 | The newest common frame grew 4,057 ms old while the only encoder was killed every 1.8 s and cut off in between. Not traced further. |
-| `membership.no_key` | 10022820 | It has the same message as the race above. Not traced. |
-| `return.leaders` | 10029783, 10005232 | The lead changed two or three times while no fault began or ended. Not traced. |
+| `membership.no_key` | 9404325 | A viewer moves its count, and confirms a key for the new relay. The old one has let it go, but loses 85% of its packets, and its session ends before that report gets through. If that falls between the key and the promotion, the key came up to 0.4 s too early. Only a second key would be safe, and check 5 forbids it wherever the old relay lives. |
+| `common.unconfirmed` | 10059922 | After three kills of the encoder and a partition, 78 relays looked for parents at once. For 0.4 s they formed chains 14 deep, and rings. The checker follows citations 16 deep, and with 128 the rule holds. We did not find which referral closes a ring. |
