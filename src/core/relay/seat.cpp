@@ -1,5 +1,6 @@
 #include "core/relay/seat.h"
 
+#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -29,13 +30,13 @@ std::size_t first_window(const wire::Hello& hello, SourceTime now) {
 }
 
 LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime now) {
-  const double kbps = hello.kbps == 0 ? 20'000 : std::clamp<double>(hello.kbps, 100, 20'000);
-  return {.rate = {.floor = 0.1e6 / 8, .initial = kbps * kBytesPerKbit, .ceiling = 64 * 1e6 / 8},
+  return {.rate = {.floor = 0.1e6 / 8, .usual = 20e6 / 8, .ceiling = 64 * 1e6 / 8},
           .round_trip = std::clamp<Duration>(hello.round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
           .answers_leaves = false,
           .reliable = carrier == Carrier::kWebSocket,
           .sequence_base = hello.sequence_base,
+          .first_rate = hello.kbps == 0 ? HUGE_VAL : std::max<double>(hello.kbps, 100) * kBytesPerKbit,
           .first_window = first_window(hello, now)};
 }
 

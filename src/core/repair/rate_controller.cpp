@@ -28,6 +28,8 @@ constexpr double kIdleGrowth = 1.5;     // of the rate, each second
 
 // Of what the link carries. In a queue that overflows, a flow's share follows what it sends.
 constexpr double kMostPush = 3;
+// Of the need. A shared radio or a policer is quick for one burst and no more, so a proof earns only this.
+constexpr double kMostProven = 4;
 
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
@@ -52,7 +54,8 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   interval_.least_queue = std::min(interval_.least_queue, queue);
   // However quick the path, a burst spends its size over the link's rate on the wire.
   if (delivery.newest_sent_at > cut_at_)
-    jump(now, static_cast<double>(delivery.burst_bytes) / to_seconds(queue + 1ms));
+    proven_ = std::max(proven_, static_cast<double>(delivery.burst_bytes) / to_seconds(queue + 1ms));
+  set_need(need_);
   interval_.arrived_bytes += static_cast<double>(delivery.arrived_bytes);
   interval_.lost_bytes += static_cast<double>(delivery.lost_bytes);
   const Duration arriving = delivery.newest_arrived_at - interval_.arrived_from;
@@ -85,8 +88,9 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
 }
 
 void RateController::set_need(double bytes_per_second) {
-  need_ = std::min(bytes_per_second, limits_.initial);
-  rate_ = std::max(rate_, std::min(need_, kMostPush * carried_));
+  need_ = std::min(bytes_per_second, limits_.usual);
+  rate_ = std::max({rate_, std::min(need_, kMostPush * carried_),
+                    std::min({kMostProven * need_, proven_, limits_.usual})});
 }
 
 // A long burst proves more of a link's speed than jitter can hide, but only a link with a queue can take one.
@@ -131,12 +135,6 @@ bool RateController::loses_too_much(const Measure& measure) {
 // It first goes lower still, for long enough to take back what the queue has grown by.
 void RateController::cut(Instant now, const Measure& measure) {
   cut_for_queue_ = measure.queue > kShortQueue;
-  // A first jump is not taken back for what may be chance, nor if it has plainly paid.
-  const bool is_repeat = jumps_.failed_lately(now);
-  if (const std::optional<double> before = jumps_.on_cut(now)) {
-    if (is_repeat ? cut_for_queue_ : measure.queue > kLongQueue && measure.carried < 4 * *before)
-      rate_ = std::min(rate_, *before);
-  }
   const bool is_overloaded = measure.carried < 0.6 * measure.offered && now - cut_at_ < 1s;
   const double least = (measure.in_full_use && !is_overloaded ? 0.7 : 0.5) * rate_;
   resume_rate_ = std::max(limits_.floor, std::clamp(0.9 * measure.carried, least, 0.85 * rate_));
@@ -146,20 +144,13 @@ void RateController::cut(Instant now, const Measure& measure) {
   rate_ = std::max(limits_.floor, resume_rate_ * (1 - depth));
   cuts_in_a_row_ = now - cut_at_ < kCongestionMemory ? cuts_in_a_row_ + 1 : 1;
   cut_at_ = now;
+  proven_ = 0;
   // Until the rate is down to what the link carries, the queue has not been answered.
   if (is_under_limit) standing_queue_ = measure.queue;
   queue_evidence_ = std::min(queue_evidence_, kEnoughEvidence / 2);
   lossy_intervals_ = std::min(lossy_intervals_, kEnoughEvidence / 2);
   excess_lost_bytes_ = 0;
   lasting_loss_ = std::min(lasting_loss_, 0.11);
-}
-
-void RateController::jump(Instant now, double proven) {
-  // Where a jump has just failed the link is probably shared, and a long one would crowd the others out.
-  const double target = std::min({limits_.initial, proven, jumps_.failed_lately(now) ? 2 * need_ : proven});
-  if (target < 1.25 * rate_ || !jumps_.allow(now, proven)) return;
-  jumps_.on_jump(now, std::max(rate_, resume_rate_), proven);
-  rate_ = target;
 }
 
 // Near a known limit the steps are nearly equal for all, which is what makes shares converge.
@@ -169,12 +160,11 @@ void RateController::raise(Instant now, const Measure& measure) {
   rate_ = std::max(rate_, std::exchange(resume_rate_, 0));
 
   if (is_calm && now - cut_at_ > 1s && lasting_loss_ < kMostRandomLoss) {
-    // One large frame offers more than any link carries, so past the first rate only what arrived counts.
-    const double used =
-        rate_ < limits_.initial ? measure.offered : std::min(measure.offered, measure.carried);
+    // One large frame offers more than any link carries, so past the usual rate only what arrived counts.
+    const double used = rate_ < limits_.usual ? measure.offered : std::min(measure.offered, measure.carried);
     if (used > 0.85 * rate_) {
       rate_ = std::min(limits_.ceiling, rate_ * 1.25);
-    } else if (rate_ < limits_.initial) {
+    } else if (rate_ < limits_.usual) {
       rate_ *= 1 + kIdleGrowth * to_seconds(measure.length);
     }
   } else if (measure.in_full_use) {

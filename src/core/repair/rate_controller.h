@@ -4,7 +4,6 @@
 
 #include "core/base/source_clock.h"
 #include "core/repair/overflow_limit.h"
-#include "core/repair/rate_jumps.h"
 
 namespace holdfast::inline core {
 
@@ -21,7 +20,7 @@ struct Delivery {
 
 struct RateLimits {
   double floor;  // bytes a second
-  double initial;
+  double usual;  // of a good link
   double ceiling;
 };
 
@@ -30,7 +29,8 @@ struct RateLimits {
 // queueing.
 class RateController {
  public:
-  explicit RateController(const RateLimits& limits) : limits_(limits), rate_(limits.initial) {}
+  RateController(const RateLimits& limits, double first_rate)
+      : limits_(limits), rate_(std::min(first_rate, limits.usual)) {}
 
   void add(Instant now, const Delivery& delivery, double random_loss);
 
@@ -45,7 +45,6 @@ class RateController {
   [[nodiscard]] double pace() const {
     return in_lull_ ? std::max(limits_.floor, std::min(rate_, usual_offered_) / 4) : bytes_per_second();
   }
-  [[nodiscard]] bool overflows() const { return overflow_.is_in_force(); }
   // How much may leave at one instant.
   [[nodiscard]] double burst_bytes() const;
 
@@ -68,7 +67,6 @@ class RateController {
   bool queue_grows(const Measure& measure);
   bool loses_too_much(const Measure& measure);
   void cut(Instant now, const Measure& measure);
-  void jump(Instant now, double proven);
   void raise(Instant now, const Measure& measure);
 
   RateLimits limits_;
@@ -79,11 +77,11 @@ class RateController {
   Interval interval_;
   Instant cut_at_ = kLongAgo;
   bool cut_for_queue_ = false;  // and not for loss alone
-  RateJumps jumps_;
   Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
   double need_ = 0;
-  double carried_ = limits_.initial;  // when the rate was last in full use
+  double carried_ = rate_;  // when the rate was last in full use
+  double proven_ = 0;       // the best speed of a burst since the last cut
   double resume_rate_ = 0;
   double usual_offered_ = 0;
   bool in_lull_ = false;

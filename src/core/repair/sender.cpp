@@ -18,8 +18,7 @@ constexpr Duration kOldestAnswer = 2200ms;
 
 double burst_bytes(const RateController& rate) {
   // Viewers behind one short queue all begin a frame at once, and the same ones would always find it full.
-  return std::clamp(rate.burst_bytes(), (rate.overflows() ? 1 : 2) * kPacketBytes,
-                    kMaxBurstPieces * kPacketBytes);
+  return std::clamp(rate.burst_bytes(), kPacketBytes, kMaxBurstPieces * kPacketBytes);
 }
 
 std::size_t packet_bytes(const Transfer& transfer) {
@@ -44,8 +43,8 @@ bool is_owed(const Transfer& transfer) {
 Sender::Sender(const LinkProfile& profile)
     : profile_(profile),
       path_(profile.round_trip),
-      rate_(profile.rate),
-      pacer_(profile.rate.initial, burst_bytes(rate_)),
+      rate_(profile.rate, profile.first_rate),
+      pacer_(rate_.pace(), burst_bytes(rate_)),
       key_pacer_(profile.rate.ceiling, kMaxBurstPieces * kPacketBytes) {}
 
 void Sender::start(const Clearance& clearance) {
@@ -177,16 +176,14 @@ void Sender::send(Instant now, PieceSink& sink) {
     Transfer& transfer = *std::find_if(transfers_.begin(), transfers_.end(), is_owed);
     emit(now, transfer, burst_pieces(transfer), sink);
   } else if (probe_due() <= now) {
-    last_probe_at_ = now;
-    if (Transfer* chosen = choose_probe(now)) emit(now, *chosen, 1, sink);
+    if (Transfer* chosen = choose_probe()) emit(now, *chosen, 1, sink);
   }
 }
 
 // The newest spine frame is what the receiver needs most if the link has been down. A viewer gets the newest
 // inner frame too, which is smaller and so is its first picture.
-Transfer* Sender::choose_probe(Instant now) {
-  const FrameKind wanted =
-      is_in_outage(now) && next_sequence() % 3 == 0 ? FrameKind::kInner : FrameKind::kSpine;
+Transfer* Sender::choose_probe() {
+  const FrameKind wanted = is_in_outage() && next_sequence() % 3 == 0 ? FrameKind::kInner : FrameKind::kSpine;
   Transfer* chosen = nullptr;
   for (Transfer& transfer : transfers_) {
     const FrameKind kind = transfer.frame().header().kind;
@@ -205,7 +202,7 @@ void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink
   if (is_join_key(transfer)) key_pacer_.spend(now, bytes);
   if (awaits_answer(transfer)) unanswered_since_ = std::min(unanswered_since_, now);
   for (std::size_t count = 0; count < pieces; ++count) {
-    const PiecePlace place = is_owed(transfer) ? transfer.take_piece() : transfer.take_probe();
+    const PiecePlace place = transfer.take_piece();
     const wire::Piece head{.sequence = log(now, transfer.number(), packet_bytes(transfer), place),
                            .echo = echo_,
                            .frame = frame.tag(),
@@ -236,27 +233,26 @@ Instant Sender::burst_due() const {
 // after an outage ends, without the round trip that it would take to learn of the end.
 Instant Sender::probe_due() const {
   const auto is_open = [&](const Transfer& transfer) { return awaits_answer(transfer); };
-  if (profile_.reliable || unanswered_since_ == kNever ||
+  // A link that has never answered may be a full queue, which probes would only feed.
+  if (profile_.reliable || !path_.is_measured() || unanswered_since_ == kNever ||
       std::none_of(transfers_.begin(), transfers_.end(), is_open)) {
     return kNever;
   }
   const Duration patience = profile_.feedback_delay + path_.variation();
   const Instant due =
       std::max({unanswered_since_ + path_.round_trip() + patience, last_progress_at_ + patience,
-                last_probe_at_ + probe_spacing(), pacer_.ready_at(kPacketBytes)});
+                last_sent_at_ + probe_spacing(), pacer_.ready_at(kPacketBytes)});
   return is_unanswered(due) ? kNever : due;
 }
 
-// A link that has never answered may be a full queue, which probes would only feed.
 Duration Sender::probe_spacing() const {
-  if (!path_.is_measured()) return 60ms;
   const Duration usual =
       std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
-  return is_in_outage(last_sent_at_) ? usual / 2 : usual;
+  return is_in_outage() ? usual / 2 : usual;
 }
 
-bool Sender::is_in_outage(Instant at) const {
-  return !profile_.answers_leaves && path_.is_measured() && at > last_progress_at_ + kOutage;
+bool Sender::is_in_outage() const {
+  return !profile_.answers_leaves && last_sent_at_ > last_progress_at_ + kOutage;
 }
 
 bool Sender::is_unanswered(Instant at) const {

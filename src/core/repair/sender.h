@@ -27,6 +27,7 @@ struct LinkProfile {
   bool answers_leaves = true;       // or else it tells of them with the next frame
   bool reliable = false;            // the carrier resends by itself
   std::uint64_t sequence_base = 0;  // added to each sequence number as it is sent, and not to the arrivals
+  double first_rate = rate.usual;   // less if the link is known to be slow just now
   std::size_t first_window = SIZE_MAX;  // the bytes that may go out before the first answer
 };
 
@@ -94,8 +95,8 @@ class Sender {
   [[nodiscard]] Instant burst_due() const;
   [[nodiscard]] Instant probe_due() const;
   [[nodiscard]] Duration probe_spacing() const;
-  [[nodiscard]] Transfer* choose_probe(Instant now);
-  [[nodiscard]] bool is_in_outage(Instant at) const;
+  [[nodiscard]] Transfer* choose_probe();
+  [[nodiscard]] bool is_in_outage() const;
   [[nodiscard]] std::uint64_t next_sequence() const { return first_logged_ + log_.size(); }
 
   LinkProfile profile_;
@@ -117,7 +118,6 @@ class Sender {
   Instant last_sent_at_ = kLongAgo;
   Instant last_progress_at_ = kLongAgo;
   Instant unanswered_since_ = kNever;  // when the oldest piece that may still matter left
-  Instant last_probe_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

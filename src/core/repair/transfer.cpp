@@ -16,19 +16,9 @@ Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path)
 
 PiecePlace Transfer::take_piece() {
   std::size_t at = 0;
-  while (blocks_[at].owed == 0) ++at;
-  owe(blocks_[at], blocks_[at].owed - 1);
-  return take_from(at);
-}
-
-PiecePlace Transfer::take_probe() {
-  std::size_t at = 0;
-  while (blocks_[at].missing == 0) ++at;
-  return take_from(at);
-}
-
-PiecePlace Transfer::take_from(std::size_t at) {
+  while ((owed_ > 0 ? blocks_[at].owed : blocks_[at].missing) == 0) ++at;
   Block& block = blocks_[at];
+  if (block.owed > 0) owe(block, block.owed - 1);
   const std::size_t indexes = frame_->layout().indexes(at);
   std::size_t index = block.next_index;
   while (block.arrived[index]) index = (index + 1) % indexes;

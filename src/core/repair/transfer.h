@@ -18,10 +18,8 @@ class Transfer {
  public:
   Transfer(std::uint32_t number, SharedFrame frame, const Path& path);
 
-  // The next piece that is owed.
+  // The next piece that is owed. If none is, it is one more, for a link that has gone quiet.
   PiecePlace take_piece();
-  // One more piece than is owed, for a link that has gone quiet.
-  PiecePlace take_probe();
 
   void on_arrived(PiecePlace place, bool was_in_flight);
   void on_lost(PiecePlace place);
@@ -43,7 +41,6 @@ class Transfer {
     std::size_t next_index = 0;
   };
 
-  PiecePlace take_from(std::size_t at);
   void owe(Block& block, std::size_t pieces);
 
   std::uint32_t number_;

@@ -59,7 +59,7 @@ class BottleneckRun {
     bool lost;
   };
   struct Flow {
-    RateController controller{{.floor = 0.1e6 / 8, .initial = 20e6 / 8, .ceiling = 64e6 / 8}};
+    RateController controller{{.floor = 0.1e6 / 8, .usual = 20e6 / 8, .ceiling = 64e6 / 8}, 20e6 / 8};
     Path path{40ms};
     std::deque<Packet> unanswered;
     bool is_new = true;

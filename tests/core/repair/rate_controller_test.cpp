@@ -81,5 +81,26 @@ TEST(RateController, NeitherStarvesNorIsStarvedByTcpOnAThinLink) {
   EXPECT_GT(shares.tcp_mbps, 0.9);
 }
 
+// A seat that is taken while the viewer's link has dipped begins at that link's low rate.
+TEST(RateController, GoesAtOnceToWhatABurstHasProvenButNoFurtherThanItsNeedWarrants) {
+  RateController controller({.floor = 10'000, .usual = 2'500'000, .ceiling = 8'000'000}, 100'000);
+  const auto answer = [&](Instant sent_at, Duration queue, std::size_t bytes) {
+    controller.add(sent_at + 40ms + queue,
+                   {.newest_sent_at = sent_at,
+                    .newest_arrived_at = sent_at.time_since_epoch() + 20ms + queue,
+                    .round_trip = 40ms + queue,
+                    .burst_bytes = bytes,
+                    .arrived_bytes = bytes},
+                   0);
+  };
+  answer(Instant{1000ms}, 0ms, 76);
+  controller.set_need(200'000);
+  EXPECT_EQ(controller.bytes_per_second(), 200'000);
+  answer(Instant{1010ms}, 3ms, 6000);
+  EXPECT_EQ(controller.bytes_per_second(), 800'000);
+  controller.set_need(2'000'000);
+  EXPECT_NEAR(controller.bytes_per_second(), 1'500'000, 1);
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -40,8 +40,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
                       .attendee = attendee,
                       .gate = gate,
                       .sender = sender,
-                      .position = position,
-                      .decoded = position == FrameId{} ? FrameId{} : gate.report().decoded};
+                      .position = position};
   // What it needs is decided afresh once it answers again, or once the leader has reached a term that it can
   // follow.
   if (is_out_of_touch(view) ||
@@ -69,7 +68,7 @@ void Feed::cancel_useless(const FeedView& view) {
     }
     // One that is past all that the viewer holds will be its first picture after an outage, however old.
     if (!frame.on_spine()) {
-      return frame.id <= view.decoded ||
+      return frame.id <= view.gate.report().decoded ||
              (frame.id < view.gate.report().confirmed.newest && is_expired(view, frame));
     }
     if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
@@ -86,7 +85,8 @@ bool Feed::continue_spine(const FeedView& view) const {
     if (view.gate.holds((*frame)->header().epoch, (*frame)->header().id)) return true;
     if (!leads_to_live(view, (*frame)->header())) return false;
     if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
-      view.sender.set_need(view.now, need_for(view, **frame));
+      // A spare that only helps takes a standing queue for the path, and would push into it.
+      if (view.gate.report().settled) view.sender.set_need(view.now, need_for(view, **frame));
       view.sender.start(*clearance);
     }
     return true;
@@ -115,7 +115,7 @@ void Feed::add_inner_frames(const FeedView& view) {
 
   for (const SharedFrame& frame : std::views::reverse(inner)) {
     const FrameHeader& header = frame->header();
-    if (header.id <= view.decoded || view.position == FrameId{}) break;
+    if (header.id <= view.gate.report().decoded || view.position == FrameId{}) break;
     if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) continue;
     const std::optional<Clearance> clearance = view.gate.clear(frame);
     if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&

@@ -15,7 +15,6 @@ struct FeedView {
   const Gate& gate;
   Sender& sender;
   FrameId position;  // its newest spine frame, or zero if it has no picture
-  FrameId decoded;
 
   [[nodiscard]] Duration spine_period() const {
     return std::max<Duration>(stream.stream_status.spine_period, 1ms);
