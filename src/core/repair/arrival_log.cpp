@@ -14,18 +14,20 @@ constexpr Duration kRemembered = 200ms;
 }  // namespace
 
 void ArrivalLog::add(Instant now, std::uint64_t sequence) {
-  if (sequence <= newest()) {
-    add_late(now, sequence);
-  } else {
+  if (sequence > newest()) {
     const std::uint64_t hole = sequence - newest() - 1;
     loss_ += kLossWeight * (static_cast<double>(std::min(hole, kLongestCountedHole)) * (1 - loss_) - loss_);
-    if (hole == 0 && !spans_.empty()) {
-      spans_.back().last = sequence;
-      spans_.back().at = now;
-    } else {
-      spans_.push_back({sequence, sequence, now});
-    }
-    newest_at_ = now;
+  }
+  // The first span that holds it, touches it or lies above it.
+  auto span =
+      std::ranges::partition_point(spans_, [&](const Span& each) { return each.last + 1 < sequence; });
+  if (span == spans_.end() || span->first > sequence + 1)
+    span = spans_.insert(span, {sequence, sequence, now});
+  span->first = std::min(span->first, sequence);
+  if (sequence > span->last) *span = {span->first, sequence, now};
+  if (const auto above = std::next(span); above != spans_.end() && above->first == sequence + 1) {
+    above->first = span->first;
+    spans_.erase(span);
   }
   while (spans_.size() > wire::Arrivals::kMaxRuns ||
          (spans_.size() > 1 && spans_.front().at + kRemembered < now)) {
@@ -39,26 +41,12 @@ void ArrivalLog::on_echo(Instant now, wire::Echo echo) {
   answered_at_ = std::max(answered_at_, now - ticks_ago * wire::kEchoTick);
 }
 
-void ArrivalLog::add_late(Instant now, std::uint64_t sequence) {
-  auto above =
-      std::find_if(spans_.begin(), spans_.end(), [&](const Span& span) { return span.last >= sequence; });
-  if (above == spans_.end() || above->first <= sequence) return;
-  if (above->first == sequence + 1) {
-    above->first = sequence;
-  } else {
-    above = spans_.insert(above, {sequence, sequence, now});
-  }
-  if (above != spans_.begin() && std::prev(above)->last + 1 == sequence) {
-    above->first = std::prev(above)->first;
-    spans_.erase(std::prev(above));
-  }
-}
-
 wire::Arrivals ArrivalLog::describe(Instant now) const {
   const auto length = [](std::uint64_t count) {
     return static_cast<std::uint32_t>(std::min<std::uint64_t>(count, 1U << 20));
   };
-  wire::Arrivals arrivals{.newest = newest(), .newest_at = newest_at_ - origin_, .waited = now - newest_at_};
+  const Instant newest_at = spans_.empty() ? origin_ : spans_.back().at;
+  wire::Arrivals arrivals{.newest = newest(), .newest_at = newest_at - origin_, .waited = now - newest_at};
   arrivals.runs.reserve(spans_.size());
   for (std::size_t at = spans_.size(); at-- > 0;) {
     arrivals.runs.push_back({length(spans_[at].last - spans_[at].first + 1),

@@ -9,7 +9,7 @@ namespace holdfast::inline core {
 // The receiving end of a link: which sequence numbers came, and when the newest did.
 class ArrivalLog {
  public:
-  explicit ArrivalLog(Instant origin) : origin_(origin), newest_at_(origin), answered_at_(origin) {}
+  explicit ArrivalLog(Instant origin) : origin_(origin), answered_at_(origin) {}
 
   void add(Instant now, std::uint64_t sequence);
   void on_echo(Instant now, wire::Echo echo);
@@ -27,10 +27,7 @@ class ArrivalLog {
     Instant at;  // when `last` came
   };
 
-  void add_late(Instant now, std::uint64_t sequence);
-
   Instant origin_;
-  Instant newest_at_;
   Instant answered_at_;
   wire::Echo echo_{};
   std::vector<Span> spans_;  // rising, with a gap between each two; only the newest are kept
