@@ -156,9 +156,14 @@ TEST_F(ThePresenter, PassesOverALongBacklog) {
 }
 
 TEST_F(ThePresenter, KeepsAReserveOfABacklog) {
-  round_trip = 140ms;
-  play(150, [](std::uint64_t id) { return id < 60 ? captured_at(id) : id < 72 ? captured_at(120) : kNever; });
-  for (std::uint64_t id = 68; id < 72; ++id) EXPECT_TRUE(was_shown(id)) << id;
+  for (const Duration each : {20ms, 140ms}) {
+    round_trip = each;
+    shown.clear();
+    play(150, [](std::uint64_t id) {
+      return id < 60 ? captured_at(id) : id < 72 ? captured_at(120) : kNever;
+    });
+    for (std::uint64_t id = 68; id < 72; ++id) EXPECT_TRUE(was_shown(id)) << id;
+  }
 }
 
 TEST_F(ThePresenter, WaitsBrieflyForAMissingFrame) {

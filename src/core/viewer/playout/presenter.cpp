@@ -9,6 +9,7 @@ constexpr Duration kLongestGap = 95ms;       // with a frame in hand
 constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
 constexpr Duration kFrameInterval = 33ms;
 constexpr Duration kReplayInterval = 50ms;
+constexpr Duration kReserve = 200ms;
 constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once a later one is decoded
 constexpr Duration kBreak = 250ms;
 constexpr Duration kFirstPictureDue = 2200ms;  // a joiner is promised it in 2.5 s
@@ -90,8 +91,9 @@ Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const 
   const auto not_due = std::ranges::find_if(queue, [&](const ReferenceStore::Queued& each) {
     return lateness(now, each.frame.header()) < delay_.value();
   });
-  // A replay keeps only the frames that it needs to last a round trip, and passes over none of those.
-  const std::ptrdiff_t reserve = 2 + delay_.round_trip() / kReplayInterval;
+  // A replay keeps only the frames that it needs to last through a burst of loss, and passes over none of
+  // those.
+  const auto reserve = std::max<std::ptrdiff_t>(2, kReserve / std::max(kReplayInterval, usual_gap_));
   const auto first_kept = not_due - std::min(reserve, not_due - queue.begin());
   const bool is_worth_showing =
       first_kept == queue.begin() || !is_replayed(now, first()) || (may_never_catch_up && first().on_spine());
