@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "core/base/time.h"
 
@@ -15,19 +16,20 @@ class DecoderPace {
 
   // Whether a frame waits, from now until the next call.
   void note(Instant now, bool is_waiting) {
-    if (was_waiting_) waited_ += now - noted_at_;
-    noted_at_ = now;
-    was_waiting_ = is_waiting;
+    if (waiting_since_ != kNever) waited_ += now - waiting_since_;
+    waiting_since_ = is_waiting ? now : kNever;
     const Duration span = now - window_from_;
     if (span < kWindow) return;
-    if (2 * waited_ > span) slow_down(now, static_cast<std::uint32_t>(kMargin * decodes_ / to_seconds(span)));
+    if (2 * waited_ > span) slow_down(static_cast<std::uint32_t>(kMargin * decodes_ / to_seconds(span)));
     if (4 * waited_ > span) calm_since_ = now;
-    if (fps_ < kPlenty && now - calm_since_ >= patience_) speed_up(now);
+    if (now - calm_since_ >= 2 * kMostPatience) patience_ = kLeastPatience;
+    if (fps_ < kPlenty && now - calm_since_ >= patience_) speed_up();
     window_from_ = now;
     waited_ = {};
     decodes_ = 0;
   }
 
+  [[nodiscard]] bool is_waiting() const { return waiting_since_ != kNever; }
   // Zero while it keeps up.
   [[nodiscard]] std::uint32_t fps() const { return fps_ < kPlenty ? fps_ : 0; }
   // It has asked for the spine alone.
@@ -43,29 +45,25 @@ class DecoderPace {
   static constexpr std::uint32_t kLeast = 5;
 
   // By half at most, since one key can fill a window.
-  void slow_down(Instant now, std::uint32_t managed) {
+  void slow_down(std::uint32_t managed) {
     fps_ = std::clamp(managed, std::max(fps_ / 2, kLeast), kPlenty - 1);
-    if (now - raised_at_ > kMostPatience && now - slowed_at_ > kMostPatience) patience_ = kLeastPatience;
-    if (raised_at_ > slowed_at_) patience_ = std::min(2 * patience_, kMostPatience);
-    slowed_at_ = now;
+    if (std::exchange(is_trying_, false)) patience_ = std::min(2 * patience_, kMostPatience);
   }
 
   // Only trying shows whether it could do more, and each failure puts the next try further off.
-  void speed_up(Instant now) {
+  void speed_up() {
     fps_ = std::min(fps_ + fps_ / 4 + 1, kPlenty);
-    raised_at_ = now;
+    is_trying_ = true;
   }
 
   std::uint32_t fps_ = kPlenty;
   std::uint32_t decodes_ = 0;
-  bool was_waiting_ = false;
+  bool is_trying_ = false;  // the last change was upward
   Duration waited_{};
   Duration patience_ = kLeastPatience;
-  Instant noted_at_ = kLongAgo;
+  Instant waiting_since_ = kNever;
   Instant window_from_ = kLongAgo;
   Instant calm_since_ = kLongAgo;
-  Instant raised_at_ = kLongAgo;
-  Instant slowed_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

@@ -63,7 +63,6 @@ void Playout::poll(Instant now) {
           kLongestBacklog) {
     withdraw();
   }
-  waits_for_decoder_ = false;
   while (picture_deadline(now) <= now) {
     const Presenter::Action action = presenter_.action(now, pace_.is_slowest());
     if (action == kPassOver) {
@@ -73,18 +72,18 @@ void Playout::poll(Instant now) {
     } else if (host_.decoder_ready()) {
       decode_first(now, action == kDisplay);
     } else {
-      waits_for_decoder_ = true;
+      break;
     }
   }
-  pace_.note(now, waits_for_decoder_);
+  pace_.note(now, picture_deadline(now) <= now);
 }
 
 Instant Playout::deadline(Instant now) const {
-  return std::min(picture_deadline(now), sound_.deadline());
+  return std::min(pace_.is_waiting() ? kNever : picture_deadline(now), sound_.deadline());
 }
 
 Instant Playout::picture_deadline(Instant now) const {
-  return store_.queue().empty() || waits_for_decoder_ ? kNever : presenter_.due_at(now) - decode_time_;
+  return store_.queue().empty() ? kNever : presenter_.due_at(now) - decode_time_;
 }
 
 void Playout::decode_first(Instant now, bool display) {

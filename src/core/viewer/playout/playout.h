@@ -68,7 +68,6 @@ class Playout {
   Presenter presenter_;
   DecoderPace pace_;
   Instant run_seen_at_;  // when it confirmed the first frame of the run that it is in
-  bool waits_for_decoder_ = false;
   SoundBuffer sound_{host_};
   Counts counts_;
 };
