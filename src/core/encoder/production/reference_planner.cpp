@@ -41,7 +41,6 @@ void ReferencePlanner::on_capture(const Capture& capture) {
 
 void ReferencePlanner::resume(FrameId spine, std::uint8_t slot) {
   spine_ = {{.id = spine, .slot = slot, .change_before = total_change_}};
-  is_whole_step_ = false;
   levels_.assign(shape_.strides.size() + 1, spine_.back());
   pinned_ = newest_anchor_ = {};
   large_change_ = false;
@@ -57,24 +56,15 @@ Plan ReferencePlanner::plan(const Capture& capture, bool anchor_wanted) {
   const bool is_large = std::exchange(large_change_, false);
   const std::uint64_t span = raw(capture.id) - raw(spine_.back().id);
   if (span < period() && !(is_large && spare_steps_ >= 1)) return plan_inner(capture, is_large);
-  is_whole_step_ = !is_large;
-  return plan_spine(capture, anchor_wanted);
+  return plan_spine(capture, anchor_wanted, is_large);
 }
 
-void ReferencePlanner::on_spine_made(std::size_t bytes) {
-  spine_.back().bytes = bytes;
-  if (!is_whole_step_) return;
-  carried_share_ = std::min(1.0, static_cast<double>(bytes) / static_cast<double>(step_change_ + 1));
-}
-
-Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted) {
+Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted, bool is_large) {
   spare_steps_ = std::max(0.0, spare_steps_ - 1);
   // An anchor costs at most what the spine frames that it bypasses did, on top of its own step.
   std::size_t bypassed = 0;
   for (std::size_t at = 1; at < spine_.size(); ++at) bypassed += spine_[at].bytes;
-  step_change_ = total_change_ - spine_.back().change_before;
-  const auto own_step =
-      static_cast<std::size_t>(static_cast<double>(step_change_) * (is_whole_step_ ? carried_share_ : 1));
+  const std::uint64_t own_step = is_large ? total_change_ - spine_.back().change_before : spine_.back().bytes;
   const bool is_affordable =
       bypassed <= kFreeAnchorBytes || (anchor_wanted && bypassed + own_step <= kLargestAnchorBytes);
   const std::uint8_t newest_slot = spine_.back().slot;
@@ -115,8 +105,7 @@ Plan ReferencePlanner::plan_inner(const Capture& capture, bool is_large) {
                         .reference = reference.id,
                         .read_slot = reference.slot},
             .level = static_cast<std::uint8_t>(level)};
-  const bool ends_step = raw(capture.id) + 1 - raw(spine_.back().id) >= period();
-  if (level == leaf_level || ends_step) return plan;
+  if (level == leaf_level) return plan;
   plan.request.refresh_slot = static_cast<std::uint8_t>(kSpineSlots + level - 1);
   std::fill(levels_.begin() + static_cast<std::ptrdiff_t>(level), levels_.end(),
             KeptPicture{.id = capture.id, .slot = plan.request.refresh_slot, .change_before = total_change_});

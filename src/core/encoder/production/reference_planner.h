@@ -35,7 +35,7 @@ class ReferencePlanner {
   void resume(FrameId spine, std::uint8_t slot);
   Plan plan(const Capture& capture, bool anchor_wanted);
 
-  void on_spine_made(std::size_t bytes);
+  void on_spine_made(std::size_t bytes) { spine_.back().bytes = bytes; }
   // Joiners hold nothing older than this, so no anchor may reach behind it.
   void on_join_key(FrameId spine) { newest_join_key_ = spine; }
   // The spine frames in the slots that could become the common frame, oldest first.
@@ -57,7 +57,7 @@ class ReferencePlanner {
     std::uint64_t change_before = 0;
   };
 
-  Plan plan_spine(const Capture& capture, bool anchor_wanted);
+  Plan plan_spine(const Capture& capture, bool anchor_wanted, bool is_large);
   Plan plan_inner(const Capture& capture, bool is_large);
   [[nodiscard]] bool can_anchor(FrameId id) const;
   [[nodiscard]] std::uint8_t free_spine_slot(std::uint8_t after) const;
@@ -73,9 +73,6 @@ class ReferencePlanner {
   double usual_change_ = 0;
   bool large_change_ = false;
   double spare_steps_ = 0;
-  bool is_whole_step_ = false;     // the newest spine frame holds no large change
-  std::uint64_t step_change_ = 0;  // the guessed cost of its captures, one by one
-  double carried_share_ = 1;       // how much of that a spine frame has to pay
 };
 
 }  // namespace holdfast::inline core

@@ -8,9 +8,8 @@ namespace {
 // An anchor costs every viewer bytes, and up to the promised round trip of 140 ms a member's replay is
 // quicker than this.
 constexpr Duration kQuickWithoutAnchor = 1s;
-// A viewer is promised to be within 1 s of live 4 s after its first picture, which a key's own time precedes.
-constexpr Duration kQuickReplay = 3200ms;  // leaves room for the frames that it keeps in hand
-constexpr Duration kQuickKey = 3800ms;
+// A viewer is promised to be within 1 s of live 4 s after its first picture.
+constexpr Duration kQuick = 3200ms;  // leaves room for the frames that it keeps in hand
 constexpr double kMuchQuicker = 0.7;
 // Keys are made 2 s apart. Each takes about 300 ms, and more to reach the relay.
 constexpr Duration kKeyInterval = 2s;
@@ -78,10 +77,7 @@ Remedy choose_remedy(const RecoveryCase& known) {
   Remedy chosen = Remedy::kReplay;
   std::optional<Duration> least;
   for (const Remedy remedy : {Remedy::kReplay, Remedy::kAnchor, Remedy::kCachedKey, Remedy::kNextKey}) {
-    const Duration quick = remedy == Remedy::kAnchor      ? kQuickWithoutAnchor
-                           : chosen == Remedy::kCachedKey ? kQuickKey
-                                                          : kQuickReplay;
-    if (least && *least <= quick) break;
+    if (least && *least <= (remedy == Remedy::kAnchor ? kQuickWithoutAnchor : kQuick)) break;
     const std::optional<Duration> time = time_to_live(known, remedy);
     if (time && (!least || *time < kMuchQuicker * *least)) {
       chosen = remedy;
