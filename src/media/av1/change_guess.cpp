@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kSide = 32;
 constexpr int kPixels = kSide * kSide / 2;  // every other row is read
+constexpr int kMostDifference = kPixels * 255;
 constexpr std::size_t kPricedBlocks = 96;
 constexpr std::size_t kVotingBlocks = 16;
 // About as far as libaom's real-time search follows a scroll.
@@ -31,24 +32,18 @@ struct Block {
   int y = 0;
 };
 
-// Where a pixel was in an earlier picture, from where it is now.
-struct Shift {
-  int right = 0;
-  int down = 0;
-
-  friend bool operator==(const Shift&, const Shift&) = default;
-};
-
 // Of a block of `after`, and the one at that shift in `from`. It is the most possible if that is outside.
-int difference(const Picture& after, Block block, const Picture& from, Shift shift = {}) {
+// Counting stops once it has passed `enough`.
+int difference(const Picture& after, Block block, const Picture& from, Shift shift = {},
+               int enough = kMostDifference) {
   const Block there{block.x + shift.right, block.y + shift.down};
   if (there.x < 0 || there.y < 0 || there.x + kSide > from.width(0) || there.y + kSide > from.height(0))
-    return kPixels * 255;
+    return kMostDifference;
   const std::uint8_t* first = after.row(0, block.y) + block.x;
   const std::uint8_t* second = from.row(0, there.y) + there.x;
   const std::ptrdiff_t step = std::ptrdiff_t{2} * after.width(0);
   int sum = 0;
-  for (int row = 0; row < kSide; row += 2, first += step, second += step) {
+  for (int row = 0; row < kSide && sum <= enough; row += 2, first += step, second += step) {
     for (int x = 0; x < kSide; ++x) sum += std::abs(first[x] - second[x]);
   }
   return sum;
@@ -73,7 +68,7 @@ Shift best_scroll(const Picture& before, const Picture& after, Block block) {
   int least = difference(after, block, before);
   for (int distance = 1; distance <= kScrollReach && least > 0; ++distance) {
     for (const Shift shift : {Shift{0, distance}, {0, -distance}, {distance, 0}, {-distance, 0}}) {
-      const int left = difference(after, block, before, shift);
+      const int left = difference(after, block, before, shift, least);
       if (left < least) best = shift;
       least = std::min(least, left);
     }
@@ -98,7 +93,7 @@ int residue(const Picture& before, const Picture& after, Block block, Shift scro
   int least = std::min(detail(after, block), difference(after, block, before, scroll));
   for (int down = -kDriftReach; down <= kDriftReach && least > kNoise; ++down) {
     for (int right = -kDriftReach; right <= kDriftReach; ++right)
-      least = std::min(least, difference(after, block, before, {right, down}));
+      least = std::min(least, difference(after, block, before, {right, down}, least));
   }
   return least;
 }
@@ -145,7 +140,7 @@ Change guess_change(const Picture& before, const Picture& after) {
   std::vector<Block> changed;
   for (int y = 0; y + kSide <= after.height(0); y += kSide) {
     for (int x = 0; x + kSide <= after.width(0); x += kSide) {
-      if (difference(after, {x, y}, before) > kNoise) changed.push_back({x, y});
+      if (difference(after, {x, y}, before, {}, kNoise) > kNoise) changed.push_back({x, y});
     }
   }
   const bool is_small = changed.size() < kSmallChange;
@@ -154,6 +149,7 @@ Change guess_change(const Picture& before, const Picture& after) {
 
   const std::vector<Block> priced = sample(changed, kPricedBlocks);
   const Shift scroll = find_scroll(before, after, priced);
+  change.scroll = scroll;
   double bytes = 0;
   std::vector<Look> looks;
   for (const Block block : priced) {

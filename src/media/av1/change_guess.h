@@ -6,10 +6,19 @@
 
 namespace holdfast::inline media {
 
+// Where a pixel was in an earlier picture, from where it is now.
+struct Shift {
+  int right = 0;
+  int down = 0;
+
+  friend bool operator==(const Shift&, const Shift&) = default;
+};
+
 struct Change {
   std::uint32_t bytes = 0;
   bool is_photo = false;  // it is nearly all photograph or film, with little text or drawing
   bool is_edit = false;   // it is small, and has a bold stroke, such as a letter or a pointer
+  Shift scroll{};         // that most of it follows, if any
 };
 
 // Roughly what `after` costs when predicted from `before`. It tells a scroll, which changes every pixel and

@@ -24,7 +24,7 @@ class FrameCoder {
   void resume(std::uint8_t slot, const SharedPicture& decoded);
   // Gives nothing if a viewer would not see the picture that libaom goes on from. The slots are then lost,
   // and it gives nothing until a key or resume().
-  std::optional<Bytes> encode(Instant now, const SharedPicture& picture, const EncodeRequest& request);
+  std::optional<Bytes> encode(Instant now, const SharedPicture& input, const EncodeRequest& request);
 
   // The newest spine frame.
   [[nodiscard]] const Spine& spine() const { return spine_; }

@@ -42,7 +42,8 @@ Quantizer::Quantizer(double max_mbps)
       easy_backlog_(share_of(bytes_per_second_, 0.15, 0.25)),
       full_backlog_(share_of(bytes_per_second_, 0.55, 0.8)) {}
 
-Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Change& change) {
+Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Change& change,
+                          const Change& last_step) {
   const std::uint32_t guessed_bytes = change.bytes;
   backlog_ = std::max(0.0, backlog_ - (sustained_per_second_ * to_seconds(now - drained_)));
   drained_ = now;
@@ -56,7 +57,8 @@ Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Chang
 
   const bool is_moving = guessed_bytes > std::max(kStillBytes, largest_bytes_ / kRestRatio);
   if (is_moving) moved_ = now;
-  if (request.kind != FrameKind::kInner) return choose_for_spine(now, guessed_bytes, is_moving);
+  if (request.kind != FrameKind::kInner)
+    return choose_for_spine(now, guessed_bytes, is_moving, last_step.bytes < kStillBytes);
   // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
   const int quantizer = std::max(affordable(guessed_bytes), of_spine_);
   if (change.is_edit) return {std::max(quantizer, kCoarsestForEdits)};
@@ -70,15 +72,18 @@ int Quantizer::affordable(std::uint32_t guessed_bytes) const {
   return kUsual + static_cast<int>(std::lround(pressure * (kCoarsestQuantizer - kUsual)));
 }
 
-Quality Quantizer::choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving) {
+Quality Quantizer::choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving,
+                                    bool will_stay) {
   const bool sharpen = now - moved_ >= kStillTime && backlog_ < easy_backlog_ / 2;
-  const int before = std::exchange(of_spine_, sharpen ? kSharpest : affordable(guessed_bytes));
+  // Where a scroll ends is worth its bytes: the input is clean again, and nothing dear follows at once.
+  const int before =
+      std::exchange(of_spine_, sharpen ? kSharpest : affordable(will_stay ? 0 : guessed_bytes));
   if (is_moving) {
     largest_bytes_ = std::max(largest_bytes_, guessed_bytes);
     is_coarse_ = is_coarse_ || of_spine_ >= kCoarse;
   }
   const bool is_sharper = !is_moving && of_spine_ < before;
-  const Quality quality{of_spine_, is_sharper, is_sharper && is_coarse_};
+  const Quality quality{of_spine_, is_sharper, is_sharper && is_coarse_, will_stay};
   if (of_spine_ == kSharpest) {
     largest_bytes_ = 0;
     is_coarse_ = false;

@@ -13,6 +13,7 @@ struct Quality {
   int quantizer = 0;
   bool is_sharper = false;  // it is to improve the parts that have not changed
   bool is_afresh = false;   // those are too coarse to build on
+  bool will_stay = false;   // the movement has stopped, so viewers will have time to look at it
 };
 
 // Chooses each frame's quantizer: the usual one while the stream is well under its cap, a coarser one as it
@@ -24,12 +25,13 @@ class Quantizer {
 
   explicit Quantizer(double max_mbps);
 
-  Quality choose(Instant now, const EncodeRequest& request, const Change& change);
+  // `change` is from the frame's reference, and `last_step` from the picture before it.
+  Quality choose(Instant now, const EncodeRequest& request, const Change& change, const Change& last_step);
   void spend(std::size_t bytes);
 
  private:
   [[nodiscard]] int affordable(std::uint32_t guessed_bytes) const;
-  Quality choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving);
+  Quality choose_for_spine(Instant now, std::uint32_t guessed_bytes, bool is_moving, bool will_stay);
 
   double bytes_per_second_;
   // The rest of the cap is room for bursts, so that the core seldom has to skip a capture.

@@ -45,7 +45,8 @@ Bytes SlotCoder::predict(const SharedPicture& picture, const EncodeRequest& requ
   if (quality.is_afresh) compare_with(std::make_shared<Picture>(size()), request.read_slot);
   // In a hurry libaom skips blocks that match the input that it compares with, which leaves them stale unless
   // the reference was made from that.
-  const bool may_hurry = compared_input(request.read_slot).get() == &reference && !quality.is_sharper;
+  const bool may_hurry =
+      compared_input(request.read_slot).get() == &reference && !quality.is_sharper && !quality.will_stay;
   const int fastest = change.is_photo ? kFastestSpeed : kHurriedSpeed;
   // A palette makes a photograph up to six times as large, and takes twice the time.
   Effort effort{quality.quantizer, kUsualSpeed, !change.is_photo || quality.is_sharper};

@@ -16,6 +16,8 @@ constexpr double kMaxSide = 4096;
 constexpr int kMinSide = 16;
 constexpr int kBandRows = 16;
 constexpr int kTallestStandardDefinition = 576;
+constexpr std::uint8_t kBlack = 16;
+constexpr std::uint8_t kWhite = 235;
 
 bool is_packed_rgb(AVPixelFormat format) {
   const std::uint64_t flags = av_pix_fmt_desc_get(format)->flags;
@@ -32,6 +34,25 @@ int shown_width(const AVFrame& frame) {
 int matrix_of(const AVFrame& frame) {
   if (frame.colorspace != AVCOL_SPC_UNSPECIFIED) return frame.colorspace;
   return std::min(frame.width, frame.height) > kTallestStandardDefinition ? SWS_CS_ITU709 : SWS_CS_ITU601;
+}
+
+bool has_streamed_form(const AVFrame& frame) {
+  return frame.format == AV_PIX_FMT_YUV420P && frame.color_range != AVCOL_RANGE_JPEG &&
+         matrix_of(frame) == SWS_CS_ITU709;
+}
+
+// No screen shows luma beyond black or white. There it is the ringing of the presenter's codec, which costs
+// bytes and hides a scroll from libaom.
+void copy_within_range(const AVFrame& from, int top, int rows, Picture& into) {
+  const auto visible = [](std::uint8_t luma) { return std::min(std::max(luma, kBlack), kWhite); };
+  for (int y = 0; y < rows; ++y) {
+    const std::uint8_t* row = from.data[0] + (std::ptrdiff_t{y} * from.linesize[0]);
+    std::transform(row, row + into.width(0), into.row(0, top + y), visible);
+  }
+  for (int plane = 1; plane < Picture::kPlanes; ++plane) {
+    av_image_copy_plane(into.row(plane, top / 2), into.width(plane), from.data[plane], from.linesize[plane],
+                        into.width(plane), rows / 2);
+  }
 }
 
 }  // namespace
@@ -89,11 +110,7 @@ void PictureConverter::scale(const AVFrame& frame, int top, int rows, Picture& i
   const std::array<const std::uint8_t*, 4> from = {frame.data[0] + (std::ptrdiff_t{top} * frame.linesize[0]),
                                                    frame.data[1], frame.data[2], frame.data[3]};
   sws_scale(scaler_.get(), from.data(), frame.linesize, 0, rows, scaled_->data, scaled_->linesize);
-  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
-    const int halve = plane == 0 ? 0 : 1;
-    av_image_copy_plane(into.row(plane, top >> halve), into.width(plane), scaled_->data[plane],
-                        scaled_->linesize[plane], into.width(plane), scaled_->height >> halve);
-  }
+  copy_within_range(*scaled_, top, scaled_->height, into);
 }
 
 SharedPicture PictureConverter::convert(const AVFrame& frame) {
@@ -103,7 +120,11 @@ SharedPicture PictureConverter::convert(const AVFrame& frame) {
   if (!scaler_) return nullptr;
   if (!in_bands_) {
     auto picture = std::make_shared<Picture>(to_);
-    scale(frame, 0, from_.height, *picture);
+    if (from_ == to_ && has_streamed_form(frame)) {
+      copy_within_range(frame, 0, to_.height, *picture);
+    } else {
+      scale(frame, 0, from_.height, *picture);
+    }
     return picture;
   }
 

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "core/base/random.h"
 #include "kits/av1_kit/coded_stream.h"
@@ -8,6 +10,7 @@
 #include "kits/av1_kit/pictures.h"
 #include "media/av1/join_key_coder.h"
 #include "media/av1/obu.h"
+#include "media/input/picture_converter.h"
 
 namespace holdfast {
 namespace {
@@ -104,6 +107,32 @@ TEST_P(Edits, AreNotHiddenAndAPointerLeavesNoTrail) {
           << "capture " << step << ", pointer at " << mark.y;
     }
   }
+}
+
+TEST(Av1, RingingBeyondBlackAndWhiteIsCutOffAndEveryOtherShadeIsKept) {
+  for (const AVPixelFormat format : {AV_PIX_FMT_YUV420P, AV_PIX_FMT_NV12}) {
+    const Owned<AVFrame> frame = allocate_frame(format, 256, 16);
+    frame->colorspace = AVCOL_SPC_BT709;
+    std::fill_n(frame->buf[0]->data, frame->buf[0]->size, 128);
+    std::iota(frame->data[0], frame->data[0] + 256, 0);
+    const SharedPicture picture = PictureConverter().convert(*frame);
+    for (int x = 0; x < 256; ++x) EXPECT_EQ(picture->row(0, 0)[x], std::clamp(x, 16, 235)) << format;
+  }
+}
+
+TEST(Av1, WhereALongScrollEndsIsCodedMoreSharplyThanWhereItOnlyPasses) {
+  if (is_old_libaom()) GTEST_SKIP() << "the margin is that of the pinned version";
+  constexpr int kScrolled = 700;
+  const SharedPicture page = small_text({1280, 720 + kScrolled});
+  const SharedPicture end = part_of(*page, 0, kScrolled, kSize);
+  const auto fidelity_after = [&](int last_step) {
+    FrameCoder coder(kCap);
+    coder.encode(Instant{0s}, part_of(*page, 0, 0, kSize), {.kind = FrameKind::kSharedKey});
+    coder.encode(Instant{2s}, part_of(*page, 0, kScrolled - last_step, kSize), {.read_slot = 0});
+    coder.encode(Instant{4s}, end, {.kind = FrameKind::kSpine, .read_slot = 0, .refresh_slot = 1});
+    return compare(*end, *coder.spine().decoded.picture).whole;
+  };
+  EXPECT_GT(fidelity_after(0), fidelity_after(60) + 0.25);
 }
 
 TEST(Av1, AFlipToAPhotographCostsUnderHalfOfAFlipToText) {
