@@ -145,6 +145,7 @@ std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_sta
   wire::Beacon beacon{.sequence = sender_.number_message(now),
                       .stamp = stamp(now),
                       .echo = its_stamp_,
+                      .echo_heard = stamp(heard_at_),
                       .report_echo = report_ ? report_->stamp : Duration{},
                       .stream_status = stream_status,
                       .place = place};

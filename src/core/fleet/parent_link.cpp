@@ -59,6 +59,7 @@ bool ParentLink::on_beacon(Instant now, const wire::Beacon& beacon) {
   parent_stamp_ = beacon.stamp;
   echoed_at_ = std::max(echoed_at_, began_at_ + beacon.echo);
   beacon_ = beacon;
+  if (beacon.echo != Duration{}) least_upward_.add(now, beacon.echo_heard - beacon.echo);
   return true;
 }
 
@@ -115,6 +116,10 @@ Instant ParentLink::deadline() const {
 
 void ParentLink::close(Instant now) {
   if (is_granted()) upward_->send(now, asked_, session_, wire::Dismissal{});
+}
+
+Duration ParentLink::upward_queue() const {
+  return least_upward_.empty() ? Duration{} : beacon_->echo_heard - beacon_->echo - least_upward_.value();
 }
 
 Instant ParentLink::lease_end() const {

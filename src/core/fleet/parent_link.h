@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/base/recent_minimum.h"
 #include "core/fleet/frame_cache.h"
 #include "core/fleet/upward.h"
 #include "core/repair/arrival_log.h"
@@ -42,6 +43,8 @@ class ParentLink {
   [[nodiscard]] const std::optional<wire::Beacon>& beacon() const { return beacon_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
   [[nodiscard]] double loss() const { return arrivals_.loss(); }
+  // How long the newest message that the parent has heard waited on its way there.
+  [[nodiscard]] Duration upward_queue() const;
 
   [[nodiscard]] Duration stamp(Instant now) const { return now - began_at_; }
   [[nodiscard]] Duration parent_stamp() const { return parent_stamp_; }
@@ -69,6 +72,7 @@ class ParentLink {
   Instant echoed_at_;
   Duration parent_stamp_{};
   std::optional<wire::Beacon> beacon_;
+  RecentMinimum least_upward_;  // with the offset between the two clocks
   ArrivalLog arrivals_;
   FeedbackTimer receipt_timer_;
 };

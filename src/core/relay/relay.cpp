@@ -113,6 +113,7 @@ class Relay::Core final : private Uplink::Listener {
         .source = stream_.stream_status.source,
         .common_age = stream_.cache.spine_age(stream_.stream_status.common, stream_.clock.at(now)),
         .capacity = admission_.capacity(),
+        .slow_link_mbps = admission_.slow_link_mbps(),
         .own = own_load(now),
         .fleet = stream_.stream_status.fleet,
         .census = census_.take(now, viewers_.seats()),
@@ -187,6 +188,7 @@ class Relay::Core final : private Uplink::Listener {
 
   void review(Instant now) {
     next_review_at_ = now + kReportInterval;
+    admission_.measure_link(now, sample_link());
     admission_.review(now, viewers_.seats().size(), own_load(now).lossy, children_.list().size());
     stream_.deepest_level = admission_.deepest_level();
     update_welcome(now);
@@ -214,6 +216,16 @@ class Relay::Core final : private Uplink::Listener {
     last_report_at_ = now;
     uplink_.send_report(now, std::move(report), membership_.view(), tally.cited.size(),
                         [&] { children_.record_citations(tally); });
+  }
+
+  LinkGauge::Sample sample_link() {
+    LinkGauge::Sample sample{.upward_queue = uplink_.upward_queue()};
+    for (Seat* seat : viewers_.seats()) {
+      const std::size_t bytes = seat->take_arrived_bytes();
+      sample.arrived_bytes += bytes;
+      if (bytes > 0) sample.viewer_queues.push_back(seat->path().queue());
+    }
+    return sample;
   }
 
   [[nodiscard]] Load own_load(Instant now) const {

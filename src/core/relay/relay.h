@@ -35,6 +35,7 @@ struct RelayConfig {
 struct CpuBudget {
   std::uint32_t seats = UINT32_MAX;            // with the stream at its cap
   std::uint8_t deepest_level = kDeepestLevel;  // of the frames that there is time to send now
+  double busy = 0;  // the share of its time that the relay's thread works or waits for a core
 };
 
 struct RelayStatus {
@@ -47,6 +48,7 @@ struct RelayStatus {
   SourceState source{};
   Duration common_age{};
   Capacity capacity;
+  std::optional<double> slow_link_mbps;  // what its link carries, if that is less than it was told
   Load own;
   Load fleet;
   Census census;

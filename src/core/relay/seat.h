@@ -58,6 +58,7 @@ class Seat final : private PieceSink {
   [[nodiscard]] const Feed& feed() const { return feed_; }
   [[nodiscard]] const Path& path() const { return sender_.path(); }
   [[nodiscard]] double bytes_per_second() const { return sender_.bytes_per_second(); }
+  std::size_t take_arrived_bytes() { return sender_.take_outcomes().arrived_bytes; }
   [[nodiscard]] Carrier carrier() const { return carrier_; }
   // When its viewer last spoke to this relay as to its own, and last told of a freeze.
   [[nodiscard]] Instant watched_at() const { return watched_at_; }

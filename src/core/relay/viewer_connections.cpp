@@ -315,8 +315,11 @@ void ViewerConnections::on_feedback(Instant now, Connection& connection, const w
 
 void ViewerConnections::replan(Instant now) {
   requests_ = {};
+  // The newest are the first to be asked to move.
+  const std::size_t staying = seats_.size() - admission_.to_move(seats_.size());
   for (std::size_t at = 0; at < seated_.size(); ++at) {
     if (at + 2 < seated_.size()) prefetch_bytes(seated_[at + 2], sizeof(Connection));
+    seated_[at]->seat->ask_to_leave(at >= staying);
     seated_[at]->seat->replan(now);
     after_plan(now, *seated_[at]);
   }
@@ -370,9 +373,6 @@ void ViewerConnections::sweep(Instant now) {
     presence_check_at_ = now + kPresenceCheck / 4;
   next_sweep_at_ = now + 500ms;
   withdrawals_.forget_old(now);
-  // The newest are the first to be asked to move.
-  const std::size_t staying = seats_.size() - admission_.to_move(seats_.size());
-  for (std::size_t at = 0; at < seats_.size(); ++at) seats_[at]->ask_to_leave(at >= staying);
   std::vector<ConnectionId> silent;
   for (const auto& [id, connection] : connections_) {
     const bool is_absent =

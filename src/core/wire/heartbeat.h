@@ -77,8 +77,9 @@ struct RelayHeartbeat {
   bool rejected = false;
   bool draining = false;
   bool overloaded = false;
-  Episode pause;    // the process stood still
-  Episode starved;  // no parent fed it, or none counted it
+  bool slow_link = false;  // it carries less than the relay was told
+  Episode pause;           // the process stood still
+  Episode starved;         // no parent fed it, or none counted it
   std::uint8_t uplink_loss_percent = 0;
   Census census;
   Capacity capacity;
@@ -95,7 +96,7 @@ struct RelayHeartbeat {
     io.text(self.site, kMaxNameBytes);
     io.text(self.address, kMaxAddressBytes);
     io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
-             self.to_second);
+             self.to_second, self.slow_link);
     Episode::fields(io, self.pause);
     Episode::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);

@@ -213,6 +213,7 @@ struct Beacon {
   std::uint64_t sequence = 0;
   Duration stamp{};
   Duration echo{};
+  Duration echo_heard{};   // its own stamp when that came
   Duration report_echo{};  // the stamp of the newest report that it has heard, if any
   StreamStatus stream_status;
   Place place;
@@ -222,6 +223,7 @@ struct Beacon {
     io.number(self.sequence);
     io.duration(self.stamp);
     io.duration(self.echo);
+    io.duration(self.echo_heard);
     io.duration(self.report_echo);
     StreamStatus::fields(io, self.stream_status);
     Place::fields(io, self.place);

@@ -31,7 +31,7 @@ ServerLink::ServerLink(const World& world, Party server)
       faults_(world.random(World::Stream::kLink, server).fork(kFaults)) {}
 
 Arrivals ServerLink::send(TrueTime now, PacketShape packet, Party to) {
-  const std::optional<TrueTime> leaves = out_.pass(now, packet.wire_bytes, mbps_);
+  const std::optional<TrueTime> leaves = out_.pass(now, packet.wire_bytes, faults_.rate(now, mbps_));
   if (!leaves) return {};
   if (to.is_server() && (out_loss_.loses(*leaves) || core_.unit() < world_.core_loss(self_, to))) return {};
   return faults_.quiet(now) ? Arrivals(*leaves) : faults_.filter(now, Direction::kOut, to, Arrivals(*leaves));

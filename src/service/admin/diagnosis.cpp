@@ -119,8 +119,9 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
           watch.relays(),
           [&](const auto& entry) {
             const WatchedRelay& relay = entry.second;
-            return watch.now() - relay.outward_jam.episode().ended_at <
-                   (relay.poor_links.since() != kNever ? kFaultMemory : Census::kLately + kSettling);
+            return relay.heartbeat.slow_link ||
+                   watch.now() - relay.outward_jam.episode().ended_at <
+                       (relay.poor_links.since() != kNever ? kFaultMemory : Census::kLately + kSettling);
           });
   const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
   const std::uint32_t slow = lasting(watch, &Census::on_slow_links, kLastingSamples + 1);

@@ -230,6 +230,7 @@ void FleetWatch::review(WatchedRelay& relay) {
   relay.unattached.note(now_, is_present && !heartbeat.attached);
   relay.lossy.note(now_, is_present && heartbeat.uplink_loss_percent > 100 * kLossyServerLink);
   relay.overloaded.note(now_, is_present && heartbeat.overloaded);
+  relay.slow_link.note(now_, is_present && heartbeat.slow_link);
   relay.poor_links.note(now_, is_present && heartbeat.census.on_poor_links >
                                                 std::max(heartbeat.census.viewers / 2, kTellingViewers - 1));
   relay.trailing.note(now_, is_present && heartbeat.census.guests() >

@@ -90,6 +90,7 @@ struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
   Streak unattached;
   Streak lossy;
   Streak overloaded;
+  Streak slow_link;
   Streak poor_links;  // most of its viewers have them
   Streak trailing;    // most of its viewers are guests
   Streak freezing;    // most of its viewers have frozen

@@ -90,6 +90,7 @@ void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<
   heartbeat_.uplink_loss_percent = static_cast<std::uint8_t>(std::lround(100 * status.uplink_loss));
   heartbeat_.census = status.census;
   heartbeat_.capacity = status.capacity;
+  heartbeat_.slow_link = status.slow_link_mbps.has_value();
   heartbeat_.free_seats = status.own.free_seats;
   heartbeat_.freezes = status.own.freezes;
   heartbeat_.refusals = status.own.refusals;

@@ -86,6 +86,13 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
     return missing(fault("rejected", kBad, relay.unattached.since(),
                          "It has another fleet.stream or protocol version than the encoder."));
   }
+  if (heartbeat.slow_link) {
+    return fault(
+        "congested", heartbeat.census.do_most_suffer() ? kBad : kWarning, relay.slow_link.since(),
+        fmt::format(
+            "Its own link was full, so it keeps to {}. Set relay.egress_mbps to what the link carries.",
+            count_of(heartbeat.capacity.seats, "seat")));
+  }
   if (relay.outward_jam.goes_on(now) || relay.inward_jam.goes_on(now)) return judge_jam(watch, relay);
   const bool is_settled = now - watch.steady_since() >= kSettling;
   if (is_settled && relay.unattached.has_lasted(now, kSettling)) {

@@ -1,5 +1,6 @@
 #include "service/relay_server/relay_log.h"
 
+#include <cmath>
 #include <utility>
 
 #include "service/page/support_code.h"
@@ -92,6 +93,11 @@ void RelayLog::observe_capacity(Instant now, const RelayStatus& status) {
     logged_capacity_ = capacity;
     next_capacity_line_ = now + kWarningPeriod;
     log(LogLevel::kInfo, "capacity", 0);
+  }
+  if (!std::exchange(had_slow_link_, status.slow_link_mbps.has_value()) && status.slow_link_mbps) {
+    log_event(
+        LogLevel::kWarn, "slow link",
+        {{"relay", raw(relay_)}, {"mbps", std::lround(*status.slow_link_mbps)}, {"seats", capacity.seats}});
   }
   const bool is_overloaded = status.own.overloaded > 0;
   if (is_overloaded != std::exchange(was_overloaded_, is_overloaded)) {

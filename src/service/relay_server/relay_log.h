@@ -35,6 +35,7 @@ class RelayLog {
   Instant next_capacity_line_ = kLongAgo;
   std::optional<Capacity> logged_capacity_;
   bool was_overloaded_ = false;
+  bool had_slow_link_ = false;
 };
 
 }  // namespace holdfast::inline service

@@ -240,7 +240,8 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   gauge_.add(sample);
   dropper_.update(now, std::max(gauge_.busy(), gauge_.sent_mbps() * kWirePerMessageByte / egress_mbps_),
                   sample.viewers > status.capacity.seats);
-  relay_->set_cpu_budget({.seats = gauge_.seats(), .deepest_level = dropper_.deepest_level()});
+  relay_->set_cpu_budget(
+      {.seats = gauge_.seats(), .deepest_level = dropper_.deepest_level(), .busy = gauge_.busy()});
   log_event(LogLevel::kDebug, "cpu",
             {{"seats", gauge_.seats()},
              {"viewers", sample.viewers},

@@ -24,6 +24,93 @@ TEST_P(ThinEncoderLink, CarriesEveryFrameAndEveryJoin) {
 
 INSTANTIATE_TEST_SUITE_P(Mbps, ThinEncoderLink, testing::Values(50, 170));
 
+// Relay 0 has 32 viewers when its link falls to `mbps` at 10 s, and four more ask it later.
+Scenario with_slow_relay(double mbps, double for_s, double duration_s) {
+  Scenario scenario = small_scenario(R"({
+    "cohorts": [{"name": "class", "link": "plain", "count": 36, "relays": [0, 0],
+                 "joins": [{"from_s": 3, "to_s": 6, "count": 32}, {"from_s": 12, "to_s": 20, "count": 4}]}],
+    "events": [{"at_s": 10, "kind": "degrade", "who": {"relay_ids": [0]}, "for_s": 1, "loss_pct": 0}]})");
+  scenario.duration_s = duration_s;
+  // No file can ask for this, since a trial could not do it.
+  FaultSpec& fault = scenario.events.front();
+  fault.kind = Disruption::kRate;
+  fault.mbps = mbps;
+  fault.for_s = for_s;
+  return scenario;
+}
+
+std::ptrdiff_t admitted_at_relay_0(const SimulatedRun& run, TrueTime from, TrueTime until) {
+  std::ptrdiff_t count = 0;
+  for (const StoredLog& log : run.records.logs) {
+    if (log.owner.role != NodeRole::kRelay || log.owner.relay != RelayId{0}) continue;
+    EventReader reader(log);
+    for (StampedEvent each; reader.next(each);)
+      count += each.event.kind == EventKind::kAdmitted && each.at >= from && each.at < until ? 1 : 0;
+  }
+  return count;
+}
+
+// Of the viewers that were watching before `from`, in any whole second.
+int least_fps(const SimulatedRun& run, int from_s, int until_s) {
+  std::map<ViewerId, std::map<std::int64_t, int>> shown;
+  for (const auto& [at, event] : run.events(EventKind::kDisplayed)) ++shown[event.viewer][at / 1s];
+  int least = INT_MAX;
+  for (auto& [viewer, in_second] : shown) {
+    if (in_second.begin()->first >= from_s) continue;
+    for (int second = from_s; second < until_s; ++second) least = std::min(least, in_second[second]);
+  }
+  return least;
+}
+
+class ARelaysSlowLink : public testing::TestWithParam<int> {};
+
+TEST_P(ARelaysSlowLink, SendsItsViewersElsewhereAndAdmitsNone) {
+  const SimulatedRun run(with_slow_relay(GetParam(), 20, 30));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_GE(least_fps(run, 12, 29), 28);
+  EXPECT_EQ(admitted_at_relay_0(run, 11s, 30s), 0);
+}
+
+// Those viewers take about 65 Mbit/s.
+INSTANTIATE_TEST_SUITE_P(Mbps, ARelaysSlowLink, testing::Values(5, 25, 55));
+
+TEST(ALoneRelaysSlowLink, KeepsItsViewersAndRefusesNewcomers) {
+  Scenario scenario = with_slow_relay(40, 20, 30);
+  scenario.sites.resize(1);
+  scenario.sites.front().relays = {0, 0};
+  scenario.checks.refusals = ChecksSpec::Refusals::kRequired;
+  const SimulatedRun run(scenario);
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(admitted_at_relay_0(run, 11s, 30s), 0);
+}
+
+TEST(ARelaysLinkThatIsQuickAgain, HasItsViewersBack) {
+  const SimulatedRun run(with_slow_relay(25, 5, 150));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_GE(least_fps(run, 12, 149), 28);
+  EXPECT_GE(admitted_at_relay_0(run, 15s, 150s), 30);
+}
+
+TEST(ALinkThatStaysSlow, CostsLittleEachTimeThatItIsTriedAgain) {
+  const SimulatedRun run(with_slow_relay(25, 130, 130));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_GE(least_fps(run, 12, 129), 20) << "what check 8 asks on average, in every second";
+  EXPECT_GT(admitted_at_relay_0(run, 70s, 130s), 0);
+}
+
+// The seats see just what they would see of the relay's own link.
+TEST(ABuildingsFullLink, CostsItsRelayNoSeats) {
+  const SimulatedRun run(small_scenario(R"({
+    "cohorts": [{"name": "class", "link": "plain", "count": 32, "relays": [0, 0],
+                 "shared": {"size": 32, "mbps": 1000, "queue_ms": 50},
+                 "joins": [{"from_s": 3, "to_s": 6, "count": 32}]},
+                {"name": "late", "link": "plain", "count": 4, "relays": [0, 0],
+                 "joins": [{"from_s": 16, "to_s": 17, "count": 4}]}],
+    "events": [{"at_s": 10, "kind": "rate", "who": {"cohort": "class", "pick_groups": 1}, "for_s": 3, "mbps": 50}]})"));
+  EXPECT_THAT(run.events(EventKind::kRedirected), testing::IsEmpty());
+  EXPECT_GE(admitted_at_relay_0(run, 16s, 20s), 4);
+}
+
 Report behind_uplink(double mbps) {
   Scenario scenario = load_case("shared-uplink", 90);
   scenario.cohorts.front().shared->mbps = {mbps, mbps};

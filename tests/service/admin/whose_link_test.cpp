@@ -118,6 +118,17 @@ TEST_F(DiagnosisTest, NamesARelaysFullLinkAndNotItsStudents) {
   EXPECT_THAT(ever_blamed, always("Relay 1 (congested)"));
 }
 
+TEST_F(DiagnosisTest, NamesARelayThatHasFoundItsLinkSlowAndSentItsViewersAway) {
+  relays[1].status.slow_link_mbps = 24.3;
+  relays[1].status.capacity = {2, RefusalReason::kEgress};
+  relays[1].status.census = {};
+  pass(5s);
+  EXPECT_THAT(blamed(), only("Relay 1 (congested): Its own link was full, so it keeps to 2 seats"));
+  relays[1].status.slow_link_mbps.reset();
+  pass(1s);
+  EXPECT_THAT(blamed(), testing::IsEmpty());
+}
+
 TEST_F(DiagnosisTest, AShortQueueIsTheRelaysFaultIfItsViewersLinksTurnPoorJustThen) {
   relays[1].queues.outward = 100ms;
   relays[1].status.census = {.viewers = 50, .members = 50, .on_poor_links = 50, .frozen = 50};

@@ -22,7 +22,11 @@ constexpr double kToleratedExcess = 1.1;
 }  // namespace
 
 Admission::Admission(const RelayConfig& config, const Stream& stream, Directory& directory)
-    : config_(config), stream_(stream), directory_(directory), recent_free_seats_(kReviewsToTheRootAndBack) {}
+    : config_(config),
+      stream_(stream),
+      directory_(directory),
+      link_(config.egress_mbps),
+      recent_free_seats_(kReviewsToTheRootAndBack) {}
 
 std::uint64_t Admission::sign(const std::string& text) const {
   const std::string& key = config_.fleet_secret;
@@ -104,13 +108,14 @@ Capacity Admission::capacity_with(std::size_t children) const {
   const std::uint32_t kbps = stream_.stream_status.max_kbps;
   return capacity_of({.max_viewers = closed_ ? 0 : config_.max_viewers,
                       .cpu_seats = cpu_.seats,
-                      .egress_mbps = config_.egress_mbps,
+                      .egress_mbps = slow_link_mbps().value_or(config_.egress_mbps),
                       .stream_cap_mbps = kbps == 0 ? kDefaultMaxMbps : kbps / 1000.0,
                       .children = children});
 }
 
 std::uint32_t Admission::free_seats(std::size_t seated) const {
-  return deepest_level() < kDeepestLevel ? 0 : minus_or_zero(capacity().seats, seated);
+  const bool is_overloaded = deepest_level() < kDeepestLevel || link_.was_full_lately(reviewed_at_);
+  return is_overloaded ? 0 : minus_or_zero(capacity().seats, seated);
 }
 
 bool Admission::has_room_for_child(std::size_t seated) const {

@@ -5,6 +5,7 @@
 
 #include "core/fleet/directory.h"
 #include "core/relay/admission/capacity.h"
+#include "core/relay/admission/link_gauge.h"
 #include "core/relay/admission/reservations.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
@@ -28,10 +29,12 @@ class Admission {
 
   // `children` are all the relays that it feeds.
   void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
+  void measure_link(Instant now, const LinkGauge::Sample& sample) { link_.add(now, sample, cpu_.busy); }
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void close() { closed_ = true; }
 
   [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
+  [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   // How many of the seated should be moving to other relays.
@@ -58,6 +61,7 @@ class Admission {
   Directory& directory_;
   Reservations reservations_;
   CpuBudget cpu_;
+  LinkGauge link_;
   std::size_t children_ = 0;
   std::size_t lossy_ = 0;
   boost::circular_buffer<std::uint32_t> recent_free_seats_;

@@ -64,6 +64,7 @@ class Uplink {
   [[nodiscard]] RelayId parent() const { return parent_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
   [[nodiscard]] double loss() const { return counted_ ? counted_->loss() : 0; }
+  [[nodiscard]] Duration upward_queue() const { return counted_ ? counted_->upward_queue() : Duration{}; }
   [[nodiscard]] std::uint32_t failed_parents() const { return failed_parents_; }
   // This relay's place, as its children need to know it.
   [[nodiscard]] wire::Place place(Instant now) const;

@@ -1,0 +1,73 @@
+#include "core/relay/admission/link_gauge.h"
+
+#include <gtest/gtest.h>
+
+namespace holdfast {
+namespace {
+
+class ALinkGauge : public testing::Test {
+ protected:
+  // Ten times a second, so 25 Mbit/s.
+  void hear(int samples, double cpu_busy = 0.3) {
+    for (int count = 0; count < samples; ++count) gauge.add(now += 100ms, sample, cpu_busy);
+  }
+
+  LinkGauge gauge{1000};
+  LinkGauge::Sample sample{
+      .upward_queue = 40ms, .viewer_queues = {40ms, 45ms, 38ms, 60ms}, .arrived_bytes = 312'500};
+  Instant now;
+};
+
+TEST_F(ALinkGauge, MeasuresWhatArrivesThroughAQueueThatAllMeet) {
+  hear(4);
+  EXPECT_NEAR(gauge.mbps(now).value_or(0), 25, 0.01);
+}
+
+TEST_F(ALinkGauge, LetsABurstPass) {
+  for (int burst = 0; burst < 10; ++burst) {
+    hear(3);
+    gauge.add(now += 100ms, {}, 0);
+  }
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
+TEST_F(ALinkGauge, IsNotMovedByTheViewersAlone) {
+  sample.upward_queue = 2ms;
+  hear(50);
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
+TEST_F(ALinkGauge, IsNotMovedByThePathToTheParentAndAFewPoorLinks) {
+  sample.viewer_queues = {40ms, 45ms, 3ms, 1ms};
+  hear(50);
+  sample.viewer_queues = {40ms, 45ms};
+  hear(50);
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
+TEST_F(ALinkGauge, DoesNotTakeABusyThreadForAQueue) {
+  hear(50, 1);
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
+TEST_F(ALinkGauge, HasNothingToSayOfALinkThatIsFullAsTold) {
+  gauge = LinkGauge(27);
+  hear(50);
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
+TEST_F(ALinkGauge, HoldsItsFigureForAMinuteAndThenReturnsToWhatItWasTold) {
+  hear(4);
+  sample = {};
+  hear(590);
+  EXPECT_NEAR(gauge.mbps(now).value_or(0), 25, 0.01);
+  EXPECT_TRUE(gauge.was_full_lately(now));
+  hear(160);
+  EXPECT_FALSE(gauge.was_full_lately(now));
+  EXPECT_NEAR(gauge.mbps(now).value_or(0), 50, 0.1);
+  hear(700);
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
+}  // namespace
+}  // namespace holdfast
