@@ -29,6 +29,10 @@ struct Stream {
     return stream_status.keys_blocked && stream_status.standing.input != wire::Input::kNone &&
            !is_starved(now) && clock.at(now) - cache.newest_captured() > 1s;
   }
+  [[nodiscard]] bool can_get_key(Instant now) const {
+    return stream_status.source == SourceState::kLive && !stream_status.keys_blocked && !is_starved(now) &&
+           !is_cut_off(now);
+  }
   void hear(Instant now) {
     if (is_starved(now)) resumed_at = now;
     heard_at = now;

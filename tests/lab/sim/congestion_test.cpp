@@ -125,15 +125,17 @@ TEST(ABuildingsUplink, IsSentLittleMoreThanAFreeLink) {
   EXPECT_GT(*shared.all.fps_min, 29);
 }
 
-// The link is back at 32 s. Every viewer then needs a replay, and a key to be a member again.
-TEST(ABuildingThatReturns, HasItsReplaysBeforeItsKeys) {
-  const SimulatedRun run(load_case("building-returns", 41));
+// The link is back at 32 s. Every viewer then needs a key to be a member again, and those alone fill it
+// for 2.3 s.
+TEST(ABuildingThatReturns, GoesOnFromItsKeys) {
+  const SimulatedRun run(load_case("building-returns", 45));
+  EXPECT_EQ(run.failures(), "");
   std::map<ViewerId, TrueTime> live_at;
   for (const auto& [at, event] : run.events(EventKind::kDisplayed)) {
     if (at > 32s && at - capture_of(event.frame) * Duration{1s} / 30 < 1s) live_at.emplace(event.viewer, at);
   }
   EXPECT_EQ(live_at.size(), 200);
-  EXPECT_GT(std::ranges::count_if(live_at, [](const auto& each) { return each.second < 37500ms; }), 100);
+  for (const auto& [viewer, at] : live_at) EXPECT_LT(at, 39s);
 }
 
 }  // namespace

@@ -12,8 +12,6 @@ constexpr Duration kLongestKeyWait = 1900ms;
 constexpr Duration kAgingKey = 2200ms;
 // No replay begins further back, so its picture would stay for ever.
 constexpr Duration kOldestStandInKey = 20s;
-// Within 10 s a viewer is promised a fresh picture or a refusal.
-constexpr Duration kLongestReplay = 7s;
 
 }  // namespace
 

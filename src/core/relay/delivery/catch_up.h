@@ -11,6 +11,8 @@ class CatchUp {
  public:
   // Longer than any break after which a viewer is promised no key.
   static constexpr Duration kAlwaysReplayed = 3s;
+  // Within 10 s a viewer is promised a fresh picture or a refusal.
+  static constexpr Duration kLongestReplay = 7s;
 
   struct Wants {
     bool new_key = false;

@@ -105,8 +105,13 @@ double Feed::need_for(const FeedView& view, const CutFrame& spine) {
 }
 
 // A hole in the cache may yet be filled, so it rules out only a replay that a key could replace.
-bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) {
+bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) const {
   const Duration age = view.stream.cache.newest_captured() - step.captured;
+  // One who needs a key to count again goes on from that key, since a long replay costs as much again.
+  // A link that could never be live keeps its slide show.
+  const bool gets_key =
+      !view.attendee.is_keyed() && view.stream.can_get_key(view.now) && (sends_key() || !is_too_slow());
+  if (age > CatchUp::kLongestReplay && gets_key) return false;
   return age <= (step.id < view.stream.cache.chain_from() ? CatchUp::kAlwaysReplayed : kFarthestReplay);
 }
 

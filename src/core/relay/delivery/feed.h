@@ -26,7 +26,7 @@ class Feed {
   void cancel_useless(const FeedView& view);
   bool continue_spine(const FeedView& view) const;
   static double need_for(const FeedView& view, const CutFrame& spine);
-  static bool leads_to_live(const FeedView& view, const FrameHeader& step);
+  [[nodiscard]] bool leads_to_live(const FeedView& view, const FrameHeader& step) const;
   static void add_inner_frames(const FeedView& view);
   static bool has_time_for(const FeedView& view, const CutFrame& inner);
   static bool is_out_of_touch(const FeedView& view);

@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kKeySpacing = 2s;
 // Membership can wait a second, and a whole radio's viewers may need a key at once.
 constexpr double kMembershipKeyRate = 8e6 / 8;
+constexpr Duration kPictureKeyTime = 1500ms;
 constexpr double kUnlimitedKeyRate = 1e9;
 
 }  // namespace
@@ -17,6 +18,8 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
       [&](const Transfer& each) { return &each.frame() == key.get() || is_sending(each.frame()); });
   if (const std::optional<Clearance> clearance = gate.clear(key)) sender.start(*clearance);
   sender.limit_key_rate(now, purpose == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate);
+  // It is what the viewer needs to be live, as a spine frame is, and so comes before others' inner frames.
+  if (purpose == Purpose::kPicture) sender.set_need(now, key->bytes() / to_seconds(kPictureKeyTime));
   key_ = key;
   purpose_ = purpose;
   started_at_ = now;
