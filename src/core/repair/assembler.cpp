@@ -37,6 +37,13 @@ std::optional<Frame> Assembler::add(const wire::Piece& piece) {
   return std::nullopt;
 }
 
+double Assembler::still_to_come(const wire::FrameTag& tag) const {
+  if (partials_.empty() || partials_.back().tag != tag) return 0;
+  double present = 0;
+  for (const Block& block : partials_.back().blocks) present += static_cast<double>(block.count);
+  return static_cast<double>(partials_.back().layout.pieces()) / present - 1;
+}
+
 Assembler::Partial& Assembler::partial_for(const wire::Piece& piece, const Layout& layout) {
   const auto found = std::find_if(partials_.rbegin(), partials_.rend(), [&](const Partial& each) {
     return each.tag == piece.frame && each.frame_bytes == piece.frame_bytes;

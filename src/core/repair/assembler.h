@@ -19,6 +19,8 @@ class Assembler {
   // Gives the frame if this piece completes it and it verifies.
   std::optional<Frame> add(const wire::Piece& piece);
 
+  // Of the frame that the last piece was for: how many pieces it lacks for each that it has.
+  [[nodiscard]] double still_to_come(const wire::FrameTag& tag) const;
   [[nodiscard]] bool empty() const { return partials_.empty(); }
   [[nodiscard]] std::uint64_t checksum_failures() const { return checksum_failures_; }
 

@@ -181,6 +181,7 @@ class Viewer::Core {
     if (is_key(piece.frame.kind)) links_.on_key_piece(now, link, piece.frame);
     link.seat.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
+    if (piece.frame.kind == FrameKind::kSpine) playout_.on_spine_piece(assembler_.still_to_come(piece.frame));
     if (!frame) return;
     if (is_key(piece.frame.kind)) {
       link.seat.finished_key = piece.frame;

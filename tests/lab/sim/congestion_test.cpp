@@ -117,12 +117,13 @@ Report behind_uplink(double mbps) {
   return simulate_and_check(scenario, 1, {.threads = 1});
 }
 
-TEST(ABuildingsUplink, IsSentLittleMoreThanAFreeLink) {
+TEST(ABuildingsUplink, IsSentLittleMoreThanAFreeLinkAndNeverFreezes) {
   const Report free = behind_uplink(20'000);
   const Report shared = behind_uplink(520);
   EXPECT_EQ(describe_failures(shared, false), "");
   EXPECT_LT(*shared.all.bytes_ratio, 1.05 * *free.all.bytes_ratio);
   EXPECT_GT(*shared.all.fps_min, 29);
+  EXPECT_EQ(shared.all.freezes, 0);
 }
 
 // The link is back at 32 s. Every viewer then needs a key to be a member again, and those alone fill it

@@ -35,6 +35,7 @@ class Playout {
   bool accept(Instant now, Frame frame, RelayId from);
   // Returns true if it shows that a packet is missing.
   bool on_sound(Instant now, const wire::Sound& sound) { return sound_.add(now, sound_point(now), sound); }
+  void on_spine_piece(double still_to_come) { presenter_.on_spine_piece(still_to_come); }
   void withdraw() { store_.withdraw(); }
   void set_visible(bool visible) { presenter_.set_visible(visible); }
   void on_woken(Instant now) { presenter_.on_woken(now); }

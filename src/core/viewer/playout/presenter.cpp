@@ -67,7 +67,10 @@ Instant Presenter::due_at(Instant now) const {
   if (const std::optional<Instant> at = restart_at()) return *at;
   // A link that carries few frames has longer holes to cover.
   const Duration longest = std::clamp(2 * usual_gap_, kLongestGap, kBreak);
-  const Duration spread = std::min(3 * overdue(now), longest) / std::ssize(store_.queue());
+  // A large frame that is trickling in shows how long the hole will last.
+  const Duration rest = from_seconds(still_to_come_ * to_seconds(overdue(now)));
+  const Duration hole = std::max(std::min(3 * overdue(now), longest), is_replayed(now, first()) ? 0ms : rest);
+  const Duration spread = std::min(hole / std::ssize(store_.queue()), longest);
   const Duration spacing = std::max(spread, is_replayed(now, first()) ? kReplayInterval : kRefreshInterval);
   const Instant on_time =
       now + delay_.value() - lateness(now, first()) + (store_.has_hole() ? kHoleWait : 0ms);

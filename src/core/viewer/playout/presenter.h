@@ -24,6 +24,8 @@ class Presenter {
   void on_notice(Instant now, const wire::Notice& notice, Carrier carrier);
   void on_clock_step(Instant now, Epoch epoch, SourceTime reading);
   void on_arrival(Instant now, const FrameHeader& header);
+  // Its frame lacks that many pieces for each that has come.
+  void on_spine_piece(double still_to_come) { still_to_come_ = still_to_come; }
   // Returns the gap that this ends, unless the page was hidden or asleep in it.
   std::optional<Duration> on_displayed(Instant at, const FrameHeader& header);
   void set_visible(bool visible);
@@ -62,6 +64,7 @@ class Presenter {
   FrameId displayed_{};
   Instant displayed_at_ = kLongAgo;
   Duration usual_gap_{};
+  double still_to_come_ = 0;
   bool gap_counts_ = false;  // it has been visible and awake since the last picture
   bool visible_ = true;
 };
