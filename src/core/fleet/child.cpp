@@ -67,7 +67,6 @@ void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
   progress_at_ = now;
   sound_.hear(now, progress.sound);
   requests_ = receipt.requests;
-  requests_at_ = granted_at_ + receipt.echo + path().round_trip();
   sender_.on_arrivals(now, stamp(now), receipt.arrivals);
   sender_.cancel_if([](const Transfer& transfer) { return transfer.is_delivered(); });
 }
@@ -192,7 +191,7 @@ bool Child::is_responsive(Instant now) const {
 }
 
 wire::Requests Child::requests(Instant now) const {
-  return now - requests_at_ < kRequestLife ? requests_ : wire::Requests{};
+  return now - echoed_at_ < path().round_trip() + kRequestLife ? requests_ : wire::Requests{};
 }
 
 std::uint32_t Child::subtree_size() const {

@@ -97,7 +97,6 @@ class Child final : private PieceSink {
   FrameId replayed_to_{};
   bool is_fed_ = false;
   wire::Requests requests_;
-  Instant requests_at_ = kLongAgo;
   wire::Offer offer_;
   Instant next_beacon_at_ = kNever;
   std::uint32_t beacons_ = 0;

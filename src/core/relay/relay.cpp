@@ -91,7 +91,6 @@ class Relay::Core final : private Uplink::Listener {
 
   void drain(Instant now) {
     uplink_.check_lease(now);
-    context_.draining = true;
     admission_.close();
     update_welcome(now);
     children_.ask_all_to_move();
@@ -107,7 +106,7 @@ class Relay::Core final : private Uplink::Listener {
         .attached = uplink_.is_attached() && !stream_.is_cut_off(now),
         .starved = stream_.is_starved(now),
         .has_spare_parent = uplink_.has_spare(),
-        .draining = context_.draining,
+        .draining = admission_.is_closed(),
         .rejection = uplink_.rejection(),
         .parent = uplink_.parent(),
         .source = stream_.stream_status.source,
@@ -166,10 +165,10 @@ class Relay::Core final : private Uplink::Listener {
 
   void update_welcome(Instant now) {
     children_.set_welcome(
-        {.counted = !context_.draining && uplink_.is_attached() && !uplink_.is_failing(now),
+        {.counted = !admission_.is_closed() && uplink_.is_attached() && !uplink_.is_failing(now),
          .only_referred = stream_.is_cut_off(now),
-         .spares = !context_.draining && admission_.has_room_for_child(viewers_.seats().size()),
-         .followers = !context_.draining});
+         .spares = admission_.has_room_for_child(viewers_.seats().size()),
+         .followers = !admission_.is_closed()});
   }
 
   void on_frame(Instant /*now*/, const SharedFrame& frame) override {

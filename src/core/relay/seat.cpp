@@ -136,7 +136,7 @@ void Seat::notify(Instant now) {
                       .pass = pass_,
                       .starved = stream.is_starved(now),
                       .cut_off = stream.is_cut_off(now),
-                      .leave = context_.draining || is_asked_to_leave_,
+                      .leave = context_.admission->is_closed() || is_asked_to_leave_,
                       .too_slow = feed_.is_too_slow(),
                       .keyed = attendee_.is_keyed(),
                       .member = attendee_.is_member(),
@@ -144,11 +144,11 @@ void Seat::notify(Instant now) {
   // It goes along with the key, since this relay may die before it hears that the key has arrived.
   const bool vouches =
       !attendee_.has_counted() && (attendee_.is_keyed() ? gate().report().catching_up : feed_.sends_key());
-  const bool is_news = (vouches && !vouched_) || standing(notice) != standing(told_);
+  const bool is_news = (vouches && told_.handover.proof == 0) || standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;
+  if (vouches) notice.handover = context_.admission->handover_for(now, viewer());
   told_ = notice;
-  vouched_ = vouches;
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
   const bool is_looking = notice.leave || gate().report().wants_offers;
@@ -158,7 +158,6 @@ void Seat::notify(Instant now) {
     offered_at_ = now;
     notice.offers = offers();
   }
-  if (vouches) notice.handover = context_.admission->handover_for(now, viewer());
   notice.sequence = sender_.number_message(now);
   notice.echo = sender_.echo();
   send(wire::write(notice).view(), {});

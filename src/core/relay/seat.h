@@ -17,7 +17,6 @@ struct SeatContext {
   Recorder& recorder;
   const std::string* contact = nullptr;  // its own, which changes as certificates rotate
   const Admission* admission = nullptr;
-  bool draining = false;
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_messages = 0;
   std::uint64_t repair_bytes = 0;
@@ -90,7 +89,6 @@ class Seat final : private PieceSink {
   SoundSender sound_{{}};
   Feed feed_;
   bool is_asked_to_leave_ = false;
-  bool vouched_ = false;  // the last notice had a handover
   wire::Notice told_;
   Instant next_notice_at_ = kLongAgo;
   Instant news_until_ = kLongAgo;

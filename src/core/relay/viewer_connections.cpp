@@ -215,14 +215,14 @@ wire::WaitAck ViewerConnections::standing(Instant now, const wire::Hello& hello)
   const Attendee* attendee = find(hello.viewer);
   wire::WaitAck ack{.hello = hello.report.number,
                     .site = context_.directory.here().site,
-                    .ready = !context_.draining && !stream.is_cut_off(now) && !is_overbooked(),
+                    .ready = !admission_.is_closed() && !stream.is_cut_off(now) && !is_overbooked(),
                     .starved = stream.is_starved(now),
                     .cut_off = stream.is_cut_off(now) || !is_in_same_run(stream, hello),
                     .keyed = attendee != nullptr && attendee->is_keyed(),
                     .member = attendee != nullptr && attendee->is_member()};
   // One that left before it counted here takes its key with it. For the others, a relay that may be about to
   // lose its members cannot vouch.
-  const bool may_vouch = context_.draining && !ack.cut_off && !stream.is_carrying_members;
+  const bool may_vouch = admission_.is_closed() && !ack.cut_off && !stream.is_carrying_members;
   if (ack.keyed && unseated_.contains(hello.viewer) && (may_vouch || !attendee->has_counted())) {
     ack.handover = admission_.handover_for(unseated_.at(hello.viewer).heard_at, hello.viewer);
     context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = hello.viewer});
@@ -379,8 +379,8 @@ void ViewerConnections::sweep(Instant now) {
         connection->heard_at < presence_check_at_ && now - presence_check_at_ > kPresenceCheck / 2;
     const Duration silence = now - connection->heard_at;
     const bool is_passing =
-        connection->seat && (context_.draining || (!connection->seat->gate().report().settled &&
-                                                   !connection->seat->attendee().is_keyed()));
+        connection->seat && (admission_.is_closed() || (!connection->seat->gate().report().settled &&
+                                                        !connection->seat->attendee().is_keyed()));
     const Duration seat_silence = is_passing ? kPassingSeatSilence : kSeatSilence;
     if (connection->seat ? is_absent || silence > seat_silence : silence > kWaitingSilence)
       silent.push_back(id);
@@ -389,7 +389,7 @@ void ViewerConnections::sweep(Instant now) {
   for (const ConnectionId id : silent) drop(now, *connections_.at(id), VisitEnd::kSilent);
   for (auto each = unseated_.begin(); each != unseated_.end();) {
     const auto& [viewer, counted] = *each++;
-    if (now - counted.heard_at > (context_.draining ? kPassingSeatSilence : kSeatSilence))
+    if (now - counted.heard_at > (admission_.is_closed() ? kPassingSeatSilence : kSeatSilence))
       forget_unseated(viewer);
   }
 }

@@ -35,8 +35,7 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
       upward_(port, unrecorded_),
       began_at_(now),
       progressed_at_(now),
-      replaying_since_(now),
-      deadline_(now) {}
+      replaying_since_(now) {}
 
 bool Standby::on_message(Instant now, const Address& from, const Envelope& envelope) {
   if (!feed_) return false;
@@ -64,8 +63,11 @@ std::optional<Inheritance> Standby::poll(Instant now, wire::Input input, bool ma
     return inheritance(now);
   }
   fetch(now);
-  deadline_ = std::min(now + kReviewInterval, feed_ ? feed_->deadline() : kNever);
   return std::nullopt;
+}
+
+Instant Standby::deadline() const {
+  return std::min(polled_at_ + kReviewInterval, feed_ ? feed_->deadline() : kNever);
 }
 
 // Terms do not compare across epochs, and the highest may be one that has died. So it goes by which leader a

@@ -35,7 +35,7 @@ class Standby {
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   // Gives something when this encoder should lead.
   std::optional<Inheritance> poll(Instant now, wire::Input input, bool may_lead);
-  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] Instant deadline() const;
 
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
   // It is not ready while each new spine frame is fetched and decoded, which is no news to an operator.
@@ -89,7 +89,6 @@ class Standby {
   Instant progressed_at_;
   Instant ready_at_ = kLongAgo;
   Instant replaying_since_;
-  Instant deadline_;
 };
 
 }  // namespace holdfast::inline core

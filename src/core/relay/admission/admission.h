@@ -31,7 +31,9 @@ class Admission {
   void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
   void measure_link(Instant now, const LinkGauge::Sample& sample) { link_.add(now, sample, cpu_.busy); }
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
+  // For a drain.
   void close() { closed_ = true; }
+  [[nodiscard]] bool is_closed() const { return closed_; }
 
   [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
