@@ -99,8 +99,6 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
   reviewed_at_ = now;
   if (const Room here = room(seated); !reservations_.is_blind())
     open_seats_ = minus_or_zero(here.free_here, here.held_here);
-  const bool is_eager = is_shedding_ || deepest_level() < kDeepestLevel;
-  is_shedding_ = static_cast<double>(seated) > capacity().seats * (is_eager ? 1 : kToleratedExcess);
 }
 
 Capacity Admission::capacity_with(std::size_t children) const {
@@ -124,7 +122,9 @@ bool Admission::has_room_for_child(std::size_t seated) const {
 }
 
 std::uint32_t Admission::surplus(std::size_t seated) const {
-  return is_shedding_ || closed_ ? minus_or_zero(seated, capacity().seats) : 0;
+  const std::uint32_t seats = capacity().seats;
+  const double tolerated = seats * (deepest_level() < kDeepestLevel ? 1 : kToleratedExcess);
+  return static_cast<double>(seated) > tolerated ? minus_or_zero(seated, seats) : 0;
 }
 
 std::size_t Admission::to_move(std::size_t seated) const {

@@ -69,7 +69,6 @@ class Admission {
   boost::circular_buffer<std::uint32_t> recent_free_seats_;
   Instant reviewed_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
-  bool is_shedding_ = false;
   bool closed_ = false;
   std::uint32_t refusals_ = 0;
 };
