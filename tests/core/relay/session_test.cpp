@@ -28,5 +28,17 @@ TEST(Session, EndsInAnyBreakLongEnoughToBeLeftOutOfADeclaration) {
   EXPECT_EQ(keys_after_break(1510ms, Hop::kServerToRelay), 2U);
 }
 
+TEST(Session, IsNotTrustedWhileItsBeaconsPassAndItsFramesDoNot) {
+  MiniFleet fleet(steady_screen(4000));
+  const std::size_t relay = fleet.add_relay();
+  fleet.run(5s);
+  EXPECT_TRUE(fleet.relay(relay).status(fleet.now()).attached);
+  fleet.tamper = [](Packet& packet) {
+    return packet.hop != Hop::kServerToRelay || packet.bytes.size() < 600;
+  };
+  fleet.run(3s);
+  EXPECT_FALSE(fleet.relay(relay).status(fleet.now()).attached);
+}
+
 }  // namespace
 }  // namespace holdfast
