@@ -63,6 +63,14 @@ ContactBook::Entry ContactBook::renewed(const std::string& contact) const {
   return known == entries_.end() ? Entry{contact} : *known;
 }
 
+Instant ContactBook::site_dialed_at(std::uint16_t site) const {
+  Instant latest = kLongAgo;
+  for (const Entry& entry : entries_) {
+    if (entry.site == site) latest = std::max(latest, std::ranges::max(entry.dialed_at));
+  }
+  return latest;
+}
+
 std::string ContactBook::take(Instant now, Carrier carrier,
                               const std::function<std::optional<Turn>(const Entry&)>& turn_of) {
   Entry* best = nullptr;

@@ -31,8 +31,9 @@ class ContactBook {
   void start_from_home(Instant now);
   // The same relay, with the newest pins that are known.
   [[nodiscard]] Entry renewed(const std::string& contact) const;
-  // Whether it should be put off, and when it was last tried.
-  using Turn = std::pair<bool, Instant>;
+  [[nodiscard]] Instant site_dialed_at(std::uint16_t site) const;
+  // When its site was last tried, and when it was.
+  using Turn = std::pair<Instant, Instant>;
   // The one with the first turn, which is then noted as dialed. Empty if none has a turn.
   std::string take(Instant now, Carrier carrier,
                    const std::function<std::optional<Turn>(const Entry&)>& turn_of);

@@ -154,12 +154,11 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
       if (link.answers(now) || (is_feeder && now < redial_feeder_at_)) return std::nullopt;
       if (!is_offered) tried_at = std::max(tried_at, link.heard_at);
     }
-    // When several in a row have failed, their whole site may be down.
-    return ContactBook::Turn{search_.count > 2 && entry.site == last_site_, tried_at};
+    // When several in a row have failed, whole sites may be down, so the sites take turns.
+    return ContactBook::Turn{search_.count > 2 ? contacts_.site_dialed_at(entry.site) : kLongAgo, tried_at};
   };
   const std::string contact = contacts_.take(now, carrier, turn);
   if (contact.empty()) return false;
-  last_site_ = contacts_.renewed(contact).site;
   dial(now, contact, carrier);
   return true;
 }

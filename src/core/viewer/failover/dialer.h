@@ -64,7 +64,6 @@ class Dialer {
   Backoff redial_;
   Backoff spare_;
   Backoff upgrade_;
-  std::uint16_t last_site_ = 0;  // that the search dialed
   bool has_udp_worked_ = false;
 };
 
