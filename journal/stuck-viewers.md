@@ -51,6 +51,7 @@ catch up, since 17 of the 19 were far or weak. That was only why the same faults
 | 15 of the 26, such as 10076931 and 10029510 | The viewer's relay fails again and again, and the others are full. | [Below](#a-failing-relay-in-a-full-fleet). |
 | 10031347 | Two starved relays seated the viewer in turn. Each seat ended the search, and each new search first waited 1.4 s, so it never dialed a third. | A search goes on until a frame has been verified. |
 | 10072504 | A joiner whose site was dead tried its three dead relays by TCP too, before the one that it had not tried at all. | After the second try, a relay's turn goes by its last dial on either carrier. |
+| 13000866, found later | With three sites, the search went to and fro between a dead one and a starved one. | The site that was dialed longest ago has the turn. |
 | 10037836, 9101340 | A viewer who had watched for a few seconds knew 7 relays of 66, and lost them all. | A relay names others at intervals of a quarter of the seat's age, up to 4 s. |
 | 10013255, 10019484, 10046348, 10049364, 10050276 | Several faults and a wait for the fence add up to just over 10 s. | None. They pass now, but only because the cures above moved their timing. |
 | 10080875, 8705628 | See [what remains](#what-remains). | |
@@ -74,6 +75,7 @@ Such a viewer is shown a few old pictures in each moment that its relay works, a
 | the same, for final refusals only | Five seeds stay stuck. In a small fleet the full relay redirects the viewer to the failing one. |
 
 The viewer cannot tell a failing relay from a failing link of its own. A second reader showed that with a link that drops for 700 ms in every 4 s, so the notice names both.
+Nor can the relay tell, so its word that the link is too slow does not hold the notice back (10034407). That seed also leaves a healthy viewer no member for some seconds, which is not cured.
 
 Where the relay's breaks last under 1,300 ms, the checks conflict. Check 6 demands a picture or a refusal, and our checker counts a refusal in so short a block as an eviction, though the viewer keeps its seat.
 Four of the 15 seeds now fail `join.evicted` for that reason. We left the checker as it is.

@@ -272,9 +272,10 @@ class Viewer::Core {
       if (source == SourceState::kNotStarted) {
         return has_watched ? ViewerState::kSourceDisconnected : ViewerState::kNotStarted;
       }
-      if (link->seat.notice.too_slow && now - link->heard_at < kStalePicture) return ViewerState::kTooSlow;
     }
     if (links_.is_stranded()) return ViewerState::kStranded;
+    if (link != nullptr && link->seat.notice.too_slow && now - link->heard_at < kStalePicture)
+      return ViewerState::kTooSlow;
     if (is_fresh && playout_.counts().delay < 2 * kStalePicture) return ViewerState::kLive;
     return has_watched && !is_fresh ? ViewerState::kReconnecting : ViewerState::kJoining;
   }

@@ -51,6 +51,21 @@ TEST_F(Spare, ThatIsFullIsNamedUntilAFailingRelayGivesALivePicture) {
   EXPECT_EQ(status().state, ViewerState::kLive);
 }
 
+TEST_F(Spare, ThatSendsTheViewerBackToItsOwnSlowRelayHasNoRoom) {
+  start(2, {.max_viewers = 2});
+  fleet.add_viewer(2);
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  edit = [&](Packet& packet) {
+    if (packet.from != 1 || packet.bytes[0] != wire::Piece::kType) return true;
+    fleet.send(packet, 1100ms);
+    return false;
+  };
+  fleet.run(9s);
+  EXPECT_GT(count(EventKind::kRedirected), 1U);
+  EXPECT_EQ(status().state, ViewerState::kStranded);
+}
+
 TEST_F(Spare, HidesARelayThatNoLongerHearsTheViewer) {
   start(3);
   deaf = {1};

@@ -50,12 +50,14 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
 
 // A relay that fails again and again ends each search with a few old pictures, and those are no answer.
 void Refusals::note_no_room(Instant now, const wire::Refusal& refusal) {
-  // While its relay answers, the fault may be its own link's. That is no matter of room if it is sent on, or
-  // the relay says so.
   const Link* feeder = set_.feeder();
-  if (answer_ || (feeder != nullptr && feeder->answers(now) &&
-                  (!refusal.offers.empty() || feeder->seat.notice.too_slow)))
-    return;
+  const auto is_elsewhere = [&](const wire::Offer& offer) {
+    return !is_same_relay(offer.contact, feeder->contact);
+  };
+  // While its relay answers, the fault may be its own link's, and it is let in where it is sent.
+  const bool is_sent_on =
+      feeder != nullptr && feeder->answers(now) && std::ranges::any_of(refusal.offers, is_elsewhere);
+  if (answer_ || is_sent_on) return;
   if (no_room_since_ < std::max(playout_.counts().live_at, now - 2 * kLongestSearch)) no_room_since_ = now;
   if (now < no_room_since_ + kLongestSearch) return;
   no_room_since_ = stranded_at_ = now;
