@@ -1,6 +1,6 @@
 # Gray leaders and full links
 
-All figures are from `sim`, seed 1 unless others are named. None of this has been run on real hosts.
+All figures are from `sim`, seed 1 unless others are named. None of this has been run on real hosts. [A relay's own link](slow-relay-link.md) has its own entry.
 
 ## A leader that delivers too little
 
@@ -57,10 +57,27 @@ No tree is built for that. Every relay already takes all frames from a spare, an
 
 The false alarms came during a join key, which brings 600 packets before any jitter has shown. Bursts of two packets made the same viewers lose every time, so a limited viewer gets one at a time.
 
+### The flip
+
+The freezes that remained all came at the slide flip. It is coded 59 ms after its capture, and its 102 kB take 336 ms to reach 200 viewers at 520 Mbit/s. So no sender can finish before 395 ms, and the last viewer had it after 507.
+The presenter showed its last frame in hand at 283 ms, and a freeze is 183 ms. Yet the seven frames in hand could have covered over 600 ms, had it known how long the hole would be.
+
+| the frames in hand are spread over | freezes, seeds 1 to 3 | `lecture-fifth`: uneven time |
+|---|---|---|
+| at most 95 ms, as it was | 53, 72, 164 | 0.13% |
+| as long again as the hole has lasted | 9, 7, not run | 0.44% |
+| twice that | 0, 0, not run | 0.72% |
+| the time that the spine frame on its way still needs, by the share of its pieces that has come | 0, 0, 0 | 0.17% |
+| the same, less the first 95 ms of the hole | 7, not run, 64 | 0.16% |
+| **the same with nothing taken off, and not during a replay** | 0, 0, 0 | 0.14% |
+
+A dead relay sends no pieces, so its viewers' frames do not outlast a short kill, which is why [spreading further](playout-budget.md#spreading-further-which-lost) had lost.
+On the final code the case has no freeze, a worst gap of 95 to 106 ms, and 4.6% more bytes than a free link on seed 1. `shared-lecture` went from 7 freezes to none on seed 1.
+The price is a little more uneven time: 0.10% to 0.12% became 0.11% to 0.13% in `lecture-fifth`, and 0.13% became 0.16% in `rough-day`.
+
 **Misses.**
 
-- The freezes remain, and all come at the slide flip. Its 102 kB take 336 ms to reach 200 viewers at 520 Mbit/s, and the presenter hides about 400. Equal shares shorten the worst gap, but bring more viewers just past
-  the 183 ms that count as a freeze. At 450 Mbit/s the worst gap was 543 ms on seed 2, which check 5 does not allow.
+- At 450 Mbit/s there are still 159 freezes, 27.6 frames a second at worst, and 8% more bytes. The stream alone fills 83% of that link, and its spine frames come at once for everyone.
 - The limit's constants centre on 2.6 Mbit/s, and were tuned on this case. At 1,000 Mbit/s a near setting cut the extra bytes from 23% to 3%, and the worst gap rose from 95 to 132 ms.
 - Viewers on Wi-Fi behind such an uplink have too much jitter, and get no limit.
 - One Reno download beside 30 viewers on 100 Mbit/s gets all of the 31 that they leave if the queue is 100 ms. With a queue of 5 or 20 ms it gets only 7 or 8.
@@ -78,8 +95,43 @@ The false alarms came during a join key, which brings 600 packets before any jit
 | that key begins at once, and trickles until then | 125 | 309 freezes; no such gap |
 | that, twice the floor for a replay, and never a key for the picture | 161 | not kept, since a far viewer needs that key |
 
-The code has the bold row, which far viewers needed too. With it 109 are live after 5 s and all after 9 s, where the same code without it had 44 and 10.5 s.
-The trickle is as quick, and is the thing to try if those late keys matter.
+With the bold row and [later changes](playout-budget.md#a-building-that-returns), all were live after 7.8 to 8.9 s, and checks 4, 5 and 8 still failed about 170, 130 and 220 times.
 
-**Miss.** The target of 5 s is not met, and checks 4 and 8 still fail for over half of the viewers. The spine alone needs 60% of the link for those 5 s, and the keys 40%. Viewers who are live already
-take the whole stream meanwhile. To meet it, a relay would have to know who shares a link, and keep them all on the spine until the last is live.
+### One key for both
+
+We had taken the replay for the cheap remedy. But a viewer that has been away for 10 s has lost its seat, and needs a key anyway. Going on from that key costs nothing more, and saves the replay.
+
+| for each viewer, at its share of about 310 kB/s | kB | seconds at least |
+|---|---|---|
+| a replay of 12 s, the spine that is made meanwhile, and the key | 660 + 55 each second + 720 | 5.2 until it is within 1 s of live, with no inner frame for anyone |
+| a fresh key, and the spine from there | 720 + 55 each second | 3.1, with 0.5 to dial and to make the key |
+
+So the old way could never meet 5 s. A relay now begins no replay of over 7 s for a viewer that has yet to earn its membership there, if a key can be had.
+
+| option | all live after, s | checks that fail |
+|---|---|---|
+| the key alone, at the feeder only | 10.2 | 5, 6 and 8: a second relay had begun the replay |
+| at every relay | 9.7 | 6: the last keys crawled, since only spine frames had a floor under their rate |
+| and a floor that brings the key in 3 s | 6.7 to 7.1 | none in six seeds |
+| **in 1.5 s** | 5.7 to 6.4 | none in eight seeds |
+| in 1 s | 5.6 to 6.2 | 5 in one seed of six, by a gap of 578 ms: keys crowded out the replays that follow them |
+| a higher floor for those replays too | 0.3 to 0.9 more | none |
+| no leaves for viewers that lose over 13% at a queue | no gain | none |
+
+The first version also took the slide show from viewers who can never keep up, such as those on a satellite, and turned a saved finding red. They are now left to their replay.
+Another finding went red for a while, and green again with other changes to the timing. In it a far joiner is shown a key that is 9 s old while the encoder restarts. Check 8 then needs a second key, and check 5 forbids it. That conflict remains.
+
+| other inputs, on seed 1 | before | after |
+|---|---|---|
+| an outage of 20 s: all live after | 11.4 s, and four checks fail | 5.7 s |
+| an outage of 8 s | 3.6 s, 112 freezes, and check 4 fails | 3.4 s and 249 freezes |
+| 20 viewers on links of their own, away for 12 s: first picture; all live | 0.5 s; 1.8 s | 0.9 s; 0.9 s |
+| 200 join within a second behind that uplink: the last first picture; lowest fps | 8.8 s, and 69 are late; 28.2 | 3.8 s, and none is late; 25.7 |
+| a region of 116 viewers, 160 ms away, is cut off for 8 s: all live after | 4.1 s, and check 5 fails | 3.0 s |
+
+That last row stands in for a fault that was seen with 100,000 viewers, and was not run at that size.
+
+**Miss.** All twelve checks hold, but only 113 to 142 of the 200 are live within 5 s. Equal shares would allow about 3.1 s. The rest goes three ways. The last viewers take about a second to connect through the full queue.
+Those who are live early take the whole stream, 234 kB/s each. And the replay after a late key gains only one step in each round trip of that queue, which takes another 1.5 s. To close that, a relay would have to know who shares a link.
+
+The senders also offer that link up to four times its rate in the first second, since each begins at 20 Mbit/s.

@@ -49,7 +49,7 @@ We also tried ending a session after 1,700 ms of silence and not 1,500, since a 
   Handing the count over on request would cure that. It would also bring back the race in which the old relay dies before the new one counts.
 - A viewer that watches the losing side of a split needs a key at the heal. That is a gap of 1.2 s for one viewer on seed 2 of `even-split`.
 - In a full fleet, a viewer whose relay pauses for a moment may hold a second seat for up to 2 s. A viewer that had lost its own seat can then miss the one that was free.
-- A relay whose link is slower than it was told does not know it, and goes on admitting. Its viewers leave only if their frames stall or a spare answers 50 ms sooner.
+- A relay whose link was slower than it was told did not know it, and went on admitting. [It now measures that link](slow-relay-link.md).
 - Three relays that fail together, or two sites of three, still cost about 1.7 s.
 
 ## Four faults that the old findings then showed

@@ -98,5 +98,5 @@ claims from the fleet's sum doubled the failures, since the sum is often newer t
 
 - On 600 fresh seeds of those fleets, 12 still failed check 11, by one to three viewers. In most, the encoder and relays were down together. In the
   rest a viewer with a long retry, or a far one, lost the last seat.
-- A relay cannot see that its link carries less than `egress_mbps`. Each viewer's own rate control is then all that there is.
+- A relay could not see that its link carried less than `egress_mbps`. [It now can](slow-relay-link.md), if a queue shows.
 - `one-relay.json` now states a cap of 3.2 Mbit/s. On real processes it needs a core no more than a tenth slower than the gauge's first guess.
