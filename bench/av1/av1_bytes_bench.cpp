@@ -14,10 +14,10 @@
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/planning.h"
 #include "media/av1/capturer.h"
-#include "media/av1/change_guess.h"
 #include "media/av1/dav1d_decoder.h"
 #include "media/av1/frame_coder.h"
 #include "media/av1/join_key_coder.h"
+#include "media/av1/scroll_denoiser.h"
 #include "media/input/demuxer.h"
 #include "media/input/picture_converter.h"
 #include "transport/net/clock.h"
@@ -72,11 +72,11 @@ class Replay {
  public:
   explicit Replay(double max_mbps) : coder_(max_mbps), budget_(max_mbps * 1e6 / 8, max_mbps * 1e6 / 8) {}
 
-  void add(const SharedPicture& picture, const Picture& original) {
+  void add(const SharedPicture& input, const Picture& original) {
+    const auto [picture, change_bytes] = take_step(before_, input);
     const Instant now{kCapturePeriod * std::ssize(sizes_)};
-    const Capture capture{.id = FrameId{sizes_.size() + 1},
-                          .change_bytes = before_ ? guess_change(*before_, *picture).bytes : 0,
-                          .needs_key = !before_};
+    const Capture capture{
+        .id = FrameId{sizes_.size() + 1}, .change_bytes = change_bytes, .needs_key = !before_};
     before_ = picture;
     sizes_.push_back(0);
     if (budget_.tokens(now) <= 0) {
@@ -84,7 +84,7 @@ class Replay {
       return;
     }
     const Stopwatch watch;
-    const Bytes payload = coder_.encode(now, picture, planning_.next(capture)).value();
+    const Bytes payload = coder_.encode(now, picture, planning_.next(capture), change_bytes).value();
     if (!capture.needs_key) {
       times_.push_back(watch.ms());
       cpu_times_.push_back(watch.cpu_ms());

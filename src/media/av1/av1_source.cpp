@@ -87,8 +87,8 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
   invariant(key || has_reference_, "a picture of a new size gets a key");
   has_reference_ = true;
   const Instant hung_at = hung_at_ = now + (key ? kMaxKeyTime : kMaxFrameTime);
-  frame_thread_.post([this, now, hung_at, request, picture = taken_.picture] {
-    std::optional<Bytes> payload = frames_.encode(now, picture, request);
+  frame_thread_.post([this, now, hung_at, request, taken = taken_] {
+    std::optional<Bytes> payload = frames_.encode(now, taken.picture, request, taken.capture.change_bytes);
     const bool is_new_spine = payload && request.kind != FrameKind::kInner;
     finish({to_encoded(request.id, false, std::move(payload)), is_new_spine ? frames_.spine() : Spine{}});
     Instant own = hung_at;  // the next encode may have been asked for already

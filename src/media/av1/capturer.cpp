@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "media/av1/change_guess.h"
+#include "media/av1/scroll_denoiser.h"
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
 
@@ -47,7 +47,8 @@ void Capturer::run(const std::stop_token& stop) {
   const Instant origin = fresh_shown_;
   lock.unlock();
 
-  SharedPicture last;
+  SharedPicture input;
+  Step step;
   Instant last_at = kLongAgo;
   for (std::int64_t period = 0;; ++period) {
     period = std::max(period, ((monotonic_now() - origin) / kCapturePeriod) - 2);  // the process was paused
@@ -58,16 +59,15 @@ void Capturer::run(const std::stop_token& stop) {
     shown_.wait_until(lock, stop, to_steady(nominal + kCapturePeriod),
                       [&] { return fresh_ != nullptr && fresh_shown_ >= nominal - kCapturePeriod; });
     last_at = std::max(fresh_ ? fresh_at_ : monotonic_now(), last_at + Duration{1});
-    SharedPicture picture = fresh_ ? std::exchange(fresh_, nullptr) : last;
+    if (fresh_) input = std::exchange(fresh_, nullptr);
     lock.unlock();
     if (stop.stop_requested()) return;
 
-    const bool comparable = last != nullptr && last->size() == picture->size();
+    step = take_step(step.picture, input);
     offer({.id = FrameId{static_cast<std::uint64_t>(period) + 1},
            .at = last_at,
-           .change_bytes = comparable ? guess_change(*last, *picture).bytes : 0},
-          picture);
-    last = std::move(picture);
+           .change_bytes = step.change_bytes},
+          step.picture);
   }
 }
 

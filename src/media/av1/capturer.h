@@ -16,7 +16,8 @@ inline constexpr int kCapturesPerSecond = 30;
 inline constexpr Duration kCapturePeriod = Duration{1s} / kCapturesPerSecond;
 
 // Turns pictures that come at any rate into one capture for each period. A new picture is captured as soon
-// as it comes, and a period that brings none repeats the last. Any thread may call.
+// as it comes, and a period that brings none repeats the last. Scrolls are denoised here, beside the encoding
+// of the capture before. Any thread may call.
 class Capturer {
  public:
   struct Taken {

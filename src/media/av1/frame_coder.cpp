@@ -2,7 +2,6 @@
 
 #include "core/base/invariant.h"
 #include "media/av1/change_guess.h"
-#include "media/av1/scroll_denoiser.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -29,20 +28,13 @@ void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
   spine_ = {{slot, decoded}};
 }
 
-std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& input,
-                                        const EncodeRequest& request) {
-  prepare(input->size());
+std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& picture,
+                                        const EncodeRequest& request, std::uint32_t step_bytes) {
+  prepare(picture->size());
   const bool key = is_key(request.kind);
   if (!key && !has_slots_) return std::nullopt;
-  const Change last_step = key ? Change{} : guess_change(coder_->last_input(), *input);
-  const bool is_scroll = last_step.scroll != Shift{} && !last_step.is_photo;
-  const SharedPicture picture =
-      is_scroll ? denoise_scroll(coder_->last_input(), *input, last_step.scroll) : input;
-  const bool is_same_change =
-      key || (!is_scroll && &coder_->original(request.read_slot) == &coder_->last_input());
-  const Change change =
-      is_same_change ? last_step : guess_change(coder_->original(request.read_slot), *picture);
-  const Quality quality = quantizer_.choose(now, request, change, last_step);
+  const Change change = key ? Change{} : guess_change(coder_->original(request.read_slot), *picture);
+  const Quality quality = quantizer_.choose(now, request, change, step_bytes);
   Bytes payload = key ? coder_->encode_key(picture, quality.quantizer)
                       : coder_->predict(picture, request, quality, change);
 

@@ -23,8 +23,10 @@ class FrameCoder {
   // Makes another encoder's frame the only reference.
   void resume(std::uint8_t slot, const SharedPicture& decoded);
   // Gives nothing if a viewer would not see the picture that libaom goes on from. The slots are then lost,
-  // and it gives nothing until a key or resume().
-  std::optional<Bytes> encode(Instant now, const SharedPicture& input, const EncodeRequest& request);
+  // and it gives nothing until a key or resume(). `step_bytes` is the change since the capture before, if
+  // that is known.
+  std::optional<Bytes> encode(Instant now, const SharedPicture& picture, const EncodeRequest& request,
+                              std::uint32_t step_bytes = UINT32_MAX);
 
   // The newest spine frame.
   [[nodiscard]] const Spine& spine() const { return spine_; }

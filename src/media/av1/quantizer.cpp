@@ -43,7 +43,7 @@ Quantizer::Quantizer(double max_mbps)
       full_backlog_(share_of(bytes_per_second_, 0.55, 0.8)) {}
 
 Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Change& change,
-                          const Change& last_step) {
+                          std::uint32_t step_bytes) {
   const std::uint32_t guessed_bytes = change.bytes;
   backlog_ = std::max(0.0, backlog_ - (sustained_per_second_ * to_seconds(now - drained_)));
   drained_ = now;
@@ -58,7 +58,7 @@ Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Chang
   const bool is_moving = guessed_bytes > std::max(kStillBytes, largest_bytes_ / kRestRatio);
   if (is_moving) moved_ = now;
   if (request.kind != FrameKind::kInner)
-    return choose_for_spine(now, guessed_bytes, is_moving, last_step.bytes < kStillBytes);
+    return choose_for_spine(now, guessed_bytes, is_moving, step_bytes < kStillBytes);
   // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
   const int quantizer = std::max(affordable(guessed_bytes), of_spine_);
   if (change.is_edit) return {std::max(quantizer, kCoarsestForEdits)};

@@ -25,8 +25,8 @@ class Quantizer {
 
   explicit Quantizer(double max_mbps);
 
-  // `change` is from the frame's reference, and `last_step` from the picture before it.
-  Quality choose(Instant now, const EncodeRequest& request, const Change& change, const Change& last_step);
+  // `change` is from the frame's reference, and `step_bytes` from the capture before it.
+  Quality choose(Instant now, const EncodeRequest& request, const Change& change, std::uint32_t step_bytes);
   void spend(std::size_t bytes);
 
  private:

@@ -125,4 +125,11 @@ SharedPicture denoise_scroll(const Picture& before, const Picture& after, Shift 
   return denoised;
 }
 
+Step take_step(const SharedPicture& before, const SharedPicture& input) {
+  if (!before || before->size() != input->size()) return {input};
+  const Change change = guess_change(*before, *input);
+  const bool is_scrolling_text = change.scroll != Shift{} && !change.is_photo;
+  return {is_scrolling_text ? denoise_scroll(*before, *input, change.scroll) : input, change.bytes};
+}
+
 }  // namespace holdfast::inline media

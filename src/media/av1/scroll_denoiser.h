@@ -10,4 +10,12 @@ namespace holdfast::inline media {
 // has come or gone, or the shade has changed, stays as it is in `after`.
 SharedPicture denoise_scroll(const Picture& before, const Picture& after, Shift scroll);
 
+struct Step {
+  SharedPicture picture;
+  std::uint32_t change_bytes = 0;
+};
+
+// The picture to code for `input`, and a guess at its cost. `before` is that of the last step, or null.
+Step take_step(const SharedPicture& before, const SharedPicture& input);
+
 }  // namespace holdfast::inline media

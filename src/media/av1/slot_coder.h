@@ -23,7 +23,6 @@ class SlotCoder {
   [[nodiscard]] ByteView blank_key() const { return blank_key_; }
   // What the slot's frame was made from.
   [[nodiscard]] const Picture& original(std::uint8_t slot) const;
-  [[nodiscard]] const Picture& last_input() const { return *last_input_; }
   // What libaom believes that a decoder shows for the last frame. Valid until the next.
   [[nodiscard]] PictureView reconstruction() { return encoder_.reconstruction(); }
 

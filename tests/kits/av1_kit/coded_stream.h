@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "kits/av1_kit/planning.h"
-#include "media/av1/change_guess.h"
 #include "media/av1/dav1d_decoder.h"
 #include "media/av1/frame_coder.h"
+#include "media/av1/scroll_denoiser.h"
 
 namespace holdfast {
 
@@ -23,8 +23,10 @@ struct CodedStream {
 
   [[nodiscard]] FrameId next_id() const { return FrameId{frames.size() + 1}; }
 
-  const Frame& add(const SharedPicture& picture, const EncodeRequest& request) {
-    Bytes payload = coder.encode(Instant{kCapturePeriod * std::ssize(frames)}, picture, request).value();
+  const Frame& add(const SharedPicture& picture, const EncodeRequest& request,
+                   std::uint32_t step_bytes = UINT32_MAX) {
+    Bytes payload =
+        coder.encode(Instant{kCapturePeriod * std::ssize(frames)}, picture, request, step_bytes).value();
     Picture shown = decoder.decode(payload).value();
     last = picture;
     return frames.emplace_back(request, std::move(payload), std::move(shown), coder.spine());
@@ -33,8 +35,9 @@ struct CodedStream {
   const Frame& add_planned(const SharedPicture& picture, Capture capture, bool anchor_wanted = false) {
     capture.id = next_id();
     capture.needs_key = capture.needs_key || !last || last->size() != picture->size();
-    if (!capture.needs_key) capture.change_bytes += guess_change(*last, *picture).bytes;
-    const Frame& frame = add(picture, planning.next(capture, anchor_wanted));
+    const Step step = take_step(capture.needs_key ? nullptr : last, picture);
+    capture.change_bytes += step.change_bytes;
+    const Frame& frame = add(step.picture, planning.next(capture, anchor_wanted), step.change_bytes);
     planning.on_made(frame.payload.size());
     return frame;
   }

@@ -8,9 +8,9 @@
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/pictures.h"
 #include "kits/av1_kit/planning.h"
-#include "media/av1/change_guess.h"
 #include "media/av1/frame_coder.h"
 #include "media/av1/join_key_coder.h"
+#include "media/av1/scroll_denoiser.h"
 
 namespace holdfast {
 namespace {
@@ -72,15 +72,15 @@ class Presenter {
 // check, so the first viewer sees what libaom does.
 class RandomLecture : public testing::TestWithParam<int> {
  protected:
-  void send(const Capture& capture, const SharedPicture& picture) {
+  void send(const Capture& capture, const Picture& input, const SharedPicture& picture) {
     const EncodeRequest request = planning.next(capture, random.below(4) > 0);
     slots.apply(request);
-    const std::optional<Bytes> payload =
-        coders[leader].encode(Instant{kCapturePeriod * raw(capture.id)}, picture, request);
+    const std::optional<Bytes> payload = coders[leader].encode(Instant{kCapturePeriod * raw(capture.id)},
+                                                               picture, request, capture.change_bytes);
     ASSERT_TRUE(payload) << "libaom and dav1d differ";
     planning.on_made(payload->size());
     const auto shown = std::make_shared<Picture>(viewers[0].decode(*payload).value());
-    EXPECT_GT(compare(*picture, *shown).worst_block, 20) << "a block is stale";
+    EXPECT_GT(compare(input, *shown).worst_block, 20) << "a block is stale";
     for (std::size_t joiner = 1; joiner < viewers.size(); ++joiner)
       ASSERT_TRUE(viewers[joiner].decode(*payload) == *shown) << "joiner " << joiner;
     if (request.kind == FrameKind::kInner) return;
@@ -123,10 +123,11 @@ TEST_P(RandomLecture, EveryViewerSeesTheEncodersPicture) {
     SCOPED_TRACE("capture " + std::to_string(number));
     const SharedPicture picture = presenter.next();
     Capture capture{.id = FrameId{number}, .needs_key = !before || before->size() != picture->size()};
-    if (!capture.needs_key) capture.change_bytes = guess_change(*before, *picture).bytes;
-    before = picture;
+    const Step step = take_step(before, picture);
+    capture.change_bytes = step.change_bytes;
+    before = step.picture;
     if (number > 1 && random.below(50) == 0) take_over();
-    send(capture, picture);
+    send(capture, *picture, step.picture);
     if (spine_id == capture.id && random.below(5) == 0) join();
     if (number > lag) planning.confirm(FrameId{number - lag});
   }

@@ -126,10 +126,11 @@ TEST(Av1, WhereALongScrollEndsIsCodedMoreSharplyThanWhereItOnlyPasses) {
   const SharedPicture page = small_text({1280, 720 + kScrolled});
   const SharedPicture end = part_of(*page, 0, kScrolled, kSize);
   const auto fidelity_after = [&](int last_step) {
+    const Step step = take_step(part_of(*page, 0, kScrolled - last_step, kSize), end);
     FrameCoder coder(kCap);
     coder.encode(Instant{0s}, part_of(*page, 0, 0, kSize), {.kind = FrameKind::kSharedKey});
-    coder.encode(Instant{2s}, part_of(*page, 0, kScrolled - last_step, kSize), {.read_slot = 0});
-    coder.encode(Instant{4s}, end, {.kind = FrameKind::kSpine, .read_slot = 0, .refresh_slot = 1});
+    coder.encode(Instant{4s}, step.picture, {.kind = FrameKind::kSpine, .read_slot = 0, .refresh_slot = 1},
+                 step.change_bytes);
     return compare(*end, *coder.spine().decoded.picture).whole;
   };
   EXPECT_GT(fidelity_after(0), fidelity_after(60) + 0.25);
