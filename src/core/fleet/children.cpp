@@ -89,7 +89,8 @@ Placement Children::placement_of(Instant now, const wire::Attach& attach) const 
   const bool has_room = children_.size() < 4 * kMaxChildren;
   if (attach.relay == self_) return {};
   if (attach.role == wire::ChildRole::kFollower) return {.here = welcome_.followers && has_room};
-  if (attach.role == wire::ChildRole::kSpare) return {.here = welcome_.spares && has_room};
+  if (attach.role == wire::ChildRole::kSpare)
+    return {.here = welcome_.spares && (self_ == kRoot ? has_room : has_room_for_spare(children_))};
   const bool is_rivals =
       welcome_.own_run && attach.fed_by != Run{} && !have_same_encoder(attach.fed_by, *welcome_.own_run);
   if (!welcome_.counted || is_rivals || (welcome_.only_referred && !attach.is_referred)) return {};

@@ -5,8 +5,10 @@ namespace {
 
 // A hub's death moves its whole subtree, so a site first gets several small hubs, and then they grow.
 constexpr std::size_t kSmallHub = 12;
-constexpr std::size_t kSmallHubsPerSite = 6;
-constexpr std::size_t kFullHub = 56;  // under kMaxChildren, so that orphans find room
+// The sites share these out by size, so that the root's work does not grow with the fleet.
+constexpr std::size_t kHubsInFleet = 8;
+// A site's hubs are the spares of each other's children.
+constexpr std::size_t kLeastHubsInSite = 2;
 // Viewers see a step of this much in the delay when a spare takes over.
 constexpr Duration kSpareDetour = 20ms;
 
@@ -33,12 +35,16 @@ struct SiteHubs {
 SiteHubs site_hubs(Instant now, const ChildList& children, const wire::Attach& newcomer) {
   SiteHubs site;
   std::size_t relays = 1;
+  std::size_t fleet = 1;
   for (const auto& child : children) {
-    if (child->attach().site != newcomer.site || !can_adopt(now, *child, newcomer.relay)) continue;
+    if (!can_adopt(now, *child, newcomer.relay)) continue;
+    fleet += child->subtree_size();
+    if (child->attach().site != newcomer.site) continue;
     site.hubs.push_back(child.get());
     relays += child->subtree_size();
   }
-  site.wanted = std::max(std::min(relays / kSmallHub + 1, kSmallHubsPerSite), relays / kFullHub + 1);
+  const std::size_t share = std::max(kHubsInFleet * relays / fleet + 1, kLeastHubsInSite);
+  site.wanted = std::min(relays / kSmallHub + 1, share);
   std::stable_partition(site.hubs.begin(), site.hubs.end(), is_hub);
   site.hubs.resize(std::min(site.hubs.size(), site.wanted));
   return site;
@@ -69,9 +75,14 @@ bool outgrows_flat(Instant now, const ChildList& children, std::size_t more) {
 
 }  // namespace
 
+bool has_room_for_spare(const ChildList& children) {
+  return children.size() - counted(children) < kMaxSparesOfRelay;
+}
+
 Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root) {
   if (counted(children) < 2 * kMaxChildren) {
-    if (is_root ? !outgrows_flat(now, children, 1) : counted(children) < kMaxChildren) return {.here = true};
+    if (is_root ? !outgrows_flat(now, children, 1) : counted(children) < kMaxCountedByRelay)
+      return {.here = true};
     if (is_root) {
       const SiteHubs site = site_hubs(now, children, newcomer);
       if (site.hubs.size() < site.wanted) return {.here = true};

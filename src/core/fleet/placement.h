@@ -11,6 +11,10 @@
 namespace holdfast::inline core {
 
 inline constexpr std::size_t kMaxChildren = 64;
+// Together these keep what a relay sends to others within 1 Gbit/s, with the stream at the default cap.
+// Spares gather on the first hubs, so there is room for twice as many as there are.
+inline constexpr std::size_t kMaxCountedByRelay = 24;
+inline constexpr std::size_t kMaxSparesOfRelay = 48;
 
 using ChildList = std::vector<std::unique_ptr<Child>>;
 
@@ -18,6 +22,9 @@ struct Placement {
   bool here = false;
   Child* under = nullptr;  // if neither, there is no place just now
 };
+
+// Of a relay. One that is turned away asks another that its parent names.
+bool has_room_for_spare(const ChildList& children);
 
 // These look only at counted children.
 Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root);
