@@ -22,10 +22,10 @@ class EgressPace {
       const Sender::Outcomes its = child->take_outcomes();
       sum.arrived_bytes += its.arrived_bytes;
       sum.lost_bytes += its.lost_bytes;
-      queues.push_back(child->path().queue());
+      queues.push_back(child->outward_queue());
     }
-    // A queue that most children meet is the parent's own. One that neither grows nor overflows is a longer
-    // route.
+    // A queue on the way to most children is the parent's own. One that neither grows nor overflows is a
+    // longer route.
     const auto middle = queues.begin() + static_cast<std::ptrdiff_t>((queues.size() - 1) / 2);
     std::ranges::nth_element(queues, middle);
     const bool grows = *middle > std::exchange(queue_, *middle) + 2ms;

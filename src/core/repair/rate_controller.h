@@ -45,6 +45,8 @@ class RateController {
   [[nodiscard]] double pace() const {
     return in_lull_ ? std::max(limits_.floor, std::min(rate_, usual_offered_) / 4) : bytes_per_second();
   }
+  // On the way to the receiver, whatever its answers meet on their way back.
+  [[nodiscard]] Duration queue() const { return queue_; }
   // How much may leave at one instant.
   [[nodiscard]] double burst_bytes() const;
 
@@ -77,6 +79,7 @@ class RateController {
   Interval interval_;
   Instant cut_at_ = kLongAgo;
   bool cut_for_queue_ = false;  // and not for loss alone
+  Duration queue_{};
   Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
   double need_ = 0;

@@ -63,6 +63,7 @@ class Sender {
   void send(Instant now, PieceSink& sink);
   [[nodiscard]] Instant deadline() const;
 
+  [[nodiscard]] Duration outward_queue() const { return rate_.queue(); }
   [[nodiscard]] const Path& path() const { return path_; }
   [[nodiscard]] double bytes_per_second() const { return rate_.bytes_per_second(); }
   // How long the pieces still owed will take to leave, join keys aside.

@@ -1,7 +1,9 @@
-// The shape of a fleet that is too large for one level of hubs.
+// How servers feed each other in a fleet that is large, or full.
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "run.h"
 
@@ -50,6 +52,28 @@ TEST(LargeFleet, BoundsWhatEachServerFeedsAndHidesAHubsDeath) {
   EXPECT_EQ(tree.with_two_parents, kRelays);
   EXPECT_LE(tree.children.at(kRoot), 14U);
   for (const auto& [parent, children] : tree.children) EXPECT_LE(children, kStreamsInAGigabit) << raw(parent);
+}
+
+// A flip fills each relay's link, and its receipts then wait behind what it sends to its viewers.
+TEST(FullFleet, DoesNotMakeTheEncoderHoldBackTheNextFlip) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 10,
+      "stream": {"max_mbps": 3.2, "phases": [{"kind": "still", "frames": 25}, {"kind": "flip", "frames": 1}]},
+      "sites": [{"name": "all", "relays": [0, 15], "core_rtt_ms": 2, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 100}],
+      "cohorts": [{"name": "class", "link": "plain", "count": 280, "relays": [0, 15], "zipf": 0,
+                   "joins": [{"from_s": 1, "to_s": 3, "count": 280}]}]})"));
+  EXPECT_EQ(run.failures(), "");
+  const std::vector<StampedEvent> made = run.events(EventKind::kMade);
+  const auto flip = std::find_if(made.rbegin(), made.rend(), [](const StampedEvent& each) {
+    return !is_key(each.event.frame_kind) && each.event.bytes > 40'000;
+  });
+  ASSERT_NE(flip, made.rend());
+  std::map<ViewerId, TrueTime> first_sent;
+  for (const auto& [at, event] : run.events(EventKind::kSent)) {
+    if (event.frame == flip->event.frame) first_sent.try_emplace(event.viewer, at);
+  }
+  ASSERT_EQ(first_sent.size(), 280U);
+  const auto latest = std::ranges::max(first_sent | std::views::values);
+  EXPECT_LT(to_seconds(latest - flip->at), 0.08);
 }
 
 }  // namespace
