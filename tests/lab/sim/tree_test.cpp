@@ -42,12 +42,14 @@ TEST(LargeFleet, BoundsWhatEachServerFeedsAndHidesAHubsDeath) {
       "sites": [
         {{"name": "near", "relays": [0, 299], "core_rtt_ms": 2, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 4000}},
         {{"name": "far", "relays": [300, {0}], "core_rtt_ms": 90, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 4000}}],
-      "cohorts": [{{"name": "class", "link": "plain", "count": 100, "relays": [100, {0}], "zipf": 0,
+      "cohorts": [{{"name": "class", "link": "plain", "count": 100, "relays": [20, {0}], "zipf": 0,
                    "joins": [{{"from_s": 3, "to_s": 4, "count": 100}}]}}],
       "events": [{{"at_s": 7, "kind": "kill", "who": {{"role": "hub"}}, "for_s": null}}]}})",
                                                     kRelays - 1)));
   EXPECT_EQ(run.failures(), "");
   EXPECT_LT(*run.report.all.raw_gap_ms.max, 150);
+  // Only the dead hub's own viewers need another seat.
+  EXPECT_LE(run.events(EventKind::kAdmitted).size(), 102U);
   const Tree tree(run);
   EXPECT_EQ(tree.with_two_parents, kRelays);
   EXPECT_LE(tree.children.at(kRoot), 14U);

@@ -108,8 +108,10 @@ struct Link {
   }
 
   // It may still send frames, but the viewer should find another feeder.
+  // One that is cut off, but still has frames and the viewer's key, is only changing its parent.
   [[nodiscard]] bool is_giving_up() const {
-    return seat.notice.cut_off ? seat.notice.source != SourceState::kEnded : seat.notice.leave;
+    const bool is_lost = seat.notice.cut_off && (seat.notice.starved || !seat.notice.keyed);
+    return is_lost ? seat.notice.source != SourceState::kEnded : seat.notice.leave;
   }
 
   // Small packets arrive and large ones do not, as in a tunnel that drops what it would have to split.
