@@ -2,7 +2,7 @@
 
 The codec had been tuned on lossless clips, but a lecture comes through x264. Two things showed only then: a turn to a photograph was the worst freeze of a real lecture, and
 scrolling took twice the bytes. The aim was a cap of 3.2 Mbit/s, with no clip more than 0.5 dB under 0.3.0 at a cap of 8, and with no edit hidden. The clips are those of
-`bench/av1/make_clips.py`. Bytes and PSNR are exact. The machine was at a load of 20 to 70 on 32 cores, so times are rough.
+`bench/av1/make_clips.py`. [Denoising a scroll](av1-scroll-noise.md) later cured the miss in this table, and has the newer frame rates. Bytes and PSNR are exact. The machine was at a load of 20 to 70 on 32 cores, so times are rough.
 
 | luma PSNR against the lossless clip, dB | 0.3.0 at 8 | 0.3.0 at 3.2 | now at 3.2 |
 |---|---|---|---|

@@ -8,8 +8,8 @@ The numbers are from four 300-frame recordings of Chromium at 2560x1440 (pages t
 scrolling, a film in a page), with libaom 3.6 on 4 threads, quantizer 32 and a tree of period 8, decoded by dav1d.
 Each is one run on a busy machine, so bytes are exact and times are good to about 25%. [Fewer bytes on real
 content](av1-bytes.md) tells what has changed since: the library, the quantizers and sharpening. See also [continuing another
-encoder's stream](av1-takeover.md), [cheaper joins](av1-joins.md), [checking every picture](av1-right-pixels.md), [one version](av1-one-version.md)
-and [content as OBS sends it](av1-real-content.md). Current figures are in [presenting](../docs/presenting.md).
+encoder's stream](av1-takeover.md), [cheaper joins](av1-joins.md), [checking every picture](av1-right-pixels.md), [one version](av1-one-version.md),
+[content as OBS sends it](av1-real-content.md) and [denoising a scroll](av1-scroll-noise.md). Current figures are in [presenting](../docs/presenting.md).
 
 ## Magenta bars: a key must say that it refreshes the slots
 
