@@ -64,6 +64,39 @@ CPU a picture in Firefox, and from 67 to 42 in WebKitGTK. It replaced a WebGL pa
 On a device with a GPU, handing WebGL the planes may well be cheaper still, but we had none to measure on. A window over 1,505 pixels wide is not halved, and
 was not measured.
 
+## What is left to save in WebKitGTK
+
+We expected one bottleneck, and found none. Of the 21 ms that a picture of the film took on one core, decoding took 5.5, and the three copies of its planes about 2.
+Colouring took 1.4, and scaling the canvas about 1.5. WebKit's own painting took 4, and most of the rest went on messages between its threads and processes.
+On scrolling, decoding is half. Decoder times are for each frame's best of three, in Node and in WebKit's `jsc`. The others are from `perf`, or from runs with one step left out.
+
+| change | gain | kept |
+|---|---|---|
+| the inverse transforms on four rows at once | 11% of decoding on film, 5% on scrolling | yes |
+| CDEF passes over plain blocks | 5 to 10% on scrolling | yes |
+| planes are packed in WebAssembly, and not by 2,880 calls from script | about 0.4 ms | yes |
+| the Worker polls by a timer, since WebKit sends a MessageChannel's messages through its network process | about 0.7 ms | yes |
+| the symbol decoder in vectors, or in 64-bit words with no branch | 0 to 4% on scrolling, though it takes a fifth of the time | no |
+| link-time optimisation; no bulk memory | within the noise | no |
+| painting only the band of rows that changed | none to rely on: coding moves stray pixels, so the band was 70% of the film's height and nearly all of a scroll's | no |
+| handing over plain bytes in place of a VideoFrame | 3 ms worse in the decoder's Worker | no |
+| a canvas with alpha, or with `willReadFrequently`; a timer in place of the refresh | within the noise | no |
+
+The transforms are dav1d's own source, in which the build turns each value into a vector, so none of their arithmetic is ours. They were also compared once with dav1d's C
+on 93,000 random blocks of every size and type.
+
+The table has the ms of CPU for a picture, with the whole browser on one core, in three alternating runs. The host had 32 vCPUs of Zen 3, and ran all six cells at once.
+That left each encoder only 23 to 29 frames a second, so the figures rank the two builds and overstate both.
+
+| engine | film, before (51f4971) | after (61f1de5) | scrolling, before | after |
+|---|---|---|---|---|
+| Chromium | 32, 28, 28 | 26, 22, 24 | 56, 35, 49 | 44, 30, 33 |
+| Firefox | 32, 26, 26 | 27, 23, 25 | 56, 40, 35 | 42, 41, 36 |
+| WebKitGTK | 38, 29, 33 | 32, 25, 29 | 72, 46, 63 | 52, 35, 46 |
+
+**A wrong guess.** We took WebKitGTK to have no AV1 of its own, so its first picture had nothing to be compared with. It only lacked GStreamer's plugin, and with
+`gstreamer1.0-plugins-bad` it passes the trial.
+
 ## The trial of a browser's decoder
 
 `isConfigSupported` cannot tell that a decoder holds pictures back, so the player decodes a sample. It was two small lossy keys, whose
@@ -124,14 +157,38 @@ it needs 32 to 34 ms a picture even then. On a busier machine:
 - Slowed, it showed 11 to 14 in five runs of six, and 8.7 in one. In three of them its worst picture was over 1 s late, by up to 0.4 s.
   Only the decoding is slowed in those runs, and not the drawing.
 - At a load average of 42 the encoder made only 27.4 frames a second of scrolling, and Chromium showed them all.
-- WebKitGTK has no AV1 of its own that passes the trial, so its first picture has nothing to be compared with.
+
+The cheaper build (61f1de5 and later) has had no quiet host, so it is not shown to close that miss. These are all of its runs, in frames a second. "Zen 3" is the host that ran six cells at
+once, where the encoders made 25 to 29. "Zen 5" had a load average of 15 to 49 and a speed that wandered, and its encoder made 10 to 30.
+
+| engine | host | one core: film | scrolling | decodes slowed: film | scrolling |
+|---|---|---|---|---|---|
+| Chromium | Zen 3 | all that were made | 19.3, 25.6, 24.9 | 18.8 to 20.4 | 3.9 to 4.2 |
+| Firefox | Zen 3 | all that were made | 20.6, 20.3, 24.0 | 13.7 to 14.2 | 3.6 to 3.9 |
+| WebKitGTK | Zen 3 | all that were made | 17.3, 24.4, 19.4 | 14.3 to 15.8 | 3.5 to 3.6 |
+| Chromium | Zen 5 | | 28.6 | | 11.9 |
+| Firefox | Zen 5 | | 14.9 | | 4.2 |
+| WebKitGTK | Zen 5 | 30.0, 29.9, 21.1 | 20.1, 22.4, 20.1, 24.4, 10.1, 8.7 | 13.5 | 4.3 to 7.8, and once it never became live |
+
+Slowed, the film stayed within 1 s of live, and scrolling was up to 1.6 s late. The older build did the same beside it, with 4.4 against 4.7. Scrolling has a cliff: the frames
+that a slow device keeps are the ones that reach furthest back, and those cost it three to four times the mean. So asking for fewer saves little.
+
+**Slowing the decodes is the kind reading of "a core four times slower".** `slow_core.py` takes three quarters of the core from the whole browser, which then also draws and receives at that speed.
+The aim is far off there, in every engine. On Zen 3 the film had 1.7 to 3.0 frames a second and scrolling 0.2 to 1.3, up to 14 s late, and with two such cores scrolling had 2.4 to 3.0.
+The older build on Zen 5 had 4.5 to 5.9 and 0.3 to 3.8. Such a core has 25 ms for each of 10 pictures, and receiving, sound and painting with no GPU take most of that before any decoding.
+A second rendition of half the size is the cure that is left, and it was not built.
 
 Not tried: dav1d's threads, which need cross-origin isolation and so cannot work in most course pages, and turning off CDEF in the encoder.
 
-## Two gaps that are not the page's
+## Gaps that are not the page's
 
 **A turn to a photograph.** In Chromium the painted gaps followed those that the core had planned to within a refresh, except where the photograph
-itself arrived with no time in hand. Its decoding, about 55 ms, then adds to the gap. One run at ordinary priority had 155 ms for that reason.
+itself arrived with no time in hand. Its decoding, 55 to 70 ms, then adds to the gap. The aim is 150 ms, and twelve runs at a load average of 14 to 23 kept under 120.
+At 50 to 80, three runs of four missed it, with 220, 326 and 468 ms. The gaps that the core had planned there were already 128, 253 and 414 ms, so the frames came late or waited
+for a decoder that had no core. The page added 54 to 92 ms.
+
+**Servers that fail.** The aim is 120 ms, of which the presenter takes 95 on purpose, to spread the frames in hand. One earlier run in each browser, on a busy machine, had 133 and 173 ms, and
+their cause was not found. Six later runs had at most 112, with no change to how the page paints.
 
 **UDP is blocked in mid-lecture.** Every connection goes silent at once, which the core takes for a break of the viewer's own link, so it dials
 nothing for 1.4 s. At a lone relay it redials by WebSocket after 200 ms, and the gap is 0.1 s in place of 1.3. We tried doing so always, which deletes a

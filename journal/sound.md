@@ -67,7 +67,7 @@ In all those runs sound played 30 ms behind the picture's point, which gives a r
 away is at 270 ms and not the constant's 300, and 25 faults cost Chromium 5 holes and Firefox 4, nearly all of one packet. At 50 ms behind they
 cost 1 and 2. The machine's load also fell between the two, from about 65 to 30, so not all of that gain is the 20 ms. Skew's p99 in `sim` went from 29 to
 49 ms. With the real presenter and 50 ms, the fresh seed 104 had 0.006 holes a minute in the lecture and 0.009 on the rough day, and no class
-over 0.07. The browsers' holes a minute in `docs/player.md` were taken at 30 ms.
+over 0.07.
 
 ## A takeover
 
