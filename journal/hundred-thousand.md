@@ -1,5 +1,7 @@
 # 100,000 viewers on real hosts
 
+The latest runs are under [A bounded tree](#a-bounded-tree).
+
 **Problem.** The largest real run had been 10,000 viewers in one region. The targets for 100,000 were: no violation of checks 1, 2, 3, 9 or 10, nor of check 4's
 rules on who may be counted; at most 1% of viewers with a raw gap over 400 ms; a first picture within 1.5 s at p99; and no more CPU or traffic at the root than at 10,000.
 
@@ -64,3 +66,67 @@ can differ in speed by a factor of 2. It could not carry the lecture, so **the f
 The smaller run is from before two fixes, and the violations that its report lists follow the loss of a whole host. The encoders' work follows their
 own children, 12 and 20 here, so it did grow with the fleet.
 [Another page](independent-check.md) has the full-size lecture on 72 hosts.
+
+## A bounded tree
+
+**Problem.** Hubs fed up to 138 relays, and the root's cost grew with the fleet. The new targets were: no server over 1 Gbit/s at any size; and, on two runs of 100,000 in a row, all twelve checks, at most 0.1% of viewers with a raw gap over 250 ms, and the
+root's CPU and traffic within 20% of those at 10,000. **The first is met. The rest are missed.**
+
+The sites now share out eight hubs by size, with at least two for any site of 12 relays. A relay that is full sends a newcomer further down. These are `sim` runs of 62 s with three sites, 2 to 4 viewers for each relay, and the loss of four hubs, ten relays and the leader:
+
+| relays | a relay's limits: counted, spares | the root's children | the busiest relay feeds | relays with no spare | violations |
+|---|---|---|---|---|---|
+| 100 | 64, 256 in all, as before; and 32, 40 | 12 to 13 | 27 | 0 | none |
+| 1,000 | as before | 22 to 30 | 196 | 0 | check 4, twice |
+| 1,000 | 32, 40 | 13 to 16 | 72 | 23 to 55 | none |
+| 1,000 | 24, 48 (chosen) | 13 to 16 | 72 | 0 | none |
+
+`tree-10000.json` holds all twelve checks with the chosen limits, at a depth of four. Its root feeds 20 relays where it fed 109, and its busiest relay 72 where that fed 256.
+
+Spares gather on the hubs that came first. With little slack, the last free places are all at a relay's own parent, which cannot be its spare.
+
+At 200 relays the trade is fewer hubs, each larger. With five sites the root feeds 13 in place of 20, the busiest relay 42 in place of 38, and the worst raw gap was 163 ms against 284. With one site the busiest feeds 65 in place of 91.
+Of the first 150 seeds of `search --tree`, 13 failed on timing before and 14 after. The new one has three overlapping partitions, and we did not trace it.
+
+### The runs
+
+The hosts were as above. The first two runs had other hosts than the next four, and so had the last. These are all the runs.
+
+| run | viewers | frame size | checks that fail | raw gap over 250 ms | worst, ms | the leader's host sends, Mbit/s | encoders' CPU s | reports a second |
+|---|---|---|---|---|---|---|---|---|
+| 5 | 10,000 | 0.5 | none | 0.18% | 352 | 26.6 | 10.4 | 109 |
+| 6 | 10,000 | 1 | 4 to 8 | 99.6% | 10,773 | 52.4 | 15.3 | 118 |
+| 7 | 10,000 | 0.33 | 4, 5, 8 | 9.3% | 1,672 | 18.5 | 15.9 | 112 |
+| 8 | 10,000 | 0.2 | none | 0.05% | 355 | 12.1 | 16.1 | 110 |
+| 9 | 100,000 | 0.2 | 4 to 8 | 98.6% | 43,924 | 18.5 | 28.1 | 198 |
+| 10 | 100,000, seed 2 | 0.2 | 4 to 8 | 97.8% | 41,904 | 16.4 | 23.8 | 158 |
+| 11 | 70,000 | 0.2 | 4 to 8 | 6.3% | 31,535 | 15.7 | 20.4 | 124 |
+
+Checks 1, 2, 3, 9 and 10 held in every run. In runs 9 and 10 the queues made the clocks uncertain by 349 and 227 ms, which weakens that.
+
+- **Runs 6 and 7 found the network's limit.** After the hubs' faults, viewers had moved to other hosts. One host's input passed 900 Mbit/s, and echoes queued for 2 to 10 s.
+- **Runs 9 and 10 were clean until the first hub died.** Judged up to that moment, at 54 s, both hold all twelve checks through the loss of three relays and a rush of 20,000 joins. Their worst raw gaps are 315 and 339 ms, and under 0.01% of viewers had one over 250.
+  The probe shows what came next, for run 9:
+
+  | second | seats taken | echoes queued, ms: median host, worst | Mbit/s in: median host, worst |
+  |---|---|---|---|
+  | 53 | about 2,600 | 19, 40 | 27, 92 |
+  | 54 | 16,700 | 25, 608 | 50, 119 |
+  | 55 | 10,300 | 26, 1,948 | 39, 314 |
+  | 57 | 16,000 | 38, 32,895 | 104, 632 |
+  | 65 | not counted | 11,843, 35,724 | 93, 592 |
+
+  The hub had 100 relays below it. They found new parents within 300 ms of noticing, and their spare parents fed them throughout. But each said `cut_off` for that moment, and a viewer left any relay that said so.
+  Half of the seats were taken in other regions. The tunnel queues without limit, so late frames sent more viewers to their spares, and it never drained. Some swarms then ran out of sockets.
+- **The wrong guess** was that fewer, deeper hubs cost only a hop. They also doubled the audience below each hub. `sim` had shown the same surge, but its network carried it, and we had looked only at gaps.
+- **Run 11 has the cure** (3ef1f40): a viewer stays with a relay that is cut off, while that relay has frames and still holds its key. The second of the hub's death saw 3,687 seats taken, against 2,887 in the second before.
+  But one host had used 90% to 98% of its cores since 40 s, before any hub failed, and its echoes queued for 2.2 s at the median from 42 s on. No other host's median passed 32 ms. All its viewers froze, and so did some on about 15 other hosts.
+  We did not show that those were all served through it. There was no second try, and no run of 100,000 has the cure.
+
+### What is left
+
+- **The root.** It had 12 children at 100,000. Up to 54 s it heard 113 reports a second, against 110, and its host sent 17.0 Mbit/s against 14.3, which includes the probe's answers to 100 hosts. Over whole runs its CPU was 1.5 to 1.7 times that of run 8 on the same hosts, but the fleet
+  was in turmoil for half of that time. We have no figure for the calm part, and no profile.
+- **A takeover still fills the spares.** It took 31,829 seats in one second of run 11, and about 2,900 in run 7. In `sim` they are taken 110 to 230 ms after the new leader's first frame, and given up about 40 ms later. The new leader is then coding
+  the captures that were missed, so every frame looks overdue to a spare. Having spares refuse for longer after a takeover would slow the rescue when a relay and the leader fail together, so we left it.
+- **Nothing damps a surge.** A viewer whose frames are late asks for them twice, whether or not the network is what made them late.

@@ -84,6 +84,7 @@ That was release 0.3.0, which sent every version of a capture between servers. I
 | to viewers, in all | | 2.3 Tbit/s on average |
 
 So the encoder needs a 2 Gbit/s link and any relay may need 3 Gbit/s for other relays. With 1,000 viewers on each relay, the tree is a tenth of this size.
+The tree has since been [bounded](hundred-thousand.md#a-bounded-tree).
 
 The first try spent a minute opening files, since each of 8,600 logs tried the names of all before it.
 

@@ -208,6 +208,44 @@ Side by side with 0.2.0, 400 viewers on one relay took 0.33, 0.28 and 0.38 cores
 so with spares, 300 viewers took 18.2 and 16.5 s of CPU against 16.2 and 13.7 s. That is 12% and 20% more, at the edge of the 20% allowed, and it includes
 every other change since. The whole of `lecture.json` was not compared.
 
+## Two thirds of 0.3.0
+
+The aim was that a viewer of `one-relay.json` takes two thirds of the CPU that it takes on 0.3.0 (b9402d4). **It is missed: the cost is the same, or a little more.**
+
+| machine | method | 0.3.0, µs for a viewer's second | now | ratio |
+|---|---|---|---|---|
+| Zen 3, idle | in turn, 42 s, 757 to 894 admitted, at f3707b2 | 615, 657, 589 | 740, 686, 628 | 1.20, 1.04, 1.07 |
+| Zen 5, load 12 | at once, 35 s, 500 viewers, at 50142dd | 492 | 483 | 0.98 |
+| Zen 5, beside a large simulation | the same, at 401dd74 | 1,126, 1,079, 1,182 | 1,105, 1,070, 1,189 | 0.98, 0.99, 1.01 |
+
+The guess was that a playout budget would allow fewer events. It does not, because the gate still needs each frame confirmed at once. A profile of 500 viewers:
+
+| part | share |
+|---|---|
+| sending, in the kernel: 46 batches a second for each viewer | 46%, of which 22 is loopback's delivery |
+| receiving, in the kernel | 8% |
+| sleeping and waking, 570 times a second in all | 3% |
+| our QUIC | about 13% |
+| AES | 5% |
+| the relay core, with its allocations and records | about 25% |
+
+System calls are already few, at 7 a second for each viewer, and the kernel's cost is for each batch. These were tried, each at the same time as the unchanged program:
+
+| change | CPU | price | kept |
+|---|---|---|---|
+| rounds of 4 ms, in place of 1.5 (one run) | 4% less | delay p99 from 471 to 528 ms | no |
+| rounds of 8 ms (one run) | 4% less | delay p99 from 454 to 1,212 ms, and twice the uneven time | no |
+| deadlines in an array, in place of a heap (fe457f3) | from 2% less to 3% more in six runs; with four relays, and so with idle spares, 2% to 7% less in three | none, and a timer goes | yes |
+| that, and bursts of 16 packets in place of 8 | 5% to 8% less in three runs | Firefox drops datagrams in such batches | no |
+
+The timers had been 2% of the profile. We take it that they had warmed the cache for the send that followed. Two ideas were dropped on paper. Bare ACKs cannot be told from other small packets before they are decrypted, and
+making the simulated viewers send fewer would change no browser.
+
+A third less needs fewer batches than one and a half for each frame. That means sending several frames in one batch, which the gate forbids for frames that depend on each other.
+
+MediaMTX was measured again, and the figures are in [the manual](../docs/capacity.md#beside-mediamtx). On the idle Zen 3, 250 readers filled its core in both runs that completed, and it left losses unrepaired. There Holdfast took 0.32 to 0.35 of a core for 249 viewers, or 0.49 to 0.55 with batches split.
+Its cap of 4 Mbit/s was too near the source's rate, we think, since both versions failed check 8 in those runs.
+
 ## The swarm's share
 
 Simulated viewers stamp a packet when they read it, so a late thread adds to the modelled delay. With the kernel's

@@ -145,3 +145,22 @@ Those empty seats are kept only from newcomers. Taking them off the capacity wou
 - `small-fleet.json` seats all 3,000 too. Its worst raw gap is 490 ms, at the relay whose link flaps, against a target of 200. One viewer there was left out of the
   membership for 108 ms, which fails check 4.
 - Five relays of 940 Mbit/s with 749 viewers of that mix, at a cap of 3.2 for a minute, lost one relay for good. All twelve checks held, at 27.6 frames a second or more.
+
+## A small fleet on a rough day
+
+The target for `small-fleet.json` is all twelve checks in `trial`, with a worst raw gap of 200 ms. **It is missed.** In `sim`, a third of the viewers had a gap over 250 ms, nearly all at two slide flips.
+
+The first guess was the relays' links, since a flip for 215 viewers fills 1 Gbit/s for 200 ms. But the records showed relays that sent nothing for the first 440 ms, because they did not have the frame yet. The encoder paces what it sends by the
+queue that most of its children meet, and it measured that by the round trip. Each flip fills every relay's own link, so every receipt came 20 ms late. The encoder cut its pace, and had not recovered by the next flip. It now goes by the
+one-way delay, which the rate controller already had (a208c08).
+
+| `sim`, seeds 1 and 2 | viewers with a raw gap over 150 ms | over 250 ms | worst, ms | checks that fail |
+|---|---|---|---|---|
+| by the round trip | 56%, 69% | 32%, 36% | 508, 495 | 5 and 12; none |
+| by the one-way delay | 1.1%, 1.0% | 0.27%, 0.27% | 341, 561 | none; 12 |
+| that, with the other changes up to 3ef1f40, and seed 3 too | 2.8%, 1.2%, 1.4% | 0.47%, 0.27%, 0 | 282, 576, 211 | none; 12; none |
+
+It has not been run in `trial` since.
+
+**What is left is the search for a seat.** At 121 s a relay with about 200 viewers is cut off, and most of the others are full. The worst viewer that we traced was redirected by both spares, at 183 and 235 ms, and had a seat at a third relay at 811 ms.
+A spare could lend a seat beyond its count, since a relay tolerates a tenth more before it sheds anyone. But a borrower often stays, and a lossy audience at the cap needs that tenth, so this would trade the fifth promise for the twelfth check. It was not built.
