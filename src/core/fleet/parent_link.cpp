@@ -59,7 +59,13 @@ bool ParentLink::on_beacon(Instant now, const wire::Beacon& beacon) {
   parent_stamp_ = beacon.stamp;
   echoed_at_ = std::max(echoed_at_, began_at_ + beacon.echo);
   beacon_ = beacon;
-  if (beacon.echo != Duration{}) least_upward_.add(now, beacon.echo_heard - beacon.echo);
+  if (beacon.echo == Duration{}) return true;
+  const Duration up = beacon.echo_heard - beacon.echo;
+  const Duration down = stamp(now) - beacon.stamp;
+  least_upward_.add(now, up);
+  least_downward_.add(now, down);
+  // A longer route delays both ways, and a full link of its own only the way out.
+  upward_queue_ = (up - least_upward_.value()) - (down - least_downward_.value());
   return true;
 }
 
@@ -116,10 +122,6 @@ Instant ParentLink::deadline() const {
 
 void ParentLink::close(Instant now) {
   if (is_granted()) upward_->send(now, asked_, session_, wire::Dismissal{});
-}
-
-Duration ParentLink::upward_queue() const {
-  return least_upward_.empty() ? Duration{} : beacon_->echo_heard - beacon_->echo - least_upward_.value();
 }
 
 Instant ParentLink::lease_end() const {

@@ -44,7 +44,7 @@ class ParentLink {
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
   [[nodiscard]] double loss() const { return arrivals_.loss(); }
   // How long the newest message that the parent has heard waited on its way there.
-  [[nodiscard]] Duration upward_queue() const;
+  [[nodiscard]] Duration upward_queue() const { return upward_queue_; }
 
   [[nodiscard]] Duration stamp(Instant now) const { return now - began_at_; }
   [[nodiscard]] Duration parent_stamp() const { return parent_stamp_; }
@@ -73,6 +73,8 @@ class ParentLink {
   Duration parent_stamp_{};
   std::optional<wire::Beacon> beacon_;
   RecentMinimum least_upward_;  // with the offset between the two clocks
+  RecentMinimum least_downward_;
+  Duration upward_queue_{};
   ArrivalLog arrivals_;
   FeedbackTimer receipt_timer_;
 };

@@ -66,7 +66,9 @@ class Relay::Core final : private Uplink::Listener {
       wire::StreamStatus stream_status = stream_.stream_status;
       stream_status.source_now = stream_.clock.at(now);
       children_.poll(now, stream_status, uplink_.place(now));
-      viewers_.charge_egress(now, children_.take_sent_bytes());
+      const std::uint64_t sent = children_.take_sent_bytes();
+      viewers_.charge_egress(now, sent);
+      sent_to_children_ += sent;
     }
     const bool is_review_due = now >= next_review_at_;
     if (std::exchange(has_new_frame_, false) || is_review_due) {
@@ -219,6 +221,7 @@ class Relay::Core final : private Uplink::Listener {
 
   LinkGauge::Sample sample_link() {
     LinkGauge::Sample sample{.upward_queue = uplink_.upward_queue()};
+    sample.arrived_bytes = std::exchange(sent_to_children_, 0);
     for (Seat* seat : viewers_.seats()) {
       const std::size_t bytes = seat->take_arrived_bytes();
       sample.arrived_bytes += bytes;
@@ -253,6 +256,7 @@ class Relay::Core final : private Uplink::Listener {
   Instant next_review_at_ = kLongAgo;
   Instant last_report_at_ = kLongAgo;
   Instant next_capacity_offer_at_ = kLongAgo;
+  std::uint64_t sent_to_children_ = 0;  // since the last review
   bool has_new_frame_ = false;
   bool requests_changed_ = false;
 };

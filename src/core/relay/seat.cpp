@@ -30,7 +30,10 @@ std::size_t first_window(const wire::Hello& hello, SourceTime now) {
 }
 
 LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime now) {
-  return {.rate = {.floor = 0.1e6 / 8, .usual = 20e6 / 8, .ceiling = 64 * 1e6 / 8},
+  // On TCP no loss shows that a link is full, so it goes by what the viewer last got.
+  const bool is_known = carrier == Carrier::kWebSocket && hello.kbps != 0;
+  const double kbps = is_known ? std::clamp<double>(hello.kbps, 100, 20'000) : 20'000;
+  return {.rate = {.floor = 0.1e6 / 8, .usual = kbps * kBytesPerKbit, .ceiling = 64 * 1e6 / 8},
           .round_trip = std::clamp<Duration>(hello.round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
           .answers_leaves = false,

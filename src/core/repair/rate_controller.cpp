@@ -30,6 +30,8 @@ constexpr double kIdleGrowth = 1.5;     // of the rate, each second
 constexpr double kMostPush = 3;
 // Of the need. A shared radio or a policer is quick for one burst and no more, so a proof earns only this.
 constexpr double kMostProven = 4;
+// Behind a policer any packet proves a high speed, which would undo each cut at once.
+constexpr Duration kPolicedRest = 200ms;
 
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
@@ -54,7 +56,7 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
                 static_cast<double>(delivery.lost_bytes) / kPacketBytes);
   interval_.least_queue = std::min(interval_.least_queue, queue);
   // However quick the path, a burst spends its size over the link's rate on the wire.
-  if (delivery.newest_sent_at > cut_at_)
+  if (delivery.newest_sent_at > cut_at_ + (is_congested && !cut_for_queue_ ? kPolicedRest : Duration{}))
     proven_ = std::max(proven_, static_cast<double>(delivery.burst_bytes) / to_seconds(queue + 1ms));
   set_need(need_);
   interval_.arrived_bytes += static_cast<double>(delivery.arrived_bytes);

@@ -111,6 +111,32 @@ TEST(ABuildingsFullLink, CostsItsRelayNoSeats) {
   EXPECT_GE(admitted_at_relay_0(run, 16s, 20s), 4);
 }
 
+// Its messages to its parent are then as late as in a queue, while its viewers meet one of their own.
+TEST(ALongerRouteToTheParent, CostsARelayNoSeats) {
+  Scenario scenario = small_scenario(R"({
+    "cohorts": [{"name": "class", "link": "plain", "count": 32, "relays": [0, 0],
+                 "shared": {"size": 32, "mbps": 80, "queue_ms": 50},
+                 "joins": [{"from_s": 3, "to_s": 6, "count": 32}]},
+                {"name": "late", "link": "plain", "count": 4, "relays": [0, 0],
+                 "joins": [{"from_s": 17, "to_s": 18, "count": 4}]}],
+    "events": [{"at_s": 10, "kind": "degrade", "who": {"relay_ids": [0]}, "for_s": 6, "loss_pct": 0, "delay_ms": 20}]})");
+  scenario.sites.resize(1);
+  scenario.sites.front().relays = {0, 0};
+  EXPECT_EQ(admitted_at_relay_0(SimulatedRun(scenario), 17s, 20s), 4);
+}
+
+Report crowded(const std::string& name) {
+  return SimulatedRun(load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/" + name + ".json"), 81).report;
+}
+
+TEST(AnOverloadedPolicer, IsNotFloodedAfterEachCut) {
+  EXPECT_LT(*crowded("class_behind_a_policer").all.bytes_ratio, 2.15);
+}
+
+TEST(AnOverloadedLink, IsNotFloodedByNewSeatsOnTcp) {
+  EXPECT_LT(*crowded("class_on_tcp_behind_a_full_link").all.bytes_ratio, 2.1);
+}
+
 Report behind_uplink(double mbps) {
   Scenario scenario = load_case("shared-uplink", 90);
   scenario.cohorts.front().shared->mbps = {mbps, mbps};
@@ -137,6 +163,7 @@ TEST(ABuildingThatReturns, GoesOnFromItsKeys) {
   }
   EXPECT_EQ(live_at.size(), 200);
   for (const auto& [viewer, at] : live_at) EXPECT_LT(at, 39s);
+  EXPECT_GT(std::ranges::count_if(live_at, [](const auto& each) { return each.second < 37500ms; }), 100);
 }
 
 }  // namespace

@@ -117,10 +117,10 @@ INSTANTIATE_TEST_SUITE_P(
                     "silent_link_is_not_the_way_back", "dead_feeder_hides_a_blocked_fence",
                     "only_a_full_relay_has_the_stream", "dead_feeder_passes_for_working_udp",
                     "free_seats_are_owed_to_others", "flapping_relay_in_a_full_fleet",
-                    "third_site_is_never_dialed", "redirected_back_to_a_flapping_relay",
-                    "lossy_relay_in_a_full_fleet", "two_starved_relays_take_turns",
-                    "dead_relays_are_tried_by_each_carrier", "young_viewer_knows_few_relays",
-                    "joiner_makes_do_with_an_old_key"));
+                    "far_joiner_at_a_flapping_relay", "third_site_is_never_dialed",
+                    "redirected_back_to_a_flapping_relay", "lossy_relay_in_a_full_fleet",
+                    "two_starved_relays_take_turns", "dead_relays_are_tried_by_each_carrier",
+                    "young_viewer_knows_few_relays", "joiner_makes_do_with_an_old_key"));
 
 }  // namespace
 }  // namespace holdfast

@@ -16,7 +16,7 @@ class LinkGauge {
   struct Sample {
     Duration upward_queue{};
     std::vector<Duration> viewer_queues;  // of those that answered
-    std::size_t arrived_bytes = 0;        // at viewers
+    std::size_t arrived_bytes = 0;        // at viewers and at the relays that it feeds
   };
 
   explicit LinkGauge(double told_mbps);
