@@ -120,7 +120,7 @@ Address pick_sibling(Instant now, const ChildList& children, const Child& child,
     const bool is_far = each->path().least_round_trip() > child.path().least_round_trip() + kSpareDetour;
     const bool is_elsewhere = same_site && each->attach().site != child.attach().site;
     // A parent whose link is short feeds the lower ids first.
-    const bool is_later = !same_site && each->attach().relay > child.attach().relay;
+    const bool is_later = !same_site && !is_hub(&child) && each->attach().relay > child.attach().relay;
     const std::pair rank((is_later ? 1 : 0) + (is_far ? 2 : 0) + (is_elsewhere ? 4 : 0), random.next());
     if (best != nullptr && rank >= best_rank) continue;
     best = each.get();

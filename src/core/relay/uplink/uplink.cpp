@@ -287,6 +287,8 @@ void Uplink::keep_spare(Instant now) {
     if (is_failing || spare_->parent() == parent_ || its.depth > std::max<std::uint8_t>(place_.depth, 1))
       close(now, spare_);
   }
+  // One that is full does not answer.
+  if (spare_ && !spare_->is_granted() && spare_->stamp(now) > kCutOffAfter) spare_.reset();
   if (!spare_ && place_.spare.port != 0)
     dial(now, spare_, {std::exchange(place_.spare, {})}, wire::ChildRole::kSpare);
 }
