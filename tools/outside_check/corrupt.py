@@ -98,6 +98,11 @@ def timing_damage(damage: Damage, run: Run, viewer: str) -> Iterator[tuple[str, 
     yield "return.leaders", add(*[replace(first("led", 0), at=CALM + 2 * SECOND)] * 2)
     yield "join.late", drop(of(viewer, "displayed", start, 4 * SECOND))
     yield "join.evicted", add(replace(shown, name="refused"))
+    yield "join.explicit", add(replace(shown, name="refused", count=2))
+    yield "join.stranded", add(replace(shown, name="refused"))
+    seat = first("admitted", 0, viewer=viewer)
+    yield "join.unseated", Damage(drop(of(viewer, "admitted", seat.at + 1, run.end))).add(
+        replace(seat, name="released", at=CALM))
     yield "join.refusals", add(replace(shown, name="refused"))
     yield "join.refusals", damage.renote("run_start", refusals_required=True)
     yield "join.min_admitted", damage.renote("run_start", min_admitted=[{"at_us": CALM, "count": len(run.viewers) + 1}])

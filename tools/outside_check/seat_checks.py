@@ -7,9 +7,10 @@ from records import MS, NEVER, SECOND, relay_node
 from run import Run
 from spans import Span, covered, touches, union
 from verdict import Verdict
-from viewers import Viewer
+from viewers import FRESH, Viewer
 
 SAMPLE = 100 * MS
+NO_KEY = 6  # The one refusal that a viewer finds for itself.
 
 
 def is_watching(viewer: Viewer, at: int) -> bool:
@@ -32,6 +33,23 @@ def check_answers(run: Run, viewer: Viewer, verdict: Verdict) -> None:
                            lambda: f"{viewer.name} was watching, and is refused")
 
 
+def check_grounds(run: Run, viewer: Viewer, verdict: Verdict) -> None:
+    """A refusal excuses a wait, so the viewer's word for it is not enough."""
+    told = [each.at - run.clock_error for each in viewer.named["turned_away"] + viewer.named["redirected"]]
+    for refusal in viewer.named["refused"]:
+        at = refusal.at
+        if refusal.count != NO_KEY:
+            verdict.expect("join.explicit", any(at - 10 * SECOND <= each <= at for each in told), at,
+                           lambda: f"{viewer.name} holds a refusal that no relay gave")
+        seats = {each.relay: each.name for each in viewer.events
+                 if each.name in ("welcomed", "parted") and each.at <= at}
+        if "welcomed" in seats.values():
+            is_live = any(at - 5 * SECOND < each.at <= at and each.at - each.captured < FRESH - run.clock_error
+                          for each in viewer.pictures)
+            verdict.expect("join.stranded", not is_live, at,
+                           lambda: f"{viewer.name} has a seat and a recent live picture, and is refused")
+
+
 def check_refusals(run: Run, verdict: Verdict) -> None:
     refusals = sorted((start, each.name) for each in run.covered for start, _ in each.refusals if start <= run.end)
     if run.setting["refusals_required"]:
@@ -50,6 +68,16 @@ def seats_of(run: Run, viewer: Viewer) -> list[tuple[str, int, int]]:
         ends = [each.at for each in viewer.named["released"] if each.log == seat.log and each.at >= seat.at]
         seats.append((seat.node, seat.at, min(run.end, run.faults.death_after(seat.node, seat.at), *ends)))
     return seats
+
+
+def check_moves(run: Run, viewer: Viewer, verdict: Verdict) -> None:
+    """A relay may shed a viewer that is watching, but only to a seat that it already has."""
+    seats = [(start - run.clock_error, end) for _, start, end in seats_of(run, viewer)]
+    for release in viewer.named["released"]:
+        at = release.at
+        if is_watching(viewer, at + run.clock_error) and not touches(spans_of(viewer.blocks), at - SECOND, at):
+            verdict.expect("join.unseated", any(start <= at < end for start, end in seats), at,
+                           lambda: f"{viewer.name} loses its only seat, at {release.node}")
 
 
 def check_capacity(run: Run, verdict: Verdict) -> None:
@@ -101,6 +129,8 @@ def check(run: Run, verdict: Verdict) -> None:
     students: dict[int, list[Viewer]] = defaultdict(list)
     for viewer in run.covered:
         check_answers(run, viewer, verdict)
+        check_grounds(run, viewer, verdict)
+        check_moves(run, viewer, verdict)
         students[viewer.number].append(viewer)
     faults = run.faults.of_servers
     brief = [each for each in faults if each.kind != "kill" and each.end - each.start <= 1300 * MS]
