@@ -9,11 +9,46 @@ encoder link, and a tree that hung a whole site under one relay.
 
 ## 0.4.0 against the baseline and 0.3.0
 
+These are runs of `holdfast trial scenarios/lecture.json` on an idle VM with 32 vCPUs of AMD EPYC. The baseline and ea298a6 alternated on seeds 231 to 233, which nobody had used, and ea298a6's checker judged both.
+The baseline's swarm had the fault that is described below, and we switched it off in the same way. All twelve checks held in each run, and the ratios are of the medians.
+0.3.0 was not run again: its figures are those of the next table, from other seeds on another such VM.
+
+| figure | baseline | ea298a6 | over the baseline | over 0.3.0 | target |
+|---|---|---|---|---|---|
+| worst net gap, ms | 235, 247, 235 | 148, 155, 149 | 0.63 | 0.64 | 130, missed |
+| net gap p99.9, ms | 132, 132, 132 | 56, 55, 55 | 0.42 | 0.42 | |
+| viewers with a raw gap over 150 ms | 2,151, 2,080, 2,328 | 0, 1, 0 | 0 | 0 | |
+| freezes | 27, 26, 43 | 0, 0, 0 | 0 | 0 | 0, met |
+| uneven share, % | 4.89, 4.72, 4.80 | 0.65, 0.61, 0.61 | 0.13 | 0.10 | half of 0.3.0's, met |
+| delay p50, ms | 79, 77, 77 | 240, 240, 240 | 3.11 | 3.21 | 250, met |
+| delay p99, ms | 327, 339, 338 | 410, 427, 418 | 1.23 | 1.66 | 420, missed in one run |
+| age p99, ms | 356, 370, 373 | 430, 446, 439 | 1.19 | 1.58 | 440, missed in one run |
+| first picture p99, ms | 841, 872, 902 | 977, 1,030, 1,037 | 1.18 | 1.13 | 1,000, missed in two runs |
+| lowest fps | 29.0, 29.1, 28.8 | 29.7, 29.6, 29.7 | 1.02 | 1.01 | 29.5, met |
+| bytes | 1.679, 1.680, 1.688 | 1.687, 1.688, 1.684 | 1.00 | 1.02 | 1.70, met |
+| GB between servers | not recorded | 2.537, 2.530, 2.564 | | | 2.5, missed |
+| relay CPU, s | 404, 391, 382 | 413, 400, 422 | 1.05 | 0.91 | |
+
+The swarm was 28 to 58 ms late at worst. In the baseline's first run the host kept the CPUs waiting for 43 s, against at most 5 s in the others. Each of ea298a6's worst gaps came within four frames of a slide flip,
+two on weak Wi-Fi and one on a far link. Their records were not kept, so only [such gaps in `sim`](playout-budget.md#where-the-worst-gaps-come-from) are traced.
+
+Three trials of ee62b14 then ran on another such VM, and all twelve checks held in each.
+
+| scenario | seed | worst raw gap, ms | freezes | delay p99, ms | first picture p99, ms | the swarm's worst lateness, ms |
+|---|---|---|---|---|---|---|
+| `rough-day` | 234 | 231 | 293 | 416 | 1,001 | 170 |
+| `quarrybend` | 235 | 185 | 1 | 414 | 1,065 | 28 |
+| `rough-day` | 236 | 118 | 0 | 409 | 1,027 | 32 |
+
+On seed 234 the three longest gaps began at 18.3 s, before any fault, and the swarm was at its latest at 18.5 s. On seed 235 they were 185, 168 and 157 ms, each within a second of the start of a fault.
+
+### Before the last pass over the picture's path
+
 These are runs of `holdfast trial scenarios/lecture.json` on an idle VM with 32 vCPUs of AMD EPYC. 0.3.0 (b9402d4) and efd09fd alternated on seeds 221 to 223, which nobody had used, and efd09fd's checker judged both.
 They are all the runs that we made. All twelve checks held in each, and the ratios are of the medians.
 
 0.3.0's swarm had [a fault in the order of packets](gaps-on-real-processes.md#the-cause-was-the-swarm), which lengthened far viewers' gaps. We switched it off by making the branch on `fate_is_known` in
-`src/swarm/webtransport_connection.cpp` never run. The baseline was not run again. Its figures are from seeds 91 to 93 on another such VM, and were made with the faulty swarm, so the ratios to it may flatter 0.4.0.
+`src/swarm/webtransport_connection.cpp` never run. The baseline was not run beside them. Its figures here are from seeds 91 to 93 on another such VM, and were made with the faulty swarm, so the ratios to it may flatter 0.4.0.
 
 | figure | baseline | 0.3.0 | efd09fd | over the baseline | over 0.3.0 | target |
 |---|---|---|---|---|---|---|
@@ -61,11 +96,13 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 
 | in `docs/performance.md` | commit |
 |---|---|
-| the lecture in `trial` | efd09fd |
-| `rough-day`, `quarrybend` and `playout_ms` 64 in `trial` | efd09fd |
+| the lecture in `trial` | ea298a6 |
+| `rough-day` and `quarrybend` in `trial` | ee62b14 |
+| `playout_ms` 64 in `trial` | efd09fd |
 | `rough-tree` in `trial` | [an earlier commit](gaps-on-real-processes.md#what-is-left), which was not recorded |
 | the holes in the sound of `rough-day` in `trial` | an earlier commit, with the faulty swarm |
-| the tables from `sim` | about bd4992e |
+| the lecture and the other links in `sim`, but not WebSocket or the far viewer | ee62b14 |
+| the other tables from `sim` | 3d732e3 |
 
 `docs/webrtc.md` has the figures of 4dceb5b.
 

@@ -13,7 +13,7 @@ delay alone does nothing, and that spreading the frames in hand over a coming ho
 1. A frame is due a fixed delay after its capture: the budget, or more where the gate needs it.
 2. When the next frame is overdue and n frames are in hand, the next is shown no sooner than 95 ms / n after the last.
 3. No frame in hand waits more than 95 ms.
-4. A replay keeps only the frames that it needs to last a round trip.
+4. A replay keeps only the frames that it needs to last 200 ms.
 
 The prototype estimated how long each hole would last. Rule 2 needs no estimate, and the same division gives the speed of catching up afterwards.
 
@@ -145,21 +145,6 @@ limit of 2.5, and sent a key beside it. Then the last viewers got no larger a sh
 | **and let one that is two steps behind push half as hard again** | 129 to 150 | 200 |
 | and twice as hard | 138 to 157 | 200, but links of 1-2 Mbit/s lost 5% of their frames |
 
-### Lines and rules
-
-The count takes every `.h` and `.cpp` file of `viewer/playout`, `relay/delivery`, `repair` and `encoder/production`, except the sound's, and the same files at b9402d4 with those of the versions. Rules are named constants,
-other durations, stored instants and stored flags. Branches are `if`, `?`, `&&` and `||`.
-
-| | lines | rules | branches |
-|---|---|---|---|
-| 0.3.0 | 3,693 | 201 | 510 |
-| before this pass | 3,789 | 208 | 536 |
-| after it | 3,768 | 205 | 518 |
-| after it, less the three additions below | 3,533 | | |
-
-So the aim of fewer lines and rules than 0.3.0 is missed, by 2%. The budget and this pass took out more than they put in. But the same files gained 91 lines for leadership in the producer,
-105 for `overflow_limit` and 39 for `withdrawals`, which cure faults that 0.3.0 had.
-
 ### On other seeds
 
 These are the worst of seeds 201 to 203, or of 201 and 202 for the large scenarios, at bd4992e. Nothing was tuned to them.
@@ -181,23 +166,104 @@ These are the worst of seeds 201 to 203, or of 201 and 202 for the large scenari
 
 The lecture and the rough days still miss their targets, and three of those four cells are worse than before. We suspected the deleted rule for a lost tail, since most of the worst gaps are on `campus_weak`.
 But 600 such viewers had 1.5 gaps over 100 ms in a run without the rule, and 2.5 with it. A worst gap is one event in 8 million frames, so two seeds cannot tell these builds apart, and the pass did not improve it.
-Covering 140 ms in place of 95 did lower those counts on weak links, and tripled the uneven time on `campus_weak`. It is the next thing to try, once check 5 has been searched with it.
+Covering 140 ms in place of 95 did lower those counts on weak links, and tripled the uneven time on `campus_weak`. We [tried it again](#what-was-tried-for-the-worst-gap) later.
+
+## The last pass
+
+This pass is 60fc834 to 3d732e3, on top of 50142dd. It chose by counts of gaps on scenarios that repeat one trouble. *Weak* is 300 viewers on `campus_weak` who join over 21 s, with two slide flips every 5 s.
+*Far* is 54 far viewers with two outages every 1.3 s. *Joins* is 575 weak and far viewers who join within 6 s.
+
+### Where the worst gaps come from
+
+We traced about fifteen of the longest gaps in `sim`. The frames in hand cover a hole of about 300 ms, and each gap was a longer hole or an emptier hand.
+
+| who | the events | gap, ms | now |
+|---|---|---|---|
+| a joiner on weak Wi-Fi | Its replay kept two frames, since the reserve followed the round trip. A burst of loss then took the next step. | 150 to 185 | The reserve is 200 ms on every link. |
+| the same, at its first picture | It starts with the key and one frame. Both frames of the next step are lost in a burst, and so are their resends. | 145 | This is the lecture's seed 202. A third frame would delay the first picture. |
+| a far viewer after an outage | It holds three frames, and the next is a slide flip. Nothing can follow the flip until it is confirmed, a round trip later. | 123 to 148 | This is seed 201. The gate sets this floor, so 100 ms cannot be met at a round trip of 140. |
+| weak Wi-Fi at a takeover | The takeover uses up most of the frames in hand. The new leader's first frame then meets heavy loss, and takes 340 ms, mostly by probes 8 ms apart. | 219 | This is `quarrybend`'s seed 202. |
+| weak Wi-Fi on the relay that loses 60% | One frame took 130 ms to arrive, and the next 90. The spare was asked only as the last frame in hand was shown. | 155 | This is `rough-day`'s seed 201. |
+| weak Wi-Fi behind a far encoder | A slide flip reached the relay 90 ms after it was made, and then took 400 ms and twice its bytes to cross the link. | 257 | `lossy-encoder` had this on one seed of ten. Seeds 201 to 203 now have 110 ms at worst, which may be chance. |
+
+### What was tried for the worst gap
+
+Each cell counts the gaps over 100, 125 and 150 ms. A row compares with the figures in its brackets, which are from the same seeds.
+
+| change | gaps | its price | verdict |
+|---|---|---|---|
+| a reserve of four frames on every link | weak: 16, 4, 3 (32, 11, 7); joins: 9, 6, 2 (19, 8, 3) | A joiner is live about 0.2 s later. Decoders of 4 fps need it to shrink with the frame rate. | kept |
+| covering 140 ms in place of 95, with no gap longer | weak: 2, 1, 0 (8, 2, 1); the lecture: 3, 0, 0 (3, 0, 0) | Uneven time doubled on weak links. With the fourth row, 17 of 400 random mixes had a gap that breaks check 5, against 14. | dropped |
+| probes that quicken as a silence goes on | weak: 4, 0, 0 (10, 4, 3) | They feed a deep queue: `bufferbloat` had 44 freezes against 31. | dropped |
+| an average round trip that falls four times as fast | joins: 11, 3, 0 (14, 8, 2) | Far viewers on WebSocket broke check 5 sixteen times against seven. | dropped |
+| probes that do not wait while answers trickle in | weak: 8, 0, 0 (6, 3, 3) | `deep-queues` broke check 5 45 times against 6. | dropped |
+| resends sized for three times the link's loss | 300 weak viewers in the lecture: 7, 3, 1 (13, 6, 2) | It cost them 4% more bytes, and the target has under 1% to spare. | dropped |
+
+So whatever helps in a radio's burst does harm in a deep queue, because the sender sees the same silence in both. A spare that begins with parity is still untried on this version.
+On the lecture's unused seeds the worst gap did not move, since a first picture and a far outage set it.
+
+### The rate after a dip
+
+In `dips` we found a flip that went at 3 Mbit/s on a link that was well again. Its viewer had moved to a spare during the dip. A seat began at the rate in the viewer's hello, and also took that for the link's usual rate, which caps
+every quick way back up. The first rate and the usual rate are now apart. The worst gap of seeds 201 to 203 fell from 562 to 313 ms, against 375 in 0.3.0.
+
+The jumps had a trial, a doubling wait and a way to be taken back, all because a shared radio is quick for one burst. Now a burst's proof lifts the rate to at most four times the stream's need, and `rate_jumps.h` is gone.
+
+| the most that a proof earns | `dips`, 10 seeds: freezes | `deep-queues`, 21 seeds: gaps over 100 ms | `crowded-radio`: freezes a run |
+|---|---|---|---|
+| the jumps | 341 | 628 | 192 |
+| three times the need | 348 | 603 | 201 |
+| **four times** | 332 | 489 | 214 |
+
+The controller's bottleneck tests set no need, so no proof acts in them any more. A new test covers the rule. This change went wrong in three ways, and a review found the last two.
+
+- A spare took a standing queue for the path, and pushed into it. Only the feeder is now told the need.
+- Behind a shared policer every packet is a proof, and the bytes rose from 1.90 to 2.27. A cut there now lasts 200 ms, which gives 1.99 (2538142). Allowing no proof there gave 1.90, but froze a viewer in a test, and so did 800 ms.
+- A seat on TCP lost the cap of its hello's rate, and its bytes rose to 2.25. With the cap back they are 2.00.
+
+### Lines and rules
+
+`bench/simulated/path_size.py` takes every `.h` and `.cpp` file of `viewer/playout`, `relay/delivery`, `repair` and `encoder/production`, except the sound's, and the same files at b9402d4 with those of the versions.
+Rules are named constants, other durations, stored instants and stored flags.
+
+| | lines | rules |
+|---|---|---|
+| 0.3.0 | 3,693 | 201 |
+| with the budget | 3,789 | 208 |
+| after switching the older rules off | 3,768 | 205 |
+| after the last pass, at 3d732e3 | 3,655 | 195 |
+| with later cures for slow links, at 26ec04c | 3,686 | 198 |
+
+So the path is smaller than in 0.3.0, but only just. Besides the jumps, the last pass deleted probes before a link's first answer, their own clock, the estimate of what an anchor carries, the leaf at the end of a step, a cached key's longer allowance
+and a burst size for overflowing links. It merged two ways to log a packet, two ways to take a piece, and two records of a waiting decoder. These rules stayed:
+
+| switched off | what happened |
+|---|---|
+| feedback after a pause in the pieces | `shared-uplink` had 263 freezes against 151, though `deep-queues` had fewer long gaps. |
+| the limit on early spine steps | With six flips a second, far viewers broke check 8 39 times. |
+| the second threshold of loss | Weak links had twice the gaps. |
+| the lull, or either detector of overflow | Shares of a starved radio were less fair. |
+| the wait for a missing frame | The lowest frame rate on `heavy-content` fell from 29.3 to 28.9. |
 
 ## What is left
 
-- **`dips`** can break check 5. The case that we traced is a far viewer whose rate is still 2.4 Mbit/s when a slide flips, just after its queue has cleared. It happened before this pass too, on seed 3.
-- **`faults`** has a longer gap under check 5 than in 0.3.0, 410 against 307 ms, and fewer freezes. The last frame in hand is shown after a short kill of the encoder has ended, so the rest of that freeze counts in full.
-- **A flip through a lossy relay.** With a fifth of `rough-day`'s viewers, seed 201, the flip that passes the relay with 60% loss now gives raw gaps of 156 ms, where the run's worst had been 99. With 81 viewers on that relay and four seeds,
-  the older build had the worse gap, 157 against 95 ms. So we found no cause.
-- **Not traced:** the 8 freezes of the geostationary viewers, who get under 2 fps in both versions, and the 80 of `full-house`, against 64 in 0.3.0.
-- **A far viewer after an outage.** Its first packet takes 70 ms to arrive, and what follows the first frames takes another round trip at the gate. If the only frame that the gate admits is a slide flip, probes need 110 ms to carry it, and the net gap is 200 ms. Probing at the link's full rate would halve that, but an outage cannot be told from a link that is full.
+- **The delay and the age at p99** are the far viewers'. Giving them 10 ms less took 7 ms off both, but made 14% to 30% more freezes after a change of address at 140 ms, so we took it back.
+- **The bytes between servers** are nearly two copies of the stream for each relay, and join keys are 29% of the stream. One key is 58 MB. `sim` makes 13 and sends 2.49 to 2.50 GB, while the trials made 14.
+  Holding keys back on the spare parent's link should meet the target, and would slow joins when a parent fails. We did not try it.
+- **The first picture** waits a round trip for the second. The gate allows no way to bring the second sooner.
+- **`playout_ms` 64** has about 0.3.0's median delay in `sim`, 68 against 65 ms, and worst gaps of 173 to 220 ms against 161 and 192. Following the 95th percentile of lateness, and not the 90th, took the gaps over 100 ms
+  from 145 to 57 in one variant, and the median to 77. With one frame in hand the two targets pull against each other, as they did in 0.3.0. The last pass did not change this.
+- **`faults`** has a longer gap under check 5 than in 0.3.0, 392 against 307 ms, and fewer freezes. The last frame in hand is shown after a short kill of the encoder has ended, so the rest of that freeze counts in full.
+- **`full-house`** has 79 freezes against 64. They are the 80 viewers of the relay that is killed, who wait for it to return. 0.3.0 had admitted only 3,183 viewers to the 3,200 seats, so 16 of them found room elsewhere. Today's fleet is full.
+- **Geostationary viewers** have one freeze each, against none. They now start with three pictures under 100 ms apart, so the first wait of a round trip is over three times the mean gap. 0.3.0 began with that wait.
+  Their worst gap, 1,238 ms, is one spine frame that needed a resend, and so took two round trips.
+- **`crowded-radio`** has 195 freezes against 144, and a worst gap of 851 ms against 699. A freeze is three times the recent mean gap, so the threshold falls as the frame rate rises, and there it lies just above the spine's period.
+  The long bursts that prove a link's speed add to it. Sending them only into a short queue gave 160 freezes and gaps of 600 ms, but `dips` had a third more freezes, and its links are the ones that are promised.
+- **A far viewer after an outage.** If the only frame that the gate admits is a slide flip, probes need 110 ms to carry it, and the net gap is 200 ms. Probing at the link's full rate would halve that, but an outage cannot be told from a link that is full.
 - **After an outage of the uplink,** the relay must first hear the viewer, which has slowed its feedback to spare the browser's congestion window. The gap is then 200 to 350 ms at 140 ms, as in 0.3.0.
 - Keeping one frame back until the link returns would lower the net gap and change nothing that a student sees, so we did not.
-- **`crowded-radio`** has more freezes than in 0.3.0, at a higher frame rate. A freeze is three times the recent mean gap, so the threshold falls as the frame rate rises, and there it lies just above the spine's period.
-  The gap at p99.9 was the same, 483 against 488 ms.
-- **`playout_ms` 64** has 0.3.0's median delay in `sim`, 68 against 65 ms on 7% of the lecture's viewers, and worst gaps of 173 to 220 ms against 161 and 192. Following the 95th percentile of lateness, and not the 90th, took the gaps over 100 ms
-  from 145 to 57 in one variant, and the median to 77. With one frame in hand the two targets pull against each other, as they did in 0.3.0.
-- **Two relays can send the same large frame** through one thin link, when a slow encode makes a viewer ask its spare. That is the worst gap of `heavy-content`. Letting the spare begin with parity, from the last block, took that scenario's freezes
+- **Two relays can send the same large frame** through one thin link, when a slow encode makes a viewer ask its spare. That is the worst gap of `heavy-content`. On an earlier version, letting the spare begin with parity took that scenario's freezes
   from 4.5 to 0.5. We left it out because it is one more mechanism, and its cost in a browser's CPU is not known.
-- **The first picture** waits a round trip for the second. The gate allows no way to bring the second sooner.
+- **A spare on WebSocket** can take one resend by TCP for a jammed link, and stop sending. `far_viewer_is_left_on_tcp.json` breaks check 5 on about one seed in six, before and after the last pass, and the case that we traced was this.
+  Sparing TCP that guard took 9 failures to 7, so we left it.
 - **A short fault is judged more strictly.** A kill of 100 ms now ends before the frames in hand do, so no block touches the gap and 500 ms is owed. A lone encoder's replay can take longer than that.

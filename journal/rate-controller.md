@@ -1,6 +1,6 @@
 # The rate controller
 
-This is the controller of version 0.2.0. [Shared links and the slide flip](shared-links-and-flips.md) gave its rate a floor.
+This is the controller of version 0.2.0. [Shared links and the slide flip](shared-links-and-flips.md) gave its rate a floor, and [the playout budget](playout-budget.md#the-rate-after-a-dip) replaced its leaps.
 
 **Problem.** QUIC's own controller collapses at 8% loss, so a relay's sessions have none, and ours is the only protection. It must ignore random loss,
 thin the stream on a small link without filling the queue, and share with 31 other viewers or a TCP download.
