@@ -39,7 +39,7 @@ The same searches broke other checks:
 | 8204781 | 4 | A viewer closed the link to its former counter with no goodbye, and that relay died still counting it. | It says goodbye. |
 | 7002153 | 9 | A leader was paused as its key landed, so the key counted from the pause's end, when its votes had run on. | Each encoder tells the other when its last key counts from. |
 
-One case of check 9 stays open, and no design can close it. If that pause ends after the other encoder has made its key, nobody could have known. It needs a pause that begins while a key's last packet is on its way to the first relay, and came once in 60,000 seeds (8607482).
+One case of check 9 stays open, and no design can close it. If that pause ends after the other encoder has made its key, nobody could have known. It needs a pause that begins while a key's last packet is on its way to the first relay, and came twice in about 190,000 seeds (8607482, 14004724). In the second the pause began 0.7 ms too early.
 
 ## The stuck seeds of the first 100,000
 
@@ -126,15 +126,21 @@ Each row is 10,000 seeds that we had not looked at, unless it says otherwise.
 | ae3949b, 20,000 seeds | 9,300,000 | 2,169 | 3 | 0 |
 | efd09fd | 9,400,000 | 1,088 | 1 | 2 |
 | efd09fd, 100,000 seeds | 10,000,000 | 10,676 | 19 | 3 |
+| 51f4971 | 13,000,000 | 1,134 | 0 | 0 |
+| 26ec04c | 14,000,000 | 1,138 | 1 | 1 |
 
 The third row is why only fresh seeds count. Curing every seed of a range says little about the next, since each is a pile of faults that comes once in thousands.
 
 ## What remains
 
+The aim was met on one range at 51f4971, and is missed on the next at 26ec04c, whose cores are today's. Of the 26 older stuck seeds, three were still stuck at ea298a6.
+
 | kind | seeds | why it was left |
 |---|---|---|
 | A joiner's four contacts are all dead. | 8705628 | A real page has just had them from a running relay. Only a list of the whole fleet would cure it. |
 | Kills, new terms and the fence each put the viewer's key off, for over 10 s in all. | 10080875 | No single wait is too long. |
+| No key can be made, and a far viewer is 6 s behind. Its relay twice takes the replay for too long and says so, which costs the seat. The old pictures between put the refusal off. It is live after 11 s. | 14000769 | Refusing it at once would pass the check, and leave it with no picture until keys can be made again. It should keep its seat and be told, which we did not build. |
+| Several waits add up to just over 10 s. | 10050276 | It passes or fails with any shift of timing. |
 | A few relays of 70 have the stream, and the viewer dials one every 800 ms. | 10019484, at times | Dialing faster would storm a fleet whose only encoder is down. |
 
 These are the failures of other checks that are traced and not cured.
