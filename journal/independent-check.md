@@ -15,9 +15,67 @@ sudo ./pixels.sh                        # real AV1 in Chromium and Firefox
   --start-at $start --records /dev/shm/run --results results
 ```
 
+## Release 0.4.0, after its last fixes
+
+The third round ran at 26ec04c, with [the method](#method), scenarios, seeds and limits of the first two. Each scenario ran once, and no start was repeated. **In 48 million events there was no wrong picture,
+and no viewer was stuck. Eight of twelve scenarios miss a promise by `judge.py`, where seven did, and five by `holdfast check`, where six did.** Checks 1, 2, 3, 6 and 8 to 12 hold in all twelve, and so does the sound's order.
+The tree now passes, though its busiest host again stood still for 199 ms. In the other eleven no host stood still for 40 ms, and no echo was lost.
+
+A new reader, who wrote none of the product, compared `judge.py` with the promises and the manual, and added three rules. All three hold, and `corrupt.py` now shows 50 kinds of damage to be seen.
+
+| rule | what it demands | cases |
+|---|---|---|
+| `join.explicit` | A refusal excuses a wait, so some relay must have refused or redirected that viewer in the 10 s before. A refusal for lack of a key is exempt. | 3,484 |
+| `join.stranded` | A viewer that keeps its seat records a refusal only after 5 s with no live picture. | 1 |
+| `join.unseated` | A viewer that is watching and unblocked has another seat before it loses one, as when a relay sheds it. | 3,520 |
+
+A cell gives the second round, and then the third.
+
+| scenario | checks that fail, by `judge.py` | by `holdfast check` | worst raw gap, ms | viewers over 250 ms | holes a minute | longest hole, ms |
+|---|---|---|---|---|---|---|
+| `clean-splits` | 5 → 4, 5 | 5 → 4, 5 | 2,330 → 2,395 | 6 → **18** | 0.73 → 0.63 | 140 → **1,520** |
+| `one-way-splits` | 4, 5 → 4, 5 | 4, 5 → 4, 5 | 462 → 498 | 4 → 4 | 0.14 → 0.11 | 99 → 139 |
+| `partial-splits` | none | none | 147 → 98 | 0 → 0 | 0.11 → 0.09 | 100 → 120 |
+| `lost-site` | 7 → 7 | 7 → 7 | 300 → 331 | 15 → 15 | 0.64 → 0.63 | 199 → 180 |
+| `dark-site` | 4 → 4 | none | 234 → 236 | 0 → 0 | 0.78 → 0.83 | 180 → 180 |
+| `drowsy-leader` | none | none | 98 → 99 | 0 → 0 | 0.02 → 0 | 59 → 0 |
+| `empty-voters` | 4, 5 → 5 | 4, 5 → 5 | 1,988 → 2,254 | 102 → 103 | 0.43 → 0.41 | 290 → 259 |
+| `tall-tree` | 4, 7 → **none** | 4, 7 → **none** | 432 → 151 | 6 → 0 | 0.05 → 0.04 | 120 → 39 |
+| `rolling-drain` | none | none | 112 → 137 | 0 → 0 | 0.07 → 0.06 | 99 → 100 |
+| `packed-hall` | none → **7** | none → **7** | 5,958 → 4,997 | 48 → 48 | 0.18 → 0.18 | 5,680 → 4,680 |
+| `restless-class` | 5 → 5 | 5 → none | 318 → 270 | 1 → 1 | 0.06 → 0.08 | 200 → 80 |
+| `lone-encoder` | none → 5 | none | 3,673 → 3,615 | 219 → 219 | no sound | |
+
+The picture on the screen is 259 to 262 ms old at the median. Chromium painted 5,505 pictures of real AV1 and Firefox 4,558, and none was wrong. Their longest gaps were 122 and 110 ms, on a machine with a load of up to 41 on 32 cores.
+
+Misses 1 to 6 are [those of the earlier rounds](#what-it-found). The rest are new.
+
+| # | at 26ec04c |
+|---|---|
+| 1 | Open. When `clean-splits` heals at 48 s, five viewers freeze for 2.1 to 2.4 s, and at 62 s two do for up to 0.9 s. `one-way-splits` has four needless keys, and those viewers are no members for 0.6 s. |
+| 2 | Open. In `lost-site` one joiner waits 4.7 s, and another is refused. |
+| 3 | Open. `empty-voters` has 91 gaps over 500 ms, as many as before. |
+| 4 | Open in `dark-site`. One viewer of `clean-splits` is also no member for 1.4 s, at 33 s. |
+| 5 | Open, twice again. |
+| 6 | Not seen. |
+| 7 | **A viewer is told that there is no room after it has its seat back** (`packed-hall`, viewer 375). Its relay restarts and seats it at 23.0 s. At 24.3 s it is still catching up, and records a refusal. It keeps the seat and its pictures go on, but both checkers call that an eviction. The 5 s of `Refusals::note_no_room` do not start again at a new seat. |
+| 8 | **At the split of 58 s in `clean-splits`, at least 11 far viewers hear nothing for 0.5 to 1.5 s.** The two that were traced were redirected by the other site, and had a seat there only 1.3 and 1.9 s after the split. The split blocks them, so no check fails. One run cannot tell a regression from luck. |
+| 9 | **Every relay logs a false `slow link`, with `mbps` 0, as it starts:** 202 times, and never with another figure. Before its first review, `LinkGauge::mbps` is asked about the very instant that stands for "never", and answers 0. |
+| 10 | In `lone-encoder` a gap of 555 ms opens about 1 ms after a kill of 300 ms has ended, so no block touches it. That is within the clocks' error, and `holdfast check` passes it. |
+
+**Not covered,** besides what the earlier rounds left out: no relay's link was slow, so none shed its viewers for that reason. The misses were not replayed in `sim`.
+
+### The tests of the last two fixes
+
+These verdicts come from reading 2538142 and 26ec04c. **No test became less strict.** They add three tests, one case of `OnceStuck` and one assertion, and remove nothing.
+
+- The two bounds on bytes lie between the fault and its cure, on one seed. Behind a policer the bound is 2.15, so it does not demand the 1.90 from before the fault.
+- Neither half of 26ec04c has a test. Nor has counting what a relay sends to its children, which the gauge takes to have arrived even if the link dropped it.
+- The gauge now subtracts the queue on the way in, so it cannot see a link that is as full both ways.
+
 ## Release 0.4.0 on separate hosts
 
-The check ran twice, at 3ee61a8 and then at efd09fd after the last change to the cores, with the same scenarios, seeds and limits. **Neither round gave a wrong picture or left a viewer stuck.
+The check first ran twice, at 3ee61a8 and then at efd09fd, with the same scenarios, seeds and limits. **Neither round gave a wrong picture or left a viewer stuck.
 In both, the same seven of twelve scenarios miss a promise of timing, of needless keys, or that a healthy viewer is a member.** The second round is better in places and worse in others.
 
 ### Method
