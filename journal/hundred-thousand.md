@@ -85,6 +85,9 @@ The sites now share out eight hubs by size, with at least two for any site of 12
 
 Spares gather on the hubs that came first. With little slack, the last free places are all at a relay's own parent, which cannot be its spare.
 
+A review then found nine relays with no spare parent for over 3 s, with sites of 330, 14, 14 and 14 relays. A relay now gives up on a full spare after 500 ms, and hubs no longer prefer a low id (26ec04c). The figures here are from before that.
+The review also found that check 4 fails with 80 relays when a hub loses 75% of its packets for 6 s. It did so before the bound too, and is not traced.
+
 At 200 relays the trade is fewer hubs, each larger. With five sites the root feeds 13 in place of 20, the busiest relay 42 in place of 38, and the worst raw gap was 163 ms against 284. With one site the busiest feeds 65 in place of 91.
 Of the first 150 seeds of `search --tree`, 13 failed on timing before and 14 after. The new one has three overlapping partitions, and we did not trace it.
 
