@@ -53,7 +53,7 @@ catch up, since 17 of the 19 were far or weak. That was only why the same faults
 | 10072504 | A joiner whose site was dead tried its three dead relays by TCP too, before the one that it had not tried at all. | After the second try, a relay's turn goes by its last dial on either carrier. |
 | 13000866, found later | With three sites, the search went to and fro between a dead one and a starved one. | The site that was dialed longest ago has the turn. |
 | 10037836, 9101340 | A viewer who had watched for a few seconds knew 7 relays of 66, and lost them all. | A relay names others at intervals of a quarter of the seat's age, up to 4 s. |
-| 10013255, 10019484, 10046348, 10049364, 10050276 | Several faults and a wait for the fence add up to just over 10 s. | None. They pass now, but only because the cures above moved their timing. |
+| 10013255, 10019484, 10046348, 10049364, 10050276 | Several faults and a wait for the fence add up to just over 10 s. | None. Four pass now, but only because the cures above moved their timing. |
 | 10080875, 8705628 | See [what remains](#what-remains). | |
 
 Three failures of other checks were traced with them.
