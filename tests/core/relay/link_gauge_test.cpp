@@ -69,5 +69,9 @@ TEST_F(ALinkGauge, HoldsItsFigureForAMinuteAndThenReturnsToWhatItWasTold) {
   EXPECT_FALSE(gauge.mbps(now));
 }
 
+TEST(ANewLinkGauge, HasNoDoubtBeforeItsFirstSample) {
+  EXPECT_EQ(LinkGauge(1000).mbps(kLongAgo), std::nullopt);
+}
+
 }  // namespace
 }  // namespace holdfast

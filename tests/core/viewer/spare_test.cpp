@@ -327,6 +327,24 @@ TEST_F(OwnOutage, AtAnyMomentOfADrainCostsNoKey) {
 
 using FullFleet = Watching;
 
+TEST_F(FullFleet, DoesNotRefuseAViewerAgainWhileItCatchesUp) {
+  start(2, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  suffer(unreachable, {1}, 4500ms);
+  edit = [&](Packet& packet) {
+    if (packet.from != 1 || packet.bytes[0] != wire::Piece::kType) return true;
+    fleet.send(packet, 1100ms);
+    return false;
+  };
+  fleet.run(1s);
+  ASSERT_TRUE(status().seated);
+  const std::size_t refusals = count(EventKind::kRefused);
+  fleet.run(2500ms);
+  EXPECT_EQ(count(EventKind::kRefused), refusals);
+  EXPECT_NE(status().state, ViewerState::kStranded);
+}
+
 TEST_F(FullFleet, GivesASeatBackToAViewerThatWasRefusedWhileItsRelayWasAway) {
   start(2, {.max_viewers = 1});
   fleet.add_viewer(2);

@@ -49,7 +49,7 @@ void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy) {
 std::optional<double> LinkGauge::mbps(Instant now) const {
   if (was_full_lately(now)) return carried_mbps_;
   const double doublings = to_seconds(now - believed_until_) / to_seconds(kDoubling);
-  if (doublings > kMostDoublings) return std::nullopt;
+  if (believed_until_ == kLongAgo || doublings > kMostDoublings) return std::nullopt;
   const double mbps = carried_mbps_ * std::exp2(doublings);
   return mbps < told_mbps_ ? std::optional(mbps) : std::nullopt;
 }

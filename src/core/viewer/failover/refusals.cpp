@@ -104,6 +104,7 @@ void Refusals::hold(Instant now) {
   const Duration most = takes_advice ? 2 * least : config_.retry_max;
   retry_at_ = now + least + from_seconds(to_seconds(most - least) * random_.unit());
   must_record_asking_ = true;
+  no_room_since_ = kLongAgo;
   answer_ = std::exchange(refused_, std::nullopt)->reason;
   recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(*answer_)});
 }
