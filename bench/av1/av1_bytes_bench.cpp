@@ -135,7 +135,7 @@ class Replay {
   JoinKeyCoder join_keys_;
   Planning planning_;
   TokenBucket budget_;
-  Dav1dDecoder viewer_{kCheckingThreads};
+  Dav1dDecoder viewer_;
   SharedPicture before_;
   double error_ = 0;  // as a share of the peak's power
   double worst_block_ = 99;

@@ -24,10 +24,11 @@ std::uint8_t* row_of(const Dav1dPicture& picture, int plane, int y = 0) {
 
 }  // namespace
 
-Dav1dDecoder::Dav1dDecoder(int threads) : shown_(std::make_unique<Dav1dPicture>()) {
+Dav1dDecoder::Dav1dDecoder() : shown_(std::make_unique<Dav1dPicture>()) {
   Dav1dSettings settings{};
   dav1d_default_settings(&settings);
-  settings.n_threads = threads;
+  // With more, dav1d 1.0.0 now and then waits for ever for its own workers.
+  settings.n_threads = 1;
   settings.max_frame_delay = 1;
   settings.frame_size_limit = kMaxPixels;
   settings.logger.callback = nullptr;

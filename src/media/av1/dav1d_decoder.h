@@ -11,13 +11,10 @@ struct Dav1dPicture;
 
 namespace holdfast::inline media {
 
-// A frame waits for its check, while libaom's cores stand idle.
-inline constexpr int kCheckingThreads = 4;
-
 // The AV1 decoder that browsers use. It shares no code with the encoder.
 class Dav1dDecoder {
  public:
-  explicit Dav1dDecoder(int threads = 1);
+  Dav1dDecoder();
   ~Dav1dDecoder();
   Dav1dDecoder(const Dav1dDecoder&) = delete;
   Dav1dDecoder& operator=(const Dav1dDecoder&) = delete;

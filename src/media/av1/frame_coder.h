@@ -36,7 +36,7 @@ class FrameCoder {
                     std::uint32_t guessed_bytes, Quality quality);
 
   std::optional<SlotCoder> coder_;
-  Dav1dDecoder viewer_{kCheckingThreads};
+  Dav1dDecoder viewer_;
   Quantizer quantizer_;
   bool has_slots_ = false;
   Slots<SharedPicture> spine_pictures_;

@@ -108,7 +108,7 @@ std::size_t most_bytes(const Page& page) {
 }
 
 std::optional<Picture> decode(ByteView key) {
-  return Dav1dDecoder(kCheckingThreads).decode(key);
+  return Dav1dDecoder().decode(key);
 }
 
 void append(Bytes& payload, ByteView frame) {
