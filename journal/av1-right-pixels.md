@@ -23,6 +23,17 @@ thrown away, and the core makes a key. Checking after sending would cost no time
 
 The check takes 3 ms on a still page, 4 to 5 while scrolling and 7 on a full-screen film (medians, four threads, a load of 45 on 32 cores). That is a sixth of a frame's time.
 
+It now has one thread. With four, a sanitized run of the seeded test hung for 12 minutes in `dav1d_send_data`, with every worker of Debian's dav1d 1.0.0 asleep. We saw that once,
+and in a lecture it would stop the encoder for good. We did not find the cause in dav1d. These are three alternating runs of `av1_live_bench` on 4 cores of an idle machine, at a cap of 3.2 Mbit/s:
+
+| frames a second | four threads | one |
+|---|---|---|
+| dense scrolling | 30.1, 29.9, 30.0 | 30.0, 29.0, 29.2 |
+| the same, with a join key every 2 s | 24.8, 24.9, 24.0 | 25.8, 21.9, 27.2 |
+| a film that fills the screen | 28.4, 25.9, 23.5 | 24.9, 18.0, 22.0 |
+
+Checking a frame beside the encoding of the next would win that back, and is not built.
+
 Two things stood in its way.
 
 **Leaves.** libaom does not filter its own copy of a frame that no slot keeps, so that copy differs from a decoder's.
