@@ -73,6 +73,24 @@ These verdicts come from reading 2538142 and 26ec04c. **No test became less stri
 - Neither half of 26ec04c has a test. Nor has counting what a relay sends to its children, which the gauge takes to have arrived even if the link dropped it.
 - The gauge now subtracts the queue on the way in, so it cannot see a link that is as full both ways.
 
+### The fourth round
+
+08e320a mends misses 7 and 9, and the round was repeated there, with each scenario run once. **In 48 million events there was again no wrong picture, and no viewer was stuck.
+Nine of twelve scenarios miss a promise by `judge.py`, where eight did, and seven by `holdfast check`, where five did.** `packed-hall` now passes, and `rolling-drain` and `tall-tree` do not.
+Only checks 4, 5 and 7 fail. One run cannot tell a regression from luck. The browsers were not run again.
+
+| # | at 08e320a |
+|---|---|
+| 1 to 5 | Open. The worst freeze of `clean-splits` is 2.2 s, and `empty-voters` has 90 gaps over 500 ms. In `restless-class` a viewer that withdrew its frames freezes for 693 ms, where the worst gap was 270 ms. |
+| 6 | `tall-tree` fails check 4 again, by `judge.py` alone: at least three viewers are left out at 27.5 s. Its busiest host was 99% busy, and one stood still for 252 ms at 14 s. |
+| 7 | **Not seen, but its cause did not arise either:** no viewer was turned away while it caught up, 5 s after it first was. So the evidence is the new test, and reading: a final refusal now restarts the 5 s. A new seat alone does not, as a flapping relay requires. |
+| 8 | **Not seen.** The longest hole of `clean-splits` is 180 ms, and it has 0.78 a minute. Nothing was changed for it, so it may come again. |
+| 9 | **Gone.** None of 202 starts of a relay logged `slow link`. |
+| 10 | Again, and now both checkers fail it: a gap of 628 ms opens 10 ms after the kill has ended. |
+| 11 | **New: a joiner needs a second key, with no block** (`rolling-drain`, viewer 118). Two relays welcome it at 29.5 s. It confirms a key and keeps one of them, which sends another key at 31.4 s and only then promotes it. It does not freeze. Both checkers fail check 5, and the cause is not known. |
+
+By reading, 08e320a makes no test less strict, and adds one for each fix. The viewer's test does not assert that a first refusal took place.
+
 ## Release 0.4.0 on separate hosts
 
 The check first ran twice, at 3ee61a8 and then at efd09fd, with the same scenarios, seeds and limits. **Neither round gave a wrong picture or left a viewer stuck.
