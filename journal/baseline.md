@@ -42,6 +42,17 @@ Three trials of ee62b14 then ran on another such VM, and all twelve checks held 
 
 On seed 234 the three longest gaps began at 18.3 s, before any fault, and the swarm was at its latest at 18.5 s. On seed 235 they were 185, 168 and 157 ms, each within a second of the start of a fault.
 
+Two trials of the lecture ran last, at dfe21f5 on a third such VM, with nothing beside them. All twelve checks held in both.
+
+| seed | worst net gap, ms | freezes | delay p50, p99, ms | age p99, ms | first picture p99, ms | bytes | GB between servers | the swarm's worst lateness, ms |
+|---|---|---|---|---|---|---|---|---|
+| 241 | 216 | 125 | 240, 416 | 435 | 999 | 1.685 | 2.55 | 147, at 18.6 s |
+| 242 | 145 | 0 | 240, 420 | 439 | 1,043 | 1.685 | 2.55 | 66, at 18.3 s |
+
+The swarm was at its latest just after 18 s in both, as on seed 234. That is when a slide flips at the end of the first wave of joins. We did not find out why it stalls there, and on seed 241 the three longest gaps fall in that stall.
+On seed 242 we traced the two longest raw gaps, of 135 and 134 ms. Both viewers had just joined, and were replaying the spine with one frame in hand. The first waited 126 ms for its next inner frame, as the flip went out.
+The second was far, and its next frame came 193 ms after the one before. So on real processes too, a joiner's thin reserve sets the worst gap.
+
 ### Before the last pass over the picture's path
 
 These are runs of `holdfast trial scenarios/lecture.json` on an idle VM with 32 vCPUs of AMD EPYC. 0.3.0 (b9402d4) and efd09fd alternated on seeds 221 to 223, which nobody had used, and efd09fd's checker judged both.

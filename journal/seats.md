@@ -163,6 +163,7 @@ one-way delay, which the rate controller already had (a208c08).
 Two trials followed, at dde482f on an idle Zen 3 VM with 32 vCPUs. Seed 1 held all twelve checks, with a worst raw gap of 296 ms, and 1.3% of viewers had one over 250. The five worst gaps were at 27 s, where the swarm
 itself ran 282 ms late, so that run says little about the target. On seed 2 the swarm exited with code 2 at 125 s, just after the search that is described next, and its message was not kept. We suspect the limit on open files,
 which ended swarms in the same way in [the runs of 100,000](hundred-thousand.md#the-runs).
+A second run of that seed, at dfe21f5, confirmed it: "Too many open files" at 125.5 s, with a limit of 20,000. That is over six sockets a viewer where three are usual, and we did not find out who opens them.
 
 **What is left is the search for a seat.** At 121 s a relay with about 200 viewers is cut off, and most of the others are full. The worst viewer that we traced was redirected by both spares, at 183 and 235 ms, and had a seat at a third relay at 811 ms.
 A spare could lend a seat beyond its count, since a relay tolerates a tenth more before it sheds anyone. But a borrower often stays, and a lossy audience at the cap needs that tenth, so this would trade the fifth promise for the twelfth check. It was not built.
