@@ -12,6 +12,8 @@
 
 namespace holdfast::inline core {
 
+class Frame;
+
 struct Capture {
   FrameId id{};  // rises by one for each capture period
   Instant at;
@@ -86,6 +88,10 @@ class Source {
   // unfinished. Fails unless following() is idle and that picture can predict the capture taken last.
   // Success overrules the `needs_key` of the captures taken so far.
   virtual bool resume(Instant now, FrameId reference, std::uint8_t slot) = 0;
+
+  // Each frame of the stream as this encoder publishes or follows it, but for the join keys that it
+  // publishes.
+  virtual void keep(const Frame& /*frame*/) {}
 
   // When a take_ call or following() next has something new. A source with its own threads wakes its driver
   // instead.

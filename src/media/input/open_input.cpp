@@ -1,6 +1,5 @@
 #include "media/input/open_input.h"
 
-#include <cerrno>
 #include <list>
 #include <optional>
 #include <system_error>
@@ -8,12 +7,11 @@
 #include <vector>
 
 #include "media/av1/av1_source.h"
-#include "media/av1/obu.h"
 #include "media/av1/self_test.h"
 #include "media/input/demo_feed.h"
 #include "media/input/input_place.h"
-#include "media/input/ivf_writer.h"
 #include "media/input/reader.h"
+#include "media/input/stream_saver.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline media {
@@ -45,19 +43,18 @@ class InputSource final : public Av1Source {
   }
 
   Outcome save_to(const std::filesystem::path& path) {
-    if (!saved_.emplace(path).good()) {
-      return tl::unexpected("cannot save the stream to " + saved_->path().string() + ": " +
-                            std::generic_category().message(errno));
-    }
-    if (saved_->path() != path) {
-      notice_(path.string() + " exists and is kept, so the stream is saved to " + saved_->path().string());
+    try {
+      saver_.emplace(path, notice_);
+    } catch (const std::system_error& error) {
+      return tl::unexpected(std::string("cannot save the stream to ") + error.what());
     }
     return {};
   }
 
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = Av1Source::take_encoded(now);
-    if (encoded && !encoded->is_join_key && !encoded->is_wrong) save(encoded->id, encoded->payload);
+    if (saver_ && encoded && !encoded->is_join_key && !encoded->is_wrong)
+      saver_->save(encoded->id, encoded->payload);
     return encoded;
   }
 
@@ -70,25 +67,14 @@ class InputSource final : public Av1Source {
   // A run that continues a stream makes no key, so its file needs the frames that it starts from.
   void follow(Instant now, const FollowedFrame& frame) override {
     Av1Source::follow(now, frame);
-    if (frame.id <= newest_saved_) return;  // a leader follows its own spine too
-    for (const ByteView unit : temporal_units(frame.payload)) save(frame.id, unit);
+    if (saver_) saver_->save_followed(frame.id, frame.payload);
   }
 
  private:
-  void save(FrameId id, ByteView frame) {
-    if (!saved_) return;
-    newest_saved_ = id;
-    saved_->write(id, frame);
-    if (saved_->good()) return;
-    notice_("the stream is no longer being saved: " + std::generic_category().message(errno));
-    saved_.reset();
-  }
-
   std::function<void(const std::string&)> notice_;
   std::function<void(ByteView)> on_sound_;
   Duration shown_for_;
-  FrameId newest_saved_{};
-  std::optional<IvfWriter> saved_;
+  std::optional<StreamSaver> saver_;
   std::list<Reader> readers_;
   std::vector<std::jthread> demo_;
 };
