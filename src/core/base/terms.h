@@ -8,7 +8,9 @@
 // Terms that the cores share with whatever drives them.
 namespace holdfast::inline core {
 
+// Of the messages between a viewer and a relay, and of those between servers.
 inline constexpr std::uint8_t kProtocolVersion = 3;
+inline constexpr std::uint8_t kFleetProtocolVersion = 4;
 
 // With QUIC's or the fleet's envelope this fits an IPv6 path of 1,280 bytes.
 inline constexpr std::size_t kMaxMessageBytes = 1180;

@@ -17,7 +17,7 @@ enum class ChildRole : std::uint8_t {
 // Its type, version and nonce are the same in every version.
 struct Attach {
   static constexpr std::uint8_t kType = 16;
-  std::uint8_t version = kProtocolVersion;
+  std::uint8_t version = kFleetProtocolVersion;
   std::uint64_t nonce = 0;
   std::string stream;
   RelayId relay{};

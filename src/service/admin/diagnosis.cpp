@@ -45,7 +45,7 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
     add(finding, kBad,
         fmt::format("Refused for its version: {}, at {}, which speaks protocol {} and not {}{}.",
                     first.relay ? fmt::format("relay {}", raw(*first.relay)) : "a server",
-                    format_ip(first.from), first.protocol, kProtocolVersion,
+                    format_ip(first.from), first.protocol, kFleetProtocolVersion,
                     others.size() > 1 ? fmt::format("; and {} more", others.size() - 1) : ""));
   } else if (std::ranges::none_of(relays,
                                   [](const RelayVerdict& verdict) { return verdict.relay->is_present(); })) {

@@ -27,7 +27,7 @@ class Sheet {
         {{"role", role},
          {"stream", stream},
          {"version", HOLDFAST_VERSION},
-         {"protocol", std::to_string(kProtocolVersion)}});
+         {"protocol", std::to_string(kFleetProtocolVersion)}});
     if (!figures) return;
     for (const Figure& figure : figures()) {
       add(figure.name, figure.help, figure.value,

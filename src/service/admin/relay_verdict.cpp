@@ -27,7 +27,7 @@ RelayVerdict judge_absence(const FleetWatch& watch, const WatchedRelay& relay) {
     return missing(
         fault("rejected", kBad, relay.heard_at.value_or(watch.own().started_at),
               fmt::format("It speaks protocol {}, and the encoder {}. Install one version on both.",
-                          other.protocol, kProtocolVersion)));
+                          other.protocol, kFleetProtocolVersion)));
   }
   const Instant started_at = watch.own().started_at;
   if (!relay.heard_at) {

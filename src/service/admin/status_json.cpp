@@ -134,7 +134,7 @@ json describe(const std::deque<FleetSample>& history) {
 
 std::string finish(json status, const std::string& stream, SourceState source, Duration common_age) {
   status.update({{"version", HOLDFAST_VERSION},
-                 {"protocol", kProtocolVersion},
+                 {"protocol", kFleetProtocolVersion},
                  {"stream", stream},
                  {"source", kSourceNames.at(raw(source))},
                  {"common_age_ms", common_age / 1ms}});

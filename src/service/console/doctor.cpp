@@ -125,8 +125,9 @@ std::optional<Contact> check_join(Checkup& checkup, const std::string& origin, c
                            body["contacts"][0].is_string();
   checkup.judge(is_holdfast, "page", origin + (is_holdfast ? " answers" : " is not a Holdfast relay"));
   if (!is_holdfast) return std::nullopt;
-  checkup.judge(body["version"] == kProtocolVersion, "version",
-                fmt::format("protocol {} there, {} here", body["version"].dump(), kProtocolVersion));
+  const auto protocol = body.value("fleet_protocol", body["version"]);
+  checkup.judge(protocol == kFleetProtocolVersion, "version",
+                fmt::format("protocol {} there, {} here", protocol.dump(), kFleetProtocolVersion));
   if (!relay.access.signing_keys.empty()) {
     const auto bare = fetch({.url = origin + "/join", .ca_file = ca_file});
     const bool refuses = bare && bare->status == http_status(TicketFault::kMissing);
@@ -242,7 +243,7 @@ void check_voters(Checkup& checkup, const json& own, const std::vector<std::uint
 
 void check_roster(Checkup& checkup, const Settings& settings, const std::vector<RelaySettings>& relays) {
   const json status = AdminClient(settings, "").status();
-  const bool is_same_protocol = status.value("protocol", 0) == kProtocolVersion;
+  const bool is_same_protocol = status.value("protocol", 0) == kFleetProtocolVersion;
   checkup.judge(is_same_protocol, "version",
                 fmt::format("{} there, {} here{}", status.value("version", ""), HOLDFAST_VERSION,
                             is_same_protocol ? "" : "; their protocols differ, so upgrade and restart it"));

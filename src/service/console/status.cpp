@@ -140,7 +140,7 @@ bool show_status(const Sources& sources, const StatusOptions& options, std::ostr
       await_status(choose_servers(sources, options.admin), monotonic_now() + from_seconds(options.wait_s));
   if (options.as_json) {
     out << status << '\n';
-  } else if (status.value("protocol", 0) != kProtocolVersion) {
+  } else if (status.value("protocol", 0) != kFleetProtocolVersion) {
     // Its figures have other names.
     out << (status.value("/encoder/leads"_json_pointer, false) ? "The encoder that leads" : "That server")
         << fill(" runs version {version}; use its own `holdfast status`, or --json.\n", status);

@@ -73,8 +73,10 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
   if (decision.fault != TicketFault::kNone) {
     return refusal(decision.fault);
   }
-  nlohmann::ordered_json body{
-      {"version", kProtocolVersion}, {"stream", stream_}, {"contacts", contacts_.get()}};
+  nlohmann::ordered_json body{{"version", kProtocolVersion},
+                              {"fleet_protocol", kFleetProtocolVersion},
+                              {"stream", stream_},
+                              {"contacts", contacts_.get()}};
   if (!decision.pass.empty()) {
     body["ticket"] = decision.pass;
   }

@@ -37,9 +37,10 @@ std::string gunzip(std::string_view packed) {
 TEST(RequestRouter, JoinGivesTheStreamAndTheContacts) {
   RequestRouter router({.server = {.stream = "a \"b\""}}, kClock);
   router.set_contacts({"home:1", "other:2#hash"});
-  EXPECT_EQ(
-      json::parse(router.answer(get("/join")).body),
-      (json{{"version", kProtocolVersion}, {"stream", "a \"b\""}, {"contacts", {"home:1", "other:2#hash"}}}));
+  EXPECT_EQ(json::parse(router.answer(get("/join")).body), (json{{"version", kProtocolVersion},
+                                                                 {"fleet_protocol", kFleetProtocolVersion},
+                                                                 {"stream", "a \"b\""},
+                                                                 {"contacts", {"home:1", "other:2#hash"}}}));
 }
 
 TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {

@@ -1,0 +1,1 @@
+holdfast_library(GTest::gtest GTest::gmock)

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""Lists the tests that are expected to fail, by the known issue that each shows. Exits 1 if the README differs."""
+
+import re
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+TESTS = ("tests/**/*.cpp", "tests/**/*.py", "web/tests/*.js")
+MARK = re.compile(r'(?:KnownIssue(?: \w+)?|known_issue|knownIssue)\(\s*"([a-z0-9-]+)"')
+
+
+def marks() -> dict[str, list[str]]:
+    places = defaultdict(list)
+    for file in sorted(file for pattern in TESTS for file in ROOT.glob(pattern)):
+        text = file.read_text()
+        for mark in MARK.finditer(text):
+            line = text.count("\n", 0, mark.start()) + 1
+            places[mark[1]].append(f"{file.relative_to(ROOT)}:{line}")
+    return places
+
+
+def listed() -> set[str]:
+    """The name that ends each item of the section, or else the whole item, which no mark can match."""
+    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    items = re.findall(r"^- .*(?:\n  .*)*", section, re.MULTILINE)
+    return {name[1] if (name := re.search(r"\(`([a-z0-9-]+)`\)$", item)) else item for item in items}
+
+
+def main() -> int:
+    places, names = marks(), listed()
+    for name in sorted(places):
+        print(name, *places[name], sep="\n  ")
+    for name in sorted(names - places.keys()):
+        print(f"The README lists a known issue that no test shows: {name}", file=sys.stderr)
+    for name in sorted(places.keys() - names):
+        print(f"A test shows a known issue that the README does not list: {name}", file=sys.stderr)
+    return 0 if names == places.keys() else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
