@@ -67,6 +67,7 @@ void Replica::decode(Instant now, const CutFrame& cut) {
   position_ = header.id;
   checksum_ = picture.checksum;
   decoding_ = verification_of(header, picture.checksum);
+  source_.keep(*frame);
   source_.follow(now, {.kind = header.kind, .payload = frame->payload(), .id = header.id});
 }
 

@@ -299,6 +299,7 @@ void Producer::publish(Instant now, const Encoded& encoded) {
 }
 
 void Producer::account(Instant now, const Frame& frame) {
+  source_.keep(frame);
   const FrameHeader& header = frame.header();
   newest_made_ = header.id;
   slot_checksums_.store(header.kind, header.refresh_slot, frame.picture_checksum());
