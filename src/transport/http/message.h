@@ -25,6 +25,8 @@ struct HttpResponse {
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
   std::map<std::string, std::string> headers;
+  // If set, nothing is sent yet, and this is called a moment later for the response. It must not throw.
+  std::function<HttpResponse()> later;
 };
 
 // Runs on the server's own thread. An exception becomes status 500.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/role.hpp>
 #include <boost/beast/http/empty_body.hpp>
@@ -40,6 +41,7 @@ constexpr int kRequestSeconds = 10;
 constexpr int kResponseSeconds = 60;
 constexpr int kSilentSeconds = 30;
 constexpr int kClosingSeconds = 2;
+constexpr std::chrono::milliseconds kAskAgainAfter{10};
 // Past this, a message would arrive too late to help, and the relay's own repair does better.
 constexpr std::size_t kMaxQueuedBytes = 64 << 10;
 constexpr std::size_t kMaxUrgentBytes = 4 << 10;
@@ -185,6 +187,12 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void respond(const HttpResponse& response, bool keep_alive, bool with_body) {
     seconds_left_ = kResponseSeconds;
+    if (response.later) {
+      const auto pause = std::make_shared<boost::asio::steady_timer>(link_->get_executor(), kAskAgainAfter);
+      pause->async_wait([self = shared_from_this(), pause, later = response.later, keep_alive,
+                         with_body](HttpLink::Error) { self->respond(later(), keep_alive, with_body); });
+      return;
+    }
     link_->write(serialize_head(response, keep_alive));
     if (with_body && may_have_body(response)) {
       link_->write(response.body);

@@ -127,6 +127,27 @@ class HttpServerTest : public testing::Test {
   boost::system::error_code last_error;
 };
 
+TEST_F(HttpServerTest, AnAnswerThatWaitsHoldsUpNoOther) {
+  std::atomic<bool> is_ready = false;
+  std::promise<void> asked;
+  const std::function<HttpResponse()> wait = [&] {
+    return is_ready ? HttpResponse{.body = "at last"} : HttpResponse{.later = wait};
+  };
+  config.handler = [&](const HttpRequest& request) {
+    if (request.path() != "/wait") return echo(request);
+    asked.set_value();
+    return wait();
+  };
+  start();
+  tcp::socket waiting = connect();
+  asio::write(waiting, asio::buffer(std::string_view("GET /wait HTTP/1.1\r\n\r\n")));
+  asked.get_future().wait();
+  EXPECT_THAT(ask(kLastRequest), HasSubstr("GET /last"));
+  EXPECT_EQ(waiting.available(), 0U);
+  is_ready = true;
+  EXPECT_THAT(exchange(waiting, kLastRequest), testing::ContainsRegex("at last.*GET /last"));
+}
+
 TEST_F(HttpServerTest, AnswersSeveralRequestsOnOneConnection) {
   start();
   const std::string answers =
