@@ -94,9 +94,9 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
     io_.reset(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 0, this,
                                  read_feed, nullptr, nullptr));
     context->pb = io_.get();
-    // FFmpeg limits what a playlist may name by the protocol that it came over, which a feed hides.
-    av_opt_set(context, "protocol_whitelist", "none", 0);
   }
+  av_opt_set(context, "protocol_whitelist", feed_ ? "none" : place_.protocols.c_str(), 0);
+  if (!place_.formats.empty()) av_opt_set(context, "format_whitelist", place_.formats.c_str(), 0);
   is_opening_ = true;
   int result = avformat_open_input(&context, place_.url.c_str(), format, options);
   context_.reset(context);
@@ -170,6 +170,12 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
 
 std::string Demuxer::explain(int error) const {
   if (error == AVERROR_EXIT) return "nothing came in time";
+  if (first_complaint.starts_with("Format not on whitelist")) {
+    return "it is DASH or a rare format, so the certificates of its parts cannot be verified";
+  }
+  if (first_complaint.find("not on whitelist") != std::string::npos) {
+    return "it leads to another kind of address, through which a stranger could present";
+  }
   // With no URL, FFmpeg's messages hold no secret.
   const bool may_quote = !place_.device.empty() || place_.url.starts_with("file:");
   if (may_quote && !first_complaint.empty()) return first_complaint;

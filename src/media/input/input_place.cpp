@@ -12,8 +12,51 @@
 namespace holdfast::inline media {
 namespace {
 
-constexpr std::array<std::string_view, 9> kLiveSchemes = {"udp",  "rtp",   "rist", "rtmp", "rtmps",
-                                                          "rtsp", "rtsps", "tcp",  "unix"};
+enum class Listens : std::uint8_t { kNo, kAlways, kIfAsked, kAfterAtSign };
+
+// A kind of URL that is let through. Any other might listen to strangers, or trust a forged server.
+struct Scheme {
+  std::string_view name;
+  const char* protocols;  // all that FFmpeg may use for it, whatever a playlist or a redirect says
+  InputKind kind;
+  Listens listens = Listens::kNo;
+};
+
+constexpr const char* kWebProtocols = "http,https,httpproxy,tls,tcp,crypto,data";
+constexpr auto kSchemes = std::to_array<Scheme>({
+    {"http", kWebProtocols, InputKind::kRecording},
+    {"https", kWebProtocols, InputKind::kRecording},
+    {"ftp", "ftp,tcp", InputKind::kRecording},
+    {"mmsh", "mmsh,http,tcp", InputKind::kRecording},
+    {"mmst", "mmst,tcp", InputKind::kRecording},
+    {"rtsp", "rtp,udp,tcp", InputKind::kNetwork},
+    {"rtmp", "rtmp,tcp", InputKind::kNetwork, Listens::kIfAsked},
+    {"rtmps", "rtmps,httpproxy,tls,tcp", InputKind::kNetwork},
+    {"rtmpt", "rtmpt,ffrtmphttp,http,tcp", InputKind::kNetwork},
+    {"tcp", "tcp", InputKind::kNetwork, Listens::kIfAsked},
+    {"tls", "httpproxy,tls,tcp", InputKind::kNetwork, Listens::kIfAsked},
+    {"unix", "unix", InputKind::kNetwork},
+    {"udp", "udp", InputKind::kNetwork, Listens::kAlways},
+    {"rtp", "rtp,udp", InputKind::kNetwork, Listens::kAlways},
+    {"rist", "rist", InputKind::kNetwork, Listens::kAfterAtSign},
+});
+// These reach only this host's files.
+constexpr auto kLocalSchemes =
+    std::to_array<std::string_view>({"file", "concat", "concatf", "subfile", "data", "bluray", "pipe"});
+// They look secure, but anyone on the path could take the password, or present.
+constexpr auto kUnverifiedSchemes = std::to_array<std::string_view>({"rtsps", "rtmpts", "sftp"});
+
+// FFmpeg opens all parts of these through Demuxer, which has certificates verified. It does not for DASH.
+constexpr const char* kVerifiedFormats =
+    "mov,matroska,mpegts,mpeg,hls,flv,live_flv,avi,asf,ogg,nut,mxf,rm,wtv,dv,"
+    "ivf,obu,av1,h264,hevc,m4v,mpegvideo,mjpeg,mpjpeg,yuv4mpegpipe,"
+    "wav,w64,aiff,caf,au,mp3,aac,loas,flac,ac3,eac3,dts,amr,webvtt,"
+    "image2,gif,apng,gif_pipe,png_pipe,jpeg_pipe,webp_pipe,bmp_pipe,tiff_pipe,svg_pipe,j2k_pipe,jpegxl_pipe,"
+    "ppm_pipe,pgm_pipe,pbm_pipe,pam_pipe,qoi_pipe";
+
+bool is_among(const auto& names, std::string_view name) {
+  return std::ranges::find(names, name) != names.end();
+}
 
 // Secrets follow these characters, even in a mistyped URL.
 std::string without_options(const std::string& text) {
@@ -23,6 +66,7 @@ std::string without_options(const std::string& text) {
 // It may be a URL that lacks a slash or its scheme, with a password before the host or a key after it.
 std::string label_of_mistyped(const std::string& text) {
   std::string label = without_options(text);
+  if (text.find('@', label.size()) != std::string::npos) return label.substr(0, label.find(':'));
   if (const std::size_t at = label.rfind('@'); at != std::string::npos && label.find(':') < at) {
     label.replace(0, at, "...");
   }
@@ -66,36 +110,74 @@ InputPlace device_place(const std::string& device, const std::string& rest) {
 tl::expected<InputPlace, std::string> srt_place(const std::string& text, const std::string& passphrase) {
   const auto url = parse_srt_url(text, passphrase);
   if (!url) return tl::unexpected(url.error());
-  InputPlace place{.kind = InputKind::kNetwork, .url = text, .listens = url->listens, .label = url->label};
+  // In a rendezvous FFmpeg takes a port at the URL's address, as a listener does.
+  const bool calls = url->option("mode").value_or("caller") == "caller";
+  if (!calls && url->option("passphrase")->empty() && !is_loopback_host(url->place.host)) {
+    return tl::unexpected(url->label + ": anyone could present here; set a passphrase");
+  }
+  InputPlace place{.kind = InputKind::kNetwork,
+                   .url = text,
+                   .protocols = "srt",
+                   .listens = url->listens,
+                   .label = url->label};
   if (url->listens) place.srt_listener = *url;
   if (!passphrase.empty()) place.options.emplace_back("passphrase", passphrase);
   return place;
 }
 
-tl::expected<InputPlace, std::string> url_place(const std::string& scheme, const std::string& url) {
+bool listens(const Scheme& scheme, const std::string& url) {
+  if (scheme.listens == Listens::kIfAsked) return option_of(url, "listen").value_or("0") != "0";
+  if (scheme.listens == Listens::kAfterAtSign) return without_options(url).find('@') != std::string::npos;
+  return scheme.listens == Listens::kAlways;
+}
+
+tl::expected<InputPlace, std::string> url_place(const std::string& name, const std::string& url) {
   std::array<char, 256> host{};
   int port = -1;
   av_url_split(nullptr, 0, nullptr, 0, host.data(), host.size(), &port, nullptr, 0, url.c_str());
-  const bool live = std::ranges::find(kLiveSchemes, scheme) != kLiveSchemes.end();
-  InputPlace place{.kind = live ? InputKind::kNetwork : InputKind::kRecording,
-                   .url = url,
-                   .listens = scheme == "udp" || scheme == "rtp" || url.starts_with("rist://@") ||
-                              option_of(url, "listen").value_or("0") != "0",
-                   .label = scheme + "://" + without_options(host.data())};
-  if (port >= 0) place.label.append(":").append(std::to_string(port));
-  // FFmpeg cannot be made to check these, so anyone on the path could take the password, or present.
-  const bool is_secure_dash = scheme == "https" && without_options(url).ends_with(".mpd");
-  if (scheme == "rtsps" || scheme == "rtmpts" || is_secure_dash) {
-    return tl::unexpected(place.label + ": its certificate cannot be verified");
+  std::string label = name + "://" + without_options(host.data());
+  // What looks like a port may be the start of a password that has a slash or a question mark in it.
+  const bool has_late_at = url.find('@', url.find_first_of("/?#", name.size() + 3)) != std::string::npos;
+  if (port >= 0 && !has_late_at) label.append(":").append(std::to_string(port));
+
+  if (is_among(kUnverifiedSchemes, name))
+    return tl::unexpected(label + ": its certificate cannot be verified");
+  const auto* scheme = std::ranges::find(kSchemes, name, &Scheme::name);
+  if (scheme == kSchemes.end()) {
+    return tl::unexpected(name + ": Protocol not found among those that keep strangers out; pipe it in");
   }
-  if (place.listens && !is_loopback_host(host.data())) {
-    return tl::unexpected(place.label + ": anyone could present here; listen on loopback, or use SRT");
+  InputPlace place{.kind = scheme->kind,
+                   .url = url,
+                   .protocols = scheme->protocols,
+                   .listens = listens(*scheme, url),
+                   .label = label};
+  const std::string local = option_of(url, "localaddr").value_or(host.data());
+  if (place.listens && !(is_loopback_host(host.data()) && is_loopback_host(local))) {
+    return tl::unexpected(label + ": anyone could present here; listen on loopback, or use SRT");
   }
   // Left alone, FFmpeg listens for UDP on every interface whatever the host.
-  if (scheme == "udp" || scheme == "rtp") place.options.emplace_back("localaddr", host.data());
+  if (scheme->listens == Listens::kAlways) place.options.emplace_back("localaddr", local);
+  // And it takes RTSP's media on UDP ports, from anyone.
+  if (name == "rtsp") place.options.emplace_back("rtsp_flags", "prefer_tcp+filter_src");
   // Unlike TCP, it does not look for this in the URL.
-  if (scheme == "rtmp" && place.listens) place.options.emplace_back("listen", "1");
+  if (name == "rtmp" && place.listens) place.options.emplace_back("listen", "1");
+  if (name == "https") place.formats = kVerifiedFormats;
   return place;
+}
+
+// FFmpeg takes a URL with one slash or none after its scheme.
+std::string with_two_slashes(const std::string& text, std::size_t colon) {
+  if (text.starts_with("unix:")) return text;  // its slashes are a path's
+  std::string_view rest = std::string_view(text).substr(colon + 1);
+  rest.remove_prefix(rest.starts_with("//") ? 2 : static_cast<std::size_t>(rest.starts_with('/')));
+  return text.substr(0, colon).append("://").append(rest);
+}
+
+// Whether FFmpeg, or whoever wrote it, would take the text for an address in a network.
+bool is_network_url(const std::string& text, std::size_t colon) {
+  const std::string name = text.substr(0, colon);
+  if (const char* protocol = avio_find_protocol_name(text.c_str())) return !is_among(kLocalSchemes, protocol);
+  return name == "rtsp" || name == "rtsps" || text.compare(colon, 3, "://") == 0;
 }
 
 }  // namespace
@@ -122,16 +204,20 @@ tl::expected<InputPlace, std::string> parse_input(const std::string& text, const
   const std::size_t colon = text.find(':');
   if (!exists && colon != std::string::npos) {
     const std::string prefix = text.substr(0, colon);
-    if (text.starts_with(kSrtScheme)) return srt_place(text, passphrase);
     if (is_device(prefix)) return device_place(prefix, text.substr(colon + 1));
-    if (text.compare(colon, 3, "://") == 0 && prefix != "file") return url_place(prefix, text);
+    if (is_network_url(text, colon)) {
+      const std::string url = with_two_slashes(text, colon);
+      return url.starts_with(kSrtScheme) ? srt_place(url, passphrase) : url_place(prefix, url);
+    }
   }
   // The prefix keeps a colon in a file's name from being read as a protocol.
-  const bool is_path = exists || avio_find_protocol_name(text.c_str()) == nullptr;
-  return InputPlace{.kind = InputKind::kRecording,
-                    .url = is_path ? "file:" + text : text,
-                    .is_file = exists,
-                    .label = exists ? text.substr(0, text.find_first_of("\r\n")) : label_of_mistyped(text)};
+  const char* protocol = exists ? nullptr : avio_find_protocol_name(text.c_str());
+  return InputPlace{
+      .kind = InputKind::kRecording,
+      .url = protocol == nullptr ? "file:" + text : text,
+      .protocols = std::string(protocol == nullptr ? "file" : protocol) + ",file,subfile,crypto,data",
+      .is_file = exists,
+      .label = exists ? text.substr(0, text.find_first_of("\r\n")) : label_of_mistyped(text)};
 }
 
 }  // namespace holdfast::inline media

@@ -23,7 +23,9 @@ enum class InputKind : std::uint8_t {
 struct InputPlace {
   InputKind kind{};
   std::string url;
-  std::string device;  // FFmpeg's name for it, or empty
+  std::string device;              // FFmpeg's name for it, or empty
+  std::string protocols = "none";  // those that FFmpeg may use, with commas between
+  std::string formats;             // likewise, or empty for any
   std::vector<std::pair<std::string, std::string>> options;
   bool is_file = false;  // one that exists
   bool is_pipe = false;  // `url` is its path

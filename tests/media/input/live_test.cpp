@@ -147,8 +147,9 @@ TEST(InputPlace, ALabelHoldsNoSecretEvenIfTheUrlIsMistyped) {
        {"srt://127.0.0.1:9000?passphrase=secret-words", "srt:/127.0.0.1:9000?passphrase=secret",
         "127.0.0.1:9000&passphrase=secret", "rtsp://user:secret@127.0.0.1/feed",
         "rtmp://127.0.0.1/live/secret", "rtmp:/127.0.0.1/live/secret", "rtsp:/user:secret@127.0.0.1/feed",
-        "user:secret@127.0.0.1/feed"}) {
-    EXPECT_THAT(parse_input(text, "").value().label, Not(HasSubstr("secret")));
+        "user:secret@127.0.0.1/feed", "rtsp:/user:secret?more@127.0.0.1", "user:secret&more@127.0.0.1"}) {
+    const auto place = parse_input(text, "");
+    EXPECT_THAT(place ? place->label : place.error(), Not(HasSubstr("secret")));
   }
 }
 
@@ -164,7 +165,8 @@ TEST(InputPlace, AListenerWithNoPassphraseStaysOnLoopback) {
 }
 
 TEST(InputPlace, ASecureUrlThatFfmpegWouldNotVerifyIsRefused) {
-  for (const char* text : {"rtsps://user:secret@127.0.0.1/feed", "https://127.0.0.1/live.mpd?key=secret"}) {
+  for (const char* text : {"rtsps://user:secret@127.0.0.1/feed", "rtsps:127.0.0.1/secret",
+                           "rtmpts:/127.0.0.1/secret", "sftp://user:secret@127.0.0.1/talk.mp4"}) {
     const auto place = parse_input(text, "");
     ASSERT_FALSE(place.has_value()) << text;
     EXPECT_THAT(place.error(), testing::AllOf(HasSubstr("cannot be verified"), Not(HasSubstr("secret"))));

@@ -28,6 +28,16 @@ class ToolCommand : public Process {
   }
 };
 
+// See web_server.py.
+struct WebServer {
+  explicit WebServer(const std::string& folder, const std::string& certificate_and_key = "")
+      : process("python3 " INPUT_TESTS "/web_server.py " + folder + " " + certificate_and_key),
+        url(process.read_line(60s).value()) {}
+
+  ToolCommand process;
+  std::string url;
+};
+
 // Holds a port of loopback. It is one that the kernel never hands out, so it stays free once it is let go.
 struct HeldPort {
   explicit HeldPort(int type = SOCK_DGRAM);

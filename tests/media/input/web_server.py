@@ -1,0 +1,34 @@
+"""Serves a folder on loopback, and prints its URL. Usage: web_server.py FOLDER [CERTIFICATE KEY]
+
+With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`, ranges are not served.
+"""
+import http.server
+import os
+import ssl
+import sys
+from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        url = urlsplit(self.path)
+        options = parse_qs(url.query, keep_blank_values=True)
+        data = Path(url.path[1:]).read_bytes()
+        start = 0 if "whole" in options else int(self.headers.get("Range", "bytes=0-")[6:].split("-")[0])
+        self.send_response(200 if "whole" in options else 206)
+        if "whole" not in options:
+            self.send_header("Content-Range", f"bytes {start}-{len(data) - 1}/{len(data)}")
+        self.send_header("Content-Length", str(len(data) - start))
+        self.end_headers()
+        self.wfile.write(data[:int(options["cut"][0])] if "cut" in options and start == 0 else data[start:])
+
+
+os.chdir(sys.argv[1])
+server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+if sys.argv[2:]:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(sys.argv[2], sys.argv[3])
+    server.socket = context.wrap_socket(server.socket, server_side=True)
+print(f"{'https://localhost' if sys.argv[2:] else 'http://127.0.0.1'}:{server.server_port}/", flush=True)
+server.serve_forever()
