@@ -103,6 +103,12 @@ std::string listen_for(const HostPort& place) {
   return is_loopback(place) ? quote(format_host_port(place)) : listen_everywhere(place, place.port);
 }
 
+// Chromium dials WebTransport at one address of a name, and prefers IPv6.
+std::string listen_for_students(const HostPort& place) {
+  const bool is_name = !is_loopback(place) && !parse_address(format_host_port(place));
+  return is_name ? quote(format_host_port({"::", place.port})) : listen_for(place);
+}
+
 std::string standby_section(const HostPort& encoder, const HostPort& standby) {
   return fmt::format(
       "\n# Start the two with `holdfast encoder --id 1` and `--id 2`. Any key of [encoder] may be set again "
@@ -164,7 +170,7 @@ std::string starter_text(const FleetPlan& plan) {
   if (standby) text += standby_section(encoder, *standby);
   for (std::size_t i = 0; i < relays.size(); ++i) {
     text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
-                        listen_for(relays[i]), quote(format_host_port(relays[i])));
+                        listen_for_students(relays[i]), quote(format_host_port(relays[i])));
     const bool shares_host = std::ranges::count(relays, relays[i].host, &HostPort::host) > 1;
     if (!shares_host) continue;
     text += fmt::format("admin_listen = \"127.0.0.1:{}\"\n", 7402 + 2 * i);

@@ -167,6 +167,28 @@ void check_attachment(Checkup& checkup, const RelaySettings& relay) try {
   checkup.skip("fleet", fmt::format("needs its admin listener: {}", error.what()));
 }
 
+// Chromium dials one address of a name and tries no other, so each must answer.
+void check_webtransport(Checkup& checkup, const RelaySettings& relay, const WebTransportTarget& target) {
+  const HostPort& place = target.contact.place;
+  const auto addresses = resolve_addresses(place);
+  if (!addresses || addresses->size() == 1 || is_loopback(place)) {
+    return check_udp(checkup, "WebTransport", place, probe_webtransport(target));
+  }
+  const auto listen = parse_address(relay.listen);
+  for (const Address& address : *addresses) {
+    if (has_route_to(address)) {
+      check_udp(checkup, "WebTransport", {format_ip(address), address.port},
+                probe_webtransport(target, address));
+    } else if (!is_ipv4(address) && listen && is_ipv4(*listen)) {
+      checkup.fail("WebTransport",
+                   fmt::format("{} is also {}, where it does not listen; set listen = \"[::]:{}\"",
+                               place.host, format_ip(address), listen->port));
+    } else {
+      checkup.skip("WebTransport", "this machine has no route to " + format_ip(address));
+    }
+  }
+}
+
 Checkup check_relay(const RelaySettings& relay, bool is_selected, const std::string& ca_file) {
   Checkup checkup(relay.id ? fmt::format("relay {}", *relay.id) : "relay");
   if (!check_fit(checkup, relay)) return checkup;
@@ -185,8 +207,7 @@ Checkup check_relay(const RelaySettings& relay, bool is_selected, const std::str
   }
   const std::string origin = (relay.certificate.empty() ? "http://" : "https://") + format_host_port(place);
   if (const auto contact = check_join(checkup, origin, relay, ca_file)) {
-    check_udp(checkup, "WebTransport", contact->place,
-              probe_webtransport({*contact, "/watch?ticket=" + short_ticket(relay), ca_file}));
+    check_webtransport(checkup, relay, {*contact, "/watch?ticket=" + short_ticket(relay), ca_file});
   }
   return checkup;
 }

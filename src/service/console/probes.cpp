@@ -76,8 +76,12 @@ class SessionProbe final : public WebTransportClientHost {
 
 ProbeResult probe_webtransport(const WebTransportTarget& target) {
   return resolve_address(target.contact.place).and_then([&](const Address& peer) {
-    return SessionProbe(peer, target).run();
+    return probe_webtransport(target, peer);
   });
+}
+
+ProbeResult probe_webtransport(const WebTransportTarget& target, const Address& peer) {
+  return SessionProbe(peer, target).run();
 }
 
 ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_secret) {

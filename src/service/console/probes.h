@@ -14,6 +14,8 @@ using ProbeResult = tl::expected<Duration, std::string>;
 
 // Opens a WebTransport session as a browser would, and closes it without asking for a seat.
 ProbeResult probe_webtransport(const WebTransportTarget& target);
+// At one address of the target's name.
+ProbeResult probe_webtransport(const WebTransportTarget& target, const Address& peer);
 
 // Asks a server's fleet port for an answer sealed with the same secret.
 ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_secret);

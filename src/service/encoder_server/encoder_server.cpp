@@ -66,6 +66,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
       encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
       heartbeats_(monotonic_now(), draw_seed(), settings.encoders.size() > 1, fleet_),
       admin_(settings.server, encoder_admin(settings.server, admin_hooks(settings))) {
+  peer_.follow(fleet_.local_address());
   if (const auto admin = parse_host_port(settings.server.admin_listen))
     heartbeats_.set_admin_address(format_host_port({admin->host, admin_port()}));
 }

@@ -110,6 +110,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                       basics_.recorder());
   relay_->set_cpu_budget({.seats = gauge_.seats()});
   publish(relay_->status(now));
+  encoders_.follow(fleet_.local_address());
 }
 
 std::string RelayServer::contact() const {

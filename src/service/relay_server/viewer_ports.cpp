@@ -7,6 +7,7 @@
 #include "service/server/log.h"
 #include "service/server/server_basics.h"
 #include "transport/net/file_limit.h"
+#include "transport/net/places.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -38,7 +39,7 @@ ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelayS
 }
 
 void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certificate) {
-  const Address wanted = resolve_setting("listen", settings.listen);
+  const Address wanted = bindable(resolve_setting("listen", settings.listen));
   for (int tries = 1; !http_; ++tries) {
     endpoint_ =
         std::make_unique<QuicEndpoint>(loop_, wanted, certificate, static_cast<SessionListener&>(*this),

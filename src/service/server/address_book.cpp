@@ -1,8 +1,6 @@
 #include "service/server/address_book.h"
 
 #include <algorithm>
-#include <condition_variable>
-#include <mutex>
 #include <stdexcept>
 #include <utility>
 
@@ -17,7 +15,7 @@ constexpr Duration kLookUpPeriod = 2s;
 
 AddressBook::AddressBook(EventLoop& loop, const std::vector<std::string>& places, Start start,
                          std::function<void()> on_change, LookUp look_up)
-    : loop_(loop), on_change_(std::move(on_change)), look_up_(std::move(look_up)) {
+    : loop_(loop), places_(places), on_change_(std::move(on_change)), look_up_(std::move(look_up)) {
   std::string trouble;
   for (const std::string& place : places) {
     auto found = parse_address(place);
@@ -28,32 +26,33 @@ AddressBook::AddressBook(EventLoop& loop, const std::vector<std::string>& places
   if (start == Start::kWithOneFound && std::ranges::max(addresses_) == Address{}) {
     throw std::runtime_error("encoder: " + trouble);
   }
-  for (std::size_t position = 0; position < places.size(); ++position) {
-    if (parse_address(places[position])) continue;
-    watchers_.emplace_back(std::bind_front(&AddressBook::watch, this), position,
-                           parse_host_port(places[position]).value(), addresses_[position]);
+}
+
+void AddressBook::follow(const Address& local) {
+  for (std::size_t position = 0; position < places_.size(); ++position) {
+    if (!parse_address(places_[position]))
+      watchers_.emplace_back(loop_, kLookUpPeriod, watch(position, local));
   }
 }
 
-void AddressBook::watch(const std::stop_token& stop, std::size_t position, const HostPort& place,
-                        Address known) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any timer;
-  for (bool was_found = true; !stop.stop_requested();
-       timer.wait_for(lock, stop, kLookUpPeriod, [] { return false; })) {
-    const auto found = look_up_(place, known);
-    if (std::exchange(was_found, found.has_value()) && !found) {
-      log_event(LogLevel::kWarn, "encoder not found", {{"cause", found.error()}});
+SideThread::Job AddressBook::watch(std::size_t position, const Address& local) {
+  return [this, position, local, look_up = look_up_, place = parse_host_port(places_[position]).value(),
+          known = addresses_[position], was_found = true](bool /*is_asked*/) mutable -> SideThread::Sequel {
+    auto found = look_up(place, known);
+    if (found && is_ipv4(local) && !is_ipv4(*found)) {
+      found = tl::unexpected('"' + place.host + "\" has only an IPv6 address, and the fleet port is on IPv4");
     }
-    if (!found || *found == known) continue;
+    if (std::exchange(was_found, found.has_value()) && !found) {
+      return [cause = found.error()] { log_event(LogLevel::kWarn, "encoder not found", {{"cause", cause}}); };
+    }
+    if (!found || *found == known) return {};
     known = *found;
-    log_event(LogLevel::kInfo, "encoder found", {{"name", place.host}, {"address", format_address(known)}});
-    loop_.post([this, position, known] {
+    return [this, position, name = place.host, known] {
+      log_event(LogLevel::kInfo, "encoder found", {{"name", name}, {"address", format_address(known)}});
       addresses_[position] = known;
       on_change_();
-    });
-  }
+    };
+  };
 }
 
 }  // namespace holdfast::inline service

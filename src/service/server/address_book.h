@@ -1,10 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <string>
-#include <thread>
 #include <vector>
 
+#include "service/server/side_thread.h"
 #include "transport/net/addresses.h"
 #include "transport/net/event_loop.h"
 
@@ -27,17 +28,21 @@ class AddressBook {
         return resolve_address(place, known);
       });
 
+  // From now on it follows the names, to addresses that a socket at `local` can reach.
+  void follow(const Address& local);
+
   // In the order of `places`. A name that was never found is Address{}; one that is lost keeps its last.
   [[nodiscard]] const std::vector<Address>& addresses() const { return addresses_; }
 
  private:
-  void watch(const std::stop_token& stop, std::size_t position, const HostPort& place, Address known);
+  SideThread::Job watch(std::size_t position, const Address& local);
 
   EventLoop& loop_;
+  std::vector<std::string> places_;
   std::function<void()> on_change_;
   LookUp look_up_;
   std::vector<Address> addresses_;
-  std::vector<std::jthread> watchers_;
+  std::deque<SideThread> watchers_;
 };
 
 }  // namespace holdfast::inline service

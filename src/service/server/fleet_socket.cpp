@@ -9,6 +9,7 @@
 namespace holdfast::inline service {
 namespace {
 
+constexpr Duration kPeerSweepPeriod = 2s;
 constexpr Duration kStrangerWindow = 10s;
 constexpr std::size_t kStrangersPerWindow = 8;
 
@@ -28,6 +29,16 @@ FleetSocket::~FleetSocket() {
 
 void FleetSocket::send_to_server(const Address& to, ByteView head, ByteView body) {
   if (to != Address{}) socket_.send(to, seal_.seal(head, body));
+}
+
+void FleetSocket::flush() {
+  // An address that this host still has may no longer lead to it, and a peer that is not answered falls
+  // silent.
+  if (const Instant now = monotonic_now(); now - peers_swept_at_ >= kPeerSweepPeriod) {
+    peers_swept_at_ = now;
+    socket_.forget_silent_peers();
+  }
+  socket_.flush();
 }
 
 void FleetSocket::on_packet(const Address& from, ByteView packet) {

@@ -19,8 +19,9 @@ class FleetSocket final : public ServerPort {
   FleetSocket& operator=(const FleetSocket&) = delete;
 
   void send_to_server(const Address& to, ByteView head, ByteView body) override;
-  void flush() { socket_.flush(); }
+  void flush();
 
+  [[nodiscard]] Address local_address() const { return socket_.local_address(); }
   [[nodiscard]] std::uint16_t port() const { return socket_.local_address().port; }
   [[nodiscard]] std::uint64_t refused_datagrams() const { return refused_; }
 
@@ -33,6 +34,7 @@ class FleetSocket final : public ServerPort {
   Seal seal_;
   UdpSocket::Receiver receiver_;
   std::uint64_t refused_ = 0;
+  Instant peers_swept_at_ = kLongAgo;
   Instant strangers_since_ = kLongAgo;
   std::set<Address> strangers_;  // logged lately
 };

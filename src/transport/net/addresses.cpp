@@ -37,6 +37,25 @@ std::optional<Address> numeric_address(const HostPort& place) {
   return std::nullopt;
 }
 
+// Or getaddrinfo()'s error.
+tl::expected<std::vector<Address>, int> ask_name_server(const HostPort& place, int family) {
+  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_DGRAM};
+  addrinfo* first = nullptr;
+  const int error = getaddrinfo(place.host.c_str(), std::to_string(place.port).c_str(), &hints, &first);
+  if (error != 0) return tl::unexpected(error);
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> answers(first, freeaddrinfo);
+  std::vector<Address> found;
+  for (const addrinfo* answer = first; answer != nullptr; answer = answer->ai_next) {
+    const Address address = from_socket_address(*answer->ai_addr);
+    if (std::ranges::count(found, address) == 0) found.push_back(address);
+  }
+  return found;
+}
+
+tl::unexpected<std::string> unresolved(const HostPort& place, int error) {
+  return refuse(place.host, std::string("cannot be resolved: ") + gai_strerror(error));
+}
+
 }  // namespace
 
 tl::expected<HostPort, std::string> parse_host_port(std::string_view text) {
@@ -75,19 +94,23 @@ tl::expected<Address, std::string> parse_address(std::string_view text) {
   return refuse(text, "needs an IP address");
 }
 
+tl::expected<std::vector<Address>, std::string> resolve_addresses(const HostPort& place) {
+  if (const auto address = numeric_address(place)) return std::vector{*address};
+  return ask_name_server(place, AF_UNSPEC).map_error([&](int error) {
+    return unresolved(place, error).value();
+  });
+}
+
 tl::expected<Address, std::string> resolve_address(const HostPort& place, const Address& known) {
-  if (const auto address = numeric_address(place)) return *address;
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* first = nullptr;
-  const int error = getaddrinfo(place.host.c_str(), std::to_string(place.port).c_str(), &hints, &first);
-  if (error != 0) return refuse(place.host, std::string("cannot be resolved: ") + gai_strerror(error));
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> answers(first, freeaddrinfo);
-  std::vector<Address> found;
-  for (const addrinfo* answer = first; answer != nullptr; answer = answer->ai_next) {
-    found.push_back(from_socket_address(*answer->ai_addr));
-  }
-  return std::ranges::max(found, {},
-                          [&](const Address& each) { return std::pair(each == known, is_ipv4(each)); });
+  const auto found = resolve_addresses(place);
+  if (!found) return tl::unexpected(found.error());
+  const Address best = std::ranges::max(
+      *found, {}, [&](const Address& each) { return std::pair(is_ipv4(each), each == known); });
+  if (is_ipv4(best) || !is_ipv4(known)) return best;
+  // An answer for both families hides that the question for one of them failed.
+  const auto again = ask_name_server(place, AF_INET);
+  if (!again && again.error() == EAI_AGAIN) return unresolved(place, EAI_AGAIN);
+  return again ? again->front() : best;
 }
 
 tl::expected<Address, std::string> resolve_address(std::string_view text) {

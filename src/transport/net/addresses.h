@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
+#include <vector>
 
 #include "core/base/address.h"
 
@@ -26,7 +27,9 @@ std::string format_host_port(const HostPort& place);
 
 // As parse_host_port(), for IP addresses only. It never blocks.
 tl::expected<Address, std::string> parse_address(std::string_view text);
-// Names too, so it may block. Of several answers `known` is preferred, and then IPv4.
+// Names too, so it may block. Gives at least one.
+tl::expected<std::vector<Address>, std::string> resolve_addresses(const HostPort& place);
+// Of those, IPv4 is preferred, and then `known`.
 tl::expected<Address, std::string> resolve_address(const HostPort& place, const Address& known = {});
 tl::expected<Address, std::string> resolve_address(std::string_view text);
 

@@ -1,5 +1,10 @@
 #include "transport/net/places.h"
 
+#include <cerrno>
+
+#include "transport/net/descriptor.h"
+#include "transport/net/socket_address.h"
+
 namespace holdfast::inline transport {
 
 tl::expected<HostPort, std::string> parse_advertised(std::string_view text, std::uint16_t default_port) {
@@ -31,6 +36,20 @@ bool is_wildcard(const HostPort& place) {
 Address local_address_toward(const Address& peer) {
   if (is_loopback(peer)) return is_ipv4(peer) ? loopback_address(0) : Address{.ip = peer.ip};
   return parse_address(is_ipv4(peer) ? "0.0.0.0:0" : "[::]:0").value();
+}
+
+Address bindable(const Address& local) {
+  if (local.ip != Address().ip) return local;
+  const Descriptor trial(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const bool lacks_ipv6 = trial.get() < 0 && errno == EAFNOSUPPORT;
+  return lacks_ipv6 ? parse_address(format_host_port({"0.0.0.0", local.port})).value() : local;
+}
+
+bool has_route_to(const Address& peer) {
+  const int family = is_ipv4(peer) ? AF_INET : AF_INET6;
+  const Descriptor trial(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const SocketAddress name = to_socket_address(peer, family);
+  return trial.get() >= 0 && connect(trial.get(), &name.any, socket_address_size(family)) == 0;
 }
 
 }  // namespace holdfast::inline transport

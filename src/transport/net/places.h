@@ -20,5 +20,9 @@ bool is_wildcard(const HostPort& place);
 
 // Where to bind to reach `peer`: a free port of its family, and on loopback if it is.
 Address local_address_toward(const Address& peer);
+// `local`, but for [::] on a kernel that has no IPv6, where every address is 0.0.0.0.
+Address bindable(const Address& local);
+// Whether this host has a route to `peer`. Nothing is sent.
+bool has_route_to(const Address& peer);
 
 }  // namespace holdfast::inline transport

@@ -10,6 +10,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstring>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "transport/net/addresses.h"
@@ -169,6 +170,11 @@ class UdpSocket::State {
     queue_.clear();
   }
 
+  void forget_silent_peers() {
+    boost::unordered::erase_if(reached_at_,
+                               [](auto& entry) { return !std::exchange(entry.second.is_recent, false); });
+  }
+
   [[nodiscard]] int descriptor() const { return socket_.get(); }
   [[nodiscard]] Address local_address() const { return local_; }
   [[nodiscard]] const UdpCounters& counters() const { return counters_; }
@@ -181,6 +187,11 @@ class UdpSocket::State {
     std::size_t segment_bytes = 0;
     std::size_t bytes = 0;
     std::size_t segments = 0;
+  };
+
+  struct OwnAddress {
+    Ip ip{};
+    bool is_recent = true;
   };
 
   void set_option(int level, int name, int value) const {
@@ -203,7 +214,7 @@ class UdpSocket::State {
         local.v6 = {.sin6_family = AF_INET6, .sin6_addr = control_value<in6_pktinfo>(control).ipi6_addr};
       }
       if (reached_at_.size() >= kMaxRememberedPeers) reached_at_.clear();
-      reached_at_[from] = from_socket_address(local.any).ip;
+      reached_at_[from] = {from_socket_address(local.any).ip};
     }
     return segment_bytes;
   }
@@ -234,7 +245,7 @@ class UdpSocket::State {
       add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment_bytes));
     }
     if (const auto reached = reached_at_.find(run.to); reached != reached_at_.end()) {
-      const SocketAddress source = to_socket_address({.ip = reached->second}, family_);
+      const SocketAddress source = to_socket_address({.ip = reached->second.ip}, family_);
       if (family_ == AF_INET) {
         add_control(header, SOL_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.v4.sin_addr});
       } else {
@@ -247,6 +258,8 @@ class UdpSocket::State {
   void give_up_on(const Run& run) {
     // So answers a kernel before 6.11 for a device that cannot compute checksums, such as a tunnel.
     if (errno == EIO && run.segments > 1) segmenting_ = false;
+    // So it answers for a source address that this host no longer has, in IPv4 and in IPv6.
+    if (errno == ENETUNREACH || errno == EINVAL) reached_at_.erase(run.to);
     counters_.unsent_packets += run.segments;
   }
 
@@ -257,7 +270,7 @@ class UdpSocket::State {
   Bytes queue_;
   std::vector<Run> runs_;
   // On a wildcard, the address of ours that each peer wrote to, which is the only one that it will listen to.
-  boost::unordered_flat_map<Address, Ip, AddressHash> reached_at_;
+  boost::unordered_flat_map<Address, OwnAddress, AddressHash> reached_at_;
   UdpCounters counters_;
 };
 
@@ -283,6 +296,10 @@ void UdpSocket::send(const Address& to, ByteView head, ByteView body) {
 
 void UdpSocket::flush() {
   state_->flush();
+}
+
+void UdpSocket::forget_silent_peers() {
+  state_->forget_silent_peers();
 }
 
 int UdpSocket::descriptor() const {

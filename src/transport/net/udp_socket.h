@@ -43,6 +43,9 @@ class UdpSocket {
   void send(const Address& to, ByteView head, ByteView body = {});
   // What the kernel will not take is dropped and counted.
   void flush();
+  // A wildcard writes to each peer from the address that the peer last wrote to. This ends that for peers
+  // that have been silent since the last call.
+  void forget_silent_peers();
 
   [[nodiscard]] int descriptor() const;
   [[nodiscard]] Address local_address() const;

@@ -303,7 +303,7 @@ TEST_F(ConfigTest, TheStarterFileIsFitPrivateAndNeverReplaced) {
     EXPECT_NO_THROW(require_fit(relay));
     listens.push_back(relay.listen);
   }
-  EXPECT_THAT(listens, ElementsAre("0.0.0.0:443", "[::]:8443"));
+  EXPECT_THAT(listens, ElementsAre("[::]:443", "[::]:8443"));
   using std::filesystem::perms;
   EXPECT_EQ(std::filesystem::status(sources.file).permissions() & perms::others_all, perms::none);
   EXPECT_THAT(complaint([&] { write_starter_config(sources.file, {}); }), HasSubstr("exists"));

@@ -1,8 +1,16 @@
 #include "transport/net/addresses.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <thread>
 
 #include "transport/net/contact.h"
+#include "transport/net/places.h"
 
 namespace holdfast {
 namespace {
@@ -47,6 +55,25 @@ TEST(Addresses, KnowsWhichABrowserTakesForLocal) {
   for (const char* other : {"172.32.0.1:1", "100.128.0.1:1", "192.0.2.1:1", "[2001:db8::1]:1"}) {
     EXPECT_FALSE(is_local(parse_address(other).value())) << other;
   }
+}
+
+TEST(Addresses, EveryAddressIsIpv4OnAKernelWithNoIpv6) {
+  const Address everywhere = parse_address("[::]:443").value();
+  // The filter belongs to one thread, and answers as such a kernel does.
+  std::thread([&] {
+    std::array<sock_filter, 6> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_socket, 0, 3),
+                                      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_INET6, 0, 1),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EAFNOSUPPORT),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog program{rules.size(), rules.data()};
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+        prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0)
+      GTEST_SKIP() << "the kernel takes no filter";
+    EXPECT_EQ(bindable(everywhere), parse_address("0.0.0.0:443"));
+    EXPECT_EQ(bindable(parse_address("[::1]:443").value()), parse_address("[::1]:443"));
+  }).join();
 }
 
 TEST(Contact, RoundTrip) {

@@ -101,5 +101,46 @@ TEST(UdpSocket, ATakenPortIsNamed) {
       testing::ThrowsMessage<std::system_error>(testing::HasSubstr(format_address(first.local_address()))));
 }
 
+TEST(UdpSocket, AWildcardLeavesAnAddressThatItsHostHasLost) {
+  std::thread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs root";
+    const auto ip = [](const std::string& words) {
+      return std::system(("ip " + words).c_str());  // NOLINT(cert-env33-c): fixed commands
+    };
+    ASSERT_EQ(ip("link set lo up"), 0);
+    for (const auto& [wildcard, lost, peer] :
+         {std::tuple("0.0.0.0:0", "192.0.2.1", "127.0.0.1:0"),
+          std::tuple("[::]:0", "192.0.2.1", "127.0.0.1:0"), std::tuple("[::]:0", "2001:db8::1", "[::1]:0")}) {
+      ASSERT_EQ(ip("address add dev lo nodad " + std::string(lost) + " 2>/dev/null"), 0);
+      UdpSocket server(parse_address(wildcard).value());
+      UdpSocket client(parse_address(peer).value());
+      client.send(resolve_address(HostPort{lost, server.local_address().port}).value(), Bytes{1});
+      client.flush();
+      ASSERT_THAT(receive(server, 1).packets, testing::SizeIs(1));
+      ASSERT_EQ(ip("address flush dev lo to " + std::string(lost)), 0);
+      for (int tries = 0; tries < 2; ++tries) {
+        server.send(client.local_address(), Bytes{2});
+        server.flush();
+      }
+      EXPECT_THAT(receive(client, 1).packets, testing::Contains(Bytes{2})) << wildcard << ' ' << lost;
+    }
+  }).join();
+}
+
+TEST(UdpSocket, AWildcardForgetsOnlyThePeersThatAreSilent) {
+  UdpSocket server(parse_address("0.0.0.0:0").value());
+  UdpSocket client(loopback_address(0));
+  const Address asked = parse_address("127.0.0.2:" + std::to_string(server.local_address().port)).value();
+  client.send(asked, Bytes{1});
+  client.flush();
+  receive(server, 1);
+  for (const Address& source : {asked, loopback_address(asked.port)}) {
+    server.forget_silent_peers();
+    server.send(client.local_address(), Bytes{2});
+    server.flush();
+    EXPECT_EQ(receive(client, 1).from, source);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -1,0 +1,105 @@
+"""Servers whose names have both an A and an AAAA record, with a name server that sometimes fails."""
+
+import json
+import os
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import threading
+import unittest
+
+from rig import HOLDFAST, ProcessTest, free_port, until
+
+A, AAAA = 1, 28
+SERVFAIL = 2
+NAME = "host.example.edu"
+ADDRESSES = {A: "192.0.2.1", AAAA: "2001:db8::1"}
+
+
+class NameServer(threading.Thread):
+    """Answers every name with `records`, and fails each question of a type that is not there."""
+
+    def __init__(self):
+        super().__init__(daemon=True)
+        self.records = dict(ADDRESSES)
+        self.socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.socket.bind(("127.0.0.1", 53))
+
+    def run(self):
+        while True:
+            query, client = self.socket.recvfrom(512)
+            question = query[12:query.index(0, 12) + 5]
+            kind = int.from_bytes(question[-4:-2])
+            if address := self.records.get(kind):
+                data = socket.inet_pton(socket.AF_INET if kind == A else socket.AF_INET6, address)
+                answer = struct.pack("!HHHIH", 0xC00C, kind, 1, 0, len(data)) + data
+            else:
+                answer = b""
+            head = struct.pack("!HHHHH", 0x8180 | (0 if answer else SERVFAIL), 1, bool(answer), 0, 0)
+            self.socket.sendto(query[:2] + head + question + answer, client)
+
+
+class NamesTest(ProcessTest):
+    @classmethod
+    def setUpClass(cls):
+        cls.names = NameServer()
+        cls.names.start()
+
+    def setUp(self):
+        super().setUp()
+        self.names.records = dict(ADDRESSES)
+        self.config = self.folder / "fleet.toml"
+        self.run_to_end(HOLDFAST, "init", "--config", self.config, "--encoder", NAME, "--relay", NAME)
+        self.run_to_end("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
+                        "-subj", "/CN=relay", "-addext", f"subjectAltName=DNS:{NAME}",
+                        "-out", self.folder / "fullchain.pem", "-keyout", self.folder / "privkey.pem")
+
+    def serve(self, role, *arguments):
+        server = self.start(HOLDFAST, role, "--config", self.config, *arguments)
+        self.assertTrue(server.stdout.readline(), server.log.read_text())
+        return server
+
+    def found(self, relay):
+        lines = map(json.loads, relay.log.read_text().split("\n")[:-1])
+        return [line["address"] for line in lines if line["event"] == "encoder found"]
+
+    def test_relays_keep_the_encoders_address_while_its_question_fails(self):
+        relays = [self.serve("relay", "--id", 1, "--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0",
+                             "--fleet-listen", f"{wildcard}:{free_port()}") for wildcard in ("0.0.0.0", "[::]")]
+        del self.names.records[A]
+        until("both to have asked", lambda: all('"event":"encoder ' in relay.log.read_text() for relay in relays))
+        self.names.records[A] = "192.0.2.2"
+        until("both to follow", lambda: all(self.found(relay) for relay in relays))
+        self.assertEqual([self.found(relay) for relay in relays], [["192.0.2.2:7400"]] * 2)
+
+    def test_a_relay_serves_webtransport_at_every_address_of_its_name_and_doctor_tries_each(self):
+        self.serve("encoder")
+        doctor = (HOLDFAST, "doctor", "--config", self.config, "--ca-file", self.folder / "fullchain.pem")
+        relay = self.serve("relay", "--id", 1)
+        self.assertIn("attached", relay.stdout.readline())
+        output = self.start(*doctor).communicate()[0]
+        for address in ("192.0.2.1", r"\[2001:db8::1\]"):
+            self.assertRegex(output, f"ok +relay 1 +WebTransport UDP {address}:443: answers")
+        relay.kill()
+        relay.wait()
+        self.serve("relay", "--id", 1, "--listen", "0.0.0.0:443")
+        self.assertRegex(self.run_to_end(*doctor, code=1), r"FAIL +relay 1 +WebTransport UDP \[2001:db8::1\]:443")
+
+
+if __name__ == "__main__":
+    # In namespaces, so that nothing here touches this machine's own addresses or its resolver.
+    if sys.argv[1:2] != ["inside"]:
+        if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
+            print("This test needs root, to make namespaces.")
+            sys.exit(77)
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, "-B", __file__, "inside", *sys.argv[1:]])
+    with tempfile.NamedTemporaryFile() as resolver:
+        subprocess.run(["sh", "-ec", f"""
+            echo nameserver 127.0.0.1 > {resolver.name}
+            mount --bind {resolver.name} /etc/resolv.conf
+            ip link set lo up
+            ip address add {ADDRESSES[A]} dev lo
+            ip address add {ADDRESSES[AAAA]} dev lo nodad"""], check=True)
+        unittest.main(argv=sys.argv[:1] + sys.argv[2:])
