@@ -13,6 +13,8 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kCapacityOfferInterval = 520ms;
+// With no encoder, no other relay takes a viewer over. By then its session has ended too.
+constexpr Duration kNothingToServeAfter = 3s;
 
 std::vector<wire::Offer> offers_of(const std::vector<ListedContact>& listed) {
   std::vector<wire::Offer> offers;
@@ -131,6 +133,8 @@ class Relay::Core final : private Uplink::Listener {
         .sent_bytes = context_.sent_bytes,
         .repair_bytes = context_.repair_bytes,
         .dropped_connections = viewers_.dropped_connections()};
+    const bool is_empty = viewers_.seats().size() + status.only_counted + status.children == 0;
+    status.drained = status.draining && (is_empty || now - stream_.heard_at > kNothingToServeAfter);
     // A copy, so that looking does not change the relay's own draws.
     for (wire::Offer& offer : Directory(directory_).pick(3, config_.id)) {
       status.other_relays.push_back(std::move(offer.contact));

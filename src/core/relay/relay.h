@@ -43,6 +43,7 @@ struct RelayStatus {
   bool starved = false;   // nothing of the leading encoder reaches it by any path
   bool has_spare_parent = false;
   bool draining = false;
+  bool drained = false;                    // and nobody would lose anything if it stopped now
   std::optional<RefusalReason> rejection;  // why the root will not have it
   RelayId parent = kRoot;
   SourceState source{};
@@ -56,7 +57,7 @@ struct RelayStatus {
   std::uint32_t failed_parents = 0;  // times that it left a parent which had stopped counting it
   std::uint32_t children = 0;
   std::uint32_t connections = 0;
-  std::uint32_t only_counted = 0;  // viewers that count here, and that another relay feeds
+  std::uint32_t only_counted = 0;  // members that another relay feeds
   double stream_cap_mbps = 0;      // zero until the root has told it
   std::uint64_t stream_bytes = 0;  // of all frames received
   std::uint64_t redirects = 0;
@@ -85,7 +86,7 @@ class Relay {
   void set_encoders(std::vector<Address> encoders);
   // After a certificate rotates.
   void set_contact(std::string contact);
-  // Admits nobody more, and hands viewers and child relays over. Done when status() shows none left.
+  // Admits nobody more, and hands viewers and child relays over. status() says when that is done.
   void drain(Instant now);
 
   [[nodiscard]] RelayStatus status(Instant now) const;

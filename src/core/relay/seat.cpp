@@ -14,6 +14,9 @@ constexpr Duration kTakeover = 3s;
 constexpr Duration kBriefHelp = 500ms;
 // A viewer's word moves the term no further ahead of the clock, which may have stood still.
 constexpr Duration kLongestSuspension = 24h;
+// Each new term costs the whole fleet a little. An honest viewer sees another later run only from another
+// seat.
+constexpr Duration kRestBetweenClaims = 60s;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kOffersInterval = 4s;
@@ -120,10 +123,24 @@ Instant Seat::deadline() const {
   return std::min({next_notice_at_, sender_.last_sent_at() + kKeepAlive, sender_.deadline()});
 }
 
-Term Seat::least_term(Instant now) const {
-  const Term least = gate().least_term(context_.stream.cache.epoch());
-  if (least <= context_.stream.stream_status.run.term || now - admitted_at_ < kBriefHelp) return {};
-  return start_of(least) < context_.stream.clock.at(now) + kLongestSuspension ? least : Term{};
+Term Seat::claim_term(Instant now) {
+  const Stream& stream = context_.stream;
+  const Term least = gate().least_term(stream.cache.epoch());
+  if (least <= stream.stream_status.run.term || now - admitted_at_ < kBriefHelp ||
+      start_of(least) >= stream.clock.at(now) + kLongestSuspension)
+    return {};
+  // One that has never lost its picture has shown no later run than that picture's.
+  const FrameId position = gate().position(stream.cache.epoch());
+  if (position != FrameId{} && least > term_of(position) && gate().report().confirmed.withdrawals == 0)
+    return {};
+  // A claim may grow until the leader has met it. The terms of another epoch grow with the clock for a
+  // moment.
+  const bool is_of_other_epoch = gate().report().confirmed.epoch != stream.cache.epoch();
+  const bool is_same_claim =
+      claimed_term_ > stream.stream_status.run.term || (is_of_other_epoch && now < claimed_at_ + kBriefHelp);
+  if (!is_same_claim && now < claimed_at_ + kRestBetweenClaims) return {};
+  if (!is_same_claim) claimed_at_ = now;
+  return claimed_term_ = least;
 }
 
 void Seat::notify(Instant now) {
@@ -150,7 +167,8 @@ void Seat::notify(Instant now) {
   const bool is_news = (vouches && told_.handover.proof == 0) || standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;
-  if (vouches) notice.handover = context_.admission->handover_for(now, viewer());
+  const std::uint32_t keys_owed = attendee_.is_keyed() ? 0 : gate().report().keys_verified + 1;
+  if (vouches) notice.handover = context_.admission->handover_for(now, viewer(), keys_owed);
   told_ = notice;
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);

@@ -43,8 +43,8 @@ class Seat final : private PieceSink {
   void serve(Instant now);
   [[nodiscard]] Instant deadline() const;
 
-  // The term that the leader must reach before this viewer can follow it.
-  [[nodiscard]] Term least_term(Instant now) const;
+  // The term that the leader must reach before this viewer can follow it, if the viewer is to be believed.
+  Term claim_term(Instant now);
 
   [[nodiscard]] ViewerId viewer() const { return attendee_.viewer(); }
   [[nodiscard]] ConnectionId connection() const { return connection_; }
@@ -93,6 +93,8 @@ class Seat final : private PieceSink {
   Instant next_notice_at_ = kLongAgo;
   Instant news_until_ = kLongAgo;
   Instant offered_at_ = kLongAgo;
+  Term claimed_term_{};
+  Instant claimed_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

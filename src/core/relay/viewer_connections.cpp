@@ -104,12 +104,14 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
     unseated_.emplace(hello.viewer, Unseated{connection.seat->attendee(), now});
     unseat(now, connection, VisitEnd::kLeft);
   }
-  hear_unseated(now, hello);
+  hear_unseated(now, hello.viewer, hello.report);
+  const bool is_repeat = connection.answered_request == hello.sequence_base;
+  if (hello.waits || is_repeat) hear_withdrawal(now, hello.viewer, hello.report);
   if (hello.waits) {
     acknowledge_wait(now, connection, hello);
     return;
   }
-  if (connection.answered_request == hello.sequence_base) {
+  if (is_repeat) {
     if (connection.seat) {
       connection.seat->on_hello_again();
       queue(now, connection);
@@ -129,14 +131,26 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
   }
 }
 
-void ViewerConnections::hear_unseated(Instant now, const wire::Hello& hello) {
-  const auto found = unseated_.find(hello.viewer);
+void ViewerConnections::hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report) {
+  const auto found = unseated_.find(viewer);
   if (found == unseated_.end()) return;
   auto& [attendee, heard_at] = found->second;
   const std::uint32_t withdrawals = attendee.gate().report().confirmed.withdrawals;
-  if (attendee.hear(hello.report) && attendee.has_counted()) heard_at = now;
+  if (attendee.hear(report) && attendee.has_counted()) heard_at = now;
   review_member(attendee, withdrawals);
   if (!attendee.is_keyed()) unseated_.erase(found);
+}
+
+// A seat otherwise goes by its own feedback, but a withdrawal shuts its gate whichever way it comes.
+void ViewerConnections::hear_withdrawal(Instant now, ViewerId viewer, const wire::ViewerReport& report) {
+  const auto found = by_viewer_.find(viewer);
+  if (found == by_viewer_.end()) return;
+  Seat& seat = *found->second->seat;
+  const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
+  if (report.confirmed.withdrawals == withdrawals || !seat.attendee().hear(report)) return;
+  review_member(seat.attendee(), withdrawals);
+  seat.replan(now);
+  after_plan(now, *found->second);
 }
 
 void ViewerConnections::forget_unseated(ViewerId viewer) {
@@ -163,6 +177,10 @@ std::vector<Attendee*> ViewerConnections::attendees() {
     if (each.attendee.has_counted()) all.push_back(&each.attendee);
   }
   return all;
+}
+
+std::size_t ViewerConnections::only_counted() const {
+  return std::ranges::count_if(unseated_, [](const auto& each) { return each.second.attendee.is_member(); });
 }
 
 void ViewerConnections::admit(Instant now, Connection& connection, const wire::Hello& hello) {
@@ -302,12 +320,18 @@ void ViewerConnections::refuse(Instant now, Connection& connection, const wire::
 }
 
 void ViewerConnections::on_feedback(Instant now, Connection& connection, const wire::Feedback& feedback) {
-  if (!connection.seat) return;
+  if (!connection.seat) {
+    if (!connection.viewer) return;
+    withdrawals_.hear(now, *connection.viewer, feedback.report.confirmed.withdrawals);
+    hear_unseated(now, *connection.viewer, feedback.report);
+    hear_withdrawal(now, *connection.viewer, feedback.report);
+    return;
+  }
   Seat& seat = *connection.seat;
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
   // A handover is taken only as a tenure begins, so it earns nothing after this relay has lost its members.
   const bool is_handed_over = feedback.report.tenure > seat.gate().report().tenure &&
-                              admission_.is_genuine(now, seat.viewer(), feedback.report.handover);
+                              admission_.has_genuine_handover(now, seat.viewer(), feedback.report);
   seat.on_feedback(now, feedback, is_handed_over);
   review_member(seat.attendee(), withdrawals);
   after_plan(now, connection);
@@ -326,9 +350,9 @@ void ViewerConnections::replan(Instant now) {
 }
 
 void ViewerConnections::after_plan(Instant now, Connection& connection) {
-  const Seat& seat = *connection.seat;
+  Seat& seat = *connection.seat;
   requests_.key = requests_.key || seat.feed().wants_new_key();
-  requests_.least_term = std::max(requests_.least_term, seat.least_term(now));
+  requests_.least_term = std::max(requests_.least_term, seat.claim_term(now));
   requests_.anchor = requests_.anchor || (seat.attendee().is_member() && seat.feed().wants_anchor());
   queue(now, connection);
 }

@@ -33,7 +33,8 @@ class ViewerConnections {
   [[nodiscard]] std::span<Seat* const> seats() const { return seats_; }
   // Those that it feeds, and then those that it only counts.
   [[nodiscard]] std::vector<Attendee*> attendees();
-  [[nodiscard]] std::size_t only_counted() const { return unseated_.size(); }
+  // The members that another relay feeds.
+  [[nodiscard]] std::size_t only_counted() const;
   [[nodiscard]] const wire::Requests& requests() const { return requests_; }
   [[nodiscard]] std::size_t connections() const { return connections_.size(); }
   [[nodiscard]] std::uint64_t redirects() const { return redirects_; }
@@ -64,7 +65,8 @@ class ViewerConnections {
   using Turn = std::pair<Instant, ConnectionId>;
 
   void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
-  void hear_unseated(Instant now, const wire::Hello& hello);
+  void hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report);
+  void hear_withdrawal(Instant now, ViewerId viewer, const wire::ViewerReport& report);
   void forget_unseated(ViewerId viewer);
   void review_member(Attendee& attendee, std::uint32_t withdrawals_before);
   Attendee* find(ViewerId viewer);

@@ -126,6 +126,50 @@ TEST_F(FalseHandover, ThatWasGenuineOnceEarnsNothing) {
   EXPECT_FALSE(counts_again_by(seen));
 }
 
+TEST_F(Handover, ThatComesWithAKeyEarnsNothingWithoutThatKey) {
+  const Instant lost_at = fleet.now();
+  wire::Handover offered;
+  fleet.tamper = [&](Packet& packet) {
+    bool is_key_piece = false;
+    if (packet.hop == Hop::kToViewer) {
+      wire::dispatch<wire::Piece>(packet.bytes,
+                                  [&](const wire::Piece& piece) { is_key_piece = is_key(piece.frame.kind); });
+      wire::dispatch<wire::Notice>(packet.bytes, [&](const wire::Notice& notice) {
+        if (offered.proof == 0) offered = notice.handover;
+      });
+    } else if (packet.hop == Hop::kViewerToRelay && offered.proof != 0) {
+      rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& feedback) {
+        ++feedback.report.tenure;
+        feedback.report.handover = offered;
+      });
+    }
+    return packet.from != 1 && packet.to != 1 && !is_key_piece;
+  };
+  fleet.run(8s);
+  ASSERT_NE(offered.proof, 0U);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_TRUE(fleet.events(EventKind::kPromoted, lost_at).empty());
+}
+
+TEST_F(Handover, LeavesADrainingRelayEmptyWhileNobodyCanBeAMember) {
+  fleet.end_source();
+  fleet.run(6s);
+  fleet.relay(1).drain(fleet.now());
+  EXPECT_FALSE(fleet.relay(1).status(fleet.now()).drained);
+  fleet.run(1s);
+  EXPECT_NE(status().relay, RelayId{1});
+  EXPECT_TRUE(fleet.relay(1).status(fleet.now()).drained);
+}
+
+TEST_F(Handover, IsNotWaitedForWhenNoEncoderRuns) {
+  fleet.suspend_encoder(1h);
+  fleet.run(6s);
+  const std::size_t feeder = raw(status().relay);
+  fleet.relay(feeder).drain(fleet.now());
+  fleet.run(2s);
+  EXPECT_TRUE(fleet.relay(feeder).status(fleet.now()).drained);
+}
+
 TEST(DrainingHub, FeedsItsChildrenUntilTheyHaveAnotherParent) {
   constexpr std::size_t kRelays = 70;
   MiniFleet fleet(steady_screen(400));

@@ -331,5 +331,76 @@ TEST_F(BadViewer, OpensNoGateWithAHelloFromBeforeItsWithdrawal) {
   EXPECT_TRUE(fleet.events(EventKind::kAdmitted, from).empty());
 }
 
+// The bad viewer's newest state, which has lost every picture, comes by another way than its seat's feedback.
+class WithdrawalAside : public BadViewer {
+ protected:
+  WithdrawalAside() {
+    fleet.tamper = [this](Packet& packet) {
+      if (packet.hop == Hop::kViewerToRelay && packet.viewer == bad)
+        rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& each) { request.report = each.report; });
+      return true;
+    };
+    fleet.run(200ms);
+    silence_its_core();
+    request.report.number = ++reports;
+    say(seated, request);
+    fleet.run(20ms);
+    request.report = {.number = ++reports, .confirmed = {.withdrawals = 1}, .tenure = request.report.tenure};
+  }
+
+  void expect_the_gate_shut_by(ConnectionId connection, const auto& message) {
+    const Instant heard_at = fleet.now() + MiniFleet::kOneWay;
+    say(connection, message);
+    fleet.run(MiniFleet::kOneWay + 1ms);
+    EXPECT_EQ(fleet.events(EventKind::kHeardWithdrawal, heard_at).size(), 1U);
+    EXPECT_EQ(fleet.events(EventKind::kDemoted, heard_at).size(), 1U);
+    fleet.run(500ms);
+    for (const auto& [at, sent] : fleet.events(EventKind::kSent, heard_at))
+      EXPECT_TRUE(raw(sent.viewer) != bad || is_key(sent.frame_kind));
+  }
+
+  wire::Hello request = hello();
+  ConnectionId seated = connect();
+  ConnectionId other = connect();
+};
+
+TEST_F(WithdrawalAside, InARepeatedRequestShutsTheGate) {
+  expect_the_gate_shut_by(seated, request);
+}
+
+TEST_F(WithdrawalAside, InAHelloThatWaitsOnAnotherConnectionShutsTheGate) {
+  request.waits = true;
+  expect_the_gate_shut_by(other, request);
+}
+
+TEST_F(WithdrawalAside, InFeedbackOnAConnectionWithNoSeatShutsTheGate) {
+  say(other, wire::Hello{.stream = "lecture", .viewer = ViewerId{bad}, .waits = true});
+  expect_the_gate_shut_by(other, wire::Feedback{.report = request.report});
+}
+
+// It says that it can follow only the term after the leader's, whichever that is.
+class TermLiar : public BadViewer {
+ protected:
+  std::size_t new_terms_if(const std::function<void(wire::ViewerReport&)>& edit) {
+    fleet.tamper = [&](Packet& packet) {
+      if (packet.hop != Hop::kViewerToRelay || packet.viewer != bad) return true;
+      return rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& feedback) {
+        feedback.report.least_term = Term{raw(fleet.encoder().status(fleet.now()).term) + 1};
+        edit(feedback.report);
+      });
+    };
+    fleet.run(kSpell);
+    return fleet.events(EventKind::kLed, began).size();
+  }
+};
+
+TEST_F(TermLiar, WhoseOwnPictureShowsTheLieIsIgnored) {
+  EXPECT_EQ(new_terms_if([](wire::ViewerReport& /*report*/) {}), 0U);
+}
+
+TEST_F(TermLiar, ThatCannotBeFoundOutIsBelievedOnce) {
+  EXPECT_EQ(new_terms_if([](wire::ViewerReport& report) { report.newest_spine = {}; }), 1U);
+}
+
 }  // namespace
 }  // namespace holdfast

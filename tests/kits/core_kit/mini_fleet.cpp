@@ -39,14 +39,17 @@ class AdjustableSource final : public Source {
   void resize() { resized_ = true; }
   void slow_down(Duration each) { extra_time_ = each; }
   void hold_still(bool is_still) { is_still_ = is_still; }
+  void end() { has_ended_ = true; }
 
   [[nodiscard]] SourceFormat format() const override { return inner_.format(); }
-  [[nodiscard]] SourceState state() const override { return inner_.state(); }
+  [[nodiscard]] SourceState state() const override {
+    return has_ended_ ? SourceState::kEnded : inner_.state();
+  }
   [[nodiscard]] bool is_still_image() const override { return is_still_; }
   std::optional<Capture> take_capture(Instant now) override {
     std::optional<Capture> capture = inner_.take_capture(now);
     if (capture) capture->needs_key = std::exchange(resized_, false);
-    return capture;
+    return has_ended_ ? std::nullopt : capture;
   }
   void encode(Instant now, const EncodeRequest& request) override {
     inner_.encode(now + extra_time_, request);
@@ -66,6 +69,7 @@ class AdjustableSource final : public Source {
   SyntheticSource inner_;
   bool resized_ = false;
   bool is_still_ = false;
+  bool has_ended_ = false;
   Duration extra_time_{};
 };
 
@@ -276,6 +280,10 @@ void MiniFleet::slow_encoder(std::size_t index, Duration each) {
 
 void MiniFleet::show_still_image(std::size_t index, bool is_still) {
   encoders_.at(index)->source.hold_still(is_still);
+}
+
+void MiniFleet::end_source(std::size_t index) {
+  encoders_.at(index)->source.end();
 }
 
 void MiniFleet::suspend_encoder(Duration span, std::size_t index) {

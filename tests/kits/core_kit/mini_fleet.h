@@ -68,6 +68,8 @@ class MiniFleet final : private Recorder {
   // Each frame takes that much longer to encode.
   void slow_encoder(std::size_t index, Duration each);
   void show_still_image(std::size_t index, bool is_still);
+  // Its source makes no more captures.
+  void end_source(std::size_t index = 0);
   // Its clock stands still too, as when a laptop's lid is closed.
   void suspend_encoder(Duration span, std::size_t index = 0);
 

@@ -43,21 +43,27 @@ SeatPass Admission::pass_for(ViewerId holder) const {
   return {holder, sign("holdfast seat pass " + std::to_string(raw(holder)) + " " + config_.stream)};
 }
 
-std::uint64_t Admission::handover_proof(ViewerId viewer, SourceTime at) const {
+std::uint64_t Admission::handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const {
   // A number on the wire has 63 bits.
   return sign("holdfast handover " + std::to_string(raw(viewer)) + " " +
-              std::to_string(raw(stream_.cache.epoch())) + " " + std::to_string(at.count())) >>
+              std::to_string(raw(stream_.cache.epoch())) + " " + std::to_string(at.count()) + " " +
+              std::to_string(keys)) >>
          1;
 }
 
-wire::Handover Admission::handover_for(Instant heard_at, ViewerId viewer) const {
+wire::Handover Admission::handover_for(Instant heard_at, ViewerId viewer, std::uint32_t keys) const {
   const SourceTime at = std::max(stream_.clock.at(heard_at), SourceTime{});
-  return {at, handover_proof(viewer, at)};
+  return {at, handover_proof(viewer, at, keys)};
 }
 
-bool Admission::is_genuine(Instant now, ViewerId viewer, wire::Handover handover) const {
-  return handover.proof != 0 && std::chrono::abs(stream_.clock.at(now) - handover.at) < kHandoverLife &&
-         handover.proof == handover_proof(viewer, handover.at);
+bool Admission::has_genuine_handover(Instant now, ViewerId viewer, const wire::ViewerReport& report) const {
+  const wire::Handover& handover = report.handover;
+  if (handover.proof == 0 || std::chrono::abs(stream_.clock.at(now) - handover.at) >= kHandoverLife)
+    return false;
+  // Another relay may have sent it one more key since.
+  const std::array<std::uint32_t, 3> met{0, report.keys_verified, minus_or_zero(report.keys_verified, 1)};
+  return std::ranges::any_of(
+      met, [&](std::uint32_t keys) { return handover.proof == handover_proof(viewer, handover.at, keys); });
 }
 
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,

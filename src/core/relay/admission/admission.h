@@ -19,8 +19,10 @@ class Admission {
   Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
 
   [[nodiscard]] SeatPass pass_for(ViewerId holder) const;
-  [[nodiscard]] wire::Handover handover_for(Instant heard_at, ViewerId viewer) const;
-  [[nodiscard]] bool is_genuine(Instant now, ViewerId viewer, wire::Handover handover) const;
+  // With `keys`, it holds only once the viewer has verified that many.
+  [[nodiscard]] wire::Handover handover_for(Instant heard_at, ViewerId viewer, std::uint32_t keys = 0) const;
+  [[nodiscard]] bool has_genuine_handover(Instant now, ViewerId viewer,
+                                          const wire::ViewerReport& report) const;
   // Nothing if it is admitted. A refusal with offers is a redirect. `pass` is genuine, or none.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                      std::size_t seated);
@@ -47,7 +49,7 @@ class Admission {
 
  private:
   [[nodiscard]] std::uint64_t sign(const std::string& text) const;
-  [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at) const;
+  [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;
