@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/encoder/leadership/inputs.h"
 #include "core/encoder/leadership/rivalry.h"
 #include "core/encoder/production/producer.h"
 #include "core/encoder/production/sound_feed.h"
@@ -27,6 +28,7 @@ class Encoder::Core {
         directory_(random_.fork(1)),
         children_(now, kRoot, config_.stream, random_.fork(2), cache_, directory_, port, recorder),
         fence_(now, random_.fork(3).next() | 1U, config_, children_, port),
+        inputs_(config_, source, cache_, children_, fence_),
         replica_(source, cache_, recorder) {
     if (config_.peer) children_.set_voters(config_.voters);
     acknowledge_wait(now);
@@ -48,14 +50,15 @@ class Encoder::Core {
 
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
-    if (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), input())) {
+    inputs_.poll(now, run());
+    if (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), inputs_.own())) {
       producer_->record_term(EventKind::kSteppedDown);
       acknowledge_wait(now);
     }
     if (standby_) poll_standby(now);
-    fence_.poll(now, run());
+    fence_.poll(now, run(), inputs_.own());
     if (!standby_) {
-      sound_.lead(now, producer_->source_time(now));
+      inputs_.is_withheld() ? sound_.acknowledge_wait(now) : sound_.lead(now, producer_->source_time(now));
       producer_->poll(now);
       replica_.poll(now);
     }
@@ -82,7 +85,7 @@ class Encoder::Core {
     status.peer_declared_dead = fence_.is_peer_declared_dead();
     status.term = standby_ ? term_of(cache_.newest()) : producer_->term();
     status.epoch = cache_.epoch();
-    status.source = source_.state();
+    status.source = inputs_.state();
     status.fleet = children_.load(now);
     const SourceTime source_now = standby_ ? cache_.newest_captured() : producer_->source_time(now);
     if (!standby_) status.common_age = cache_.spine_age(producer_->common(), source_now);
@@ -104,11 +107,6 @@ class Encoder::Core {
  private:
   [[nodiscard]] Run run() const { return standby_ ? Run{} : Run{cache_.epoch(), producer_->term()}; }
 
-  [[nodiscard]] wire::Input input() const {
-    if (source_.state() != SourceState::kLive) return wire::Input::kNone;
-    return source_.is_still_image() ? wire::Input::kStillImage : wire::Input::kMoving;
-  }
-
   void acknowledge_wait(Instant now) {
     standby_.emplace(now, config_, Random(random_.next()), children_, cache_, replica_, port_);
     children_.set_feeding(now, false);
@@ -119,7 +117,10 @@ class Encoder::Core {
     while (!producer_ && source_.take_capture(now - kCapturesKept)) continue;
     sound_.acknowledge_wait(now);
     replica_.poll(now);
-    const std::optional<Inheritance> inheritance = standby_->poll(now, input(), !producer_);
+    if (const std::optional<RecordingPlace> place = standby_->take_leaders_place())
+      source_.keep_step(now, *place);
+    const bool may_lead = !producer_ && !inputs_.must_give_way();
+    const std::optional<Inheritance> inheritance = standby_->poll(now, inputs_.own(), may_lead);
     if (inheritance) lead(now, *inheritance);
   }
 
@@ -128,8 +129,9 @@ class Encoder::Core {
     if (!inheritance.source_now) cache_ = FrameCache(Epoch{random_.next() | 1U});
 
     const Instant origin = now - inheritance.source_now.value_or(Producer::kFirstSourceTime);
-    producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, replica_, recorder_, counts_},
-                      config_, inheritance, origin);
+    producer_.emplace(
+        Producer::Parts{source_, cache_, children_, fence_, inputs_, replica_, recorder_, counts_}, config_,
+        inheritance, origin);
     recent_audience_.update(now, {.members = inheritance.recent_audience});
     keys_before_term_ = counts_.keys;
     producer_->record_term(EventKind::kLed);
@@ -145,13 +147,18 @@ class Encoder::Core {
     if (standby_) return stream_status;
     stream_status.run = run();
     stream_status.standing = audience_of(now, children_, run());
-    stream_status.standing.input = input();
+    stream_status.standing.input = inputs_.standing(now);
     stream_status.standing.is_elected = producer_->is_elected(now);
     stream_status.beat = stream_status.source_now = producer_->source_time(now);
     stream_status.keys_blocked = fence_.is_blocked(now);
-    stream_status.source = input() != wire::Input::kNone && cache_.newest() == FrameId{}
-                               ? SourceState::kNotStarted
-                               : source_.state();
+    stream_status.may_be_outdone = inputs_.may_be_outdone();
+    const SourceState source = inputs_.state();
+    stream_status.source =
+        source == SourceState::kLive && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source;
+    stream_status.live_since = producer_->live_since(now);
+    const RecordingPlace place = source_.place(now);
+    stream_status.recording = place.recording;
+    stream_status.played = place.played;
     // Its own last key needs no mention: relays have it, or are about to.
     if (counts_.keys == keys_before_term_)
       stream_status.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
@@ -173,6 +180,7 @@ class Encoder::Core {
   Directory directory_;
   Children children_;
   KeyFence fence_;
+  Inputs inputs_;
   Replica replica_;
   SoundFeed sound_{source_, cache_, children_, recorder_};
   RecentAudience recent_audience_;

@@ -21,6 +21,7 @@ struct EncoderConfig {
   std::optional<Address> peer;         // the other encoder
   std::vector<RelayId> voters;         // sorted, and at most wire::kMaxVoters
   Duration playout = kDefaultPlayout;  // the delay from capture to display that the operator asks for
+  bool has_only_test_picture = false;  // the operator gave it no input
 };
 
 struct ChildStatus {

@@ -4,6 +4,7 @@
 // encoder starts to lead when most relays that it hears need a leader, or most of the fleet votes for it, and
 // stops when a rival serves them all. Terms only order the runs for viewers, who never go back to an earlier
 // one. So a leader whom someone cannot follow takes a new term, and goes on from its own picture.
+// No encoder starts to lead while the other may have something better to show (encoder/leadership/inputs.h).
 #pragma once
 
 #include <tuple>

@@ -53,6 +53,13 @@ struct AudioPacket {
   Bytes opus;  // at most kMaxOpusBytes
 };
 
+// How far a recording has been played.
+struct RecordingPlace {
+  std::uint32_t recording = 0;  // tells one from another; zero for any other input, or before it has begun
+  Duration played{};
+  bool has_ended = false;
+};
+
 struct SourceFormat {
   CodecId codec{};
   int fps = 30;
@@ -68,6 +75,12 @@ class Source {
   [[nodiscard]] virtual SourceState state() const = 0;
   // Its input is one image, which will never change.
   [[nodiscard]] virtual bool is_still_image() const { return false; }
+  // The time of the first capture since its input last came, or kNever while it has none. Earlier captures
+  // may repeat the last screen of another lecture.
+  [[nodiscard]] virtual Instant live_since() const { return kLongAgo; }
+  [[nodiscard]] virtual RecordingPlace place(Instant /*now*/) const { return {}; }
+  // The leader is at that place. A source with the same recording is not live unless it is there too.
+  virtual void keep_step(Instant /*now*/, const RecordingPlace& /*leaders*/) {}
 
   // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
   // It takes none while an encode() is unfinished.

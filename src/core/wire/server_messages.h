@@ -133,9 +133,13 @@ struct Standing {
 struct StreamStatus {
   Run run;  // none from an encoder that does not lead
   Standing standing;
-  SourceTime beat{};          // when the leader said this. Relays pass it on unchanged.
-  bool keys_blocked = false;  // it is out of touch with those who must consent to a key
+  SourceTime beat{};            // when the leader said this. Relays pass it on unchanged.
+  bool keys_blocked = false;    // it is out of touch with those who must consent to a key
+  bool may_be_outdone = false;  // it has no source, and the other encoder may be serving relays from one
   SourceState source{};
+  SourceTime live_since{};      // what was captured before this may be of another lecture
+  std::uint32_t recording = 0;  // tells one recording from another; zero for any other input
+  Duration played{};            // of that recording, at `beat`
   SourceTime source_now{};
   SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
   FrameId newest_key{};
@@ -152,8 +156,11 @@ struct StreamStatus {
     Run::fields(io, self.run);
     Standing::fields(io, self.standing);
     io.duration(self.beat);
-    io.flags(self.keys_blocked);
+    io.flags(self.keys_blocked, self.may_be_outdone);
     io.number(self.source, SourceState::kEnded);
+    io.duration(self.live_since);
+    io.number(self.recording);
+    io.duration(self.played);
     io.duration(self.source_now);
     io.duration(self.first_key_at);
     io.number(self.newest_key);
@@ -338,7 +345,9 @@ struct VoteRequest {
   std::uint8_t index = 0;
   Run run;              // none if it does not lead
   Duration key_wait{};  // until its last key is old enough for another
+  Input input{};
   bool wants_vote = false;
+  bool has_only_test_picture = false;  // it was given no input
   Voters voters;
 
   static void fields(auto& io, auto& self) {
@@ -349,7 +358,8 @@ struct VoteRequest {
     io.number(self.index, std::uint8_t{1});
     Run::fields(io, self.run);
     io.duration(self.key_wait);
-    io.flags(self.wants_vote);
+    io.number(self.input, Input::kMoving);
+    io.flags(self.wants_vote, self.has_only_test_picture);
     voter_list(io, self.voters);
   }
 };

@@ -35,7 +35,8 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
                        .stream = settings.server.stream,
                        .max_mbps = settings.max_mbps,
                        .index = settings.index(),
-                       .peer = only_address(peer)};
+                       .peer = only_address(peer),
+                       .has_only_test_picture = settings.input.empty()};
   if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
   if (!config.peer) return config;
   for (const std::uint32_t voter : settings.voters) config.voters.push_back(RelayId{voter});

@@ -61,7 +61,8 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   }
 }
 
-void KeyFence::poll(Instant now, const Run& led) {
+void KeyFence::poll(Instant now, const Run& led, wire::Input input) {
+  input_ = input;
   if (std::exchange(led_, led) == Run{}) had_quorum_at_ = now;
   if (now < next_hello_at_) return;
   next_hello_at_ = now + kHelloInterval;
@@ -100,7 +101,9 @@ void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote
                                        .index = static_cast<std::uint8_t>(config_.index),
                                        .run = led_,
                                        .key_wait = limiter_.own_wait(now),
+                                       .input = input_,
                                        .wants_vote = wants_vote,
+                                       .has_only_test_picture = config_.has_only_test_picture,
                                        .voters = config_.voters};
   send_message(port_, to, {}, vote_request);
 }
@@ -124,6 +127,10 @@ std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
       votes.push_back(child->attach().relay);
   }
   return votes;
+}
+
+const wire::VoteRequest* KeyFence::peer(Instant now) const {
+  return now - peer_heard_at_ < kPeerSilence ? &peer_ : nullptr;
 }
 
 bool KeyFence::declare_peer_dead(Instant now) {

@@ -18,8 +18,9 @@ class KeyFence {
            ServerPort& port);
 
   void on_message(Instant now, const Address& from, ByteView message);
-  // `led` is the run that it leads, or none. While it leads, it keeps its vote for itself.
-  void poll(Instant now, const Run& led);
+  // `led` is the run that it leads, or none. While it leads, it keeps its vote for itself. Its hellos
+  // name its `input`.
+  void poll(Instant now, const Run& led, wire::Input input);
   [[nodiscard]] Instant deadline() const { return next_hello_at_; }
 
   // Whether it has the votes. Call it by next_vote_request_at() from when a key is ready until a relay has
@@ -39,6 +40,9 @@ class KeyFence {
   [[nodiscard]] bool is_blocked(Instant now) const;
   [[nodiscard]] bool do_voters_differ() const { return electorates_.size() > 1; }
   [[nodiscard]] bool has_peer() const { return config_.peer.has_value(); }
+  // What the other encoder said last, or null if it has not been heard lately.
+  [[nodiscard]] const wire::VoteRequest* peer(Instant now) const;
+  [[nodiscard]] Instant peer_heard_at() const { return peer_heard_at_; }
 
  private:
   void on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request);
@@ -54,6 +58,7 @@ class KeyFence {
   KeyLimiter limiter_;
   KeyVote own_vote_;
   Run led_;
+  wire::Input input_{};
   std::map<wire::Voters, Instant>
       electorates_;                      // its own voters and the other's, with when each set was last named
   std::map<RelayId, Instant> consents_;  // when the vote request that each answered was sent

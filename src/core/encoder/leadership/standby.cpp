@@ -40,13 +40,23 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
 bool Standby::on_message(Instant now, const Address& from, const Envelope& envelope) {
   if (!feed_) return false;
   if (!feed_->owns(envelope)) return feed_->on_answer(now, from, envelope);
-  wire::dispatch<wire::Beacon>(envelope.message, [&](const auto& beacon) { feed_->on_beacon(now, beacon); });
+  wire::dispatch<wire::Beacon>(envelope.message, [&](const auto& beacon) { on_beacon(now, beacon); });
   wire::dispatch<wire::Piece>(envelope.message, [&](const wire::Piece& piece) {
     feed_->on_piece(now, piece, assembler_, cache_);
     progressed_at_ = now;
   });
   wire::dispatch<wire::Dismissal>(envelope.message, [&](auto /*dismissal*/) { feed_.reset(); });
   return true;
+}
+
+void Standby::on_beacon(Instant now, const wire::Beacon& beacon) {
+  const wire::StreamStatus& news = beacon.stream_status;
+  if (!feed_->on_beacon(now, beacon) || news.recording == 0 || beacon.place.starved) return;
+  // One that waited in a queue, as while this process stood still, tells of the past.
+  if (feed_->stamp(now) - beacon.echo > kCutOffAfter) return;
+  leaders_place_ = {.recording = news.recording,
+                    .played = news.played + (news.source_now - news.beat),
+                    .has_ended = news.source == SourceState::kEnded};
 }
 
 std::optional<Inheritance> Standby::poll(Instant now, wire::Input input, bool may_lead) {

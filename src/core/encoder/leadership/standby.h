@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <tuple>
+#include <utility>
 
 #include "core/encoder/encoder.h"
 #include "core/encoder/leadership/replica.h"
@@ -36,6 +37,8 @@ class Standby {
   // Gives something when this encoder should lead.
   std::optional<Inheritance> poll(Instant now, wire::Input input, bool may_lead);
   [[nodiscard]] Instant deadline() const;
+  // Gives something for each word of a living leader that plays a recording.
+  std::optional<RecordingPlace> take_leaders_place() { return std::exchange(leaders_place_, {}); }
 
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
   // It is not ready while each new spine frame is fetched and decoded, which is no news to an operator.
@@ -59,6 +62,7 @@ class Standby {
     [[nodiscard]] std::uint64_t votes() const { return std::max(leaderless, underfed); }
   };
 
+  void on_beacon(Instant now, const wire::Beacon& beacon);
   void choose_run(Instant now);
   void take_survey(Instant now, wire::Input input);
   [[nodiscard]] bool is_witness(Instant now, const Child& child) const;
@@ -83,6 +87,7 @@ class Standby {
   Assembler assembler_;
   SourceClock clock_;
   Survey survey_;
+  std::optional<RecordingPlace> leaders_place_;
   Instant leaderless_since_ = kNever;
   Instant polled_at_ = kLongAgo;
   Instant began_at_;

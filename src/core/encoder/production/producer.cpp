@@ -10,7 +10,8 @@ namespace {
 
 // Even past the bit rate cap a frame is made this often, since a longer wait would be a freeze.
 constexpr Duration kLongestSkip = 400ms;
-constexpr Duration kStaleKey = 3s;
+// Longer than a vote binds its giver to the other encoder.
+constexpr Duration kLongestJoinKeyHold = 2500ms;
 // Two encoders' clocks differ by less.
 constexpr Duration kSameCapture = 16ms;
 // By then every relay that can hear a new leader has come to it, and been counted.
@@ -34,6 +35,7 @@ Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheri
       cache_(parts.cache),
       children_(parts.children),
       fence_(parts.fence),
+      inputs_(parts.inputs),
       replica_(parts.replica),
       recorder_(parts.recorder),
       counts_(parts.counts),
@@ -48,8 +50,8 @@ Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheri
 void Producer::poll(Instant now) {
   if (is_key_unaccepted_) escort_key(now);
   while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
-    if (encoded->is_wrong) {
-      ++counts_.wrong_pictures;
+    if (encoded->is_wrong) ++counts_.wrong_pictures;
+    if (encoded->is_wrong || (encoded->is_join_key && is_join_key_outdated())) {
       discard(*encoded);
     } else if (encoded->is_join_key || (encoding_ && is_key(encoding_->kind))) {
       held_key_ = std::move(encoded);
@@ -95,6 +97,12 @@ bool Producer::wind_down(Instant now) {
   return !encoding_ && !keying_;
 }
 
+// A still image follows whatever the last leader showed.
+SourceTime Producer::live_since(Instant now) const {
+  if (source_.is_still_image()) return inheritance_.source_now.value_or(SourceTime{});
+  return source_time(std::min(source_.live_since(), now));
+}
+
 Duration Producer::spine_period() const {
   return from_seconds(static_cast<double>(planner_.period()) / source_.format().fps);
 }
@@ -110,7 +118,9 @@ std::optional<Capture> Producer::next_capture(Instant now) {
   const Duration patience = is_taking_over ? playout_ * 5 / 4 : playout_ / 3;
   std::optional<Capture> newest;
   while (std::optional<Capture> capture = source_.take_capture(now)) {
-    if (!has_begun_ && source_time(capture->at) < inheritance_.sent_until + kSameCapture) continue;
+    const bool is_past = capture->at < source_.live_since() ||
+                         source_time(capture->at) < inheritance_.sent_until + kSameCapture;
+    if (inputs_.is_withheld() || (!has_begun_ && is_past)) continue;
     if (has_begun_ && is_term_too_low(now)) renew_term(now, *capture);
     if (has_begun_) note_capture(now, *capture);
     newest = capture;
@@ -125,8 +135,9 @@ void Producer::take_captures(Instant now) {
   if (!newest || encoding_) return;
   if (!has_begun_) begin_term(now, *newest);
   if (needs_shared_key_) {
-    if (is_making_key() || now + kKeyLead < fence_.opens_at()) return;
+    if (held_key_ || now + kKeyLead < fence_.opens_at()) return;
     needs_shared_key_ = false;
+    newest_shared_key_ = newest->id;
     start_frame(now, *newest, planner_.plan_shared_key(*newest));
   } else if (byte_budget_.tokens(now) > 0 ||
              source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
@@ -150,7 +161,7 @@ void Producer::begin_term(Instant now, Capture& capture) {
   capture.needs_key = false;
   source_.renumber(capture.id);
   note_capture(now, capture);
-  if (!picture) return;
+  if (!picture || picture->codec != source_.format().codec) return;
   const std::uint8_t slot = slot_of(*picture);
   if (!source_.resume(now, picture->id, slot)) return;
   needs_shared_key_ = false;
@@ -163,11 +174,21 @@ bool Producer::is_term_too_low(Instant now) const {
   return children_.requests(now, {}).least_term > term_;
 }
 
+// Any viewer can ask for a new term. A relay that has followed the other encoder that far is believed at
+// once.
+bool Producer::may_renew_term(Instant now) const {
+  const auto has_later_run = [&](const auto& child) {
+    return child->is_heard(now) && child->progress()->run.epoch == cache_.epoch() &&
+           child->progress()->run.term > term_;
+  };
+  return now >= next_renewal_at_ || std::ranges::any_of(children_.list(), has_later_run);
+}
+
 // Like any other run, the new one goes on only from a picture that it has decoded.
 void Producer::renew_term(Instant now, Capture& capture) {
   const std::optional<FrameHeader> picture = replica_.picture();
   const bool has_picture = needs_shared_key_ || (picture && picture->id == cache_.newest_spine());
-  if (!has_picture || is_making_key() || now < next_renewal_at_) return;
+  if (!has_picture || is_making_key() || !may_renew_term(now)) return;
   const bool is_soon = now < next_renewal_at_ + kLongestRenewalWait;
   renewal_wait_ = is_soon ? std::min(4 * renewal_wait_, kLongestRenewalWait) : kFirstRenewalWait;
   next_renewal_at_ = now + renewal_wait_;
@@ -220,12 +241,13 @@ void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan
 // Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
 void Producer::start_join_key(Instant now) {
   if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() ||
-      (encoding_ && encoding_->on_spine()) || source_.state() != SourceState::kLive) {
+      (encoding_ && encoding_->on_spine()) || inputs_.state() != SourceState::kLive) {
     return;
   }
   const FrameHeader& spine = cache_.spine().back()->header();
+  if (spine.captured < live_since(now)) return;
   // A new term waits for the key in hand, and then makes it useless to whoever asked.
-  if (term_of(spine.id) != term_ || (is_term_too_low(now) && now >= next_renewal_at_)) return;
+  if (term_of(spine.id) != term_ || (is_term_too_low(now) && may_renew_term(now))) return;
   keying_ = {.epoch = spine.epoch,
              .id = spine.id,
              .serial = spine.serial,
@@ -237,11 +259,16 @@ void Producer::start_join_key(Instant now) {
   source_.encode_join_key(now, spine.id);
 }
 
+// A shared key takes its place, and would have to wait 2 s behind it.
+bool Producer::is_join_key_outdated() const {
+  return needs_shared_key_ || keying_->id < newest_shared_key_;
+}
+
 void Producer::release_key(Instant now) {
-  // After a long wait no relay would use it, and it must not hold up the one that they need.
-  const bool is_stale = held_key_->is_join_key ? source_time(now) - keying_->captured > kStaleKey
-                                               : now - held_since_ > kLongestHold;
-  if (is_stale) {
+  // After a long wait it must not hold up a newer one. The time that it took to make does not count, since
+  // the next would take as long.
+  const Duration held = now - held_since_;
+  if (held_key_->is_join_key ? held > kLongestJoinKeyHold || is_join_key_outdated() : held > kLongestHold) {
     discard(*std::exchange(held_key_, {}));
   } else if (now >= fence_.limiter().opens_at() && fence_.seek_votes(now)) {
     publish(now, *std::exchange(held_key_, {}));

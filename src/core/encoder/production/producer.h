@@ -4,6 +4,7 @@
 
 #include "core/base/slots.h"
 #include "core/base/token_bucket.h"
+#include "core/encoder/leadership/inputs.h"
 #include "core/encoder/leadership/key_fence.h"
 #include "core/encoder/leadership/standby.h"
 #include "core/encoder/production/reference_planner.h"
@@ -24,6 +25,7 @@ class Producer {
     FrameCache& cache;
     Children& children;
     KeyFence& fence;
+    const Inputs& inputs;
     const Replica& replica;
     Recorder& recorder;
     EncoderStatus& counts;
@@ -50,17 +52,21 @@ class Producer {
   [[nodiscard]] std::uint32_t owed() const { return newest_capture_ - excused_; }
   [[nodiscard]] Duration spine_period() const;
   [[nodiscard]] SourceTime source_time(Instant at) const { return std::max(at - origin_, SourceTime{}); }
+  // No joiner is shown a picture from before this, which may be of another lecture.
+  [[nodiscard]] SourceTime live_since(Instant now) const;
 
  private:
   std::optional<Capture> next_capture(Instant now);
   void take_captures(Instant now);
   void begin_term(Instant now, Capture& capture);
   [[nodiscard]] bool is_term_too_low(Instant now) const;
+  [[nodiscard]] bool may_renew_term(Instant now) const;
   void renew_term(Instant now, Capture& capture);
   [[nodiscard]] Duration time_led(Instant now) const;
   void note_capture(Instant now, const Capture& capture);
   void start_frame(Instant now, const Capture& capture, const Plan& plan);
   void start_join_key(Instant now);
+  [[nodiscard]] bool is_join_key_outdated() const;
   void release_key(Instant now);
   void escort_key(Instant now);
   void discard(const Encoded& encoded);
@@ -74,6 +80,7 @@ class Producer {
   FrameCache& cache_;
   Children& children_;
   KeyFence& fence_;
+  const Inputs& inputs_;
   const Replica& replica_;
   Recorder& recorder_;
   EncoderStatus& counts_;
@@ -89,7 +96,8 @@ class Producer {
   Duration renewal_wait_{};
   bool has_begun_ = false;
   FrameId newest_made_{};
-  FrameId newest_common_{};  // outlasts the pin, which a shared key clears before relays have that key
+  FrameId newest_shared_key_{};  // that it has begun
+  FrameId newest_common_{};      // outlasts the pin, which a shared key clears before relays have that key
   std::uint64_t serial_ = 0;
   std::uint32_t newest_capture_ = 0;
   std::uint32_t excused_ = 0;

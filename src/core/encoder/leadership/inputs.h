@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "core/encoder/encoder.h"
+#include "core/encoder/leadership/key_fence.h"
+#include "core/fleet/children.h"
+
+namespace holdfast::inline core {
+
+// What this encoder has to show, and what the other one may have.
+class Inputs {
+ public:
+  Inputs(const EncoderConfig& config, const Source& source, const FrameCache& cache, const Children& children,
+         const KeyFence& fence)
+      : config_(config), source_(source), cache_(cache), children_(children), fence_(fence) {}
+
+  // `led` is the run that it leads, or none.
+  void poll(Instant now, const Run& led);
+
+  // The test picture is no part of a lecture, so it is not shown in a fleet that has a real input.
+  [[nodiscard]] bool is_withheld() const { return is_withheld_; }
+  [[nodiscard]] SourceState state() const {
+    return is_withheld_ ? SourceState::kNotStarted : source_.state();
+  }
+  [[nodiscard]] wire::Input own() const;
+  // As it tells the relays while it leads.
+  [[nodiscard]] wire::Input standing(Instant now) const;
+  // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to
+  // its relays.
+  [[nodiscard]] bool must_give_way() const { return lately_ > own(); }
+  // It has no source, and other relays than its own may have the lecture.
+  [[nodiscard]] bool may_be_outdone() const;
+
+ private:
+  [[nodiscard]] wire::Input judge_rival(Instant now, const Run& led);
+
+  const EncoderConfig& config_;
+  const Source& source_;
+  const FrameCache& cache_;
+  const Children& children_;
+  const KeyFence& fence_;
+  wire::Input rivals_{};
+  wire::Input lately_{};  // the best of those
+  Instant lately_at_ = kLongAgo;
+  Instant moving_at_ = kLongAgo;
+  Instant counted_at_ = kLongAgo;
+  std::uint32_t fleet_ = 0;  // relays, when the other encoder was last heard of
+  bool has_heard_peer_ = false;
+  bool is_withheld_ = false;
+};
+
+}  // namespace holdfast::inline core
