@@ -11,7 +11,9 @@ namespace {
 
 // One second. Past it the oldest is dropped.
 constexpr std::size_t kMaxUntakenAudio = 50;
-// Past these an encode has hung. A key of small text takes most of a second on a busy host.
+// Past these an encode has hung. A key of small text takes most of a second on a busy host. A takeover's
+// first frame gets as long as a key, since it may be the one that was too much for the other encoder. And no
+// frame has hung before twice the time of the last, so two slow encoders do not hand it to and fro for ever.
 constexpr Duration kMaxFrameTime = 1s;
 constexpr Duration kMaxKeyTime = 3s;
 
@@ -26,7 +28,10 @@ Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
     : wake_(std::move(wake)), frames_(max_mbps), capturer_(wake_), follower_(wake_) {}
 
 void Av1Source::show(SharedPicture picture, Instant at) {
-  state_ = SourceState::kLive;
+  if (step_.is_off()) return disconnect();
+  for (SourceState before = state_; before != SourceState::kEnded;) {
+    if (state_.compare_exchange_weak(before, SourceState::kLive)) break;
+  }
   capturer_.show(std::move(picture), at);
 }
 
@@ -41,6 +46,7 @@ void Av1Source::play(AudioPacket packet) {
 }
 
 void Av1Source::disconnect() {
+  capturer_.disconnect();
   SourceState live = SourceState::kLive;
   if (state_.compare_exchange_strong(live, SourceState::kDisconnected)) wake_();
 }
@@ -60,6 +66,19 @@ SourceState Av1Source::state() const {
   const SourceState state = state_;
   return state == SourceState::kLive && monotonic_now() >= hung_at_.load() ? SourceState::kDisconnected
                                                                            : state;
+}
+
+RecordingPlace Av1Source::place(Instant /*now*/) const {
+  return step_.place(monotonic_now());
+}
+
+void Av1Source::keep_step(Instant /*now*/, const RecordingPlace& leaders) {
+  if (state_ == SourceState::kEnded || !step_.on_leader(monotonic_now(), leaders)) return;
+  if (leaders.has_ended) {
+    end();
+  } else if (step_.is_off()) {
+    disconnect();
+  }
 }
 
 Instant Av1Source::deadline() const {
@@ -86,9 +105,15 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
   const bool key = is_key(request.kind);
   invariant(key || has_reference_, "a picture of a new size gets a key");
   has_reference_ = true;
-  const Instant hung_at = hung_at_ = now + (key ? kMaxKeyTime : kMaxFrameTime);
-  frame_thread_.post([this, now, hung_at, request, taken = taken_] {
+  const Duration usual = key || std::exchange(is_resuming_, false) ? kMaxKeyTime : kMaxFrameTime;
+  const Instant hung_at = hung_at_ = now + std::max(usual, 2 * last_encode_time_.load());
+  const Instant live_since = capturer_.live_since();
+  const bool is_first = request.kind != FrameKind::kInner && taken_.capture.at >= live_since &&
+                        std::exchange(page_live_since_, live_since) != live_since;
+  frame_thread_.post([this, now, hung_at, request, is_first, taken = taken_] {
+    if (is_first) frames_.forget_page();
     std::optional<Bytes> payload = frames_.encode(now, taken.picture, request, taken.capture.change_bytes);
+    last_encode_time_ = monotonic_now() - now;
     const bool is_new_spine = payload && request.kind != FrameKind::kInner;
     finish({to_encoded(request.id, false, std::move(payload)), is_new_spine ? frames_.spine() : Spine{}});
     Instant own = hung_at;  // the next encode may have been asked for already
@@ -118,6 +143,7 @@ bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
   if (!followed || followed->size() != captured_size_.load()) return false;
   slots_.keep_only(reference, slot);
   has_reference_ = true;
+  is_resuming_ = true;
   spine_id_ = reference;
   spine_ = {{slot, followed}};
   frame_thread_.post([this, slot, followed] { frames_.resume(slot, followed); });

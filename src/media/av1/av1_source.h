@@ -13,6 +13,7 @@
 #include "media/av1/frame_coder.h"
 #include "media/av1/job_thread.h"
 #include "media/av1/join_key_coder.h"
+#include "media/av1/recording_step.h"
 
 namespace holdfast::inline media {
 
@@ -30,6 +31,8 @@ class Av1Source : public Source {
   void end();
   // No picture will follow the one shown.
   void hold_still() { is_still_image_ = true; }
+  // A recording shows no picture while this says that it is off.
+  RecordingStep& step() { return step_; }
   // Blocks until the first frame has been encoded or followed, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
@@ -37,6 +40,9 @@ class Av1Source : public Source {
   // An encode that hangs counts as a lost input, so that a standby takes over.
   [[nodiscard]] SourceState state() const override;
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
+  [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
+  [[nodiscard]] RecordingPlace place(Instant /*now*/) const override;
+  void keep_step(Instant /*now*/, const RecordingPlace& leaders) override;
 
   std::optional<Capture> take_capture(Instant until) override;
   void encode(Instant now, const EncodeRequest& request) override;
@@ -61,9 +67,11 @@ class Av1Source : public Source {
   std::function<void()> wake_;
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
+  std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> captured_size_;
   std::atomic<bool> is_still_image_ = false;
 
+  RecordingStep step_;
   std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;
@@ -75,6 +83,8 @@ class Av1Source : public Source {
   std::uint64_t id_offset_ = 0;  // from the capturer's numbers to the stream's, modulo 2^64
   SlotTable slots_;
   bool has_reference_ = false;  // of the captured size
+  bool is_resuming_ = false;
+  Instant page_live_since_ = kNever;  // of the input whose frames a join key may replay
   FrameId spine_id_{};
   Spine spine_;
 

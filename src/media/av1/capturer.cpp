@@ -23,9 +23,16 @@ Capturer::Capturer(std::function<void()> wake)
 void Capturer::show(SharedPicture picture, Instant at) {
   const std::scoped_lock lock(mutex_);
   fresh_ = std::move(picture);
+  is_connected_ = true;
   fresh_shown_ = monotonic_now();
   fresh_at_ = std::min(at, fresh_shown_);
   shown_.notify_one();
+}
+
+void Capturer::disconnect() {
+  const std::scoped_lock lock(mutex_);
+  is_connected_ = false;
+  live_since_ = kNever;
 }
 
 void Capturer::stop() {
@@ -59,6 +66,7 @@ void Capturer::run(const std::stop_token& stop) {
     shown_.wait_until(lock, stop, to_steady(nominal + kCapturePeriod),
                       [&] { return fresh_ != nullptr && fresh_shown_ >= nominal - kCapturePeriod; });
     last_at = std::max(fresh_ ? fresh_at_ : monotonic_now(), last_at + Duration{1});
+    if (fresh_ && is_connected_) live_since_ = std::min(live_since_.load(), last_at);
     if (fresh_) input = std::exchange(fresh_, nullptr);
     lock.unlock();
     if (stop.stop_requested()) return;

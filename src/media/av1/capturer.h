@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -29,6 +30,10 @@ class Capturer {
 
   // A time in the future is taken as now.
   void show(SharedPicture picture, Instant at);
+  // What it captures from now on is left over, until the next picture is shown.
+  void disconnect();
+  // The time of the first capture that was not left over, or kNever while they all are.
+  [[nodiscard]] Instant live_since() const { return live_since_; }
   void stop();
   // The oldest, if it was captured by `until`.
   std::optional<Taken> take(Instant until);
@@ -43,6 +48,8 @@ class Capturer {
   SharedPicture fresh_;  // shown, and not yet captured
   Instant fresh_at_;
   Instant fresh_shown_;
+  bool is_connected_ = false;
+  std::atomic<Instant> live_since_ = kNever;
   std::deque<Taken> untaken_;
   std::jthread thread_;
 };

@@ -28,6 +28,9 @@ class FrameCoder {
   std::optional<Bytes> encode(Instant now, const SharedPicture& picture, const EncodeRequest& request,
                               std::uint32_t step_bytes = UINT32_MAX);
 
+  // No later join key will replay the frames made so far.
+  void forget_page() { spine_.page.clear(); }
+
   // The newest spine frame.
   [[nodiscard]] const Spine& spine() const { return spine_; }
 

@@ -21,6 +21,13 @@ PictureSize size_of_display(const Demuxer& display) {
   return {video.width, video.height};
 }
 
+// The same for two copies of a file, or zero if it has no length, or is so short that it may be one image.
+std::uint32_t mark_of_recording(const AVFormatContext& input) {
+  if (Duration{input.duration} < 1s) return 0;
+  const std::int64_t bytes = input.pb == nullptr ? 0 : avio_size(input.pb);
+  return static_cast<std::uint32_t>(input.duration ^ bytes) | 1U;
+}
+
 }  // namespace
 
 Playback::Playback(Demuxer& demuxer, const InputPlace& place, WantedTracks wanted, Av1Source& output)
@@ -32,6 +39,8 @@ Playback::Playback(Demuxer& demuxer, const InputPlace& place, WantedTracks wante
                 /*may_be_live=*/place.is_pipe || (!place.is_file && demuxer.is_transport_stream())) {
   const bool sets_state = wanted.pictures && place.kind == InputKind::kNetwork;
   demuxer_.on_waiting(sets_state ? [this] { notice_silence(); } : std::function<void()>());
+  if (wanted.pictures && place.kind == InputKind::kRecording && !place.is_pipe)
+    output_.step().set_recording(mark_of_recording(demuxer.context()));
 }
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {

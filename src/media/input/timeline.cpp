@@ -8,6 +8,9 @@ namespace {
 
 // A recording that falls further behind than this pauses, and does not hurry.
 constexpr Duration kMaxLateness = 200ms;
+// The leader's place is known no better than this.
+constexpr Duration kInStep = 40ms;
+constexpr Duration kLongestHurry = 3s;
 // A live input's delay rises at once to fit a late packet. It falls once successive windows have had
 // kSpareToFall to spare between them: soon after a stall, and slowly on a link that is often a little late,
 // since every change is heard.
@@ -65,11 +68,29 @@ bool Timeline::has_started() {
   return origin_.has_value();
 }
 
+Instant Timeline::started_at() {
+  const std::scoped_lock lock(mutex_);
+  return *origin_ + first_stamp_.value_or(Duration{});
+}
+
+void Timeline::keep_step(std::optional<Instant> leaders_start) {
+  const std::scoped_lock lock(mutex_);
+  keeps_step_ = leaders_start.has_value();
+  if (!leaders_start) return;
+  const Instant origin = *leaders_start - first_stamp_.value_or(Duration{});
+  if (!origin_ || std::chrono::abs(origin - *origin_) > kInStep) origin_ = origin;
+}
+
+bool Timeline::is_long_past(Duration stamp, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  return keeps_step_ && now - (*origin_ + stamp) > kLongestHurry;
+}
+
 Instant Timeline::due(Duration stamp, Instant read, Instant now) {
   if (kind_ == InputKind::kDevice) return read;
   const std::scoped_lock lock(mutex_);
   if (kind_ == InputKind::kNetwork) return std::min(*origin_ + stamp, read + kMaxHold);
-  if (!is_live_ && now - (*origin_ + stamp) > kMaxLateness) origin_ = now - stamp;
+  if (!is_live_ && !keeps_step_ && now - (*origin_ + stamp) > kMaxLateness) origin_ = now - stamp;
   return *origin_ + stamp;
 }
 

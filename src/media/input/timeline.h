@@ -25,6 +25,12 @@ class Timeline {
   // A recording plays from the first call of start(), and due() may not be asked before that.
   void start(Instant now);
   bool has_started();
+  // When a recording was at its beginning, had it never paused.
+  Instant started_at();
+  // Moves that to the leader's. While there is one, a recording that is late hurries, and does not pause.
+  void keep_step(std::optional<Instant> leaders_start);
+  // A standby's recording is so far behind that this frame is not worth decoding.
+  bool is_long_past(Duration stamp, Instant now);
   // When to pass on a decoded frame, which is also its capture time. `read` is when its packet was read.
   Instant due(Duration stamp, Instant read, Instant now);
 
@@ -43,6 +49,7 @@ class Timeline {
   const bool may_be_live_;
   std::mutex mutex_;
   bool is_live_;
+  bool keeps_step_ = false;
   std::optional<Instant> origin_;  // the instant of timestamp 0
   std::optional<Duration> first_stamp_;
   Window window_;

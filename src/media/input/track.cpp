@@ -111,13 +111,24 @@ void Track::run(const std::stop_token& stop) {
       show_held_picture(stop);
       decoder_ = std::move(decoder);
     }
-    if (packet && is_video_ && kind_ == InputKind::kNetwork) {
-      skipping = monotonic_now() - read > kMaxBacklog || (skipping && (packet->flags & AV_PKT_FLAG_KEY) == 0);
+    if (packet) {
+      skipping = is_too_late(*packet, read) || (skipping && (packet->flags & AV_PKT_FLAG_KEY) == 0);
       if (skipping) continue;
     }
     if (decoder_) decode(stop, packet.get(), read);
     if (!packet) return show_held_picture(stop);
   }
+}
+
+bool Track::is_too_late(const AVPacket& packet, Instant read) {
+  const Instant now = monotonic_now();
+  if (kind_ != InputKind::kRecording)
+    return is_video_ && kind_ == InputKind::kNetwork && now - read > kMaxBacklog;
+  timeline_.keep_step(output_.step().leaders_start(now));
+  if (!timeline_.is_long_past(Duration{packet.dts}, now)) return false;
+  held_.reset();
+  avcodec_flush_buffers(decoder_->codec.get());
+  return true;
 }
 
 void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant read) {
@@ -145,6 +156,7 @@ void Track::cue(const std::stop_token& stop, const AVFrame& first) {
     show_held_picture(stop);
   }
   output_.wait_until_streaming(stop, monotonic_now() + kMaxStartWait);
+  timeline_.keep_step(output_.step().leaders_start(monotonic_now()));
   timeline_.start(monotonic_now());
 }
 
@@ -152,22 +164,27 @@ void Track::cue(const std::stop_token& stop, const AVFrame& first) {
 void Track::hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at) {
   const Instant now = monotonic_now();
   const bool outdated = at <= shown_at_ + kSameCapture || (at <= now && now < shown_really_ + kMaxHurry);
-  if (!outdated) show_held_picture(stop);
+  std::optional<Instant> start;
+  if (kind_ == InputKind::kRecording) start = timeline_.started_at();
+  if (!outdated) show_held_picture(stop, at);
   held_ = std::move(frame);
   held_at_ = at;
+  held_start_ = start;
   // A device's picture is due already, and waiting for the next would only delay it.
   if (kind_ == InputKind::kDevice) show_held_picture(stop);
 }
 
-void Track::show_held_picture(const std::stop_token& stop) {
+void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   const Owned<AVFrame> frame = std::move(held_);
   SharedPicture picture = frame && decoder_->corrector.correct(*frame) ? converter_.convert(*frame) : nullptr;
   if (!picture || !sleep_until(stop, held_at_)) return;
   const std::scoped_lock lock(mutex_);
+  const Instant now = monotonic_now();
+  if (held_start_) output_.step().on_picture(now, std::min(now, next_at) - *held_start_);
   shown_ = picture;
   output_.show(std::move(picture), held_at_);
   shown_at_ = held_at_;
-  shown_really_ = monotonic_now();
+  shown_really_ = now;
   has_shown_ = true;
 }
 

@@ -53,10 +53,12 @@ class Track {
   void enqueue(const std::stop_token& stop, Queued queued);
   [[nodiscard]] bool has_room() const;
   void run(const std::stop_token& stop);
+  bool is_too_late(const AVPacket& packet, Instant read);
   void decode(const std::stop_token& stop, const AVPacket* packet, Instant read);
   void cue(const std::stop_token& stop, const AVFrame& first);
   void hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at);
-  void show_held_picture(const std::stop_token& stop);
+  // It is the right one until `next_at`.
+  void show_held_picture(const std::stop_token& stop, Instant next_at = kNever);
   void play(const std::stop_token& stop, const AVFrame& frame, Instant at);
 
   const bool is_video_;
@@ -77,7 +79,8 @@ class Track {
   Duration frame_stamp_{};
   Owned<AVFrame> held_;  // until the next picture tells whether this one would be seen
   Instant held_at_;
-  Instant shown_at_ = kLongAgo;  // when the last one was due
+  std::optional<Instant> held_start_;  // of the recording, by which that was reckoned
+  Instant shown_at_ = kLongAgo;        // when the last one was due
   Instant shown_really_ = kLongAgo;
   std::atomic<bool> has_shown_ = false;
   PictureConverter converter_;
