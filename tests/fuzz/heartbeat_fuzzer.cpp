@@ -17,7 +17,7 @@ struct Nowhere final : ServerPort {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Nowhere port;
   Instant now{1000s};
-  HeartbeatCollector keeper(now, 1, true, port);
+  HeartbeatCollector keeper(now, 1, "lecture", true, port);
   FleetWatch watch(now, {{.id = 1, .site = "hall"}});
   const auto pass_period = [&] {
     for (const Instant end = now + kWatchPeriod; now < end;) keeper.on_wake(now += kRollTick);

@@ -5,13 +5,15 @@
 namespace holdfast::inline core {
 namespace {
 
-constexpr std::size_t kMostEntries = 1024;
+constexpr std::size_t kMostEntries = 2048;
 constexpr std::size_t kMostSenders = 256;
 constexpr std::uint32_t kAnnouncedLines = 4;
 constexpr std::size_t kMostInAnswer = 8;
 // Three copies are sent before the line is due on the screen.
 constexpr Duration kFirstRepeat = 40ms;
 constexpr Duration kSlowestRepeat = 500ms;
+// The rest of a viewer's hold is for the way down.
+constexpr Duration kLongestOpenGap = kLongestCaptionHold - 1s;
 
 }  // namespace
 
@@ -20,13 +22,32 @@ bool CaptionLog::has(std::uint64_t line) const {
                      [&](const Entry& entry) { return entry.line.id == line; });
 }
 
+bool CaptionLog::is_reading(std::uint64_t log) const {
+  return std::ranges::find(senders_, log, &wire::CaptionRequest::log) != senders_.end();
+}
+
+bool CaptionLog::is_overtaken(Instant now, std::uint64_t line, Duration age) const {
+  return std::ranges::any_of(gaps_, [&](const Gap& gap) {
+    return now - gap.found_at > kLongestOpenGap && (gap.missing == line || now - age < gap.posted_at);
+  });
+}
+
 std::uint64_t CaptionLog::newest(Instant now) const {
   return entries_.empty() || now - entries_.back().posted_at > kLongestCaptionGap ? 0
                                                                                   : entries_.back().line.id;
 }
 
 void CaptionLog::add(Instant now, const wire::CaptionLine& line) {
-  if (line.age >= kCaptionLife || has(line.id)) return;
+  const auto is_live_copy = [&](const Entry& entry) {
+    return entry.line.id == line.id && now - entry.posted_at < life_;
+  };
+  if (line.age < life_ && std::none_of(entries_.rbegin(), entries_.rend(), is_live_copy)) append(now, line);
+}
+
+void CaptionLog::append(Instant now, const wire::CaptionLine& line) {
+  std::erase_if(gaps_,
+                [&](const Gap& gap) { return gap.missing == line.id || now - gap.posted_at >= life_; });
+  if (line.after != 0 && !has(line.after)) gaps_.push_back({line.after, now - line.age, now});
   entries_.push_back({line, now - line.age});
   if (entries_.size() > kMostEntries) {
     entries_.pop_front();
@@ -36,7 +57,7 @@ void CaptionLog::add(Instant now, const wire::CaptionLine& line) {
   repeat_after_ = kFirstRepeat;
 }
 
-wire::CaptionRequest CaptionLog::take(Instant now, const wire::Captions& captions) {
+wire::CaptionRequest CaptionLog::take(Instant now, const wire::Captions& captions, bool are_posts) {
   wire::CaptionRequest place{.log = captions.log, .next = captions.oldest};
   const auto known = std::ranges::find(senders_, captions.log, &wire::CaptionRequest::log);
   if (known != senders_.end()) {
@@ -45,8 +66,10 @@ wire::CaptionRequest CaptionLog::take(Instant now, const wire::Captions& caption
   } else if (senders_.size() == kMostSenders) {
     senders_.erase(senders_.begin());
   }
-  for (; place.next >= captions.first && place.next - captions.first < captions.lines.size(); ++place.next)
-    add(now, captions.lines[place.next - captions.first]);
+  for (; place.next >= captions.first && place.next - captions.first < captions.lines.size(); ++place.next) {
+    const wire::CaptionLine& line = captions.lines[place.next - captions.first];
+    if (!are_posts || !is_overtaken(now, line.id, line.age)) add(now, line);
+  }
   return senders_.emplace_back(place);
 }
 
@@ -65,8 +88,8 @@ wire::CaptionLine CaptionLog::line(Instant now, std::uint32_t number) const {
 }
 
 std::uint32_t CaptionLog::oldest(Instant now) const {
-  const auto live = std::ranges::find_if(
-      entries_, [&](const Entry& entry) { return now - entry.posted_at < kCaptionLife; });
+  const auto live =
+      std::ranges::find_if(entries_, [&](const Entry& entry) { return now - entry.posted_at < life_; });
   return begin_ + static_cast<std::uint32_t>(live - entries_.begin());
 }
 

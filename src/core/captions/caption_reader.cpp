@@ -4,8 +4,6 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kRequestSpacing = 100ms;
-// The line before it may have been lost with a relay, or have expired.
-constexpr Duration kLongestHold = 5s;
 
 }  // namespace
 
@@ -16,22 +14,34 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
     asked_at_ = now;
     return {.request = place};
   }
-  for (const wire::CaptionLine& line : log_.take_news(now)) held_.push_back({line, now - line.age});
+  for (const wire::CaptionLine& line : log_.take_news(now)) {
+    const bool may_follow_expired = line.age >= kCaptionLife - kLongestCaptionGap;
+    held_.push_back({line, may_follow_expired ? now : now + kLongestCaptionHold});
+  }
   Outcome outcome;
-  while (true) {
-    const auto next = std::ranges::find_if(held_, [&](const Held& held) { return is_ready(now, held); });
-    if (next == held_.end()) return outcome;
-    outcome.lines.push_back(std::move(next->line));
+  for (auto next = next_to_show(now); next != held_.end(); next = next_to_show(now)) {
+    if (shown_.insert(next->line.id).second) outcome.lines.push_back(std::move(next->line));
     held_.erase(next);
   }
+  return outcome;
 }
 
 // Lines that were posted at two relays can overtake each other on the way to an encoder.
-bool CaptionReader::is_ready(Instant now, const Held& held) const {
-  const std::uint64_t before = held.line.after;
-  if (std::ranges::any_of(held_, [&](const Held& other) { return other.line.id == before; }))
-    return now - held.posted_at >= kCaptionLife;  // only a ring of lines waits so long
-  return before == 0 || log_.has(before) || now - held.posted_at >= kLongestHold;
+CaptionReader::Place CaptionReader::next_to_show(Instant now) {
+  for (auto held = held_.begin(); held != held_.end(); ++held) {
+    if (shown_.contains(held->line.after) || (now >= held->until && before(held) == held_.end())) return held;
+  }
+  // A client may repeat a line as if it followed a later one. Such a ring begins with its last to come.
+  auto ring = held_.begin();
+  for (std::size_t steps = 0; steps < held_.size() && ring != held_.end(); ++steps) ring = before(ring);
+  if (ring == held_.end()) return ring;
+  auto last = ring;
+  for (auto held = before(ring); held != ring; held = before(held)) last = std::max(last, held);
+  return last;
+}
+
+CaptionReader::Place CaptionReader::before(Place held) {
+  return std::ranges::find_if(held_, [&](const Held& other) { return other.line.id == held->line.after; });
 }
 
 }  // namespace holdfast::inline core

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/captions/caption_log.h"
 
 namespace holdfast::inline core {
@@ -18,13 +20,16 @@ class CaptionReader {
  private:
   struct Held {
     wire::CaptionLine line;
-    Instant posted_at;
+    Instant until;  // if the line before it has not come
   };
+  using Place = std::vector<Held>::iterator;
 
-  [[nodiscard]] bool is_ready(Instant now, const Held& held) const;
+  Place next_to_show(Instant now);
+  Place before(Place held);
 
   CaptionLog log_{0};
-  std::vector<Held> held_;
+  std::vector<Held> held_;  // in the order in which they came
+  std::set<std::uint64_t> shown_{0};
   Instant asked_at_ = kLongAgo;
 };
 

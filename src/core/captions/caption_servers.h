@@ -3,29 +3,28 @@
 #include <map>
 #include <span>
 
-#include "core/base/token_bucket.h"
-#include "core/captions/caption_log.h"
-#include "core/fleet/server_port.h"
+#include "core/captions/caption_exchange.h"
 
 // The servers' parts in captions, beside their cores and like them with no I/O. A line goes from the relay
-// where it was posted to both encoders, and from each down the tree.
+// where it was posted to both encoders, and from each to the other and down the tree.
 namespace holdfast::inline core {
 
 // It does the same whether or not its encoder leads, so a takeover changes nothing.
 class EncoderCaptions {
  public:
   // `seed` must differ at each start.
-  EncoderCaptions(std::uint64_t seed, ServerPort& port) : port_(port), log_(seed) {}
+  EncoderCaptions(std::uint64_t seed, std::string_view stream, ServerPort& port)
+      : port_(port), exchange_(seed, stream, port) {}
 
   // False if the datagram is not about captions.
   bool on_server_message(Instant now, const Address& from, ByteView datagram);
-  [[nodiscard]] Instant deadline() const { return log_.deadline(); }
-  // At the deadline.
-  void announce(Instant now, std::span<const Address> children);
+  [[nodiscard]] Instant deadline() const { return exchange_.log().deadline(); }
+  // At the deadline, to its children and the other encoder.
+  void announce(Instant now, std::span<const Address> receivers);
 
  private:
   ServerPort& port_;
-  CaptionLog log_;
+  CaptionExchange exchange_;
 };
 
 class RelayCaptions {
@@ -41,10 +40,12 @@ class RelayCaptions {
   };
 
   // `seed` must differ at each start.
-  RelayCaptions(std::uint64_t seed, Host& host) : host_(host), log_(seed), posts_(seed + 1) {}
+  RelayCaptions(std::uint64_t seed, std::string_view stream, Host& host)
+      : host_(host), exchange_(seed, stream, host), posts_(seed + 1, kPostLife) {}
 
   // The relay's own viewers get the line only as it comes back down, and so in the same order as all others.
-  // Unless the line says which it follows, it follows the newest that this relay knows.
+  // Unless the line says which it follows, it follows the newest that this relay knows. One that names
+  // itself follows none.
   void post(Instant now, wire::CaptionLine line);
   // Both are false if the message is not for captions. So is one of a flood, for the core to refuse.
   bool on_server_message(Instant now, const Address& from, ByteView datagram);
@@ -53,12 +54,12 @@ class RelayCaptions {
   Instant poll(Instant now);
 
   // Of the lines that have come down.
-  [[nodiscard]] CaptionLog& log() { return log_; }
+  [[nodiscard]] CaptionLog& log() { return exchange_.log(); }
 
  private:
   // What one encoder has of the posts.
   struct Delivery {
-    std::uint32_t next = 0;
+    wire::FleetCaptionRequest acknowledged;
     Instant due_at = kNever;
     TokenBucket allowance{6, 3};
   };
@@ -66,10 +67,9 @@ class RelayCaptions {
   void deliver(Instant now, std::size_t encoder);
 
   Host& host_;
-  CaptionLog log_;
+  CaptionExchange exchange_;
   CaptionLog posts_;
   std::array<Delivery, 2> deliveries_;
-  TokenBucket requests_{4, 2};
   std::map<ConnectionId, int> viewers_requests_;  // in this second
   Instant second_began_at_ = kLongAgo;
 };

@@ -2,7 +2,7 @@
 
 #include "core/wire/link_messages.h"
 
-// Captions use the same two messages between servers, where they have session id 0, and toward viewers.
+// Viewers use two messages for captions. Servers add to both, and send them with session id 0.
 namespace holdfast::inline core::wire {
 
 // One line then fits the 256 bytes that a relay may send upward.
@@ -54,6 +54,31 @@ struct CaptionRequest {
   static void fields(auto& io, auto& self) {
     io.fixed(self.log);
     io.number(self.next);
+  }
+};
+
+struct FleetCaptions {
+  static constexpr std::uint8_t kType = Captions::kType;
+  static constexpr std::size_t kAddedBytes = 9;
+  Captions captions;
+  std::uint64_t proof = 0;  // the receiver's challenge XOR the stream's tag, if the sender knows it
+  bool are_posts = false;   // no encoder need have taken them yet
+
+  static void fields(auto& io, auto& self) {
+    Captions::fields(io, self.captions);
+    io.fixed(self.proof);
+    io.flags(self.are_posts);
+  }
+};
+
+struct FleetCaptionRequest {
+  static constexpr std::uint8_t kType = CaptionRequest::kType;
+  CaptionRequest request;
+  std::uint64_t challenge = 0;  // drawn at each start
+
+  static void fields(auto& io, auto& self) {
+    CaptionRequest::fields(io, self.request);
+    io.fixed(self.challenge);
   }
 };
 

@@ -64,7 +64,7 @@ struct ReplyEcho {
 struct RelayHeartbeat {
   static constexpr std::uint8_t kType = 40;
   static constexpr std::size_t kMaxAddressBytes = 64;
-  HeartbeatStamp stamp;
+  HeartbeatStamp stamp;  // the low half of its life is the stream's tag
   ReplyEcho echo;
   bool to_second = false;  // of the two encoders
   Duration interval{};     // until the next heartbeat

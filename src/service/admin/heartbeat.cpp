@@ -7,6 +7,7 @@
 #include "core/fleet/envelope.h"
 #include "core/fleet/timing.h"
 #include "core/fleet/upward.h"
+#include "core/wire/stream_tag.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -47,14 +48,15 @@ bool ReplyMemory::take(const wire::HeartbeatReply& reply, const wire::HeartbeatS
   return true;
 }
 
-HeartbeatSender::HeartbeatSender(Instant now, std::uint64_t life, RelayId relay, std::string site,
-                                 const std::string& contact, ServerPort& port, Recorder& recorder)
+HeartbeatSender::HeartbeatSender(Instant now, std::uint64_t life, std::string_view stream, RelayId relay,
+                                 std::string site, const std::string& contact, ServerPort& port,
+                                 Recorder& recorder)
     : port_(port),
       recorder_(recorder),
       began_at_(now),
       due_at_(now),
       heartbeat_{
-          .stamp = {.life = life},
+          .stamp = {.life = life << 32 | wire::stream_tag(stream)},
           .relay = relay,
           .site = std::move(site),
           .address = contact.substr(0, std::min(contact.find('#'), wire::RelayHeartbeat::kMaxAddressBytes))} {
@@ -116,8 +118,13 @@ void HeartbeatSender::watch_uplink(Instant now, const RelayStatus& status) {
   if (span >= 2 * kRollTick) starved_ = {span, now};
 }
 
-HeartbeatCollector::HeartbeatCollector(Instant now, std::uint64_t life, bool has_peer, ServerPort& port)
-    : port_(port), began_at_(now), life_(life), news_{.awake_at = now, .has_peer = has_peer} {}
+HeartbeatCollector::HeartbeatCollector(Instant now, std::uint64_t life, std::string_view stream,
+                                       bool has_peer, ServerPort& port)
+    : port_(port),
+      began_at_(now),
+      life_(life),
+      stream_(wire::stream_tag(stream)),
+      news_{.awake_at = now, .has_peer = has_peer} {}
 
 // A process that is not the one last heard must first give back a reply that is newer than that one's last
 // heartbeat. A recording cannot, however many processes ago it was made.
@@ -147,11 +154,16 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
   const std::optional<ByteView> message = outside_sessions(datagram);
   if (!message) return false;
   note_other_version(now, from, *message);
-  const auto on_relay = [&](const wire::RelayHeartbeat& heartbeat) {
+  const auto on_relay = [&](wire::RelayHeartbeat heartbeat) {
     Sender& sender = relays_[heartbeat.relay];
+    // A relay of another stream is shown as rejected, but never in place of one of this stream elsewhere.
+    const bool is_ours = static_cast<std::uint32_t>(heartbeat.stamp.life) == stream_;
+    if (!is_ours && sender.address && sender.address != heartbeat.address) return;
+    heartbeat.rejected = heartbeat.rejected || !is_ours;
     if (std::max(heartbeat.census.members, heartbeat.census.on_websocket) > heartbeat.census.viewers ||
         !answer(now, from, sender, heartbeat, heartbeat.to_second))
       return;
+    if (is_ours) sender.address = heartbeat.address;
     const std::scoped_lock lock(mutex_);
     news_.relays.insert_or_assign(heartbeat.relay,
                                   Heard<wire::RelayHeartbeat>{heartbeat, now, sender.gauge.queues()});

@@ -53,7 +53,7 @@ class ReplyMemory {
 // A relay's side: tells each encoder how it is, less often the larger the fleet.
 class HeartbeatSender {
  public:
-  HeartbeatSender(Instant now, std::uint64_t life, RelayId relay, std::string site,
+  HeartbeatSender(Instant now, std::uint64_t life, std::string_view stream, RelayId relay, std::string site,
                   const std::string& contact, ServerPort& port, Recorder& recorder);
 
   // False if the datagram is not a reply.
@@ -107,7 +107,8 @@ struct HeartbeatNews {
 // An encoder's side. Its loop feeds it, and the admin thread takes the news.
 class HeartbeatCollector {
  public:
-  HeartbeatCollector(Instant now, std::uint64_t life, bool has_peer, ServerPort& port);
+  HeartbeatCollector(Instant now, std::uint64_t life, std::string_view stream, bool has_peer,
+                     ServerPort& port);
 
   // False if the datagram is not for the heartbeats alone.
   bool on_datagram(Instant now, const Address& from, ByteView datagram);
@@ -122,6 +123,7 @@ class HeartbeatCollector {
     wire::HeartbeatStamp newest;
     std::optional<Instant> heard_at;
     QueueGauge gauge;
+    std::optional<std::string> address;  // of the last relay of this stream that had the number
   };
 
   // Replies to a heartbeat. False for one that is late or played again.
@@ -133,6 +135,7 @@ class HeartbeatCollector {
   ServerPort& port_;
   Instant began_at_;
   std::uint64_t life_;
+  std::uint32_t stream_;
   std::string admin_address_;
   PauseGauge pauses_;
   Instant ready_at_ = kLongAgo;

@@ -23,6 +23,14 @@ constexpr std::size_t kLeastCharge = 50;
 // Longer than a lone encoder takes to restart.
 constexpr Duration kLongestWait = 10s;
 
+CaptionDesk::Answer taken(int status, std::uint64_t last_line) {
+  return {.status = status, .id = fmt::format("{:016x}", last_line)};
+}
+
+CaptionDesk::Answer overtaken() {
+  return {409, "A later line has been shown already, so this one would be out of order. It is left out."};
+}
+
 }  // namespace
 
 CaptionDesk::CaptionDesk(const AccessSettings& access, std::function<void()> wake)
@@ -38,7 +46,20 @@ void CaptionDesk::reload(const AccessSettings& access) {
 
 CaptionDesk::Answer CaptionDesk::answer(Instant now, const HttpRequest& request) {
   const std::scoped_lock lock(mutex_);
-  Answer answer = judge(now, request);
+  return counted(judge(now, request));
+}
+
+CaptionDesk::Answer CaptionDesk::answer_again(Instant now, std::uint64_t awaited) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto post = posts_.find(awaited); post != posts_.end()) {
+    if (post->second.came_back) return taken(202, awaited);
+    if (post->second.is_overtaken) return counted(overtaken());
+    if (now - post->second.at <= kLongestWait) return {.status = 202, .awaited = awaited};
+  }
+  return counted({504, "No encoder has confirmed the post in time. It may still be shown."});
+}
+
+CaptionDesk::Answer CaptionDesk::counted(Answer answer) {
   if (!answer.error.empty()) ++refusals_;
   return answer;
 }
@@ -74,15 +95,14 @@ CaptionDesk::Answer CaptionDesk::judge(Instant now, const HttpRequest& request) 
   std::uint64_t id = key.empty() ? std::uniform_int_distribution<std::uint64_t>()(random_)
                                  : XXH3_64bits(identity.data(), identity.size());
   const std::uint64_t last_id = id + lines->size() - 1;
-  const auto taken = [&](int status) {
-    return Answer{.status = status, .id = fmt::format("{:016x}", last_id)};
-  };
-  std::erase_if(posts_, [&](const auto& each) { return now - each.second.at >= kCaptionLife; });
-  if (const auto known = posts_.find(last_id); known != posts_.end())
-    return taken(known->second.came_back ? 200 : 202);
+  std::erase_if(posts_, [&](const auto& each) { return now - each.second.at >= kPostLife; });
+  if (const auto known = posts_.find(last_id); known != posts_.end()) {
+    if (known->second.came_back) return taken(200, last_id);
+    return known->second.is_overtaken ? overtaken() : taken(202, last_id);
+  }
 
   const auto is_stuck = [&](const auto& each) {
-    return !each.second.came_back && now - each.second.at > kLongestWait;
+    return !each.second.came_back && !each.second.is_overtaken && now - each.second.at > kLongestWait;
   };
   if (std::ranges::any_of(posts_, is_stuck)) return {503, "This relay cannot reach an encoder. Try another."};
   std::size_t charge = 0;
@@ -91,21 +111,31 @@ CaptionDesk::Answer CaptionDesk::judge(Instant now, const HttpRequest& request) 
     return {429, fmt::format("Captions are limited to {} bytes a second, and a line counts as at least {}.",
                              kBytesPerSecond, kLeastCharge)};
   }
-  posts_.emplace(last_id, Post{now});
+  // A repeat may come after later lines, so the relay must not guess which line it follows.
+  if (!key.empty() && (after == 0 || after - id < lines->size())) after = id;
+  Post& post = posts_[last_id] = {.at = now};
   for (const std::string& line : *lines) {
-    untaken_.emplace_back(now, wire::CaptionLine{.id = id, .after = after, .text = line});
+    post.untaken.push_back({.id = id, .after = after, .text = line});
     after = id++;
   }
+  untaken_.push_back(last_id);
   wake_();
-  return taken(202);
+  return key.empty() ? Answer{.status = 202, .awaited = last_id} : taken(202, last_id);
 }
 
-std::vector<wire::CaptionLine> CaptionDesk::take_lines(Instant now) {
+std::vector<wire::CaptionLine> CaptionDesk::take_lines(Instant now, const IsOvertaken& is_overtaken) {
   const std::scoped_lock lock(mutex_);
+  for (auto& [last_line, post] : posts_) {
+    if (is_overtaken && !post.came_back && is_overtaken(last_line, now - post.at)) post.is_overtaken = true;
+  }
   std::vector<wire::CaptionLine> lines;
-  for (auto& [posted_at, line] : std::exchange(untaken_, {})) {
-    line.age = std::max(now - posted_at, Duration{});
-    lines.push_back(std::move(line));
+  for (const std::uint64_t last_line : std::exchange(untaken_, {})) {
+    const auto post = posts_.find(last_line);
+    if (post == posts_.end() || post->second.is_overtaken) continue;
+    for (wire::CaptionLine& line : std::exchange(post->second.untaken, {})) {
+      line.age = std::max(now - post->second.at, Duration{});
+      lines.push_back(std::move(line));
+    }
   }
   return lines;
 }

@@ -16,28 +16,37 @@ namespace holdfast::inline service {
 class CaptionDesk {
  public:
   struct Answer {
-    int status = 0;     // 202 until the post has come back from an encoder, and 200 from then on
+    int status = 0;     // for a key, 202 until the post has come back from an encoder, and 200 from then on
     std::string error;  // a sentence for the captioner, if it is refused
     std::string id;     // of its last line, for the next post's `after`
+    // Not zero if there is no answer yet. A post with no key cannot be repeated, so it gets none until it is
+    // safe.
+    std::uint64_t awaited = 0;
   };
+  using IsOvertaken = std::function<bool(std::uint64_t line, Duration age)>;
 
   // `wake` is called when there are lines to take.
   CaptionDesk(const AccessSettings& access, std::function<void()> wake);
   void reload(const AccessSettings& access);
 
   Answer answer(Instant now, const HttpRequest& request);
-  // The lines that were posted since the last call, with their ids and their ages.
-  std::vector<wire::CaptionLine> take_lines(Instant now);
+  Answer answer_again(Instant now, std::uint64_t awaited);
+  // The lines that were posted since the last call, with their ids and their ages. It gives up on each post
+  // that has not come back and whose last line is overtaken.
+  std::vector<wire::CaptionLine> take_lines(Instant now, const IsOvertaken& is_overtaken = {});
   void on_came_back(std::uint64_t line);
   [[nodiscard]] std::uint64_t refusals() const;
 
  private:
   struct Post {
     Instant at;
+    std::vector<wire::CaptionLine> untaken;
     bool came_back = false;
+    bool is_overtaken = false;
   };
 
   Answer judge(Instant now, const HttpRequest& request);
+  Answer counted(Answer answer);
   [[nodiscard]] std::optional<Answer> check_credential(const HttpRequest& request) const;
 
   mutable std::mutex mutex_;
@@ -47,7 +56,7 @@ class CaptionDesk {
   TokenBucket allowance_;
   std::random_device random_;
   std::map<std::uint64_t, Post> posts_;  // by the id of the last line
-  std::vector<std::pair<Instant, wire::CaptionLine>> untaken_;
+  std::vector<std::uint64_t> untaken_;   // those ids, in the order of posting
   std::uint64_t refusals_ = 0;
 };
 

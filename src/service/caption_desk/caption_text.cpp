@@ -5,7 +5,7 @@
 #include <boost/locale/utf.hpp>
 #include <utility>
 
-#include "core/wire/captions.h"
+#include "service/caption_desk/caption_rows.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -16,19 +16,6 @@ constexpr char32_t kByteOrderMark = 0xfeff;
 
 bool is_control(char32_t letter) {
   return letter < ' ' || (letter >= 0x7f && letter < 0xa0);
-}
-
-void add_wrapped(std::string_view line, std::vector<std::string>& lines) {
-  while (line.find_first_not_of(' ') != std::string_view::npos) {
-    line.remove_prefix(line.find_first_not_of(' '));
-    std::size_t size =
-        line.size() <= wire::kMaxCaptionBytes ? line.size() : line.rfind(' ', wire::kMaxCaptionBytes);
-    if (size == std::string_view::npos) {
-      for (size = wire::kMaxCaptionBytes; Utf8::is_trail(line[size]);) --size;
-    }
-    lines.emplace_back(line.substr(0, line.find_last_not_of(' ', size - 1) + 1));
-    line.remove_prefix(size);
-  }
 }
 
 }  // namespace
@@ -45,7 +32,7 @@ tl::expected<std::vector<std::string>, std::string> split_captions(std::string_v
     if (!boost::locale::utf::is_valid_codepoint(letter))
       return tl::unexpected(fmt::format("The text is not UTF-8, at byte {}.", place));
     if (letter == '\r' || letter == '\n') {
-      add_wrapped(std::exchange(line, {}), lines);
+      add_rows(std::exchange(line, {}), lines);
     } else if (letter == '\t') {
       line += ' ';
     } else if (is_control(letter)) {
@@ -55,7 +42,7 @@ tl::expected<std::vector<std::string>, std::string> split_captions(std::string_v
       line.append(start, next);
     }
   }
-  add_wrapped(line, lines);
+  add_rows(line, lines);
   return lines;
 }
 

@@ -65,7 +65,8 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
             [this] { encoder_.set_peer(peer_.addresses().front()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
-      heartbeats_(monotonic_now(), draw_seed(), settings.encoders.size() > 1, fleet_),
+      heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1, fleet_),
+      captions_(draw_seed(), settings.server.stream, fleet_),
       admin_(settings.server, encoder_admin(settings.server, admin_hooks(settings))) {
   peer_.follow(fleet_.local_address());
   if (const auto admin = parse_host_port(settings.server.admin_listen))
@@ -108,7 +109,11 @@ void EncoderServer::run() {
     const Instant now = clock.from_machine(machine_now);
     const Instant next_wake = heartbeats_.on_wake(machine_now);
     const Instant due = encoder_.poll(now);
-    if (now >= captions_.deadline()) captions_.announce(now, encoder_.children());
+    if (now >= captions_.deadline()) {
+      std::vector<Address> receivers = encoder_.children();
+      std::ranges::copy(peer_.addresses(), std::back_inserter(receivers));
+      captions_.announce(now, receivers);
+    }
     fleet_.flush();
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;

@@ -49,7 +49,7 @@ class EncoderServer {
   AddressBook peer_;  // the other encoder, if any
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
-  EncoderCaptions captions_{draw_seed(), fleet_};
+  EncoderCaptions captions_;
   Snapshot<Published> published_;
   AdminListener admin_;
 };

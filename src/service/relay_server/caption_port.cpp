@@ -4,25 +4,28 @@
 
 namespace holdfast::inline service {
 
-CaptionPort::CaptionPort(const ServerClock& clock, CaptionDesk& desk, const AddressBook& encoders,
-                         std::optional<Relay>& relay, RelayHost& host)
+CaptionPort::CaptionPort(const ServerClock& clock, std::string_view stream, CaptionDesk& desk,
+                         const AddressBook& encoders, std::optional<Relay>& relay, RelayHost& host)
     : clock_(clock),
       desk_(desk),
       encoders_(encoders),
       relay_(relay),
       host_(host),
-      captions_(draw_seed(), *this) {}
+      captions_(draw_seed(), stream, *this) {}
 
 Instant CaptionPort::poll(Instant machine_now) {
   const Instant now = clock_.from_machine(machine_now);
-  for (wire::CaptionLine& line : desk_.take_lines(machine_now)) {
+  for (const wire::CaptionLine& line : captions_.log().take_news(now)) desk_.on_came_back(line.id);
+  const auto is_overtaken = [&](std::uint64_t line, Duration age) {
+    return captions_.log().is_overtaken(now, line, age);
+  };
+  for (wire::CaptionLine& line : desk_.take_lines(machine_now, std::ref(is_overtaken))) {
     const auto [epoch, source_now] = relay_->source_time(now);
     line.epoch = wire::epoch_tag(epoch);
     line.posted = source_now - line.age;
     // It may have been posted at another relay first.
     captions_.log().has(line.id) ? desk_.on_came_back(line.id) : captions_.post(now, line);
   }
-  for (const wire::CaptionLine& line : captions_.log().take_news(now)) desk_.on_came_back(line.id);
   return captions_.poll(now);
 }
 

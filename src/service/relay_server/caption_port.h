@@ -13,8 +13,8 @@ namespace holdfast::inline service {
 class CaptionPort final : private RelayCaptions::Host {
  public:
   // `relay` and `host` are first used once the loop runs.
-  CaptionPort(const ServerClock& clock, CaptionDesk& desk, const AddressBook& encoders,
-              std::optional<Relay>& relay, RelayHost& host);
+  CaptionPort(const ServerClock& clock, std::string_view stream, CaptionDesk& desk,
+              const AddressBook& encoders, std::optional<Relay>& relay, RelayHost& host);
 
   [[nodiscard]] RelayCaptions& captions() { return captions_; }
   // Returns when to call it again, on the server's clock.

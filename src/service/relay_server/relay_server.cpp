@@ -81,7 +81,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                    !caption_port_.captions().on_server_message(now, from, message))
                  relay_->on_server_message(now, from, message);
              }),
-      caption_port_(basics_.clock(), router_.desk(), encoders_, relay_, *this),
+      caption_port_(basics_.clock(), settings.server.stream, router_.desk(), encoders_, relay_, *this),
       ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), router_, relay_,
              caption_port_.captions()),
       advertised_(advertised_place(settings, viewer_port())),
@@ -106,8 +106,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                              .egress_mbps = egress_mbps_,
                              .fleet_secret = settings.server.fleet_secret},
                  static_cast<RelayHost&>(*this), basics_.recorder());
-  heartbeats_.emplace(monotonic_now(), draw_seed(), id_, settings.site, contact(), fleet_,
-                      basics_.recorder());
+  heartbeats_.emplace(monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(),
+                      fleet_, basics_.recorder());
   relay_->set_cpu_budget({.seats = gauge_.seats()});
   publish(relay_->status(now));
   encoders_.follow(fleet_.local_address());

@@ -90,7 +90,16 @@ HttpResponse RequestRouter::post_captions(const HttpRequest& request) {
   if (request.method != "POST") {
     return {.status = 405, .body = "captions are sent with POST\n", .headers = {{"Allow", "POST"}}};
   }
-  const auto [status, error, id] = desk_.answer(monotonic_now(), request);
+  return caption_response(desk_.answer(monotonic_now(), request));
+}
+
+HttpResponse RequestRouter::caption_response(const CaptionDesk::Answer& answer) {
+  if (answer.awaited != 0) {
+    return {.later = [this, awaited = answer.awaited] {
+      return caption_response(desk_.answer_again(monotonic_now(), awaited));
+    }};
+  }
+  const auto& [status, error, id, awaited] = answer;
   if (error.empty()) return json_response(status, {{"id", id}, {"contacts", contacts_.get()}});
   HttpResponse response = json_response(status, {{"error", error}});
   if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";

@@ -39,6 +39,7 @@ class RequestRouter {
  private:
   [[nodiscard]] HttpResponse join(const HttpRequest& request) const;
   [[nodiscard]] HttpResponse post_captions(const HttpRequest& request);
+  [[nodiscard]] HttpResponse caption_response(const CaptionDesk::Answer& answer);
   [[nodiscard]] bool trusts_origin(std::string_view origin) const;
 
   std::string stream_;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <memory>
 #include <random>
 
@@ -24,7 +25,9 @@ class Fleet {
     for (std::uint16_t node = 0; node < kServers; ++node) start(node);
   }
 
-  void start(std::uint16_t node) { servers_[node] = std::make_unique<Server>(*this, node); }
+  void start(std::uint16_t node, std::string_view stream = "lecture") {
+    servers_[node] = std::make_unique<Server>(*this, node, stream);
+  }
   void kill(std::uint16_t node) { servers_.erase(node); }
   void seat(std::uint16_t viewer, std::uint16_t relay) { viewers_[viewer].relay = relay; }
   void post(std::uint16_t relay, std::uint64_t id, const std::string& text, std::uint64_t after = 0) {
@@ -38,18 +41,28 @@ class Fleet {
       while (!flights_.empty() && flights_.begin()->first <= now_)
         land(flights_.extract(flights_.begin()).mapped());
       for (const auto& [node, server] : servers_) {
-        if (node < 2) server->encoder.announce(now_, server->children());
+        if (node < 2) server->encoder.announce(now_, std::array{at(2), at(3), at(node ^ 1U)});
         if (node >= 2) server->relay.poll(now_);
       }
     }
   }
 
+  // Sends again what servers have sent each other so far.
+  void replay() {
+    for (const Flight& flight : recorded_) flights_.emplace(now_ += 1ms, flight);
+  }
+
+  std::function<bool(std::uint16_t from, std::uint16_t to)> is_cut = [](auto, auto) { return false; };
   std::size_t datagrams = 0;
   std::size_t most_upward = 0;  // from one relay to one server, in any second
 
  private:
   struct Server final : RelayCaptions::Host {
-    Server(Fleet& own_fleet, std::uint16_t own_node) : fleet(own_fleet), node(own_node) {}
+    Server(Fleet& own_fleet, std::uint16_t own_node, std::string_view stream)
+        : fleet(own_fleet),
+          node(own_node),
+          encoder(fleet.random_(), stream, *this),
+          relay(fleet.random_(), stream, *this) {}
 
     void send_to_server(const Address& to, ByteView head, ByteView body) override {
       Bytes datagram(head.begin(), head.end());
@@ -83,8 +96,8 @@ class Fleet {
 
     Fleet& fleet;
     std::uint16_t node;
-    EncoderCaptions encoder{fleet.random_(), *this};
-    RelayCaptions relay{fleet.random_(), *this};
+    EncoderCaptions encoder;
+    RelayCaptions relay;
     std::map<std::uint16_t, std::vector<Instant>> upward;
   };
   struct Student {
@@ -102,6 +115,8 @@ class Fleet {
   void send(std::uint16_t from, std::uint16_t to, ByteView bytes) {
     ++datagrams;
     EXPECT_LE(bytes.size(), kMaxMessageBytes);
+    if (is_cut(from, to)) return;
+    if (from < kViewer && to < kViewer) recorded_.push_back({from, to, {bytes.begin(), bytes.end()}});
     for (const double chance : {1 - loss_, 0.05}) {
       if (std::bernoulli_distribution(chance)(random_))
         flights_.emplace(now_ + 1ms * (random_() % 150), Flight{from, to, {bytes.begin(), bytes.end()}});
@@ -131,6 +146,7 @@ class Fleet {
   std::map<std::uint16_t, std::unique_ptr<Server>> servers_;
   std::map<std::uint16_t, Student> viewers_;
   std::multimap<Instant, Flight> flights_;
+  std::vector<Flight> recorded_;
 };
 
 std::string text_of(std::uint64_t id) {
@@ -229,6 +245,124 @@ TEST(Captions, ALineWaitsForTheOneBeforeItButNotForEver) {
   EXPECT_EQ(fleet.shown(kViewer), (std::vector<std::string>{"one", "two", "three"}));
 }
 
+using Lines = std::vector<std::string>;
+
+TEST(Captions, LinesThatNameEachOtherAreShownAtOnceAndHoldUpNoOthers) {
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 4);
+  fleet.post(2, 2, "two", 1);
+  fleet.run(1s);
+  fleet.post(2, 1, "one", 2);
+  fleet.post(2, 3, "three", 2);
+  fleet.run(2s);
+  EXPECT_EQ(fleet.shown(kViewer), (Lines{"one", "two", "three"}));
+}
+
+TEST(Captions, APostThatIsRepeatedAfterItHasExpiredGetsThrough) {
+  Fleet fleet(1, 0);
+  for (const std::uint16_t encoder : {0, 1}) fleet.kill(encoder);
+  fleet.seat(kViewer, 4);
+  fleet.post(2, 1, "hello");
+  fleet.run(62s);
+  fleet.start(0);
+  fleet.post(2, 1, "hello");
+  fleet.run(2s);
+  EXPECT_EQ(fleet.shown(kViewer), Lines{"hello"});
+}
+
+TEST(Captions, ARepeatAtARestartedRelayComesBackHoweverOldAndIsShownOnce) {
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 4);
+  fleet.post(2, 1, "hello");
+  fleet.run(kCaptionLife + 2s);
+  fleet.start(2);
+  fleet.post(2, 1, "hello");
+  fleet.run(3s);
+  EXPECT_TRUE(fleet.came_back(2, 1));
+  EXPECT_EQ(fleet.shown(kViewer), Lines{"hello"});
+}
+
+TEST(Captions, ARelayThatWasCutOffAddsNoLinesBeforeOneThatWasShown) {
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 4);
+  fleet.is_cut = [](auto from, auto /*to*/) { return from == 5; };
+  fleet.post(5, 1, "one");
+  fleet.post(5, 2, "two", 1);
+  fleet.run(1s);
+  fleet.post(2, 3, "three", 2);
+  fleet.run(8s);
+  fleet.is_cut = [](auto, auto) { return false; };
+  fleet.run(2s);
+  fleet.post(5, 4, "four", 3);
+  fleet.run(2s);
+  EXPECT_EQ(fleet.shown(kViewer), (Lines{"three", "four"}));
+  EXPECT_FALSE(fleet.came_back(5, 2));
+}
+
+TEST(Captions, AViewerWaitsForAMissingLineFromWhenItGetsTheNext) {
+  CaptionReader reader;
+  const Instant now{1000s};
+  EXPECT_TRUE(reader.on_captions(now, {.log = 1, .end = 1, .lines = {{.id = 2, .after = 1, .age = 8s}}})
+                  .lines.empty());
+  const auto lines =
+      reader.on_captions(now + 1s, {.log = 2, .end = 1, .lines = {{.id = 1, .age = 10s}}}).lines;
+  ASSERT_EQ(lines.size(), 2U);
+  EXPECT_EQ(lines[0].id, 1U);
+}
+
+// One side is encoder 0 with relays 2 and 4, and the other has the odd numbers.
+bool crosses_split(std::uint16_t from, std::uint16_t to) {
+  return from < kViewer && to < kViewer && from % 2 != to % 2;
+}
+
+TEST(Captions, LinesCrossASplitIfTheEncodersHearEachOther) {
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 5);
+  fleet.is_cut = [](auto from, auto to) { return crosses_split(from, to) && from + to != 1; };
+  fleet.post(4, 1, "hello");
+  fleet.run(3s);
+  EXPECT_EQ(fleet.shown(kViewer), Lines{"hello"});
+}
+
+TEST(Captions, AViewerOrASideThatWasCutOffForMinutesGetsEveryLine) {
+  Fleet fleet(1, 0.1);
+  fleet.seat(kViewer, 4);
+  fleet.seat(kViewer + 1, 5);
+  fleet.is_cut = [](auto from, auto to) { return crosses_split(from, to) || to == kViewer; };
+  Lines posted;
+  for (std::uint64_t id = 1; id < 100; ++id) {
+    if (id == 90) fleet.is_cut = [](auto, auto) { return false; };
+    fleet.post(4, id, posted.emplace_back(text_of(id)), id - 1);
+    fleet.run(3s);
+  }
+  EXPECT_EQ(fleet.shown(kViewer), posted);
+  EXPECT_EQ(fleet.shown(kViewer + 1), posted);
+}
+
+TEST(Captions, ServersThatHaveRestartedPassOnNoRecordedLine) {
+  Fleet fleet(1, 0);
+  fleet.post(4, 1, "last week's line");
+  fleet.run(3s);
+  for (std::uint16_t node = 0; node < kServers; ++node) fleet.start(node);
+  fleet.seat(kViewer, 4);
+  fleet.replay();
+  fleet.post(4, 2, "today's line");
+  fleet.run(5s);
+  EXPECT_EQ(fleet.shown(kViewer), Lines{"today's line"});
+}
+
+TEST(Captions, NoLinePassesBetweenServersOfTwoStreams) {
+  Fleet fleet(1, 0);
+  fleet.start(5, "chemistry");
+  fleet.seat(kViewer, 4);
+  fleet.seat(kViewer + 1, 5);
+  fleet.post(5, 1, "acids");
+  fleet.post(4, 2, "forces");
+  fleet.run(5s);
+  EXPECT_EQ(fleet.shown(kViewer), Lines{"forces"});
+  EXPECT_TRUE(fleet.shown(kViewer + 1).empty());
+}
+
 TEST(Captions, AViewerGetsTenAnswersASecondAndItsFloodIsLeftToTheCore) {
   struct Host final : RelayCaptions::Host {
     void send_to_server(const Address& /*to*/, ByteView /*head*/, ByteView /*body*/) override {}
@@ -239,7 +373,7 @@ TEST(Captions, AViewerGetsTenAnswersASecondAndItsFloodIsLeftToTheCore) {
     std::vector<ConnectionId> seats() override { return {}; }
     int answers = 0;
   } host;
-  RelayCaptions relay(7, host);
+  RelayCaptions relay(7, "lecture", host);
   const Instant now{1000s};
   relay.log().add(now, {.id = 1, .text = "hello"});
   const wire::Writer request = wire::write(wire::CaptionRequest{.log = 7});

@@ -138,6 +138,16 @@ TEST_F(DiagnosisTest, NamesTheVersionOfARelayThatSpeaksAnotherProtocol) {
                                           HasSubstr("protocol 1"), testing::Not(HasSubstr("secret")))));
 }
 
+TEST_F(DiagnosisTest, ARelayOfAnotherStreamIsRejectedButTakesNoOtherRelaysRow) {
+  relays.emplace_back().status = {.attached = false};
+  start_relay(4, 1, "chemistry");
+  pass(20s);
+  EXPECT_THAT(ever_blamed, testing::IsEmpty());
+  start_relay(2, {}, "chemistry");
+  pass(5s);
+  EXPECT_EQ(state_of(2), "rejected");
+}
+
 TEST_F(DiagnosisTest, TotalsSurviveARelaysRestart) {
   relays[0].status.own.freezes = 9;
   pass(2s);

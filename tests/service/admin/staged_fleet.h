@@ -47,20 +47,23 @@ class DiagnosisTest : public testing::Test {
     pass(20s);
   }
 
-  void start_relay(std::uint32_t place, std::optional<std::uint32_t> id = {}) {
+  void start_relay(std::uint32_t place, std::optional<std::uint32_t> id = {},
+                   std::string_view stream = "lecture") {
     relays[place].runs = true;
     relays[place].sender = std::make_unique<HeartbeatSender>(
-        now, ++lives, RelayId{id.value_or(place)}, place < 2 ? "north" : "south",
+        now, ++lives, stream, RelayId{id.value_or(place)}, place < 2 ? "north" : "south",
         "host" + std::to_string(place) + "#pins", port_of(static_cast<std::uint16_t>(place)), recorder);
   }
 
   void start_encoder() {
-    keeper = std::make_unique<HeartbeatCollector>(now, ++lives, has_peer, port_of(kEncoder));
+    keeper = std::make_unique<HeartbeatCollector>(now, ++lives, "lecture", has_peer, port_of(kEncoder));
     watch = std::make_unique<FleetWatch>(now, listed);
     status.frames = 0;
   }
 
-  void start_peer() { peer = std::make_unique<HeartbeatCollector>(now, ++lives, true, port_of(kPeer)); }
+  void start_peer() {
+    peer = std::make_unique<HeartbeatCollector>(now, ++lives, "lecture", true, port_of(kPeer));
+  }
 
   // Notes in `ever_blamed` what any sample blamed.
   void pass(Duration span) {

@@ -40,6 +40,28 @@ TEST(CaptionText, ALongLineIsBrokenAtASpaceOrBetweenCharacters) {
               ElementsAre(times(59, "語").insert(0, 1, 'a'), "語"));
 }
 
+TEST(CaptionText, ALetterKeepsItsMarksAndItsStackedConsonant) {
+  for (const std::string letter : {"ที่", "เรื่", "ស្រុ", "👩🏽‍🔬", "क्षि"}) {
+    for (std::size_t shift = 0; shift < letter.size(); ++shift) {
+      const std::vector<std::string> rows = *split_captions(std::string(shift, 'a') + times(25, letter));
+      ASSERT_GT(rows.size(), 1U);
+      for (const std::string& row : rows) EXPECT_TRUE(row.ends_with(letter)) << row;
+    }
+  }
+}
+
+TEST(CaptionText, EachRowReadsInTheDirectionOfItsLine) {
+  const std::string right_to_left = "\xe2\x80\x8f";
+  const std::string left_to_right = "\xe2\x80\x8e";
+  const std::string hebrew = times(19, "שלום ") + "שלום";
+  EXPECT_THAT(*split_captions(hebrew + " TCP or UDP"), ElementsAre(hebrew, right_to_left + "TCP or UDP"));
+  const std::string english = times(35, "word ") + "word";
+  EXPECT_THAT(*split_captions(english + " שלום it is"), ElementsAre(english, left_to_right + "שלום it is"));
+  EXPECT_THAT(*split_captions("TCP أبطأ من UDP"), ElementsAre(right_to_left + "TCP أبطأ من UDP"));
+  for (const std::string text : {"Say שלום", "THE WORD IS שלום", "שלום TCP or UDP", "1 + 2"})
+    EXPECT_THAT(*split_captions(text), ElementsAre(text));
+}
+
 TEST(CaptionText, OtherBytesAreRefusedWithTheirCause) {
   for (const char* text : {"caf\xe9", "caf\xc0\xaf", "caf\xed\xa0\x80", "caf\xf0\x9f\x91"})
     EXPECT_THAT(split_captions(text).error(), HasSubstr("not UTF-8, at byte 4"));
@@ -96,13 +118,42 @@ TEST(CaptionDesk, ARepeatedKeyIsOneLineAtAnyRelayAndSaysWhenItHasComeBack) {
 
 TEST(CaptionDesk, APostMayNameTheOneBeforeIt) {
   CaptionDesk desk({}, [] {});
-  const std::string id = desk.answer(kStart, post("a\nb")).id;
+  const std::string id = desk.answer(kStart, post("a\nb", "idempotency-key", "1")).id;
   EXPECT_EQ(desk.answer(kStart, {.target = "/captions?after=x" + id, .body = "c"}).status, 400);
   EXPECT_EQ(desk.answer(kStart, {.target = "/captions?after=" + id, .body = "c"}).status, 202);
   const std::vector<wire::CaptionLine> lines = desk.take_lines(kStart);
   ASSERT_EQ(lines.size(), 3U);
   EXPECT_EQ(lines[1].after, lines[0].id);
   EXPECT_EQ(lines[2].after, lines[1].id);
+}
+
+TEST(CaptionDesk, APostThatMayBeARepeatFollowsNoLineThatItDoesNotName) {
+  CaptionDesk desk({}, [] {});
+  desk.answer(kStart, post("a", "idempotency-key", "1"));
+  const wire::CaptionLine line = desk.take_lines(kStart).at(0);
+  EXPECT_EQ(line.after, line.id);
+}
+
+TEST(CaptionDesk, APostWithNoKeyIsAnsweredOnlyOnceItIsSafe) {
+  CaptionDesk desk({}, [] {});
+  const std::uint64_t safe = desk.answer(kStart, post("a")).awaited;
+  const std::uint64_t lost = desk.answer(kStart, post("b")).awaited;
+  ASSERT_NE(safe, 0U);
+  EXPECT_EQ(desk.answer_again(kStart + 9s, safe).awaited, safe);
+  desk.on_came_back(desk.take_lines(kStart).at(0).id);
+  const CaptionDesk::Answer answer = desk.answer_again(kStart + 9s, safe);
+  EXPECT_EQ(answer.status, 202);
+  EXPECT_EQ(answer.awaited, 0U);
+  EXPECT_EQ(desk.answer_again(kStart + 11s, lost).status, 504);
+}
+
+TEST(CaptionDesk, APostThatIsOvertakenIsRefusedWholeAndHoldsUpNoOther) {
+  CaptionDesk desk({}, [] {});
+  const HttpRequest request = post("a\nb", "idempotency-key", "1");
+  const std::uint64_t last = std::stoull(desk.answer(kStart, request).id, nullptr, 16);
+  EXPECT_TRUE(desk.take_lines(kStart, [&](std::uint64_t line, Duration) { return line == last; }).empty());
+  EXPECT_EQ(desk.answer(kStart, request).status, 409);
+  EXPECT_EQ(desk.answer(kStart + 11s, post("c")).status, 202);
 }
 
 TEST(CaptionDesk, ARelayWhoseLinesDoNotComeBackSaysSo) {

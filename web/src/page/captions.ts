@@ -4,12 +4,14 @@ import { element } from "./dom";
 
 const sizes = ["medium", "large", "largest", "small"] as const;
 const storageKey = "holdfast-captions";
-// A late joiner is shown only the end of what was said before its page was opened.
+// A late joiner is shown only the end of what was said before it had a seat.
 const backlogLines = 3;
+const backlogMs = 60_000;
 const longestWaitMs = 2000;
 const readingMsPerCharacter = 50;
 const leastReadingMs = 1500;
-const mostReadingMs = 15_000;
+// With more than this left to read, each line gets less time.
+const hurryAboveMs = 15_000;
 // The newest lines stay on for a while after they have been read.
 const lingeringLines = 2;
 const lingerMs = 6000;
@@ -17,6 +19,13 @@ const lingerMs = 6000;
 interface Choice {
   on: boolean;
   size: (typeof sizes)[number];
+}
+
+interface Row {
+  line: HTMLElement;
+  readingMs: number;
+  /** Only while it is in sight. */
+  readAt?: number;
 }
 
 function recallChoice(): Choice {
@@ -38,7 +47,8 @@ export class Captions {
   /** A Worker that is started again gets the last lines again. */
   private readonly known = new Set<string>();
   private readonly waiting: Caption[] = [];
-  private readonly shown: { row: HTMLElement; readAt: number }[] = [];
+  private readonly rows: Row[] = [];
+  private seated?: { at: number; date: number };
   private timer: number | undefined;
 
   constructor() {
@@ -46,15 +56,24 @@ export class Captions {
     this.resize.onclick = () =>
       this.choose({ size: sizes[(sizes.indexOf(this.choice.size) + 1) % sizes.length] ?? sizes[0] });
     this.reflect();
+    // Rows come into sight, or go out of it, when the player changes its size.
+    new ResizeObserver(() => setTimeout(this.advance.bind(this))).observe(this.log);
+  }
+
+  onSeated(): void {
+    this.seated ??= { at: performance.now(), date: Date.now() };
   }
 
   /** `lagMs` is how much later than the core intends the sound is heard. */
   add(captions: Caption[], lagMs: number): void {
-    const firstShown = this.known.size === 0 ? captions.length - backlogLines : 0;
+    this.onSeated();
+    const { at = 0, date = 0 } = this.seated ?? {};
+    // The first clock may stop while the device sleeps.
+    const seatedMs = Math.max(performance.now() - at, Date.now() - date);
     captions.forEach((caption, index) => {
       const showAt = Math.min(caption.showAt + lagMs, performance.now() + longestWaitMs);
-      if (!this.known.has(caption.id) && (index >= firstShown || caption.ageMs < performance.now()))
-        this.waiting.push({ ...caption, showAt });
+      const oldestMs = seatedMs + (index >= captions.length - backlogLines ? backlogMs : 0);
+      if (!this.known.has(caption.id) && caption.ageMs < oldestMs) this.waiting.push({ ...caption, showAt });
       this.known.add(caption.id);
     });
     this.advance();
@@ -63,27 +82,60 @@ export class Captions {
   private advance(): void {
     const now = performance.now();
     for (let next = this.waiting[0]; next && next.showAt <= now; next = this.waiting[0]) {
-      this.show(next.text, now);
+      const line = Object.assign(document.createElement("p"), { dir: "auto", textContent: next.text });
+      this.rows.push({ line, readingMs: next.text.length * readingMsPerCharacter });
+      this.log.append(line);
       this.waiting.shift();
     }
-    while (this.oldestLeavesAt() <= now) this.shown.shift()?.row.remove();
+    this.timeRows(now);
+    while (this.oldestLeavesAt() <= now) {
+      this.passOldest();
+      this.timeRows(now);
+    }
     this.reflect();
     clearTimeout(this.timer);
     const nextAt = Math.min(this.waiting[0]?.showAt ?? Infinity, this.oldestLeavesAt());
     if (nextAt < Infinity) this.timer = setTimeout(this.advance.bind(this), Math.ceil(nextAt - now));
   }
 
-  private show(text: string, now: number): void {
-    const row = Object.assign(document.createElement("p"), { dir: "auto", textContent: text });
-    const readAt = Math.max(this.shown.at(-1)?.readAt ?? 0, now) + text.length * readingMsPerCharacter;
-    this.shown.push({ row, readAt: Math.min(Math.max(readAt, now + leastReadingMs), now + mostReadingMs) });
-    this.log.append(row);
+  /** A row's time starts once it is wholly in sight, or is at the top. */
+  private timeRows(now: number): void {
+    const unreadMs = this.rows.reduce((sum, { readingMs }) => sum + readingMs, 0);
+    const share = Math.min(1, Math.sqrt(hurryAboveMs / unreadMs));
+    let readFrom = now;
+    this.rows.forEach((row, index) => {
+      if (index > 0 && this.hiddenPx(row) > 1) {
+        delete row.readAt;
+        return;
+      }
+      row.readAt ??= Math.max(readFrom + share * row.readingMs, now + leastReadingMs);
+      readFrom = Math.max(readFrom, row.readAt);
+    });
+  }
+
+  private hiddenPx({ line }: Row): number {
+    return line.getBoundingClientRect().bottom - this.log.getBoundingClientRect().bottom;
   }
 
   /** Lines that do not fit come into sight as those above them leave. */
   private oldestLeavesAt(): number {
-    const isCrowded = this.shown.length > lingeringLines || this.log.scrollHeight > this.log.clientHeight + 1;
-    return (this.shown[0]?.readAt ?? Infinity) + (isCrowded ? 0 : lingerMs);
+    const isCrowded = this.rows.length > lingeringLines || this.log.scrollHeight > this.log.clientHeight + 1;
+    return (this.rows[0]?.readAt ?? Infinity) + (isCrowded ? 0 : lingerMs);
+  }
+
+  /** One that is taller than the box is scrolled to its end first. */
+  private passOldest(): void {
+    const [oldest] = this.rows;
+    if (!oldest) return;
+    const { scrollTop, clientHeight } = this.log;
+    this.log.scrollTop += Math.min(this.hiddenPx(oldest), 0.75 * clientHeight);
+    if (this.log.scrollTop > scrollTop + 1) {
+      delete oldest.readAt;
+    } else {
+      oldest.line.remove();
+      this.rows.shift();
+      this.log.scrollTop = 0;
+    }
   }
 
   private choose(change: Partial<Choice>): void {
@@ -106,9 +158,12 @@ export class Captions {
     this.resize.setAttribute("aria-label", `Caption size: ${size}`);
     this.log.dataset.size = size;
 
-    this.track.mode = on && this.shown.length > 0 ? "showing" : "hidden";
+    this.track.mode = on && this.rows.length > 0 ? "showing" : "hidden";
     for (const cue of Array.from(this.track.cues ?? [])) this.track.removeCue(cue);
-    const text = this.shown.map(({ row }) => row.textContent).join("\n");
+    const text = this.rows
+      .filter(({ readAt }) => readAt !== undefined)
+      .map(({ line }) => line.textContent)
+      .join("\n");
     // A cue's text is markup.
     const cueText = text.replace(/&/g, "&amp;").replace(/</g, "&lt;");
     if (cueText) this.track.addCue(new VTTCue(0, Number.MAX_SAFE_INTEGER, cueText));

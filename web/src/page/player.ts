@@ -125,6 +125,7 @@ export class Player {
 
   private onStatus(status: ViewerStatus, decoder: DecoderName): void {
     this.witness.onStatus(status);
+    if (status.seated) this.captions.onSeated();
     if (status.seated && JSON.stringify(status.seat) !== JSON.stringify(recall().seat))
       remember({ seat: status.seat });
     if (status.seated && recall().reloadedToUpdate) remember({ reloadedToUpdate: false });

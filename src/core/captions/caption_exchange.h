@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/base/token_bucket.h"
+#include "core/captions/caption_log.h"
+#include "core/fleet/server_port.h"
+
+namespace holdfast::inline core {
+
+// A server's log, and how it passes between servers. It reads no log whose owner has not answered its
+// challenge, which neither a recording nor a server of another stream can do.
+class CaptionExchange {
+ public:
+  // `seed` must differ at each start.
+  CaptionExchange(std::uint64_t seed, std::string_view stream, ServerPort& port);
+
+  // Returns how far it has then read.
+  wire::FleetCaptionRequest take(Instant now, const wire::FleetCaptions& message);
+  // The same for a log that is announced. Returns a request if it lacks lines, and has not asked too often.
+  std::optional<wire::FleetCaptionRequest> follow(Instant now, const wire::FleetCaptions& message);
+  void answer(Instant now, const Address& to, const wire::FleetCaptionRequest& message);
+  [[nodiscard]] std::uint64_t proof_for(std::uint64_t challenge) const { return challenge ^ stream_; }
+
+  [[nodiscard]] CaptionLog& log() { return log_; }
+  [[nodiscard]] const CaptionLog& log() const { return log_; }
+
+ private:
+  ServerPort& port_;
+  CaptionLog log_;
+  std::uint32_t stream_;
+  std::uint64_t challenge_;
+  TokenBucket requests_{4, 2};
+};
+
+}  // namespace holdfast::inline core
