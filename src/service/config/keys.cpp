@@ -61,6 +61,7 @@ void check_form(Form form, std::string_view text) {
       break;
     case Form::kAny:
     case Form::kPath:
+    case Form::kInput:
       break;
   }
 }
@@ -105,8 +106,9 @@ std::vector<Key> bind_keys(Settings& settings) {
       {"encoder", "listen", &encoder.listen, kListen, "HOST:PORT for relays, on UDP"},
       {"encoder", "admin_listen", &encoder.server.admin_listen, kListen,
        "HOST:PORT for the fleet page and metrics"},
-      {"encoder", "input", &encoder.input, kAny, "What FFmpeg opens; without it the stream is synthetic"},
-      {"encoder", "audio_input", &encoder.audio_input, kAny, "Where sound comes from, if not from the input"},
+      {"encoder", "input", &encoder.input, kInput, "What FFmpeg opens; without it the stream is synthetic"},
+      {"encoder", "audio_input", &encoder.audio_input, kInput,
+       "Where sound comes from, if not from the input"},
       {"encoder", "input_passphrase", &encoder.input_passphrase},
       {"encoder", "max_mbps", &encoder.max_mbps, kAny, "The stream's highest rate", 0.1, 1000},
       {"encoder", "playout_ms", &encoder.playout_ms, kAny,

@@ -23,6 +23,7 @@ enum class Form : std::uint8_t {
   kLabel,
   kSecret,
   kPath,
+  kInput,  // a path, a URL or a device
   kListen,
   kPeer,
   kAdvertised,

@@ -198,7 +198,15 @@ class ConfigFile {
   [[nodiscard]] std::string text_of(const Key& key, const toml::node& value) const {
     if (!value.is_string()) throw std::invalid_argument("must be text in quotes");
     const std::string& text = value.as_string()->get();
-    return key.form == Form::kPath && !text.empty() ? (path_.parent_path() / text).string() : text;
+    const bool is_path = key.form == Form::kPath || (key.form == Form::kInput && names_a_file(text));
+    return is_path && !text.empty() ? (path_.parent_path() / text).string() : text;
+  }
+
+  // Every URL, device and display has a colon, and so may a file's name.
+  [[nodiscard]] bool names_a_file(const std::string& input) const {
+    std::error_code ignored;
+    if (input.find(':') == std::string::npos) return input != "-" && input != "demo";
+    return std::filesystem::exists(path_.parent_path() / input, ignored);
   }
 
   std::filesystem::path path_;

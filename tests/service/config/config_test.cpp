@@ -75,8 +75,8 @@ TEST_F(ConfigTest, EachOfTwoEncodersKnowsItsPlaceAndTheRelays) {
   EXPECT_EQ(load(std::string(kTwoEncoders)).relay.encoders.size(), 2);
   const std::vector<EncoderSettings> both = load_listed_encoders(sources);
   ASSERT_EQ(both.size(), 2);
-  EXPECT_EQ(both[0].input, "both");
-  EXPECT_EQ(both[1].input, "own");
+  EXPECT_EQ(both[0].input, folder / "both");
+  EXPECT_EQ(both[1].input, folder / "own");
   EXPECT_EQ(both[1].encoders.at(both[1].index()), "127.0.0.2:7400");
   EXPECT_EQ(both[1].relays.at(0).site, "north");
   EXPECT_NO_THROW(require_fit(both[1]));
@@ -205,7 +205,7 @@ TEST_F(ConfigTest, RefusesDeepNestingOfEveryKind) {
     EXPECT_THAT(refusal("a = " + repeated(opening, 20'000)), HasSubstr("nested"));
   }
   const std::string dots(100, '.');
-  EXPECT_EQ(load("encoder.input = '" + dots + "' # " + dots).encoder.input, dots);
+  EXPECT_EQ(load("encoder.input = '" + dots + "' # " + dots).encoder.input, folder / dots);
 }
 
 void expect_sample_links(const std::filesystem::path& samples, const AccessSettings& access) {
