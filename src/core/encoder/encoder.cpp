@@ -119,8 +119,7 @@ class Encoder::Core {
     replica_.poll(now);
     if (const std::optional<RecordingPlace> place = standby_->take_leaders_place())
       source_.keep_step(now, *place);
-    const bool may_lead = !producer_ && !inputs_.must_give_way();
-    const std::optional<Inheritance> inheritance = standby_->poll(now, inputs_.own(), may_lead);
+    const std::optional<Inheritance> inheritance = standby_->poll(now, inputs_, !producer_);
     if (inheritance) lead(now, *inheritance);
   }
 

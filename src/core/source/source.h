@@ -78,6 +78,8 @@ class Source {
   // The time of the first capture since its input last came, or kNever while it has none. Earlier captures
   // may repeat the last screen of another lecture.
   [[nodiscard]] virtual Instant live_since() const { return kLongAgo; }
+  // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.
+  [[nodiscard]] virtual Instant heard_until() const { return kNever; }
   [[nodiscard]] virtual RecordingPlace place(Instant /*now*/) const { return {}; }
   // The leader is at that place. A source with the same recording is not live unless it is there too.
   virtual void keep_step(Instant /*now*/, const RecordingPlace& /*leaders*/) {}

@@ -29,6 +29,8 @@ class Av1Source : public Source {
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
   void disconnect();
   void end();
+  // For an input that comes over a network: what has just been read was sent at that time.
+  void hear(Instant sent_at) { heard_until_ = sent_at; }
   // No picture will follow the one shown.
   void hold_still() { is_still_image_ = true; }
   // A recording shows no picture while this says that it is off.
@@ -41,6 +43,7 @@ class Av1Source : public Source {
   [[nodiscard]] SourceState state() const override;
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
+  [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] RecordingPlace place(Instant /*now*/) const override;
   void keep_step(Instant /*now*/, const RecordingPlace& leaders) override;
 
@@ -67,6 +70,7 @@ class Av1Source : public Source {
   std::function<void()> wake_;
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
+  std::atomic<Instant> heard_until_ = kNever;
   std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> captured_size_;
   std::atomic<bool> is_still_image_ = false;

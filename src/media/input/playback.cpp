@@ -1,5 +1,6 @@
 #include "media/input/playback.h"
 
+#include <cstdlib>
 #include <utility>
 
 #include "transport/net/clock.h"
@@ -28,6 +29,16 @@ std::uint32_t mark_of_recording(const AVFormatContext& input) {
   return static_cast<std::uint32_t>(input.duration ^ bytes) | 1U;
 }
 
+// How long SRT holds each packet back, to have time to resend it.
+Duration latency_of(const InputPlace& place) {
+  if (!place.url.starts_with("srt:")) return {};
+  for (const char* name : {"rcvlatency", "latency", "tsbpddelay"}) {
+    if (const auto microseconds = place.option(name))
+      return Duration{std::strtoll(microseconds->c_str(), nullptr, 10)};
+  }
+  return 120ms;
+}
+
 }  // namespace
 
 Playback::Playback(Demuxer& demuxer, const InputPlace& place, WantedTracks wanted, Av1Source& output)
@@ -35,6 +46,7 @@ Playback::Playback(Demuxer& demuxer, const InputPlace& place, WantedTracks wante
       place_(place),
       wanted_(wanted),
       output_(output),
+      latency_(latency_of(place)),
       timeline_(place.kind,
                 /*may_be_live=*/place.is_pipe || (!place.is_file && demuxer.is_transport_stream())) {
   const bool sets_state = wanted.pictures && place.kind == InputKind::kNetwork;
@@ -56,6 +68,8 @@ tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
       }
       return {};
     }
+    if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_.was_held())
+      output_.hear(monotonic_now() - latency_);
     if (std::exchange(is_silent_, false) && pictures_.track) pictures_.track->show_again();
     if (auto delivered = deliver(stop, std::move(*packet)); !delivered) return delivered;
   }

@@ -51,6 +51,7 @@ class Playback {
   const InputPlace& place_;
   WantedTracks wanted_;
   Av1Source& output_;
+  const Duration latency_;
   Instant next_display_check_ = kLongAgo;
   Instant heard_at_;
   bool has_sound_ = false;  // even if it is not wanted

@@ -24,6 +24,7 @@ class Inputs {
     return is_withheld_ ? SourceState::kNotStarted : source_.state();
   }
   [[nodiscard]] wire::Input own() const;
+  [[nodiscard]] Instant heard_until() const { return source_.heard_until(); }
   // As it tells the relays while it leads.
   [[nodiscard]] wire::Input standing(Instant now) const;
   // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to

@@ -18,6 +18,10 @@ constexpr Duration kLongestCatchUp = kKeySpacing - Producer::kKeyLead - 2 * kRev
 // So that of two that start together, the first is heard of before the second gives up on it.
 constexpr Duration kDeference = 400ms;
 constexpr Duration kStalledFetch = 150ms;
+constexpr Duration kFailureMemory = 5s;
+// A screen with no sound sends nothing while it rests. By then SRT has told that from a sender who is cut
+// off.
+constexpr Duration kLongestDoubt = 6s;
 
 constexpr Duration kReadyWithin = 4500ms;
 // By then the pace of a replay is known, and there is still time to get a key instead.
@@ -45,7 +49,7 @@ bool Standby::on_message(Instant now, const Address& from, const Envelope& envel
     feed_->on_piece(now, piece, assembler_, cache_);
     progressed_at_ = now;
   });
-  wire::dispatch<wire::Dismissal>(envelope.message, [&](auto /*dismissal*/) { feed_.reset(); });
+  wire::dispatch<wire::Dismissal>(envelope.message, [&](auto /*dismissal*/) { drop_feed(now); });
   return true;
 }
 
@@ -59,8 +63,9 @@ void Standby::on_beacon(Instant now, const wire::Beacon& beacon) {
                     .has_ended = news.source == SourceState::kEnded};
 }
 
-std::optional<Inheritance> Standby::poll(Instant now, wire::Input input, bool may_lead) {
-  take_survey(now, input);
+std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool is_source_idle) {
+  std::erase_if(failed_at_, [&](const auto& each) { return now - each.second > kFailureMemory; });
+  take_survey(now, inputs.own());
   if (survey_.witnesses > 0 || !config_.peer) {
     const bool is_leaderless = survey_.witnesses == 0 || 2 * survey_.leaderless > survey_.witnesses;
     leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
@@ -68,6 +73,8 @@ std::optional<Inheritance> Standby::poll(Instant now, wire::Input input, bool ma
     leaderless_since_ += now - polled_at_;  // with no witness, the wait stands still
   }
   polled_at_ = now;
+  const bool may_lead =
+      is_source_idle && !inputs.must_give_way() && !may_have_lost_source(now, inputs.heard_until());
   if (may_lead && should_lead(now)) {
     if (feed_) feed_->close(now);
     return inheritance(now);
@@ -107,6 +114,8 @@ void Standby::take_survey(Instant now, wire::Input input) {
     if (is_witness(now, *child)) {
       survey_.witnesses += its.relays;
       if (needs_leader(its, input)) survey_.leaderless += its.relays;
+      if (is_starved(its))
+        survey_.starved_from = std::max(survey_.starved_from, child->progress_at() - its.silence);
       if (wants_better_leader(its, input)) survey_.underfed += its.relays;
     }
     survey_.fleet = std::max<std::uint64_t>(survey_.fleet, its.fleet_relays);
@@ -141,8 +150,18 @@ bool Standby::leads_on(const Child& child) const {
   return its.chain_from <= std::max(replica_.position(), its.newest_key);
 }
 
-std::tuple<bool, FrameId, Duration> Standby::donor_rank(const Child& child) const {
-  return {leads_on(child), child.progress()->newest_spine, -child.path().least_round_trip()};
+// A relay may have the frames and yet not give them, as when it drains. So those that fail take turns.
+std::tuple<bool, bool, Duration, FrameId, Duration> Standby::donor_rank(const Child& child) const {
+  const FrameId newest = child.progress()->newest_spine;
+  const auto failed = failed_at_.find(child.attach().relay);
+  return {leads_on(child), newest > replica_.position(),
+          failed == failed_at_.end() ? Duration::max() : polled_at_ - failed->second, newest,
+          -child.path().least_round_trip()};
+}
+
+void Standby::drop_feed(Instant now) {
+  failed_at_[feeder_] = now;
+  feed_.reset();
 }
 
 // It keeps its relay until another has frames that do not come.
@@ -159,7 +178,7 @@ void Standby::fetch(Instant now) {
     replaying_since_ = now;
   if (feed_ && (now >= feed_->lease_end() || (is_stalled && !is_hopeless && !replica_.is_busy()))) {
     feed_->close(now);
-    feed_.reset();
+    drop_feed(now);
   }
   if (!feed_ && donor != nullptr) {
     const wire::Attach attach{.nonce = random_.next(),
@@ -167,6 +186,7 @@ void Standby::fetch(Instant now) {
                               .relay = kRoot,
                               .role = wire::ChildRole::kFollower};
     feed_.emplace(now, std::vector{donor->address()}, attach, upward_);
+    feeder_ = donor->attach().relay;
     progressed_at_ = now;
   }
   if (!feed_) return;
@@ -192,6 +212,13 @@ bool Standby::is_ready() const {
 // A lone encoder has no rival that the other half could elect.
 bool Standby::is_elected() const {
   return 2 * survey_.votes() + (config_.peer ? 0 : 1) > survey_.fleet && is_ready();
+}
+
+// A split that has taken the leader and some relays may have taken the source too. Viewers that are sent even
+// one frame of a later run cannot go on at the leader's relays without a key, which that side may not get.
+bool Standby::may_have_lost_source(Instant now, Instant heard_until) const {
+  return config_.peer && survey_.leaderless < survey_.fleet &&
+         heard_until < survey_.starved_from + kBeaconInterval && now - survey_.starved_from < kLongestDoubt;
 }
 
 bool Standby::should_lead(Instant now) const {

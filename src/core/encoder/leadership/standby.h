@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <tuple>
 #include <utility>
 
 #include "core/encoder/encoder.h"
+#include "core/encoder/leadership/inputs.h"
 #include "core/encoder/leadership/replica.h"
 #include "core/fleet/children.h"
 #include "core/fleet/parent_link.h"
@@ -35,7 +37,7 @@ class Standby {
   // Returns false if the message is not from the relay that feeds it.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   // Gives something when this encoder should lead.
-  std::optional<Inheritance> poll(Instant now, wire::Input input, bool may_lead);
+  std::optional<Inheritance> poll(Instant now, const Inputs& inputs, bool is_source_idle);
   [[nodiscard]] Instant deadline() const;
   // Gives something for each word of a living leader that plays a recording.
   std::optional<RecordingPlace> take_leaders_place() { return std::exchange(leaders_place_, {}); }
@@ -54,7 +56,8 @@ class Standby {
     std::uint64_t ahead = 0;  // of this encoder's picture
     std::uint64_t fleet = 0;
     std::uint32_t recent_audience = 0;
-    wire::Progress newest;  // of the run that was heard last
+    wire::Progress newest;            // of the run that was heard last
+    Instant starved_from = kLongAgo;  // the last that any starved relay heard of the leader
     Term highest_term{};
     const Child* donor = nullptr;  // the best to fetch from; valid during poll()
 
@@ -68,11 +71,13 @@ class Standby {
   [[nodiscard]] bool is_witness(Instant now, const Child& child) const;
   // Whether that relay's cache can bring this encoder to its newest frame.
   [[nodiscard]] bool leads_on(const Child& child) const;
-  [[nodiscard]] std::tuple<bool, FrameId, Duration> donor_rank(const Child& child) const;
+  [[nodiscard]] std::tuple<bool, bool, Duration, FrameId, Duration> donor_rank(const Child& child) const;
   void fetch(Instant now);
+  void drop_feed(Instant now);
   [[nodiscard]] bool is_replay_too_slow(Instant now) const;
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] bool is_elected() const;
+  [[nodiscard]] bool may_have_lost_source(Instant now, Instant heard_until) const;
   [[nodiscard]] bool should_lead(Instant now) const;
   [[nodiscard]] Inheritance inheritance(Instant now) const;
 
@@ -84,6 +89,8 @@ class Standby {
   NullRecorder unrecorded_;
   Upward upward_;
   std::optional<ParentLink> feed_;
+  RelayId feeder_{};
+  std::map<RelayId, Instant> failed_at_;  // when each relay last stopped feeding it, if that was lately
   Assembler assembler_;
   SourceClock clock_;
   Survey survey_;

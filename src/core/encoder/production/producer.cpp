@@ -120,7 +120,8 @@ std::optional<Capture> Producer::next_capture(Instant now) {
   while (std::optional<Capture> capture = source_.take_capture(now)) {
     const bool is_past = capture->at < source_.live_since() ||
                          source_time(capture->at) < inheritance_.sent_until + kSameCapture;
-    if (inputs_.is_withheld() || (!has_begun_ && is_past)) continue;
+    // Repeats would push out of viewers' slots the frame that the other encoder goes on from.
+    if (inputs_.is_withheld() || inputs_.may_be_outdone() || (!has_begun_ && is_past)) continue;
     if (has_begun_ && is_term_too_low(now)) renew_term(now, *capture);
     if (has_begun_) note_capture(now, *capture);
     newest = capture;
