@@ -19,7 +19,7 @@ struct EventRule {
 };
 
 // In the order of Disruption.
-constexpr std::array<EventRule, 15> kRules{{
+constexpr std::array<EventRule, 16> kRules{{
     {"outage", ActsOn::kViewers, Length::kRequired, {"direction"}},
     {"rate", ActsOn::kViewers, Length::kRequired, {"mbps"}},
     {"bloat", ActsOn::kViewers, Length::kRequired, {"direction", "delay_ms"}},
@@ -35,6 +35,7 @@ constexpr std::array<EventRule, 15> kRules{{
     {"degrade", ActsOn::kServers, Length::kRequired, {"loss_pct", "delay_ms"}},
     {"replay", ActsOn::kAnything, Length::kRequired, {"direction", "delay_ms"}},
     {"clock", ActsOn::kAnything, Length::kOptional, {"step_ms", "drift_ppm"}},
+    {"source", ActsOn::kServers, Length::kRequired, {"state"}},
 }};
 
 bool is_viewers(const TargetSpec& target) {
@@ -148,6 +149,11 @@ void read_details(const Field& field, const Scenario& scenario, FaultSpec& event
     case Disruption::kClock:
       std::tie(event.step_ms, event.drift_ppm) =
           read_either(field, "step_ms", {-1e12, 1e12}, "drift_ppm", {-500'000, 500'000});
+      break;
+    case Disruption::kSource:
+      event.source = static_cast<SourceFault>(field["state"].choice({"lost", "still", "ended"}));
+      if (event.who.kind != Kind::kEncoder && event.who.kind != Kind::kStandby)
+        field["who"].refuse("source acts only on encoders");
       break;
     default:
       break;

@@ -140,12 +140,15 @@ enum class Disruption : std::uint8_t {
   kDegrade,
   kReplay,
   kClock,
+  kSource,
 };
 
 // Seen from the target: kOut is a viewer's "up", and kIn its "down".
 enum class Direction : std::uint8_t { kOut = 1, kIn = 2, kBoth = 3 };
 
 enum class DiskState : std::uint8_t { kKept, kWiped, kStale };
+
+enum class SourceFault : std::uint8_t { kLost, kStill, kEnded };
 
 // The `who` or the `peer` of an event.
 struct TargetSpec {
@@ -193,6 +196,7 @@ struct FaultSpec {
   Direction direction = Direction::kBoth;
   Effect effect = Effect::kDrop;
   DiskState state = DiskState::kKept;
+  SourceFault source{};
   Range stale_s;
   Range mbps;
   Range delay_ms;

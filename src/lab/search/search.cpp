@@ -20,6 +20,7 @@
 #include "lab/search/random_events.h"
 #include "lab/search/random_fleet.h"
 #include "lab/search/shrink.h"
+#include "lab/search/source_events.h"
 #include "lab/search/split_events.h"
 #include "lab/sim/simulation.h"
 
@@ -76,6 +77,7 @@ std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
     simulate(World(keep(options, seed, json), seed), *store, simulation);
     search::add_aimed_event(dice, json, store->read());
   }
+  if (options.wide && !shape.is_masked) search::add_source_events(search::Dice{Random(seed).fork(2)}, json);
   search::leave_time_to_settle(json);
   const auto judge = [&](const search::Json& scenario) {
     return describe_failures(simulate_and_check(keep(options, seed, scenario), seed, simulation),
@@ -99,6 +101,7 @@ std::string replay_command(const SearchOptions& options, std::uint64_t seed) {
                                     {"split", options.split}}) {
     if (given) command += fmt::format(" --{}{}", *given ? "" : "no-", name);
   }
+  if (options.wide) command += " --wide";
   if (options.safety_only) command += " --safety-only";
   return fmt::format("search --first {} --seeds 1 --write . --shrink{}", seed, command);
 }

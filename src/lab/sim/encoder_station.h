@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "core/encoder/encoder.h"
+#include "lab/sim/faulty_source.h"
 #include "lab/sim/server_station.h"
-#include "media/synthetic/synthetic_source.h"
 
 namespace holdfast::inline lab::sim {
 
@@ -16,6 +16,7 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
       : ServerStation(setting, Party::encoder(index)) {}
 
   void run(TrueTime horizon) override;
+  void apply(const Fault& fault);
   // When the key frames since the last call were made.
   std::vector<TrueTime> take_key_frames() { return std::exchange(key_frames_, {}); }
   [[nodiscard]] TrueTime last_made() const { return last_made_; }
@@ -26,16 +27,21 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
   void start(std::uint64_t seed, Recorder& log) override;
   void stop() override;
   void handle(const Packet& packet) override;
-  TrueTime poll() override { return when(core_->poll(own_now())); }
+  TrueTime poll() override;
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
     send_datagram(to, head, body);
   }
   void record(const Event& event) override;
 
+  void update_source();
+
   Recorder* log_ = nullptr;
-  std::optional<SyntheticSource> source_;
+  std::optional<FaultySource> source_;
+  std::vector<Fault> source_faults_;
+  std::size_t faults_added_ = 0;  // to this process's source
   std::optional<Encoder> core_;
   std::vector<TrueTime> key_frames_;
+  TrueTime started_at_{};
   TrueTime last_made_{};
   std::chrono::nanoseconds busy_{};
 };

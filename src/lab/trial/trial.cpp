@@ -28,7 +28,9 @@ constexpr double kRecordBytesPerViewerSecond = 5000;
 constexpr std::size_t kMaxRelays = 250;
 constexpr std::size_t kMaxViewers = 20000;
 
-void refuse_oversize(const World& world) {
+void refuse_unfit(const World& world) {
+  if (std::ranges::count(world.scenario().events, Disruption::kSource, &FaultSpec::kind) > 0)
+    throw std::runtime_error("events: a trial cannot take an encoder's source away: use `holdfast sim`");
   if (world.relays().size() > kMaxRelays || world.viewers().size() > kMaxViewers) {
     throw std::runtime_error(
         fmt::format("a trial runs at most {} relays and {} viewers, and the scenario has {} and {}: use "
@@ -190,7 +192,7 @@ class Trial {
 
 std::optional<TrialResult> run_trial(const World& world, const TrialOptions& options,
                                      std::ostream& progress) {
-  refuse_oversize(world);
+  refuse_unfit(world);
   require_no_records(options.records);
   const double viewer_seconds = static_cast<double>(world.viewers().size()) * world.scenario().duration_s;
   std::optional<ScratchFolder> scratch;

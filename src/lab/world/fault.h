@@ -30,6 +30,7 @@ struct Fault {
   Direction direction = Direction::kBoth;
   Effect effect{};
   DiskState state{};
+  SourceFault source{};
   Duration stale{};
   double mbps = 0;
   Duration delay{};

@@ -9,10 +9,11 @@ TrueTime shifted(TrueTime at, TrueTime start) {
 
 // In the order of Disruption. The records keep their own list, since they outlive any scenario format.
 constexpr std::array kNotedKinds{
-    FaultKind::kOutage, FaultKind::kRate,         FaultKind::kBloat,   FaultKind::kStall,  FaultKind::kPause,
-    FaultKind::kHide,   FaultKind::kDecoderReset, FaultKind::kReload,  FaultKind::kRebind, FaultKind::kSleep,
-    FaultKind::kKill,   FaultKind::kPartition,    FaultKind::kDegrade, FaultKind::kReplay, FaultKind::kClock};
-static_assert(kNotedKinds.size() == raw(Disruption::kClock) + 1);
+    FaultKind::kOutage,  FaultKind::kRate,   FaultKind::kBloat,        FaultKind::kStall,
+    FaultKind::kPause,   FaultKind::kHide,   FaultKind::kDecoderReset, FaultKind::kReload,
+    FaultKind::kRebind,  FaultKind::kSleep,  FaultKind::kKill,         FaultKind::kPartition,
+    FaultKind::kDegrade, FaultKind::kReplay, FaultKind::kClock,        FaultKind::kSource};
+static_assert(kNotedKinds.size() == raw(Disruption::kSource) + 1);
 
 void note_run(const World& world, TrueTime start, RecordStore& store) {
   const ChecksSpec& checks = world.scenario().checks;

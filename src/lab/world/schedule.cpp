@@ -29,6 +29,7 @@ Fault draw_fault(const FaultSpec& spec, TrueTime now, Random random) {
           .direction = spec.direction,
           .effect = spec.effect,
           .state = spec.state,
+          .source = spec.source,
           .stale = from_seconds(spec.stale_s.draw(random)),
           .mbps = spec.mbps.draw(random),
           .delay = from_milliseconds(spec.delay_ms.draw(random)),

@@ -29,7 +29,7 @@ constexpr Duration modelled_decode_time(std::size_t bytes) {
 }
 
 // A screen whose frames are random bytes, as many as a ScreenModel says, and which take time to make.
-class SyntheticSource final : public Source {
+class SyntheticSource : public Source {
  public:
   // At `start` the screen has been running for `shown_for`. Capture 1 falls on its next tick, and the rest
   // follow at the frame rate whether or not they are taken.

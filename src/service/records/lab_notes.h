@@ -90,6 +90,7 @@ enum class FaultKind : std::uint8_t {
   kDegrade,
   kReplay,
   kClock,
+  kSource,  // an encoder's input is lost, a still image or ended
 };
 
 enum class FaultTarget : std::uint8_t { kViewer, kRelay, kEncoder };

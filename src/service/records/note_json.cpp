@@ -28,7 +28,7 @@ constexpr std::array kOptionalFields{
 constexpr auto names(FaultKind /*tag*/) {
   return std::array{"break"sv, "outage"sv,    "rate"sv,          "group_rate"sv, "bloat"sv,  "stall"sv,
                     "pause"sv, "hide"sv,      "decoder_reset"sv, "reload"sv,     "rebind"sv, "sleep"sv,
-                    "kill"sv,  "partition"sv, "degrade"sv,       "replay"sv,     "clock"sv};
+                    "kill"sv,  "partition"sv, "degrade"sv,       "replay"sv,     "clock"sv,  "source"sv};
 }
 constexpr auto names(FaultTarget /*tag*/) {
   return std::array{"viewer"sv, "relay"sv, "encoder"sv};
