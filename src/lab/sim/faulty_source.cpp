@@ -44,8 +44,7 @@ Instant FaultySource::heard_until() const {
 
 std::optional<Capture> FaultySource::take_capture(Instant now) {
   while (const std::optional<Capture> capture = SyntheticSource::take_capture(now)) {
-    const SourceState state = state_at(capture->at);
-    if (state == SourceState::kNotStarted || state == SourceState::kEnded) continue;
+    if (state() == SourceState::kNotStarted || state() == SourceState::kEnded) continue;
     taken_at_ = capture->at;
     return capture;
   }

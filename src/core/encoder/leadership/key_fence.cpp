@@ -65,6 +65,8 @@ void KeyFence::poll(Instant now, const Run& led, wire::Input input) {
   input_ = input;
   if (std::exchange(led_, led) == Run{}) had_quorum_at_ = now;
   if (now < next_hello_at_) return;
+  // While this process stood still it could hear nobody, which says nothing of the voters.
+  had_quorum_at_ = std::min(now, had_quorum_at_ + (now - next_hello_at_));
   next_hello_at_ = now + kHelloInterval;
   if (is_quorum(votes_within_reach(now))) had_quorum_at_ = now;
   if (config_.peer) send_vote_request(now, *config_.peer, false);

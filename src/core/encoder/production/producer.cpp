@@ -121,7 +121,10 @@ std::optional<Capture> Producer::next_capture(Instant now) {
     const bool is_past = capture->at < source_.live_since() ||
                          source_time(capture->at) < inheritance_.sent_until + kSameCapture;
     // Repeats would push out of viewers' slots the frame that the other encoder goes on from.
-    if (inputs_.is_withheld() || inputs_.may_be_outdone() || (!has_begun_ && is_past)) continue;
+    if (inputs_.is_withheld() || inputs_.may_be_outdone() || (!has_begun_ && is_past)) {
+      newest.reset();
+      continue;
+    }
     if (has_begun_ && is_term_too_low(now)) renew_term(now, *capture);
     if (has_begun_) note_capture(now, *capture);
     newest = capture;
