@@ -154,7 +154,7 @@ void Seat::notify(Instant now) {
                       .round_trip = path().round_trip(),
                       .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
                       .pass = pass_,
-                      .starved = stream.is_starved(now),
+                      .starved = stream.may_lack_lecture(now),
                       .cut_off = stream.is_cut_off(now),
                       .leave = context_.admission->is_closed() || is_asked_to_leave_,
                       .too_slow = feed_.is_too_slow(),

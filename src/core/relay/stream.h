@@ -24,6 +24,10 @@ struct Stream {
 
   // Nothing of the leading encoder reaches this relay.
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
+  // Its viewers should look for the lecture at other relays.
+  [[nodiscard]] bool may_lack_lecture(Instant now) const {
+    return is_starved(now) || stream_status.may_be_outdone;
+  }
   // Its leader has a picture to send, and cannot make the key for it.
   [[nodiscard]] bool is_stopped_by_fence(Instant now) const {
     return stream_status.keys_blocked && stream_status.standing.input != wire::Input::kNone &&

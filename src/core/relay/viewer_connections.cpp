@@ -234,7 +234,7 @@ wire::WaitAck ViewerConnections::standing(Instant now, const wire::Hello& hello)
   wire::WaitAck ack{.hello = hello.report.number,
                     .site = context_.directory.here().site,
                     .ready = !admission_.is_closed() && !stream.is_cut_off(now) && !is_overbooked(),
-                    .starved = stream.is_starved(now),
+                    .starved = stream.may_lack_lecture(now),
                     .cut_off = stream.is_cut_off(now) || !is_in_same_run(stream, hello),
                     .keyed = attendee != nullptr && attendee->is_keyed(),
                     .member = attendee != nullptr && attendee->is_member()};
@@ -287,14 +287,14 @@ bool ViewerConnections::is_of_use(Instant now, const wire::Hello& hello) const {
   const bool is_in_other_run =
       confirmed.epoch != stream.cache.epoch() || term_of(confirmed.newest) > stream.stream_status.run.term;
   if (!hello.stalled || is_in_other_run || confirmed.newest == FrameId{})
-    return !stream.is_cut_off(now) && !stream.is_starved(now);
+    return !stream.is_cut_off(now) && !stream.may_lack_lecture(now);
   // A hello that has waited in the viewer's own uplink shows what has stalled the frames.
   const SourceTime source_now = stream.clock.at(now);
   const bool is_stale = hello.source_now != SourceTime{} && source_now - hello.source_now > kStaleHello;
   // Frames that follow a pause are old when they come, and the viewer's own relay has only just got them too.
   const Duration overdue =
       std::min(stream.cache.trail(confirmed.newest, source_now), now - stream.resumed_at);
-  return !is_stale && !stream.is_starved(now) && overdue > hello.round_trip + kOverdue;
+  return !is_stale && !stream.may_lack_lecture(now) && overdue > hello.round_trip + kOverdue;
 }
 
 void ViewerConnections::refuse(Instant now, Connection& connection, const wire::Hello& hello,

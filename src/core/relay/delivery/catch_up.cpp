@@ -95,6 +95,7 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
   const Duration key_wait = std::max(view.stream.stream_status.first_key_at - view.source_now, Duration{});
   const bool is_cached_key_of_use = key && key->header().id > view.position &&
+                                    key->header().captured >= view.stream.stream_status.live_since &&
                                     (view.gate.report().confirmed.epoch == cache.epoch() ||
                                      term_of(key->header().id) >= view.gate.least_term(cache.epoch()));
   const bool is_next_key_late =
