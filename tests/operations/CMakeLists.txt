@@ -1,8 +1,8 @@
 # These use the built program as an operator would. Exit code 77 says that a test needs root.
 file(GLOB files CONFIGURE_DEPENDS *_test.py)
 if(HOLDFAST_SANITIZE OR HOLDFAST_FUZZ)
-  # A sanitizer reserves terabytes of addresses, so it cannot start under a limit.
-  list(FILTER files EXCLUDE REGEX memory_test)
+  # A sanitizer reserves terabytes of addresses, so it cannot start under a limit. It also keeps what is freed.
+  list(FILTER files EXCLUDE REGEX "(memory|downloads)_test")
 endif()
 foreach(file ${files})
   cmake_path(GET file STEM name)

@@ -100,6 +100,11 @@ std::optional<Jwt> Jwt::parse(std::string_view text) try {
   if (known != kAlgorithms.end()) jwt.algorithm_ = known;
   if (const auto id = header.find("kid"); id != header.end() && id->is_string()) jwt.key_id_ = *id;
   jwt.claims_ = json::parse(from_base64url(text.substr(first + 1, second - first - 1)));
+  // Some platforms write a claim that they do not have as null.
+  if (jwt.claims_.is_object()) {
+    std::erase_if(jwt.claims_.get_ref<json::object_t&>(),
+                  [](const auto& claim) { return claim.second.is_null(); });
+  }
   jwt.signed_text_ = text.substr(0, second);
   jwt.signature_ = from_base64url(text.substr(second + 1));
   return jwt;

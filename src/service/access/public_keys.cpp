@@ -8,6 +8,7 @@
 
 #include "service/access/jwt.h"
 #include "transport/net/gnutls_support.h"
+#include "transport/net/quoting.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -42,7 +43,9 @@ std::vector<PublicKey> parse_key_set(const json& set) {
   std::vector<PublicKey> keys;
   for (const json& entry : set.value("keys", json::array({set}))) {
     const bool is_rsa = entry.value("kty", "") == "RSA";
-    if (entry.value("use", "sig") != "sig" || (!is_rsa && entry.value("crv", "") != "P-256")) continue;
+    const bool verifies = entry.value("use", "sig") == "sig" &&
+                          std::ranges::count(entry.value("key_ops", json("verify")), json("verify")) > 0;
+    if (!verifies || (!is_rsa && entry.value("crv", "") != "P-256")) continue;
     const std::string first = from_base64url(entry.at(is_rsa ? "n" : "x").get<std::string>());
     const std::string second = from_base64url(entry.at(is_rsa ? "e" : "y").get<std::string>());
     const gnutls_datum_t one = as_datum(first);
@@ -92,7 +95,7 @@ std::vector<PublicKey> read_public_keys(const std::string& file) try {
     throw std::runtime_error("is neither PEM nor well-formed JSON");
   return parse_pem(text);
 } catch (const std::exception& error) {
-  throw std::runtime_error("access.platform_public_keys: " + file + ": " + error.what());
+  throw std::runtime_error("access.platform_public_keys: " + name_unopened_file(file) + ": " + error.what());
 }
 
 }  // namespace holdfast::inline service

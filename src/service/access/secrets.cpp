@@ -43,6 +43,10 @@ std::string death_proof(std::string_view fleet_secret, std::string_view challeng
   return prove(fleet_secret, "declare-dead " + std::string(challenge));
 }
 
+std::string platform_pass_key(std::string_view secret) {
+  return prove(secret, "platform passes");
+}
+
 bool same_secret(std::string_view one, std::string_view other) {
   return one.size() == other.size() && gnutls_memcmp(one.data(), other.data(), one.size()) == 0;
 }

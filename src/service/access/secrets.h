@@ -14,6 +14,9 @@ std::string drain_proof(std::string_view fleet_secret, std::string_view life);
 // What an encoder demands before it takes the other for dead. Each `challenge` is good once.
 std::string death_proof(std::string_view fleet_secret, std::string_view challenge);
 
+// Signs the passes of a platform's students.
+std::string platform_pass_key(std::string_view secret);
+
 // Takes the same time wherever the two differ.
 bool same_secret(std::string_view one, std::string_view other);
 

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "service/access/jwt.h"
+#include "service/access/secrets.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -60,7 +61,7 @@ sys_seconds to_time(const json& seconds) {
 
 bool is_for_this_fleet(const json& claims, const AccessSettings& settings) {
   const json audience = claims.value("aud", json::array());
-  return std::ranges::count(audience, json(settings.platform_audience)) > 0 &&
+  return !audience.is_object() && std::ranges::count(audience, json(settings.platform_audience)) > 0 &&
          (settings.platform_issuer.empty() || claims.value("iss", "") == settings.platform_issuer);
 }
 
@@ -95,7 +96,17 @@ std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
   return Jwt::sign(claims, signing_key);
 }
 
-Keyring::Keyring(AccessSettings settings) : settings_(std::move(settings)) {
+Keyring::Keyring(AccessSettings settings, const std::string& fleet_secret) : settings_(std::move(settings)) {
+  // Only a fleet on loopback lacks the one secret that no rotation of ticket keys touches.
+  const auto derive_from = [this](const std::vector<std::string>& secrets) {
+    std::ranges::transform(secrets, std::back_inserter(platform_pass_keys_), platform_pass_key);
+  };
+  if (fleet_secret.empty()) {
+    derive_from(settings_.platform_secrets);
+    derive_from(settings_.signing_keys);
+  } else {
+    derive_from({fleet_secret});
+  }
   for (const std::string& file : settings_.platform_public_keys) {
     std::ranges::move(read_public_keys(file), std::back_inserter(public_keys_));
   }
@@ -109,6 +120,7 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   if (!jwt) return tl::unexpected(TicketFault::kMalformed);
 
   const std::string* own_key = find_signer(*jwt, settings_.signing_keys);
+  if (own_key == nullptr) own_key = find_signer(*jwt, platform_pass_keys_);
   if (own_key == nullptr && find_signer(*jwt, settings_.platform_secrets) == nullptr &&
       !has_public_signer(*jwt, public_keys_)) {
     return tl::unexpected(jwt->looks_whole() ? TicketFault::kForged : TicketFault::kMalformed);
@@ -127,7 +139,7 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
   if (now > ticket.expires + kClockLeeway) return tl::unexpected(TicketFault::kExpired);
   if (now < ticket.starts - kClockLeeway) return tl::unexpected(TicketFault::kNotYetValid);
-  return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : settings_.signing_keys.at(0)};
+  return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : platform_pass_keys_.at(0)};
 } catch (const json::exception&) {
   return tl::unexpected(TicketFault::kMalformed);
 }

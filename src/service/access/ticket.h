@@ -46,7 +46,7 @@ std::string sign_ticket(const Ticket& ticket, std::string_view signing_key);
 
 struct VerifiedTicket {
   Ticket ticket;
-  // Signs this ticket's passes, so that retiring a key ends them along with its links.
+  // Signs this ticket's passes, so that retiring a key ends them along with its links, and no others.
   std::string_view pass_key;
 };
 
@@ -54,7 +54,7 @@ struct VerifiedTicket {
 class Keyring {
  public:
   // Reads the platform's public keys. Throws std::runtime_error that names a bad one.
-  explicit Keyring(AccessSettings settings);
+  explicit Keyring(AccessSettings settings, const std::string& fleet_secret = "");
 
   [[nodiscard]] const AccessSettings& settings() const { return settings_; }
   [[nodiscard]] tl::expected<VerifiedTicket, TicketFault> verify(std::string_view text,
@@ -64,6 +64,7 @@ class Keyring {
  private:
   AccessSettings settings_;
   std::vector<PublicKey> public_keys_;
+  std::vector<std::string> platform_pass_keys_;  // the first signs
 };
 
 }  // namespace holdfast::inline service

@@ -12,10 +12,9 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
  public:
   explicit State(std::string stream) : stream_(std::move(stream)) {}
 
-  void set_keys(const AccessSettings& settings) {
-    auto keys = std::make_shared<const Keyring>(settings);
+  void set_keys(std::shared_ptr<const Keyring> keys) {
     const std::lock_guard lock(mutex_);
-    if (keys_ && keys_->settings().signing_keys.empty() != settings.signing_keys.empty()) {
+    if (keys_ && keys_->settings().signing_keys.empty() != keys->settings().signing_keys.empty()) {
       throw std::runtime_error("access.signing_keys: turning tickets on or off takes a restart");
     }
     keys_ = std::move(keys);
@@ -87,13 +86,13 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
 
 TicketVerifier::TicketVerifier(const RelaySettings& settings)
     : state_(std::make_shared<State>(settings.server.stream)) {
-  reload(settings);
+  reload(Keyring(settings.access, settings.server.fleet_secret));
 }
 
 TicketVerifier::~TicketVerifier() = default;
 
-void TicketVerifier::reload(const RelaySettings& settings) {
-  state_->set_keys(settings.access);
+void TicketVerifier::reload(const Keyring& keys) {
+  state_->set_keys(std::make_shared<const Keyring>(keys));
 }
 
 JoinDecision TicketVerifier::join(WallTime now, std::string_view ticket) const {

@@ -35,7 +35,8 @@ class TicketVerifier {
   ~TicketVerifier();
 
   // Takes new keys. Connections already made are kept, and stay counted.
-  void reload(const RelaySettings& settings);
+  // Throws std::runtime_error if they would turn tickets on or off.
+  void reload(const Keyring& keys);
 
   // For GET /join.
   [[nodiscard]] JoinDecision join(WallTime now, std::string_view ticket) const;

@@ -91,8 +91,8 @@ class EncoderAdmin {
   std::jthread sampler_{[this](const std::stop_token& stop) { sample(stop); }};
 };
 
-HttpResponse readiness(const RelayStatus& status) {
-  const std::string cause(why_unready(status));
+HttpResponse readiness(const RelayHooks& relay) {
+  const std::string cause(why_unready(relay));
   return cause.empty() ? plain(200, "ready") : plain(503, cause);
 }
 
@@ -108,7 +108,7 @@ HttpHandler relay_admin(const ServerSettings& settings, RelayHooks hooks) {
   auto handle = [settings, relay = std::move(hooks), life = make_secret()](const HttpRequest& request) {
     const std::string route = request.method + ' ' + std::string(request.path());
     if (route == "GET /healthz") return plain(200, "ok");
-    if (route == "GET /readyz") return readiness(relay.status());
+    if (route == "GET /readyz") return readiness(relay);
     if (route == "GET /metrics") return answer(kMetrics, relay_metrics(settings.stream, relay));
     if (route == "GET /status") return answer(kJson, relay_status_json(settings.stream, relay, life));
     if (route != "POST /drain")

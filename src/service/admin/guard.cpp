@@ -9,10 +9,10 @@
 namespace holdfast::inline service {
 namespace {
 
-std::string shown_token(std::string_view authorization) {
-  if (authorization.starts_with("Bearer ")) return std::string(authorization.substr(7));
-  if (!authorization.starts_with("Basic ")) return "";
-  const gnutls_datum_t encoded = as_datum(authorization.substr(6));
+std::string shown_token(const HttpRequest& request) {
+  const std::string_view basic = request.credential("Basic");
+  if (basic.empty()) return std::string(request.credential("Bearer"));
+  const gnutls_datum_t encoded = as_datum(basic);
   gnutls_datum_t decoded;
   if (gnutls_base64_decode2(&encoded, &decoded) < 0) return "";
   const std::string name_and_password = take_datum(decoded);
@@ -27,7 +27,7 @@ std::optional<HttpResponse> refusal(const std::string& admin_token, const HttpRe
     if (!host || !is_loopback(*host)) {
       return HttpResponse{.status = 403, .body = "With no fleet.admin_token, use a loopback address.\n"};
     }
-  } else if (!same_secret(shown_token(request.header("authorization")), admin_token)) {
+  } else if (!same_secret(shown_token(request), admin_token)) {
     HttpResponse refused{.status = 401,
                          .body = "This needs fleet.admin_token, as a bearer token or a password.\n"};
     // A browser holds a script's request at a challenge, so the fleet page could not say what is wrong.

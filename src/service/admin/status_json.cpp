@@ -167,7 +167,9 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
   return finish(std::move(all), stream, status.source, status.common_age);
 }
 
-std::string_view why_unready(const RelayStatus& status) {
+std::string_view why_unready(const RelayHooks& relay) {
+  if (relay.is_hung()) return "its main thread is stuck";
+  const RelayStatus status = relay.status();
   if (status.draining) return "draining";
   if (status.attached) return "";
   if (status.rejection == RefusalReason::kVersion)
@@ -182,7 +184,7 @@ std::string relay_status_json(const std::string& stream, const RelayHooks& relay
   return finish({{"role", "relay"},
                  {"id", raw(relay.id)},
                  {"life", life},
-                 {"why_unready", why_unready(status)},
+                 {"why_unready", why_unready(relay)},
                  {"attached", status.attached},
                  {"draining", status.draining},
                  {"drain_left_s", to_tenths(to_seconds(relay.drain_left()))},

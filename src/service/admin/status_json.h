@@ -13,6 +13,6 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
 std::string relay_status_json(const std::string& stream, const RelayHooks& relay, const std::string& life);
 
 // Why a relay should get no viewers now, in a few words. Empty if it is ready.
-std::string_view why_unready(const RelayStatus& status);
+std::string_view why_unready(const RelayHooks& relay);
 
 }  // namespace holdfast::inline service

@@ -9,11 +9,12 @@
 
 #include "core/base/terms.h"
 #include "transport/net/places.h"
+#include "transport/net/quoting.h"
 
 namespace holdfast::inline service {
 namespace {
 
-constexpr std::size_t kMinSecretBytes = 32;
+constexpr std::size_t kLongestLabel = 63;
 constexpr std::size_t kMostVoters = 9;
 
 void require(bool holds, const std::string& cause) {
@@ -23,9 +24,27 @@ void require(bool holds, const std::string& cause) {
 void check_address(Form form, std::string_view text) {
   const auto place = form == Form::kAdvertised ? parse_advertised(text, 1) : parse_host_port(text);
   if (!place) throw std::invalid_argument(place.error());
+  // DNS has no such name, and the server would publish it.
+  require(place->host.size() <= kLongestLabel || place->host.find('.') != std::string::npos,
+          "has no host name, but what may be a secret");
   if (form == Form::kListen) return;
   require(place->port != 0, "needs a port other than 0");
   require(!is_wildcard(*place), "needs an address that others can reach, and not a wildcard");
+}
+
+// A phrase may be a secret too, and so may random punctuation, so only whole keys in hex or base64 count.
+bool has_two_secrets(std::string_view text) {
+  const auto is_of_key = [](unsigned char c) {
+    return isalnum(c) != 0 || std::string_view("+/=-_").find(static_cast<char>(c)) != std::string_view::npos;
+  };
+  int keys = 0;
+  for (const auto* start = text.begin(); start != text.end();) {
+    const auto* end = std::find_if_not(start, text.end(), is_of_key);
+    if (static_cast<std::size_t>(end - start) >= kMinSecretBytes) ++keys;
+    start = std::find_if(end, text.end(), is_of_key);
+    if (std::string_view(end, start).find_first_not_of(",; '\"") != std::string_view::npos) return false;
+  }
+  return keys > 1;
 }
 
 void check_form(Form form, std::string_view text) {
@@ -46,6 +65,8 @@ void check_form(Form form, std::string_view text) {
       require(text.size() >= kMinSecretBytes,
               fmt::format("must have at least {} characters; `holdfast secret` makes one", kMinSecretBytes));
       require(!text.starts_with(' ') && !text.ends_with(' '), "starts or ends with a space");
+      require(!has_two_secrets(text),
+              R"(has two secrets in one pair of quotes; a list is written ["one", "two"])");
       break;
     case Form::kListen:
     case Form::kPeer:

@@ -12,6 +12,7 @@
 #include "service/config/dotted_keys.h"
 #include "service/config/voters.h"
 #include "transport/net/places.h"
+#include "transport/net/quoting.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -60,6 +61,11 @@ std::string explain(const toml::parse_error& error, std::string_view text) {
   }
   if (cause.find("string: unescaped control") != std::string::npos) {
     cause = "text must end on the line where it starts, and hold no control character";
+  }
+  // As in "cannot redefine existing table 'name'".
+  if (const std::size_t quote = cause.find(" '");
+      quote != std::string::npos && cause.size() - quote > kMinSecretBytes) {
+    cause.resize(quote);
   }
   if (const auto mark = find_typography(text.substr(0, text.find_first_of("#\n")))) cause = *mark;
   return fmt::format("line {}, column {}: {}", line, column, cause);
@@ -132,7 +138,9 @@ class ConfigFile {
   }
 
   [[nodiscard]] std::string where(const toml::key& key, std::string_view name) const {
-    return fmt::format("{}: line {}: {}", path_.string(), key.source().begin.line, one_line(name));
+    return fmt::format(
+        "{}: line {}: {}", path_.string(), key.source().begin.line,
+        may_be_secret(key.str()) ? "this name (not shown, since it may be a secret)" : one_line(name));
   }
 
   [[nodiscard]] Servers list_servers(std::string_view role, std::uint32_t least, std::uint32_t most) const {
@@ -239,6 +247,7 @@ Settings merge(const ConfigFile& file, const Sources& sources, const Reader& rea
   file.apply(keys, reader);
   apply_overrides(keys, sources);
   settings.relay.id = reader.relay;
+  settings.relay.page_url = settings.url;
   settings.encoder.id = reader.encoder;
   settings.encoder.encoders = settings.relay.encoders;
   ServerSettings shared = settings.relay.server;

@@ -19,6 +19,7 @@
 #include "transport/net/certificate.h"
 #include "transport/net/file_limit.h"
 #include "transport/net/places.h"
+#include "transport/net/quoting.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -144,7 +145,7 @@ void check_certificate_file(Checkup& checkup, const RelaySettings& relay) {
   if (relay.certificate.empty())
     return checkup.ok("certificate", "self-signed and pinned; it rotates by itself");
   if (std::error_code error; !std::filesystem::exists(relay.private_key, error)) {
-    return checkup.skip("certificate", fmt::format("{}: {}", relay.private_key,
+    return checkup.skip("certificate", fmt::format("{}: {}", name_unopened_file(relay.private_key),
                                                    error ? error.message() : "not on this machine"));
   }
   const auto certificate = load_certificate(relay.certificate, relay.private_key);

@@ -11,7 +11,7 @@ namespace holdfast::inline service {
 struct CpuSample {
   Instant at;
   Duration idle{};
-  Duration http_cpu{};  // of the thread that serves WebSocket viewers, which may be the busier
+  Duration http_cpu{};  // what WebSocket viewers take of their own thread, which may be the busier
   std::uint64_t sent_bytes = 0;
   std::uint64_t handshakes = 0;
   std::uint32_t viewers = 0;

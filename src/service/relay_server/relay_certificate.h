@@ -1,39 +1,38 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <optional>
-#include <string>
-#include <utility>
 #include <vector>
 
-#include "service/settings/settings.h"
-#include "transport/net/certificate.h"
+#include "service/relay_server/certificate_files.h"
+#include "service/server/side_thread.h"
 
 namespace holdfast::inline service {
 
 // What a relay shows to viewers: the operator's files as they change, or else pinned certificates in turn.
+// It belongs to the loop's thread, and only its constructor waits for the disk.
 class RelayCertificate {
  public:
-  // Throws if the files are bad.
-  RelayCertificate(const RelaySettings& settings, WallTime now);
+  // Throws if the files are bad. `on_change` is called on the loop.
+  RelayCertificate(const RelaySettings& settings, EventLoop& loop, WallTime now,
+                   std::function<void()> on_change);
 
-  // True if current() has changed. Files are loaded if they have changed, or if `reread`.
-  // If they are bad or `install` throws, it throws once, and the old certificate stays.
-  bool refresh(WallTime now, bool reread, const std::function<void(const Certificate&)>& install);
+  // Call it now and then.
+  void advance(WallTime now);
+  // Loads the files again, even if they seem the same.
+  void reread();
 
-  [[nodiscard]] const Certificate& current() const { return rotation_ ? rotation_->current() : loaded_; }
+  [[nodiscard]] const ServedCertificate& current() const { return current_; }
   // None for files, which a CA vouches for.
   [[nodiscard]] std::vector<CertificateHash> pins() const;
 
  private:
-  [[nodiscard]] std::string contents() const;
+  SideThread::Job watch(CertificateFiles files);
 
-  std::filesystem::path chain_file_;
-  std::filesystem::path key_file_;
-  std::string last_read_;
-  Certificate loaded_;
+  std::function<void()> on_change_;
+  ServedCertificate current_;
   std::optional<CertificateRotation> rotation_;
+  std::optional<SideThread> watcher_;
 };
 
 }  // namespace holdfast::inline service

@@ -19,6 +19,9 @@ constexpr std::uint32_t kDrawnIds = 900'000'000;
 // An empty relay stays this long, so that the encoders and `holdfast drain` can tell its end from a crash.
 constexpr Duration kFarewell = 750ms;
 constexpr double kWirePerMessageByte = 1.06;
+constexpr double kLeastDownloadShare = 0.05;
+constexpr double kLeastDownloadMbps = 1;
+constexpr Duration kHungAfter = 2s;
 
 Address fleet_address(const RelaySettings& settings, std::vector<Address> encoders) {
   std::erase(encoders, Address{});
@@ -68,9 +71,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
     : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
       egress_mbps_(settings.egress_mbps > 0 ? settings.egress_mbps : default_egress_mbps()),
-      reread_(std::move(reread)),
       basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
-      certificate_(settings, basics_.clock().wall()),
+      certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),
       router_(settings, basics_.clock(), [this] { basics_.loop().wake(); }),
       encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
                 [this] { relay_->set_encoders(encoders_.addresses()); }),
@@ -88,6 +90,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
       gauge_({.at = monotonic_now()}, settings.threads),
       splitter_(open_splitter(settings)),
+      key_reader_(basics_.loop(), std::nullopt, read_keys(std::move(reread), settings.server.fleet_secret)),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
     throw std::runtime_error("advertise: the host name is " +
@@ -163,12 +166,14 @@ RelayHooks RelayServer::admin_hooks() {
           .figures = [this] { return published_.get().figures; },
           .drain = [this] { basics_.loop().post([this] { drain(); }); },
           .drain_left = [this] { return published_.get().drain_left; },
-          .verifier = &router_.verifier()};
+          .verifier = &router_.verifier(),
+          .is_hung = [this] { return monotonic_now() - published_.get().at > kHungAfter; }};
 }
 
 void RelayServer::on_signal(int signal) {
   if (signal == SIGHUP) {
-    reload();
+    certificate_.reread();
+    key_reader_.ask();
   } else if (std::exchange(terminated_, true)) {
     basics_.loop().stop();
   } else {
@@ -176,30 +181,31 @@ void RelayServer::on_signal(int signal) {
   }
 }
 
-void RelayServer::reload() {
-  refresh_certificate(true);
-  try {
-    if (reread_) {
-      const RelaySettings settings = reread_();
-      router_.verifier().reload(settings);
-      router_.desk().reload(settings.access);
-      log_event(LogLevel::kInfo, "ticket keys reloaded");
+SideThread::Job RelayServer::read_keys(Reread reread, std::string fleet_secret) {
+  return [this, reread = std::move(reread), secret = std::move(fleet_secret)](bool /*is_asked*/) {
+    tl::expected<Keyring, std::string> keys = tl::unexpected<std::string>("");
+    try {
+      keys = Keyring(reread().access, secret);
+    } catch (const std::exception& error) {
+      keys = tl::unexpected<std::string>(error.what());
     }
-  } catch (const std::exception& error) {
-    log_event(LogLevel::kError, "ticket keys not reloaded", {{"cause", error.what()}});
-  }
+    return SideThread::Sequel([this, keys] { use_new_keys(keys); });
+  };
 }
 
-void RelayServer::refresh_certificate(bool reread) {
-  try {
-    const auto install = [this](const Certificate& next) { ports_.set_certificate(next); };
-    if (certificate_.refresh(basics_.clock().wall(), reread, install)) {
-      relay_->set_contact(contact());
-      log_event(LogLevel::kInfo, "certificate renewed", {{"relay", raw(id_)}, {"contact", contact()}});
-    }
-  } catch (const std::exception& error) {
-    log_event(LogLevel::kError, "certificate not reloaded", {{"cause", error.what()}});
-  }
+void RelayServer::use_new_keys(const tl::expected<Keyring, std::string>& keys) try {
+  if (!keys) throw std::runtime_error(keys.error());
+  router_.verifier().reload(*keys);
+  router_.desk().reload(keys->settings());
+  log_event(LogLevel::kInfo, "ticket keys reloaded");
+} catch (const std::runtime_error& error) {
+  log_event(LogLevel::kError, "ticket keys not reloaded", {{"cause", error.what()}});
+}
+
+void RelayServer::use_new_certificate() {
+  ports_.set_certificate(certificate_.current());
+  relay_->set_contact(contact());
+  log_event(LogLevel::kInfo, "certificate renewed", {{"relay", raw(id_)}, {"contact", contact()}});
 }
 
 void RelayServer::drain() {
@@ -233,7 +239,7 @@ void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
 void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   const CpuSample sample{.at = monotonic_now(),
                          .idle = ports_.idle_time(),
-                         .http_cpu = ports_.http_cpu_time(),
+                         .http_cpu = ports_.websocket_cpu_time(),
                          .sent_bytes = status.sent_bytes,
                          .handshakes = ports_.endpoint().counters().handshakes,
                          .viewers = status.own.members + status.own.guests,
@@ -241,6 +247,9 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   gauge_.add(sample);
   dropper_.update(now, std::max(gauge_.busy(), gauge_.sent_mbps() * kWirePerMessageByte / egress_mbps_),
                   sample.viewers > status.capacity.seats);
+  // The player's files need no ticket, so they get half of what the stream leaves of the link.
+  const double spare_mbps = egress_mbps_ - gauge_.sent_mbps() * kWirePerMessageByte;
+  ports_.limit_downloads(std::max({spare_mbps / 2, egress_mbps_ * kLeastDownloadShare, kLeastDownloadMbps}));
   relay_->set_cpu_budget(
       {.seats = gauge_.seats(), .deepest_level = dropper_.deepest_level(), .busy = gauge_.busy()});
   log_event(LogLevel::kDebug, "cpu",
@@ -255,7 +264,7 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
 void RelayServer::keep_house(Instant now) {
   RelayStatus status = relay_->status(now);
   measure_cpu(now, status);
-  refresh_certificate(false);
+  certificate_.advance(basics_.clock().wall());
   log_.observe(now, status);
   heartbeats_->on_turn(monotonic_now(), status, encoders_.addresses());
   stop_if_drained(now, status);
@@ -276,7 +285,8 @@ void RelayServer::publish(RelayStatus status) {
                   {"relay_cpu_seats", "Viewers that the CPU can carry, as measured",
                    static_cast<double>(gauge_.seats())},
                   {"relay_certificate_expiry_timestamp_seconds", "When its certificate ends",
-                   static_cast<double>(std::chrono::system_clock::to_time_t(certificate_.current().expires))},
+                   static_cast<double>(
+                       std::chrono::system_clock::to_time_t(certificate_.current().certificate.expires))},
                   {"relay_certificate_pinned", "1 if it makes and renews its own certificates",
                    certificate_.pins().empty() ? 0.0 : 1.0},
                   {"relay_handshakes_total", "QUIC handshakes", static_cast<double>(quic.handshakes)},
@@ -287,7 +297,7 @@ void RelayServer::publish(RelayStatus status) {
   std::ranges::move(caption_port_.figures(), std::back_inserter(figures));
   const Duration drain_left =
       drain_deadline_ == kNever ? drain_timeout_ : drain_deadline_ - basics_.clock().now();
-  published_.publish({std::move(status), std::move(figures), drain_left});
+  published_.publish({std::move(status), std::move(figures), drain_left, monotonic_now()});
 }
 
 }  // namespace holdfast::inline service

@@ -24,7 +24,8 @@ class RelayServer final : private RelayHost {
   using Reread = std::function<RelaySettings()>;
 
   // `settings` have passed require_fit().
-  // Listens at once, or throws with one line that names the cause. On SIGHUP, `reread` gives new ticket keys.
+  // Listens at once, or throws with one line that names the cause. On SIGHUP, `reread` gives new ticket keys,
+  // on another thread.
   RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread);
 
   [[nodiscard]] RelayId id() const { return id_; }
@@ -41,6 +42,7 @@ class RelayServer final : private RelayHost {
     RelayStatus status;
     std::vector<Figure> figures;
     Duration drain_left{};
+    Instant at;
   };
 
   void send_to_server(const Address& to, ByteView head, ByteView body) override;
@@ -50,8 +52,9 @@ class RelayServer final : private RelayHost {
 
   RelayHooks admin_hooks();
   void on_signal(int signal);
-  void reload();
-  void refresh_certificate(bool reread);
+  SideThread::Job read_keys(Reread reread, std::string fleet_secret);
+  void use_new_keys(const tl::expected<Keyring, std::string>& keys);
+  void use_new_certificate();
   void drain();
   void stop_if_drained(Instant now, const RelayStatus& status);
   void measure_cpu(Instant now, const RelayStatus& status);
@@ -61,7 +64,6 @@ class RelayServer final : private RelayHost {
   RelayId id_;
   Duration drain_timeout_;
   double egress_mbps_;
-  Reread reread_;
   ServerBasics basics_;
   RelayCertificate certificate_;
   RequestRouter router_;
@@ -79,6 +81,7 @@ class RelayServer final : private RelayHost {
   Instant drained_at_ = kNever;
   bool terminated_ = false;
   std::unique_ptr<SrtSplitter> splitter_;  // if the presenter calls this relay
+  SideThread key_reader_;
   Snapshot<Published> published_;
   AdminListener admin_;
 };

@@ -34,12 +34,12 @@ HttpResponse page_file(const HttpRequest& request) {
   const bool cached = request.header("if-none-match") == asset->etag;
   HttpResponse response{.status = cached ? 304 : 200,
                         .content_type = std::string(asset->content_type),
-                        .body = std::string(cached ? "" : asset->body),
                         .headers = {{"Access-Control-Allow-Origin", "*"},
                                     {"Cache-Control", "no-cache"},
                                     {"Content-Security-Policy", std::string(kPagePolicy)},
                                     {"ETag", std::string(asset->etag)},
-                                    {"Vary", "Accept-Encoding"}}};
+                                    {"Vary", "Accept-Encoding"}},
+                        .file = cached ? "" : asset->body};
   if (gzip) response.headers["Content-Encoding"] = "gzip";
   return response;
 }

@@ -27,10 +27,10 @@ std::size_t tcp_connection_cap() {
 }  // namespace
 
 ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-                         const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay,
+                         const ServedCertificate& served, RequestRouter& router, std::optional<Relay>& relay,
                          RelayCaptions& captions)
     : loop_(loop), clock_(clock), router_(router), relay_(relay), captions_(captions) {
-  listen(settings, certificate);
+  listen(settings, served);
   if (!http_->has_bbr()) {
     log_event(LogLevel::kWarn, "no BBR",
               {{"effect", "WebSocket viewers on lossy links will fall behind"},
@@ -38,19 +38,18 @@ ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelayS
   }
 }
 
-void ViewerPorts::listen(const RelaySettings& settings, const Certificate& certificate) {
+void ViewerPorts::listen(const RelaySettings& settings, const ServedCertificate& served) {
   const Address wanted = bindable(resolve_setting("listen", settings.listen));
   for (int tries = 1; !http_; ++tries) {
-    endpoint_ =
-        std::make_unique<QuicEndpoint>(loop_, wanted, certificate, static_cast<SessionListener&>(*this),
-                                       WebTransportLimits(), settings.threads);
+    endpoint_ = std::make_unique<QuicEndpoint>(loop_, wanted, served.certificate,
+                                               static_cast<SessionListener&>(*this), WebTransportLimits(),
+                                               settings.threads);
     try {
       http_ = std::make_unique<HttpServer>(
           HttpServerConfig{.listen = {wanted.ip, endpoint_->local_address().port},
                            .handler = [this](const HttpRequest& request) { return router_.answer(request); },
                            .websockets = this,
-                           .certificate = settings.certificate,
-                           .private_key = settings.private_key,
+                           .identity = served.https,
                            .max_connections = tcp_connection_cap()});
     } catch (const std::system_error&) {
       // A port that is free for UDP may be taken for TCP.
@@ -84,10 +83,9 @@ Instant ViewerPorts::flush(Instant now) {
   return endpoint_->flush(now);
 }
 
-void ViewerPorts::set_certificate(const Certificate& certificate) {
-  // First, since its TLS library refuses some files that the endpoint's takes.
-  http_->reload_certificate();
-  endpoint_->set_certificate(certificate);
+void ViewerPorts::set_certificate(const ServedCertificate& served) {
+  http_->set_identity(served.https);
+  endpoint_->set_certificate(served.certificate);
 }
 
 void ViewerPorts::deliver(Instant now, ConnectionId connection, ByteView message) {

@@ -6,6 +6,7 @@
 
 #include "core/captions/caption_servers.h"
 #include "core/relay/relay.h"
+#include "service/relay_server/certificate_files.h"
 #include "service/relay_server/request_router.h"
 #include "transport/endpoint/quic_endpoint.h"
 #include "transport/http/server.h"
@@ -18,23 +19,24 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
  public:
   // `relay` is first used once the loop runs.
   ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-              const Certificate& certificate, RequestRouter& router, std::optional<Relay>& relay,
+              const ServedCertificate& served, RequestRouter& router, std::optional<Relay>& relay,
               RelayCaptions& captions);
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
   // As QuicEndpoint::flush(), on the machine's clock.
   Instant flush(Instant now);
-  // Throws if the files are bad, and then changes nothing.
-  void set_certificate(const Certificate& certificate);
+  void set_certificate(const ServedCertificate& served);
+  // Of the player's files, for all who fetch them.
+  void limit_downloads(double mbps) { http_->limit_downloads(mbps); }
 
   // Of the busiest thread.
   Duration idle_time() { return endpoint_->idle_time(); }
-  [[nodiscard]] Duration http_cpu_time() const { return http_->cpu_time(); }
+  [[nodiscard]] Duration websocket_cpu_time() const { return http_->websocket_cpu_time(); }
   [[nodiscard]] const QuicEndpoint& endpoint() const { return *endpoint_; }
 
  private:
-  void listen(const RelaySettings& settings, const Certificate& certificate);
+  void listen(const RelaySettings& settings, const ServedCertificate& served);
   void deliver(Instant now, ConnectionId connection, ByteView message);
 
   int authorise(ConnectionId connection, const Address& from, std::string_view path,

@@ -8,7 +8,6 @@
 #include <array>
 #include <cmath>
 #include <future>
-#include <iostream>
 #include <nlohmann/json.hpp>
 
 namespace holdfast::inline service {
@@ -27,12 +26,13 @@ constexpr std::array<Level, 5> kLevels{{{"debug", spdlog::level::debug},
                                         {"error", spdlog::level::err},
                                         {"off", spdlog::level::off}}};
 
-// spdlog's own sink would wait with stderr's lock held, and exit() needs that lock.
-class StandardError final : public spdlog::sinks::base_sink<std::mutex> {
+// spdlog's own sink would wait with the stream's lock held, and exit() needs that lock.
+template <int kDescriptor>
+class Output final : public spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+    std::ignore = ::write(kDescriptor, line.data(), line.size());
   }
   void flush_() override {}
 };
@@ -50,15 +50,22 @@ struct Writer {
       std::make_shared<spdlog::details::thread_pool>(kMaxWaitingLines, 1);
 };
 
-spdlog::logger& logger() {
+// Each has a thread of its own, so that neither holds up the other.
+template <int kDescriptor>
+spdlog::logger& lines_to(const char* pattern) {
   static Writer writer;
-  static const auto instance = [] {
-    auto made = std::make_shared<spdlog::async_logger>("", std::make_shared<StandardError>(), writer.pool,
-                                                       spdlog::async_overflow_policy::overrun_oldest);
-    made->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ",%v})", spdlog::pattern_time_type::utc);
+  static const auto instance = [&] {
+    auto made =
+        std::make_shared<spdlog::async_logger>("", std::make_shared<Output<kDescriptor>>(), writer.pool,
+                                               spdlog::async_overflow_policy::overrun_oldest);
+    made->set_pattern(pattern, spdlog::pattern_time_type::utc);
     return made;
   }();
   return *instance;
+}
+
+spdlog::logger& logger() {
+  return lines_to<STDERR_FILENO>(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ",%v})");
 }
 
 std::string join(std::string text, Fields fields) {
@@ -97,7 +104,7 @@ void log_event(LogLevel level, std::string_view event, Fields fields) {
 }
 
 void announce(Fields fields) {
-  std::cout << '{' << join({}, fields) << "}\n" << std::flush;
+  lines_to<STDOUT_FILENO>("{%v}").info(join({}, fields));
 }
 
 }  // namespace holdfast::inline service

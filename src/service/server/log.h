@@ -34,7 +34,7 @@ void set_log_level(const std::string& level);
 // One JSON line on standard error. It never waits: if nobody reads the log, the oldest lines are lost.
 void log_event(LogLevel level, std::string_view event, Fields fields = {});
 
-// One JSON line on standard output, for whatever started this process.
+// One JSON line on standard output, for whatever started this process. It never waits either.
 void announce(Fields fields);
 
 }  // namespace holdfast::inline service

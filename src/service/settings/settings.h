@@ -72,6 +72,7 @@ struct RelaySettings {
   std::vector<std::string> encoders{"127.0.0.1:7400"};  // one or two
   std::string listen = "127.0.0.1:4433";                // UDP and TCP, for viewers
   std::string advertise;                                // HOST or HOST:PORT; by default, where it listens
+  std::string page_url;                                 // fleet.url
   std::string fleet_listen;                             // UDP, for other servers; by default a free port
   std::string certificate;  // PEM files; without them it pins certificates of its own
   std::string private_key;

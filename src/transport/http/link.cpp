@@ -1,7 +1,6 @@
 #include "transport/http/link.h"
 
 #include <array>
-#include <boost/asio/write.hpp>
 #include <utility>
 
 namespace holdfast::inline transport {
@@ -10,19 +9,24 @@ namespace asio = boost::asio;
 
 // About one burst of pieces.
 constexpr std::size_t kBatchBytes = 10 << 10;
+// TLS keeps a copy of this much for a client that does not read.
+constexpr std::size_t kFileStepBytes = 8 << 10;
 
-HttpLink::HttpLink(Socket socket, asio::ssl::context* tls) : socket_(std::move(socket)) {
-  if (tls != nullptr) {
-    tls_.emplace(socket_, *tls);
-  }
-}
+HttpLink::HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share)
+    : socket_(std::move(socket), std::move(identity)), share_(share) {}
 
 void HttpLink::handshake(std::function<void(Error)> done) {
-  if (tls_) {
-    tls_->async_handshake(asio::ssl::stream_base::server, std::move(done));
-  } else {
-    done({});
-  }
+  // A connection that says nothing costs no TLS state.
+  socket_.plain().async_wait(Socket::wait_read, [self = shared_from_this(), done = std::move(done)](Error) {
+    self->persist(
+        Pacer::Lane::kArrivals, [self] { return self->socket_.handshake(); },
+        [done](Error error, std::size_t /*bytes*/) { done(error); });
+  });
+}
+
+void HttpLink::write_file(std::string_view bytes) {
+  file_ = bytes;
+  wake_writer();
 }
 
 void HttpLink::write(std::string_view bytes) {
@@ -43,52 +47,71 @@ void HttpLink::when_drained(std::function<void()> then) {
 }
 
 void HttpLink::linger(std::function<void()> then) {
-  Error ignored;
-  socket_.shutdown(Socket::shutdown_send, ignored);
+  is_websocket_ = false;
+  socket_.stop_sending();
   drop_input(std::move(then));
 }
 
 void HttpLink::drop_input(std::function<void()> then) {
-  thread_local std::array<char, 16 << 10> dropped;
-  socket_.async_read_some(asio::buffer(dropped),
-                          [self = shared_from_this(), then = std::move(then)](Error error, std::size_t) {
-                            error ? then() : self->drop_input(then);
-                          });
+  thread_local std::array<char, 64 << 10> dropped;
+  persist(
+      Pacer::Lane::kRequests, [this] { return socket_.read(dropped); },
+      [this, then = std::move(then)](Error error, std::size_t /*bytes*/) {
+        error ? then() : drop_input(then);
+      });
 }
 
 void HttpLink::close() {
   Error ignored;
-  socket_.close(ignored);
+  socket_.plain().close(ignored);
 }
 
 void HttpLink::read(asio::mutable_buffer into, Completion done) {
-  // Whoever reads keeps the link alive.
-  auto count = [this, done = std::move(done)](Error error, std::size_t bytes) {
-    readable_bytes_ -= bytes;
-    done(error, bytes);
+  if (readable_bytes_ == 0) return complete(asio::error::message_size, 0, std::move(done));
+  const std::span room(static_cast<char*>(into.data()), std::min(into.size(), readable_bytes_));
+  const auto attempt = [this, room] {
+    const TlsSocket::Outcome outcome = socket_.read(room);
+    readable_bytes_ -= outcome.bytes;
+    return outcome;
   };
-  if (readable_bytes_ == 0) {
-    complete(asio::error::message_size, 0, std::move(count));
-  } else if (tls_) {
-    tls_->async_read_some(asio::buffer(into, readable_bytes_), std::move(count));
-  } else {
-    socket_.async_read_some(asio::buffer(into, readable_bytes_), std::move(count));
-  }
+  persist(Pacer::Lane::kRequests, attempt, std::move(done));
 }
 
 void HttpLink::complete(Error error, std::size_t bytes, Completion done) {
-  asio::post(get_executor(), [error, bytes, done = std::move(done)] { done(error, bytes); });
+  in_turn(Pacer::Lane::kRequests, [error, bytes, done = std::move(done)] { done(error, bytes); });
+}
+
+void HttpLink::persist(Pacer::Lane lane, Attempt attempt, Completion done) {
+  in_turn(lane,
+          [self = shared_from_this(), lane, attempt = std::move(attempt), done = std::move(done)]() mutable {
+            const TlsSocket::Outcome outcome = attempt();
+            if (!outcome.awaits) return done(outcome.error, outcome.bytes);
+            self->socket_.plain().async_wait(*outcome.awaits, [self, lane, attempt = std::move(attempt),
+                                                               done = std::move(done)](Error) mutable {
+              if (self->is_websocket_) self->share_.note_websocket_work();
+              self->persist(lane, std::move(attempt), std::move(done));
+            });
+          });
+}
+
+void HttpLink::in_turn(Pacer::Lane lane, std::function<void()> step) {
+  if (!is_websocket_) return share_.in_turn(lane, std::move(step));
+  asio::post(get_executor(), [&share = share_, step = std::move(step)] {
+    share.note_websocket_work();
+    step();
+  });
 }
 
 void HttpLink::wake_writer() {
   if (!std::exchange(writer_awake_, true)) {
-    asio::post(get_executor(), [self = shared_from_this()] { self->write_outbox(); });
+    in_turn(Pacer::Lane::kRequests, [self = shared_from_this()] { self->write_outbox(); });
   }
 }
 
 void HttpLink::write_outbox() {
   writing_.clear();
-  if (backlog() == 0 || !socket_.is_open()) {
+  if (backlog() + file_.size() == 0 || !socket_.plain().is_open()) {
+    file_ = {};
     outbox_.clear();
     outbox_bytes_ = 0;
     urgent_.clear();
@@ -101,23 +124,27 @@ void HttpLink::write_outbox() {
     }
     return;
   }
+  if (backlog() == 0) {
+    const std::string_view part = file_.substr(0, kFileStepBytes);
+    file_.remove_prefix(part.size());
+    return share_.in_download_turn(part.size(), [self = shared_from_this(), part] { self->send(part); });
+  }
   writing_.swap(urgent_);
   if (!outbox_.empty()) {
     writing_.append(outbox_.front());
     outbox_bytes_ -= outbox_.front().size();
     outbox_.pop_front();
   }
-  Completion next = [self = shared_from_this()](Error error, std::size_t /*bytes*/) {
-    if (error) {
-      self->close();
-    }
-    self->write_outbox();
-  };
-  if (tls_) {
-    asio::async_write(*tls_, asio::buffer(writing_), std::move(next));
-  } else {
-    asio::async_write(socket_, asio::buffer(writing_), std::move(next));
-  }
+  send(writing_);
+}
+
+void HttpLink::send(std::string_view bytes) {
+  persist(
+      Pacer::Lane::kRequests, [this, bytes] { return socket_.write(bytes); },
+      [this, bytes](Error error, std::size_t sent) {
+        if (error) close();
+        error || sent == bytes.size() ? write_outbox() : send(bytes.substr(sent));
+      });
 }
 
 }  // namespace holdfast::inline transport

@@ -4,32 +4,36 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl/context.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
+
+#include "transport/http/thread_share.h"
+#include "transport/http/tls_socket.h"
 
 namespace holdfast::inline transport {
 
 // A TCP connection, plain or TLS, as one stream type for Beast. A write is taken whole and at once into an
 // outbox, so that many small messages share one system call and one TLS record. Its owner bounds backlog().
+// Until it becomes a WebSocket, each of its reads and writes waits for a turn.
 class HttpLink : public std::enable_shared_from_this<HttpLink> {
  public:
   using executor_type = boost::asio::io_context::executor_type;  // NOLINT(readability-identifier-naming)
-  using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, executor_type>;
+  using Socket = TlsSocket::Plain;
   using Error = boost::system::error_code;
 
-  // `tls` may be null.
-  HttpLink(Socket socket, boost::asio::ssl::context* tls);
+  // `identity` may be null.
+  HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share);
 
   void handshake(std::function<void(Error)> done);
+  void become_websocket() { is_websocket_ = true; }
   void write(std::string_view bytes);
+  // Sends bytes that outlive the link, with no copy, after the outbox. Write no more until it has drained.
+  void write_file(std::string_view bytes);
   // Goes ahead of all in the outbox but other urgent bytes. Each earlier write must have ended a message.
   void write_urgent(std::string_view bytes);
   [[nodiscard]] std::size_t backlog() const { return outbox_bytes_ + urgent_.size() + writing_.size(); }
@@ -43,7 +47,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void linger(std::function<void()> then);
   void close();
 
-  executor_type get_executor() { return socket_.get_executor(); }
+  executor_type get_executor() { return socket_.plain().get_executor(); }
 
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler handler) {
@@ -62,6 +66,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
  private:
   using Completion = std::function<void(Error, std::size_t)>;
+  using Attempt = std::function<TlsSocket::Outcome()>;
 
   template <typename Handler>
   static Completion copyable(Handler handler) {
@@ -72,16 +77,22 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   void read(boost::asio::mutable_buffer into, Completion done);
   void complete(Error error, std::size_t bytes, Completion done);
+  // Tries `attempt` in its turns, until it has no more to wait for.
+  void persist(Pacer::Lane lane, Attempt attempt, Completion done);
+  void in_turn(Pacer::Lane lane, std::function<void()> step);
   void drop_input(std::function<void()> then);
   void wake_writer();
   void write_outbox();
+  void send(std::string_view bytes);
 
-  Socket socket_;
-  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  TlsSocket socket_;
+  ThreadShare& share_;
+  bool is_websocket_ = false;
   std::deque<std::string> outbox_;  // in batches of whole writes, between which urgent bytes may go
   std::size_t outbox_bytes_ = 0;
   std::string urgent_;
   std::string writing_;
+  std::string_view file_;  // what is left of it
   std::size_t readable_bytes_ = SIZE_MAX;
   bool writer_awake_ = false;
   std::function<void()> on_drained_;

@@ -1,5 +1,6 @@
 #include "transport/http/message.h"
 
+#include <boost/beast/core/string.hpp>
 #include <boost/beast/http/rfc7230.hpp>
 #include <boost/url/pct_string_view.hpp>
 
@@ -34,6 +35,15 @@ std::string HttpRequest::query(std::string_view name) const {
 std::string_view HttpRequest::header(std::string_view name) const {
   const auto found = headers.find(name);
   return found == headers.end() ? std::string_view() : found->second;
+}
+
+std::string_view HttpRequest::credential(std::string_view scheme) const {
+  const std::string_view value = header("authorization");
+  const std::size_t gap = value.find(' ');
+  const std::size_t start = value.find_first_not_of(' ', gap);
+  const bool has_scheme =
+      start != std::string_view::npos && boost::beast::iequals(value.substr(0, gap), scheme);
+  return has_scheme ? value.substr(start) : std::string_view();
 }
 
 bool HttpRequest::accepts_gzip() const {

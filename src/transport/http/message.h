@@ -9,7 +9,7 @@ namespace holdfast::inline transport {
 
 struct HttpRequest {
   std::string method;  // a HEAD request comes as GET, and its answer loses the body
-  std::string target;  // as sent, with the query: keep it out of logs
+  std::string target;  // the path and the query: keep it out of logs
   std::map<std::string, std::string, std::less<>> headers;  // names in lower case
   std::string body;
 
@@ -17,6 +17,8 @@ struct HttpRequest {
   // Percent-decoded. Empty if absent.
   [[nodiscard]] std::string query(std::string_view name) const;
   [[nodiscard]] std::string_view header(std::string_view name) const;
+  // What follows `scheme`, in any case, in the Authorization header. Empty if it has another.
+  [[nodiscard]] std::string_view credential(std::string_view scheme) const;
   [[nodiscard]] bool accepts_gzip() const;
 };
 
@@ -25,6 +27,7 @@ struct HttpResponse {
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
   std::map<std::string, std::string> headers;
+  std::string_view file;  // follows the body; it is not copied, so it must outlive the server
   // If set, nothing is sent yet, and this is called a moment later for the response. It must not throw.
   std::function<HttpResponse()> later;
 };

@@ -6,11 +6,11 @@
 #include <atomic>
 #include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <csignal>
 #include <system_error>
 #include <thread>
 #include <utility>
 
-#include "core/base/invariant.h"
 #include "transport/http/link.h"
 #include "transport/http/session.h"
 #include "transport/net/clock.h"
@@ -20,16 +20,10 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
-using TlsContext = asio::ssl::context;
 
 constexpr int kUnsentLowWaterBytes = 16 << 10;
 constexpr std::size_t kMaxHandedOverBytes = 16 << 20;
-// TLS handshakes get a third of the thread that serves WebSocket viewers.
-constexpr int kTimePerHandshakeWork = 3;
-constexpr Duration kHandshakeWorkBesideSigning = 900us;
 constexpr auto kAcceptErrorGap = 100ms;
-// OpenSSL 3.0 would also agree to ffdhe8192, which stops the thread for 0.1 s.
-constexpr const char* kKeyExchanges = "X25519:P-256:P-384";
 
 struct Batch {
   struct Item {
@@ -50,77 +44,29 @@ tcp::endpoint to_endpoint(const Address& address) {
   return {ip, address.port};
 }
 
-// The CPU time that this thread has spent on handshakes, since it was last taken.
-thread_local Duration handshake_work{};
-
-// OpenSSL calls this at each step of a handshake, and when it has to wait.
-void time_handshake(const SSL* /*link*/, int where, int /*result*/) {
-  thread_local std::optional<Duration> last_step;
-  const Duration now = thread_cpu_time();
-  if (last_step) handshake_work += now - *last_step;
-  last_step = (where & SSL_CB_LOOP) != 0 ? std::optional(now) : std::nullopt;
-}
-
-std::shared_ptr<TlsContext> load_tls(const HttpServerConfig& config) {
-  if (config.certificate.empty()) {
-    return nullptr;
-  }
-  auto context = std::make_shared<TlsContext>(TlsContext::tls_server);
-  context->set_options(TlsContext::default_workarounds | TlsContext::no_tlsv1 | TlsContext::no_tlsv1_1);
-  invariant(SSL_CTX_set1_groups_list(context->native_handle(), kKeyExchanges) == 1, "OpenSSL has the curves");
-  SSL_CTX_set_info_callback(context->native_handle(), time_handshake);
-  context->set_password_callback([](auto /*size*/, auto /*purpose*/) { return std::string(); });
-  HttpLink::Error error;
-  if (context->use_certificate_chain_file(config.certificate, error)) {
-    throw std::runtime_error("certificate " + config.certificate + ": " + error.message());
-  }
-  if (context->use_private_key_file(config.private_key, TlsContext::pem, error)) {
-    throw std::runtime_error("private key " + config.private_key + ": " + error.message() +
-                             "; check that its lines are whole and not indented");
-  }
-  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
-    throw std::runtime_error("private key " + config.private_key + ": is not the key of " +
-                             config.certificate);
-  }
-  return context;
-}
-
-// RSA-4096 takes a hundred times as long to sign as ECDSA, so the key is timed.
-Duration accept_gap(TlsContext* tls) {
-  if (tls == nullptr) return {};
-  Duration least = Duration::max();
-  // The first signature also prepares the key.
-  for (int round = 0; round < 2; ++round) {
-    const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> signer(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-    EVP_PKEY* key = SSL_CTX_get0_privatekey(tls->native_handle());
-    Bytes signature(EVP_PKEY_get_size(key));
-    std::size_t size = signature.size();
-    const std::uint8_t text = 0;
-    const Duration before = thread_cpu_time();
-    if (EVP_DigestSignInit(signer.get(), nullptr, nullptr, nullptr, key) != 1 ||
-        EVP_DigestSign(signer.get(), signature.data(), &size, &text, 1) != 1) {
-      throw std::runtime_error("the private key cannot sign");
-    }
-    least = std::min(least, thread_cpu_time() - before);
-  }
-  return kTimePerHandshakeWork * (least + kHandshakeWorkBesideSigning);
-}
-
 }  // namespace
 
 class HttpServer::Core {
  public:
-  explicit Core(HttpServerConfig config) : config_(std::move(config)), tls_(load_tls(config_)) {
+  explicit Core(HttpServerConfig config) : config_(std::move(config)) {
     listen();
     accept();
     tick();
-    thread_ = std::thread([this] { io_.run(); });
+    thread_ = std::thread([this] {
+      // OpenSSL writes with no MSG_NOSIGNAL.
+      sigset_t broken_pipe;
+      sigemptyset(&broken_pipe);
+      sigaddset(&broken_pipe, SIGPIPE);
+      pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
+      share_.run();
+    });
     pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
   }
 
   ~Core() {  // NOLINT(bugprone-exception-escape): only if memory has run out
     asio::post(io_, [this] {
       acceptor_.close();
+      share_.open();
       accept_timer_.cancel();
       tick_timer_.cancel();
       for (const auto& [id, session] : sessions_) {
@@ -136,12 +82,10 @@ class HttpServer::Core {
 
   [[nodiscard]] Duration cpu_time() const { return thread_cpu_time(cpu_clock_); }
 
-  void reload_certificate() {
-    const std::shared_ptr<TlsContext> tls = load_tls(config_);
-    asio::post(io_, [this, tls, gap = accept_gap(tls.get())] {
-      tls_ = tls;
-      accept_gap_ = gap;
-    });
+  [[nodiscard]] ThreadShare& share() { return share_; }
+
+  void set_identity(HttpsIdentity identity) {
+    asio::post(io_, [this, identity = std::move(identity)] { config_.identity = identity; });
   }
 
   void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {
@@ -188,12 +132,13 @@ class HttpServer::Core {
       }
       if (!error && make_room()) {
         const ConnectionId id{kWebSocketIdBit | ++accepted_};
-        sessions_[id] = HttpSession::start(id, std::make_shared<HttpLink>(std::move(socket), tls_.get()),
-                                           config_, [this, id] { sessions_.erase(id); });
+        sessions_[id] =
+            HttpSession::start(id, std::make_shared<HttpLink>(std::move(socket), config_.identity, share_),
+                               config_, [this, id] { sessions_.erase(id); });
       }
-      // On a crowded core a handshake costs more than it did when the key was loaded.
-      const Duration gap = std::max(accept_gap_, kTimePerHandshakeWork * std::exchange(handshake_work, {}));
-      accept_timer_.expires_after(error ? kAcceptErrorGap : gap);
+      // In the lane of the handshakes, so that a crowd waits in the kernel, where it has no time limit.
+      if (!error) return share_.in_turn(Pacer::Lane::kArrivals, [this] { accept(); });
+      accept_timer_.expires_after(kAcceptErrorGap);
       accept_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
     });
   }
@@ -223,6 +168,7 @@ class HttpServer::Core {
   }
 
   void deliver(const Batch& batch) {
+    share_.note_websocket_work();
     ByteView rest = batch.bytes;
     for (const Batch::Item& item : batch.items) {
       if (const auto found = sessions_.find(item.connection); found != sessions_.end()) {
@@ -242,8 +188,7 @@ class HttpServer::Core {
   tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_timer_{io_};
   asio::steady_timer tick_timer_{io_};
-  std::shared_ptr<TlsContext> tls_;
-  Duration accept_gap_ = accept_gap(tls_.get());
+  ThreadShare share_{io_};
   std::uint64_t accepted_ = 0;
   std::map<ConnectionId, std::shared_ptr<HttpSession>> sessions_;  // oldest first
   std::thread thread_;
@@ -266,8 +211,16 @@ Duration HttpServer::cpu_time() const {
   return core_->cpu_time();
 }
 
-void HttpServer::reload_certificate() {
-  core_->reload_certificate();
+Duration HttpServer::websocket_cpu_time() const {
+  return core_->share().websocket_time();
+}
+
+void HttpServer::set_identity(HttpsIdentity identity) {
+  core_->set_identity(std::move(identity));
+}
+
+void HttpServer::limit_downloads(double mbps) {
+  core_->share().limit_downloads(mbps);
 }
 
 void HttpServer::send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {

@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <memory>
-#include <string>
 
 #include "core/base/address.h"
 #include "core/base/bytes.h"
 #include "core/base/ids.h"
 #include "core/base/time.h"
+#include "transport/http/identity.h"
 #include "transport/http/message.h"
 
 namespace holdfast::inline transport {
@@ -30,8 +30,7 @@ struct HttpServerConfig {
   Address listen;
   HttpHandler handler;
   WebSocketListener* websockets = nullptr;
-  std::string certificate;  // PEM files; plain HTTP without them
-  std::string private_key;
+  HttpsIdentity identity;             // plain HTTP without it
   std::size_t max_connections = 256;  // at the cap, the oldest that is not a WebSocket makes room
 };
 
@@ -45,10 +44,13 @@ class HttpServer {
   [[nodiscard]] std::uint16_t port() const;
   // Whether the kernel granted it. Without it, TCP takes all loss for congestion.
   [[nodiscard]] bool has_bbr() const;
-  // What its thread has used so far.
+  // What its thread has used so far, in all and for WebSockets.
   [[nodiscard]] Duration cpu_time() const;
-  // Reads the PEM files again, for new connections. If they are bad it throws, and keeps the old ones.
-  void reload_certificate();
+  [[nodiscard]] Duration websocket_cpu_time() const;
+  // For new connections.
+  void set_identity(HttpsIdentity identity);
+  // What the files of all responses together may take.
+  void limit_downloads(double mbps);
 
   // Queues one binary message, `head` then `body`, until flush(). A connection that is behind drops it.
   // An urgent one overtakes those that wait here.

@@ -49,10 +49,18 @@ constexpr std::size_t kMaxUrgentBytes = 4 << 10;
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxQueuedBytes;
 constexpr int kMessagesPerSecond = 1000;
 
+// A target may begin with a scheme and a host, as it does for a proxy (RFC 9112, section 3.2.2).
+std::string origin_form(std::string_view target) {
+  const std::size_t mark = target.find("://");
+  if (target.starts_with('/') || mark == std::string_view::npos) return std::string(target);
+  const std::string rest(target.substr(std::min(target.find_first_of("/?", mark + 3), target.size())));
+  return rest.starts_with('/') ? rest : '/' + rest;
+}
+
 HttpRequest to_request(const Request& parsed) {
   HttpRequest request{
       .method = parsed.method() == http::verb::head ? "GET" : std::string(parsed.method_string()),
-      .target = std::string(parsed.target()),
+      .target = origin_form(parsed.target()),
       .body = parsed.body()};
   for (const auto& field : parsed) {
     std::string name(field.name_string());
@@ -78,7 +86,7 @@ std::string serialize_head(const HttpResponse& response, bool keep_alive) {
   }
   message.keep_alive(keep_alive);
   if (may_have_body(response)) {
-    message.content_length(response.body.size());
+    message.content_length(response.body.size() + response.file.size());
   }
   std::ostringstream text;
   text << message.base();
@@ -149,6 +157,11 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void read_body() {
     link_->allow_reading(SIZE_MAX);
+    const Request& head = parser_->get();
+    if (!parser_->is_done() && head.version() >= 11 &&
+        beast::iequals(head[http::field::expect], "100-continue")) {
+      link_->write("HTTP/1.1 100 Continue\r\n\r\n");
+    }
     http::async_read(*link_, buffer_, *parser_,
                      [self = shared_from_this(), parser = &*parser_](HttpLink::Error error, std::size_t) {
                        error ? self->refuse(error) : self->on_request(parser->get());
@@ -196,6 +209,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     link_->write(serialize_head(response, keep_alive));
     if (with_body && may_have_body(response)) {
       link_->write(response.body);
+      link_->write_file(response.file);
     }
     link_->when_drained(
         [self = shared_from_this(), keep_alive] { keep_alive ? self->read_request() : self->end(); });
@@ -203,6 +217,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void upgrade(const Request& parsed) {
     buffer_.clear();
+    link_->become_websocket();
     websocket_.emplace(*link_);
     websocket_->read_message_max(kMaxMessageBytes);
     websocket_->control_callback([this](auto /*kind*/, auto /*payload*/) {

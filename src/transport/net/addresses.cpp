@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "transport/net/quoting.h"
 #include "transport/net/socket_address.h"
 
 namespace holdfast::inline transport {
@@ -18,7 +19,8 @@ namespace {
 constexpr std::size_t kMaxHostBytes = 253;
 
 tl::unexpected<std::string> refuse(std::string_view text, std::string_view cause) {
-  return tl::unexpected('"' + std::string(text) + "\" " + std::string(cause));
+  return tl::unexpected((may_be_secret(text) ? "this " : '"' + std::string(text) + "\" ") +
+                        std::string(cause));
 }
 
 bool is_host_name(std::string_view host) {
@@ -53,7 +55,7 @@ tl::expected<std::vector<Address>, int> ask_name_server(const HostPort& place, i
 }
 
 tl::unexpected<std::string> unresolved(const HostPort& place, int error) {
-  return refuse(place.host, std::string("cannot be resolved: ") + gai_strerror(error));
+  return tl::unexpected('"' + place.host + "\" cannot be resolved: " + gai_strerror(error));
 }
 
 }  // namespace

@@ -3,12 +3,14 @@
 #include <gnutls/crypto.h>
 #include <gnutls/x509.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <fstream>
 #include <system_error>
 #include <utility>
 
 #include "transport/net/gnutls_support.h"
+#include "transport/net/quoting.h"
 
 namespace holdfast::inline transport {
 namespace {
@@ -28,25 +30,30 @@ X509 make_x509() {
   return X509(x509);
 }
 
+// Some certificates end in the year 9999, which the clock cannot hold.
+WallTime to_wall_time(time_t time) {
+  return system_clock::from_time_t(std::clamp<time_t>(time, 0, system_clock::to_time_t(WallTime::max())));
+}
+
 Certificate from_pem(std::string chain_pem, std::string key_pem) {
   const TlsCredentials credentials = make_credentials(chain_pem, key_pem);
   gnutls_datum_t der{};
   check_gnutls(gnutls_certificate_get_crt_raw(credentials.get(), 0, 0, &der));
   const X509 leaf = make_x509();
   check_gnutls(gnutls_x509_crt_import(leaf.get(), &der, GNUTLS_X509_FMT_DER));
-  // Some certificates end in the year 9999, which the clock cannot hold.
-  const time_t expires =
-      std::min(gnutls_x509_crt_get_expiration_time(leaf.get()), system_clock::to_time_t(WallTime::max()));
   return {.chain_pem = std::move(chain_pem),
           .key_pem = std::move(key_pem),
           .hash = hash_certificate({der.data, der.size}),
-          .expires = system_clock::from_time_t(expires),
+          .starts = to_wall_time(gnutls_x509_crt_get_activation_time(leaf.get())),
+          .expires = to_wall_time(gnutls_x509_crt_get_expiration_time(leaf.get())),
           .is_rsa = gnutls_x509_crt_get_pk_algorithm(leaf.get(), nullptr) == GNUTLS_PK_RSA};
 }
 
 tl::expected<std::string, std::string> read_pem(const std::filesystem::path& path, std::string_view label) {
   std::ifstream file(path, std::ios::binary);
-  if (!file) return tl::unexpected(path.string() + ": " + std::generic_category().message(errno));
+  if (const int error = errno; !file) {
+    return tl::unexpected(name_unopened_file(path) + ": " + std::generic_category().message(error));
+  }
   std::string text(kMaxPemBytes, '\0');
   text.resize(file.read(text.data(), kMaxPemBytes).gcount());
   const std::size_t start = text.find("-----BEGIN ");

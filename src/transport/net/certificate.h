@@ -22,6 +22,7 @@ struct Certificate {
   std::string chain_pem;
   std::string key_pem;
   CertificateHash hash{};  // of the leaf
+  WallTime starts;
   WallTime expires;
   bool is_rsa = false;
 };

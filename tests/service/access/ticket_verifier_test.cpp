@@ -115,13 +115,13 @@ TEST_F(TicketVerifierTest, KeysOverlapUntilOneIsRetired) {
   const std::string newer = make_secret();
   const std::string new_link = sign_ticket({.stream = "lecture", .expires = kNow + 1h}, newer);
   settings.access.signing_keys = {newer, key};
-  verifier.reload(settings);
+  verifier.reload(Keyring(settings.access));
   const std::string old_pass = verifier.join(kNow, link()).pass;
   EXPECT_EQ(verifier.connect(kNow, old_pass).fault, kNone);
   EXPECT_EQ(verifier.connect(kNow, new_link).fault, kNone);
 
   settings.access.signing_keys = {newer};
-  verifier.reload(settings);
+  verifier.reload(Keyring(settings.access));
   EXPECT_EQ(verifier.connect(kNow, link()).fault, kForged);
   EXPECT_EQ(verifier.connect(kNow, old_pass).fault, kForged);
   EXPECT_EQ(verifier.connect(kNow, new_link).fault, kNone);
@@ -143,7 +143,7 @@ TEST_F(TicketVerifierTest, CapsAPersonalTicketAndItsPassesTogether) {
     ASSERT_EQ(decision.fault, kNone);
     holds.push_back(decision.hold);
   }
-  verifier.reload(settings);
+  verifier.reload(Keyring(settings.access));
   EXPECT_EQ(verifier.connect(kNow, pass).fault, kTooManyConnections);
   EXPECT_EQ(verifier.join(kNow, pass).fault, kTooManyConnections);
   EXPECT_EQ(verifier.connect(kNow, link("student-8")).fault, kNone);
@@ -277,16 +277,49 @@ TEST_F(TicketVerifierTest, RetiringAPlatformsSecretLeavesNoPassForLongerThanAVis
 
 TEST_F(TicketVerifierTest, AReloadNeverLetsEveryoneIn) {
   TicketVerifier verifier(settings);
-  EXPECT_THROW(verifier.reload({}), std::runtime_error);
+  EXPECT_THROW(verifier.reload(Keyring({})), std::runtime_error);
   EXPECT_EQ(verifier.join(kNow, "").fault, kMissing);
 }
 
 TEST_F(TicketVerifierTest, ABadKeyFileIsNamedAndLeavesTheOldKeys) {
   TicketVerifier verifier(settings);
   trust("not a key", ".pem");
-  EXPECT_THAT([&] { verifier.reload(settings); },
+  EXPECT_THAT([&] { verifier.reload(Keyring(settings.access)); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(key_file)));
   EXPECT_EQ(verifier.join(kNow, link()).fault, kNone);
+}
+
+TEST_F(TicketVerifierTest, RevokingLinksEndsTheirPassesAndNotAPlatforms) {
+  const std::string secret = make_secret();
+  settings.access.platform_secrets = {secret};
+  for (const std::string& fleet_secret : {std::string(), make_secret()}) {
+    settings.server.fleet_secret = fleet_secret;
+    settings.access.signing_keys = {key};
+    const std::string of_link = TicketVerifier(settings).join(kNow, link()).pass;
+    const std::string of_platform =
+        TicketVerifier(settings).join(kNow, platform::sign_hmac(claims, secret)).pass;
+    settings.access.signing_keys = {make_secret()};
+    EXPECT_EQ(judge(of_link, kNow + 3h), kForged);
+    EXPECT_EQ(judge(of_platform, kNow + 3h), kNone);
+    EXPECT_EQ(TicketVerifier(settings).join(kNow + 3h, of_platform).pass, of_platform);
+    EXPECT_EQ(judge(of_platform, kNow + 5h), kExpired);
+    EXPECT_EQ(judge(sign_ticket({.stream = "lecture", .expires = kNow + 1h}, platform_pass_key(""))),
+              kForged);
+  }
+}
+
+TEST_F(TicketVerifierTest, TakesANullClaimForAnAbsentOne) {
+  const std::string secret = make_secret();
+  settings.access.platform_secrets = {secret};
+  const auto with = [&](const char* name, const json& value) {
+    json changed = claims;
+    changed[name] = value;
+    return judge(platform::sign_hmac(changed, secret));
+  };
+  for (const char* name : {"sub", "nbf", "stream"}) EXPECT_EQ(with(name, nullptr), kNone) << name;
+  EXPECT_EQ(with("exp", nullptr), kMalformed);
+  EXPECT_EQ(with("aud", nullptr), kWrongAudience);
+  EXPECT_EQ(with("aud", {{"not", "physics-101"}}), kWrongAudience);
 }
 
 }  // namespace

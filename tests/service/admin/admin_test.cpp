@@ -95,6 +95,14 @@ TEST_F(AdminTest, ADetachedRelayIsHealthyButNotReady) {
   EXPECT_EQ(ask(relay(), "GET", "/readyz").status, 503);
 }
 
+TEST_F(AdminTest, ARelayThatIsStuckIsNotReady) {
+  const HttpHandler stuck =
+      relay_admin(settings, {.status = [this] { return status; }, .is_hung = [] { return true; }});
+  EXPECT_EQ(ask(relay(), "GET", "/readyz").status, 200);
+  EXPECT_EQ(ask(stuck, "GET", "/readyz").status, 503);
+  EXPECT_THAT(ask(stuck, "GET", "/status").body, testing::HasSubstr("is stuck"));
+}
+
 TEST_F(AdminTest, ASitesNameStaysText) {
   const std::string site = "a\"} 1\n\\\xff";
   FleetWatch watch({}, {{.site = site}});

@@ -14,6 +14,7 @@ namespace holdfast {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
@@ -263,6 +264,35 @@ TEST_F(ConfigTest, RefusesABadVariableOrFlagByName) {
   EXPECT_THAT(refusal(""), HasSubstr("--max-viewers: must be"));
   sources.variables["HOLDFAST_FLEET_SECRTE"] = "x";
   EXPECT_THAT(refusal(""), HasSubstr("HOLDFAST_FLEET_SECRTE: unknown"));
+}
+
+TEST_F(ConfigTest, NeverQuotesASecretThatIsInTheWrongPlace) {
+  const std::string key = make_secret();
+  for (const std::string& text :
+       {"[access]\n['" + key + "']", repeated("[" + key + "]\n", 2), "[access]\n" + key + " = 1",
+        "[relays." + key + "]", "relay.listen = '" + key + "'", "relay.advertise = '" + key + "'"}) {
+    EXPECT_THAT(refusal(text), AllOf(HasSubstr("line "), Not(HasSubstr(key.substr(0, 12))))) << text;
+  }
+  for (const char* text :
+       {"encoder.listen = 'srt://a:1?passphrase=hunter2'", "fleet.encoder = 'me:hunter2@a:1'"}) {
+    EXPECT_THAT(refusal(text), AllOf(HasSubstr("line 1"), Not(HasSubstr("hunter2"))));
+  }
+  const auto unread = [&](const std::string& file) {
+    return complaint([&] { Keyring(load("access.platform_public_keys = ['" + file + "']").relay.access); });
+  };
+  EXPECT_THAT(unread(key), AllOf(HasSubstr("No such file"), Not(HasSubstr(key))));
+  EXPECT_THAT(unread("the/first/half/of-a-key/in/base64+="), Not(HasSubstr("half")));
+  EXPECT_THAT(unread("the-keys-of-the-learning-platform.json"),
+              HasSubstr("learning-platform.json: No such file"));
+}
+
+TEST_F(ConfigTest, RefusesTwoKeysInOnePairOfQuotes) {
+  for (const char* gap : {", ", ",", " ", "', '", ";"}) {
+    EXPECT_THAT(refusal("access.signing_keys = [\"" + make_secret() + gap + make_secret() + "\"]"),
+                HasSubstr("two secrets in one pair of quotes"));
+  }
+  EXPECT_EQ(refusal("access.signing_keys = ['a long phrase, with words that only I know']"), "accepted");
+  EXPECT_EQ(refusal("access.signing_keys = ['" + make_secret() + "%," + make_secret() + "']"), "accepted");
 }
 
 TEST_F(ConfigTest, NeverQuotesASecret) {

@@ -271,5 +271,40 @@ TEST(Servers, KeepTheOldCertificateOnBothCarriersIfOneRefusesTheNew) {
       {.contact = *parse_contact(relay.ready().at("contact").get<std::string>()), .ca_file = old_chain}));
 }
 
+TEST(Servers, KeepTheOldCertificateIfTheNewOneLacksTheirName) {
+  const ScratchFolder folder;
+  const std::string chain = folder.path() / "chain.pem";
+  const std::string key = folder.path() / "key.pem";
+  const std::string old_chain = folder.path() / "old.pem";
+  write_certificate(chain, key);
+  std::filesystem::copy_file(chain, old_chain);
+  const Server encoder = start_encoder();
+  const Server relay = start_relay(encoder, {"--certificate", chain, "--private-key", key});
+  const Certificate nameless = make_self_signed_certificate();
+  std::ofstream(chain) << nameless.chain_pem;
+  std::ofstream(key) << nameless.key_pem;
+  ASSERT_TRUE(eventually([&] {
+    return relay.log().find("lacks the name 127.0.0.1") != std::string::npos ||
+           !relay.logged("certificate renewed").empty();
+  }));
+  EXPECT_THAT(get("https://" + relay.address("viewer_port") + "/join", old_chain), HasSubstr("contacts"));
+}
+
+TEST(Servers, TakeACertificateThatWasTooEarlyOnceItIsValid) {
+  const ScratchFolder folder;
+  const std::string both = folder.path() / "both.pem";
+  const auto install = [&](const Certificate& certificate) {
+    std::ofstream(both + ".new") << certificate.chain_pem << certificate.key_pem;
+    std::filesystem::rename(both + ".new", both);
+  };
+  install(make_self_signed_certificate());
+  const Server encoder = start_encoder();
+  const Server relay = start_relay(encoder, {"--certificate", both, "--private-key", both});
+  const Certificate early = make_self_signed_certificate(std::chrono::system_clock::now() + 24h + 3s);
+  install(early);
+  ASSERT_TRUE(eventually([&] { return !relay.logged("certificate renewed").empty(); }));
+  EXPECT_GE(std::chrono::system_clock::now(), early.starts);
+}
+
 }  // namespace
 }  // namespace holdfast

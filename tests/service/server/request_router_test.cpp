@@ -65,8 +65,8 @@ TEST(RequestRouter, CompressesEachFileForThoseWhoAcceptIt) {
     ASSERT_EQ(packed.status, 200) << path;
     EXPECT_EQ(packed.headers.at("Content-Encoding"), "gzip");
     EXPECT_EQ(packed.content_type, plain.content_type);
-    EXPECT_LT(packed.body.size(), plain.body.size()) << path;
-    EXPECT_TRUE(gunzip(packed.body) == plain.body) << path;
+    EXPECT_LT(packed.file.size(), plain.file.size()) << path;
+    EXPECT_TRUE(gunzip(std::string(packed.file)) == plain.file) << path;
   }
 }
 

@@ -33,5 +33,13 @@ TEST(HttpRequest, AcceptsGzipOnlyIfItIsNamedWithSomeWeight) {
   }
 }
 
+TEST(HttpRequest, ACredentialsSchemeMayHaveAnyCase) {
+  const auto token = [](const char* value) {
+    return std::string(HttpRequest{.headers = {{"authorization", value}}}.credential("Bearer"));
+  };
+  for (const char* right : {"Bearer aB", "bearer aB", "BEARER  aB"}) EXPECT_EQ(token(right), "aB");
+  for (const char* wrong : {"", "Bearer", "Bearer ", "BeareraB", "Basic aB"}) EXPECT_EQ(token(wrong), "");
+}
+
 }  // namespace
 }  // namespace holdfast

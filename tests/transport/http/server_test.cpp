@@ -5,11 +5,12 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
-#include <fstream>
 #include <future>
+#include <thread>
 
 #include "core/base/terms.h"
 #include "core/base/time.h"
@@ -46,7 +47,17 @@ struct Listener : WebSocketListener {
   std::vector<Bytes> heard;  // to be read once closed
 };
 
+std::string_view large_file() {
+  static const std::string file = [] {
+    std::string numbers;
+    while (numbers.size() < 1'000'000) numbers += std::to_string(numbers.size());
+    return numbers;
+  }();
+  return file;
+}
+
 HttpResponse echo(const HttpRequest& request) {
+  if (request.path() == "/file") return {.file = large_file()};
   if (request.path() == "/throw") {
     throw std::runtime_error("a secret");
   }
@@ -93,12 +104,19 @@ class HttpServerTest : public testing::Test {
     return message;
   }
 
-  CertificateHash write_certificate() {
-    const std::string stem = testing::TempDir() + "holdfast-http-" + std::to_string(getpid());
-    const Certificate certificate = make_self_signed_certificate();
-    std::ofstream(config.certificate = stem + ".crt") << certificate.chain_pem;
-    std::ofstream(config.private_key = stem + ".key") << certificate.key_pem;
+  CertificateHash use_certificate(const Certificate& certificate = make_self_signed_certificate()) {
+    config.identity = make_https_identity(certificate);
     return certificate.hash;
+  }
+
+  void use_rsa_certificate(int bits) {
+    const std::string file = testing::TempDir() + "holdfast-http-" + std::to_string(getpid());
+    const std::string make = "openssl req -x509 -newkey rsa:" + std::to_string(bits) +
+                             " -nodes -subj /CN=a -keyout " + file + ".key -out " + file + " 2>/dev/null";
+    ASSERT_EQ(std::system(make.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+    use_certificate(load_certificate(file, file + ".key").value());
+    std::filesystem::remove(file);
+    std::filesystem::remove(file + ".key");
   }
 
   asio::ssl::stream<tcp::socket> connect_tls() {
@@ -111,11 +129,6 @@ class HttpServerTest : public testing::Test {
     CertificateHash hash{};
     X509_digest(SSL_get0_peer_certificate(stream.native_handle()), EVP_sha256(), hash.data(), nullptr);
     return hash;
-  }
-
-  void TearDown() override {
-    std::filesystem::remove(config.certificate);
-    std::filesystem::remove(config.private_key);
   }
 
   asio::io_context io;
@@ -318,7 +331,7 @@ TEST_F(HttpServerTest, AnUrgentMessageOvertakesAFullQueue) {
 }
 
 TEST_F(HttpServerTest, AgreesOnlyToCheapKeyExchanges) {
-  write_certificate();
+  use_certificate();
   start();
   const auto agrees = [&](const char* group) {
     asio::ssl::stream<tcp::socket> stream(connect(), tls);
@@ -332,10 +345,7 @@ TEST_F(HttpServerTest, AgreesOnlyToCheapKeyExchanges) {
 }
 
 TEST_F(HttpServerTest, HandshakesWithACostlyKeyLeaveMostOfTheThreadFree) {
-  write_certificate();
-  const std::string make = "openssl req -x509 -newkey rsa:4096 -nodes -subj /CN=a -keyout " +
-                           config.private_key + " -out " + config.certificate + " 2>/dev/null";
-  ASSERT_EQ(std::system(make.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  use_rsa_certificate(4096);
   start();
   const Instant began = monotonic_now();
   for (int made = 0; made < 40; ++made) connect_tls();
@@ -344,20 +354,95 @@ TEST_F(HttpServerTest, HandshakesWithACostlyKeyLeaveMostOfTheThreadFree) {
 }
 
 TEST_F(HttpServerTest, ReloadsItsCertificateAndKeepsOpenConnections) {
-  const CertificateHash first = write_certificate();
+  const CertificateHash first = use_certificate();
   start();
   auto early = connect_tls();
   EXPECT_EQ(shown_by(connect_tls()), first);
 
-  const CertificateHash second = write_certificate();
-  server->reload_certificate();
+  const CertificateHash second = use_certificate();
+  server->set_identity(config.identity);
   EXPECT_THAT(exchange(early, kLastRequest), EndsWith("GET /last "));
   EXPECT_EQ(shown_by(connect_tls()), second);
 
-  std::ofstream(config.private_key) << make_self_signed_certificate().key_pem;
-  EXPECT_THAT([&] { server->reload_certificate(); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr(config.private_key)));
+  const Certificate mixed{.chain_pem = make_self_signed_certificate().chain_pem,
+                          .key_pem = make_self_signed_certificate().key_pem};
+  EXPECT_THAT([&] { server->set_identity(make_https_identity(mixed)); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("private key")));
   EXPECT_EQ(shown_by(connect_tls()), second);
+}
+
+TEST_F(HttpServerTest, AgreesToNoKeyExchangeWithoutForwardSecrecy) {
+  use_rsa_certificate(2048);
+  start();
+  const auto agrees = [&](const char* ciphers) {
+    asio::ssl::stream<tcp::socket> stream(connect(), tls);
+    SSL_set_max_proto_version(stream.native_handle(), TLS1_2_VERSION);
+    EXPECT_EQ(SSL_set_cipher_list(stream.native_handle(), ciphers), 1);
+    return !stream.handshake(asio::ssl::stream_base::client, last_error);
+  };
+  EXPECT_TRUE(agrees("ECDHE-RSA-AES128-GCM-SHA256"));
+  EXPECT_FALSE(agrees("kRSA"));
+}
+
+TEST_F(HttpServerTest, AnswersAClientThatWaitsForLeaveToSendItsBody) {
+  start();
+  tcp::socket socket = connect();
+  asio::write(
+      socket,
+      asio::buffer(std::string_view(
+          "POST /a HTTP/1.1\r\nExpect: 100-Continue\r\nContent-Length: 2\r\nConnection: close\r\n\r\n")));
+  std::string leave;
+  asio::read_until(socket, asio::dynamic_buffer(leave), "\r\n\r\n", last_error);
+  EXPECT_EQ(leave, "HTTP/1.1 100 Continue\r\n\r\n");
+  EXPECT_THAT(exchange(socket, "!!"), EndsWith("POST /a !!"));
+}
+
+TEST_F(HttpServerTest, TakesATargetInAbsoluteForm) {
+  start();
+  EXPECT_THAT(ask("GET http://host:1/a?b=c://d HTTP/1.0\r\n\r\n"), EndsWith("GET /a?b=c://d "));
+  EXPECT_THAT(ask("GET HTTPS://host?b HTTP/1.0\r\n\r\n"), EndsWith("GET /?b "));
+  EXPECT_THAT(ask("GET /a?b=c://d/e HTTP/1.0\r\n\r\n"), EndsWith("GET /a?b=c://d/e "));
+}
+
+TEST_F(HttpServerTest, SendsAFileWholeAndNoFasterThanItMay) {
+  use_certificate();
+  start();
+  server->limit_downloads(20);
+  auto stream = connect_tls();
+  const std::string requests = "GET /file HTTP/1.1\r\n\r\n" + std::string(kLastRequest);
+  const Instant began = monotonic_now();
+  const std::string answers = exchange(stream, std::string_view(requests));
+  EXPECT_NE(answers.find("\r\n\r\n" + std::string(large_file()) + "HTTP/1.1 200"), std::string::npos);
+  EXPECT_GT(monotonic_now() - began, 350ms);
+}
+
+TEST_F(HttpServerTest, AFloodOfRequestsLeavesMostOfTheThreadFreeAndIsNotPutDownToWebSockets) {
+  start();
+  std::string requests;
+  while (requests.size() < 400'000) requests += "HEAD / HTTP/1.1\r\n\r\n";
+  requests += kLastRequest;
+  tcp::socket socket = connect();
+  const Instant began = monotonic_now();
+  const std::jthread writer(
+      [&] { std::ignore = ::send(socket.native_handle(), requests.data(), requests.size(), 0); });
+  std::string answers;
+  asio::read(socket, asio::dynamic_buffer(answers), last_error);
+  EXPECT_THAT(answers.substr(answers.size() - 20), EndsWith("GET /last "));
+  EXPECT_LT(server->cpu_time(), (monotonic_now() - began) / 2);
+  EXPECT_EQ(server->websocket_cpu_time(), Duration{});
+}
+
+TEST_F(HttpServerTest, PutsTheWorkOfAWebSocketDownToIt) {
+  start();
+  const ConnectionId connection = open_websocket();
+  const Duration before = server->cpu_time();
+  for (int round = 0; round < 900; ++round) {
+    client->write(asio::buffer(Bytes(20)));
+    server->send(connection, Bytes(1000), {});
+    server->flush();
+    receive();
+  }
+  EXPECT_GT(server->websocket_cpu_time(), (server->cpu_time() - before) * 3 / 4);
 }
 
 }  // namespace

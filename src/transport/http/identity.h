@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+
+#include "transport/net/certificate.h"
+
+struct ssl_ctx_st;
+
+namespace holdfast::inline transport {
+
+// A certificate and its key, ready for HTTPS.
+using HttpsIdentity = std::shared_ptr<ssl_ctx_st>;
+
+// Any thread may call it. Throws std::runtime_error, since OpenSSL refuses some texts that GnuTLS takes.
+HttpsIdentity make_https_identity(const Certificate& certificate);
+
+}  // namespace holdfast::inline transport

@@ -1,0 +1,40 @@
+#include "transport/http/thread_share.h"
+
+#include <utility>
+
+#include "transport/net/clock.h"
+
+namespace holdfast::inline transport {
+namespace {
+
+constexpr int kTimePerWork = 3;
+
+}  // namespace
+
+void ThreadShare::run() {
+  for (Duration before = thread_cpu_time(); io_.run_one() > 0;) {
+    const Duration after = thread_cpu_time();
+    const Duration used = after - std::exchange(before, after);
+    if (std::exchange(is_for_websocket_, false)) {
+      websocket_time_ = websocket_time_.load() + used;
+      // Not all of it, so that a relay that is full can still send students elsewhere.
+      time_.put_off(used * 9 / 10);
+    } else {
+      time_.charge(used * kTimePerWork);
+    }
+  }
+}
+
+void ThreadShare::in_download_turn(std::size_t bytes, std::function<void()> step) {
+  link_.in_turn(Pacer::Lane::kRequests, [this, bytes, step = std::move(step)] {
+    link_.charge(from_seconds(static_cast<double>(bytes) * 8 / (download_mbps_ * 1e6)));
+    step();
+  });
+}
+
+void ThreadShare::open() {
+  time_.open();
+  link_.open();
+}
+
+}  // namespace holdfast::inline transport

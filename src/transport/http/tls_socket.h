@@ -1,0 +1,49 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "transport/http/identity.h"
+
+struct ssl_st;
+
+namespace holdfast::inline transport {
+
+// A server's end of a TCP connection, with TLS or without. No call waits. Asio's own TLS stream keeps 68 kB
+// of buffers for each connection, and lets a peer keep the thread at work between two of its owner's steps.
+class TlsSocket {
+ public:
+  using Plain =
+      boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
+
+  struct Outcome {
+    std::size_t bytes = 0;
+    boost::system::error_code error;
+    std::optional<Plain::wait_type> awaits;  // if set, make the same call again once the socket is so ready
+  };
+
+  // With no TLS if `identity` is null.
+  TlsSocket(Plain socket, HttpsIdentity identity);
+
+  Outcome handshake();
+  Outcome read(std::span<char> into);
+  Outcome write(std::string_view bytes);
+  // From now on reads give the bytes as they come, and nothing can be written.
+  void stop_sending();
+
+  [[nodiscard]] Plain& plain() { return socket_; }
+
+ private:
+  template <typename Call>
+  Outcome call_tls(Call call);
+
+  Plain socket_;
+  HttpsIdentity identity_;
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;  // made for the handshake
+};
+
+}  // namespace holdfast::inline transport

@@ -1,0 +1,76 @@
+#include "transport/net/renewal.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+namespace holdfast {
+namespace {
+
+using std::chrono::days;
+using std::chrono::system_clock;
+using testing::HasSubstr;
+using testing::Optional;
+
+constexpr const char* kNames = "-addext subjectAltName=DNS:relay.example.edu,DNS:lecture.example.edu";
+constexpr const char* kByIntermediate = "-CA middle.pem -CAkey middle.key ";
+
+class Renewal : public testing::Test {
+ protected:
+  Renewal() {
+    std::filesystem::create_directory(folder);
+    issue("root", "");
+    issue("middle", "-CA root.pem -CAkey root.key");
+    current = issue("current", std::string(kByIntermediate) + kNames, "middle.pem");
+  }
+  ~Renewal() override { std::filesystem::remove_all(folder); }
+
+  Certificate issue(const std::string& name, const std::string& options,
+                    const std::string& rest = "/dev/null") {
+    const bool has_key = options.find("-newkey") != std::string::npos;
+    const std::string command = "cd " + folder.string() + " && openssl req -x509 -noenc -subj /CN=" + name +
+                                (has_key ? " " : " -newkey ec -pkeyopt ec_paramgen_curve:P-256 ") + options +
+                                " -out " + name + ".pem -keyout " + name + ".key 2>/dev/null && cat " + rest +
+                                " >> " + name + ".pem";
+    EXPECT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+    return load_certificate(folder / (name + ".pem"), folder / (name + ".key")).value();
+  }
+
+  std::optional<std::string> setback(const std::string& options, const std::string& rest = "middle.pem") {
+    return find_setback(current, issue("next", options, rest), hosts, folder / "root.pem");
+  }
+
+  std::filesystem::path folder = testing::TempDir() + "renewal-" + std::to_string(getpid());
+  std::vector<std::string> hosts{"relay.example.edu", "lecture.example.edu", "neither.example.org"};
+  Certificate current;
+};
+
+TEST_F(Renewal, TakesWhatEveryBrowserThatTookTheOldOneTakes) {
+  EXPECT_EQ(setback(std::string(kByIntermediate) + kNames), std::nullopt);
+  EXPECT_EQ(
+      setback(std::string(kByIntermediate) + "-newkey rsa:2048 -addext 'subjectAltName=DNS:*.example.edu'"),
+      std::nullopt);
+  EXPECT_EQ(setback(std::string("-CA root.pem -CAkey root.key ") + kNames, "/dev/null"), std::nullopt);
+}
+
+TEST_F(Renewal, NamesWhatWouldShutStudentsOut) {
+  const std::string usual = std::string(kByIntermediate) + kNames;
+  EXPECT_THAT(setback(std::string(kByIntermediate) + "-addext subjectAltName=DNS:relay.example.edu"),
+              Optional(HasSubstr("lacks the name lecture.example.edu")));
+  EXPECT_THAT(setback(usual, "/dev/null"), Optional(HasSubstr("full chain")));
+  EXPECT_THAT(setback(kNames, "/dev/null"), Optional(HasSubstr("no CA that this host trusts")));
+  EXPECT_THAT(setback(usual + " -addext extendedKeyUsage=clientAuth"),
+              Optional(HasSubstr("not for TLS servers")));
+  EXPECT_THAT(setback(usual + " -newkey ed25519"), Optional(HasSubstr("browsers take only")));
+  EXPECT_THAT(find_setback(current, make_self_signed_certificate(system_clock::now() + days{2}), hosts),
+              Optional(HasSubstr("not valid yet")));
+}
+
+TEST_F(Renewal, AnythingIsAsGoodAsOneThatHasExpired) {
+  current.expires = system_clock::now() - days{1};
+  EXPECT_EQ(find_setback(current, make_self_signed_certificate(), hosts), std::nullopt);
+}
+
+}  // namespace
+}  // namespace holdfast
