@@ -67,7 +67,7 @@ CaptionDesk::Answer CaptionDesk::counted(Answer answer) {
 // A relay that asks for no tickets is on loopback, where only another site's page is a stranger.
 std::optional<CaptionDesk::Answer> CaptionDesk::check_credential(const HttpRequest& request) const {
   if (!token_.empty()) {
-    if (same_secret(request.header("authorization"), "Bearer " + token_)) return std::nullopt;
+    if (same_secret(request.credential("Bearer"), token_)) return std::nullopt;
     return Answer{401, "Captions need access.caption_token, as a bearer token."};
   }
   if (!asks_for_tickets_ && request.header("origin").empty()) return std::nullopt;
