@@ -1,8 +1,10 @@
 #include "transport/srt/srt_listener.h"
 
 #include <fmt/format.h>
+#include <srt/access_control.h>
 #include <srt/srt.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -12,6 +14,7 @@
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
 #include "transport/net/socket_address.h"
+#include "transport/srt/copy_name.h"
 #include "transport/srt/srt_socket.h"
 
 namespace holdfast::inline transport {
@@ -22,6 +25,7 @@ constexpr double kNotableLossPercent = 0.5;
 // Enough to send a lost packet again three times.
 constexpr double kRoundTripsOfLatency = 4;
 constexpr double kRoundTripsToComplain = 3;
+constexpr std::size_t kRememberedCopies = 64;
 
 // The options of FFmpeg's srt:// URLs that matter to a receiver. FFmpeg gives latencies in microseconds.
 struct NumberOption {
@@ -51,7 +55,7 @@ std::optional<std::string> configure(const SrtSocket& socket, const SrtUrl& url)
       return name;
     }
   }
-  if (!socket.set_passphrase(url.option("passphrase").value_or(""))) return "passphrase";
+  if (!socket.set(SRTO_PASSPHRASE, url.option("passphrase").value_or(""))) return "passphrase";
   return std::nullopt;
 }
 
@@ -61,31 +65,46 @@ std::string last_error() {
   return system_error != 0 ? std::generic_category().message(system_error) : srt_getlasterror_str();
 }
 
+std::string stream_id_of(SRTSOCKET id) {
+  constexpr int kLongestStreamId = 512;
+  std::array<char, kLongestStreamId + 1> text{};
+  int size = kLongestStreamId;
+  srt_getsockflag(id, SRTO_STREAMID, text.data(), &size);
+  return text.data();
+}
+
 }  // namespace
 
 class SrtListener::Call final : public SrtCall {
  public:
-  explicit Call(SrtListener& listener)
-      : listener_(listener), socket_(std::move(listener.caller_)), host_(listener.caller_host_) {}
+  Call(SrtListener& listener, Caller caller)
+      : listener_(listener), socket_(std::move(caller.socket)), peer_(caller.peer), label_(caller.label) {}
 
   std::optional<std::size_t> read(std::span<std::uint8_t> into) override {
-    const bool had_rival = listener_.caller_ != nullptr;
-    if (listener_.socket_->is_ready_within(0)) listener_.accept_caller();
+    if (listener_.socket_->is_ready_within(0)) {
+      listener_.accept_caller();
+      received_before_rival_ = packets_received();
+    }
+    // What is read may be older than the rival's call by SRT's latency, so it does not show who is there now.
+    if (listener_.caller_ && packets_received() > received_before_rival_) listener_.turn_away_caller(label_);
     if (monotonic_now() >= next_loss_check_) check_loss();
     if (!socket_->is_ready_within(kSrtWaitMs)) return 0;
     const int bytes =
         srt_recv(socket_->id(), reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()));
     if (bytes < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV) return 0;
     if (bytes < 0) return std::nullopt;
-    if (had_rival) {
-      listener_.tell_(fmt::format("turned away a second presenter, at {}: the one at {} is still sending",
-                                  listener_.caller_host_, host_));
-      listener_.caller_.reset();
-    }
     return static_cast<std::size_t>(bytes);
   }
 
+  [[nodiscard]] Address peer() const override { return peer_; }
+
  private:
+  // Zero once the call is broken.
+  [[nodiscard]] std::int64_t packets_received() const {
+    SRT_TRACEBSTATS link{};
+    return srt_bstats(socket_->id(), &link, /*clear=*/0) == 0 ? link.pktRecvTotal : 0;
+  }
+
   void check_loss() {
     next_loss_check_ = monotonic_now() + kLossPeriod;
     SRT_TRACEBSTATS link{};
@@ -105,25 +124,34 @@ class SrtListener::Call final : public SrtCall {
 
   SrtListener& listener_;
   std::shared_ptr<SrtSocket> socket_;
-  std::string host_;
+  Address peer_;
+  std::string label_;
+  std::int64_t received_before_rival_ = 0;
   Instant next_loss_check_ = monotonic_now() + kLossPeriod;
 };
 
 tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell) {
   const auto address = resolve_address(url.place);
   if (!address) return tl::unexpected(address.error());
-  auto socket = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
+  std::unique_ptr<SrtListener> listener(new SrtListener(std::move(tell)));
+  const auto socket = listener->socket_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
   if (const auto refused = configure(*socket, url)) return tl::unexpected("bad value for " + *refused);
 
   const int family = is_ipv4(*address) ? AF_INET : AF_INET6;
   if (family == AF_INET6) socket->set(SRTO_IPV6ONLY, 0);
   const SocketAddress bound = to_socket_address(*address, family);
+  const auto screen = [](void* self, SRTSOCKET call, int, const sockaddr*, const char* stream_id) {
+    if (!static_cast<SrtListener*>(self)->has_turned_away(stream_id)) return 0;
+    srt_setrejectreason(call, SRT_REJX_CONFLICT);
+    return -1;
+  };
+  srt_listen_callback(socket->id(), screen, listener.get());
   constexpr int kBacklog = 4;
   if (srt_bind(socket->id(), &bound.any, static_cast<int>(socket_address_size(family))) != 0 ||
       srt_listen(socket->id(), kBacklog) != 0) {
     return tl::unexpected(last_error());
   }
-  return std::unique_ptr<SrtListener>(new SrtListener(std::move(socket), std::move(tell)));
+  return listener;
 }
 
 // Only a caller who knows the passphrase gets this far.
@@ -132,9 +160,32 @@ void SrtListener::accept_caller() {
   int size = sizeof peer;
   const SRTSOCKET id = srt_accept(socket_->id(), &peer.any, &size);
   if (id == SRT_INVALID_SOCK) return;
-  caller_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN, id);
-  caller_host_ = format_ip(from_socket_address(peer.any));
-  tell_("is called from " + caller_host_);
+  Caller caller{std::make_shared<SrtSocket>(SRT_EPOLL_IN, id), from_socket_address(peer.any)};
+  caller.label = format_ip(caller.peer);
+  const std::string stream_id = stream_id_of(id);
+  if (const auto presenter = presenter_of_copy(stream_id)) {
+    caller.label = fmt::format("{} through {}", format_ip(*presenter), caller.label);
+    caller.copy_name = stream_id;
+  }
+  tell_("is called from " + caller.label);
+  caller_ = std::move(caller);
+}
+
+// A relay cannot tell being hung up on from an encoder's restart, so it dials again, and is then told why.
+void SrtListener::turn_away_caller(const std::string& present) {
+  tell_(fmt::format("turned away a second presenter, at {}: the one at {} is still sending", caller_->label,
+                    present));
+  if (!caller_->copy_name.empty()) {
+    const std::scoped_lock lock(mutex_);
+    if (turned_away_.size() == kRememberedCopies) turned_away_.pop_front();
+    turned_away_.push_back(caller_->copy_name);
+  }
+  caller_.reset();
+}
+
+bool SrtListener::has_turned_away(const char* copy_name) {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::find(turned_away_, copy_name) != turned_away_.end();
 }
 
 std::unique_ptr<SrtCall> SrtListener::answer(const std::stop_token& stop) {
@@ -142,7 +193,7 @@ std::unique_ptr<SrtCall> SrtListener::answer(const std::stop_token& stop) {
     if (stop.stop_requested()) return nullptr;
     if (socket_->is_ready_within(kSrtWaitMs)) accept_caller();
   }
-  return std::make_unique<Call>(*this);
+  return std::make_unique<Call>(*this, *std::exchange(caller_, std::nullopt));
 }
 
 }  // namespace holdfast::inline transport

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -21,6 +23,7 @@ class SrtCall {
 
   // Returns how many bytes it read, which is 0 if none came in 50 ms, or nothing once the call is over.
   virtual std::optional<std::size_t> read(std::span<std::uint8_t> into) = 0;
+  [[nodiscard]] virtual Address peer() const = 0;
 };
 
 // Takes one presenter's call at a time. FFmpeg's own listener closes once it has a caller, so it can tell of
@@ -37,16 +40,26 @@ class SrtListener {
  private:
   class Call;
 
-  SrtListener(std::shared_ptr<SrtSocket> socket, Tell tell)
-      : socket_(std::move(socket)), tell_(std::move(tell)) {}
+  struct Caller {
+    std::shared_ptr<SrtSocket> socket;
+    Address peer;
+    std::string label;
+    std::string copy_name;  // empty unless it is a relay
+  };
+
+  explicit SrtListener(Tell tell) : tell_(std::move(tell)) {}
 
   void accept_caller();
+  void turn_away_caller(const std::string& present);
+  [[nodiscard]] bool has_turned_away(const char* copy_name);
 
-  std::shared_ptr<SrtSocket> socket_;
   Tell tell_;
+  // libsrt's thread reads these, until `socket_` is closed.
+  std::mutex mutex_;
+  std::deque<std::string> turned_away_;
+  std::shared_ptr<SrtSocket> socket_;
   // Connected, but not yet heard. It may be the presenter, back before the old call is known to be dead.
-  std::shared_ptr<SrtSocket> caller_;
-  std::string caller_host_;
+  std::optional<Caller> caller_;
 };
 
 }  // namespace holdfast::inline transport

@@ -30,14 +30,16 @@ class SrtSocket {
   bool set(SRT_SOCKOPT option, int value) const {
     return srt_setsockflag(id_, option, &value, sizeof value) == 0;
   }
-  bool set_passphrase(const std::string& phrase) const {
-    return srt_setsockflag(id_, SRTO_PASSPHRASE, phrase.data(), static_cast<int>(phrase.size())) == 0;
+  bool set(SRT_SOCKOPT option, const std::string& text) const {
+    return srt_setsockflag(id_, option, text.data(), static_cast<int>(text.size())) == 0;
   }
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }
+  [[nodiscard]] bool is_connected() const { return srt_getsockstate(id_) == SRTS_CONNECTED; }
+  // libsrt takes a broken socket out of the poll after a while. The wait then fails, which is an error too.
   [[nodiscard]] bool is_ready_within(int milliseconds) const {
     SRT_EPOLL_EVENT event{};
-    return srt_epoll_uwait(poll_, &event, 1, milliseconds) > 0;
+    return srt_epoll_uwait(poll_, &event, 1, milliseconds) != 0;
   }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string>
 #include <thread>
 #include <tl/expected.hpp>
@@ -27,13 +28,20 @@ class SrtSplitter {
                                                                       const std::vector<CopyTarget>& targets,
                                                                       const SrtListener::Tell& tell);
 
+  // Where the targets' hosts are, in their order. The splitter looks up no name itself.
+  void set_hosts(const std::vector<Address>& hosts);
+
  private:
   SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies, SrtListener::Tell tell);
+  [[nodiscard]] Address host(std::size_t target);
+  std::string pass_on(const std::stop_token& stop, SrtCall& call);
   void run(const std::stop_token& stop);
 
   std::unique_ptr<SrtListener> listener_;
   std::vector<SrtUrl> copies_;
   SrtListener::Tell tell_;
+  std::mutex mutex_;
+  std::vector<Address> hosts_;
   std::jthread thread_;
 };
 

@@ -1,0 +1,43 @@
+#include "transport/srt/srt_log.h"
+
+#include <srt/srt.h>
+
+#include <mutex>
+
+#include "core/base/token_bucket.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline transport {
+namespace {
+
+// Anyone can cause a line, by calling with no passphrase.
+constexpr double kLinesPerSecond = 2;
+constexpr double kLinesAtOnce = 20;
+
+struct Route {
+  std::mutex mutex;
+  void (*log)(const std::string&) = nullptr;
+  TokenBucket budget{kLinesPerSecond, kLinesAtOnce};
+};
+
+void pass_on(void* opaque, int /*level*/, const char* /*file*/, int /*line*/, const char* /*area*/,
+             const char* message) {
+  Route& route = *static_cast<Route*>(opaque);
+  const std::scoped_lock lock(route.mutex);
+  if (route.budget.try_spend(monotonic_now(), 1)) route.log(std::string("libsrt") + message);
+}
+
+}  // namespace
+
+void route_srt_log(void (*log)(const std::string& line)) {
+  static Route route;
+  {
+    const std::scoped_lock lock(route.mutex);
+    route.log = log;
+  }
+  srt_setlogflags(SRT_LOGF_DISABLE_TIME | SRT_LOGF_DISABLE_THREADNAME | SRT_LOGF_DISABLE_SEVERITY |
+                  SRT_LOGF_DISABLE_EOL);
+  srt_setloghandler(&route, pass_on);
+}
+
+}  // namespace holdfast::inline transport

@@ -1,0 +1,76 @@
+"""A presenter who calls a relay is taken or hung up on just as by an encoder, whoever else has called."""
+
+import json
+import os
+import signal
+import unittest
+
+from rig import free_port, until
+from split_fleet import SplitFleetTest
+
+
+class PresentersTest(SplitFleetTest):
+    def setUp(self):
+        super().setUp()
+        self.encoders = [self.serve("encoder", number) for number in (1, 2)]
+
+    def test_one_who_sends_nothing_makes_way_for_the_next(self):
+        self.serve("relay", 1)
+        os.mkfifo(pipe := self.folder / "capture")
+        capture = self.present(to=pipe)
+        self.start("ffmpeg", "-v", "error", "-probesize", "50k", "-f", "mpegts", "-i", pipe, "-c", "copy",
+                   "-f", "mpegts", self.url())
+        self.await_sources("live")
+        capture.send_signal(signal.SIGSTOP)
+        self.await_sources("disconnected")
+        self.present()
+        self.await_sources("live")
+
+    def test_a_second_one_at_another_relay_is_hung_up_on(self):
+        self.serve("relay", 1)
+        port = free_port()
+        other_relay = self.serve("relay", 2, "--input", f"srt://127.0.0.1:{port}?mode=listener")
+        first = self.present()
+        self.await_sources("live")
+        second = self.present(to=self.url(port=port))
+        until("the second presenter to be hung up on", lambda: second.poll() is not None)
+        self.assertIsNone(first.poll())
+        until("the relay's line", lambda: "turned away a second presenter, at 127.0.0.1" in other_relay.log.read_text())
+        self.assertIn("second presenter, at 127.0.0.1 through 127.0.0.1: the one at 127.0.0.1 through 127.0.0.1",
+                      "".join(encoder.log.read_text() for encoder in self.encoders))
+
+    def test_a_call_that_ends_while_it_waits_holds_up_nobody(self):
+        relay = self.serve("relay", 1)
+        crashed = self.present()
+        self.await_sources("live")
+        crashed.kill()
+        self.start("ffmpeg", "-v", "quiet", "-f", "lavfi", "-i", "testsrc=size=321x181", "-c:v", "libx264",
+                   "-pix_fmt", "yuv420p", "-f", "mpegts", self.url()).wait()
+        until("both calls to end", lambda: relay.log.read_text().count("has dropped") == 2)
+        self.await_sources("disconnected")
+        self.present()
+        self.await_sources("live")
+
+    def test_a_wrong_passphrase_is_logged_as_json(self):
+        relay = self.serve("relay", 1)
+        port = int(self.config.read_text().rpartition("127.0.0.1:")[2].partition("?")[0])
+        for server, url in ((relay, self.url("last-terms-phrase")), (self.encoders[1], self.url("a-wrong-one", port))):
+            self.assertNotEqual(self.present(to=url).wait(), 0)
+            until("the line", lambda server=server: "Incorrect passphrase" in server.log.read_text())
+            for line in server.log.read_text().splitlines():
+                self.assertIn("event", json.loads(line))
+
+    def test_one_is_put_through_while_the_encoders_names_are_not_found(self):
+        (hosts := self.folder / "hosts").write_text("127.0.0.1 localhost\n")
+        (switch := self.folder / "nsswitch.conf").write_text("hosts: files\n")
+        self.config.write_text(self.config.read_text().replace("'127.0.0.1:", "'localhost:"))
+        script = 'mount --bind "$0" /etc/hosts && mount --bind "$1" /etc/nsswitch.conf && shift && exec "$@"'
+        relay = self.serve("relay", 1, inside=("unshare", "-rm", "sh", "-c", script, hosts, switch))
+        hosts.write_text("")
+        until("a failed look-up", lambda: "encoder not found" in relay.log.read_text())
+        self.present()
+        self.await_sources("live")
+
+
+if __name__ == "__main__":
+    unittest.main()
