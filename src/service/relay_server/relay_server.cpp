@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "service/server/input_log.h"
 #include "service/server/log.h"
 #include "transport/net/contact.h"
 #include "transport/net/link_speed.h"
 #include "transport/net/places.h"
+#include "transport/srt/srt_log.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -51,17 +53,17 @@ std::vector<ListedContact> listed_contacts(const RelaySettings& settings) {
   return listed;
 }
 
-std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings) {
+std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings, const AddressBook& encoders) {
   if (settings.input.empty()) return nullptr;
   std::vector<CopyTarget> targets;
   for (const auto& [input, passphrase] : settings.encoder_inputs) {
     const HostPort encoder = parse_host_port(settings.encoders.at(targets.size())).value();
     targets.push_back({encoder.host, input, passphrase});
   }
-  auto splitter = SrtSplitter::open(settings.input, targets, [](const std::string& text) {
-    log_event(LogLevel::kInfo, "input", {{"notice", text}});
-  });
+  route_srt_log(log_input);
+  auto splitter = SrtSplitter::open(settings.input, targets, log_input);
   if (!splitter) throw std::runtime_error("relay.input: " + splitter.error());
+  (*splitter)->set_hosts(encoders.addresses());
   return *std::move(splitter);
 }
 
@@ -75,7 +77,10 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),
       router_(settings, basics_.clock(), [this] { basics_.loop().wake(); }),
       encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
-                [this] { relay_->set_encoders(encoders_.addresses()); }),
+                [this] {
+                  relay_->set_encoders(encoders_.addresses());
+                  if (splitter_) splitter_->set_hosts(encoders_.addresses());
+                }),
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
                const Instant now = basics_.clock().now();
@@ -89,7 +94,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
       gauge_({.at = monotonic_now()}, settings.threads),
-      splitter_(open_splitter(settings)),
+      splitter_(open_splitter(settings, encoders_)),
       key_reader_(basics_.loop(), std::nullopt, read_keys(std::move(reread), settings.server.fleet_secret)),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
