@@ -74,6 +74,10 @@ export interface Seat {
 export interface FrameNote {
   codec: Codec;
   epoch: string;
+  /** The frame's whole id is `term * 2 ** 32 + capture`, which soon passes what a number can hold. */
+  term: number;
+  capture: number;
+  /** The low 53 bits of that id, and of its reference's. */
   id: number;
   reference: number;
   kind: FrameKind;
@@ -84,6 +88,18 @@ export interface FrameNote {
   orderedAt: number;
   /** When its picture belongs on the screen. */
   showAt: number;
+}
+
+export function frameNumbers(
+  id: bigint,
+  reference: bigint,
+): Pick<FrameNote, "term" | "capture" | "id" | "reference"> {
+  return {
+    term: Number(BigInt.asUintN(32, id >> 32n)),
+    capture: Number(BigInt.asUintN(32, id)),
+    id: Number(BigInt.asUintN(53, id)),
+    reference: Number(BigInt.asUintN(53, reference)),
+  };
 }
 
 /** A picture in I420, from a browser that has no VideoFrame. */

@@ -17,7 +17,7 @@ FROM_HOST(send) void host_send(double connection, const std::uint8_t* message, s
 FROM_HOST(close) void host_close(double connection);
 FROM_HOST(decoderReady) bool host_decoder_ready();
 FROM_HOST(decode)
-void host_decode(int codec, std::uint64_t epoch, double frame, double reference, int kind,
+void host_decode(int codec, std::uint64_t epoch, std::uint64_t frame, std::uint64_t reference, int kind,
                  std::uint64_t checksum, const std::uint8_t* payload, std::size_t size, bool display,
                  double show_at_ms, double delay_ms);
 FROM_HOST(play) void host_play(const std::uint8_t* opus, std::size_t size, double play_at_ms);
@@ -60,8 +60,8 @@ class BrowserHost final : public ViewerHost {
   void close(ConnectionId connection) override { host_close(to_number(connection)); }
   bool decoder_ready() override { return host_decoder_ready(); }
   void decode(const DecodeOrder& order) override {
-    host_decode(raw(order.codec), raw(order.epoch), to_number(order.frame), to_number(order.reference),
-                raw(order.kind), order.checksum, order.payload.data(), order.payload.size(), order.display,
+    host_decode(raw(order.codec), raw(order.epoch), raw(order.frame), raw(order.reference), raw(order.kind),
+                order.checksum, order.payload.data(), order.payload.size(), order.display,
                 to_ms(order.show_at.time_since_epoch()), to_ms(order.delay));
   }
   void play(const SoundOrder& order) override {

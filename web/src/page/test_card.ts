@@ -50,7 +50,8 @@ export class TestCard {
   private last: FrameNote | undefined;
 
   draw(canvas: Canvas, { frame, decoded }: Picture, status: ViewerStatus | undefined): void {
-    const isRecent = (note: FrameNote) => note.epoch === frame.epoch && note.id > frame.id - treeFrames;
+    const isRecent = (note: FrameNote) =>
+      note.epoch === frame.epoch && note.capture > frame.capture - treeFrames;
     this.frames = [...this.frames, ...decoded].filter(isRecent);
     if (this.last)
       this.gapsMs = [...this.gapsMs.slice(1 - chartFrames), frame.orderedAt - this.last.orderedAt];
@@ -59,7 +60,7 @@ export class TestCard {
     canvas.fillStyle = ink.ground;
     canvas.fillRect(0, 0, TestCard.width, TestCard.height);
     canvas.lineWidth = 2;
-    write(canvas, `Frame ${frame.id}`, margin, 84, 44, ink.text);
+    write(canvas, `Frame ${frame.capture}`, margin, 84, 44, ink.text);
     write(canvas, `Synthetic stream · verified checksum ${frame.checksum}`, 884, 80, 21, ink.quiet);
     this.drawPendulums(canvas, frame);
     this.drawFigures(canvas, frame, status);
@@ -72,7 +73,7 @@ export class TestCard {
     panel(canvas, "Each position follows from the frame's number", margin, 116, 816, 400);
     const count = 28;
     for (let index = 0; index < count; index++) {
-      const swing = Math.sin((2 * Math.PI * frame.id * (count + index / 2)) / 2400);
+      const swing = Math.sin((2 * Math.PI * frame.capture * (count + index / 2)) / 2400);
       const [x, y] = [margin + 44 + index * 27, 338 + 140 * swing];
       const colour = `hsl(${168 + index * 3.5} 75% 68%)`;
       canvas.fillStyle = ink.faint;
@@ -110,17 +111,17 @@ export class TestCard {
   private drawTree(canvas: Canvas, newest: FrameNote): void {
     panel(canvas, "Reference tree: each frame and the frame that it predicts from", margin, 536, 1504, 290);
     const [left, right, row] = [margin + 32, 1516, 776];
-    const xOf = (id: number) => right - ((newest.id - id) * (right - left)) / (treeFrames - 1);
+    const xOf = (capture: number) => right - ((newest.capture - capture) * (right - left)) / (treeFrames - 1);
     canvas.save();
     canvas.beginPath();
     canvas.rect(margin + 16, 590, 1472, 236);
     canvas.clip();
     for (const note of this.frames.filter(({ kind }) => !isKey(kind))) {
-      const reach = (xOf(note.id) - xOf(note.reference)) / 2;
+      const reach = (xOf(note.capture) - xOf(note.reference % 2 ** 32)) / 2;
       canvas.strokeStyle = kindInk[note.kind];
       canvas.beginPath();
       canvas.ellipse(
-        xOf(note.id) - reach,
+        xOf(note.capture) - reach,
         row,
         Math.abs(reach),
         Math.min(Math.abs(reach), 170),
@@ -130,10 +131,11 @@ export class TestCard {
       );
       canvas.stroke();
     }
-    for (let id = newest.id; id > newest.id - treeFrames; id--) dot(canvas, xOf(id), row, 2, ink.faint);
+    for (let back = 0; back < treeFrames; back++) dot(canvas, xOf(newest.capture - back), row, 2, ink.faint);
     for (const note of this.frames) {
-      dot(canvas, xOf(note.id), row, note.kind === "inner" ? 6 : 10, kindInk[note.kind], note.display);
-      if (note.kind !== "inner") write(canvas, String(note.id), xOf(note.id) - 16, row + 34, 16, ink.quiet);
+      dot(canvas, xOf(note.capture), row, note.kind === "inner" ? 6 : 10, kindInk[note.kind], note.display);
+      if (note.kind !== "inner")
+        write(canvas, String(note.capture), xOf(note.capture) - 16, row + 34, 16, ink.quiet);
     }
     canvas.restore();
 

@@ -1,5 +1,5 @@
 // The C++ viewer core, as src/apps/wasm/bindings.cpp exposes it.
-import { carriers, codecs, frameKinds, refusalReasons, viewerStates } from "../terms";
+import { carriers, codecs, frameKinds, frameNumbers, refusalReasons, viewerStates } from "../terms";
 import type { Caption, Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
 import { download } from "./download";
 
@@ -47,7 +47,7 @@ interface Exports {
   tellStatus(now: number): void;
 }
 
-type Decode = [number, bigint, number, number, number, bigint, number, number, number, number, number];
+type Decode = [number, bigint, bigint, bigint, number, bigint, number, number, number, number, number];
 
 const utf8 = { decoder: new TextDecoder(), encoder: new TextEncoder() };
 
@@ -186,8 +186,7 @@ export class Core {
         const frame: FrameNote = {
           codec: nameOf(codecs, codec),
           epoch: hex(epoch),
-          id,
-          reference,
+          ...frameNumbers(id, reference),
           kind: nameOf(frameKinds, kind),
           checksum: hex(checksum),
           bytes,
