@@ -25,6 +25,11 @@ inline bool is_starved(const wire::Progress& relay) {
   return relay.silence >= kStarvedAfter;
 }
 
+// `index` is that of the encoder that asks.
+inline bool is_fed_by_other_encoder(const wire::Progress& relay, std::uint32_t index) {
+  return relay.run != Run{} && !is_starved(relay) && raw(relay.run.term) % 2 != index;
+}
+
 // `input` is that of the encoder that asks.
 inline bool needs_leader(const wire::Progress& relay, wire::Input input) {
   return is_starved(relay) || relay.cut_off || input > relay.standing.input;

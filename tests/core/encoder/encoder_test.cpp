@@ -67,17 +67,18 @@ TEST(Encoder, ThatLeadsAgainAfterASuspensionTakesUpTheClockOfItsSuccessor) {
   EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
 }
 
+// As its relay passes them on, when the viewer takes a new seat for each.
 TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
   MiniFleet fleet(steady_screen(4000));
   fleet.add_viewer(fleet.add_relay());
-  const std::size_t liar = fleet.add_viewer(1);
   fleet.run(6s);
   std::uint32_t term = 100'000;
   fleet.tamper = [&](Packet& packet) {
-    if (packet.hop == Hop::kViewerToRelay && packet.viewer == liar) {
-      rewrite<wire::Feedback>(packet.bytes,
-                              [&](wire::Feedback& each) { each.report.least_term = Term{term += 4}; });
-    }
+    if (packet.hop != Hop::kToEncoder) return true;
+    Bytes message(packet.bytes.begin() + sizeof(SessionId), packet.bytes.end());
+    rewrite<wire::Receipt>(message, [&](wire::Receipt& each) { each.requests.least_term = Term{term += 4}; });
+    packet.bytes.resize(sizeof(SessionId));
+    packet.bytes.insert(packet.bytes.end(), message.begin(), message.end());
     return true;
   };
   const Instant from = fleet.now();
@@ -86,6 +87,36 @@ TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
   EXPECT_GE(fleet.events(EventKind::kLed, from).size(), 1U);
   EXPECT_LE(fleet.events(EventKind::kLed, from).size(), 5U);
   EXPECT_GT(fleet.viewer(0).status(fleet.now()).frames_displayed - shown, 890U);
+}
+
+TEST(Encoder, SendsNoJoinKeyAheadOfTheKeyOfANewSize) {
+  MiniFleet fleet(steady_screen(4000));
+  const std::size_t watcher = fleet.add_viewer(fleet.add_relay());
+  fleet.run(30s);
+  const Instant from = fleet.now();
+  const std::size_t joiner = fleet.add_viewer(1);
+  fleet.run(250ms);
+  fleet.resize_screen();
+  fleet.run(4s);
+  const auto keys = fleet.events(EventKind::kKeyAccepted, from);
+  ASSERT_FALSE(keys.empty());
+  EXPECT_EQ(keys.front().event.frame_kind, FrameKind::kSharedKey);
+  EXPECT_LT(fleet.viewer(watcher).status(fleet.now()).longest_gap, 500ms);
+  EXPECT_EQ(fleet.viewer(joiner).status(fleet.now()).state, ViewerState::kLive);
+}
+
+TEST(Encoder, AsAStandbyFetchesFromAnotherRelayWhenItsOwnWillNotFeedIt) {
+  for (std::size_t unwilling = 1; unwilling <= 3; ++unwilling) {
+    MiniFleet fleet(steady_screen(4000), 2);
+    for (int count = 0; count < 3; ++count) fleet.add_relay();
+    fleet.run(8s);
+    fleet.tamper = [&](const Packet& packet) {
+      return packet.from != unwilling || packet.to != MiniFleet::kSecondEncoder ||
+             packet.bytes[sizeof(SessionId)] != wire::Piece::kType;
+    };
+    fleet.run(3s);
+    EXPECT_TRUE(fleet.encoder(1).status(fleet.now()).ready) << unwilling;
+  }
 }
 
 TEST(Encoder, SkipsCapturesToStayUnderItsCap) {

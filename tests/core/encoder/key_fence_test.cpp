@@ -3,6 +3,7 @@
 #include "core/wire/server_messages.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -127,6 +128,52 @@ TEST(KeyFence, RefusesJoinersUntilTheOperatorDeclaresTheOtherEncoderDead) {
   fleet.tamper = [](const Packet& /*packet*/) { return true; };
   fleet.run(2s);
   EXPECT_FALSE(fleet.encoder(1).status(fleet.now()).peer_declared_dead);
+}
+
+TEST(KeyFence, BelievesNoDeathOfAnEncoderThatARelayStillHears) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(8s);
+  const auto cut_encoders_apart = [](const Packet& packet) {
+    return !is_between_servers(packet) || packet.from + packet.to != MiniFleet::kSecondEncoder;
+  };
+  fleet.tamper = cut_encoders_apart;
+  fleet.run(6s);
+  EXPECT_FALSE(fleet.encoder(1).declare_peer_dead(fleet.now()));
+
+  fleet.tamper = [](const Packet& packet) {
+    return !is_between_servers(packet) || (packet.from <= 2) == (packet.to <= 2);
+  };
+  fleet.run(6s);
+  ASSERT_TRUE(fleet.encoder(1).declare_peer_dead(fleet.now()));
+  fleet.tamper = cut_encoders_apart;
+  fleet.run(3s);
+  EXPECT_FALSE(fleet.encoder(1).status(fleet.now()).peer_declared_dead);
+}
+
+TEST(KeyFence, KeepsKeysApartAfterAnEncoderThatIsCutOffWasDeclaredDead) {
+  const KnownIssue issue("keys-after-a-false-death", "least_key_spacing");
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(8s);
+  fleet.tamper = [](const Packet& packet) {
+    return !is_between_servers(packet) || (packet.from <= 2) == (packet.to <= 2);
+  };
+  fleet.run(25s);
+  ASSERT_TRUE(fleet.encoder(1).declare_peer_dead(fleet.now()));
+  fleet.add_viewer(1);
+  fleet.add_viewer(3);
+  fleet.run(5s);
+  EXPECT_GE(least_key_spacing(fleet), 2s);
+}
+
+TEST(KeyFence, DoesNotTakeItsOwnPauseForTheLossOfItsVoters) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(8s);
+  fleet.sleep(1100ms);
+  fleet.run(5ms);
+  EXPECT_FALSE(fleet.encoder(0).status(fleet.now()).keys_blocked);
 }
 
 }  // namespace

@@ -33,17 +33,19 @@ void Inputs::poll(Instant now, const Run& led) {
 wire::Input Inputs::judge_rival(Instant now, const Run& led) {
   const bool is_news = std::exchange(counted_at_, fence_.peer_heard_at()) != fence_.peer_heard_at();
   if (is_news) fleet_ = 0;
-  std::uint32_t heard = 0;
   wire::Input served{};
   for (const auto& child : children_.list()) {
     if (!child->is_heard(now)) continue;
     const wire::Progress& its = *child->progress();
-    heard += its.relays;
+    heard_[child->attach().relay] = {now, its.relays};
     if (is_news || its.run != led) fleet_ = std::max(fleet_, its.fleet_relays);
-    if (!is_starved(its) && raw(its.run.term) % 2 != config_.index)
-      served = std::max(served, its.standing.input);
+    if (is_fed_by_other_encoder(its, config_.index)) served = std::max(served, its.standing.input);
   }
+  // A relay with no leader ends its session every 2 s, and is back a moment later.
+  std::erase_if(heard_, [&](const auto& each) { return now - each.second.at > kCutOffAfter; });
   if (const wire::VoteRequest* peer = fence_.peer(now)) return peer->input;
+  std::uint64_t heard = 0;
+  for (const auto& [relay, subtree] : heard_) heard += subtree.relays;
   return heard < fleet_ && !fence_.is_peer_declared_dead() ? wire::Input::kMoving : served;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <map>
 
 #include "core/encoder/encoder.h"
 #include "core/encoder/leadership/key_fence.h"
@@ -34,6 +34,11 @@ class Inputs {
   [[nodiscard]] bool may_be_outdone() const;
 
  private:
+  struct Subtree {
+    Instant at;  // when it was last heard
+    std::uint32_t relays = 0;
+  };
+
   [[nodiscard]] wire::Input judge_rival(Instant now, const Run& led);
 
   const EncoderConfig& config_;
@@ -47,6 +52,7 @@ class Inputs {
   Instant moving_at_ = kLongAgo;
   Instant counted_at_ = kLongAgo;
   std::uint32_t fleet_ = 0;  // relays, when the other encoder was last heard of
+  std::map<RelayId, Subtree> heard_;
   bool has_heard_peer_ = false;
   bool is_withheld_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/fleet/leadership.h"
+
 namespace holdfast::inline core {
 namespace {
 
@@ -68,6 +70,7 @@ void KeyFence::poll(Instant now, const Run& led, wire::Input input) {
   // While this process stood still it could hear nobody, which says nothing of the voters.
   had_quorum_at_ = std::min(now, had_quorum_at_ + (now - next_hello_at_));
   next_hello_at_ = now + kHelloInterval;
+  if (is_peer_followed(now)) is_peer_declared_dead_ = false;
   if (is_quorum(votes_within_reach(now))) had_quorum_at_ = now;
   if (config_.peer) send_vote_request(now, *config_.peer, false);
   for (const auto& child : children_.list()) send_vote_request(now, child->address(), false);
@@ -135,10 +138,17 @@ const wire::VoteRequest* KeyFence::peer(Instant now) const {
   return now - peer_heard_at_ < kPeerSilence ? &peer_ : nullptr;
 }
 
+// Then it lives, whether or not this encoder can hear it.
+bool KeyFence::is_peer_followed(Instant now) const {
+  return std::ranges::any_of(children_.list(), [&](const auto& child) {
+    return child->is_heard(now) && is_fed_by_other_encoder(*child->progress(), config_.index);
+  });
+}
+
 bool KeyFence::declare_peer_dead(Instant now) {
   // Its last key is then old enough, too.
-  is_peer_declared_dead_ =
-      config_.peer && now - std::max(peer_heard_at_, began_at_) > kPeerSilence + kKeySpacing;
+  is_peer_declared_dead_ = config_.peer && !is_peer_followed(now) &&
+                           now - std::max(peer_heard_at_, began_at_) > kPeerSilence + kKeySpacing;
   return is_peer_declared_dead_;
 }
 

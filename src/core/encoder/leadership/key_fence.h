@@ -33,7 +33,7 @@ class KeyFence {
   }
   [[nodiscard]] KeyLimiter& limiter() { return limiter_; }
 
-  // False while the other encoder is heard.
+  // False while the other encoder is heard, here or by a relay that is.
   bool declare_peer_dead(Instant now);
   [[nodiscard]] bool is_peer_declared_dead() const { return is_peer_declared_dead_; }
   // For some time it has heard too few of those whose votes it needs.
@@ -47,6 +47,7 @@ class KeyFence {
  private:
   void on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request);
   void send_vote_request(Instant now, const Address& to, bool wants_vote);
+  [[nodiscard]] bool is_peer_followed(Instant now) const;
   [[nodiscard]] bool is_quorum(const std::vector<RelayId>& votes) const;
   [[nodiscard]] std::vector<RelayId> votes_within_reach(Instant now) const;
 

@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include "kits/av1_kit/pictures.h"
+#include "kits/av1_kit/planning.h"
+#include "kits/av1_kit/station.h"
+#include "media/av1/obu.h"
+
+namespace holdfast {
+namespace {
+
+TEST(Av1Source, IsLiveOnlySinceTheFirstPictureOfItsNewestSender) {
+  Station station;
+  EXPECT_EQ(station.live_since(), kNever);
+  const SharedPicture picture = std::make_shared<Picture>(PictureSize{64, 64});
+  const Capture first = station.capture(picture);
+  EXPECT_LE(station.live_since(), first.at);
+  station.disconnect();
+  const Instant lost_at = monotonic_now();
+  Capture left_over;
+  while (left_over.at < lost_at) left_over = *wait_for([&] { return station.take_capture(monotonic_now()); });
+  EXPECT_EQ(station.live_since(), kNever);
+  const Capture fresh = station.capture(picture);
+  EXPECT_GT(station.live_since(), left_over.at);
+  EXPECT_LE(station.live_since(), fresh.at);
+}
+
+// Two lectures may begin on much the same slide.
+TEST(Av1Source, ReplaysNoFrameOfTheSenderBeforeInAJoinKey) {
+  Station station;
+  const SharedPicture picture = varied_pictures({640, 360}).front();
+  const FrameId key = station.capture(picture).id;
+  station.encode(monotonic_now(), {.id = key, .kind = FrameKind::kSharedKey});
+  const Bytes old_frame = station.result().payload;
+  const auto join_key_replays_it = [&](FrameId spine) {
+    station.encode_join_key(monotonic_now(), spine);
+    const Bytes join_key = station.result().payload;
+    return !std::ranges::search(join_key, old_frame).empty();
+  };
+  ASSERT_TRUE(join_key_replays_it(key));
+
+  station.disconnect();
+  const FrameId spine = station.capture(picture).id;
+  station.encode(
+      monotonic_now(),
+      {.id = spine, .kind = FrameKind::kSpine, .reference = key, .read_slot = 0, .refresh_slot = 1});
+  station.result();
+  EXPECT_FALSE(join_key_replays_it(spine));
+}
+
+// Else two encoders that are both that slow take each other for hung, in turn and for ever.
+TEST(Av1Source, AllowsAFrameTwiceTheTimeThatTheLastOneTook) {
+  std::atomic<Av1Source*> watched = nullptr;
+  std::atomic<Instant> hung_at = kLongAgo;
+  // It is woken for a finished frame while that frame's limit still stands.
+  Av1Source source(8, [&] {
+    if (const Instant limit = watched ? watched.load()->deadline() : kNever; limit != kNever) hung_at = limit;
+  });
+  watched = &source;
+  source.show(std::make_shared<Picture>(PictureSize{64, 64}), monotonic_now());
+  const auto next = [&] { return wait_for([&] { return source.take_capture(monotonic_now()); })->id; };
+  const FrameId key = next();
+  source.encode(monotonic_now() - 60s, {.id = key, .kind = FrameKind::kSharedKey});
+  wait_for([&] { return source.take_encoded(monotonic_now()); });
+
+  const Instant begun = monotonic_now();
+  source.encode(begun, {.id = next(), .kind = FrameKind::kInner, .reference = key, .read_slot = 0});
+  wait_for([&] { return hung_at.load() != kLongAgo; });
+  EXPECT_GE(hung_at.load() - begun, 120s);
+  watched = nullptr;
+}
+
+}  // namespace
+}  // namespace holdfast

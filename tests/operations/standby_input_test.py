@@ -1,0 +1,109 @@
+"""What a standby shows the class when its input is not the same live picture as the leader's."""
+
+import json
+import re
+import signal
+import time
+import unittest
+
+from rig import HOLDFAST, ProcessTest, free_port, get, until
+
+RECORDING_S = 12
+FPS = 30
+
+
+class StandbyInputTest(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        self.config = self.folder / "fleet.toml"
+        self.admin_ports = {number: free_port() for number in (1, 2)}
+        fleet = [f"127.0.0.1:{free_port()}" for _ in self.admin_ports]
+        self.config.write_text(f"""
+            fleet.encoder = {fleet}
+            relay.listen = "127.0.0.1:0"
+            relays = {{1 = {{}}, 2 = {{}}, 3 = {{}}, 4 = {{}}}}""" + "".join(f"""
+            [encoders.{number}]
+            listen = "{fleet[number - 1]}"
+            admin_listen = "127.0.0.1:{admin_port}"
+            """ for number, admin_port in self.admin_ports.items()))
+        for number in (1, 2, 3):
+            self.serve("relay", number)
+
+    def serve(self, role, number, *flags):
+        server = self.start(HOLDFAST, role, "--config", self.config, "--id", number, *flags)
+        self.assertTrue(server.stdout.readline(), server.log.read_text())
+        return server
+
+    def status(self, number):
+        return json.loads(get(self.admin_ports[number], "/status")[1])
+
+    def frames_of(self, number):
+        metrics = get(self.admin_ports[number], "/metrics")[1]
+        return int(re.search(r"^holdfast_frames_total\S* (\d+)", metrics, re.MULTILINE)[1])
+
+    def test_it_sends_nothing_when_its_source_goes_with_the_leader(self):
+        text = self.config.read_text()
+        for number in (1, 2):
+            text = text.replace(f"[encoders.{number}]",
+                                f'[encoders.{number}]\ninput = "srt://127.0.0.1:{free_port()}?mode=listener"')
+        self.config.write_text(text)
+        place = f"srt://127.0.0.1:{free_port()}"
+        copier = self.serve("relay", 4, "--input", f"{place}?mode=listener")
+        encoders = {number: self.serve("encoder", number) for number in (1, 2)}
+        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=s=160x90:r=30", "-f", "lavfi",
+                   "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-pix_fmt", "yuv420p",
+                   "-f", "mpegts", place)
+        until("a standby that could take over", lambda: self.frames() > FPS and self.status(1)["well"])
+        leader = self.status(1)["encoder"]["leader"]
+        frames = self.frames_of(3 - leader)
+        copier.send_signal(signal.SIGSTOP)
+        time.sleep(0.3)
+        encoders[leader].send_signal(signal.SIGSTOP)
+        until("the source to be missed", lambda: self.status(3 - leader)["source"] == "disconnected")
+        self.assertEqual(self.frames_of(3 - leader), frames)
+
+    def test_the_test_picture_is_no_source_beside_a_real_input(self):
+        first = self.serve("encoder", 1, "--input", "lavfi:testsrc=s=160x90:r=30")
+        until("the lecture", lambda: self.frames_of(1) > 0)
+        self.serve("encoder", 2)
+        until("the standby to lack a source", lambda: self.status(2)["source"] != "live")
+        first.kill()
+        until("the takeover", lambda: self.status(2)["encoder"]["leads"])
+        self.serve("encoder", 1, "--input", "lavfi:testsrc=s=160x90:r=30")
+        until("the lecture again", lambda: self.frames_of(1) > 0)
+        self.assertEqual(self.frames_of(2), 0)
+
+    def restart_the_standby_of_a_recording(self):
+        """Gives the leader's number and process, once the standby is back."""
+        talk = self.folder / "talk.mp4"
+        self.run_to_end("ffmpeg", "-v", "error", "-f", "lavfi", "-i", f"testsrc=s=160x90:r={FPS}", "-f", "lavfi",
+                        "-i", "sine", "-t", RECORDING_S, "-g", FPS // 2, "-pix_fmt", "yuv420p", talk)
+        encoders = {number: self.serve("encoder", number, "--input", talk) for number in (1, 2)}
+        until("half of it", lambda: self.frames() > RECORDING_S * FPS / 2 or self.status(1)["source"] == "ended")
+        leader = 1 if self.status(1)["encoder"]["leads"] else 2
+        encoders[3 - leader].kill()
+        encoders[3 - leader].wait()
+        self.serve("encoder", 3 - leader, "--input", talk)
+        until("a ready standby", lambda: self.status(3 - leader)["encoder"]["ready"])
+        return leader, encoders[leader]
+
+    def frames(self):
+        return sum(self.frames_of(number) for number in (1, 2))
+
+    def test_the_end_of_a_recording_ends_the_lecture(self):
+        self.restart_the_standby_of_a_recording()
+        until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
+        self.assertLess(self.frames(), (RECORDING_S + 3) * FPS)
+
+    def test_a_takeover_goes_on_from_the_leaders_place_in_a_recording(self):
+        leader, process = self.restart_the_standby_of_a_recording()
+        until("it to be in step", lambda: self.status(3 - leader)["source"] in ("live", "ended"))
+        before = self.frames_of(leader)
+        process.kill()
+        until("the end", lambda: self.status(3 - leader)["source"] == "ended")
+        self.assertLess(before + self.frames_of(3 - leader), (RECORDING_S + 3) * FPS)
+        self.assertTrue(self.frames_of(3 - leader) > 0 or before > (RECORDING_S - 3) * FPS)
+
+
+if __name__ == "__main__":
+    unittest.main()
