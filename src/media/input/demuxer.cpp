@@ -12,6 +12,9 @@ namespace holdfast::inline media {
 namespace {
 
 constexpr Duration kOpenTime = 10s;
+// FFmpeg asks whether to give up at least every 100 ms, so the rest of a longer time was no wait for the
+// input.
+constexpr Duration kLongestWait = 250ms;
 constexpr int kBufferBytes = 32 << 10;
 
 // FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
@@ -48,7 +51,7 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPla
   std::call_once(once, av_log_set_callback, keep_complaint);
 
   std::unique_ptr<Demuxer> demuxer(new Demuxer(place, std::move(stop)));
-  if (call || !place.listens) demuxer->deadline_ = monotonic_now() + kOpenTime;
+  demuxer->start_waiting(call || !place.listens ? kOpenTime : Duration::max());
   demuxer->on_waiting_ = std::move(on_waiting);
   demuxer->feed_ = std::move(call);
   return demuxer->connect().map([&] { return std::move(demuxer); });
@@ -68,6 +71,10 @@ tl::expected<void, std::string> Demuxer::connect() {
   AVDictionary* options = nullptr;
   // Otherwise the %20d in "my%20deck.png" would stand for the numbers of a series of images.
   if (place_.is_file) av_dict_set(&options, "pattern_type", "none", 0);
+  if (place_.kind == InputKind::kRecording && place_.device.empty()) {
+    av_dict_set(&options, "ignore_loop", "0", 0);  // an animated image repeats as its header says
+    av_dict_set(&options, "reconnect", "1", 0);    // a download that breaks goes on where it broke
+  }
   for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
   const AVInputFormat* device = place_.device.empty() ? nullptr : av_find_input_format(place_.device.c_str());
   const int opened = open_context(device, &options);
@@ -100,6 +107,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   is_opening_ = true;
   int result = avformat_open_input(&context, place_.url.c_str(), format, options);
   context_.reset(context);
+  if (result >= 0 && !feed_) connection_ = context->pb;
   if (result >= 0 && !feed_ && is_transport_stream()) {
     // The header's reader has gone back to the first byte, so the same connection can start again, through
     // the gate. An HTTP read that is interrupted would send its request again.
@@ -136,19 +144,25 @@ int Demuxer::read_feed(void* demuxer, std::uint8_t* into, int size) {
   return AVERROR_EXIT;
 }
 
+void Demuxer::start_waiting(Duration patience) {
+  patience_ = patience;
+  waited_ = Duration{};
+  asked_at_ = monotonic_now();
+}
+
 // FFmpeg asks whenever it waits, so the first time shows that a listener has its port.
 int Demuxer::must_give_up(void* demuxer) {
-  const auto& self = *static_cast<Demuxer*>(demuxer);
+  auto& self = *static_cast<Demuxer*>(demuxer);
+  const Instant now = monotonic_now();
+  self.waited_ = self.waited() + std::min(now - self.asked_at_.exchange(now), kLongestWait);
   if (self.on_waiting_) self.on_waiting_();
-  return self.stop_.stop_requested() ||
-                 monotonic_now() > std::min(self.deadline_.load(), self.interrupts_at_.load())
-             ? 1
-             : 0;
+  const bool is_over = self.waited() > self.patience_.load() || now > self.interrupts_at_.load();
+  return self.stop_.stop_requested() || is_over ? 1 : 0;
 }
 
 tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
   first_complaint.clear();
-  deadline_ = monotonic_now() + patience;
+  start_waiting(patience);
   Owned<AVPacket> packet(av_packet_alloc());
   while (must_give_up(this) == 0) {
     const int result = av_read_frame(context_.get(), packet.get());

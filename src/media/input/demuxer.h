@@ -15,8 +15,8 @@
 
 namespace holdfast::inline media {
 
-// One opening of an input. Its calls block until they are done, time out or are told to stop, and its errors
-// name their cause and no secret.
+// One opening of an input. Its calls block until they are done, time out or are told to stop, unless a device
+// hangs. Its errors name their cause and no secret.
 class Demuxer {
  public:
   // `on_waiting` is called at least ten times a second while it waits for the input, from when a listener has
@@ -31,9 +31,13 @@ class Demuxer {
   [[nodiscard]] AVFormatContext& context() const { return *context_; }
   [[nodiscard]] int generation() const { return generation_; }
   [[nodiscard]] bool is_transport_stream() const;
+  // What FFmpeg opened itself, if anything.
+  [[nodiscard]] AVIOContext* connection() const { return connection_; }
 
   // Null at the end.
   tl::expected<Owned<AVPacket>, std::string> read(Duration patience);
+  // How long the input has kept the present read waiting. Time that this process was paused does not count.
+  [[nodiscard]] Duration waited() const { return waited_; }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return gate_.stop() != TsGate::Stop::kNone; }
 
@@ -42,6 +46,7 @@ class Demuxer {
 
   tl::expected<void, std::string> connect();
   int open_context(const AVInputFormat* format, AVDictionary** options);
+  void start_waiting(Duration patience);
   static int read_feed(void* demuxer, std::uint8_t* into, int size);
   static int must_give_up(void* demuxer);
   [[nodiscard]] std::string explain(int error) const;
@@ -49,7 +54,9 @@ class Demuxer {
   const InputPlace place_;
   std::stop_token stop_;
   std::function<void()> on_waiting_;
-  std::atomic<Instant> deadline_ = kNever;
+  std::atomic<Duration> patience_ = Duration::max();
+  std::atomic<Duration> waited_;
+  std::atomic<Instant> asked_at_;
   std::atomic<Instant> interrupts_at_ = kNever;
   int generation_ = 0;
   bool is_opening_ = false;
@@ -60,6 +67,7 @@ class Demuxer {
   Owned<AVIOContext> io_;
 
   Owned<AVFormatContext> context_;
+  AVIOContext* connection_ = nullptr;  // the context's, or the feed's
 };
 
 }  // namespace holdfast::inline media

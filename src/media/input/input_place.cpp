@@ -119,6 +119,7 @@ tl::expected<InputPlace, std::string> srt_place(const std::string& text, const s
                    .url = text,
                    .protocols = "srt",
                    .listens = url->listens,
+                   .tells_of_leaving = true,
                    .label = url->label};
   if (url->listens) place.srt_listener = *url;
   if (!passphrase.empty()) place.options.emplace_back("passphrase", passphrase);
@@ -155,6 +156,10 @@ tl::expected<InputPlace, std::string> url_place(const std::string& name, const s
   if (place.listens && !(is_loopback_host(host.data()) && is_loopback_host(local))) {
     return tl::unexpected(label + ": anyone could present here; listen on loopback, or use SRT");
   }
+  // FFmpeg sends no keep-alives, so a far host that dies leaves its connection open.
+  place.tells_of_leaving =
+      name == "unix" || (place.kind == InputKind::kNetwork && place.protocols.ends_with("tcp") &&
+                         is_loopback_host(host.data()));
   // Left alone, FFmpeg listens for UDP on every interface whatever the host.
   if (scheme->listens == Listens::kAlways) place.options.emplace_back("localaddr", local);
   // And it takes RTSP's media on UDP ports, from anyone.
@@ -197,8 +202,12 @@ tl::expected<InputPlace, std::string> parse_input(const std::string& text, const
   std::error_code ignored;
   const std::string path = text == "-" || text == "pipe:" || text == "pipe:0" ? kStandardInput : text;
   if (path != text || std::filesystem::is_fifo(path, ignored)) {
-    return InputPlace{
-        .kind = InputKind::kRecording, .url = path, .is_pipe = true, .listens = true, .label = text};
+    return InputPlace{.kind = InputKind::kRecording,
+                      .url = path,
+                      .is_pipe = true,
+                      .listens = true,
+                      .tells_of_leaving = true,
+                      .label = text};
   }
   const bool exists = std::filesystem::exists(text, ignored);
   const std::size_t colon = text.find(':');

@@ -27,9 +27,10 @@ struct InputPlace {
   std::string protocols = "none";  // those that FFmpeg may use, with commas between
   std::string formats;             // likewise, or empty for any
   std::vector<std::pair<std::string, std::string>> options;
-  bool is_file = false;  // one that exists
-  bool is_pipe = false;  // `url` is its path
-  bool listens = false;  // it waits for a sender
+  bool is_file = false;           // one that exists
+  bool is_pipe = false;           // `url` is its path
+  bool listens = false;           // it waits for a sender
+  bool tells_of_leaving = false;  // so a sender that is silent is still there
   std::optional<SrtUrl> srt_listener;
   std::string label;  // names it with no password, passphrase or stream key
 

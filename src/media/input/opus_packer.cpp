@@ -20,8 +20,14 @@ constexpr int kCatchUpSeconds = 4;
 // The resampler's limit, which it does not check when it is given weights.
 constexpr int kMaxChannels = 64;
 
-// FFmpeg mixes channels by where their loudspeakers stand, and refuses those that it cannot place.
 enum class Mix : std::uint8_t { kByPlace, kEvenly };
+
+// FFmpeg mixes channels by where their loudspeakers stand. It guesses places that are not stated, and leaves
+// out those that are overhead or rare.
+bool has_usual_places(const AVChannelLayout& layout) {
+  return layout.nb_channels > 2 && layout.order == AV_CHANNEL_ORDER_NATIVE &&
+         layout.u.mask < AV_CH_TOP_CENTER;  // NOLINT(*-union-access)
+}
 
 Owned<SwrContext> open_resampler(const AVFrame& frame, Mix mix) {
   const int channels = frame.ch_layout.nb_channels;
@@ -34,6 +40,8 @@ Owned<SwrContext> open_resampler(const AVFrame& frame, Mix mix) {
   av_opt_set_int(resampler.get(), "out_sample_fmt", AV_SAMPLE_FMT_FLT, 0);
   av_opt_set_int(resampler.get(), "out_sample_rate", kSampleRate, 0);
   av_opt_set_double(resampler.get(), "rematrix_maxval", 1, 0);  // or loud stereo would clip
+  // A mixing desk's channels are often labelled as surround, with a microphone in the subwoofer's place.
+  av_opt_set_double(resampler.get(), "lfe_mix_level", 1, 0);
   if (mix == Mix::kEvenly) {
     if (channels < 1 || channels > kMaxChannels) return nullptr;
     // Channels go to the left and the right in turn, and a single one to both.
@@ -60,7 +68,7 @@ OpusPacker::OpusPacker()
 std::vector<AudioPacket> OpusPacker::pack(const AVFrame& frame, Instant at) {
   const auto layout = std::tuple{frame.sample_rate, frame.format, frame.ch_layout.nb_channels};
   if (std::exchange(layout_, layout) != layout) {
-    resampler_ = frame.ch_layout.nb_channels > 2 ? open_resampler(frame, Mix::kByPlace) : nullptr;
+    resampler_ = has_usual_places(frame.ch_layout) ? open_resampler(frame, Mix::kByPlace) : nullptr;
     if (!resampler_) resampler_ = open_resampler(frame, Mix::kEvenly);
   }
   if (!resampler_) return {};

@@ -63,9 +63,17 @@ std::string to_bt709_for(AVFrame& frame) {
                        : ",zscale=p=709:m=709:r=tv,format=yuv420p");
 }
 
+// A field's stated shape is mostly that of its frame's pixels. One that is far narrower is its own.
+std::string double_height_of(const AVFrame& field) {
+  const double stated = field.sample_aspect_ratio.num > 0 ? av_q2d(field.sample_aspect_ratio) : 1;
+  return fmt::format(",scale=iw:2*ih,setsar=r={}:max=1000", stated < 0.75 ? 2 * stated : stated);
+}
+
 }  // namespace
 
-PictureCorrector::PictureCorrector(const AVStream& stream) : stream_aspect_(stream.sample_aspect_ratio) {
+PictureCorrector::PictureCorrector(const AVStream& stream)
+    : stream_aspect_(stream.sample_aspect_ratio),
+      has_lone_fields_(stream.codecpar->codec_id == AV_CODEC_ID_HEVC) {
   std::size_t bytes = 0;
   const std::uint8_t* matrix = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, &bytes);
   turn_ = turn_for(matrix, bytes);
@@ -81,14 +89,21 @@ bool PictureCorrector::build_graph(const AVFrame& frame, const std::string& filt
          avfilter_graph_config(graph_.get(), nullptr) >= 0;
 }
 
+// It lies half a row lower, so showing both fields would make text tremble.
+bool PictureCorrector::is_bottom_field(const AVFrame& frame) const {
+  return has_lone_fields_ && frame.interlaced_frame != 0 && frame.top_field_first == 0;
+}
+
 bool PictureCorrector::correct(AVFrame& frame) {
   if (stream_aspect_.num > 0) frame.sample_aspect_ratio = stream_aspect_;
   if (const AVFrameSideData* matrix = av_frame_get_side_data(&frame, AV_FRAME_DATA_DISPLAYMATRIX)) {
     turn_ = turn_for(matrix->data, matrix->size);
   }
   // A PNG that calls itself interlaced has no fields. Better filters than this one wait for the next frame.
-  std::string filters = is_yuv(frame) && frame.interlaced_frame != 0 ? ",kerndeint" : "";
+  const bool is_interlaced = is_yuv(frame) && frame.interlaced_frame != 0;
+  std::string filters = is_interlaced && !has_lone_fields_ ? ",kerndeint" : "";
   filters += to_bt709_for(frame);
+  if (is_interlaced && has_lone_fields_) filters += double_height_of(frame);
   filters += turn_;
   if (filters.empty()) return true;
 

@@ -14,6 +14,8 @@ class PictureCorrector {
  public:
   explicit PictureCorrector(const AVStream& stream);
 
+  // Such a frame is not to be shown.
+  [[nodiscard]] bool is_bottom_field(const AVFrame& frame) const;
   // Changes the frame in place, and holds none back. False if FFmpeg cannot.
   bool correct(AVFrame& frame);
 
@@ -21,7 +23,8 @@ class PictureCorrector {
   bool build_graph(const AVFrame& frame, const std::string& filters);
 
   AVRational stream_aspect_;
-  std::string turn_;  // filters; a stream may say which way is up only once
+  bool has_lone_fields_;  // if it is interlaced; other codecs weave two into a frame
+  std::string turn_;      // filters; a stream may say which way is up only once
   std::tuple<int, int, int, std::string> built_for_{};
   Owned<AVFilterGraph> graph_;
 };

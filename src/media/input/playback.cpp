@@ -1,9 +1,12 @@
 #include "media/input/playback.h"
 
 #include <cstdlib>
+#include <string_view>
 #include <utility>
+#include <vector>
 
 #include "transport/net/clock.h"
+#include "transport/net/wait.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -16,10 +19,38 @@ constexpr Duration kDisconnectedSilence = 1s;
 constexpr Duration kLiveSilence = 3s;
 constexpr Duration kRecordingSilence = 30s;
 constexpr Duration kLongestStill = 24h;
+// Near the end of a file, the reader keeps only so far ahead.
+constexpr Duration kEnoughInHand = 1s;
+constexpr Duration kFilePollPeriod = 20ms;
+// A photograph may have a few images behind it, such as a depth map, or any other bytes. More are a film.
+constexpr std::size_t kMaxPartsOfImage = 8;
+
+// These demuxers take whatever follows an image for the next one.
+bool is_run_of_images(const AVFormatContext& input) {
+  const std::string_view format = input.iformat->name;
+  return format.ends_with("_pipe") || format == "mjpeg";
+}
+
+bool is_animation(const AVFormatContext& input) {
+  const std::string_view format = input.iformat->name;
+  return format == "gif" || format == "apng";
+}
+
+// As long as two of its pictures, which may be few.
+Duration longest_pause_of(const Demuxer& device) {
+  const AVRational rate = device.context().streams[0]->avg_frame_rate;
+  return rate.num > 0 ? from_seconds(2 / av_q2d(rate)) : Duration{};
+}
 
 PictureSize size_of_display(const Demuxer& display) {
   const AVCodecParameters& video = *display.context().streams[0]->codecpar;
   return {video.width, video.height};
+}
+
+// FFmpeg would go on grabbing the old corner of an X display that grew.
+bool is_resized(const Demuxer& display, const InputPlace& place) {
+  const auto afresh = Demuxer::open(place, {});
+  return afresh && size_of_display(**afresh) != size_of_display(display);
 }
 
 // The same for two copies of a file, or zero if it has no length, or is so short that it may be one image.
@@ -41,67 +72,144 @@ Duration latency_of(const InputPlace& place) {
 
 }  // namespace
 
-Playback::Playback(Demuxer& demuxer, const InputPlace& place, WantedTracks wanted, Av1Source& output)
-    : demuxer_(demuxer),
+Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
+                   WantedTracks wanted, Av1Source& output)
+    : demuxer_(std::move(demuxer)),
+      device_thread_(device_thread),
       place_(place),
       wanted_(wanted),
       output_(output),
       latency_(latency_of(place)),
       timeline_(place.kind,
-                /*may_be_live=*/place.is_pipe || (!place.is_file && demuxer.is_transport_stream())) {
+                /*may_be_live=*/place.is_pipe || (!place.is_file && demuxer_->is_transport_stream())) {
   const bool sets_state = wanted.pictures && place.kind == InputKind::kNetwork;
-  demuxer_.on_waiting(sets_state ? [this] { notice_silence(); } : std::function<void()>());
-  if (wanted.pictures && place.kind == InputKind::kRecording && !place.is_pipe)
-    output_.step().set_recording(mark_of_recording(demuxer.context()));
+  demuxer_->on_waiting(sets_state ? [this] { notice_silence(demuxer_->waited()); } : std::function<void()>());
+  if (place.is_file && demuxer_->connection() != nullptr) file_.emplace(*demuxer_->connection());
+  if (!wanted.pictures || place.kind != InputKind::kRecording) return;
+  if (is_animation(demuxer_->context())) {
+    output_.hold_still();
+  } else if (!place.is_pipe) {
+    output_.step().set_recording(mark_of_recording(demuxer_->context()));
+  }
+}
+
+// A device's demuxer has no such callback, and may be in use by a call that hung.
+Playback::~Playback() {
+  if (device_thread_ == nullptr) demuxer_->on_waiting({});
 }
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
-  while (!display_resized(stop)) {
-    heard_at_ = monotonic_now();
-    auto packet = demuxer_.read(patience());
+  auto ended = read_to_end(stop);
+  play_out(stop);
+  if (!ended) return ended;
+  if (wanted_.pictures && !has_shown_a_picture()) {
+    return tl::unexpected<std::string>("it had no picture that could be decoded");
+  }
+  return place_.kind == InputKind::kRecording && !place_.is_pipe ? end_.check_is_whole(demuxer_->context())
+                                                                 : ended;
+}
+
+tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& stop) {
+  bool may_be_one_image = place_.device.empty() && place_.kind == InputKind::kRecording && !place_.is_pipe &&
+                          is_run_of_images(demuxer_->context());
+  std::vector<Owned<AVPacket>> undelivered;
+  while (true) {
+    auto packet = read(stop);
     if (!packet) return tl::unexpected(packet.error());
-    if (*packet == nullptr) {
-      if (pictures_.track) pictures_.track->finish(stop);
-      if (sound_.track) sound_.track->finish(stop);
-      if (wanted_.pictures && !(pictures_.track && pictures_.track->has_shown_a_picture())) {
-        return tl::unexpected<std::string>("it had no picture that could be decoded");
-      }
-      return {};
-    }
-    if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_.was_held())
+    if (*packet == nullptr) return {};
+    if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_->was_held())
       output_.hear(monotonic_now() - latency_);
     if (std::exchange(is_silent_, false) && pictures_.track) pictures_.track->show_again();
-    if (auto delivered = deliver(stop, std::move(*packet)); !delivered) return delivered;
+    if (file_) file_->on_packet(**packet);
+    undelivered.push_back(std::move(*packet));
+    may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
+    if (may_be_one_image && pictures_.track) continue;
+    for (Owned<AVPacket>& next : std::exchange(undelivered, {})) {
+      if (auto delivered = deliver(stop, std::move(next)); !delivered) return delivered;
+    }
   }
-  return tl::unexpected<std::string>("its size changed");
 }
 
-// A still screen with no sound sends nothing at all. SRT and a pipe can tell that from a sender who has gone.
-Duration Playback::patience() const {
-  if (!has_sound_ && (place_.is_pipe || place_.url.starts_with("srt:"))) return kLongestStill;
-  return place_.kind == InputKind::kRecording ? kRecordingSilence : kLiveSilence;
+tl::expected<Owned<AVPacket>, std::string> Playback::read(const std::stop_token& stop) {
+  while (file_ &&
+         file_->should_wait(monotonic_now(),
+                            is_supplied(AVMEDIA_TYPE_VIDEO) && is_supplied(AVMEDIA_TYPE_AUDIO)) &&
+         sleep_until(stop, monotonic_now() + kFilePollPeriod)) {
+  }
+  if (device_thread_ == nullptr) return demuxer_->read(patience());
+
+  std::optional<InputPlace> display;
+  if (place_.device == "x11grab" && monotonic_now() >= next_display_check_) {
+    next_display_check_ = monotonic_now() + kDisplayCheckPeriod;
+    display = place_;
+  }
+  return device_thread_->call(
+      stop,
+      [device = demuxer_, display]() -> tl::expected<Owned<AVPacket>, std::string> {
+        if (display && is_resized(*device, *display)) return tl::unexpected<std::string>("its size changed");
+        return device->read(kLiveSilence);
+      },
+      [this, pause = longest_pause_of(*demuxer_)](Duration waited) { notice_silence(waited - pause); });
 }
 
-void Playback::notice_silence() {
-  if (!has_sound_ || monotonic_now() - heard_at_ < kDisconnectedSilence) return;
+bool Playback::is_supplied(AVMediaType type) {
+  const bool is_video = type == AVMEDIA_TYPE_VIDEO;
+  Route& route = is_video ? pictures_ : sound_;
+  if (!(is_video ? wanted_.pictures : wanted_.sound)) return true;
+  if (!route.track) return preferred_stream(*demuxer_, place_, type) == nullptr;
+  return route.track->has_queued() && timeline_.in_hand(monotonic_now(), route.newest_stamp) > kEnoughInHand;
+}
+
+void Playback::play_out(const std::stop_token& stop) {
+  if (pictures_.track) pictures_.track->finish(stop);
+  if (sound_.track) sound_.track->finish(stop);
+  if (place_.kind != InputKind::kRecording || !has_shown_a_picture() || was_an_image()) return;
+  if (const auto end = end_.of_pictures(demuxer_->context())) {
+    sleep_until(stop, monotonic_now() + timeline_.in_hand(monotonic_now(), end));
+  }
+}
+
+bool Playback::has_shown_a_picture() const {
+  return pictures_.track && pictures_.track->has_shown_a_picture();
+}
+
+bool Playback::was_an_image() const {
+  if (!has_shown_a_picture() || sound_.track) return false;
+  const AVFormatContext& input = demuxer_->context();
+  return is_animation(input) ||
+         pictures_.track->packets() <= (is_run_of_images(input) ? kMaxPartsOfImage : 1);
+}
+
+Duration Playback::patience() {
+  // A still screen with no sound sends nothing at all. A port for MPEG-TS is open to the next sender as it
+  // is.
+  const bool can_wait = place_.tells_of_leaving || (place_.listens && demuxer_->is_transport_stream());
+  if (!has_sound_ && can_wait) return kLongestStill;
+  return place_.kind == InputKind::kRecording ? kRecordingSilence + timeline_.in_hand(monotonic_now())
+                                              : kLiveSilence;
+}
+
+void Playback::notice_silence(Duration waited) {
+  const bool never_pauses = has_sound_ || place_.kind == InputKind::kDevice;
+  if (!wanted_.pictures || (!never_pauses && place_.tells_of_leaving)) return;
+  if (waited < (never_pauses ? kDisconnectedSilence : kLiveSilence)) return;
+  if (timeline_.in_hand(monotonic_now()) > 0s) return;
   is_silent_ = true;
   output_.disconnect();
 }
 
 // A live input's streams are known only as their packets come, so tracks start here.
 tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, Owned<AVPacket> packet) {
-  AVFormatContext& input = demuxer_.context();
-  const AVStream& stream = *input.streams[packet->stream_index];
+  const AVStream& stream = *demuxer_->context().streams[packet->stream_index];
   const AVMediaType type = stream.codecpar->codec_type;
   const bool is_video = type == AVMEDIA_TYPE_VIDEO;
   has_sound_ = has_sound_ || type == AVMEDIA_TYPE_AUDIO;
+  end_.on_packet(*packet, demuxer_->context());
   if (is_video ? !wanted_.pictures : type != AVMEDIA_TYPE_AUDIO || !wanted_.sound) return {};
 
   Route& route = is_video ? pictures_ : sound_;
   std::unique_ptr<Track::Decoder> decoder;
-  if (route.generation != demuxer_.generation()) {
-    const int best = av_find_best_stream(&input, type, -1, -1, nullptr, 0);
-    if (best >= 0 && best != stream.index) return {};
+  if (route.choice.turns_to(stream, *demuxer_, place_)) {
     // New tables may come between two keys, so a decoder that still fits is kept.
     if (!route.track || route.codec != stream.codecpar->codec_id) {
       route.codec = stream.codecpar->codec_id;
@@ -110,9 +218,8 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
       decoder = std::move(*opened);
     }
     if (!route.track) route.track.emplace(type, place_.kind, timeline_, output_);
-    route.generation = demuxer_.generation();
-    route.stream_index = stream.index;
   }
+  if (!route.choice.is(stream, *demuxer_)) return {};
   // A decoder would make grey pictures of it, and no complaint.
   if (av_packet_get_side_data(packet.get(), AV_PKT_DATA_ENCRYPTION_INFO, nullptr) != nullptr) {
     return tl::unexpected<std::string>("it is encrypted");
@@ -121,20 +228,27 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
       place_.kind == InputKind::kNetwork) {
     return tl::unexpected<std::string>("it has sound but no video");
   }
-  if (route.stream_index != stream.index) return {};
-  if (splicer_.restamp(*packet, input)) {
-    timeline_.on_read(Duration{packet->dts}, monotonic_now(), demuxer_.was_held());
-  }
+  place_in_time(*packet, route);
   route.track->push(stop, std::move(packet), std::move(decoder));
   return {};
 }
 
-// FFmpeg would go on grabbing the old corner of an X display that grew.
-bool Playback::display_resized(const std::stop_token& stop) {
-  if (place_.device != "x11grab" || monotonic_now() < next_display_check_) return false;
-  next_display_check_ = monotonic_now() + kDisplayCheckPeriod;
-  const auto afresh = Demuxer::open(place_, stop);
-  return afresh && size_of_display(**afresh) != size_of_display(demuxer_);
+void Playback::place_in_time(AVPacket& packet, Route& route) {
+  const AVStream& stream = *demuxer_->context().streams[packet.stream_index];
+  const bool is_video = &route == &pictures_;
+  if (place_.kind == InputKind::kDevice) {
+    if (is_video) return;  // it is shown as it is read
+    // A microphone's timestamps tell when its samples were handed over, which may be in bunches.
+    packet.pts = packet.dts = av_rescale_q(samples_, {1, stream.codecpar->sample_rate}, stream.time_base);
+    samples_ += av_get_audio_frame_duration2(stream.codecpar, packet.size);
+  }
+  const Instant now = monotonic_now();
+  const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
+  if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
+  read_at_ = now;
+  route.newest_stamp = Duration{packet.dts};
+  timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now, demuxer_->was_held());
+  if (is_video) end_.on_picture(packet);
 }
 
 }  // namespace holdfast::inline media

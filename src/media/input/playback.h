@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -7,7 +8,11 @@
 
 #include "media/av1/av1_source.h"
 #include "media/input/demuxer.h"
+#include "media/input/device_thread.h"
+#include "media/input/growing_file.h"
+#include "media/input/recording_end.h"
 #include "media/input/splicer.h"
+#include "media/input/stream_choice.h"
 #include "media/input/timeline.h"
 #include "media/input/track.h"
 
@@ -21,41 +26,51 @@ struct WantedTracks {
 // Plays one opening of an input.
 class Playback {
  public:
-  Playback(Demuxer& demuxer, const InputPlace& place, WantedTracks wanted, Av1Source& output);
+  // A device is read on `device_thread`, which is null for other inputs.
+  Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
+           WantedTracks wanted, Av1Source& output);
   Playback(const Playback&) = delete;
   Playback& operator=(const Playback&) = delete;
-  ~Playback() { demuxer_.on_waiting({}); }
+  ~Playback();
 
-  // Succeeds if the input came to its end.
+  // Succeeds if the input came to its end. Either way, all that was read has been played.
   tl::expected<void, std::string> run(const std::stop_token& stop);
 
-  [[nodiscard]] bool was_a_still() const {
-    return pictures_.track && pictures_.track->packets() == 1 && !sound_.track;
-  }
+  // After run(): its last picture is to stay up.
+  [[nodiscard]] bool was_an_image() const;
 
  private:
   // A track, and the stream that feeds it now.
   struct Route {
     std::optional<Track> track;
-    int generation = 0;
-    int stream_index = -1;
+    StreamChoice choice;
     AVCodecID codec = AV_CODEC_ID_NONE;
+    Duration newest_stamp{};
   };
 
+  tl::expected<void, std::string> read_to_end(const std::stop_token& stop);
+  tl::expected<Owned<AVPacket>, std::string> read(const std::stop_token& stop);
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
-  [[nodiscard]] Duration patience() const;
-  void notice_silence();
-  bool display_resized(const std::stop_token& stop);
+  void place_in_time(AVPacket& packet, Route& route);
+  void play_out(const std::stop_token& stop);
+  bool is_supplied(AVMediaType type);
+  [[nodiscard]] bool has_shown_a_picture() const;
+  Duration patience();
+  void notice_silence(Duration waited);
 
-  Demuxer& demuxer_;
+  const std::shared_ptr<Demuxer> demuxer_;
+  DeviceThread* device_thread_;
   const InputPlace& place_;
   WantedTracks wanted_;
   Av1Source& output_;
   const Duration latency_;
   Instant next_display_check_ = kLongAgo;
-  Instant heard_at_;
-  bool has_sound_ = false;  // even if it is not wanted
+  Instant read_at_;           // of the last packet that had a place in time
+  std::int64_t samples_ = 0;  // that a microphone has given
+  bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
+  std::optional<GrowingFile> file_;
+  RecordingEnd end_;
   Splicer splicer_;
   Timeline timeline_;
   Route pictures_;

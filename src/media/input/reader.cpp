@@ -1,8 +1,5 @@
 #include "media/input/reader.h"
 
-#include <algorithm>
-#include <optional>
-#include <span>
 #include <utility>
 
 #include "transport/net/clock.h"
@@ -15,16 +12,6 @@ constexpr Duration kReopenPause = 200ms;
 // Time for the last picture to be captured and encoded.
 constexpr Duration kLastPictureTime = 300ms;
 
-// Before probing, FFmpeg does not count sound whose rate it has yet to learn.
-const AVStream* find_stream(AVFormatContext& input, AVMediaType type) {
-  const int best = av_find_best_stream(&input, type, -1, -1, nullptr, 0);
-  if (best >= 0) return input.streams[best];
-  const std::span streams(input.streams, input.nb_streams);
-  const auto found =
-      std::ranges::find(streams, type, [](auto* stream) { return stream->codecpar->codec_type; });
-  return found == streams.end() ? nullptr : *found;
-}
-
 }  // namespace
 
 Reader::Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
@@ -33,6 +20,7 @@ Reader::Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
       wanted_(wanted),
       output_(output),
       notice_(std::move(notice)),
+      device_thread_(place_.kind == InputKind::kDevice ? std::make_unique<DeviceThread>() : nullptr),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 bool Reader::report_opened(const tl::expected<void, std::string>& result) {
@@ -47,12 +35,14 @@ void Reader::tell(const std::string& news) {
 
 tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::open(const std::stop_token& stop) {
   if (place_.srt_listener) return answer_srt(stop);
-  auto demuxer = Demuxer::open(place_, stop, [this] {
-    if (place_.listens) report_opened({});
-  });
+  auto demuxer = device_thread_ ? device_thread_->call(
+                                      stop, [place = place_, stop] { return Demuxer::open(place, stop); })
+                                : Demuxer::open(place_, stop, [this] {
+                                    if (place_.listens) report_opened({});
+                                  });
   if (!demuxer || place_.kind == InputKind::kNetwork) return demuxer;
   const AVStream* stream =
-      find_stream((*demuxer)->context(), wanted_.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO);
+      preferred_stream(**demuxer, place_, wanted_.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO);
   if (stream == nullptr)
     return tl::unexpected<std::string>(wanted_.pictures ? "it has no video" : "it has no sound");
   const auto decoder = Track::open_decoder(*stream, place_);
@@ -74,7 +64,7 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::answer_srt(const std
 
 void Reader::run(const std::stop_token& stop) {
   do {
-    const auto demuxer = open(stop);
+    auto demuxer = open(stop);
     if (!demuxer) {
       if (report_opened(tl::unexpected(place_.label + ": " + demuxer.error()))) return;
       if (!stop.stop_requested()) tell("cannot be opened yet: " + demuxer.error());
@@ -83,15 +73,14 @@ void Reader::run(const std::stop_token& stop) {
     report_opened({});
     tell("is connected");
 
-    std::optional<Playback> playback(std::in_place, **demuxer, place_, wanted_, output_);
-    const auto played = playback->run(stop);
+    Playback playback(std::move(*demuxer), device_thread_.get(), place_, wanted_, output_);
+    const auto played = playback.run(stop);
     const bool is_recording = place_.kind == InputKind::kRecording;
     if (stop.stop_requested()) return;
-    if (is_recording && played && playback->was_a_still()) {
+    if (is_recording && playback.was_an_image()) {
       output_.hold_still();
       return;
     }
-    playback.reset();  // so that no picture comes after the change of state
     tell((is_recording ? "has ended" : "has dropped") + (played ? "" : ": " + played.error()));
     if (is_recording) {
       if (wanted_.pictures && sleep_until(stop, monotonic_now() + kLastPictureTime)) output_.end();

@@ -40,6 +40,7 @@ class Reader {
   std::atomic<bool> reported_ = false;
   std::promise<tl::expected<void, std::string>> opened_;
   std::unique_ptr<SrtListener> listener_;
+  std::unique_ptr<DeviceThread> device_thread_;
   std::jthread thread_;
 };
 

@@ -12,6 +12,8 @@ constexpr Duration kMaxStepBack = 500ms;
 constexpr Duration kMaxHole = 10s;
 // Without sound, a hole may be a screen that stood still.
 constexpr Duration kMaxStill = 20min;
+// A live input whose timestamps leap further would stand still for as long.
+constexpr Duration kMaxLiveLeap = 2s;
 // How far apart muxers let the tracks get.
 constexpr Duration kInterleave = 1s;
 // Real timestamps are far smaller, and sums of these cannot overflow.
@@ -23,7 +25,7 @@ bool is_usable(std::int64_t stamp) {
 
 }  // namespace
 
-bool Splicer::restamp(AVPacket& packet, const AVFormatContext& input) {
+bool Splicer::restamp(AVPacket& packet, const AVFormatContext& input, std::optional<Duration> passed) {
   const AVStream& stream = *input.streams[packet.stream_index];
   const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
   Line& own = is_video ? pictures_ : sound_;
@@ -36,22 +38,27 @@ bool Splicer::restamp(AVPacket& packet, const AVFormatContext& input) {
   if (!is_usable(packet.dts)) packet.dts = own.last ? (own.end - own.offset).count() : 0;
   if (!is_usable(packet.pts)) packet.pts = packet.dts;
   if (packet.duration <= 0 || !is_usable(packet.duration)) packet.duration = kCapturePeriod.count();
-  if (own.last || other.last) {
-    choose_offset(own, other, Duration{packet.dts}, (input.iformat->flags & AVFMT_TS_DISCONT) != 0);
+  // A trimmed file keeps the frames that others are predicted from. The decoder drops their output.
+  const bool is_hidden = (packet.flags & AV_PKT_FLAG_DISCARD) != 0;
+  if (!is_hidden && (own.last || other.last)) {
+    choose_offset(own, other, Duration{packet.dts}, (input.iformat->flags & AVFMT_TS_DISCONT) != 0, passed);
   }
   packet.dts += own.offset.count();
   packet.pts += own.offset.count();
+  if (is_hidden) return false;
   own.last = Duration{packet.dts};
   own.end = Duration{packet.dts + packet.duration};
   return true;
 }
 
 // The first track to reach a joint sets the offset, and the other takes it when its own packets get there.
-void Splicer::choose_offset(Line& own, const Line& other, Duration stamp, bool may_leap) {
+void Splicer::choose_offset(Line& own, const Line& other, Duration stamp, bool may_leap,
+                            std::optional<Duration> passed) {
   const Duration end = std::max(own.end, other.end);
   const Duration max_hole = sound_.end > end - kInterleave ? kMaxHole : kMaxStill;
   const auto fits = [&](Duration offset) {
     return (!own.last || stamp + offset >= *own.last - kMaxStepBack) &&
+           (!own.last || !passed || stamp + offset <= end + *passed + kMaxLiveLeap) &&
            (!may_leap || stamp + offset <= end + max_hole);
   };
   const auto distance = [&](Duration offset) { return std::chrono::abs(stamp + offset - end); };

@@ -11,8 +11,10 @@ namespace holdfast::inline media {
 // Both tracks move by the same amount at a joint, so sound stays with its picture.
 class Splicer {
  public:
-  // Returns false for sound that has no timestamp and needs none, since it follows on from the last.
-  bool restamp(AVPacket& packet, const AVFormatContext& input);
+  // Returns false for a packet that has no place of its own: one that an edit hides, or sound that has no
+  // timestamp and follows on from the last. A live sender's timestamps cannot gain much on the time that has
+  // `passed` since its last packet.
+  bool restamp(AVPacket& packet, const AVFormatContext& input, std::optional<Duration> passed);
 
  private:
   struct Line {
@@ -22,7 +24,8 @@ class Splicer {
     Duration end = Duration::min();
   };
 
-  void choose_offset(Line& own, const Line& other, Duration stamp, bool may_leap);
+  void choose_offset(Line& own, const Line& other, Duration stamp, bool may_leap,
+                     std::optional<Duration> passed);
 
   Line pictures_;
   Line sound_;

@@ -11,26 +11,28 @@ constexpr Duration kMaxLateness = 200ms;
 // The leader's place is known no better than this.
 constexpr Duration kInStep = 40ms;
 constexpr Duration kLongestHurry = 3s;
-// A live input's delay rises at once to fit a late packet. It falls once successive windows have had
-// kSpareToFall to spare between them: soon after a stall, and slowly on a link that is often a little late,
-// since every change is heard.
+// A live input's delay rises at once to fit a late packet. It falls in one step once successive windows have
+// had kSpareToFall to spare between them: soon after a stall, and slowly on a link that is often late, since
+// every step is heard.
 constexpr Duration kWindow = 2s;
 constexpr Duration kSpareToFall = 800ms;
 constexpr Duration kJitter = 40ms;
-// Whatever its timestamp says.
-constexpr Duration kMaxHold = 1s;
+// A shorter fall, as from a clock that runs fast, is made in steps so small that the resampler takes them up.
+constexpr Duration kLeastFall = 200ms;
+constexpr Duration kGlide = 6ms;
+// A damaged timestamp cannot hold a live frame longer than this past the newest packet.
+constexpr Duration kMaxReordering = 1s;
 
 }  // namespace
 
-void Timeline::on_read(Duration stamp, Instant now, bool was_held) {
+void Timeline::on_read(Duration decoded, Duration shown, Instant now, bool was_held) {
   const std::scoped_lock lock(mutex_);
-  const Instant just_in_time = now - stamp;
-  if (!first_stamp_) {
-    first_stamp_ = stamp;
-    if (is_live_) origin_ = just_in_time;
-  }
+  const Instant just_in_time = now - decoded;
+  first_stamp_ = std::min(first_stamp_.value_or(Duration::max()), std::max(shown, decoded));
+  newest_stamp_ = std::max(newest_stamp_, decoded);
+  if (is_live_ && !origin_) origin_ = just_in_time;
   if (was_held) return;
-  if (is_live_ && origin_) origin_ = std::max(*origin_, just_in_time);
+  if (is_live_) origin_ = std::max(*origin_, just_in_time);
   window_.earliest = std::min(window_.earliest, just_in_time);
   window_.latest = std::max(window_.latest, just_in_time);
   if (now >= window_.ends) close_window(now);
@@ -38,16 +40,16 @@ void Timeline::on_read(Duration stamp, Instant now, bool was_held) {
 
 void Timeline::close_window(Instant now) {
   const Window window = std::exchange(window_, {.ends = now + kWindow});
-  if (kind_ == InputKind::kRecording) {
-    const bool outruns_real_time = window.was_blocked || window.earliest + kJitter < earliest_;
-    is_live_ = may_be_live_ && !outruns_real_time;
-    earliest_ = std::min(earliest_, window.earliest);
-  }
-  if (is_live_ && origin_ && *origin_ - window.latest > kJitter) {
-    spared_ += *origin_ - window.latest;
+  if (may_be_live_) is_live_ = pace_.keeps_to_real_time(window.earliest, window.was_blocked) && origin_;
+  const Duration spare = is_live_ ? *origin_ - window.latest : Duration{};
+  if (spare > kLeastFall) {
+    spared_ += spare;
     needed_ = std::max(needed_, window.latest);
     if (spared_ < kSpareToFall) return;
     origin_ = needed_;
+    fell_at_ = now;
+  } else if (spare > kJitter) {
+    *origin_ -= kGlide;
   }
   spared_ = {};
   needed_ = kLongAgo;
@@ -86,10 +88,22 @@ bool Timeline::is_long_past(Duration stamp, Instant now) {
   return keeps_step_ && now - (*origin_ + stamp) > kLongestHurry;
 }
 
-Instant Timeline::due(Duration stamp, Instant read, Instant now) {
-  if (kind_ == InputKind::kDevice) return read;
+Duration Timeline::in_hand(Instant now, std::optional<Duration> stamp) {
   const std::scoped_lock lock(mutex_);
-  if (kind_ == InputKind::kNetwork) return std::min(*origin_ + stamp, read + kMaxHold);
+  if (!first_stamp_) return {};
+  const Duration played = origin_ ? now - *origin_ : *first_stamp_;
+  return std::max(stamp.value_or(newest_stamp_) - played, Duration{});
+}
+
+Instant Timeline::awaited_since(Duration stamp) {
+  const std::scoped_lock lock(mutex_);
+  return origin_ ? std::max(*origin_ + stamp, fell_at_) : kNever;
+}
+
+Instant Timeline::due(Duration stamp, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  if (!origin_) return now;
+  if (kind_ != InputKind::kRecording) return *origin_ + std::min(stamp, newest_stamp_ + kMaxReordering);
   if (!is_live_ && !keeps_step_ && now - (*origin_ + stamp) > kMaxLateness) origin_ = now - stamp;
   return *origin_ + stamp;
 }

@@ -5,6 +5,7 @@
 
 #include "core/base/time.h"
 #include "media/input/input_place.h"
+#include "media/input/sender_pace.h"
 
 namespace holdfast::inline media {
 
@@ -15,14 +16,16 @@ class Timeline {
  public:
   // A recording that `may_be_live`, such as a pipe, counts as live for as long as it keeps to real time.
   Timeline(InputKind kind, bool may_be_live)
-      : kind_(kind), may_be_live_(may_be_live), is_live_(kind == InputKind::kNetwork) {}
+      : kind_(kind),
+        may_be_live_(may_be_live && kind == InputKind::kRecording),
+        is_live_(kind != InputKind::kRecording) {}
 
-  // For each packet of either track, as it is read. One that `was_held` in the demuxer says nothing of the
-  // link.
-  void on_read(Duration stamp, Instant now, bool was_held);
+  // For each packet of either track, with the timestamps at which it is to be decoded and shown. One that
+  // `was_held` in the demuxer says nothing of the link.
+  void on_read(Duration decoded, Duration shown, Instant now, bool was_held);
   // The reader had to wait for room, so it was not the sender who set the pace.
   void on_blocked();
-  // A recording plays from the first call of start(), and due() may not be asked before that.
+  // A recording plays from the first call of start().
   void start(Instant now);
   bool has_started();
   // When a recording was at its beginning, had it never paused.
@@ -31,8 +34,12 @@ class Timeline {
   void keep_step(std::optional<Instant> leaders_start);
   // A standby's recording is so far behind that this frame is not worth decoding.
   bool is_long_past(Duration stamp, Instant now);
-  // When to pass on a decoded frame, which is also its capture time. `read` is when its packet was read.
-  Instant due(Duration stamp, Instant read, Instant now);
+  // How much is still to be played, up to `stamp` or else to the newest packet.
+  Duration in_hand(Instant now, std::optional<Duration> stamp = {});
+  // From when a live packet has been waiting for its decoder, and not for its time.
+  Instant awaited_since(Duration stamp);
+  // When to pass on a decoded frame, which is also its capture time.
+  Instant due(Duration stamp, Instant now);
 
  private:
   // The origins at which its packets would have been just in time.
@@ -52,8 +59,10 @@ class Timeline {
   bool keeps_step_ = false;
   std::optional<Instant> origin_;  // the instant of timestamp 0
   std::optional<Duration> first_stamp_;
+  Duration newest_stamp_ = Duration::min();
   Window window_;
-  Instant earliest_ = kNever;  // of all windows
+  SenderPace pace_;
+  Instant fell_at_ = kLongAgo;
   // Of the latest run of windows that had time to spare.
   Duration spared_{};
   Instant needed_ = kLongAgo;

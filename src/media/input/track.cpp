@@ -38,7 +38,7 @@ tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(c
   if (codec == nullptr || avcodec_parameters_to_context(decoder.get(), stream.codecpar) < 0) return refusal;
   decoder->pkt_timebase = {1, AV_TIME_BASE};
   decoder->max_pixels = kMaxDecodedPixels;
-  decoder->thread_count = kDecoderThreads;
+  decoder->thread_count = codec->id == AV_CODEC_ID_AV1 ? 1 : kDecoderThreads;  // dav1d's workers can deadlock
   // Frame threads add delay.
   if (place.kind != InputKind::kRecording || place.is_pipe) {
     decoder->thread_type = FF_THREAD_SLICE;
@@ -69,8 +69,13 @@ void Track::show_again() {
   if (shown_) output_.show(shown_, monotonic_now());
 }
 
+bool Track::has_queued() {
+  const std::scoped_lock lock(mutex_);
+  return !queue_.empty();
+}
+
 bool Track::has_room() const {
-  if (kind_ == InputKind::kDevice) return queue_.empty();
+  if (is_video_ && kind_ == InputKind::kDevice) return queue_.empty();
   return queued_bytes_ < kMaxQueuedBytes && (!is_video_ || queue_.size() < kMaxQueuedPictures);
 }
 
@@ -122,8 +127,10 @@ void Track::run(const std::stop_token& stop) {
 
 bool Track::is_too_late(const AVPacket& packet, Instant read) {
   const Instant now = monotonic_now();
-  if (kind_ != InputKind::kRecording)
-    return is_video_ && kind_ == InputKind::kNetwork && now - read > kMaxBacklog;
+  if (kind_ != InputKind::kRecording) {
+    return is_video_ && kind_ == InputKind::kNetwork &&
+           now - std::max(read, timeline_.awaited_since(Duration{packet.dts})) > kMaxBacklog;
+  }
   timeline_.keep_step(output_.step().leaders_start(now));
   if (!timeline_.is_long_past(Duration{packet.dts}, now)) return false;
   held_.reset();
@@ -136,12 +143,14 @@ void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant 
   while (true) {
     Owned<AVFrame> frame(av_frame_alloc());
     if (avcodec_receive_frame(decoder_->codec.get(), frame.get()) != 0) return;
+    if (decoder_->corrector.is_bottom_field(*frame)) continue;
     if (frame->best_effort_timestamp != AV_NOPTS_VALUE) frame_stamp_ = Duration{frame->best_effort_timestamp};
     if (kind_ == InputKind::kRecording && !timeline_.has_started()) cue(stop, *frame);
-    const Instant at = timeline_.due(frame_stamp_, read, monotonic_now());
+    const bool is_grabbed = is_video_ && kind_ == InputKind::kDevice;
+    const Instant at = is_grabbed ? read : timeline_.due(frame_stamp_, monotonic_now());
     if (is_video_) {
-      frame_stamp_ += kCapturePeriod;
       hold_picture(stop, std::move(frame), at);
+      held_stamp_ = std::exchange(frame_stamp_, frame_stamp_ + kCapturePeriod);
     } else if (frame->sample_rate > 0) {
       play(stop, *frame, at);
     }
@@ -174,10 +183,19 @@ void Track::hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Inst
   if (kind_ == InputKind::kDevice) show_held_picture(stop);
 }
 
+// A live input's delay may fall while a slide waits, and its sound would go on without it.
+bool Track::wait_for_held_picture(const std::stop_token& stop) {
+  while (kind_ == InputKind::kNetwork && held_at_ > monotonic_now() + kMaxHurry) {
+    if (!sleep_until(stop, monotonic_now() + kMaxHurry)) return false;
+    held_at_ = std::min(held_at_, timeline_.due(held_stamp_, monotonic_now()));
+  }
+  return sleep_until(stop, held_at_);
+}
+
 void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   const Owned<AVFrame> frame = std::move(held_);
   SharedPicture picture = frame && decoder_->corrector.correct(*frame) ? converter_.convert(*frame) : nullptr;
-  if (!picture || !sleep_until(stop, held_at_)) return;
+  if (!picture || !wait_for_held_picture(stop)) return;
   const std::scoped_lock lock(mutex_);
   const Instant now = monotonic_now();
   if (held_start_) output_.step().on_picture(now, std::min(now, next_at) - *held_start_);

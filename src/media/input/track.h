@@ -33,6 +33,8 @@ class Track {
 
   [[nodiscard]] std::uint64_t packets() const { return packets_; }
   [[nodiscard]] bool has_shown_a_picture() const { return has_shown_; }
+  // Its decoder has all that it needs for now.
+  bool has_queued();
 
   // Waits while the queue is full. The first packet brings a decoder, and so does the first of another codec.
   void push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder);
@@ -57,6 +59,7 @@ class Track {
   void decode(const std::stop_token& stop, const AVPacket* packet, Instant read);
   void cue(const std::stop_token& stop, const AVFrame& first);
   void hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at);
+  bool wait_for_held_picture(const std::stop_token& stop);
   // It is the right one until `next_at`.
   void show_held_picture(const std::stop_token& stop, Instant next_at = kNever);
   void play(const std::stop_token& stop, const AVFrame& frame, Instant at);
@@ -78,6 +81,7 @@ class Track {
   std::unique_ptr<Decoder> decoder_;
   Duration frame_stamp_{};
   Owned<AVFrame> held_;  // until the next picture tells whether this one would be seen
+  Duration held_stamp_{};
   Instant held_at_;
   std::optional<Instant> held_start_;  // of the recording, by which that was reckoned
   Instant shown_at_ = kLongAgo;        // when the last one was due

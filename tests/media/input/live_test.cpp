@@ -90,6 +90,18 @@ TEST_F(Srt, TakesAPresenterWhoIsBackBeforeTheOldCallIsKnownToBeDead) {
   EXPECT_TRUE(run_until_size({640, 360}));
 }
 
+// As when a restarted encoder is given the stream from its middle.
+TEST_F(Srt, PlaysTheFirstSoundTrackOfTheTablesWhicheverComesFirst) {
+  const std::string file = make(
+      "two.ts",
+      "-f lavfi -i color=s=64x64 -itsoffset 0.5 -f lavfi -i aevalsrc='sin(3000*t)/2' -f lavfi -i anullsrc "
+      "-map 0 -map 1 -map 2 -t 30 -c:a aac -muxdelay 0");
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener"}), "");
+  const std::jthread sender = send_transport_stream({file, url});
+  ASSERT_TRUE(driver.run_until([&] { return driver.audio.size() >= 50; }));
+  EXPECT_THAT(peaks_of(driver.audio), testing::Contains(testing::Gt(0.1)));
+}
+
 class FarSrt : public Srt {
  protected:
   // 100 ms away, at 2% loss. The noise costs about 10 Mbit/s.
@@ -240,6 +252,20 @@ TEST_F(X11, FollowsADisplayThatChangesColourShrinksAndGrows) {
   server.signal(SIGTERM);
   EXPECT_TRUE(driver.run_until(SourceState::kDisconnected));
   EXPECT_TRUE(run_for_frames(5));
+}
+
+TEST_F(X11, ADisplayThatHangsIsDisconnectedUntilItAnswersAndDoesNotHoldUpClosing) {
+  ToolCommand server("Xvfb -displayfd 1 -noreset -nolisten tcp -screen 0 320x240x24");
+  ASSERT_EQ(driver.open({.url = ":" + server.read_line(60s).value()}), "");
+  ASSERT_TRUE(run_until_size({320, 240}));
+  for (const int signal : {SIGSTOP, SIGCONT, SIGSTOP}) {
+    server.signal(signal);
+    if (driver.run_until(signal == SIGSTOP ? SourceState::kDisconnected : SourceState::kLive)) continue;
+    ADD_FAILURE() << "the state did not follow signal " << signal;
+    server.signal(SIGCONT);
+  }
+  driver.close();
+  server.signal(SIGCONT);
 }
 
 }  // namespace

@@ -1,6 +1,10 @@
 #include "media/input/opus_packer.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "tools.h"
 
 namespace holdfast {
 namespace {
@@ -30,6 +34,27 @@ TEST_P(SoundCardDrift, LeavesNoHoleAndStaysInStep) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PartsPerMillion, SoundCardDrift, testing::Values(-1000, 0, 1000));
+
+class Channels : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Of, Channels, testing::Values("3C", "6C", "7C", "8C", "2.1", "5.1", "7.1", "22.2"));
+
+TEST_P(Channels, EachIsHeard) {
+  const Owned<AVFrame> frame(av_frame_alloc());
+  frame->format = AV_SAMPLE_FMT_FLT;
+  frame->sample_rate = kSampleRate;
+  frame->nb_samples = 5 * kPacketSamples;
+  ASSERT_EQ(av_channel_layout_from_string(&frame->ch_layout, GetParam()), 0);
+  ASSERT_EQ(av_frame_get_buffer(frame.get(), 0), 0);
+  const int channels = frame->ch_layout.nb_channels;
+  auto* samples = reinterpret_cast<float*>(frame->data[0]);
+  for (int loud = 0; loud < channels; ++loud) {
+    for (int index = 0; index < channels * frame->nb_samples; ++index) {
+      samples[index] = index % channels == loud ? static_cast<float>(std::sin(0.05 * index / channels)) : 0;
+    }
+    EXPECT_THAT(peaks_of(OpusPacker().pack(*frame, Instant{1s})), testing::Contains(testing::Gt(0.03)))
+        << loud;
+  }
+}
 
 }  // namespace
 }  // namespace holdfast

@@ -106,6 +106,15 @@ TEST_F(RealFile, InterlacedMotionHasNoCombs) {
   EXPECT_NEAR(*picture.row(0, 100), *picture.row(0, 101), (kWhite - kBlack) / 4.0);
 }
 
+TEST_F(RealFile, HevcsLoneFieldsHaveTheirFramesHeight) {
+  const std::string fields =
+      "-f lavfi -i color=s=320x96:r=60 -t 0.5 -c:v libx265 -preset ultrafast "
+      "-x265-params log-level=none:interlace=tff:pools=1 ";
+  EXPECT_EQ(last_picture_of(make("square.ts", fields)).size(), (PictureSize{320, 192}));
+  EXPECT_EQ(last_picture_of(make("shaped.ts", fields + "-vf scale=480:96,setsar=1/2")).size(),
+            (PictureSize{480, 192}));
+}
+
 TEST_F(RealFile, TheLastPictureOfAQuickBurstIsTheOneThatStays) {
   const std::string burst =
       "-f lavfi -i "

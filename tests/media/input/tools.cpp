@@ -35,22 +35,29 @@ HeldPort::HeldPort(int type) : descriptor(socket(AF_INET, type | SOCK_CLOEXEC, 0
   }
   url = "srt://" + address;
 }
-namespace {
 
-std::vector<Instant> beep_starts(const std::vector<AudioPacket>& audio) {
+std::vector<float> peaks_of(const std::vector<AudioPacket>& audio) {
   const std::unique_ptr<OpusDecoder, void (*)(OpusDecoder*)> decoder(
       opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy);
-  std::vector<Instant> starts;
-  bool was_loud = true;
+  std::vector<float> peaks;
   for (const AudioPacket& packet : audio) {
     EXPECT_LE(packet.opus.size(), kMaxOpusBytes);
     std::array<float, kPacketSamples> samples{};
     EXPECT_EQ(opus_decode_float(decoder.get(), packet.opus.data(), packet.opus.size(), samples.data(),
                                 kPacketSamples, 0),
               kPacketSamples);
-    const bool loud = std::ranges::max(samples) > 0.1;
-    if (loud && !was_loud) starts.push_back(packet.at);
-    was_loud = loud;
+    peaks.push_back(std::ranges::max(samples));
+  }
+  return peaks;
+}
+
+namespace {
+
+std::vector<Instant> beep_starts(const std::vector<AudioPacket>& audio) {
+  const std::vector<float> peaks = peaks_of(audio);
+  std::vector<Instant> starts;
+  for (std::size_t index = 1; index < peaks.size(); ++index) {
+    if (peaks[index] > 0.1 && peaks[index - 1] <= 0.1) starts.push_back(audio[index].at);
   }
   return starts;
 }

@@ -53,6 +53,9 @@ inline const std::string kFfmpeg = "ffmpeg -nostdin -v fatal -y ";
 // Black and silent, but for a white flash and a beep that start together at each whole second.
 std::string flashes_and_beeps(const std::string& size, int seconds);
 
+// The loudest sample of each packet.
+std::vector<float> peaks_of(const std::vector<AudioPacket>& audio);
+
 class InputTest : public testing::Test {
  protected:
   InputTest();
