@@ -12,17 +12,10 @@ import subprocess
 import sys
 import unittest
 
-from rig import HOLDFAST, SOURCE, ProcessTest, until
+from rig import HOLDFAST, OVERLAY, SOURCE, ProcessTest, until
 
 ADDRESSES = {"encoder": "192.0.2.10", "relay1": "192.0.2.11", "relay2": "192.0.2.12", "student": "192.0.2.99"}
-BOOT = """
-set -e
-mount -t tmpfs tmpfs "$1"
-for tree in etc usr var; do
-  mkdir "$1/$tree" "$1/$tree.work"
-  mount -t overlay overlay -o "lowerdir=/$tree,upperdir=$1/$tree,workdir=$1/$tree.work" "/$tree"
-done
-mount -t tmpfs tmpfs /run
+BOOT = OVERLAY + """
 echo booted
 while sleep 1000; do :; done
 """

@@ -18,6 +18,16 @@ SOURCE = Path(__file__).resolve().parents[2]
 HOLDFAST = Path(os.environ.get("HOLDFAST", SOURCE / "build/holdfast")).resolve()
 PATIENCE_S = 90
 SWARM_SIZE = 5
+# In a mount namespace, this keeps all changes to the system in the folder $1.
+OVERLAY = """
+set -e
+mount -t tmpfs tmpfs "$1"
+for tree in etc usr var; do
+  mkdir "$1/$tree" "$1/$tree.work"
+  mount -t overlay overlay -o "lowerdir=/$tree,upperdir=$1/$tree,workdir=$1/$tree.work" "/$tree"
+done
+mount -t tmpfs tmpfs /run
+"""
 
 
 def until(what, probe):

@@ -1,0 +1,66 @@
+"""The packages' own scripts, run by apt on a disk overlay, in small packages that hold nothing else."""
+
+import os
+import shutil
+import subprocess
+import sys
+import unittest
+
+from rig import OVERLAY, SOURCE, ProcessTest
+
+PACKAGES = {"holdfast": "holdfast-relay", "holdfast-relay": "holdfast"}
+CONFIG = "/etc/holdfast/holdfast.toml"
+UNIT = "/etc/systemd/system/multi-user.target.wants/holdfast-relay@1.service"
+SET_UP = f"mkdir -p /etc/holdfast {os.path.dirname(UNIT)}; echo the-secrets >{CONFIG}; touch {UNIT}"
+# An apt that knows no other packages is quick.
+APT = "apt-get -qq -y --allow-downgrades -o Dir::Etc::SourceList=/dev/null -o Dir::Etc::SourceParts=/dev/null"
+
+
+class PurgeTest(ProcessTest):
+    def install(self, name, version):
+        tree = self.folder / f"{name}_{version}"
+        for folder in ("DEBIAN", "usr/bin"):
+            (tree / folder).mkdir(parents=True)
+        (tree / "usr/bin/holdfast").touch()
+        (tree / "DEBIAN/control").write_text(
+            f"Package: {name}\nVersion: {version}\nArchitecture: all\nMaintainer: test\nDescription: test\n"
+            f"Conflicts: {PACKAGES[name]}\nReplaces: {PACKAGES[name]}\n")
+        old = [SOURCE / f"tests/operations/{version}/postrm"]
+        for script in (SOURCE / "packaging").glob("p*") if version == "9" else old:
+            shutil.copy(script, tree / "DEBIAN")
+            (tree / "DEBIAN" / script.name).chmod(0o755)
+        self.run_to_end("dpkg-deb", "--build", tree)
+        return f"{APT} install --purge {tree}.deb"
+
+    def on_a_host(self, *commands):
+        (self.folder / "disk").mkdir()
+        script = "\n".join([OVERLAY, ": >/var/lib/dpkg/status", *commands])
+        return self.run_to_end("unshare", "--mount", "--net", "sh", "-c", script, "sh", self.folder / "disk")
+
+    def test_a_move_from_0_3_0_to_the_small_package_keeps_the_file_and_the_unit(self):
+        output = self.on_a_host(self.install("holdfast", "0.3.0"), SET_UP, self.install("holdfast-relay", "9"),
+                                f"cat {CONFIG} {UNIT}")
+        self.assertIn("the-secrets", output)
+
+    def test_a_move_from_0_4_0_and_a_purge_of_both_packages_keeps_the_file(self):
+        move = self.install("holdfast", "9").replace("--purge", "")
+        output = self.on_a_host(self.install("holdfast-relay", "0.4.0"), SET_UP, move, f"{APT} purge holdfast",
+                                f"{APT} purge holdfast-relay || true", f"cat {CONFIG}; ! test -e {UNIT}")
+        self.assertIn("the-secrets", output)
+
+    def test_a_return_to_0_3_0_and_its_purge_leaves_a_copy(self):
+        output = self.on_a_host(self.install("holdfast", "9"), SET_UP, self.install("holdfast", "0.3.0"),
+                                f"{APT} purge holdfast", f"cat {CONFIG}.kept")
+        self.assertIn("the-secrets", output)
+
+    def test_an_upgrade_from_0_4_0_leaves_only_the_file(self):
+        output = self.on_a_host(self.install("holdfast", "0.4.0"), SET_UP, self.install("holdfast", "9"),
+                                self.install("holdfast-relay", "9"), "echo files: /etc/holdfast/*")
+        self.assertIn(f"files: {CONFIG}\n", output)
+
+
+if __name__ == "__main__":
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
+        print("This test needs root, to make namespaces.")
+        sys.exit(77)
+    unittest.main()
