@@ -1,6 +1,8 @@
 """Two encoders, from the file that `init --standby` writes."""
 
 import json
+import signal
+import struct
 import subprocess
 import tomllib
 import unittest
@@ -24,8 +26,9 @@ class StandbyTest(ProcessTest):
     def holdfast(self, *arguments: str, code: int = 0) -> str:
         return str(self.run_to_end(HOLDFAST, *arguments, "--config", self.config, code=code))
 
-    def start_encoder(self, number: int) -> "subprocess.Popen[str]":
-        encoder: subprocess.Popen[str] = self.start(HOLDFAST, "encoder", "--config", self.config, "--id", number)
+    def start_encoder(self, number: int, *flags: Any) -> "subprocess.Popen[str]":
+        encoder: subprocess.Popen[str] = self.start(HOLDFAST, "encoder", "--config", self.config, "--id", number,
+                                                    *flags)
         assert encoder.stdout
         self.admin_ports[number] = json.loads(encoder.stdout.readline())["admin_port"]
         return encoder
@@ -43,6 +46,32 @@ class StandbyTest(ProcessTest):
 
     def test_an_encoder_must_be_told_which_it_is(self) -> None:
         self.assertIn("--id 1 or --id 2", self.holdfast("encoder", code=2))
+
+    def test_a_leader_that_is_deposed_saves_no_frame_that_it_never_sent(self) -> None:
+        records = self.folder / "records"
+        encoders = {number: self.start_encoder(number, "--input", "lavfi:testsrc2=s=320x180", "--records", records,
+                                               "--save-stream", self.folder / f"{number}.ivf") for number in (1, 2)}
+        for number in (1, 2, 3):
+            self.start(HOLDFAST, "relay", "--config", self.config, "--id", number)
+        for _ in range(4):
+            standby = until("a standby", lambda: [n for n in encoders if self.standing(n)["encoder"]["ready"]])[0]
+            encoders[3 - standby].send_signal(signal.SIGSTOP)
+            until("a takeover", lambda: self.standing(standby)["encoder"]["leads"])
+            encoders[3 - standby].send_signal(signal.SIGCONT)
+        for encoder in encoders.values():
+            encoder.terminate()
+            encoder.wait()
+        dump = self.run_to_end(HOLDFAST, "dump", records, "--event", "made")
+        events = map(json.loads, dump.splitlines())
+        made = {event["term"] << 32 | event["frame"] for event in events if event.get("event") == "made"}
+        for number in encoders:
+            rest, saved = memoryview((self.folder / f"{number}.ivf").read_bytes())[32:], set()
+            while rest:
+                size, frame = struct.unpack_from("<IQ", rest)
+                saved.add(frame)
+                rest = rest[12 + size:]
+            self.assertTrue(saved)
+            self.assertEqual(saved - made, set())
 
     def test_doctor_follows_a_takeover(self) -> None:
         first = self.start_encoder(1)

@@ -1,5 +1,11 @@
 #include "media/input/ivf_writer.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <fstream>
+#include <tuple>
+
 #include "media/av1/capturer.h"
 
 namespace holdfast::inline media {
@@ -17,38 +23,51 @@ bool may_write_to(const std::filesystem::path& path) {
   return bytes == 0 || (bytes == kHeaderBytes && start == "DKIF");
 }
 
-std::filesystem::path first_free(const std::filesystem::path& wanted) {
-  std::filesystem::path path = wanted;
-  for (int part = 2; !may_write_to(path); ++part) {
-    path.replace_filename(wanted.stem().string() + "-" + std::to_string(part) + wanted.extension().string());
-  }
-  return path;
+void put(Bytes& record, std::uint64_t number, int bytes) {
+  for (; bytes > 0; --bytes, number >>= 8) record.push_back(static_cast<std::uint8_t>(number));
 }
 
 }  // namespace
 
-IvfWriter::IvfWriter(const std::filesystem::path& wanted)
-    : path_(first_free(wanted)), file_(path_, std::ios::binary) {
-  file_ << "DKIF";
-  put(0, 2);  // the version
-  put(kHeaderBytes, 2);
-  file_ << "AV01";
-  put(0, 4);  // the size is each key frame's to say
-  put(kCapturesPerSecond, 4);
-  put(1, 4);
-  put(0, 8);  // the length is unknown
-  file_.flush();
+IvfWriter::IvfWriter(const std::filesystem::path& wanted) : path_(wanted) {
+  for (int part = 2; !claim(); ++part)
+    path_.replace_filename(wanted.stem().string() + "-" + std::to_string(part) + wanted.extension().string());
+  Bytes header{'D', 'K', 'I', 'F', 0, 0, kHeaderBytes, 0, 'A', 'V', '0', '1'};
+  put(header, 0, 4);  // the size is each key frame's to say
+  put(header, kCapturesPerSecond, 4);
+  put(header, 1, 4);
+  put(header, 0, 8);  // the length is unknown
+  append(header);
+}
+
+// Only the lock tells what a dead run left from the file of a live one that waits for its first frame.
+bool IvfWriter::claim() {
+  if (!may_write_to(path_)) return false;
+  file_.emplace(check_system(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), path_));
+  if (std::filesystem::is_character_file(path_)) return true;
+  const bool is_locked = ::flock(file_->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  return !is_locked && may_write_to(path_);
 }
 
 void IvfWriter::write(FrameId id, ByteView frame) {
-  put(frame.size(), 4);
-  put(raw(id), 8);
-  file_.write(reinterpret_cast<const char*>(frame.data()), static_cast<std::streamsize>(frame.size()));
-  file_.flush();
+  Bytes record;
+  put(record, frame.size(), 4);
+  put(record, raw(id), 8);
+  record.insert(record.end(), frame.begin(), frame.end());
+  append(record);
 }
 
-void IvfWriter::put(std::uint64_t number, int bytes) {
-  for (; bytes > 0; --bytes, number >>= 8) file_.put(static_cast<char>(number));
+void IvfWriter::append(ByteView record) {
+  for (ByteView rest = record; !rest.empty();) {
+    const ssize_t written = ::write(file_->get(), rest.data(), rest.size());
+    if (written >= 0) {
+      rest = rest.subspan(static_cast<std::size_t>(written));
+    } else if (const int error = errno; error != EINTR) {
+      std::ignore = ::ftruncate(file_->get(), static_cast<off_t>(bytes_));
+      throw std::system_error(error, std::generic_category(), path_);
+    }
+  }
+  bytes_ += record.size();
 }
 
 }  // namespace holdfast::inline media

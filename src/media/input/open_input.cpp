@@ -42,20 +42,13 @@ class InputSource final : public Av1Source {
         .map_error([](const std::string& cause) { return "cannot open the input: " + cause; });
   }
 
-  Outcome save_to(const std::filesystem::path& path) {
+  Outcome save_to(const std::filesystem::path& path, const StreamSaver::Log& warn) {
     try {
-      saver_.emplace(path, notice_);
+      saver_.emplace(path, notice_, warn);
     } catch (const std::system_error& error) {
       return tl::unexpected(std::string("cannot save the stream to ") + error.what());
     }
     return {};
-  }
-
-  std::optional<Encoded> take_encoded(Instant now) override {
-    std::optional<Encoded> encoded = Av1Source::take_encoded(now);
-    if (saver_ && encoded && !encoded->is_join_key && !encoded->is_wrong)
-      saver_->save(encoded->id, encoded->payload);
-    return encoded;
   }
 
   std::optional<AudioPacket> take_audio(Instant now) override {
@@ -64,10 +57,8 @@ class InputSource final : public Av1Source {
     return packet;
   }
 
-  // A run that continues a stream makes no key, so its file needs the frames that it starts from.
-  void follow(Instant now, const FollowedFrame& frame) override {
-    Av1Source::follow(now, frame);
-    if (saver_) saver_->save_followed(frame.id, frame.payload);
+  void keep(const Frame& frame) override {
+    if (saver_) saver_->keep(frame);
   }
 
  private:
@@ -95,7 +86,7 @@ tl::expected<std::unique_ptr<Source>, std::string> open_input(const InputOptions
   const bool has_own_sound = options.audio_url.empty();
   Outcome ready = source->feed(options.url, options.passphrase, {.sound = has_own_sound});
   if (ready && !has_own_sound) ready = source->feed(options.audio_url, "", {.pictures = false});
-  if (ready && !options.save_stream.empty()) ready = source->save_to(options.save_stream);
+  if (ready && !options.save_stream.empty()) ready = source->save_to(options.save_stream, options.warn);
   if (!ready) return tl::unexpected(ready.error());
   return source;
 }

@@ -22,9 +22,10 @@ struct InputOptions {
   std::filesystem::path save_stream;  // if set, an IVF file of every frame, with its id as its timestamp
   double max_mbps = kDefaultMaxMbps;
   Duration shown_for{};  // how long the drawn desktop has been running already
-  // Both may be called on any thread, and never after the source is destroyed.
+  // These three may be called on any thread, and never after the source is destroyed.
   std::function<void()> wake = [] {};  // a take_ call or state() has something new
   std::function<void(const std::string&)> notice = [](const std::string&) {};  // a log line, free of secrets
+  std::function<void(const std::string&)> warn = [](const std::string&) {};    // the same, of a loss
   std::function<void(ByteView opus)> on_sound = [](ByteView) {};  // each packet, on the thread that takes it
 };
 

@@ -1,28 +1,41 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
-#include <optional>
+#include <memory>
 #include <string>
 
-#include "media/input/ivf_writer.h"
+#include "core/base/slots.h"
+#include "core/base/token_bucket.h"
+#include "core/wire/frame.h"
 
 namespace holdfast::inline media {
 
-// Keeps the stream's pictures in a file, for --save-stream.
+// Keeps the stream's pictures in a file, for --save-stream. A thread of its own opens and writes the file, so
+// one that is slow, full or gone costs only the copy.
 class StreamSaver {
  public:
-  using Notice = std::function<void(const std::string&)>;
+  using Log = std::function<void(const std::string&)>;
 
-  // Throws std::system_error if the file cannot be made.
-  StreamSaver(const std::filesystem::path& wanted, Notice notice);
+  // Throws std::system_error if the path is wrong or forbidden. Neither log is called after its destruction.
+  StreamSaver(const std::filesystem::path& wanted, Log notice, Log warn);
+  ~StreamSaver();
+  StreamSaver(const StreamSaver&) = delete;
+  StreamSaver& operator=(const StreamSaver&) = delete;
 
-  void save(FrameId id, ByteView frame);
-  void save_followed(FrameId id, ByteView payload);
+  // Saves the frame unless the file has it already, or would decode it to another picture than viewers do.
+  void keep(const Frame& frame);
 
  private:
-  Notice notice_;
+  class Outbox;
+
+  [[nodiscard]] bool holds(std::uint64_t picture) const;
+
+  std::shared_ptr<Outbox> outbox_;  // its thread may hang for good, and so outlive this
+  Slots<std::uint64_t> slots_;      // of a decoder at the end of the file
   FrameId newest_{};
-  std::optional<IvfWriter> file_;
+  bool has_hole_ = false;
+  TokenBucket patience_;
 };
 
 }  // namespace holdfast::inline media

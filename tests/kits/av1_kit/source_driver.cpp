@@ -61,6 +61,7 @@ void SourceDriver::poll() {
                       : *std::exchange(unfinished_, std::nullopt);
     frame.payload = std::move(encoded->payload);
     frame.finished = now;
+    if (!encoded->is_join_key) source_->keep(sealing_.seal(frame.request, frame.payload));
     if (!encoded->is_join_key) planning_.on_made(frame.payload.size());
     if (!encoded->is_join_key && frame.request.kind != FrameKind::kInner) spine_ = encoded->id;
     (encoded->is_join_key ? join_keys : frames).push_back(std::move(frame));

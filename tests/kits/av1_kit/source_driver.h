@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "kits/av1_kit/planning.h"
+#include "kits/av1_kit/sealing.h"
 #include "media/input/open_input.h"
 
 namespace holdfast {
@@ -51,6 +52,7 @@ class SourceDriver {
   bool has_news_ = false;
   std::string notices_;
   Planning planning_;
+  Sealing sealing_;
   std::optional<Frame> unfinished_;
   Instant join_key_begun_;
   FrameId spine_{};

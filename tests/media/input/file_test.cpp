@@ -118,6 +118,7 @@ TEST_F(File, SoundMayComeFromAnotherInputWhoseEndIsNotTheLectures) {
 TEST_F(File, TheSavedStreamHasEveryFrameUnderItsId) {
   ASSERT_EQ(driver.open({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}), "");
   ASSERT_TRUE(run_for_frames(20));
+  driver.close();
   const std::string options = "-c:v libdav1d -copyts -i " + path("saved.ivf") + " -fps_mode passthrough ";
   std::ifstream last(make("last.yuv", options + "-vf 'select=eq(pts\\," +
                                           std::to_string(raw(driver.frames.back().request.id)) + ")'"));
@@ -129,25 +130,11 @@ TEST_F(File, ARestartedEncoderKeepsWhatItSavedBefore) {
   std::ofstream(path("saved.ivf")) << "an earlier part";
   ASSERT_EQ(driver.open({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}), "");
   ASSERT_TRUE(run_for_frames(5));
+  driver.close();
   EXPECT_EQ(std::filesystem::file_size(path("saved.ivf")), 15);
   EXPECT_EQ(std::filesystem::file_size(path("saved-2.ivf")), 5);
   EXPECT_THAT(driver.notices(), HasSubstr("saved to " + path("saved-3.ivf")));
   make("first.yuv", "-i " + path("saved-3.ivf") + " -frames:v 1");
-}
-
-TEST_F(File, TheSavedStreamOfARunThatTakesOverStartsWithTheFramesThatItFollowed) {
-  ASSERT_EQ(driver.open({.url = "lavfi:testsrc2=s=320x180"}), "");
-  ASSERT_TRUE(run_for_frames(1));
-  const auto standby =
-      open_input({.url = "lavfi:testsrc2=s=320x180", .save_stream = path("saved.ivf")}).value();
-  const SourceDriver::Frame& key = driver.frames.front();
-  for (int again = 0; again < 2; ++again) {  // as a leader follows what it has saved already
-    standby->follow(monotonic_now(),
-                    {.kind = key.request.kind, .payload = key.payload, .id = key.request.id});
-  }
-  EXPECT_EQ(
-      std::filesystem::file_size(make("first.yuv", "-i " + path("saved.ivf") + " -fps_mode passthrough")),
-      320 * 180 * 3 / 2);
 }
 
 TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {
