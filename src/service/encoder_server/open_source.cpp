@@ -5,6 +5,7 @@
 #include "media/input/open_input.h"
 #include "service/records/true_time.h"
 #include "service/server/input_log.h"
+#include "service/server/log.h"
 #include "transport/net/clock.h"
 #include "transport/srt/srt_log.h"
 
@@ -25,15 +26,18 @@ Duration shown_for(const EncoderSettings& settings) {
 std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& loop,
                                     const OnSound& on_sound) {
   route_srt_log(log_input);
-  auto source = open_input({.url = settings.input,
-                            .audio_url = settings.audio_input,
-                            .passphrase = settings.input_passphrase,
-                            .save_stream = settings.save_stream,
-                            .max_mbps = settings.max_mbps,
-                            .shown_for = shown_for(settings),
-                            .wake = [&loop] { loop.wake(); },
-                            .notice = log_input,
-                            .on_sound = on_sound});
+  auto source = open_input(
+      {.url = settings.input,
+       .audio_url = settings.audio_input,
+       .passphrase = settings.input_passphrase,
+       .save_stream = settings.save_stream,
+       .max_mbps = settings.max_mbps,
+       .shown_for = shown_for(settings),
+       .wake = [&loop] { loop.wake(); },
+       .notice = log_input,
+       .warn =
+           [](const std::string& text) { log_event(LogLevel::kWarn, "saved stream", {{"notice", text}}); },
+       .on_sound = on_sound});
   if (!source) throw std::runtime_error(source.error());
   return *std::move(source);
 }
