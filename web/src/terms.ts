@@ -169,9 +169,14 @@ export interface Invitation {
   ticket: string | null;
 }
 
+/** Also in a Worker that runs from a blob, whose own protocol is "blob:". */
+export function pageProtocol(): string {
+  return new URL(location.origin).protocol;
+}
+
 /** Where a relay serves `path`, which has no leading slash. */
 export function urlAt(contact: string, path: string): string {
-  return `${location.protocol}//${contact.replace(/#.*/, "")}/${path}`;
+  return `${pageProtocol()}//${contact.replace(/#.*/, "")}/${path}`;
 }
 
 export type ToWorker =

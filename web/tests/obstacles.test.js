@@ -20,6 +20,10 @@ function countWorkers() {
   };
 }
 
+function withOnlyContact(url, headers, body) {
+  return [200, headers, JSON.stringify({ ...JSON.parse(body), contacts: [new URL(url).host] })];
+}
+
 scopedTest("a sandbox or a proxy that stops the player is named, and starts few Workers", async (scope) => {
   const [fleet, browser] = await Promise.all([startFleet(scope), launch(scope)]);
   const counting = { inPage: [countWorkers] };
@@ -44,8 +48,12 @@ scopedTest("a sandbox or a proxy that stops the player is named, and starts few 
 
   for (const file of ["worker.js", "viewer.wasm"]) {
     let isBlocked = true;
-    const block = (path) => (isBlocked && path === `/${file}` ? [403, {}, "Blocked"] : undefined);
-    const tab = await Tab.open(browser, await startProxy(scope, fleet.url, block), counting);
+    // Every relay that the page is told of is behind the proxy.
+    const url = await startProxy(scope, fleet.url, (path, headers, body) => {
+      if (isBlocked && path === "/join") return withOnlyContact(url, headers, body);
+      return isBlocked && path === `/${file}` ? [403, {}, "Blocked"] : undefined;
+    });
+    const tab = await Tab.open(browser, url, counting);
     await tab.untilState("cannotStart");
     assert.ok((await tab.text("aside")).includes(file));
     await tab.screenshot("cannotStart");
@@ -62,7 +70,7 @@ scopedTest("a network that lets the page through and not the stream is named", a
   // Nothing listens for UDP on the proxy's port, and it answers 403 to WebSocket.
   const url = await startProxy(scope, fleet.url, (path, headers, body) => {
     if (path !== "/join" || !isBlocked) return undefined;
-    return [200, headers, JSON.stringify({ ...JSON.parse(body), contacts: [new URL(url).host] })];
+    return withOnlyContact(url, headers, body);
   });
   const tab = await Tab.open(browser, url);
   await tab.untilState("blocked");

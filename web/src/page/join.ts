@@ -65,7 +65,7 @@ export class Joiner {
   private endpoints = ["join"];
   private failures = 0;
 
-  /** Every relay is a front door, so one that does not answer is passed over at the next call. */
+  /** Every relay is a front door, so one that does not answer is passed over until another fails. */
   async join(): Promise<JoinAnswer> {
     const endpoint = this.endpoints[this.failures % this.endpoints.length] ?? "join";
     const { pass } = recall();
@@ -78,7 +78,7 @@ export class Joiner {
     if (answer.outcome === "invited") {
       const { contacts, ticket } = answer.invitation;
       const others = contacts.map(joinEndpointOf);
-      this.endpoints = ["join", ...others.slice(1)];
+      this.endpoints = [...new Set([endpoint, "join", ...others.slice(1)])];
       this.failures = 0;
       if (ticket !== null) remember({ pass: ticket });
     }

@@ -1,5 +1,6 @@
 // Joins, runs the Worker, and keeps the page telling the truth.
 import type { DecoderName, FromWorker, Invitation, Picture, ViewerStatus } from "../terms";
+import { useMirrors } from "../worker/download";
 import { Captions } from "./captions";
 import { Controls } from "./controls";
 import { sleep, spread } from "./dom";
@@ -85,6 +86,7 @@ export class Player {
     this.witness.onAnswer(answer);
     if (answer.outcome === "invited") {
       this.invitation = answer.invitation;
+      useMirrors(answer.invitation.contacts);
       void this.localNetwork.askFor(answer.invitation.contacts);
       this.worker.tell({ type: "renew", invitation: answer.invitation });
       if (!this.final) this.worker.keepRunning();

@@ -1,5 +1,6 @@
 // Keeps one Worker running, and replaces it when it fails or does not start.
 import type { FromWorker, Stamped, ToWorker } from "../terms";
+import { download } from "../worker/download";
 import { spread } from "./dom";
 import { WorkerClock } from "./worker_clock";
 
@@ -24,6 +25,8 @@ export class Supervisor {
   private timer: number | undefined;
   private startLimitMs = firstStartLimitMs;
   private failures = 0;
+  /** For the next start. A Worker's script must be the page's own or a blob, and the page's relay may have died. */
+  private copy: string | undefined;
 
   constructor(private readonly listener: WorkerListener) {}
 
@@ -42,7 +45,7 @@ export class Supervisor {
       this.replace("A download has stalled.");
     }, this.startLimitMs);
     try {
-      this.worker = new Worker("worker.js");
+      this.worker = new Worker(this.copy ?? "worker.js");
     } catch (error) {
       this.replace(String(error));
       return;
@@ -60,12 +63,21 @@ export class Supervisor {
     this.listener.started();
   }
 
+  private keepCopy(script: ArrayBuffer): void {
+    if (this.copy) URL.revokeObjectURL(this.copy);
+    this.copy = URL.createObjectURL(new Blob([script], { type: "text/javascript" }));
+  }
+
   private replace(reason: string): void {
     if (this.worker) this.worker.onmessage = this.worker.onerror = null;
     this.worker?.terminate();
     this.worker = undefined;
     this.listener.failed(
       this.failures > 0 ? reason.replace(/^Uncaught /, "").slice(0, maxReasonLength) : undefined,
+    );
+    download("worker.js").then(
+      (script) => this.keepCopy(script),
+      (error: unknown) => console.warn("No relay gave the Worker's script", error),
     );
     const pauseMs = Math.min(firstPauseMs * 2 ** this.failures++, longestPauseMs);
     clearTimeout(this.timer);

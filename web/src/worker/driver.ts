@@ -4,7 +4,6 @@ import { Audio } from "./audio";
 import { Connections } from "./connections";
 import { Core } from "./core";
 import type { Host } from "./core";
-import { useMirrors } from "./download";
 import { Outbox } from "./outbox";
 import { Video } from "./video";
 
@@ -49,7 +48,6 @@ export class Driver implements Host {
       this.outbox.taken(order.what);
       return;
     }
-    if ("invitation" in order) useMirrors(order.invitation.contacts);
     this.input((core) => {
       switch (order.type) {
         case "start":
