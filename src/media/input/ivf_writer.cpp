@@ -4,7 +4,6 @@
 #include <sys/file.h>
 
 #include <fstream>
-#include <tuple>
 
 #include "media/av1/capturer.h"
 
@@ -58,16 +57,11 @@ void IvfWriter::write(FrameId id, ByteView frame) {
 }
 
 void IvfWriter::append(ByteView record) {
-  for (ByteView rest = record; !rest.empty();) {
-    const ssize_t written = ::write(file_->get(), rest.data(), rest.size());
-    if (written >= 0) {
-      rest = rest.subspan(static_cast<std::size_t>(written));
-    } else if (const int error = errno; error != EINTR) {
-      std::ignore = ::ftruncate(file_->get(), static_cast<off_t>(bytes_));
-      throw std::system_error(error, std::generic_category(), path_);
-    }
+  while (!record.empty()) {
+    const auto written =
+        static_cast<int>(TEMP_FAILURE_RETRY(::write(file_->get(), record.data(), record.size())));
+    record = record.subspan(static_cast<std::size_t>(check_system(written, path_)));
   }
-  bytes_ += record.size();
 }
 
 }  // namespace holdfast::inline media

@@ -25,7 +25,6 @@ class IvfWriter {
 
   std::filesystem::path path_;
   std::optional<Descriptor> file_;
-  std::size_t bytes_ = 0;
 };
 
 }  // namespace holdfast::inline media

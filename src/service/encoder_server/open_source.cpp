@@ -5,7 +5,6 @@
 #include "media/input/open_input.h"
 #include "service/records/true_time.h"
 #include "service/server/input_log.h"
-#include "service/server/log.h"
 #include "transport/net/clock.h"
 #include "transport/srt/srt_log.h"
 
