@@ -55,9 +55,12 @@ bool Standby::on_message(Instant now, const Address& from, const Envelope& envel
 
 void Standby::on_beacon(Instant now, const wire::Beacon& beacon) {
   const wire::StreamStatus& news = beacon.stream_status;
-  if (!feed_->on_beacon(now, beacon) || news.recording == 0 || beacon.place.starved) return;
+  if (!feed_->on_beacon(now, beacon) || beacon.place.starved || news.run.epoch != cache_.epoch()) return;
+  // The reading has come from the leader through that relay, and `from_root` is that way there and back.
+  if (!std::exchange(knows_way_round_, true)) clock_ = {};
+  clock_.observe(now, news.source_now + beacon.place.from_root / 2);
   // One that waited in a queue, as while this process stood still, tells of the past.
-  if (feed_->stamp(now) - beacon.echo > kCutOffAfter) return;
+  if (news.recording == 0 || feed_->stamp(now) - beacon.echo > kCutOffAfter) return;
   leaders_place_ = {.recording = news.recording,
                     .played = news.played + (news.source_now - news.beat),
                     .has_ended = news.source == SourceState::kEnded};
@@ -102,6 +105,7 @@ void Standby::choose_run(Instant now) {
   cache_ = FrameCache(run.epoch);
   replica_.forget();
   clock_ = {};
+  knows_way_round_ = false;
   feed_.reset();
 }
 
@@ -128,8 +132,9 @@ void Standby::take_survey(Instant now, wire::Input input) {
       survey_.newest.newest_spine = its.newest_spine;
       survey_.newest.spine_captured = its.spine_captured;
     }
-    // The reading went from the leader to the relay, and came here by about as long a way.
-    const Duration way_round = child->path().is_measured() ? child->path().least_round_trip() : Duration{};
+    // Until a beacon tells, the reading's way from the leader is taken to be as long as its way here.
+    const Duration way_round =
+        child->path().is_measured() && !knows_way_round_ ? child->path().least_round_trip() : Duration{};
     clock_.observe(child->progress_at(), its.source_now + way_round);
     if (its.newest_spine > replica_.position()) survey_.ahead += its.relays;
     if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor))

@@ -93,6 +93,7 @@ class Standby {
   std::map<RelayId, Instant> failed_at_;  // when each relay last stopped feeding it, if that was lately
   Assembler assembler_;
   SourceClock clock_;
+  bool knows_way_round_ = false;
   Survey survey_;
   std::optional<RecordingPlace> leaders_place_;
   Instant leaderless_since_ = kNever;
