@@ -110,7 +110,11 @@ void denoise_block(const Picture& before, const Picture& after, int left, int to
   const Shades foreseen = Surroundings(before, old_left, old_top).clamp(now);
   if (std::max(largest_difference(then, kept), largest_difference(now, foreseen)) >= kMarkContrast) return;
 
-  for (int at = 0; at < kPixels; ++at) now[at] = static_cast<std::uint8_t>((now[at] + kept[at] + 1) / 2);
+  // A shade that is new to its place is shown whole, so not even a faint mark comes late on a plain ground.
+  for (int at = 0; at < kPixels; ++at) {
+    const auto mean = static_cast<std::uint8_t>((now[at] + kept[at] + 1) / 2);
+    now[at] = now[at] == foreseen[at] ? mean : now[at];
+  }
   for (int y = 0; y < kSide; ++y) std::copy_n(&now[y * kSide], kSide, into.row(0, top + y) + left);
 }
 
