@@ -256,5 +256,5 @@ Most failures are gaps and late joins around a split, or just after a short kill
 - **Two stuck viewers knew only relays of a lost site.** A relay's `/join` already named one in another site, and the model of the world now does too. Both seeds then hold.
 - **6000903** is a lasting split of 73 relays, in which a viewer needs 11 s to find one on the leader's side. We did not trace the other four stuck seeds: 6000156, 7000390, 7000675 and 7001140.
 - **6001832.** Three viewers moved their count away from a relay, and verified a key for it. That relay was killed about 70 ms later, before it had reported that they were gone, so the checker wants a second key.
-- **7000455.** A standby led for 39 ms, and has no record of verifying frame 287, although it verified the next one. We think that it decoded the frame while it led, and did not record it. No viewer's chain broke.
+- **7000455.** A standby led for 39 ms, and has no record of verifying frame 287, although it verified the next one. It had decoded the frame while it led, and [did not record it](bugs/k04-unrecorded-reference.md). No viewer's chain broke.
 - **7002153** is the window that [the fence cannot close](leadership.md#the-fence): the leader was paused 10 ms before the first relay had its key. The keys were made 2.49 s apart, but the promise counts from the pause's end.

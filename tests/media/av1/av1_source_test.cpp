@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <filesystem>
+
 #include "kits/av1_kit/pictures.h"
 #include "kits/av1_kit/planning.h"
 #include "kits/av1_kit/station.h"
@@ -67,6 +69,16 @@ TEST(Av1Source, AllowsAFrameTwiceTheTimeThatTheLastOneTook) {
   wait_for([&] { return hung_at.load() != kLongAgo; });
   EXPECT_GE(hung_at.load() - begun, 120s);
   watched = nullptr;
+}
+
+// dav1d's workers can wait for each other for ever, and the encoder would stop with them.
+TEST(Av1Source, ChecksPixelsWithADecoderThatHasNoThreadOfItsOwn) {
+  const auto threads = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+  };
+  const auto before = threads();
+  const Dav1dDecoder decoder;
+  EXPECT_LE(threads(), before);
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+# encoders/07: a slow join key was thrown away again and again
+
+**Found by** an independent test of the encoders.
+
+**How it showed.** On a grainy picture and too few cores, joiners had neither a picture nor a refusal for 17 s and more.
+
+**Cause.** A join key was dropped if its picture was over 3 s old, which counted the time that it took to make. The next took as long.
+
+**Fix.** Only the time for which it has been held counts. A relay gives an old key to a viewer that has waited 1.9 s, and replays the spine from it.
+
+**Test.** `Encoder.SendsAJoinKeyThatWasSlowToMake`.
+
+**What is left.** The joiner waits for as long as the key takes to make and to send, which on such a host is longer than check 7 allows.

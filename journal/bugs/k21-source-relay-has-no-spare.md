@@ -1,0 +1,19 @@
+# K21: the relay that copies the source has no spare
+
+**Found by** measuring the source's paths.
+
+**How it shows.** These are single runs on loopback, with FFmpeg calling again as soon as it fails and the relay started again at once.
+
+| the relay is | the sender notices after | the source is live again after |
+|---|---|---|
+| stopped, and drains | 0.02 s | 0.23 s |
+| killed | 5.2 s | 6.0 s |
+
+OBS adds its own wait before it calls again.
+
+**What is cured.** The loss of that relay together with the leader no longer lets a standby with no source keep the viewers ([encoders/08](encoders-08-split-with-no-source.md)). The manual no longer calls that relay's restart safe at any time.
+
+**Why the rest cannot be.** OBS sends each packet once, to one address. While the host at that address is dead, no server has the picture, and only the sender can call another. It does so after its own SRT library's 5 s of silence, which no server sets.
+The same 5 s are why a leader's death costs 7 s where the sender calls the encoders directly.
+
+**Test.** `test_the_lecture_outlasts_the_relay_that_copies_it` in `tests/operations/standby_input_test.py`, marked `source-relay-has-no-spare`.
