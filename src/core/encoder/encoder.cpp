@@ -14,6 +14,8 @@ namespace {
 
 // A standby leaves its captures untaken for this long, so that it can code those that the leader never sent.
 constexpr Duration kCapturesKept = 400ms;
+// The encoder whose place this one takes may make a key until a relay has come here, and has told it so.
+constexpr Duration kRetirementTakes = 500ms;
 
 }  // namespace
 
@@ -50,6 +52,8 @@ class Encoder::Core {
 
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
+    if (children_.take_news_of_predecessor())
+      fence_.limiter().on_others_wait(now, kRetirementTakes + kKeySpacing);
     inputs_.poll(now, run());
     if (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), inputs_.own())) {
       producer_->record_term(EventKind::kSteppedDown);

@@ -38,8 +38,8 @@ Child::Child(Instant now, SessionId session, const Address& address, wire::Attac
       heard_at_(now),
       echoed_at_(now) {}
 
-wire::Grant Child::grant(Instant now, RelayId parent) const {
-  return {.nonce = attach_.nonce, .parent = parent, .stamp = stamp(now)};
+wire::Grant Child::grant(Instant now, RelayId parent, wire::Footing footing) const {
+  return {.nonce = attach_.nonce, .parent = parent, .stamp = stamp(now), .footing = footing};
 }
 
 bool Child::on_report(Instant now, const wire::Report& report) {

@@ -16,7 +16,7 @@ class Child final : private PieceSink {
  public:
   Child(Instant now, SessionId session, const Address& address, wire::Attach attach, ServerPort& port);
 
-  [[nodiscard]] wire::Grant grant(Instant now, RelayId parent) const;
+  [[nodiscard]] wire::Grant grant(Instant now, RelayId parent, wire::Footing footing) const;
   // False if the report is not the newest.
   bool on_report(Instant now, const wire::Report& report);
   void on_receipt(Instant now, const wire::Receipt& receipt);

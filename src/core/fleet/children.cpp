@@ -24,7 +24,8 @@ Children::Children(Instant now, RelayId self, std::string stream, Random random,
       cache_(cache),
       directory_(directory),
       port_(port),
-      recorder_(recorder) {}
+      recorder_(recorder),
+      names_(random.fork(1)) {}
 
 bool Children::on_message(Instant now, const Address& from, const Envelope& envelope) {
   const ByteView message = envelope.message;
@@ -46,6 +47,8 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   Child& child = **found;
   if (wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal /*dismissal*/) { dismiss(child); }))
     return false;
+  if (wire::dispatch<wire::Retirement>(message, [&](const auto& retirement) { on_retirement(retirement); }))
+    return false;
   bool is_new_report = false;
   wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
     child.on_receipt(now, receipt);
@@ -65,6 +68,18 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   return is_new_report;
 }
 
+// Two encoders of one name know nothing of each other's keys. So the whole fleet follows the first relay that
+// moves, however long the others' DNS records last.
+void Children::on_retirement(const wire::Retirement& retirement) {
+  if (self_ != kRoot || std::ranges::count(children_, retirement.session, &Child::session) > 0) return;
+  successor_ = retirement.successor;
+  while (!children_.empty()) dismiss(*children_.back());
+}
+
+bool Children::counts_any() const {
+  return std::ranges::any_of(children_, &Child::is_counted);
+}
+
 std::vector<Address> Children::relay_addresses() const {
   std::vector<Address> addresses;
   for (const auto& child : children_) {
@@ -76,7 +91,7 @@ std::vector<Address> Children::relay_addresses() const {
 // The session may be one that this server had just before it restarted, and then its members need not be
 // lost.
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
-  const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
+  const wire::Dismissal dismissal{.handover = successor_ || now - began_at_ < kSessionSilence};
   const auto answer = [&](const auto& /*message*/) {
     send_message(port_, from, envelope.session, dismissal);
   };
@@ -91,8 +106,8 @@ Placement Children::placement_of(Instant now, const wire::Attach& attach) const 
   if (attach.role == wire::ChildRole::kFollower) return {.here = welcome_.followers && has_room};
   if (attach.role == wire::ChildRole::kSpare)
     return {.here = welcome_.spares && (self_ == kRoot ? has_room : has_room_for_spare(children_))};
-  const bool is_rivals =
-      welcome_.own_run && attach.fed_by != Run{} && !have_same_encoder(attach.fed_by, *welcome_.own_run);
+  const bool is_rivals = welcome_.own_run && attach.fed_by != Run{} && !attach.follows_move &&
+                         !have_same_encoder(attach.fed_by, *welcome_.own_run);
   if (!welcome_.counted || is_rivals || (welcome_.only_referred && !attach.is_referred)) return {};
   if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
   return place(now, children_, attach, self_ == kRoot);
@@ -107,6 +122,14 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
   const auto refer = [&](const Address& to) {
     send_message(port_, from, {}, wire::Referral{.nonce = attach.nonce, .to = to});
   };
+  if (attach.follows_move && !attach.is_referred) {
+    successor_.reset();
+    if (attach.fed_by != Run{} && attach.fed_by != welcome_.own_run) has_news_of_predecessor_ = true;
+  }
+  if (successor_) {
+    refer(*successor_);
+    return;
+  }
   if (attach.role == wire::ChildRole::kCounted && welcome_.leader) {
     refer(attach.is_stranded && welcome_.bridge.port != 0 ? welcome_.bridge : *welcome_.leader);
     return;
@@ -127,7 +150,7 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     granted = children_.insert(later, std::make_unique<Child>(now, session, from, attach, port_));
     deadline_ = std::min(deadline_, (*granted)->deadline());
   }
-  const wire::Writer grant = wire::write((*granted)->grant(now, self_));
+  const wire::Writer grant = wire::write((*granted)->grant(now, self_, footing_));
   note_sent_to(**granted, grant.view().size());
   (*granted)->send(grant.view(), {});
 }
@@ -180,12 +203,18 @@ void Children::send_beacon(Instant now, Child& child, const wire::StreamStatus& 
     if (self_ == kRoot) place.spare = pick_sibling(now, children_, child, false, random_);
     if (child.subtree_size() > 1) place.sibling = pick_sibling(now, children_, child, true, random_);
   }
+  if (self_ == kRoot) place.top_relay = next_top_relay(now, child);
   // A relay that has only just been starved may be the first of all, and the bridge the next.
   if (stream_status.run != Run{} || child.progress()->silence > 2 * kStarvedAfter)
     place.bridge = welcome_.bridge;
   const std::size_t bytes = child.send_beacon(now, stream_status, place, directory_);
   sent_bytes_ += bytes;
   note_sent_to(child, bytes);
+}
+
+Address Children::next_top_relay(Instant now, const Child& child) {
+  const Child& drawn = *children_[names_.below(children_.size())];
+  return &drawn != &child && drawn.is_counted() && drawn.is_responsive(now) ? drawn.address() : Address{};
 }
 
 void Children::poll(Instant now, const wire::StreamStatus& stream_status, const wire::Place& own) {
@@ -232,12 +261,14 @@ Instant Children::deadline_of(const Child& child) const {
 void Children::dismiss(const Child& child) {
   recorder_.record(
       {.kind = EventKind::kSessionEnded, .relay = child.attach().relay, .session = child.session()});
-  send_message(port_, child.address(), child.session(), wire::Dismissal{});
+  send_message(port_, child.address(), child.session(), wire::Dismissal{.handover = successor_.has_value()});
   std::erase_if(children_, [&](const auto& each) { return each.get() == &child; });
 }
 
-void Children::ask_all_to_move() {
-  for (const auto& child : children_) child->ask_to_move();
+void Children::ask_relays_to_move() {
+  for (const auto& child : children_) {
+    if (!child->is_follower()) child->ask_to_move();
+  }
 }
 
 void Children::ask_counted_to_move() {

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "core/base/event.h"
 #include "core/base/token_bucket.h"
@@ -40,13 +41,16 @@ class Children {
     std::optional<Run> own_run;     // of an encoder, which counts no relay that the other one feeds
   };
   void set_welcome(const Welcome& welcome) { welcome_ = welcome; }
+  void set_footing(wire::Footing footing) { footing_ = footing; }
+  // Keeps what it sends to a part of its link, in bytes a second, but for bursts.
+  void set_share(Instant now, double rate, double burst) { pace_.set_share(now, rate, burst); }
   // They are never sent further down, since both encoders must reach them.
   void set_voters(std::vector<RelayId> voters) { voters_ = std::move(voters); }
   // An encoder that does not lead keeps its sessions, and sends no frames in them.
   void set_feeding(Instant now, bool feeding);
   // After a change of run, since a child takes no frame of a run that its parent has not named.
   void hurry_beacons(Instant now);
-  void ask_all_to_move();
+  void ask_relays_to_move();
   void ask_counted_to_move();
   void dismiss_counted();
 
@@ -60,6 +64,9 @@ class Children {
   // `own` or a child's offer, drawn in proportion to the free seats.
   wire::Offer pick_capacity_offer(Instant now, wire::Offer own);
   [[nodiscard]] const ChildList& list() const { return children_; }
+  [[nodiscard]] bool counts_any() const;
+  // True, once, after a relay has come from an encoder that still runs, and whose place this one is to take.
+  bool take_news_of_predecessor() { return std::exchange(has_news_of_predecessor_, false); }
   // Of the relays among them.
   [[nodiscard]] std::vector<Address> relay_addresses() const;
   // Bytes sent since the last call.
@@ -67,8 +74,10 @@ class Children {
 
  private:
   void on_attach(Instant now, const Address& from, const wire::Attach& attach);
+  void on_retirement(const wire::Retirement& retirement);
   void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
   void dismiss(const Child& child);
+  [[nodiscard]] Address next_top_relay(Instant now, const Child& child);
   void on_stranger(Instant now, const Address& from, const Envelope& envelope);
   void send_beacon(Instant now, Child& child, const wire::StreamStatus& stream_status, wire::Place place);
   void send_pieces(Instant now);
@@ -87,6 +96,10 @@ class Children {
   ChildList children_;  // in the order of their ids
   EgressPace pace_;
   Welcome welcome_;
+  wire::Footing footing_;
+  std::optional<Address> successor_;  // of a retired encoder
+  bool has_news_of_predecessor_ = false;
+  Random names_;  // draws the relays that beacons name
   std::vector<RelayId> voters_;
   TokenBucket follower_grants_{3, 1};  // they count as messages to an encoder
   bool feeding_ = true;

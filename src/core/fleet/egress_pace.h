@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -41,12 +42,22 @@ class EgressPace {
     bucket_.reshape(now, rate_, rate_ * kBurstSeconds);
   }
 
-  [[nodiscard]] bool has_room(Instant now) const { return bucket_.tokens(now) > 0; }
+  void set_share(Instant now, double rate, double burst) {
+    if (!share_) share_.emplace(rate, burst);
+    share_->reshape(now, rate, burst);
+  }
+
+  [[nodiscard]] bool has_room(Instant now) const {
+    return bucket_.tokens(now) > 0 && (!share_ || share_->tokens(now) > 0);
+  }
   // With enough for several bursts, so that a full link does not wake the parent for each.
-  [[nodiscard]] Instant ready_at() const { return bucket_.ready_at(rate_ * kBurstSeconds / 4); }
+  [[nodiscard]] Instant ready_at() const {
+    return std::max(bucket_.ready_at(rate_ * kBurstSeconds / 4), share_ ? share_->ready_at(1) : kLongAgo);
+  }
 
   void spend(Instant now, std::uint64_t bytes) {
     bucket_.spend(now, static_cast<double>(bytes));
+    if (share_) share_->spend(now, static_cast<double>(bytes));
     spent_ += static_cast<double>(bytes);
   }
 
@@ -60,6 +71,7 @@ class EgressPace {
 
   double rate_ = kInitial;
   TokenBucket bucket_{rate_, rate_* kBurstSeconds};
+  std::optional<TokenBucket> share_;  // what a relay's viewers leave of its link
   double spent_ = 0;
   Duration queue_{};
   Instant next_update_at_ = kLongAgo;

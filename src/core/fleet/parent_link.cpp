@@ -1,5 +1,6 @@
 #include "core/fleet/parent_link.h"
 
+#include "core/base/loopback.h"
 #include "core/fleet/leadership.h"
 #include "core/fleet/timing.h"
 
@@ -10,6 +11,11 @@ constexpr Duration kAttachInterval = 50ms;
 constexpr int kAttachesPerReferral = 6;
 // What is left of a receipt's 256 bytes holds this many.
 constexpr std::size_t kMaxRuns = 24;
+
+// A server that names a loopback address means its own host.
+Address as_named_by(const Address& server, const Address& named) {
+  return is_loopback(named) && !is_loopback(server) ? Address{server.ip, named.port} : named;
+}
 
 }  // namespace
 
@@ -33,7 +39,7 @@ bool ParentLink::on_answer(Instant now, const Address& from, const Envelope& env
     if constexpr (std::is_same_v<Answer, wire::Rejection>) {
       rejection_ = answer.reason;
     } else if constexpr (std::is_same_v<Answer, wire::Referral>) {
-      asked_ = answer.to;
+      asked_ = as_named_by(from, answer.to);
       attach_.is_referred = true;
       tries_left_ = kAttachesPerReferral;
       attach_due_ = now;
@@ -42,6 +48,7 @@ bool ParentLink::on_answer(Instant now, const Address& from, const Envelope& env
       if (answer.parent != kRoot || std::ranges::count(servers_, from) > 0) asked_ = from;
       session_ = envelope.session;
       parent_ = answer.parent;
+      footing_ = answer.footing;
       parent_stamp_ = answer.stamp;
       heard_at_ = echoed_at_ = now;
       rejection_.reset();
@@ -59,6 +66,9 @@ bool ParentLink::on_beacon(Instant now, const wire::Beacon& beacon) {
   parent_stamp_ = beacon.stamp;
   echoed_at_ = std::max(echoed_at_, began_at_ + beacon.echo);
   beacon_ = beacon;
+  wire::Place& place = beacon_->place;
+  for (Address* named : {&place.spare, &place.sibling, &place.bridge, &place.top_relay})
+    *named = as_named_by(asked_, *named);
   if (beacon.echo == Duration{}) return true;
   const Duration up = beacon.echo_heard - beacon.echo;
   const Duration down = stamp(now) - beacon.stamp;

@@ -38,6 +38,9 @@ class ParentLink {
   }
   [[nodiscard]] SessionId session() const { return session_; }
   [[nodiscard]] RelayId parent() const { return parent_; }
+  // The parent's, when it granted the session.
+  [[nodiscard]] wire::Footing footing() const { return footing_; }
+  [[nodiscard]] bool was_referred() const { return attach_.is_referred; }
   // The address that it was asked at, which its packets need not come from.
   [[nodiscard]] const Address& address() const { return asked_; }
   [[nodiscard]] const std::optional<wire::Beacon>& beacon() const { return beacon_; }
@@ -68,6 +71,7 @@ class ParentLink {
 
   SessionId session_{};
   RelayId parent_ = kRoot;
+  wire::Footing footing_;
   Instant heard_at_;
   Instant echoed_at_;
   Duration parent_stamp_{};

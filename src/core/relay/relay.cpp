@@ -13,6 +13,8 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kCapacityOfferInterval = 520ms;
+// Children may have the whole link for this long, which viewers have in hand.
+constexpr Duration kLongestBurstToChildren = 60ms;
 // With no encoder, no other relay takes a viewer over. By then its session has ended too.
 constexpr Duration kNothingToServeAfter = 3s;
 
@@ -57,6 +59,7 @@ class Relay::Core final : private Uplink::Listener {
           voter_.on_vote_request(now, vote_request, stream_.stream_status.run);
       if (consent && now >= upward_.ready_at(from, Upward::kUrgent)) upward_.send(now, from, {}, *consent);
     });
+    children_.set_footing(uplink_.footing());
     children_.on_message(now, from, *envelope);
     requests_changed_ = true;
   }
@@ -67,6 +70,7 @@ class Relay::Core final : private Uplink::Listener {
     if (now >= children_.deadline()) {
       wire::StreamStatus stream_status = stream_.stream_status;
       stream_status.source_now = stream_.clock.at(now);
+      share_link(now);
       children_.poll(now, stream_status, uplink_.place(now));
       const std::uint64_t sent = children_.take_sent_bytes();
       viewers_.charge_egress(now, sent);
@@ -89,7 +93,7 @@ class Relay::Core final : private Uplink::Listener {
 
   void set_cpu_budget(CpuBudget budget) { admission_.set_cpu_budget(budget); }
   void set_encoders(std::vector<Address> encoders) {
-    if (std::exchange(config_.encoders, std::move(encoders)) != config_.encoders) uplink_.on_encoders_moved();
+    uplink_.on_encoders_moved(std::exchange(config_.encoders, std::move(encoders)));
   }
   void set_contact(std::string contact) { config_.contact = std::move(contact); }
 
@@ -97,7 +101,7 @@ class Relay::Core final : private Uplink::Listener {
     uplink_.check_lease(now);
     admission_.close();
     update_welcome(now);
-    children_.ask_all_to_move();
+    children_.ask_relays_to_move();
   }
 
   [[nodiscard]] const Children& children() const { return children_; }
@@ -113,6 +117,7 @@ class Relay::Core final : private Uplink::Listener {
         .draining = admission_.is_closed(),
         .rejection = uplink_.rejection(),
         .parent = uplink_.parent(),
+        .is_at_old_address = uplink_.is_at_old_address(),
         .source = stream_.stream_status.source,
         .common_age = stream_.cache.spine_age(stream_.stream_status.common, stream_.clock.at(now)),
         .capacity = admission_.capacity(),
@@ -150,10 +155,13 @@ class Relay::Core final : private Uplink::Listener {
 
   void on_moved(Instant now) override {
     membership_.carry_over(viewers_.attendees());
-    // A late referral may have led it to its own descendant, and a ring of relays would not be counted.
-    if (uplink_.parent() != kRoot) children_.ask_counted_to_move();
+    // The root finds them a shallower place.
+    if (uplink_.parent() != kRoot) shed_children();
     next_review_at_ = now;
   }
+
+  [[nodiscard]] bool counts_children() const override { return children_.counts_any(); }
+  void shed_children() override { children_.ask_counted_to_move(); }
 
   // Its descendants have not been counted either.
   void on_detached(Instant now) override {
@@ -174,7 +182,16 @@ class Relay::Core final : private Uplink::Listener {
         {.counted = !admission_.is_closed() && uplink_.is_attached() && !uplink_.is_failing(now),
          .only_referred = stream_.is_cut_off(now),
          .spares = admission_.has_room_for_child(viewers_.seats().size()),
-         .followers = !admission_.is_closed()});
+         .followers = true});
+  }
+
+  // A starved relay's viewers need nothing, and wait for the encoder that it may be feeding.
+  void share_link(Instant now) {
+    constexpr double kBytesPerMbit = 1e6 / 8;
+    children_.set_share(
+        now,
+        admission_.mbps_for_children(stream_.is_starved(now) ? 0 : viewers_.seats().size()) * kBytesPerMbit,
+        config_.egress_mbps * kBytesPerMbit * to_seconds(kLongestBurstToChildren));
   }
 
   void on_frame(Instant /*now*/, const SharedFrame& frame) override {

@@ -73,10 +73,21 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
 void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello) {
   connection_ = connection;
   carrier_ = carrier;
+  feed_.put_off_key(sender_);
   sender_ = Sender(viewer_link(carrier, hello, context_.stream.clock.at(now)));
   freezes_before_ = std::min(freezes_before_, hello.report.freezes);
-  attendee_.hear(hello.report);
+  hear(now, hello.report);
   welcome(now);
+}
+
+// A handover is taken only as a tenure begins at a seat, so it earns nothing after this relay has lost its
+// members.
+bool Seat::hear(Instant now, const wire::ViewerReport& report) {
+  const bool is_handed_over = report.tenure > gate().report().tenure &&
+                              context_.admission->has_genuine_handover(now, viewer(), report);
+  if (!attendee_.hear(report)) return false;
+  if (is_handed_over) attendee_.set_keyed(true);
+  return true;
 }
 
 // Twice, because the viewer ignores pieces until it has been welcomed.
@@ -91,10 +102,9 @@ void Seat::welcome(Instant now) {
   send_sound(now);
 }
 
-void Seat::on_feedback(Instant now, const wire::Feedback& feedback, bool is_handed_over) {
+void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   const std::uint32_t freezes = gate().report().freezes;
-  if (!attendee_.hear(feedback.report)) return;
-  if (is_handed_over) attendee_.set_keyed(true);
+  if (!hear(now, feedback.report)) return;
   if (feedback.report.freezes > freezes) froze_at_ = now;
   if (feedback.report.settled) {
     // A spare hears of each freeze too, and counts only one that came as it took over.

@@ -33,8 +33,7 @@ class Seat final : private PieceSink {
   void relink(Instant now, ConnectionId connection, Carrier carrier, const wire::Hello& hello);
   // Its welcome was lost.
   void on_hello_again() { next_notice_at_ = kLongAgo; }
-  // `is_handed_over` if it carries a genuine handover.
-  void on_feedback(Instant now, const wire::Feedback& feedback, bool is_handed_over = false);
+  void on_feedback(Instant now, const wire::Feedback& feedback);
   // After anything that may change what it is sent.
   void replan(Instant now) { feed_.plan(now, context_.stream, attendee_, sender_); }
   void send_sound(Instant now);
@@ -70,6 +69,7 @@ class Seat final : private PieceSink {
  private:
   void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
   void send(ByteView head, ByteView body) override;
+  bool hear(Instant now, const wire::ViewerReport& report);
   void welcome(Instant now);
   [[nodiscard]] std::vector<wire::Offer> offers() const;
   void notify(Instant now);

@@ -329,10 +329,7 @@ void ViewerConnections::on_feedback(Instant now, Connection& connection, const w
   }
   Seat& seat = *connection.seat;
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
-  // A handover is taken only as a tenure begins, so it earns nothing after this relay has lost its members.
-  const bool is_handed_over = feedback.report.tenure > seat.gate().report().tenure &&
-                              admission_.has_genuine_handover(now, seat.viewer(), feedback.report);
-  seat.on_feedback(now, feedback, is_handed_over);
+  seat.on_feedback(now, feedback);
   review_member(seat.attendee(), withdrawals);
   after_plan(now, connection);
 }

@@ -47,11 +47,13 @@ Sender::Sender(const LinkProfile& profile)
       pacer_(rate_.pace(), burst_bytes(rate_)),
       key_pacer_(profile.rate.ceiling, kMaxBurstPieces * kPacketBytes) {}
 
-void Sender::start(const Clearance& clearance) {
+void Sender::start(const Clearance& clearance, const Transfer* earlier) {
   const auto later = std::find_if(transfers_.begin(), transfers_.end(), [&](const Transfer& each) {
     return urgency(each.frame().header()) > urgency(clearance.frame()->header());
   });
-  transfers_.emplace(later, ++transfers_started_, clearance.frame(), profile_.reliable ? Path({}) : path_);
+  const Path path = profile_.reliable ? Path({}) : path_;
+  Transfer& transfer = *transfers_.emplace(later, ++transfers_started_, clearance.frame(), path);
+  if (earlier != nullptr) transfer.go_on_from(*earlier, path);
 }
 
 const Transfer* Sender::find(const wire::FrameTag& tag) const {

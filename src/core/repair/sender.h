@@ -41,7 +41,8 @@ class Sender {
 
   explicit Sender(const LinkProfile& profile);
 
-  void start(const Clearance& clearance);
+  // With `earlier`, it leaves out the pieces that that transfer of the frame had delivered.
+  void start(const Clearance& clearance, const Transfer* earlier = nullptr);
   [[nodiscard]] const Transfer* find(const wire::FrameTag& tag) const;
 
   template <typename Predicate>

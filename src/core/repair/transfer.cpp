@@ -14,6 +14,15 @@ Transfer::Transfer(std::uint32_t number, SharedFrame frame, const Path& path)
   }
 }
 
+void Transfer::go_on_from(const Transfer& earlier, const Path& path) {
+  blocks_ = earlier.blocks_;
+  missing_ = earlier.missing_;
+  sent_ = earlier.sent_;
+  owed_ = 0;
+  for (Block& block : blocks_) block.in_flight = block.owed = 0;
+  top_up(path);
+}
+
 PiecePlace Transfer::take_piece() {
   std::size_t at = 0;
   while ((owed_ > 0 ? blocks_[at].owed : blocks_[at].missing) == 0) ++at;

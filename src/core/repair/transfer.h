@@ -18,6 +18,9 @@ class Transfer {
  public:
   Transfer(std::uint32_t number, SharedFrame frame, const Path& path);
 
+  // Takes over from `earlier`, of the same frame, whose pieces in flight will not be heard of.
+  void go_on_from(const Transfer& earlier, const Path& path);
+
   // The next piece that is owed. If none is, it is one more, for a link that has gone quiet.
   PiecePlace take_piece();
 

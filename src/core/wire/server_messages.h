@@ -23,9 +23,10 @@ struct Attach {
   RelayId relay{};
   std::string site;
   ChildRole role{};
-  Run fed_by;                // none if it is starved. A leader does not count a relay that its rival feeds.
-  bool is_stranded = false;  // it is starved, and has been asking for a while
-  bool is_referred = false;  // another server sent it here
+  Run fed_by;                 // none if it is starved. A leader does not count a relay that its rival feeds.
+  bool is_stranded = false;   // it is starved, and has been asking for a while
+  bool is_referred = false;   // another server sent it here
+  bool follows_move = false;  // an encoder's name has just come to mean another address
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.version);
@@ -35,7 +36,7 @@ struct Attach {
     io.text(self.site, kMaxNameBytes);
     io.number(self.role, ChildRole::kFollower);
     Run::fields(io, self.fed_by);
-    io.flags(self.is_stranded, self.is_referred);
+    io.flags(self.is_stranded, self.is_referred, self.follows_move);
   }
 };
 
@@ -51,16 +52,26 @@ struct Rejection {
   }
 };
 
+// What keeps relays from counting each other in a ring. A relay that counts others takes only a parent of
+// lower rank, or else one that is settled.
+struct Footing {
+  std::uint8_t rank = 0;   // its depth, but this never grows while it counts others. An encoder's is 0.
+  bool is_settled = true;  // an encoder counts it, and it asks for no other parent
+};
+
 struct Grant {
   static constexpr std::uint8_t kType = 18;
   std::uint64_t nonce = 0;
   RelayId parent{};
   Duration stamp{};
+  Footing footing;
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.nonce);
     io.number(self.parent);
     io.duration(self.stamp);
+    io.fixed(self.footing.rank);
+    io.flags(self.footing.is_settled);
   }
 };
 
@@ -88,6 +99,18 @@ struct Dismissal {
   bool handover = false;
 
   static void fields(auto& io, auto& self) { io.flags(self.handover); }
+};
+
+// From a child to an encoder whose name now means another address: the encoder there has taken its place.
+struct Retirement {
+  static constexpr std::uint8_t kType = 27;
+  Address successor;
+  SessionId session{};  // the child's there, by which an encoder knows if that is itself
+
+  static void fields(auto& io, auto& self) {
+    address_fields(io, self.successor);
+    io.fixed(self.session);
+  }
 };
 
 void load_fields(auto& io, auto& load) {
@@ -190,6 +213,7 @@ struct Place {
   Address spare;           // who could be the child's spare parent
   Address sibling;         // who could be that for the child's own children
   Address bridge;          // from an encoder: a relay that has a better stream than the child has
+  Address top_relay;       // one of those that the encoder counts, drawn anew each time
   Duration from_root{};    // the child's round trip to the encoder
 
   static void fields(auto& io, auto& self) {
@@ -200,6 +224,7 @@ struct Place {
     address_fields(io, self.spare);
     address_fields(io, self.sibling);
     address_fields(io, self.bridge);
+    address_fields(io, self.top_relay);
     io.duration(self.from_root);
   }
 };
@@ -243,7 +268,7 @@ struct Holdings {
   static constexpr std::size_t kMaxFrames = 16;
   bool abstains = true;         // nobody there has a say
   std::vector<FrameId> frames;  // of the spine, oldest first
-  FrameId slowest{};            // the least of its members' newest frames; zero without members
+  FrameId slowest{};            // the least of its members' newest frames, or else of its guests'
   Duration staleness{};         // of the oldest descendant's report that went into it
 };
 

@@ -73,8 +73,10 @@ bool HeartbeatSender::on_datagram(Instant now, ByteView datagram) {
 
 void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
   watch_uplink(now, status);
+  // These go to the new address, whose encoder must not take the relay for its own.
+  const bool is_attached = status.attached && !status.is_at_old_address;
   // A relay that drains may stop at any turn.
-  const bool is_news = status.draining || status.attached != heartbeat_.attached;
+  const bool is_news = status.draining || is_attached != heartbeat_.attached;
   if (now < due_at_ && !is_news) return;
 
   heartbeat_.interval =
@@ -82,7 +84,7 @@ void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<
   due_at_ = now + heartbeat_.interval - kRollTick / 2;
   heartbeat_.stamp.uptime = now - began_at_;
   heartbeat_.parent = status.parent;
-  heartbeat_.attached = status.attached;
+  heartbeat_.attached = is_attached;
   heartbeat_.rejected = status.rejection.has_value() && !status.attached;
   heartbeat_.has_spare_parent = status.has_spare_parent;
   heartbeat_.draining = status.draining;

@@ -227,9 +227,8 @@ void RelayServer::drain() {
 
 void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
   const std::uint32_t viewers = status.own.members + status.own.guests + status.only_counted;
-  const bool is_drained = drain_deadline_ != kNever && viewers + status.children == 0;
-  drained_at_ = is_drained ? std::min(drained_at_, now) : kNever;
-  if (is_drained && now >= std::min(drained_at_ + kFarewell, drain_deadline_)) {
+  drained_at_ = status.drained ? std::min(drained_at_, now) : kNever;
+  if (status.drained && now >= std::min(drained_at_ + kFarewell, drain_deadline_)) {
     log_event(
         LogLevel::kInfo, "drained",
         {{"relay", raw(id_)}, {"seconds", to_seconds(drained_at_ - (drain_deadline_ - drain_timeout_))}});

@@ -134,11 +134,6 @@ bool is_ipv4(const Address& address) {
   return std::equal(kMapped.ip.begin(), kMapped.ip.begin() + kMappedPrefixBytes, address.ip.begin());
 }
 
-bool is_loopback(const Address& address) {
-  constexpr Address kLoopbackV6{.ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
-  return is_ipv4(address) ? address.ip[kMappedPrefixBytes] == IN_LOOPBACKNET : address.ip == kLoopbackV6.ip;
-}
-
 bool is_local(const Address& address) {
   if (is_loopback(address)) return true;
   const auto& ip = address.ip;

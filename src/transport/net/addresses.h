@@ -7,7 +7,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
-#include "core/base/address.h"
+#include "core/base/loopback.h"
 
 namespace holdfast::inline transport {
 
@@ -42,7 +42,6 @@ constexpr Address loopback_address(std::uint16_t port) {
 }
 
 bool is_ipv4(const Address& address);
-bool is_loopback(const Address& address);
 // Loopback, private, shared or link-local: what a browser lets a public page reach only with permission.
 bool is_local(const Address& address);
 // 0.0.0.0 or [::].

@@ -2,6 +2,7 @@
 
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -159,6 +160,96 @@ TEST_F(Handover, LeavesADrainingRelayEmptyWhileNobodyCanBeAMember) {
   fleet.run(1s);
   EXPECT_NE(status().relay, RelayId{1});
   EXPECT_TRUE(fleet.relay(1).status(fleet.now()).drained);
+}
+
+TEST_F(Handover, ReachesAViewerWithASatellitesRoundTrip) {
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop != Hop::kToViewer && packet.hop != Hop::kViewerToRelay) return true;
+    fleet.send(packet, 300ms);
+    return false;
+  };
+  fleet.run(15s);
+  const std::size_t feeder = raw(status().relay);
+  fleet.relay(feeder).drain(fleet.now());
+  fleet.run(6s);
+  EXPECT_NE(raw(status().relay), feeder);
+  EXPECT_TRUE(fleet.relay(feeder).status(fleet.now()).drained);
+}
+
+// As when the viewer changes its carrier just then.
+TEST_F(Handover, CountsWhenTheNewTenureIsFirstHeardInAHello) {
+  bool has_changed = false;
+  std::map<ConnectionId, std::uint64_t> bases;
+  fleet.tamper = [&](Packet& packet) {
+    if (has_changed || packet.hop != Hop::kViewerToRelay) return true;
+    wire::Hello hello{.stream = "lecture", .viewer = ViewerId{0}};
+    wire::dispatch<wire::Feedback>(packet.bytes,
+                                   [&](const auto& feedback) { hello.report = feedback.report; });
+    wire::dispatch<wire::Hello>(packet.bytes, [&](const auto& asked) {
+      if (!asked.waits) bases[packet.connection] = asked.sequence_base;
+    });
+    if (hello.report.handover.proof == 0) return true;
+    has_changed = true;
+    hello.sequence_base = bases.at(packet.connection) + 1;
+    packet.bytes = bytes_of(hello);
+    return true;
+  };
+  const Instant from = fleet.now();
+  fleet.relay(1).drain(from);
+  fleet.run(3s);
+  ASSERT_TRUE(has_changed);
+  EXPECT_FALSE(fleet.events(EventKind::kPromoted, from).empty());
+  EXPECT_EQ(status().keys, 1U);
+}
+
+// The viewer does not hear relay 1, which hears all but the word that it is no longer the counter.
+TEST_F(Handover, ThatNeverCameIsFollowedByAKeyOnlyOnceTheOldRelayHasLetGo) {
+  const Instant from = fleet.now();
+  std::set<ConnectionId> old;
+  for (const MiniFleet::Dial& dial : fleet.dials) {
+    if (dial.relay == 1) old.insert(dial.connection);
+  }
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay != 1; };
+  Instant keyed_at = kNever;
+  fleet.tamper = [&](Packet& packet) {
+    if (status().keys > 1) keyed_at = std::min(keyed_at, fleet.now());
+    if (packet.hop == Hop::kViewerToRelay && old.contains(packet.connection)) {
+      wire::ViewerReport report;
+      wire::dispatch<wire::Hello, wire::Feedback>(packet.bytes,
+                                                  [&](const auto& each) { report = each.report; });
+      return report.tenure != 0;
+    }
+    return packet.hop != Hop::kToViewer || packet.from != 1;
+  };
+  fleet.run(6s);
+  EXPECT_TRUE(status().member);
+  ASSERT_EQ(status().keys, 2U);
+  EXPECT_GT(keyed_at, fleet.events(EventKind::kDemoted, from).at(0).at + 100ms);
+}
+
+TEST(LostDecoder, WhoseOldRelayDiesJustAfterItsKeyCountsOnlyAfterAnother) {
+  const KnownIssue issue("early-key", "keys");
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(1s);
+  fleet.add_viewer(1);
+  fleet.run(4s);
+  const auto status = [&] { return fleet.viewer(0).status(fleet.now()); };
+  const Instant from = fleet.now();
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay != 1; };
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop == Hop::kViewerToRelay) {
+      return std::ranges::find(fleet.dials, packet.connection, &MiniFleet::Dial::connection)->relay != 1;
+    }
+    const bool is_dead = status().keys > 1;
+    return packet.from != 1 || (packet.hop != Hop::kToViewer && !is_dead);
+  };
+  fleet.viewer(0).on_decoder_lost(from);
+  while (status().keys == 1 && fleet.now() < from + 3s) fleet.run(1ms);
+  ASSERT_TRUE(fleet.events(EventKind::kDemoted, from).empty());
+  fleet.run(6s);
+  ASSERT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 3U);
 }
 
 TEST_F(Handover, IsNotWaitedForWhenNoEncoderRuns) {

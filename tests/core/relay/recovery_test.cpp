@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "core/base/saturating.h"
+#include "core/repair/layout.h"
+#include "kits/core_kit/field_setter.h"
+#include "kits/core_kit/mini_fleet.h"
+
 namespace holdfast {
 namespace {
 
@@ -52,6 +57,44 @@ TEST(Recovery, AsksForAnAnchorToSaveRoundTripsAndNotBytes) {
   EXPECT_EQ(choose_remedy(far), Remedy::kAnchor);
   EXPECT_EQ(choose_remedy(thin), Remedy::kReplay);
   EXPECT_EQ(choose_remedy(near), Remedy::kReplay);
+}
+
+TEST(Key, GoesOnWhereItWasWhenTheViewerChangesItsConnection) {
+  MiniFleet fleet(steady_screen(20'000));
+  fleet.add_relay();
+  fleet.run(8s);
+  fleet.add_viewer(1);
+  wire::Hello request;
+  std::size_t pieces = 0;
+  std::size_t needed = 0;
+  bool has_changed = false;
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop == Hop::kToViewer) {
+      wire::dispatch<wire::Piece>(packet.bytes, [&](const wire::Piece& piece) {
+        if (!is_key(piece.frame.kind)) return;
+        ++pieces;
+        needed = Layout(piece.frame_bytes).pieces();
+      });
+    } else if (packet.hop == Hop::kViewerToRelay && !has_changed) {
+      wire::dispatch<wire::Hello>(packet.bytes, [&](const wire::Hello& hello) { request = hello; });
+      has_changed = 4 * pieces > 3 * needed &&
+                    rewrite<wire::Feedback>(packet.bytes,
+                                            [&](const auto& feedback) { request.report = feedback.report; });
+      if (!has_changed) return true;
+      request.sequence_base += 100'000;
+      packet.bytes = bytes_of(request);
+    }
+    if (has_changed && packet.hop == Hop::kViewerToRelay) {
+      rewrite<wire::Feedback>(packet.bytes, [](wire::Feedback& feedback) {
+        feedback.arrivals.newest = minus_or_zero(feedback.arrivals.newest, 100'000);
+      });
+    }
+    return true;
+  };
+  fleet.run(4s);
+  ASSERT_TRUE(has_changed);
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).keys, 1U);
+  EXPECT_LT(pieces, needed * 3 / 2);
 }
 
 }  // namespace

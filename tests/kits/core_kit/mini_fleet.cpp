@@ -39,7 +39,7 @@ class AdjustableSource final : public Source {
   void resize() { resized_ = true; }
   void slow_down(Duration each) { extra_time_ = each; }
   void hold_still(bool is_still) { is_still_ = is_still; }
-  void end() { has_ended_ = true; }
+  void end(bool has_ended) { has_ended_ = has_ended; }
 
   [[nodiscard]] SourceFormat format() const override { return inner_.format(); }
   [[nodiscard]] SourceState state() const override {
@@ -47,9 +47,10 @@ class AdjustableSource final : public Source {
   }
   [[nodiscard]] bool is_still_image() const override { return is_still_; }
   std::optional<Capture> take_capture(Instant now) override {
+    while (has_ended_ && inner_.take_capture(now)) continue;
     std::optional<Capture> capture = inner_.take_capture(now);
     if (capture) capture->needs_key = std::exchange(resized_, false);
-    return has_ended_ ? std::nullopt : capture;
+    return capture;
   }
   void encode(Instant now, const EncodeRequest& request) override {
     inner_.encode(now + extra_time_, request);
@@ -78,7 +79,7 @@ class AdjustableSource final : public Source {
 struct MiniFleet::EncoderNode final : ServerPort {
   EncoderNode(MiniFleet& owner, const ScreenModel& screen, const EncoderConfig& config)
       : fleet(owner),
-        number(config.index * kSecondEncoder),
+        number(owner.encoders_.size() * kSecondEncoder),
         source(screen, owner.now_),
         core(owner.now_, config, source, *this, owner) {}
 
@@ -183,6 +184,10 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
   return number;
 }
 
+void MiniFleet::add_encoder_on_new_host(const ScreenModel& screen) {
+  encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, EncoderConfig{.seed = 2}));
+}
+
 void MiniFleet::set_decode_time(std::size_t viewer, Duration each) {
   viewers_[viewer]->decode_time = each;
 }
@@ -282,8 +287,8 @@ void MiniFleet::show_still_image(std::size_t index, bool is_still) {
   encoders_.at(index)->source.hold_still(is_still);
 }
 
-void MiniFleet::end_source(std::size_t index) {
-  encoders_.at(index)->source.end();
+void MiniFleet::end_source(std::size_t index, bool has_ended) {
+  encoders_.at(index)->source.end(has_ended);
 }
 
 void MiniFleet::suspend_encoder(Duration span, std::size_t index) {

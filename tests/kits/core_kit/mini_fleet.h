@@ -51,6 +51,9 @@ class MiniFleet final : private Recorder {
   std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100});
   std::size_t add_viewer(std::size_t relay);
 
+  // Starts a lone encoder once more, as number kSecondEncoder and at index 1, beside the one that runs.
+  void add_encoder_on_new_host(const ScreenModel& screen);
+
   // A new core with the same seat pass takes its place.
   void reload_viewer(std::size_t number, std::size_t relay);
 
@@ -69,7 +72,7 @@ class MiniFleet final : private Recorder {
   void slow_encoder(std::size_t index, Duration each);
   void show_still_image(std::size_t index, bool is_still);
   // Its source makes no more captures.
-  void end_source(std::size_t index = 0);
+  void end_source(std::size_t index = 0, bool has_ended = true);
   // Its clock stands still too, as when a laptop's lid is closed.
   void suspend_encoder(Duration span, std::size_t index = 0);
 

@@ -107,13 +107,23 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
     open_seats_ = minus_or_zero(here.free_here, here.held_here);
 }
 
-Capacity Admission::capacity_with(std::size_t children) const {
-  // Until the root has told the stream's cap, it is taken to be the default.
+// Until the root has told it, it is taken to be the default.
+double Admission::stream_cap_mbps() const {
   const std::uint32_t kbps = stream_.stream_status.max_kbps;
+  return kbps == 0 ? kDefaultMaxMbps : kbps / 1000.0;
+}
+
+double Admission::mbps_for_children(std::size_t seated) const {
+  const double each = stream_cap_mbps() * kSeatToCap;
+  return std::max(config_.egress_mbps - each * static_cast<double>(seated),
+                  each * static_cast<double>(std::max<std::size_t>(children_, 1)));
+}
+
+Capacity Admission::capacity_with(std::size_t children) const {
   return capacity_of({.max_viewers = closed_ ? 0 : config_.max_viewers,
                       .cpu_seats = cpu_.seats,
                       .egress_mbps = slow_link_mbps().value_or(config_.egress_mbps),
-                      .stream_cap_mbps = kbps == 0 ? kDefaultMaxMbps : kbps / 1000.0,
+                      .stream_cap_mbps = stream_cap_mbps(),
                       .children = children});
 }
 

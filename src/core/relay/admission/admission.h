@@ -41,6 +41,8 @@ class Admission {
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
+  // What that many seats leave of the link, but no less than the children's own streams need.
+  [[nodiscard]] double mbps_for_children(std::size_t seated) const;
   // How many of the seated should be moving to other relays.
   [[nodiscard]] std::size_t to_move(std::size_t seated) const;
   [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
@@ -50,6 +52,7 @@ class Admission {
  private:
   [[nodiscard]] std::uint64_t sign(const std::string& text) const;
   [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
+  [[nodiscard]] double stream_cap_mbps() const;
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;

@@ -26,6 +26,7 @@ class CatchUp {
   }
   void plan(const FeedView& view, bool can_replay);
   void give_up();
+  void put_off_key(const Sender& sender) { keys_.put_off(sender); }
   void forget_key() { keys_.forget(); }
 
   [[nodiscard]] const KeyDelivery& keys() const { return keys_; }

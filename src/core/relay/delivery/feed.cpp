@@ -45,6 +45,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   // follow.
   if (is_out_of_touch(view) ||
       std::max(gate.least_term(stream.cache.epoch()), term_of(position)) > term_of(stream.cache.newest())) {
+    put_off_key(sender);
     sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
     // A key is only put off by a queue or a change of connection.
     if (sender.is_unanswered(now) || !is_out_of_touch(view)) catch_up_.give_up();

@@ -15,6 +15,7 @@ class Feed {
 
   // A key that is on its way earns nothing once the relay has lost its members.
   void forget_key() { catch_up_.forget_key(); }
+  void put_off_key(const Sender& sender) { catch_up_.put_off_key(sender); }
 
   [[nodiscard]] bool sends_key() const { return catch_up_.keys().is_sending(); }
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }

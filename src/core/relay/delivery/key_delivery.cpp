@@ -16,7 +16,9 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
                         Sender& sender) {
   sender.cancel_if(
       [&](const Transfer& each) { return &each.frame() == key.get() || is_sending(each.frame()); });
-  if (const std::optional<Clearance> clearance = gate.clear(key)) sender.start(*clearance);
+  if (const std::optional<Clearance> clearance = gate.clear(key))
+    sender.start(*clearance, put_off_ && key == key_ ? &*put_off_ : nullptr);
+  put_off_.reset();
   sender.limit_key_rate(now, purpose == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate);
   // It is what the viewer needs to be live, as a spine frame is, and so comes before others' inner frames.
   if (purpose == Purpose::kPicture) sender.set_need(now, key->bytes() / to_seconds(kPictureKeyTime));
@@ -42,6 +44,15 @@ void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& s
     // The viewer has changed its connection, and may hold most of this key.
     start(now, key_, purpose_, gate, sender);
   }
+}
+
+void KeyDelivery::put_off(const Sender& sender) {
+  if (const Transfer* transfer = key_ ? sender.find(key_->tag()) : nullptr) put_off_ = *transfer;
+}
+
+void KeyDelivery::give_up() {
+  key_ = nullptr;
+  put_off_.reset();
 }
 
 void KeyDelivery::forget() {

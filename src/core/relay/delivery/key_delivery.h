@@ -17,7 +17,9 @@ class KeyDelivery {
   void start(Instant now, const SharedFrame& key, Purpose purpose, const Gate& gate, Sender& sender);
   // Notes a key that has been verified, and gives up one that is of no more use.
   void review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender);
-  void give_up() { key_ = nullptr; }
+  // Before its transfer is cancelled for a moment, so that it need not begin again.
+  void put_off(const Sender& sender);
+  void give_up();
   // Another may start at once.
   void forget();
 
@@ -28,6 +30,7 @@ class KeyDelivery {
 
  private:
   SharedFrame key_;
+  std::optional<Transfer> put_off_;
   Purpose purpose_{};
   std::uint32_t verified_before_ = 0;
   Instant started_at_ = kLongAgo;

@@ -37,6 +37,7 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   std::erase_if(lagged_at_, [&](const auto& each) { return now - each.second >= kRestAfterLag; });
 
   wire::Holdings holdings;
+  FrameId slowest_guest{};
   std::vector<FrameId> unreported;
   for (const FrameHeader* frame : live) {
     if (!is_reported(frame->id)) unreported.push_back(frame->id);
@@ -63,9 +64,11 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
       return viewer->is_member() ? !gate.holds(epoch, id) : gate.position(epoch) < id;
     });
     const FrameId newest = std::min(gate.report().confirmed.newest, stream_.cache.newest());
-    if (viewer->is_member() && (holdings.slowest == FrameId{} || newest < holdings.slowest))
-      holdings.slowest = newest;
+    FrameId& slowest = viewer->is_member() ? holdings.slowest : slowest_guest;
+    if (slowest == FrameId{} || newest < slowest) slowest = newest;
   }
+  // Only the parent can tell how far they trail if it is this relay that lacks the frames.
+  if (holdings.slowest == FrameId{}) holdings.slowest = slowest_guest;
 
   if (holdings.abstains) {
     reported_.clear();
@@ -83,12 +86,13 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
 bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime now) const {
   const Epoch epoch = stream_.cache.epoch();
   const Gate& gate = viewer.gate();
+  // Guests then have no say either, so that the encoder can declare a recent frame.
+  if (common_age_ > kOldestCommonForMembers) return false;
   if (gate.position(epoch) == FrameId{} ||
       stream_.cache.trail(gate.report().confirmed.newest, now) > stream_.lag_limit) {
     return false;
   }
   if (!viewer.is_member()) return stream_.cache.spine_trail(gate.position(epoch), now) <= stream_.lag_limit;
-  if (common_age_ > kOldestCommonForMembers) return false;
   return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) {
     return now - frame->captured > stream_.lag_limit && !is_reported(frame->id) &&
            !gate.holds(epoch, frame->id);

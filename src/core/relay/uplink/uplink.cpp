@@ -3,6 +3,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/base/loopback.h"
 #include "core/fleet/leadership.h"
 #include "core/fleet/timing.h"
 
@@ -48,7 +49,7 @@ bool Uplink::on_message(Instant now, const Address& from, const Envelope& envelo
       continue;
     } else if (slot == &successor_) {
       rejection_ = successor_->rejection();
-      if (successor_->is_granted()) count_through(now, successor_);
+      if (successor_->is_granted()) on_successors_grant(now);
     } else if (slot == &spare_ && spare_->is_granted()) {
       record_feed(*spare_, true);
     }
@@ -62,6 +63,9 @@ void Uplink::on_session_message(Instant now, Slot& slot, ByteView message) {
   wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, *slot, piece); });
   wire::dispatch<wire::Beacon>(message, [&](const wire::Beacon& beacon) { on_beacon(now, *slot, beacon); });
   wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) {
+    // Two leaders may share an epoch, and sound names no term.
+    if (!slot->beacon() || !have_same_encoder(slot->beacon()->stream_status.run, stream_.stream_status.run))
+      return;
     const SoundTrack::News news = stream_.add_sound(now, sound);
     if (news.has_hole) slot->request_receipt(now);
     if (news.has_packets) listener_.on_sound(now);
@@ -70,6 +74,8 @@ void Uplink::on_session_message(Instant now, Slot& slot, ByteView message) {
     if (&slot != &counted_) {
       close(now, slot);
     } else if (dismissal.handover) {
+      // One that could not reach the root has been asking only the encoders.
+      if (!std::exchange(is_dismissed_, true) && must_move_) successor_.reset();
       must_move_ = true;
     } else {
       detach(now);
@@ -92,7 +98,7 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
     settling_until_ = now + kFleetSettles;
     listener_.on_new_run(now);
   }
-  if (is_counted) on_counted_beacon(now, beacon);
+  if (is_counted) on_counted_beacon(now);
   if (news.run != stream_status.run) return;
   if (news.run == Run{}) {
     if (is_counted) stream_status = news;
@@ -122,12 +128,14 @@ bool Uplink::is_in_own_run(const ParentLink& link) const {
   return link.beacon() && link.beacon()->stream_status.run == stream_.stream_status.run;
 }
 
-void Uplink::on_counted_beacon(Instant now, const wire::Beacon& beacon) {
+void Uplink::on_counted_beacon(Instant now) {
+  const wire::Beacon& beacon = *counted_->beacon();
   if (beacon.report_echo != Duration{}) {
     reported_at_ = now - (counted_->stamp(now) - beacon.report_echo);
     stream_.is_carrying_members = false;
   }
   place_ = beacon.place;
+  known_relays_.add(place_.top_relay);
   directory_.move_to(locate(config_.site, place_.from_root));
   stream_.lag_limit = std::clamp(place_.lag_limit, kLeastLagLimit, kRootLagLimit - kLagMarginPerHop);
   // Beacons may get through a link that frames do not.
@@ -201,6 +209,8 @@ void Uplink::poll(Instant now) {
   if (now < deadline_) return;
   check_lease(now);
   if (now >= attached_at_ + kTwoReportsUp) close(now, left_);
+  if (left_ && retirement_ && now >= upward_.ready_at(left_->address()))
+    upward_.send(now, left_->address(), left_->session(), *retirement_);
   for (Slot* slot : slots()) {
     if (slot != &counted_ && *slot && now >= (*slot)->lease_end()) close(now, *slot);
   }
@@ -234,7 +244,7 @@ void Uplink::follow_the_leader(Instant now) {
   for (Slot& slot : encoders_) {
     if (!slot || !is_in_own_run(*slot) || !is_fresh(now, *slot)) continue;
     count_through(now, slot);
-    on_counted_beacon(now, *counted_->beacon());
+    on_counted_beacon(now);
     return;
   }
 }
@@ -261,13 +271,31 @@ void Uplink::find_successor(Instant now) {
   const bool borrows = relay.port != 0;
   const bool is_hub_failing =
       parent_ != kRoot && is_failing(now) && !(stream_.is_starved(now) && is_fresh(now, *counted_));
-  const bool needs_parent = borrows || !counted_ || must_move_ || is_hub_failing;
+  const bool needs_parent = borrows || !counted_ || must_move_ || moved_encoder_ || is_hub_failing;
   const bool is_unanswered = borrows && successor_ && successor_->stamp(now) > kStandInSilence;
   if (borrows != std::exchange(borrows_, borrows) || !needs_parent || is_unanswered) successor_.reset();
   if (!needs_parent || successor_) return;
   std::vector<Address> servers = config_.encoders;
   std::ranges::copy(last_relays_, std::back_inserter(servers));
-  dial(now, successor_, borrows ? std::vector{relay} : servers, wire::ChildRole::kCounted);
+  if (borrows) {
+    servers = {relay};
+  } else if (is_at_old_address()) {
+    servers = {config_.encoders[*moved_encoder_]};
+  } else if (!counted_ || (is_dismissed_ && parent_ != kRoot)) {
+    servers = known_relays_.between_rounds_of(servers);
+  }
+  dial(now, successor_, std::move(servers), wire::ChildRole::kCounted);
+}
+
+// A referral may be out of date, and lead to a relay that this one counts.
+void Uplink::on_successors_grant(Instant now) {
+  const wire::Footing its = successor_->footing();
+  if (its.rank < rank_ || its.is_settled || !listener_.counts_children()) {
+    count_through(now, successor_);
+  } else {
+    close(now, successor_);
+    listener_.shed_children();
+  }
 }
 
 // If the root has stopped hearing everyone, the spare's beacons say so a moment after this relay knows it.
@@ -306,12 +334,15 @@ void Uplink::keep_spare_parent(Instant now) {
   }
 }
 
-void Uplink::on_encoders_moved() {
-  successor_.reset();
-  for (Slot& slot : encoders_) {
-    if (slot && !slot->is_granted()) slot.reset();
+void Uplink::on_encoders_moved(const std::vector<Address>& before) {
+  for (std::size_t index = 0; index < before.size(); ++index) {
+    if (before[index] == config_.encoders[index]) continue;
+    if (counted_ ? counted_->address() == before[index] : before[index] != Address{}) moved_encoder_ = index;
+    if (counted_ && counted_->address() == config_.encoders[index]) moved_encoder_.reset();
+    successor_.reset();
+    encoders_[index].reset();
+    deadline_ = kLongAgo;
   }
-  deadline_ = kLongAgo;
 }
 
 void Uplink::count_through(Instant now, Slot& slot) {
@@ -320,6 +351,13 @@ void Uplink::count_through(Instant now, Slot& slot) {
   const bool is_move = counted_.has_value();
   if (is_failing(now)) ++failed_parents_;
   const SessionId left = stream_.session;
+  // A loopback address would mean nothing to the other relays.
+  const bool replaces = is_at_old_address() && slot->address() == config_.encoders[*moved_encoder_] &&
+                        (!is_loopback(slot->address()) || is_loopback(counted_->address()));
+  retirement_ = replaces ? std::optional(wire::Retirement{slot->address(), slot->session()}) : std::nullopt;
+  moved_encoder_.reset();
+  const auto rank = static_cast<std::uint8_t>(std::min(slot->footing().rank + 1, UINT8_MAX));
+  rank_ = listener_.counts_children() ? std::min(rank_, rank) : rank;
   if (is_move) {
     close(now, left_);
     record_feed(*counted_, false);
@@ -334,7 +372,10 @@ void Uplink::count_through(Instant now, Slot& slot) {
   parent_ = counted_->parent();
   attached_at_ = now;
   settling_until_ = now + kFleetSettles;
-  must_move_ = (borrows_ || std::ranges::count(last_relays_, counted_->address()) > 0) && parent_ != kRoot;
+  const bool is_own_choice = std::ranges::count(last_relays_, counted_->address()) > 0 ||
+                             (known_relays_.has(counted_->address()) && !counted_->was_referred());
+  must_move_ = (borrows_ || is_own_choice) && parent_ != kRoot;
+  is_dismissed_ = false;
   last_relays_.clear();
   reports_ = 0;
   awaited_spine_ = {};
@@ -366,7 +407,8 @@ void Uplink::dial(Instant now, Slot& slot, std::vector<Address> servers, wire::C
                             .stream = config_.stream,
                             .relay = config_.id,
                             .site = config_.site,
-                            .role = role};
+                            .role = role,
+                            .follows_move = moved_encoder_ && &slot == &successor_};
   slot.emplace(now, std::move(servers), attach, upward_);
 }
 
@@ -388,6 +430,7 @@ wire::Place Uplink::place(Instant now) const {
           .lag_limit = stream_.lag_limit,
           .unheard = std::min<Duration>(now - counted_at_, kChildLease),
           .spare = place_.sibling,
+          .top_relay = place_.top_relay,
           .from_root = place_.from_root};
 }
 

@@ -9,6 +9,7 @@
 #include "core/fleet/parent_link.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
+#include "core/relay/uplink/known_relays.h"
 
 namespace holdfast::inline core {
 
@@ -23,6 +24,9 @@ class Uplink {
     // The counted session has changed in time, so its members are still members.
     virtual void on_moved(Instant now) = 0;
     virtual void on_detached(Instant now) = 0;
+    [[nodiscard]] virtual bool counts_children() const = 0;
+    // Asks those to find other parents.
+    virtual void shed_children() = 0;
     virtual void on_new_epoch() = 0;
     virtual void on_new_run(Instant now) = 0;
     virtual void on_frame(Instant now, const SharedFrame& frame) = 0;
@@ -34,7 +38,7 @@ class Uplink {
 
   // Returns false if the message is not from a parent.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
-  void on_encoders_moved();
+  void on_encoders_moved(const std::vector<Address>& before);
   // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new
   // instant.
   void check_lease(Instant now);
@@ -62,6 +66,8 @@ class Uplink {
   }
   [[nodiscard]] bool has_spare() const { return spare_ && spare_->beacon(); }
   [[nodiscard]] RelayId parent() const { return parent_; }
+  [[nodiscard]] wire::Footing footing() const { return {rank_, counted_ && parent_ == kRoot && !successor_}; }
+  [[nodiscard]] bool is_at_old_address() const { return counted_ && moved_encoder_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
   [[nodiscard]] double loss() const { return counted_ ? counted_->loss() : 0; }
   [[nodiscard]] Duration upward_queue() const { return counted_ ? counted_->upward_queue() : Duration{}; }
@@ -75,7 +81,7 @@ class Uplink {
   [[nodiscard]] std::array<Slot*, 5> slots();
   void on_session_message(Instant now, Slot& slot, ByteView message);
   void on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon);
-  void on_counted_beacon(Instant now, const wire::Beacon& beacon);
+  void on_counted_beacon(Instant now);
   void on_piece(Instant now, ParentLink& link, const wire::Piece& piece);
   [[nodiscard]] bool offers_better_run(Instant now, const ParentLink& link) const;
   [[nodiscard]] bool is_in_own_run(const ParentLink& link) const;
@@ -84,6 +90,7 @@ class Uplink {
   void follow_the_leader(Instant now);
   [[nodiscard]] Address stand_in(Instant now);
   void find_successor(Instant now);
+  void on_successors_grant(Instant now);
   void keep_spare(Instant now);
   void keep_spare_parent(Instant now);
   void count_through(Instant now, Slot& slot);
@@ -116,8 +123,14 @@ class Uplink {
   wire::Place place_;
   std::vector<Address>
       last_relays_;  // its parents when it was detached, which may reach the root when it cannot
+  KnownRelays known_relays_;
+  std::uint8_t rank_ = 0;
+  std::optional<std::size_t>
+      moved_encoder_;  // its name has changed its meaning, and it has not been reached yet
+  std::optional<wire::Retirement> retirement_;  // for the parent that was left
   bool must_move_ = false;
-  bool borrows_ = false;  // the successor is a relay that stands in for the root
+  bool is_dismissed_ = false;  // its parent has asked it to
+  bool borrows_ = false;       // the successor is a relay that stands in for the root
   Instant attached_at_ = kLongAgo;
   Instant counted_at_ = kLongAgo;   // when the root was last known to hear it, through any parents
   Instant reported_at_ = kLongAgo;  // when the newest report that a parent has heard was sent

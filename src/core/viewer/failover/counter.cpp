@@ -8,6 +8,8 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kLongestAnswer = 1s;
+// For a relay to tell its parent that it has let a member go.
+constexpr Duration kReportTakes = 150ms;
 
 }  // namespace
 
@@ -30,6 +32,14 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
   });
   const bool is_over = is_draining || is_unearned || alarm_.reached(now, able_at_ + Link::kPatience);
   if (current_.number != 0 && (!is_over || feeder->is_giving_up())) return;
+  // A key that came before that relay's loss would not be the one that the loss demands. So the next tenure
+  // waits until it has said that it counts the viewer no more, or has had time to notice that the viewer
+  // trails.
+  if (current_.number != 0 && !is_draining && !is_unearned && !current_.is_catching_up) {
+    left_ = {.contact = std::exchange(current_, {}).contact, .number = next_report};
+    left_counts_until_ = now + Link::kPatience + kReportTakes;
+  }
+  if (left_.number != 0 && !left_.is_at(*feeder) && !alarm_.reached(now, left_counts_until_)) return;
   const Tenure former = current_;
   move_to(now, *feeder, next_report);
   if (!is_draining) return;
@@ -48,7 +58,7 @@ bool Counter::is_able(Instant now) {
 
 void Counter::move_to(Instant now, const Link& link, std::uint64_t number) {
   current_ = {.contact = link.contact, .number = number};
-  drained_ = {};
+  drained_ = left_ = {};
   able_at_ = now;
 }
 
@@ -70,6 +80,8 @@ void Counter::on_notice(const Link& link, const wire::Notice& notice) {
 }
 
 void Counter::on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack) {
+  if (left_.is_at(link) && ack.hello >= left_.number && !ack.member)
+    left_counts_until_ = std::min(left_counts_until_, now + kReportTakes);
   if (!is_at(link) || links_.is_at_seat(link) || ack.hello < current_.number) return;
   // One that is back from a silence has as long again to get through to the encoder.
   if (!current_.standing.cut_off) able_at_ = now;

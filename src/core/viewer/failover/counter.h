@@ -27,7 +27,7 @@ class Counter {
   // Whether that relay must hear from the viewer, even if it sends no frames. A former counter must hear that
   // it is one, or it could be lost while it still counts the viewer.
   [[nodiscard]] bool needs(const Link& link) const {
-    return link.counts_viewer || current_.is_at(link) || drained_.is_at(link);
+    return link.counts_viewer || current_.is_at(link) || drained_.is_at(link) || left_.is_at(link);
   }
   [[nodiscard]] bool is_member() const { return current_.standing.member || drained_.standing.member; }
   [[nodiscard]] bool is_keyed() const { return current_.standing.keyed; }
@@ -50,6 +50,9 @@ class Counter {
   Alarm& alarm_;
   Tenure current_;
   Tenure drained_;  // it goes on counting the viewer until the current one does
+  Tenure left_;  // it gave no handover, and may still be counting the viewer. Its number is the first report
+                 // without it.
+  Instant left_counts_until_ = kLongAgo;
   Instant able_at_ = kLongAgo;
 };
 

@@ -80,7 +80,11 @@ bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
   const Instant useful_at = std::max(
       link.seat.led_at, playout_.overdue(now) > Link::kStall ? std::max(link.since, feeder.since) : kLongAgo);
   const bool is_wanted = !is_stalled(now, link) && (feeder.is_giving_up() || is_preferred(link));
-  return !link.is_giving_up() && (is_wanted || !alarm_.reached(now, useful_at + Link::kSilence));
+  // From afar, the echo that makes it the feeder comes long after the welcome.
+  const bool awaits_echo =
+      feeder.is_giving_up() && !alarm_.reached(now, link.since + 2 * feeder.round_trip + Link::kStall);
+  return !link.is_giving_up() &&
+         (is_wanted || awaits_echo || !alarm_.reached(now, useful_at + Link::kSilence));
 }
 
 void FeederChoice::give_up_seat(Instant now, Link& link) {
