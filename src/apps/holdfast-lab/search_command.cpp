@@ -37,7 +37,8 @@ std::function<int()> declare(CLI::App& app) {
   add_choice(app, "full", options->full, "Only fleets that are short of seats, or none");
   add_choice(app, "masked", options->masked, "Only seeds in which every fault has a spare, or none");
   add_choice(app, "split", options->split, "Only seeds that split the fleet or lose a site, or none");
-  app.add_flag("--wide", options->wide, "Add to each seed's faults: encoders' sources that fail");
+  app.add_flag("--wide", options->wide,
+               "Add to each seed's faults: failing sources, drains and relays' own certificates");
   app.add_flag("--safety-only", options->safety_only,
                "Pass over checks 5 to 8, 11 and 12, which promise timing");
   app.add_flag("--quic", options->real_quic, "Run ngtcp2 itself on simulated time");

@@ -171,8 +171,8 @@ void require_relays(const Field& field, RelaySpan span, const Scenario& scenario
 Scenario parse_scenario(std::string_view text) {
   if (text.size() > kMaxScenarioBytes) throw std::runtime_error("larger than 4 MiB");
   const Field top = Field::parse(text);
-  top.allow({"name", "summary", "seeds", "duration_s", "encoders", "stream", "encoder_link", "sites", "links",
-             "cohorts", "events", "checks"});
+  top.allow({"name", "summary", "seeds", "duration_s", "encoders", "own_certificates", "stream",
+             "encoder_link", "sites", "links", "cohorts", "events", "checks"});
   Scenario scenario;
   scenario.text = text;
   scenario.name = top["name"].text();
@@ -180,6 +180,7 @@ Scenario parse_scenario(std::string_view text) {
   for (const Field& seed : top["seeds"].items(1, kMaxListEntries)) scenario.seeds.push_back(seed.seed());
   scenario.duration_s = top["duration_s"].number(kPeriodSeconds);
   if (const auto encoders = top.find("encoders")) scenario.encoders = encoders->whole({1, 2});
+  if (const auto own = top.find("own_certificates")) scenario.own_certificates = own->flag();
   scenario.stream = read_stream(top["stream"]);
   if (const auto cap = top["stream"].find("max_mbps")) scenario.max_mbps = cap->number(kStreamMbps);
   if (const auto delay = top["stream"].find("playout_ms"))

@@ -141,6 +141,7 @@ enum class Disruption : std::uint8_t {
   kReplay,
   kClock,
   kSource,
+  kDrain,
 };
 
 // Seen from the target: kOut is a viewer's "up", and kIn its "down".
@@ -227,6 +228,7 @@ struct Scenario {
   double duration_s = 0;
   std::vector<std::uint64_t> seeds;  // never empty
   std::uint32_t encoders = 1;
+  bool own_certificates = false;  // in `sim`, relays pin their own, as they always do in `trial`
   ScreenModel stream;
   double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
   std::optional<std::uint32_t> playout_ms;

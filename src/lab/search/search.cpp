@@ -19,6 +19,7 @@
 #include "lab/search/masked_events.h"
 #include "lab/search/random_events.h"
 #include "lab/search/random_fleet.h"
+#include "lab/search/relay_upkeep.h"
 #include "lab/search/shrink.h"
 #include "lab/search/source_events.h"
 #include "lab/search/split_events.h"
@@ -77,6 +78,7 @@ std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
     simulate(World(keep(options, seed, json), seed), *store, simulation);
     search::add_aimed_event(dice, json, store->read());
   }
+  if (options.wide && !shape.is_masked) search::add_relay_upkeep(search::Dice{Random(seed).fork(3)}, json);
   if (options.wide && !shape.is_masked) search::add_source_events(search::Dice{Random(seed).fork(2)}, json);
   search::leave_time_to_settle(json);
   const auto judge = [&](const search::Json& scenario) {

@@ -6,6 +6,10 @@
 namespace holdfast::inline lab::sim {
 namespace {
 
+// As a relay server has them by default.
+constexpr Duration kDrainTimeout = 20s;
+constexpr Duration kFarewell = 750ms;
+
 std::uint64_t key_of(const Packet& from_viewer) {
   return (std::uint64_t{from_viewer.from.index} << 32) | from_viewer.connection;
 }
@@ -87,10 +91,13 @@ RelayWork RelayStation::work(TrueTime at) const {
 
 void RelayStation::start(std::uint64_t seed, Recorder& log) {
   const RelayPlan& plan = setting().world.relay(id_);
+  const bool makes_certificate = setting().world.scenario().own_certificates;
+  if (makes_certificate) certificate_ = certificate_ % UINT8_MAX + 1;
+  drain_ends_at_ = drained_at_ = kForever;
   RelayConfig config{.seed = seed,
                      .id = id_,
                      .site = setting().world.scenario().sites[plan.site].name,
-                     .contact = contact_of(id_),
+                     .contact = contact_of(id_, certificate_),
                      .max_viewers = plan.max_viewers,
                      .egress_mbps = plan.egress_mbps};
   for (std::uint32_t encoder = 0; encoder < setting().world.encoder_count(); ++encoder) {
@@ -98,6 +105,7 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
   }
   for (const RelayPlan& each : setting().world.relays())
     config.listed.push_back({each.id, setting().world.scenario().sites[each.site].name, contact_of(each.id)});
+  if (makes_certificate) config.listed.clear();
   core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);
 }
 
@@ -115,9 +123,14 @@ void RelayStation::handle(const Packet& packet) {
     core_->on_server_message(own_now(), address_of(packet.from), packet.payload(buffer));
     return;
   }
+  if (pins_old_certificate(packet)) {
+    turn_away(packet, PacketKind::kClose);
+    return;
+  }
   Connection* connection = find_or_accept(packet);
   if (connection == nullptr) {
-    reset_stranger(packet);
+    // TCP answers a segment of an unknown connection. QUIC, having lost the keys, says nothing.
+    if (packet.kind == PacketKind::kTcp) turn_away(packet, PacketKind::kTcpReset);
   } else if (!connection->endpoint->finished()) {
     connection->endpoint->on_packet(now(), packet);
     schedule(*connection);
@@ -139,15 +152,20 @@ RelayStation::Connection* RelayStation::find_or_accept(const Packet& packet) {
   return moved_tcp ? nullptr : connection;
 }
 
-// TCP answers a segment of an unknown connection. QUIC, having lost the keys, says nothing.
-void RelayStation::reset_stranger(const Packet& packet) {
-  if (packet.kind != PacketKind::kTcp) return;
+// Only WebTransport pins one.
+bool RelayStation::pins_old_certificate(const Packet& packet) const {
+  const std::uint32_t pinned = packet.connection >> kCertificateShift;
+  return packet.kind == PacketKind::kHello && pinned != kAnyCertificate && pinned != certificate_;
+}
+
+void RelayStation::turn_away(const Packet& packet, PacketKind answer) {
   send({.to = packet.from,
         .connection = packet.connection,
         .keys = packet.keys,
+        .number = packet.is_tcp() ? 0U : 1U,
         .address = packet.address,
         .wire_bytes = kTcpHeaderBytes,
-        .kind = PacketKind::kTcpReset},
+        .kind = answer},
        setting().propagation(packet.from.index, id_));
 }
 
@@ -155,6 +173,19 @@ TrueTime RelayStation::poll() {
   run_timers();
   const TrueTime core_due = when(core_->poll(own_now()));
   return timers_.empty() ? core_due : std::min(core_due, timers_.top().first);
+}
+
+bool RelayStation::wind_up() {
+  if (drain_ends_at_ == kForever) {
+    drain_ends_at_ = now() + kDrainTimeout;
+    core_->drain(own_now());
+  }
+  drained_at_ = core_->status(own_now()).drained ? std::min(drained_at_, now()) : kForever;
+  if (now() < drain_ends_at_ && now() - kFarewell < drained_at_) return false;
+  for (const auto& connection : connections_) {
+    if (connection) close_viewer(ConnectionId{connection->id});
+  }
+  return true;
 }
 
 void RelayStation::send_to_viewer(ConnectionId id, ByteView head, ByteView body) {

@@ -27,6 +27,7 @@ class RelayStation final : public ServerStation, RelayHost {
   void stop() override;
   void handle(const Packet& packet) override;
   TrueTime poll() override;
+  bool wind_up() override;
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
     send_datagram(to, head, body);
   }
@@ -35,7 +36,8 @@ class RelayStation final : public ServerStation, RelayHost {
   void visit_ended(const Visit& /*visit*/) override {}
 
   Connection* find_or_accept(const Packet& packet);
-  void reset_stranger(const Packet& packet);
+  [[nodiscard]] bool pins_old_certificate(const Packet& packet) const;
+  void turn_away(const Packet& packet, PacketKind answer);
   void schedule(Connection& connection);
   void run_timers();
   void drop(Connection& connection);
@@ -46,6 +48,9 @@ class RelayStation final : public ServerStation, RelayHost {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::vector<ViewerBytesNote> sent_on_dropped_;
   std::optional<Relay> core_;
+  std::uint8_t certificate_ = kAnyCertificate;
+  TrueTime drain_ends_at_ = kForever;
+  TrueTime drained_at_ = kForever;
 };
 
 }  // namespace holdfast::inline lab::sim

@@ -4,30 +4,39 @@
 #include "core/base/terms.h"
 
 namespace holdfast::inline lab::sim {
+namespace {
+
+constexpr Duration kRestartTakes = 50ms;
+
+}  // namespace
 
 ServerStation::ServerStation(const Setting& setting, Party self)
     : setting_(setting), self_(self), link_(setting.world, self) {
-  open_log();
+  log_ = open_log();
 }
 
 // Logs are opened between windows, so that their order does not depend on threads.
-void ServerStation::open_log() {
+std::unique_ptr<Recorder> ServerStation::open_log() {
   const LogOwner owner = self_.is_encoder()
                              ? LogOwner{.role = NodeRole::kEncoder, .encoder = self_.index}
                              : LogOwner{.role = NodeRole::kRelay, .relay = RelayId{self_.index}};
-  log_ = setting_.store.open_log(owner, stamp_);
+  return setting_.store.open_log(owner, stamp_);
+}
+
+void ServerStation::end_life(std::unique_ptr<Recorder> next_log) {
+  stop();
+  running_ = false;
+  backlog_.take();
+  log_ = std::move(next_log);
+  log_after_drain_.reset();
 }
 
 void ServerStation::apply(const Fault& fault) {
   stamp_.set(fault.from);
   link_.apply(fault);
   if (fault.kind == Disruption::kClock) clock_.apply(fault);
-  if (fault.kind == Disruption::kKill && running_) {
-    stop();
-    running_ = false;
-    backlog_.take();
-    open_log();
-  }
+  if (fault.kind == Disruption::kKill && running_) end_life(open_log());
+  if (fault.kind == Disruption::kDrain && running_ && !log_after_drain_) log_after_drain_ = open_log();
   if (fault.kind == Disruption::kKill || fault.kind == Disruption::kPause ||
       fault.kind == Disruption::kStall) {
     halted_until_ = std::max(halted_until_, fault.until);
@@ -54,7 +63,12 @@ void ServerStation::step() {
     for (const Packet& packet : backlog_.take()) handle(packet);
   }
   while (inbox().next() <= now()) receive(inbox().pop());
-  if (!halted) due_ = poll();
+  if (halted) return;
+  const bool exits = log_after_drain_ && wind_up();
+  due_ = poll();
+  if (!exits) return;
+  end_life(std::move(log_after_drain_));
+  due_ = halted_until_ = now() + kRestartTakes;
 }
 
 void ServerStation::receive(Packet&& packet) {

@@ -32,6 +32,9 @@ class ServerStation : public Station {
   // Returns when to call it again.
   virtual TrueTime poll() = 0;
 
+  // After SIGTERM. True once it has done all that it does before it exits.
+  virtual bool wind_up() { return true; }
+
   void send_datagram(const Address& to, ByteView head, ByteView body);
   void send(Packet&& packet, Duration propagation);
   [[nodiscard]] Party self() const { return self_; }
@@ -42,7 +45,8 @@ class ServerStation : public Station {
   [[nodiscard]] TrueTime when(Instant deadline) const { return clock_.when(deadline, now()); }
 
  private:
-  void open_log();
+  std::unique_ptr<Recorder> open_log();
+  void end_life(std::unique_ptr<Recorder> next_log);
   void step();
   void receive(Packet&& packet);
 
@@ -52,6 +56,7 @@ class ServerStation : public Station {
   StampClock stamp_;
   OwnClock clock_;
   std::unique_ptr<Recorder> log_;
+  std::unique_ptr<Recorder> log_after_drain_;  // while it drains
   Backlog backlog_;
   bool running_ = false;
   std::uint32_t life_ = 0;

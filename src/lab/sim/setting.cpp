@@ -37,8 +37,13 @@ Party server_at(const Address& address) {
   return server;
 }
 
-std::string contact_of(RelayId relay) {
-  return std::string(kHostPrefix) + std::to_string(raw(relay)) + ":4433#" + std::string(kHashesBytes, 'h');
+std::string contact_of(RelayId relay, std::uint8_t certificate) {
+  return std::string(kHostPrefix) + std::to_string(raw(relay)) + ":4433#" +
+         std::string(kHashesBytes, static_cast<char>('h' + certificate));
+}
+
+std::uint8_t certificate_at(std::string_view contact) {
+  return static_cast<std::uint8_t>(contact.back() - 'h');
 }
 
 RelayId relay_at(std::string_view contact) {

@@ -35,7 +35,14 @@ struct Setting {
 
 Address address_of(Party server);
 Party server_at(const Address& address);
-std::string contact_of(RelayId relay);
+
+// A relay that makes its own certificates numbers them from 1. A viewer's connection has the number that it
+// pins in the top byte of its own. A page's first contacts are fresh, and so suit any.
+inline constexpr std::uint8_t kAnyCertificate = 0;
+inline constexpr unsigned kCertificateShift = 24;
+
+std::string contact_of(RelayId relay, std::uint8_t certificate = kAnyCertificate);
+std::uint8_t certificate_at(std::string_view contact);
 RelayId relay_at(std::string_view contact);
 
 }  // namespace holdfast::inline lab::sim

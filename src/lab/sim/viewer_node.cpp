@@ -8,9 +8,9 @@ namespace holdfast::inline lab::sim {
 
 class ViewerNode::Connection final : public EndpointHost {
  public:
-  Connection(ViewerNode& node, ConnectionId core_id, RelayId relay, bool tcp)
+  Connection(ViewerNode& node, ConnectionId core_id, RelayId relay, std::uint8_t certificate, bool tcp)
       : id(core_id),
-        number(++node.connections_made_),
+        number(++node.connections_made_ | std::uint32_t{certificate} << kCertificateShift),
         endpoint(node.setting_.make_endpoint(Side::kViewer, tcp, node.plan_.index, relay, node.now(), *this)),
         node_(node),
         relay_(relay) {}
@@ -143,7 +143,7 @@ void ViewerNode::step(TrueTime at) {
 
 std::vector<std::string> ViewerNode::contacts() {
   std::vector<std::string> all(plan_.contacts.size());
-  std::ranges::transform(plan_.contacts, all.begin(), contact_of);
+  std::ranges::transform(plan_.contacts, all.begin(), [](RelayId relay) { return contact_of(relay); });
   return all;
 }
 
@@ -169,8 +169,8 @@ ViewerNode::Connection* ViewerNode::find(ConnectionId id) {
 }
 
 void ViewerNode::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
-  connections_.push_back(
-      std::make_unique<Connection>(*this, id, relay_at(contact), carrier == Carrier::kWebSocket));
+  connections_.push_back(std::make_unique<Connection>(*this, id, relay_at(contact), certificate_at(contact),
+                                                      carrier == Carrier::kWebSocket));
 }
 
 void ViewerNode::send(ConnectionId id, ByteView message) {

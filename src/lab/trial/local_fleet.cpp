@@ -154,6 +154,9 @@ void LocalFleet::apply(const Fault& fault, const RunClock& clock) {
         step_wall_clock(*server.process, fault.step);
       }
       break;
+    case Disruption::kDrain:
+      restart_gently(fault.target);
+      break;
     default:
       break;
   }

@@ -26,7 +26,7 @@ struct Fault {
   Disruption kind{};
   Party target;  // a group only for kRate: other kinds come as one fault for each member
   TrueTime from{};
-  TrueTime until{};  // kForever if it never ends; `from` for kDecoderReset and kRebind
+  TrueTime until{};  // kForever if it never ends; `from` for a kind that has no length
   Direction direction = Direction::kBoth;
   Effect effect{};
   DiskState state{};

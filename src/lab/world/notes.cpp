@@ -71,6 +71,7 @@ void note_world(const World& world, TrueTime start, RecordStore& store) {
 }
 
 void note_fault(const World& world, const Fault& fault, TrueTime start, RecordStore& store) {
+  if (fault.kind == Disruption::kDrain) return;  // which is no fault, and excuses nothing
   FaultNote note{.kind = kNotedKinds.at(raw(fault.kind)),
                  .target = FaultTarget::kViewer,
                  .id = fault.target.index,

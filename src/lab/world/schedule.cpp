@@ -18,7 +18,9 @@ std::uint64_t label_of(Party party) {
 
 Duration draw_length(const FaultSpec& spec, Random& random) {
   if (spec.kind == Disruption::kReload) return kReloadTime;
-  if (spec.kind == Disruption::kDecoderReset || spec.kind == Disruption::kRebind) return {};
+  if (spec.kind == Disruption::kDecoderReset || spec.kind == Disruption::kRebind ||
+      spec.kind == Disruption::kDrain)
+    return {};
   return spec.for_s ? from_seconds(spec.for_s->draw(random)) : kForever;
 }
 

@@ -1,1 +1,1 @@
-holdfast_test(holdfast_lab_kit holdfast_search holdfast_wire)
+holdfast_test(holdfast_known_kit holdfast_lab_kit holdfast_search holdfast_wire)

@@ -1,6 +1,7 @@
 // Scenarios that the fault search made, each of which once broke a check.
 #include <gmock/gmock.h>
 
+#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -121,6 +122,14 @@ INSTANTIATE_TEST_SUITE_P(
                     "redirected_back_to_a_flapping_relay", "lossy_relay_in_a_full_fleet",
                     "two_starved_relays_take_turns", "dead_relays_are_tried_by_each_carrier",
                     "young_viewer_knows_few_relays", "joiner_makes_do_with_an_old_key"));
+
+TEST(OwnCertificates, LeaveNoJoinerStuckWhoKnowsOnlyRestartedRelays) {
+  const KnownIssue issue("own-certificates", "return.stuck", KnownIssue::kSometimes);
+  Scenario scenario = load_found("joiner_knows_only_restarted_relays");
+  scenario.own_certificates = true;
+  EXPECT_THAT(SimulatedRun(scenario, scenario.seeds.front()).failures(),
+              testing::Not(testing::HasSubstr("return.stuck")));
+}
 
 }  // namespace
 }  // namespace holdfast
