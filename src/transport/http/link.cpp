@@ -12,14 +12,14 @@ constexpr std::size_t kBatchBytes = 10 << 10;
 // TLS keeps a copy of this much for a client that does not read.
 constexpr std::size_t kFileStepBytes = 8 << 10;
 
-HttpLink::HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share)
-    : socket_(std::move(socket), std::move(identity)), share_(share) {}
+HttpLink::HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudget& input)
+    : socket_(std::move(socket), std::move(identity)), share_(share), input_(input, [this] { close(); }) {}
 
 void HttpLink::handshake(std::function<void(Error)> done) {
   // A connection that says nothing costs no TLS state.
   socket_.plain().async_wait(Socket::wait_read, [self = shared_from_this(), done = std::move(done)](Error) {
     self->persist(
-        Pacer::Lane::kArrivals, [self] { return self->socket_.handshake(); },
+        Lane::kArrivals, [self] { return self->socket_.handshake(); },
         [done](Error error, std::size_t /*bytes*/) { done(error); });
   });
 }
@@ -46,6 +46,11 @@ void HttpLink::when_drained(std::function<void()> then) {
   wake_writer();
 }
 
+void HttpLink::keep_input(std::size_t bytes) {
+  input_.release();
+  input_.add(bytes);
+}
+
 void HttpLink::linger(std::function<void()> then) {
   is_websocket_ = false;
   socket_.stop_sending();
@@ -55,7 +60,7 @@ void HttpLink::linger(std::function<void()> then) {
 void HttpLink::drop_input(std::function<void()> then) {
   thread_local std::array<char, 64 << 10> dropped;
   persist(
-      Pacer::Lane::kRequests, [this] { return socket_.read(dropped); },
+      Lane::kRequests, [this] { return socket_.read(dropped); },
       [this, then = std::move(then)](Error error, std::size_t /*bytes*/) {
         error ? then() : drop_input(then);
       });
@@ -72,16 +77,17 @@ void HttpLink::read(asio::mutable_buffer into, Completion done) {
   const auto attempt = [this, room] {
     const TlsSocket::Outcome outcome = socket_.read(room);
     readable_bytes_ -= outcome.bytes;
+    if (!is_websocket_) input_.add(outcome.bytes);
     return outcome;
   };
-  persist(Pacer::Lane::kRequests, attempt, std::move(done));
+  persist(Lane::kRequests, attempt, std::move(done));
 }
 
 void HttpLink::complete(Error error, std::size_t bytes, Completion done) {
-  in_turn(Pacer::Lane::kRequests, [error, bytes, done = std::move(done)] { done(error, bytes); });
+  in_turn(Lane::kRequests, [error, bytes, done = std::move(done)] { done(error, bytes); });
 }
 
-void HttpLink::persist(Pacer::Lane lane, Attempt attempt, Completion done) {
+void HttpLink::persist(Lane lane, Attempt attempt, Completion done) {
   in_turn(lane,
           [self = shared_from_this(), lane, attempt = std::move(attempt), done = std::move(done)]() mutable {
             const TlsSocket::Outcome outcome = attempt();
@@ -94,7 +100,7 @@ void HttpLink::persist(Pacer::Lane lane, Attempt attempt, Completion done) {
           });
 }
 
-void HttpLink::in_turn(Pacer::Lane lane, std::function<void()> step) {
+void HttpLink::in_turn(Lane lane, std::function<void()> step) {
   if (!is_websocket_) return share_.in_turn(lane, std::move(step));
   asio::post(get_executor(), [&share = share_, step = std::move(step)] {
     share.note_websocket_work();
@@ -104,7 +110,7 @@ void HttpLink::in_turn(Pacer::Lane lane, std::function<void()> step) {
 
 void HttpLink::wake_writer() {
   if (!std::exchange(writer_awake_, true)) {
-    in_turn(Pacer::Lane::kRequests, [self = shared_from_this()] { self->write_outbox(); });
+    in_turn(Lane::kRequests, [self = shared_from_this()] { self->write_outbox(); });
   }
 }
 
@@ -140,7 +146,7 @@ void HttpLink::write_outbox() {
 
 void HttpLink::send(std::string_view bytes) {
   persist(
-      Pacer::Lane::kRequests, [this, bytes] { return socket_.write(bytes); },
+      Lane::kRequests, [this, bytes] { return socket_.write(bytes); },
       [this, bytes](Error error, std::size_t sent) {
         if (error) close();
         error || sent == bytes.size() ? write_outbox() : send(bytes.substr(sent));

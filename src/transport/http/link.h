@@ -12,6 +12,7 @@
 #include <memory>
 #include <string>
 
+#include "transport/http/input_budget.h"
 #include "transport/http/thread_share.h"
 #include "transport/http/tls_socket.h"
 
@@ -27,7 +28,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   using Error = boost::system::error_code;
 
   // `identity` may be null.
-  HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share);
+  HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudget& input);
 
   void handshake(std::function<void(Error)> done);
   void become_websocket() { is_websocket_ = true; }
@@ -42,6 +43,8 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void when_drained(std::function<void()> then);
   // Reads fail with message_size once they have taken this many more bytes.
   void allow_reading(std::size_t bytes) { readable_bytes_ = bytes; }
+  // Its owner has dealt with all that it read, but for this much.
+  void keep_input(std::size_t bytes);
   // Stops sending, and drops what comes until the peer closes or close() is called. Closing on unread bytes
   // would reset the connection, and cost the peer our last answer.
   void linger(std::function<void()> then);
@@ -66,6 +69,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
  private:
   using Completion = std::function<void(Error, std::size_t)>;
+  using Lane = ThreadShare::Lane;
   using Attempt = std::function<TlsSocket::Outcome()>;
 
   template <typename Handler>
@@ -78,8 +82,8 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void read(boost::asio::mutable_buffer into, Completion done);
   void complete(Error error, std::size_t bytes, Completion done);
   // Tries `attempt` in its turns, until it has no more to wait for.
-  void persist(Pacer::Lane lane, Attempt attempt, Completion done);
-  void in_turn(Pacer::Lane lane, std::function<void()> step);
+  void persist(Lane lane, Attempt attempt, Completion done);
+  void in_turn(Lane lane, std::function<void()> step);
   void drop_input(std::function<void()> then);
   void wake_writer();
   void write_outbox();
@@ -87,6 +91,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   TlsSocket socket_;
   ThreadShare& share_;
+  InputBudget::Claim input_;
   bool is_websocket_ = false;
   std::deque<std::string> outbox_;  // in batches of whole writes, between which urgent bytes may go
   std::size_t outbox_bytes_ = 0;

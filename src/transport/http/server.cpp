@@ -132,12 +132,12 @@ class HttpServer::Core {
       }
       if (!error && make_room()) {
         const ConnectionId id{kWebSocketIdBit | ++accepted_};
-        sessions_[id] =
-            HttpSession::start(id, std::make_shared<HttpLink>(std::move(socket), config_.identity, share_),
-                               config_, [this, id] { sessions_.erase(id); });
+        sessions_[id] = HttpSession::start(
+            id, std::make_shared<HttpLink>(std::move(socket), config_.identity, share_, input_), config_,
+            [this, id] { sessions_.erase(id); });
       }
       // In the lane of the handshakes, so that a crowd waits in the kernel, where it has no time limit.
-      if (!error) return share_.in_turn(Pacer::Lane::kArrivals, [this] { accept(); });
+      if (!error) return share_.in_turn(ThreadShare::Lane::kArrivals, [this] { accept(); });
       accept_timer_.expires_after(kAcceptErrorGap);
       accept_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
     });
@@ -184,6 +184,7 @@ class HttpServer::Core {
   Batch batch_;  // the sending thread's
   std::atomic<std::size_t> handed_over_bytes_ = 0;
 
+  InputBudget input_;
   asio::io_context io_{1};
   tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_timer_{io_};

@@ -200,6 +200,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void respond(const HttpResponse& response, bool keep_alive, bool with_body) {
     seconds_left_ = kResponseSeconds;
+    forget_request();
     if (response.later) {
       const auto pause = std::make_shared<boost::asio::steady_timer>(link_->get_executor(), kAskAgainAfter);
       pause->async_wait([self = shared_from_this(), pause, later = response.later, keep_alive,
@@ -213,6 +214,12 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     }
     link_->when_drained(
         [self = shared_from_this(), keep_alive] { keep_alive ? self->read_request() : self->end(); });
+  }
+
+  void forget_request() {
+    parser_.reset();
+    buffer_.shrink_to_fit();
+    link_->keep_input(buffer_.size());
   }
 
   void upgrade(const Request& parsed) {
@@ -231,7 +238,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void on_open() {
-    parser_.reset();
+    forget_request();
     open_ = true;
     config_.websockets->on_opened(id_);
     read_message();
@@ -259,6 +266,8 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void end() {
+    buffer_.clear();
+    forget_request();
     open_ = false;
     seconds_left_ = kClosingSeconds;
     if (websocket_) {

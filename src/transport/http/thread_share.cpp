@@ -7,7 +7,8 @@
 namespace holdfast::inline transport {
 namespace {
 
-constexpr int kTimePerWork = 3;
+constexpr int kArrivalsPercent = 40;
+constexpr int kRequestsPercent = 25;
 
 }  // namespace
 
@@ -18,22 +19,33 @@ void ThreadShare::run() {
     if (std::exchange(is_for_websocket_, false)) {
       websocket_time_ = websocket_time_.load() + used;
       // Not all of it, so that a relay that is full can still send students elsewhere.
-      time_.put_off(used * 9 / 10);
+      arrivals_.charge(used * 9 / 10);
+      requests_.charge(used * 9 / 10);
+    } else if (charged_ == Lane::kArrivals) {
+      arrivals_.charge(used * 100 / kArrivalsPercent);
     } else {
-      time_.charge(used * kTimePerWork);
+      requests_.charge(used * 100 / kRequestsPercent);
     }
   }
 }
 
+void ThreadShare::in_turn(Lane lane, std::function<void()> step) {
+  (lane == Lane::kArrivals ? arrivals_ : requests_).in_turn([this, lane, step = std::move(step)] {
+    charged_ = lane;
+    step();
+  });
+}
+
 void ThreadShare::in_download_turn(std::size_t bytes, std::function<void()> step) {
-  link_.in_turn(Pacer::Lane::kRequests, [this, bytes, step = std::move(step)] {
+  link_.in_turn([this, bytes, step = std::move(step)] {
     link_.charge(from_seconds(static_cast<double>(bytes) * 8 / (download_mbps_ * 1e6)));
     step();
   });
 }
 
 void ThreadShare::open() {
-  time_.open();
+  arrivals_.open();
+  requests_.open();
   link_.open();
 }
 

@@ -445,5 +445,21 @@ TEST_F(HttpServerTest, PutsTheWorkOfAWebSocketDownToIt) {
   EXPECT_GT(server->websocket_cpu_time(), (server->cpu_time() - before) * 3 / 4);
 }
 
+TEST_F(HttpServerTest, UnfinishedRequestsShareABudgetAndTheOldestGivesWay) {
+  config.max_connections = 1000;
+  start();
+  const std::string unfinished =
+      "POST / HTTP/1.0\r\nContent-Length: 16000\r\nA: " + std::string(16'000, 'a') + "\r\n\r\n" +
+      std::string(15'999, 'b');
+  std::vector<tcp::socket> sockets;
+  for (int count = 0; count < 150; ++count) {
+    asio::write(sockets.emplace_back(connect()), asio::buffer(unfinished));
+    // By these answers, the server has read it.
+    for (int turn = 0; turn < 10; ++turn) ask(kLastRequest);
+  }
+  EXPECT_EQ(exchange(sockets.front(), "b"), "");
+  EXPECT_THAT(exchange(sockets.back(), "b"), StartsWith("HTTP/1.1 200"));
+}
+
 }  // namespace
 }  // namespace holdfast
