@@ -6,6 +6,7 @@ import signal
 import time
 import unittest
 
+from known_issue import known_issue
 from rig import HOLDFAST, ProcessTest, free_port, get, until
 
 RECORDING_S = 12
@@ -41,7 +42,8 @@ class StandbyInputTest(ProcessTest):
         metrics = get(self.admin_ports[number], "/metrics")[1]
         return int(re.search(r"^holdfast_frames_total\S* (\d+)", metrics, re.MULTILINE)[1])
 
-    def test_it_sends_nothing_when_its_source_goes_with_the_leader(self):
+    def present_through_a_relay(self):
+        """Gives that relay's process, and the encoders'."""
         text = self.config.read_text()
         for number in (1, 2):
             text = text.replace(f"[encoders.{number}]",
@@ -54,6 +56,17 @@ class StandbyInputTest(ProcessTest):
                    "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-pix_fmt", "yuv420p",
                    "-f", "mpegts", place)
         until("a standby that could take over", lambda: self.frames() > FPS and self.status(1)["well"])
+        return copier, encoders
+
+    @known_issue("source-relay-has-no-spare", "disconnected")
+    def test_the_lecture_outlasts_the_relay_that_copies_it(self):
+        copier, _ = self.present_through_a_relay()
+        copier.kill()
+        time.sleep(3)
+        self.assertEqual(self.status(1)["source"], "live")
+
+    def test_it_sends_nothing_when_its_source_goes_with_the_leader(self):
+        copier, encoders = self.present_through_a_relay()
         leader = self.status(1)["encoder"]["leader"]
         frames = self.frames_of(3 - leader)
         copier.send_signal(signal.SIGSTOP)

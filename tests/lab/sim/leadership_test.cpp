@@ -1,5 +1,6 @@
 // Splits, heals, and fleets that have forgotten who led.
 #include "core/base/run.h"
+#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -68,6 +69,23 @@ TEST(Leadership, MakesKeysWithVotersThatAreFarAway) {
       "cohorts": [{"name": "class", "link": "plain", "count": 10, "relays": [0, 3], "zipf": 0, "joins": [{"from_s": 12, "to_s": 13, "count": 10}]}]})"));
   EXPECT_EQ(describe_failures(run.report, true), "");
   EXPECT_EQ(live_after(run, 24s), 10);
+}
+
+TEST(Leadership, MakesKeysWithVotersOnTheOtherSideOfTheWorld) {
+  const KnownIssue issue("no-key-from-afar", "live_after");
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "encoder_link": {"rtt_ms": 350}})"));
+  EXPECT_EQ(live_after(run, 19s), 10);
+}
+
+// The standby cannot know that the pause will end, nor when.
+TEST(Leadership, KeepsKeysApartFromTheEndOfAPauseThatBeganWithAKeyOnItsWay) {
+  const KnownIssue issue("key-at-the-end-of-a-pause", "key_frames.spacing");
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 45, "encoder_link": {"rtt_ms": 100},
+      "stream": {"key_bytes": 1000}, "checks": {"refusals": null},
+      "cohorts": [{"name": "class", "link": "plain", "count": 2, "relays": [0, 3], "zipf": 0,
+                   "joins": [{"from_s": 25, "to_s": 25, "count": 1}, {"from_s": 31, "to_s": 31, "count": 1}]}],
+      "events": [{"at_s": 25, "after_key_ms": 20, "kind": "pause", "who": {"role": "encoder"}, "for_s": 7}]})"));
+  EXPECT_EQ(describe_failures(run.report, true), "");
 }
 
 TEST(Leadership, AKeyThatAPauseHeldBackPutsOffTheNext) {

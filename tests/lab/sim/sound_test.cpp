@@ -1,6 +1,7 @@
 // What viewers hear while links lose packets and servers fail.
 #include <fmt/format.h>
 
+#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -49,6 +50,36 @@ TEST(Sound, GoesOnFromTheSamePacketAfterATakeoverByAFarEncoder) {
   expect_unbroken(run_with_sound(R"("encoder_link": {"rtt_ms": 30},
       "events": [{"at_s": 6, "who": {"role": "encoder"}, "kind": "kill", "for_s": 1, "state": "wiped",
                   "repeat": {"every_s": 4.013, "until_s": 18}}])"));
+}
+
+// How far the packets' numbers slip against their captures, over two takeovers that are `apart_s` apart.
+Duration slip_between_unequal_encoders(double apart_s) {
+  // With this seed, one encoder is about 80 ms farther than the other.
+  const SimulatedRun run(
+      small_scenario(fmt::format(R"({{"encoders": 2, "duration_s": 34, "stream": {{"sound": true}},
+      "encoder_link": {{"rtt_ms": [1, 100]}}, "events": [{{"at_s": 8, "who": {{"role": "encoder"}}, "kind": "kill",
+      "for_s": 1, "repeat": {{"every_s": {}, "until_s": {}}}}}]}})",
+                                 apart_s, 9 + apart_s)),
+      4);
+  std::set<Duration> offsets;
+  for (const auto& [at, event] : run.events(EventKind::kSounded))
+    offsets.insert(at - Duration{event.count} - kAudioPacketTime * event.report);
+  return *offsets.rbegin() - *offsets.begin();
+}
+
+TEST(Sound, GoesOnFromTheSamePacketWhenOneEncoderIsMuchFartherThanTheOther) {
+  EXPECT_LT(slip_between_unequal_encoders(22), 1ms);
+}
+
+TEST(Sound, GoesOnFromTheSamePacketWhenSuchEncodersSoonChangePlacesAgain) {
+  const KnownIssue issue("sound-slips-at-a-second-takeover", "slip_between");
+  EXPECT_LT(slip_between_unequal_encoders(5), 1ms);
+}
+
+TEST(Sound, StaysWithThePictureOnAVeryLongLink) {
+  const KnownIssue issue("sound-ahead-on-a-long-link", "skew_ms");
+  const SimulatedRun run = run_with_sound(R"("links": {"plain": {"covered": false, "rtt_ms": 600}})");
+  EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(0), 80);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "kits/av1_kit/coded_stream.h"
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/pictures.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -117,6 +118,26 @@ TEST_F(ScrollDenoiser, ADimFullStopOrCaretAmongTheTextComesWholeAtOnce) {
     const Picture typed = mark.lightened(after, 50);
     EXPECT_EQ(mark.shades(denoised(before, typed)), mark.shades(typed)) << mark.x << ", " << mark.y;
   }
+}
+
+TEST_F(ScrollDenoiser, AMarkOnTheGroundComesWholeAtOnceHoweverFaintItIs) {
+  for (int trial = 0; trial < 100; ++trial) {
+    const Area mark = gap(2, 2);
+    const Picture typed = mark.lightened(after, 2 + trial / 2);
+    EXPECT_EQ(mark.shades(denoised(before, typed)), mark.shades(typed)) << mark.x << ", " << mark.y;
+  }
+}
+
+// The presenter's codec leaves just such changes.
+TEST_F(ScrollDenoiser, AFaintMarkThatTouchesAStrokeComesWholeAtOnce) {
+  const KnownIssue issue("faint-mark-in-a-scroll", "halved");
+  int halved = 0;
+  for (int x = 20; x < 300; ++x) {
+    const Area mark{x, x, 1, 1};
+    const Picture typed = mark.lightened(*clean(1), 30);
+    halved += mark.shades(denoised(*clean(0), typed)) == mark.shades(typed) ? 0 : 1;
+  }
+  EXPECT_EQ(halved, 0);
 }
 
 TEST_F(ScrollDenoiser, AMarkThatHasGoneLeavesNothingOnTheGroundHoweverFaintItWas) {
