@@ -1,8 +1,12 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { runInThisContext } from "node:vm";
 import { launch, observe, Tab } from "./rig/browser.js";
 import { assertFaithful, scopedTest } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
-import { startProxy } from "./rig/site.js";
+import { serve, startProxy } from "./rig/site.js";
 
 scopedTest("a page fetches the core again when its download stalls", async (scope) => {
   const fleet = await startFleet(scope);
@@ -41,3 +45,15 @@ for (const file of ["worker.js", "viewer.wasm", "dav1d.wasm"]) {
     assert.ok(isDead);
   });
 }
+
+scopedTest("a download that stalls half-way is made again at another relay", async (scope) => {
+  const source = fileURLToPath(new URL("../src/worker/download.ts", import.meta.url));
+  const script = execFileSync("esbuild", [source, "--bundle", "--global-name=exported", "--log-level=error"]);
+  const { download, useMirrors } = runInThisContext(`${script}; exported`);
+  const stalled = await serve(scope, (_, response) => response.write("the start"));
+  const well = await serve(scope, (_, response) => response.end("the whole"));
+  globalThis.location = new URL("http://127.0.0.1/");
+  useMirrors([stalled, well].map((server) => `127.0.0.1:${server.address().port}`));
+  const bytes = await Promise.race([download("opus.wasm"), sleep(25_000, "", { ref: false })]);
+  assert.equal(Buffer.from(bytes).toString(), "the whole");
+});

@@ -3,8 +3,9 @@ import { urlAt } from "../terms";
 
 export class NotFound extends Error {}
 
-// For the answer to begin. The rest may take long on a slow line.
+// For the next bytes. The whole may take long on a slow line.
 const patienceMs = 4000;
+const lastPatienceMs = 30_000;
 
 let mirrors: string[] = [];
 
@@ -12,13 +13,20 @@ export function useMirrors(contacts: string[]): void {
   mirrors = contacts;
 }
 
-async function fetchBytes(url: string, isLastHope: boolean): Promise<ArrayBuffer> {
+async function fetchBytes(url: string, silenceMs: number): Promise<ArrayBuffer> {
   const impatience = new AbortController();
-  const timer = isLastHope ? undefined : setTimeout(() => impatience.abort(), patienceMs);
-  const response = await fetch(url, { signal: impatience.signal }).finally(() => clearTimeout(timer));
+  function inTime<Result>(step: Promise<Result>): Promise<Result> {
+    const timer = setTimeout(() => impatience.abort(), silenceMs);
+    return step.finally(() => clearTimeout(timer));
+  }
+  const response = await inTime(fetch(url, { signal: impatience.signal }));
   if (response.status === 404) throw new NotFound(`${url} was not found`);
-  if (!response.ok) throw new Error(`${url} was answered with status ${response.status}`);
-  return response.arrayBuffer();
+  if (!response.ok || !response.body) throw new Error(`${url} was answered with status ${response.status}`);
+  const reader = response.body.getReader();
+  const parts: Uint8Array<ArrayBuffer>[] = [];
+  for (let part = await inTime(reader.read()); !part.done; part = await inTime(reader.read()))
+    parts.push(part.value);
+  return new Blob(parts).arrayBuffer();
 }
 
 /** It gives bytes, since a browser compiles a response only if a proxy has left its type alone. */
@@ -27,7 +35,7 @@ export async function download(name: string): Promise<ArrayBuffer> {
   const urls = [name, ...mirrors.map((contact) => urlAt(contact, name))];
   for (const [index, url] of urls.entries()) {
     try {
-      return await fetchBytes(url, index === urls.length - 1);
+      return await fetchBytes(url, index === urls.length - 1 ? lastPatienceMs : patienceMs);
     } catch (error) {
       failure = error;
     }
