@@ -53,7 +53,5 @@ The first layout kept the newest text in sight, so a long post on a phone lost i
 
 ## What is left
 
-- A viewer who is cut off for over 60 s misses lines, and one whose missing line is over 5 s late gets it out of order.
-- A captioner who can reach only one side of a split fleet captions only that side.
-- Servers' datagrams can be replayed. A server ignores a line that it knows, but one that has restarted would pass on a recorded line again.
+- A viewer who is cut off for over 5 minutes misses lines, and a side of a split gets the lines of the other only when it heals. [The bug's file](bugs/k07-captions-lost-or-out-of-order.md) says why.
 - No real screen reader or iPhone has been tried. The iPhone's full screen gets the lines as cues of a text track, and only the cues' text was checked, in Chromium.

@@ -38,8 +38,7 @@ The cost is that `build/holdfast` can no longer be copied alone.
 
 **Two whole packages.** Debian's habit is for the large package to depend on the small one. Then 0.3.0's `apt install ./holdfast_*.deb` would fail for lack
 of a second file. So each package is whole and replaces the other. Both own `/etc/holdfast`, so purging one leaves the config if the other is installed.
-I tried 0.3.0 to `holdfast`, to `holdfast-relay` and back, with a purge after each switch, and the config survived until the last package went.
-The purge script of 0.3.0 itself cannot know this, so the changelog says to upgrade before switching.
+That was not enough, and [no purge deletes the config now](bugs/k08-purge-deletes-config.md).
 
 **What is not in the lab.** The synthetic codec is in `media`, since an encoder with no input sends it and the manual relies on that. The reader of scenarios
 stays in the lab, so `holdfast encoder --scenario` runs in `holdfast-lab`. The 40 lines of the drifting clock, and the records, stay in the servers:

@@ -7,6 +7,7 @@
 #include "core/captions/caption_reader.h"
 #include "core/captions/caption_servers.h"
 #include "core/fleet/envelope.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -337,6 +338,33 @@ TEST(Captions, AViewerOrASideThatWasCutOffForMinutesGetsEveryLine) {
   }
   EXPECT_EQ(fleet.shown(kViewer), posted);
   EXPECT_EQ(fleet.shown(kViewer + 1), posted);
+}
+
+TEST(Captions, AViewerThatWasCutOffForOverFiveMinutesGetsEveryLine) {
+  const KnownIssue issue("captions-after-a-long-absence", "the first line is missed");
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 4);
+  fleet.is_cut = [](auto /*from*/, auto to) { return to == kViewer; };
+  fleet.post(4, 1, "one");
+  fleet.run(6min);
+  fleet.is_cut = [](auto, auto) { return false; };
+  fleet.run(3s);
+  EXPECT_EQ(fleet.shown(kViewer), Lines{"one"}) << "the first line is missed";
+}
+
+TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitKeepTheirOrder) {
+  const KnownIssue issue("captions-across-a-split", "the first line comes last");
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 5);
+  fleet.is_cut = crosses_split;
+  fleet.post(4, 1, "one");
+  fleet.run(1s);
+  fleet.post(5, 2, "two", 1);
+  fleet.run(10s);
+  fleet.is_cut = [](auto, auto) { return false; };
+  fleet.run(3s);
+  ASSERT_EQ(fleet.shown(kViewer).size(), 2U);
+  EXPECT_EQ(fleet.shown(kViewer).front(), "one") << "the first line comes last";
 }
 
 TEST(Captions, ServersThatHaveRestartedPassOnNoRecordedLine) {
