@@ -85,6 +85,16 @@ TEST(Sources, AStandbyWhoseSourceTheSplitTakesSendsNoFrame) {
   EXPECT_EQ(viewers_of(run, 0, 12s, 13s), 10);
 }
 
+// It remembers no fleet, and nor do its relays.
+TEST(Sources, ViewersLeaveAStandbyThatRestartedBehindASplitWithNoSource) {
+  const SimulatedRun run =
+      run_pair({source("standby", "lost", 0), kSplit,
+                R"({"at_s": 10, "kind": "kill", "who": {"role": "standby"}, "for_s": 0.5})",
+                R"({"at_s": 10, "kind": "kill", "who": {"relay_ids": [1, 2, 3]}, "for_s": 0.5})"},
+               R"(, "checks": {"refusals": null})" + joiners_at(14));
+  EXPECT_THAT(run.failures(), testing::Not(testing::HasSubstr("return.stuck")));
+}
+
 TEST(Sources, ViewersLeaveALeaderWhoseSourceTheSplitTakes) {
   const SimulatedRun run = run_pair({source("encoder", "lost", 10, "16"), kSplit});
   EXPECT_EQ(viewers_of(run, 1, 15s, 16s), 10);

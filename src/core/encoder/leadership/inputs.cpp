@@ -24,6 +24,8 @@ void Inputs::poll(Instant now, const Run& led) {
   }
   if (own() == wire::Input::kMoving) moving_at_ = now;
   rivals_ = judge_rival(now, led);
+  misses_voter_ = fence_.peer(now) == nullptr && !fence_.is_peer_declared_dead() &&
+                  !std::ranges::all_of(config_.voters, [&](RelayId voter) { return heard_.contains(voter); });
   if (rivals_ < lately_ && now - lately_at_ < kLongestAbsence) return;
   lately_ = rivals_;
   lately_at_ = now;
@@ -59,7 +61,8 @@ wire::Input Inputs::standing(Instant now) const {
 }
 
 bool Inputs::may_be_outdone() const {
-  return own() == wire::Input::kNone && state() != SourceState::kEnded && rivals_ == wire::Input::kMoving;
+  return own() == wire::Input::kNone && state() != SourceState::kEnded &&
+         (rivals_ == wire::Input::kMoving || misses_voter_);
 }
 
 }  // namespace holdfast::inline core

@@ -53,6 +53,8 @@ class Inputs {
   Instant counted_at_ = kLongAgo;
   std::uint32_t fleet_ = 0;  // relays, when the other encoder was last heard of
   std::map<RelayId, Subtree> heard_;
+  // And the other encoder too. That is the only sign of a split for servers that all started behind it.
+  bool misses_voter_ = false;
   bool has_heard_peer_ = false;
   bool is_withheld_ = false;
 };
