@@ -77,8 +77,11 @@ void ViewerConnections::on_message(Instant now, ConnectionId id, ByteView messag
 }
 
 void ViewerConnections::on_goodbye(Instant now, Connection& connection, const wire::Goodbye& goodbye) {
-  // Its seat is then held for it, as if the connection had broken.
-  if (goodbye.may_return && connection.seat) hold_seat(now, connection);
+  if (goodbye.may_return && connection.seat) {
+    // A seat begins anew with each reload and each move.
+    const Duration watched = connection.had_watched ? Duration::max() : now - connection.seat->admitted_at();
+    admission_.reservations().on_reloading(now, connection.pass.holder, watched);
+  }
   if (connection.viewer) forget_unseated(*connection.viewer);
   drop(now, connection, VisitEnd::kLeft);
 }
@@ -190,7 +193,8 @@ void ViewerConnections::admit(Instant now, Connection& connection, const wire::H
     return;
   }
   context_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
-  if (connection.pass == SeatPass{}) connection.pass = admission_.pass_for(hello.viewer);
+  connection.had_watched = connection.pass != SeatPass{};
+  if (!connection.had_watched) connection.pass = admission_.pass_for(hello.viewer);
   connection.answered_request = hello.sequence_base;
   const auto counted = unseated_.extract(hello.viewer);
   connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass,
@@ -268,6 +272,7 @@ void ViewerConnections::take_over(Instant now, Connection& connection, Connectio
     seats_[at] = &connection.seat.emplace(std::move(*former.seat));
     by_viewer_[hello.viewer] = seated_[at] = &connection;
     admission_.reservations().on_hung_up(std::exchange(connection.pass, former.pass).holder, connection.id);
+    connection.had_watched = former.had_watched;
     vacate(former);
   }
   connection.answered_request = hello.sequence_base;
@@ -415,10 +420,6 @@ void ViewerConnections::sweep(Instant now) {
   }
 }
 
-void ViewerConnections::hold_seat(Instant now, const Connection& connection) {
-  admission_.reservations().on_vanished(now, connection.pass.holder, now - connection.seat->admitted_at());
-}
-
 void ViewerConnections::release(Instant now, Connection& connection, VisitEnd end) {
   if (!connection.seat) return;
   membership_.demote(connection.seat->attendee());
@@ -430,7 +431,8 @@ void ViewerConnections::unseat(Instant now, Connection& connection, VisitEnd end
   context_.recorder.record({.kind = EventKind::kReleased, .viewer = seat.viewer(), .count = raw(end)});
   context_.host.visit_ended(seat.visit(now, end));
   // A viewer that is done with its seat says so.
-  if (end == VisitEnd::kSilent || end == VisitEnd::kClosed) hold_seat(now, connection);
+  if (end == VisitEnd::kSilent || end == VisitEnd::kClosed)
+    admission_.reservations().on_vanished(now, connection.pass.holder, now - seat.admitted_at());
   withdrawals_.hear(now, seat.viewer(), seat.gate().report().confirmed.withdrawals);
   by_viewer_.erase(seat.viewer());
   std::erase(seated_, &connection);

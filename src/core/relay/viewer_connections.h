@@ -54,6 +54,7 @@ class ViewerConnections {
     wire::Refusal refusal;
     std::optional<ViewerId> viewer;  // its first hello's, and it may name no other
     SeatPass pass;                   // the first genuine one that it showed, or that of its seat
+    bool had_watched = false;        // it had that pass before it had the seat
     Instant queued_for = kNever;
     std::optional<Seat> seat;
   };
@@ -82,7 +83,6 @@ class ViewerConnections {
   void refuse(Instant now, Connection& connection, const wire::Hello& hello, wire::Refusal refusal);
   void after_plan(Instant now, Connection& connection);
   void queue(Instant now, Connection& connection);
-  void hold_seat(Instant now, const Connection& connection);
   void unseat(Instant now, Connection& connection, VisitEnd end);
   void release(Instant now, Connection& connection, VisitEnd end);
   void drop(Instant now, Connection& connection, VisitEnd end);

@@ -179,6 +179,7 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
                                                                    .id = RelayId{number},
                                                                    .contact = contact_of(number),
                                                                    .encoders = encoders,
+                                                                   .listed = limits.listed,
                                                                    .max_viewers = limits.max_viewers,
                                                                    .egress_mbps = limits.egress_mbps}));
   return number;

@@ -73,8 +73,14 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_watcher = pass != SeatPass{};
   const bool is_owed_to_others = hello.has_seat && are_all_owed(seated);
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
-  const Decision decision = decide(room(seated), is_watcher && !hello.by_choice && !is_owed_to_others);
+  Room its_room = room(seated);
+  if (is_watcher)
+    its_room.free_here = minus_or_zero(its_room.free_here, reservations_.closed_to(pass.holder));
+  const Decision decision = decide(its_room, is_watcher && !hello.by_choice && !is_owed_to_others);
   if (decision != Decision::kAdmit && hello.by_choice) return wire::Refusal{RefusalReason::kUnavailable};
+  // Before it has heard of any encoder, it cannot know that the others are full too.
+  if (decision != Decision::kAdmit && stream_.stream_status.fleet.relays == 0)
+    return wire::Refusal{capacity().limit, kRetryAfter, directory_.pick_blindly(3, config_.id)};
   if (decision != Decision::kAdmit) {
     return wire::Refusal{capacity().limit, kRetryAfter,
                          directory_.pick(decision == Decision::kRedirect ? 3 : 0, config_.id)};

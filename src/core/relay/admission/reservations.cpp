@@ -37,6 +37,16 @@ void Reservations::on_vanished(Instant now, ViewerId holder, Duration used) {
   add(holder, {now, std::min(used, kReservationLife)});
 }
 
+void Reservations::on_reloading(Instant now, ViewerId holder, Duration used) {
+  add(holder, {.renewed_at = now, .life = std::min(used, kReservationLife), .is_reloading = true});
+  ++reloading_;
+}
+
+std::uint32_t Reservations::closed_to(ViewerId holder) const {
+  const auto own = named_.find(holder);
+  return own != named_.end() && own->second.is_reloading ? 0 : reloading_;
+}
+
 void Reservations::on_returning(Instant now) {
   if (is_blind_ || is_counting_returns(now)) returned_at_ = now;
 }
@@ -66,6 +76,8 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
   boost::unordered::erase_if(named_, [&](const auto& reservation) { return has_lapsed(reservation.second); });
   seatless_ = static_cast<std::uint32_t>(
       std::ranges::count_if(named_, [](const auto& each) { return each.second.is_seatless; }));
+  reloading_ = static_cast<std::uint32_t>(
+      std::ranges::count_if(named_, [](const auto& each) { return each.second.is_reloading; }));
   if (stream_status != nullptr && has_lapsed({back_since_, kReservationLife})) expected_ = 0;
 }
 

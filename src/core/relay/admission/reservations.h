@@ -21,6 +21,8 @@ class Reservations {
   void on_hung_up(ViewerId holder, ConnectionId connection);
   // A seat is held no longer than it was used, so that taking seat after seat gains nothing.
   void on_vanished(Instant now, ViewerId holder, Duration used);
+  // Its page is reloading, so no other viewer gets that seat, whatever its pass.
+  void on_reloading(Instant now, ViewerId holder, Duration used);
   void remove(ViewerId holder) { named_.erase(holder); }
   // One who was watching asks for a seat, though there may be no stream to give it yet.
   void on_returning(Instant now);
@@ -32,6 +34,8 @@ class Reservations {
   [[nodiscard]] std::uint32_t named() const { return static_cast<std::uint32_t>(named_.size()); }
   // Those of them that wait with no seat, not even a stalled one.
   [[nodiscard]] std::uint32_t seatless() const { return seatless_; }
+  // The seats of reloading pages, unless one of them is `holder`'s.
+  [[nodiscard]] std::uint32_t closed_to(ViewerId holder) const;
   // For Load::claims.
   [[nodiscard]] std::vector<std::uint32_t> marks() const;
   [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
@@ -47,13 +51,15 @@ class Reservations {
     Duration life;
     std::optional<ConnectionId> connection;
     bool is_seatless = false;
+    bool is_reloading = false;
   };
 
   void add(ViewerId holder, Reservation reservation);
   void watch_fleet(Instant now, const wire::StreamStatus* stream_status);
 
   boost::unordered_flat_map<ViewerId, Reservation> named_;
-  std::uint32_t seatless_ = 0;  // at the last review
+  std::uint32_t seatless_ = 0;   // at the last review
+  std::uint32_t reloading_ = 0;  // the same, and those since
   Instant heard_at_ = kLongAgo;
   Instant deaf_at_ = kLongAgo;
 
