@@ -43,8 +43,7 @@ is never answered, the answer is smaller than its cause, and at most 8 peers in 
 
 ## What it does not do
 
-- **Replays open.** The network duplicates and delays datagrams anyway, so the cores must cope with that, and the
-  scenarios' `replay` event tests it. A window here would have hidden the cores' own defence from those tests.
+- **Replays opened,** at first, since the cores cope with duplicates anyway. [They no longer do](bugs/k26-replayed-datagrams.md).
 - **No forward secrecy, and no identity for each server.** Whoever holds the secret can read a recorded lecture, and can
   speak as any server.
 - **One secret at a time.** Changing it takes a restart of the fleet.

@@ -45,9 +45,10 @@ void run() {
   Seal sender("secret");
   Seal receiver("secret");
   Seal stranger("guess");
-  report("seal", [&] { sender.seal({}, message); });
-  report("open", [&, packet = sender.seal({}, message)] { receiver.open(packet); });
-  report("refuse a wrong secret", [&, packet = stranger.seal({}, message)] { receiver.open(packet); });
+  report("seal", [&] { sender.seal(receiver.id(), {}, message); });
+  report("open", [&, packet = sender.seal(receiver.id(), {}, message)] { receiver.open(packet); });
+  report("refuse a wrong secret",
+         [&, packet = stranger.seal(receiver.id(), {}, message)] { receiver.open(packet); });
   report_random_nonce("seal: AES-256-GCM, random nonce", GNUTLS_CIPHER_AES_256_GCM, message);
   report_random_nonce("seal: ChaCha20-Poly1305, random nonce", GNUTLS_CIPHER_CHACHA20_POLY1305, message);
   report_random_nonce("seal: AES-256-SIV, random nonce", GNUTLS_CIPHER_AES_256_SIV, message);

@@ -19,8 +19,14 @@ static_assert(kHeaderBytes + kTagBytes == Seal::kEnvelopeBytes);
 
 // Keeps each key far inside GCM's limit on data.
 constexpr std::uint32_t kMessagesPerKey = 1 << 26;
-constexpr std::size_t kMaxPeerKeys = 4096;
+constexpr std::size_t kMaxChannels = 1 << 16;
 constexpr std::string_view kPurpose = "holdfast fleet datagrams";
+
+std::uint32_t draw() {
+  std::uint32_t number = 0;
+  invariant(gnutls_rnd(GNUTLS_RND_RANDOM, &number, sizeof number) == 0, "GnuTLS draws a salt");
+  return number;
+}
 
 }  // namespace
 
@@ -28,7 +34,7 @@ class Seal::Key {
  public:
   Key(const std::string& secret, const Salt& salt) {
     std::string label(kPurpose);
-    label.append(salt.begin(), salt.end());
+    label.append(reinterpret_cast<const char*>(&salt), sizeof salt);
     std::array<std::uint8_t, 32> bytes{};
     const gnutls_datum_t key{bytes.data(), bytes.size()};
     invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, secret.data(), secret.size(), label.data(), label.size(),
@@ -60,50 +66,65 @@ class Seal::Key {
   gnutls_aead_cipher_hd_t cipher_ = nullptr;
 };
 
-Seal::Seal(std::string secret) : secret_(std::move(secret)), opened_(kMaxMessageBytes) {
-  draw_salt();
+Seal::Seal(std::string secret)
+    : secret_(std::move(secret)), id_{draw()}, nobody_{draw()}, serial_(draw()), opened_(kMaxMessageBytes) {
+  static_assert(1 + sizeof(Salt) + sizeof(Outward::sealed) == kHeaderBytes);
 }
 
 Seal::~Seal() = default;
 
-void Seal::draw_salt() {
-  invariant(gnutls_rnd(GNUTLS_RND_RANDOM, salt_.data(), salt_.size()) == 0, "GnuTLS draws a salt");
-  own_key_ = std::make_unique<Key>(secret_, salt_);
-  sealed_ = 0;
+Seal::Outward& Seal::channel_to(SealId receiver) {
+  if (outward_.size() == kMaxChannels) outward_.clear();
+  Outward& channel = outward_[receiver];
+  if (!channel.key || channel.sealed == kMessagesPerKey || channel.salt.sender != id_) {
+    const Salt salt{id_, receiver, ++serial_};
+    channel = {.salt = salt, .key = std::make_unique<Key>(secret_, salt)};
+  }
+  return channel;
 }
 
-ByteView Seal::seal(ByteView head, ByteView body) {
-  if (++sealed_ == kMessagesPerKey) {
-    draw_salt();
-  }
+ByteView Seal::seal(std::optional<SealId> receiver, ByteView head, ByteView body) {
+  Outward& channel = channel_to(receiver.value_or(nobody_));
+  ++channel.sealed;
   plain_.assign(head.begin(), head.end());
   plain_.insert(plain_.end(), body.begin(), body.end());
   packet_.resize(kEnvelopeBytes + plain_.size());
   packet_[0] = kFormat;
-  std::ranges::copy(salt_, &packet_[1]);
-  std::memcpy(&packet_[1 + salt_.size()], &sealed_, sizeof sealed_);
-  own_key_->encrypt(plain_, packet_);
+  std::memcpy(&packet_[1], &channel.salt, sizeof(Salt));
+  std::memcpy(&packet_[1 + sizeof(Salt)], &channel.sealed, sizeof channel.sealed);
+  channel.key->encrypt(plain_, packet_);
   return packet_;
 }
 
-std::optional<ByteView> Seal::open(ByteView packet) {
+std::optional<Seal::Opened> Seal::open(ByteView packet) {
   if (!looks_sealed(packet)) {
     return std::nullopt;
   }
-  Salt salt{};
-  std::ranges::copy(packet.subspan(1, salt.size()), salt.begin());
-  const auto known = peer_keys_.find(salt);
-  auto fresh = known == peer_keys_.end() ? std::make_unique<Key>(secret_, salt) : nullptr;
-  if (!(fresh ? fresh : known->second)->decrypt(packet, opened_)) {
+  // To forget a window would let its datagrams in again, so all that was sealed for this id ends with them.
+  if (inward_.size() == kMaxChannels) {
+    inward_.clear();
+    id_ = SealId{draw()};
+  }
+  Salt salt;
+  std::memcpy(&salt, &packet[1], sizeof salt);
+  auto known = inward_.find(salt);
+  auto key = known == inward_.end() ? std::make_unique<Key>(secret_, salt) : nullptr;
+  if (!(key ? key : known->second.key)->decrypt(packet, opened_)) {
     return std::nullopt;
   }
-  if (fresh) {
-    if (peer_keys_.size() == kMaxPeerKeys) {
-      peer_keys_.clear();
-    }
-    peer_keys_.emplace(salt, std::move(fresh));
-  }
-  return ByteView(opened_).first(packet.size() - kEnvelopeBytes);
+  Opened opened{ByteView(opened_).first(packet.size() - kEnvelopeBytes), salt.sender,
+                Standing::kMisaddressed};
+  if (salt.receiver != id_) return opened;
+  if (key) known = inward_.emplace(salt, Inward{.key = std::move(key)}).first;
+  opened.standing =
+      known->second.window.take(mark_of(packet).counter) ? Standing::kFresh : Standing::kRepeated;
+  return opened;
+}
+
+Seal::Mark Seal::mark_of(ByteView packet) {
+  Mark mark;
+  std::memcpy(&mark, &packet[kHeaderBytes - sizeof mark], sizeof mark);
+  return mark;
 }
 
 bool Seal::looks_sealed(ByteView packet) {

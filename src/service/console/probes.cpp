@@ -93,7 +93,7 @@ ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_sec
           exchange.finish(seal.open(packet) ? "" : "it answers, but has another fleet.secret");
         },
         [&](Instant now) {
-          exchange.send(seal.seal(kFleetProbe, {}));
+          exchange.send(seal.seal(std::nullopt, kFleetProbe, {}));
           return now + kRetryPeriod;
         });
   });

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -10,7 +13,8 @@
 
 namespace holdfast::inline service {
 
-// A server's UDP socket toward other servers. Only datagrams sealed with the fleet's secret pass.
+// A server's UDP socket toward other servers. Only datagrams sealed with the fleet's secret pass, each once.
+// A peer that does not know this run's id is told it by a greeting, and then sends again.
 class FleetSocket final : public ServerPort {
  public:
   FleetSocket(EventLoop& loop, const Address& local, const std::string& secret, UdpSocket::Receiver receiver);
@@ -26,6 +30,21 @@ class FleetSocket final : public ServerPort {
   [[nodiscard]] std::uint64_t refused_datagrams() const { return refused_; }
 
  private:
+  struct Sent {
+    Instant at;
+    Bytes message;
+  };
+
+  struct Peer {
+    std::optional<SealId> id;
+    // Since it was last heard:
+    std::optional<Seal::Mark> first_unanswered;
+    std::deque<Sent> unanswered;  // the latest short messages
+  };
+
+  Peer& peer_at(const Address& address);
+  void greet(const Address& to, SealId id, Seal::Mark refused);
+  void on_fresh(const Address& from, const Seal::Opened& opened);
   void on_packet(const Address& from, ByteView packet);
   void refuse(const Address& from, ByteView packet);
 
@@ -33,6 +52,7 @@ class FleetSocket final : public ServerPort {
   UdpSocket socket_;
   Seal seal_;
   UdpSocket::Receiver receiver_;
+  std::map<Address, Peer> peers_;
   std::uint64_t refused_ = 0;
   Instant peers_swept_at_ = kLongAgo;
   Instant strangers_since_ = kLongAgo;

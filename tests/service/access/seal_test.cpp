@@ -14,25 +14,48 @@ Bytes copy_of(ByteView view) {
   return {view.begin(), view.end()};
 }
 
-TEST(Seal, OpensUnderTheSameSecretInAnyOrderAndMoreThanOnce) {
+using enum Seal::Standing;
+
+TEST(Seal, OpensUnderTheSameSecretInAnyOrderAndIsFreshOnce) {
   Seal sender("secret");
   Seal receiver("secret");
-  const Bytes first = copy_of(sender.seal(Bytes{1, 2}, Bytes{3}));
-  const Bytes second = copy_of(sender.seal({}, {}));
-  EXPECT_EQ(copy_of(receiver.open(second).value()), Bytes{});
-  EXPECT_EQ(copy_of(receiver.open(first).value()), (Bytes{1, 2, 3}));
-  EXPECT_EQ(copy_of(receiver.open(first).value()), (Bytes{1, 2, 3}));
+  const Bytes first = copy_of(sender.seal(receiver.id(), Bytes{1, 2}, Bytes{3}));
+  const Bytes second = copy_of(sender.seal(receiver.id(), {}, {}));
+  for (const Seal::Standing standing : {kFresh, kRepeated}) {
+    for (const auto& [packet, message] : {std::pair(second, Bytes{}), std::pair(first, Bytes{1, 2, 3})}) {
+      const Seal::Opened opened = receiver.open(packet).value();
+      EXPECT_EQ(copy_of(opened.message), message);
+      EXPECT_EQ(opened.sender, sender.id());
+      EXPECT_EQ(opened.standing, standing);
+    }
+  }
+}
+
+TEST(Seal, IsFreshForNoOtherServerAndNoLaterRun) {
+  Seal sender("secret");
+  const Bytes packet = copy_of(sender.seal(Seal("secret").id(), Bytes{1}, {}));
+  EXPECT_EQ(Seal("secret").open(packet).value().standing, kMisaddressed);
+  EXPECT_EQ(sender.open(packet).value().standing, kMisaddressed);
+}
+
+TEST(ReplayWindow, TakesEachNumberOnceHoweverFarItJumps) {
+  ReplayWindow window;
+  const std::vector<std::uint32_t> numbers{1, 3, 2, 4000, 4097, 5, 4099, 90'000, 89'999, 86'000, UINT32_MAX};
+  for (std::size_t taken = 0; taken < numbers.size(); ++taken) {
+    EXPECT_TRUE(window.take(numbers[taken])) << numbers[taken];
+    for (std::size_t old = 0; old <= taken; ++old) EXPECT_FALSE(window.take(numbers[old])) << numbers[old];
+  }
 }
 
 TEST(Seal, StaysShutUnderAnotherSecretOrNone) {
-  const Bytes packet = copy_of(Seal("secret").seal(Bytes{1}, {}));
+  const Bytes packet = copy_of(Seal("secret").seal(std::nullopt, Bytes{1}, {}));
   EXPECT_FALSE(Seal("secreT").open(packet));
   EXPECT_FALSE(Seal("").open(packet));
 }
 
 TEST(Seal, RefusesEveryChangedBitAndEveryOtherLength) {
   Seal seal("secret");
-  const Bytes packet = copy_of(seal.seal(Bytes(20, 7), {}));
+  const Bytes packet = copy_of(seal.seal(seal.id(), Bytes(20, 7), {}));
   ASSERT_TRUE(seal.open(packet));
   for (std::size_t bit = 0; bit < packet.size() * 8; ++bit) {
     Bytes changed = packet;
@@ -49,9 +72,9 @@ TEST(Seal, RefusesEveryChangedBitAndEveryOtherLength) {
 TEST(Seal, TheLargestMessageFitsAnIpv6PathOf1280Bytes) {
   Seal seal("secret");
   const Bytes message(kMaxMessageBytes, 9);
-  const Bytes packet = copy_of(seal.seal({}, message));
+  const Bytes packet = copy_of(seal.seal(seal.id(), {}, message));
   EXPECT_LE(packet.size(), 1280 - 48);
-  EXPECT_EQ(copy_of(seal.open(packet).value()), message);
+  EXPECT_EQ(copy_of(seal.open(packet).value().message), message);
 }
 
 TEST(Seal, NeverRepeatsAKeyStreamWithinOrBetweenSenders) {
@@ -59,7 +82,8 @@ TEST(Seal, NeverRepeatsAKeyStreamWithinOrBetweenSenders) {
   for (int sender = 0; sender < 10; ++sender) {
     Seal seal("secret");
     for (int message = 0; message < 100; ++message) {
-      streams.insert(copy_of(seal.seal(Bytes(64, 0), {}).subspan(Seal::kEnvelopeBytes, 16)));
+      streams.insert(
+          copy_of(seal.seal(SealId(message % 3), Bytes(64, 0), {}).subspan(Seal::kEnvelopeBytes, 16)));
     }
   }
   EXPECT_EQ(streams.size(), 1000);
@@ -68,10 +92,15 @@ TEST(Seal, NeverRepeatsAKeyStreamWithinOrBetweenSenders) {
 TEST(Seal, ServesMoreSendersThanItRemembers) {
   Seal receiver("secret");
   Seal early("secret");
-  for (int sender = 0; sender < 5000; ++sender) {
-    ASSERT_TRUE(receiver.open(Seal("secret").seal(Bytes{1}, {})));
-    ASSERT_TRUE(receiver.open(early.seal(Bytes{1}, {})));
+  const Bytes recorded = copy_of(early.seal(receiver.id(), Bytes{1}, {}));
+  ASSERT_EQ(receiver.open(recorded).value().standing, kFresh);
+  const SealId first_id = receiver.id();
+  for (int sender = 0; sender < 66'000; ++sender) {
+    ASSERT_TRUE(receiver.open(Seal("secret").seal(receiver.id(), Bytes{1}, {})));
+    ASSERT_NE(receiver.open(recorded).value().standing, kFresh);
+    ASSERT_EQ(receiver.open(early.seal(receiver.id(), Bytes{1}, {})).value().standing, kFresh);
   }
+  EXPECT_NE(receiver.id(), first_id);
 }
 
 }  // namespace
