@@ -48,12 +48,13 @@ class Fleet {
     }
   }
 
+  void heal() { is_cut = nullptr; }
   // Sends again what servers have sent each other so far.
   void replay() {
     for (const Flight& flight : recorded_) flights_.emplace(now_ += 1ms, flight);
   }
 
-  std::function<bool(std::uint16_t from, std::uint16_t to)> is_cut = [](auto, auto) { return false; };
+  std::function<bool(std::uint16_t from, std::uint16_t to)> is_cut;
   std::size_t datagrams = 0;
   std::size_t most_upward = 0;  // from one relay to one server, in any second
 
@@ -116,7 +117,7 @@ class Fleet {
   void send(std::uint16_t from, std::uint16_t to, ByteView bytes) {
     ++datagrams;
     EXPECT_LE(bytes.size(), kMaxMessageBytes);
-    if (is_cut(from, to)) return;
+    if (is_cut && is_cut(from, to)) return;
     if (from < kViewer && to < kViewer) recorded_.push_back({from, to, {bytes.begin(), bytes.end()}});
     for (const double chance : {1 - loss_, 0.05}) {
       if (std::bernoulli_distribution(chance)(random_))
@@ -292,7 +293,7 @@ TEST(Captions, ARelayThatWasCutOffAddsNoLinesBeforeOneThatWasShown) {
   fleet.run(1s);
   fleet.post(2, 3, "three", 2);
   fleet.run(8s);
-  fleet.is_cut = [](auto, auto) { return false; };
+  fleet.heal();
   fleet.run(2s);
   fleet.post(5, 4, "four", 3);
   fleet.run(2s);
@@ -332,7 +333,7 @@ TEST(Captions, AViewerOrASideThatWasCutOffForMinutesGetsEveryLine) {
   fleet.is_cut = [](auto from, auto to) { return crosses_split(from, to) || to == kViewer; };
   Lines posted;
   for (std::uint64_t id = 1; id < 100; ++id) {
-    if (id == 90) fleet.is_cut = [](auto, auto) { return false; };
+    if (id == 90) fleet.heal();
     fleet.post(4, id, posted.emplace_back(text_of(id)), id - 1);
     fleet.run(3s);
   }
@@ -347,7 +348,7 @@ TEST(Captions, AViewerThatWasCutOffForOverFiveMinutesGetsEveryLine) {
   fleet.is_cut = [](auto /*from*/, auto to) { return to == kViewer; };
   fleet.post(4, 1, "one");
   fleet.run(6min);
-  fleet.is_cut = [](auto, auto) { return false; };
+  fleet.heal();
   fleet.run(3s);
   EXPECT_EQ(fleet.shown(kViewer), Lines{"one"}) << "the first line is missed";
 }
@@ -361,7 +362,7 @@ TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitKeepTheirOrder) {
   fleet.run(1s);
   fleet.post(5, 2, "two", 1);
   fleet.run(10s);
-  fleet.is_cut = [](auto, auto) { return false; };
+  fleet.heal();
   fleet.run(3s);
   ASSERT_EQ(fleet.shown(kViewer).size(), 2U);
   EXPECT_EQ(fleet.shown(kViewer).front(), "one") << "the first line comes last";
