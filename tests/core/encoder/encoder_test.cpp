@@ -5,6 +5,7 @@
 #include "core/wire/viewer_messages.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -87,6 +88,26 @@ TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
   EXPECT_GE(fleet.events(EventKind::kLed, from).size(), 1U);
   EXPECT_LE(fleet.events(EventKind::kLed, from).size(), 5U);
   EXPECT_GT(fleet.viewer(0).status(fleet.now()).frames_displayed - shown, 890U);
+}
+
+// Of a joiner, so long after it asks, when each join key takes 4 s to make.
+ViewerState state_with_slow_keys(Duration after) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_viewer(fleet.add_relay());
+  fleet.run(30s);
+  fleet.slow_join_keys(4s);
+  const std::size_t joiner = fleet.add_viewer(1);
+  fleet.run(after);
+  return fleet.viewer(joiner).status(fleet.now()).state;
+}
+
+TEST(Encoder, SendsAJoinKeyThatWasSlowToMake) {
+  EXPECT_EQ(state_with_slow_keys(7s), ViewerState::kLive);
+}
+
+TEST(Encoder, AnswersAJoinerInTimeHoweverSlowItsKeysAre) {
+  const KnownIssue issue("slow-join-key", "state_with_slow_keys");
+  EXPECT_NE(state_with_slow_keys(3s), ViewerState::kJoining);
 }
 
 TEST(Encoder, SendsNoJoinKeyAheadOfTheKeyOfANewSize) {

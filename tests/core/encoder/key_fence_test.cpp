@@ -130,10 +130,14 @@ TEST(KeyFence, RefusesJoinersUntilTheOperatorDeclaresTheOtherEncoderDead) {
   EXPECT_FALSE(fleet.encoder(1).status(fleet.now()).peer_declared_dead);
 }
 
-TEST(KeyFence, BelievesNoDeathOfAnEncoderThatARelayStillHears) {
-  MiniFleet fleet(steady_screen(4000), 2);
+void start_three_relays(MiniFleet& fleet) {
   for (int count = 0; count < 3; ++count) fleet.add_relay();
   fleet.run(8s);
+}
+
+TEST(KeyFence, BelievesNoDeathOfAnEncoderThatARelayStillHears) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  start_three_relays(fleet);
   const auto cut_encoders_apart = [](const Packet& packet) {
     return !is_between_servers(packet) || packet.from + packet.to != MiniFleet::kSecondEncoder;
   };
@@ -154,8 +158,7 @@ TEST(KeyFence, BelievesNoDeathOfAnEncoderThatARelayStillHears) {
 TEST(KeyFence, KeepsKeysApartAfterAnEncoderThatIsCutOffWasDeclaredDead) {
   const KnownIssue issue("keys-after-a-false-death", "least_key_spacing");
   MiniFleet fleet(steady_screen(4000), 2);
-  for (int count = 0; count < 3; ++count) fleet.add_relay();
-  fleet.run(8s);
+  start_three_relays(fleet);
   fleet.tamper = [](const Packet& packet) {
     return !is_between_servers(packet) || (packet.from <= 2) == (packet.to <= 2);
   };
@@ -169,8 +172,7 @@ TEST(KeyFence, KeepsKeysApartAfterAnEncoderThatIsCutOffWasDeclaredDead) {
 
 TEST(KeyFence, DoesNotTakeItsOwnPauseForTheLossOfItsVoters) {
   MiniFleet fleet(steady_screen(4000), 2);
-  for (int count = 0; count < 3; ++count) fleet.add_relay();
-  fleet.run(8s);
+  start_three_relays(fleet);
   fleet.sleep(1100ms);
   fleet.run(5ms);
   EXPECT_FALSE(fleet.encoder(0).status(fleet.now()).keys_blocked);

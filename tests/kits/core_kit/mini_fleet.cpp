@@ -38,6 +38,7 @@ class AdjustableSource final : public Source {
 
   void resize() { resized_ = true; }
   void slow_down(Duration each) { extra_time_ = each; }
+  void slow_down_join_keys(Duration each) { extra_key_time_ = each; }
   void hold_still(bool is_still) { is_still_ = is_still; }
   void end(bool has_ended) { has_ended_ = has_ended; }
 
@@ -55,7 +56,9 @@ class AdjustableSource final : public Source {
   void encode(Instant now, const EncodeRequest& request) override {
     inner_.encode(now + extra_time_, request);
   }
-  void encode_join_key(Instant now, FrameId spine) override { inner_.encode_join_key(now, spine); }
+  void encode_join_key(Instant now, FrameId spine) override {
+    inner_.encode_join_key(now + extra_key_time_, spine);
+  }
   std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
   std::optional<AudioPacket> take_audio(Instant /*now*/) override { return std::nullopt; }
   void follow(Instant now, const FollowedFrame& frame) override { inner_.follow(now, frame); }
@@ -72,6 +75,7 @@ class AdjustableSource final : public Source {
   bool is_still_ = false;
   bool has_ended_ = false;
   Duration extra_time_{};
+  Duration extra_key_time_{};
 };
 
 }  // namespace
@@ -278,6 +282,10 @@ void MiniFleet::close(std::size_t viewer, ConnectionId connection) {
 
 void MiniFleet::resize_screen() {
   for (const auto& node : encoders_) node->source.resize();
+}
+
+void MiniFleet::slow_join_keys(Duration each) {
+  encoders_.front()->source.slow_down_join_keys(each);
 }
 
 void MiniFleet::slow_encoder(std::size_t index, Duration each) {

@@ -70,6 +70,7 @@ class MiniFleet final : private Recorder {
   void resize_screen();
   // Each frame takes that much longer to encode.
   void slow_encoder(std::size_t index, Duration each);
+  void slow_join_keys(Duration each);
   void show_still_image(std::size_t index, bool is_still);
   // Its source makes no more captures.
   void end_source(std::size_t index = 0, bool has_ended = true);
