@@ -9,7 +9,7 @@ namespace holdfast::inline core {
 class ServerPort {
  public:
   virtual ~ServerPort() = default;
-  // The message is `head` followed by `body`, at most kMaxMessageBytes in all. Must not call the core.
+  // Sends `head` followed by `body`, at most kMaxFleetDatagramBytes in all. Must not call the core.
   virtual void send_to_server(const Address& to, ByteView head, ByteView body) = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "lab/sim/server_station.h"
 
+#include "core/base/fleet_datagram.h"
 #include "core/base/invariant.h"
 #include "core/base/terms.h"
 
@@ -90,7 +91,7 @@ void ServerStation::receive(Packet&& packet) {
 
 void ServerStation::send_datagram(const Address& to, ByteView head, ByteView body) {
   const std::size_t size = head.size() + body.size();
-  invariant(size <= kMaxMessageBytes, "a message between servers is within the limit");
+  invariant(size <= kMaxFleetDatagramBytes, "a message between servers is within the limit");
   const Party server = server_at(to);
   Packet packet{.to = server,
                 .wire_bytes = static_cast<std::uint16_t>(size + kFleetEnvelopeBytes + kUdpHeaderBytes)};

@@ -67,7 +67,11 @@ class Seal::Key {
 };
 
 Seal::Seal(std::string secret)
-    : secret_(std::move(secret)), id_{draw()}, nobody_{draw()}, serial_(draw()), opened_(kMaxMessageBytes) {
+    : secret_(std::move(secret)),
+      id_{draw()},
+      nobody_{draw()},
+      serial_(draw()),
+      opened_(kMaxFleetDatagramBytes) {
   static_assert(1 + sizeof(Salt) + sizeof(Outward::sealed) == kHeaderBytes);
 }
 
@@ -128,7 +132,7 @@ Seal::Mark Seal::mark_of(ByteView packet) {
 }
 
 bool Seal::looks_sealed(ByteView packet) {
-  return packet.size() >= kEnvelopeBytes && packet.size() <= kEnvelopeBytes + kMaxMessageBytes &&
+  return packet.size() >= kEnvelopeBytes && packet.size() <= kEnvelopeBytes + kMaxFleetDatagramBytes &&
          packet[0] == kFormat;
 }
 

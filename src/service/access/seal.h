@@ -8,7 +8,7 @@
 #include <string>
 
 #include "core/base/bytes.h"
-#include "core/base/terms.h"
+#include "core/base/fleet_datagram.h"
 #include "service/access/replay_window.h"
 
 namespace holdfast::inline service {
@@ -47,7 +47,7 @@ class Seal {
 
   [[nodiscard]] SealId id() const { return id_; }
 
-  // Of `head` followed by `body`, at most kMaxMessageBytes. Valid until the next call of seal().
+  // Of `head` followed by `body`, at most kMaxFleetDatagramBytes. Valid until the next call of seal().
   ByteView seal(std::optional<SealId> receiver, ByteView head, ByteView body);
   // Nothing unless it was sealed under the same secret.
   std::optional<Opened> open(ByteView packet);

@@ -118,5 +118,15 @@ TEST(Message, APieceOfAWeekLongStreamFitsBetweenServers) {
   EXPECT_LE(sizeof(SessionId) + bytes_of(piece).size(), kMaxMessageBytes);
 }
 
+// A server's link takes whatever a viewer's does, behind its session's id.
+TEST(Message, APieceFitsWithEveryNumberAtItsLargest) {
+  const Bytes data(wire::kMaxPieceBytes);
+  const wire::Piece piece{.sequence = INT64_MAX,
+                          .frame = {.id = FrameId{UINT64_MAX}, .kind = FrameKind::kJoinKey},
+                          .frame_bytes = kMaxFrameBytes,
+                          .data = data};
+  EXPECT_LE(bytes_of(piece).size(), kMaxMessageBytes);
+}
+
 }  // namespace
 }  // namespace holdfast

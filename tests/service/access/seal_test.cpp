@@ -71,7 +71,7 @@ TEST(Seal, RefusesEveryChangedBitAndEveryOtherLength) {
 
 TEST(Seal, TheLargestMessageFitsAnIpv6PathOf1280Bytes) {
   Seal seal("secret");
-  const Bytes message(kMaxMessageBytes, 9);
+  const Bytes message(sizeof(SessionId) + kMaxMessageBytes, 9);
   const Bytes packet = copy_of(seal.seal(seal.id(), {}, message));
   EXPECT_LE(packet.size(), 1280 - 48);
   EXPECT_EQ(copy_of(seal.open(packet).value().message), message);

@@ -103,6 +103,19 @@ TEST_F(FleetSockets, AThirdServersGreetingOfARecordingMisleadsNobody) {
   EXPECT_THAT(receiver->heard, ElementsAre(Bytes{1, 1}, Bytes{2, 2}, Bytes(1000, 3)));
 }
 
+TEST_F(FleetSockets, CarryAPieceOfAFleetOfAnyAge) {
+  const Bytes data(wire::kMaxPieceBytes);
+  const wire::Piece piece{.sequence = INT64_MAX,
+                          .frame = {.id = FrameId{UINT64_MAX}},
+                          .frame_bytes = kMaxFrameBytes,
+                          .data = data};
+  Bytes datagram(sizeof(SessionId), 1);
+  std::ranges::copy(wire::write(piece).view(), std::back_inserter(datagram));
+  send_and_wait({1, 1});
+  send_and_wait(datagram);
+  EXPECT_THAT(receiver->heard, ElementsAre(Bytes{1, 1}, datagram));
+}
+
 TEST_F(FleetSockets, ARequestOfAnEarlierVersionNeedsNoId) {
   Seal old(kSecret);
   const auto attach = [](std::uint8_t version) {

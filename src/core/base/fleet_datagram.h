@@ -1,0 +1,12 @@
+#pragma once
+
+#include "core/base/ids.h"
+#include "core/base/terms.h"
+
+namespace holdfast::inline core {
+
+// Between servers, a message follows its session's id. With the envelope this too fits an IPv6 path of 1,280
+// bytes.
+inline constexpr std::size_t kMaxFleetDatagramBytes = sizeof(SessionId) + kMaxMessageBytes;
+
+}  // namespace holdfast::inline core
