@@ -72,8 +72,15 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Students are being turned away. The fleet page names the limit.
+      - alert: HoldfastNoSeats
+        expr: sum by (instance) (holdfast_fleet_relay_seats) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: No relay can seat anybody. The fleet page names the limit.
+      # The class may have left since it froze.
       - alert: HoldfastManyFreezes
-        expr: increase(holdfast_fleet_freezes_total[5m]) > holdfast_fleet_members + holdfast_fleet_guests + 10
+        expr: increase(holdfast_fleet_freezes_total[5m]) > max_over_time((holdfast_fleet_members + holdfast_fleet_guests)[6m:15s]) + 10
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -74,6 +74,25 @@ tests:
             exp_annotations: { summary: "The average student has had a freeze in the last 5 minutes." }
   - interval: 15s
     input_series:
+      - { series: 'holdfast_fleet_freezes_total{instance="left"}', values: 0x18 14x22 }
+      - { series: 'holdfast_fleet_members{instance="left"}', values: 45x20 0x20 }
+      - { series: 'holdfast_fleet_guests{instance="left"}', values: 0x40 }
+    alert_rule_test:
+      - { alertname: HoldfastManyFreezes, eval_time: 8m }
+      - { alertname: HoldfastManyFreezes, eval_time: 9m }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_fleet_relay_seats{instance="a",relay="1"}', values: 0x40 }
+      - { series: 'holdfast_fleet_relay_seats{instance="b",relay="1"}', values: 0x40 }
+      - { series: 'holdfast_fleet_relay_seats{instance="b",relay="2"}', values: 9x40 }
+    alert_rule_test:
+      - alertname: HoldfastNoSeats
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "No relay can seat anybody. The fleet page names the limit." }
+  - interval: 15s
+    input_series:
       - { series: 'holdfast_refused_datagrams_total{instance="a"}', values: 0+1x40 }
       - { series: 'holdfast_refused_datagrams_total{instance="b"}', values: 3x40 }
     alert_rule_test:
