@@ -50,6 +50,20 @@ scopedTest("it opens with the admin token as the password, and not without", asy
   assert.ok(await tab.page.$("#demo[hidden]"));
 });
 
+scopedTest("every column of the relays is in view", async (scope) => {
+  const encoder = await startEncoder(scope);
+  const site = "natural-sciences-building-north";
+  await startRelay(scope, encoder.fleet_port, 12, { relayArgs: ["--site", site] });
+  const tab = await FleetPage.show(scope, `127.0.0.1:${encoder.admin_port}`);
+  await tab.expect("relay-12", "Good .*encoder");
+  for (const width of [768, 1024, 1200, 1280]) {
+    await tab.page.setViewport({ width, height: 768 });
+    const hidden = await tab.page.$eval("#fleet", (table) => table.scrollWidth - table.clientWidth);
+    assert.equal(hidden, 0, `at ${width} px`);
+    await tab.screenshot(`fleet-table-${width}`);
+  }
+});
+
 scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
   const demo = start(scope, holdfast, ["demo", "--synthetic", "--viewers", 12], { stopSignal: "SIGINT" });
   let url;
