@@ -48,6 +48,6 @@ enum class RefusalReason : std::uint8_t {
   kNoKey
 };
 
-enum class VisitEnd : std::uint8_t { kLeft, kClosed, kSilent, kReplaced, kMalformed, kFlooded };
+enum class VisitEnd : std::uint8_t { kLeft, kClosed, kSilent, kReplaced, kMalformed, kFlooded, kNoKey };
 
 }  // namespace holdfast::inline core

@@ -105,7 +105,9 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
     connection.pass = hello.pass;
   if (hello.waits && connection.seat) {
     unseated_.emplace(hello.viewer, Unseated{connection.seat->attendee(), now});
-    unseat(now, connection, VisitEnd::kLeft);
+    const bool lacks_key = connection.seat->feed().lacks_key();
+    if (lacks_key) admission_.on_turned_away();
+    unseat(now, connection, lacks_key ? VisitEnd::kNoKey : VisitEnd::kLeft);
   }
   hear_unseated(now, hello.viewer, hello.report);
   const bool is_repeat = connection.answered_request == hello.sequence_base;
@@ -320,6 +322,7 @@ void ViewerConnections::refuse(Instant now, Connection& connection, const wire::
         {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
   } else {
     ++redirects_;
+    admission_.on_redirected(now, hello);
     context_.recorder.record({.kind = EventKind::kRedirected, .viewer = hello.viewer});
   }
 }

@@ -27,6 +27,8 @@ const char* name_of(VisitEnd end) {
       return "malformed";
     case VisitEnd::kFlooded:
       return "flooded";
+    case VisitEnd::kNoKey:
+      return "no_key";
   }
   return "unknown";
 }
@@ -44,6 +46,7 @@ RelayLog::RelayLog(Instant now, RelayId relay, std::string encoder)
 
 void RelayLog::visit_ended(const Visit& visit) {
   ++visits_[visit.end];
+  has_lacked_key_ = has_lacked_key_ || visit.end == VisitEnd::kNoKey;
   log_event(LogLevel::kInfo, "visit",
             {{"support_code", support_code(visit.viewer)},
              {"relay", raw(relay_)},
@@ -79,14 +82,16 @@ void RelayLog::observe(Instant now, const RelayStatus& status) {
 void RelayLog::observe_capacity(Instant now, const RelayStatus& status) {
   const Capacity capacity = status.capacity;
   const auto log = [&](LogLevel level, const char* event, std::uint32_t refused) {
-    log_event(level, event,
-              {{"relay", raw(relay_)},
-               {"count", refused},
-               {"viewers", status.own.members + status.own.guests},
-               {"seats", capacity.seats},
-               {"held_seats", status.fleet.displaced},
-               {"limit", limit_name(capacity.limit)},
-               {"cure", how_to_raise(capacity.limit)}});
+    const bool lacked_key = refused > 0 && std::exchange(has_lacked_key_, false);
+    log_event(
+        level, event,
+        {{"relay", raw(relay_)},
+         {"count", refused},
+         {"viewers", status.own.members + status.own.guests},
+         {"seats", capacity.seats},
+         {"held_seats", status.fleet.displaced},
+         {"limit", lacked_key ? "key frames" : limit_name(capacity.limit)},
+         {"cure", lacked_key ? "bring back the other encoder or the voters" : how_to_raise(capacity.limit)}});
   };
   const bool is_news = !logged_capacity_ || logged_capacity_->limit != capacity.limit;
   if (is_news && status.attached && now >= next_capacity_line_) {

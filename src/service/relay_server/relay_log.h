@@ -34,6 +34,7 @@ class RelayLog {
   std::uint32_t logged_refusals_ = 0;
   Instant next_capacity_line_ = kLongAgo;
   std::optional<Capacity> logged_capacity_;
+  bool has_lacked_key_ = false;  // since refusals were last logged
   bool was_overloaded_ = false;
   bool had_slow_link_ = false;
 };

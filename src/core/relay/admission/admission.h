@@ -6,6 +6,7 @@
 #include "core/fleet/directory.h"
 #include "core/relay/admission/capacity.h"
 #include "core/relay/admission/link_gauge.h"
+#include "core/relay/admission/redirects.h"
 #include "core/relay/admission/reservations.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
@@ -27,6 +28,9 @@ class Admission {
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                      std::size_t seated);
   void on_turned_away() { ++refusals_; }
+  void on_redirected(Instant now, const wire::Hello& hello) {
+    if (redirects_.was_in_vain(now, hello)) on_turned_away();
+  }
   [[nodiscard]] Reservations& reservations() { return reservations_; }
 
   // `children` are all the relays that it feeds.
@@ -67,6 +71,7 @@ class Admission {
   const Stream& stream_;
   Directory& directory_;
   Reservations reservations_;
+  Redirects redirects_;
   CpuBudget cpu_;
   LinkGauge link_;
   std::size_t children_ = 0;
