@@ -83,7 +83,10 @@ class Encoder::Core {
   [[nodiscard]] EncoderStatus status(Instant now) const {
     EncoderStatus status = counts_;
     status.leads = !standby_;
-    status.ready = standby_ && standby_->was_ready_lately(now);
+    status.lacks_relays = standby_ && !standby_->hears_enough_to_be_elected();
+    status.lacks_voters = standby_ && !fence_.hears_most_voters(now);
+    status.ready =
+        standby_ && standby_->was_ready_lately(now) && !status.lacks_relays && !status.lacks_voters;
     status.keys_blocked = fence_.is_blocked(now);
     status.voters_differ = fence_.do_voters_differ();
     status.peer_declared_dead = fence_.is_peer_declared_dead();
@@ -92,7 +95,7 @@ class Encoder::Core {
     status.source = inputs_.state();
     status.fleet = children_.load(now);
     const SourceTime source_now = standby_ ? cache_.newest_captured() : producer_->source_time(now);
-    if (!standby_) status.common_age = cache_.spine_age(producer_->common(), source_now);
+    if (!standby_) status.common_age = producer_->common_age(now);
     const Tally tally = children_.tally(now, source_now, {}, kRootLagLimit);
     for (const auto& child : children_.list()) {
       if (!child->report()) continue;

@@ -36,7 +36,9 @@ struct ChildStatus {
 
 struct EncoderStatus {
   bool leads = true;
-  bool ready = false;  // as a standby, it has the newest picture and could go on from it
+  bool ready = false;         // as a standby, it has the newest picture, and lacks neither of these
+  bool lacks_relays = false;  // as a standby, it hears too few to be elected
+  bool lacks_voters = false;  // as a standby, it hears too few to make keys without the other encoder
   bool keys_blocked =
       false;  // it leads, and hears neither the other encoder nor most voters, so joiners are refused
   bool voters_differ = false;  // the other encoder names other voters

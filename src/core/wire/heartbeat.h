@@ -77,9 +77,11 @@ struct RelayHeartbeat {
   bool rejected = false;
   bool draining = false;
   bool overloaded = false;
-  bool slow_link = false;  // it carries less than the relay was told
-  Episode pause;           // the process stood still
-  Episode starved;         // no parent fed it, or none counted it
+  bool slow_link = false;      // it carries less than the relay was told
+  bool is_listed = false;      // by its own config file
+  bool is_in_lecture = false;  // it has students who have seen the source live, and it has not ended
+  Episode pause;               // the process stood still
+  Episode starved;             // no parent fed it, or none counted it
   std::uint8_t uplink_loss_percent = 0;
   Census census;
   Capacity capacity;
@@ -97,6 +99,7 @@ struct RelayHeartbeat {
     io.text(self.address, kMaxAddressBytes);
     io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
              self.to_second, self.slow_link);
+    io.flags(self.is_listed, self.is_in_lecture);
     Episode::fields(io, self.pause);
     Episode::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);
@@ -137,6 +140,9 @@ struct EncoderHeartbeat {
   ReplyEcho echo;
   bool leads = false;
   bool ready = false;
+  bool lacks_relays = false;
+  bool lacks_voters = false;
+  bool is_followed = false;  // by any relay
   bool keys_blocked = false;
   bool voters_differ = false;
   SourceState source{};
@@ -150,7 +156,8 @@ struct EncoderHeartbeat {
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
     ReplyEcho::fields(io, self.echo);
-    io.flags(self.leads, self.ready, self.keys_blocked, self.voters_differ);
+    io.flags(self.leads, self.ready, self.lacks_relays, self.lacks_voters, self.is_followed,
+             self.keys_blocked, self.voters_differ);
     io.number(self.source, SourceState::kEnded);
     io.number(self.sound, SoundState::kAbsent);
     Episode::fields(io, self.pause);

@@ -48,8 +48,10 @@ class EncoderAdmin {
                                                           : plain(503, "the source is not live");
     }
     const std::lock_guard lock(mutex_);
-    if (route == "GET /status")
-      return answer(kJson, encoder_status_json(settings_.stream, watch_, hooks_, challenge_));
+    if (route == "GET /status") {
+      return answer(kJson,
+                    encoder_status_json(settings_.stream, watch_, hooks_, challenge_, monotonic_now()));
+    }
     if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(settings_.stream, watch_, hooks_));
     if (route == "POST /declare-dead" && watch_.peer()) return declare_peer_dead(request);
     return plain(404, "no such page");

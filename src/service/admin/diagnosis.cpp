@@ -15,7 +15,6 @@ namespace {
 using enum Level;
 using Verdicts = std::span<const RelayVerdict>;
 
-constexpr Duration kOldCommonFrame = 4s;
 constexpr std::size_t kMostNamed = 12;
 
 // "relay 3", or "relays 3, 9, 12 and 40 more".
@@ -39,7 +38,6 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
   const std::vector<RelayVerdict> troubled = select(relays, [](const RelayVerdict& verdict) {
     return verdict.finding.level != kGood && verdict.finding.area == "relays";
   });
-  const bool is_settled = watch.now() - watch.steady_since() >= kSettling;
   if (const auto& others = watch.other_versions(); !others.empty()) {
     const OtherVersion& first = others.begin()->second;
     add(finding, kBad,
@@ -74,10 +72,10 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
   const auto draining =
       select(relays, [](const RelayVerdict& verdict) { return verdict.state == "draining"; });
   if (!draining.empty()) add(finding, kGood, fmt::format("Now draining: {}.", name_relays(draining)));
-  const EncoderStatus& status = watch.status();
-  if (troubled.empty() && is_settled && status.leads && watch.census().members > 0 &&
-      status.common_age > kOldCommonFrame && !are_freezes_explained(watch)) {
-    add(finding, kWarning, fmt::format("No frame has been common for {}.", in_words(status.common_age)));
+  if (const Streak& old = watch.troubles().old_common_frame; old.holds()) {
+    const Level level = old.is_fault(watch.now()) ? kBad : kWarning;
+    add(finding, troubled.empty() && !are_freezes_explained(watch) ? level : kGood,
+        fmt::format("No frame has been common for {}.", in_words(watch.history().back().common_age)));
   }
   return finding;
 }
@@ -121,7 +119,7 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
             const WatchedRelay& relay = entry.second;
             return relay.heartbeat.slow_link ||
                    watch.now() - relay.outward_jam.episode().ended_at <
-                       (relay.poor_links.since() != kNever ? kFaultMemory : Census::kLately + kSettling);
+                       (relay.poor_links.holds() ? kFaultMemory : Census::kLately + kSettling);
           });
   const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
   const std::uint32_t slow = lasting(watch, &Census::on_slow_links, kLastingSamples + 1);
@@ -140,11 +138,19 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
                     census.on_slow_links == 1 ? "has" : "have"));
   }
   if (const auto site = worst_site(watch)) add(finding, kGood, fmt::format("Most are at {}.", *site));
+  // A link that drops packets with no queue looks the same from every server.
+  const auto suspects =
+      select(relays, [](const RelayVerdict& each) { return each.relay->poor_links.holds(); });
+  if (!suspects.empty() && suspects.size() * 2 <= relays.size()) {
+    add(finding, kGood,
+        fmt::format("Most links are poor at {}, so check the server's own link too.", name_relays(suspects)));
+  }
 
   // Viewers tell of a freeze before the relay that caused it is known to be down.
   const std::uint32_t frozen = lasting(watch, &Census::frozen, kLastingSamples + 1);
-  const bool has_sick_relay = std::ranges::any_of(relays, [](const RelayVerdict& verdict) {
-    return verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded";
+  const bool has_sick_relay = std::ranges::any_of(relays, [&](const RelayVerdict& verdict) {
+    return (verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded") &&
+           (!verdict.is_over || watch.now() - verdict.since < Census::kLately + kSettling);
   });
   if (frozen == 0 || has_sick_relay || are_freezes_explained(watch)) return finding;
   // One freeze is evidence against the links only if they look poor and several viewers had it, since a
@@ -176,23 +182,62 @@ std::string name_limit(Verdicts relays) {
                      limit_name(limit), how_to_raise(limit));
 }
 
-Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
+void judge_refusals(const FleetWatch& watch, Verdicts relays, bool is_tight, Finding& finding) {
   const std::uint64_t refusals = watch.recent(&FleetSample::refusals);
-  const bool is_tight =
-      minus_or_zero(watch.free_seats(), watch.status().fleet.displaced) * 9 < watch.census().viewers;
+  if (refusals == 0) {
+    if (const std::uint64_t past = watch.recent(&FleetSample::refusals, kFaultMemory / kWatchPeriod);
+        past > 0)
+      add(finding, kGood, fmt::format("{} refused in the last minute.", count_of(past, "join")));
+    return;
+  }
+  const bool go_on = watch.recent(&FleetSample::refusals, 2 * kRecentSamples) > refusals;
+  add(finding, is_tight || go_on ? kBad : kWarning,
+      fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
+  const bool lacked_keys = watch.are_keys_blocked() ||
+                           watch.now() - watch.troubles().keys_blocked.past().ended_at < 2 * Census::kLately;
+  if (!go_on || is_tight || lacked_keys) return;
+  const auto with_room = select(relays, [](const RelayVerdict& each) {
+    return each.relay->is_present() && each.relay->heartbeat.free_seats > 0;
+  });
+  if (with_room.empty()) return;
+  add(finding, kBad,
+      fmt::format(
+          "Students may be unable to reach the free seats, at {}. Run `holdfast doctor` on their network.",
+          name_relays(with_room)));
+}
+
+Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
+  const bool has_no_seat = !relays.empty() && std::ranges::all_of(relays, [](const RelayVerdict& each) {
+    return each.relay->is_present() && each.relay->heartbeat.capacity.seats == 0 &&
+           !each.relay->heartbeat.draining;
+  });
+  const bool is_tight = has_no_seat || minus_or_zero(watch.free_seats(), watch.status().fleet.displaced) * 9 <
+                                           watch.census().viewers;
   Finding finding{"capacity", is_tight ? kWarning : kGood, count_of(watch.free_seats(), "free seat") + '.'};
+  if (has_no_seat) add(finding, kBad, "No relay can seat anybody.");
   if (watch.are_keys_blocked())
     add(finding, kBad, "Nobody can take one until the encoder can make key frames.");
-  if (refusals > 0)
-    add(finding, is_tight ? kBad : kWarning, fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
+  judge_refusals(watch, relays, is_tight, finding);
   if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0) {
     add(finding, kGood,
         fmt::format("{} kept for viewers who lost theirs, or who need resends.", count_of(owed, "seat")));
   }
   const auto overloaded = select(relays, [](const RelayVerdict& each) { return each.state == "overloaded"; });
-  if (!overloaded.empty()) add(finding, kWarning, fmt::format("Overloaded: {}.", name_relays(overloaded)));
+  if (!overloaded.empty()) {
+    add(finding, kWarning,
+        fmt::format("Overloaded{}: {}.",
+                    std::ranges::all_of(overloaded, &RelayVerdict::is_over) ? " in the last minute" : "",
+                    name_relays(overloaded)));
+  }
   if (is_tight || !overloaded.empty()) add(finding, kGood, name_limit(is_tight ? relays : overloaded));
   return finding;
+}
+
+// A relay that is overloaded for a moment, as when a class joins, is doing its job.
+bool is_ailing(const FleetWatch& watch, const RelayVerdict& verdict) {
+  if (verdict.is_missing) return true;
+  if (verdict.finding.level == kGood || verdict.is_over || !verdict.relay->is_present()) return false;
+  return verdict.state != "overloaded" || verdict.relay->overloaded.is_fault(watch.now());
 }
 
 }  // namespace
@@ -207,9 +252,11 @@ Diagnosis diagnose(const FleetWatch& watch) {
   const EncoderVerdict encoders = judge_encoders(watch, relays);
   Diagnosis diagnosis{.findings = {diagnose_source(watch), encoders.finding, diagnose_relays(watch, relays),
                                    diagnose_links(watch, relays), diagnose_capacity(watch, relays)}};
-  diagnosis.is_well = encoders.can_fail_over && watch.attached_relays() > 0 &&
-                      std::ranges::none_of(relays, &RelayVerdict::is_missing) &&
-                      std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
+  diagnosis.is_well =
+      encoders.can_fail_over && watch.attached_relays() > 0 &&
+      !watch.troubles().old_common_frame.is_fault(watch.now()) &&
+      std::ranges::none_of(relays, [&](const RelayVerdict& each) { return is_ailing(watch, each); }) &&
+      std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
   diagnosis.relays = std::move(relays);
   return diagnosis;
 }

@@ -11,7 +11,7 @@ namespace holdfast::inline service {
 struct Diagnosis {
   std::array<Finding, 5> findings;   // source, encoder, relays, links, capacity
   std::vector<RelayVerdict> relays;  // those in trouble first, and of these the newest fault first
-  bool is_well = false;              // no area is bad, and every server that the fleet should have serves
+  bool is_well = false;              // no area is bad, and every server that it should have is sound
 };
 
 // A fault makes everything downstream of it look bad, so an area is blamed only on evidence of its own.

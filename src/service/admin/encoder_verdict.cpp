@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace holdfast::inline service {
 namespace {
@@ -13,10 +14,27 @@ std::string own_name(const FleetWatch& watch) {
   return watch.peer() ? fmt::format("Encoder {}", watch.own().id) : "This encoder";
 }
 
-Finding describe_source(SourceState source) {
+void recall(const FleetWatch& watch, Finding& finding, const Outage& outage, std::string_view what,
+            Level level = kWarning) {
+  const Duration ago = watch.now() - outage.ended_at;
+  if (ago < kFaultMemory)
+    add(finding, level, fmt::format("{} for {}, {} ago.", what, in_words(outage.length), in_words(ago)));
+}
+
+void recall(const FleetWatch& watch, Finding& finding, const Streak& streak, std::string_view what,
+            Level level = kWarning) {
+  if (!streak.is_fault(watch.now())) recall(watch, finding, streak.past(), what, level);
+}
+
+Finding describe_source(const FleetWatch& watch, SourceState source) {
   switch (source) {
     case SourceState::kNotStarted:
-      return {"source", kWarning, "Waiting for the source's first picture."};
+      if (!watch.troubles().source_lost.holds())
+        return {"source", kWarning, "Waiting for the source's first picture."};
+      return {
+          "source", kBad,
+          "Students were watching, and the source has not reached this leader. Check the lecturer's machine, "
+          "which may have to call again."};
     case SourceState::kDisconnected:
       return {"source", kBad, "The source is disconnected. Check the lecturer's machine and its link."};
     case SourceState::kEnded:
@@ -28,24 +46,20 @@ Finding describe_source(SourceState source) {
 }
 
 Finding judge_pictures(const FleetWatch& watch, SourceState source) {
-  // An encoder that stood still made no frames and skipped captures, whatever its source did.
-  const auto& history = watch.history();
-  const auto lately = history.end() - std::min<std::ptrdiff_t>(kLastingSamples, std::ssize(history));
-  if (source != SourceState::kLive || watch.now() - watch.steady_since() <= 2 * kLasting ||
-      !std::all_of(lately, history.end(), [](const FleetSample& sample) { return sample.knows_stream; }))
-    return describe_source(source);
-  const std::uint64_t made = watch.recent(&FleetSample::frames, kLastingSamples);
-  const std::uint64_t skipped = watch.recent(&FleetSample::skipped, kLastingSamples);
-  if (made == 0) return {"source", kBad, "The source is connected, but no frame has been made for 3 s."};
-  if (skipped * 2 > made && watch.now() - watch.leaders_jam().episode().ended_at > kLasting) {
+  if (!watch.knows_frame_rate()) return describe_source(watch, source);
+  if (watch.troubles().no_frames.holds())
+    return {"source", kBad, "The source is connected, but no frame has been made for 3 s."};
+  if (watch.troubles().skipping.holds()) {
+    const std::uint64_t skipped = watch.recent(&FleetSample::skipped, kLastingSamples);
     return {
         "source", kWarning,
         fmt::format("The encoder skips {}% of captures. It lacks CPU, its link is too thin, or max_mbps is "
                     "too low for this screen.",
-                    100 * skipped / (made + skipped))};
+                    100 * skipped / (watch.recent(&FleetSample::frames, kLastingSamples) + skipped))};
   }
   double fps = 0;
-  std::for_each(lately, history.end(), [&](const FleetSample& sample) { fps += sample.fps; });
+  for (const FleetSample& sample : watch.history() | std::views::reverse | std::views::take(kLastingSamples))
+    fps += sample.fps;
   return {"source", kGood, fmt::format("Live, at {:.0f} frames a second.", fps / kLastingSamples)};
 }
 
@@ -58,13 +72,18 @@ bool judge_standby(const FleetWatch& watch, Finding& finding) {
   const bool leads = watch.status().leads;
   const std::uint32_t standby = leads ? watch.peer_id() : watch.own().id;
   const auto fall_short = [&](const Streak& streak, std::string_view how) {
-    if (streak.since() == kNever) return false;
-    add(finding, streak.has_lasted(watch.now(), kSettling) ? kWarning : kGood,
+    if (!streak.holds()) return false;
+    add(finding, streak.is_fault(watch.now()) ? kWarning : kGood,
         fmt::format("The standby, encoder {}, {}.", standby, how));
     return true;
   };
-  if (fall_short(watch.standby_without_source(), "has no source, so it cannot take over") ||
-      fall_short(watch.standby_unready(), "is not ready to take over")) {
+  const FleetWatch::Troubles& troubles = watch.troubles();
+  if (fall_short(troubles.standby_without_source, "has no source, so it cannot take over") ||
+      fall_short(troubles.standby_without_relays,
+                 "is not ready: it does not hear most relays. Check that their UDP reaches it") ||
+      fall_short(troubles.standby_without_voters,
+                 "is not ready: it does not hear most voters, so nobody could join after a takeover") ||
+      fall_short(troubles.standby_unready, "is not ready to take over")) {
     return false;
   }
   add(finding, kGood,
@@ -74,6 +93,7 @@ bool judge_standby(const FleetWatch& watch, Finding& finding) {
   const SoundState other = watch.peer()->heartbeat.sound;
   if (lacks_sound(leads ? other : own) && (leads ? own : other) == SoundState::kHeard)
     add(finding, kWarning, "Its source has no sound, though the leader's has.");
+  recall(watch, finding, troubles.standby_unready, "It was not ready", kGood);
   return true;
 }
 
@@ -95,7 +115,7 @@ bool judge_pair(const FleetWatch& watch, Finding& finding) {
                                     watch.peer_id()));
   }
   if (!watch.leader_id()) {
-    add(finding, watch.no_single_leader().has_lasted(now, kSettling) ? kBad : kGood,
+    add(finding, watch.troubles().no_single_leader.is_fault(now) ? kBad : kGood,
         leads ? "Both encoders say that they lead." : "No encoder is known to lead.");
     return false;
   }
@@ -107,10 +127,18 @@ void judge_keys(const FleetWatch& watch, Finding& finding) {
     const std::uint32_t other = watch.status().keys_blocked ? watch.peer_id() : watch.own().id;
     add(finding, kBad,
         fmt::format(
-            "No key frame can be made, so nobody can join: the leader has the vote of neither encoder {0} "
-            "nor most voters. If encoder {0} is off for good, run `holdfast declare-dead {0}`.",
-            other));
+            "No key frame can be made, so nobody can join: encoder {} has the vote of neither encoder {} "
+            "nor most voters.",
+            3 - other, other));
+    // One that hears nobody is more likely to be cut off than to be the last alive.
+    const bool hears_peer = watch.peer() && watch.peer()->heard_at > watch.now() - kWatchPeriod;
+    const auto is_heard = [](const auto& entry) { return entry.second.is_present(); };
+    if (!hears_peer && std::ranges::any_of(watch.relays(), is_heard)) {
+      add(finding, kBad,
+          fmt::format("If encoder {0} is off for good, run `holdfast declare-dead {0}`.", other));
+    }
   }
+  recall(watch, finding, watch.troubles().keys_blocked, "No key frame could be made");
   if (watch.status().peer_declared_dead) {
     add(finding, kWarning,
         fmt::format("Encoder {} has been declared dead, so key frames need no votes.", watch.peer_id()));
@@ -130,21 +158,28 @@ void judge_keys(const FleetWatch& watch, Finding& finding) {
   }
 }
 
+// One that stood still or restarted was also not heard, which then needs no mention.
+void recall_peer(const FleetWatch& watch, const WatchedServer<wire::EncoderHeartbeat>& peer,
+                 Finding& finding) {
+  const std::string name = fmt::format("Encoder {} ", watch.peer_id());
+  recall(watch, finding, peer.pause, name + "stood still");
+  recall(watch, finding, peer.restart, name + "restarted, and was away");
+  const Streak& silent = watch.troubles().peer_silent;
+  if (silent.past().ended_at - std::max(peer.pause.ended_at, peer.restart.ended_at) > kLasting)
+    recall(watch, finding, silent, name + "was out of reach");
+}
+
 void judge_stops(const FleetWatch& watch, Finding& finding) {
-  const auto recall = [&](const Outage& outage, std::string_view what) {
-    const Duration ago = watch.now() - outage.ended_at;
-    if (ago < kFaultMemory)
-      add(finding, kWarning, fmt::format("{} for {}, {} ago.", what, in_words(outage.length), in_words(ago)));
-  };
   if (watch.is_hung()) {
     add(finding, kBad,
         fmt::format("{} has stood still for {}, and these figures are as old.", own_name(watch),
                     in_words(watch.now() - watch.own().awake_at)));
   } else {
-    recall(watch.own().pause, own_name(watch) + " stood still");
+    recall(watch, finding, watch.own().pause, own_name(watch) + " stood still");
   }
-  if (watch.peer()) recall(watch.peer()->pause, fmt::format("Encoder {} stood still", watch.peer_id()));
-  recall(watch.own().unheard, "Suspect the leader or its link: most relays were cut off");
+  if (watch.peer()) recall_peer(watch, *watch.peer(), finding);
+  recall(watch, finding, watch.troubles().no_single_leader, "No single encoder led");
+  recall(watch, finding, watch.own().unheard, "Suspect the leader or its link: most relays were cut off");
   if (const Jam& jam = watch.leaders_jam(); jam.goes_on(watch.now())) {
     add(finding, jam.episode().length > kSettling ? kBad : kWarning,
         fmt::format(
@@ -152,7 +187,7 @@ void judge_stops(const FleetWatch& watch, Finding& finding) {
             "link, or lower encoder.max_mbps.",
             jam.longest_queue() / 1ms));
   } else {
-    recall(jam.episode(), "The leader's own link was full");
+    recall(watch, finding, jam.episode(), "The leader's own link was full");
   }
 }
 
@@ -162,7 +197,7 @@ void judge_link(const FleetWatch& watch, std::vector<RelayVerdict>& relays, Find
   const auto take_blame = [&](std::string_view state) {
     bool has_taken = false;
     for (RelayVerdict& verdict : relays) {
-      if (verdict.state != state) continue;
+      if (verdict.state != state || verdict.is_over) continue;
       verdict.finding.area = "encoder";
       has_taken = true;
     }
@@ -180,8 +215,12 @@ void judge_link(const FleetWatch& watch, std::vector<RelayVerdict>& relays, Find
   if (present >= 2 && watch.attached_relays() == 0 && take_blame("detached"))
     add(finding, kBad, "The relays run, but none hears the encoder.");
   // A full link serves some relays first, so the loss does not stay even.
-  if (watch.now() - watch.shared_loss_at() < Census::kLately && take_blame("lossy"))
+  if (watch.now() - watch.shared_loss_at() < Census::kLately && take_blame("lossy")) {
     add(finding, kBad, "Every relay loses packets from the encoder, so suspect the encoder's own link.");
+  } else if (std::ranges::none_of(relays,
+                                  [](const RelayVerdict& each) { return each.relay->lossy.holds(); })) {
+    recall(watch, finding, watch.troubles().shared_loss, "Every relay lost packets from the encoder");
+  }
 }
 
 }  // namespace
@@ -201,13 +240,22 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
 }
 
 Finding diagnose_source(const FleetWatch& watch) {
+  const std::optional<SourceState> source = watch.source();
+  if (!source) return {"source", kGood, "No leader is heard, so nothing is known of it."};
+  Finding finding = judge_pictures(watch, *source);
   const bool is_own = watch.status().leads || !watch.peer();
-  if (!is_own && !watch.leader_id())
-    return {"source", kGood, "No leader is heard, so nothing is known of it."};
-  Finding finding = judge_pictures(watch, is_own ? watch.status().source : watch.peer()->heartbeat.source);
   const SoundState sound = is_own ? watch.own().sound.state : watch.peer()->heartbeat.sound;
   if (sound == SoundState::kAbsent) add(finding, kWarning, "It has no sound track.");
   if (sound == SoundState::kSilent) add(finding, kWarning, "Its sound is silent. Is the microphone muted?");
+  if (finding.level == kBad) return finding;
+  const FleetWatch::Troubles& troubles = watch.troubles();
+  recall(watch, finding, troubles.source_lost, "It was lost");
+  if (Outage stall = troubles.no_frames.past();
+      stall.ended_at > troubles.source_lost.past().ended_at + kLasting) {
+    stall.length += kLasting - kWatchPeriod;
+    recall(watch, finding, stall, "No frame was made");
+  }
+  recall(watch, finding, troubles.skipping, "The encoder skipped many captures", kGood);
   return finding;
 }
 

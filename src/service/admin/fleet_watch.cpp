@@ -15,6 +15,7 @@ constexpr Duration kCauseSlack = 2s;
 // Queues that mean a full link, from the encoder and from a relay. A relay's viewers back off sooner.
 constexpr Duration kFullLeadersLink = 20ms;
 constexpr Duration kFullRelaysLink = 10ms;
+constexpr Duration kOldCommonFrame = 4s;
 
 Duration silence_limit(const wire::RelayHeartbeat& heartbeat) {
   return 4 * heartbeat.interval + kRollTick;
@@ -25,24 +26,46 @@ bool overlap(const Outage& one, const Outage& other) {
          other.ended_at - other.length <= one.ended_at + kCauseSlack;
 }
 
+// An episode is told again and again. Only the sender's own clock shows which it is, since a heartbeat may
+// have waited before it was read.
+template <typename Heartbeat>
+bool is_news(const Heartbeat& before, const Heartbeat& after, wire::Episode Heartbeat::* episode) {
+  const auto end = [&](const Heartbeat& each) { return each.stamp.uptime - (each.*episode).ended_ago; };
+  return (after.*episode).length > Duration{} &&
+         (before.stamp.life != after.stamp.life || (before.*episode).length == Duration{} ||
+          end(after) > end(before) + kRollTick / 2);
+}
+
 // Returns whether the heartbeat is from the same process as the last one.
 template <typename Heartbeat>
-bool take_heartbeat(WatchedServer<Heartbeat>& server, const Heard<Heartbeat>& heard) {
+bool take_heartbeat(WatchedServer<Heartbeat>& server, const Heard<Heartbeat>& heard,
+                    std::vector<Outage>& stops) {
   const bool is_same_life = server.heard_at && server.heartbeat.stamp.life == heard.heartbeat.stamp.life;
-  if (server.heard_at && !is_same_life) server.restart = {heard.at - *server.heard_at, heard.at};
+  if (server.heard_at && !is_same_life) {
+    server.restart = {heard.at - *server.heard_at, heard.at};
+    server.pause = {};
+  }
+  if (is_news(server.heartbeat, heard.heartbeat, &Heartbeat::pause)) {
+    server.pause = Outage::from(heard.heartbeat.pause, heard.at);
+    stops.push_back(server.pause);
+  }
   server.heartbeat = heard.heartbeat;
   server.heard_at = heard.at;
   server.is_silent = false;
-  server.pause = Outage::from(heard.heartbeat.pause, heard.at);
   return is_same_life;
 }
 
 template <typename Heartbeat>
 void add_stops(const WatchedServer<Heartbeat>& server, std::vector<Outage>& stops) {
   if (server.is_silent) stops.push_back({.ended_at = server.heard_at.value_or(kLongAgo)});
-  for (const Outage& stop : {server.pause, server.restart}) {
-    if (stop.length > Duration{}) stops.push_back(stop);
-  }
+  if (server.restart.length > Duration{}) stops.push_back(server.restart);
+}
+
+// Either an EncoderStatus or an EncoderHeartbeat.
+void depose(auto& encoder, bool is_cut_off) {
+  encoder.leads = false;
+  encoder.keys_blocked = false;
+  encoder.lacks_relays = is_cut_off;
 }
 
 void add_made(FleetSample& sample, const wire::MadeCounts& before, const wire::MadeCounts& after,
@@ -59,19 +82,6 @@ void add_made(FleetSample& sample, const wire::MadeCounts& before, const wire::M
 
 }  // namespace
 
-void Jam::note(Instant now, Duration queue, Duration limit, std::size_t sightings) {
-  if (queue < limit) return;
-  if (!was_just_seen(now)) {
-    first_seen_at_ = now;
-    sightings_ = 0;
-  }
-  last_seen_at_ = now;
-  const bool is_known = episode_.ended_at >= first_seen_at_;
-  if (++sightings_ < sightings && !is_known) return;
-  longest_queue_ = is_known ? std::max(longest_queue_, queue) : queue;
-  episode_ = {now - first_seen_at_ + kWatchPeriod, now};
-}
-
 FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std::uint32_t own_id)
     : now_(now), own_{.id = own_id, .started_at = now, .awake_at = now}, disturbed_at_(now) {
   for (const ListedRelay& entry : listed) {
@@ -81,12 +91,14 @@ FleetWatch::FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std:
   }
 }
 
-void FleetWatch::observe(Instant now, EncoderStatus status, const HeartbeatNews& news) {
+void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) {
+  settle_claims(now, status, news);
   FleetSample sample = sample_stream(now, status, news);
   const Duration since_last = now - std::exchange(now_, now);
   // A rate over a time in which this process stood still is nobody's rate.
   if (since_last >= 2 * kWatchPeriod) sample.knows_stream = false;
   status.ready = news.ready;
+  observe_own(news);
   observe_encoders(status, news);
   status_ = std::move(status);
 
@@ -108,20 +120,38 @@ void FleetWatch::observe(Instant now, EncoderStatus status, const HeartbeatNews&
   for (const ChildStatus& child : status_.children) {
     if (relays_.contains(child.relay)) relays_.at(child.relay).round_trip = child.round_trip;
   }
-  if (is_loss_shared()) shared_loss_at_ = now;
+  troubles_.shared_loss.note(now, is_loss_shared());
+  if (troubles_.shared_loss.holds()) shared_loss_at_ = now;
+  troubles_.keys_blocked.note(now, are_keys_blocked());
   judge_starvations();
-  if (status_.leads && sample.frames == 0) disturbed_at_ = now;
 
   sample.census = census_;
   sample.knows_viewers = attached_relays_ == relays_.size() && attached_relays_ > 0;
   if (now - own_.started_at >= kSettling) sample.knows_viewers = !is_hung();
   remember(sample, since_last);
+  observe_stream(sample);
+}
+
+// Relays choose the leader. One that they have left cannot know it, and goes on saying that it leads.
+void FleetWatch::settle_claims(Instant now, EncoderStatus& status, HeartbeatNews& news) {
+  own_.claimed_at = status.leads ? std::min(own_.claimed_at, now) : kNever;
+  if (!status.leads || !peer_ || (!news.peer && !peer_->is_present())) return;
+  wire::EncoderHeartbeat& other = news.peer ? news.peer->heartbeat : peer_->heartbeat;
+  if (!other.leads) return;
+  const bool is_followed = status.fleet.relays > 0;
+  if ((news.peer ? news.peer->at : peer_->heard_at) <= own_.claimed_at) {
+    depose(other, false);
+  } else if (is_followed && !other.is_followed) {
+    depose(other, true);
+  } else if (!is_followed && other.is_followed) {
+    depose(status, true);
+  }
 }
 
 FleetSample FleetWatch::sample_stream(Instant now, const EncoderStatus& status,
                                       const HeartbeatNews& news) const {
   FleetSample sample{.knows_stream = status.leads, .common_age = status.common_age};
-  add_made(sample, made_by(status_), made_by(status), now - now_);
+  if (status_.leads || status.leads) add_made(sample, made_by(status_), made_by(status), now - now_);
   if (status.leads || !news.peer || !peer_ || !peer_->is_present()) return sample;
   const wire::EncoderHeartbeat& before = peer_->heartbeat;
   const wire::EncoderHeartbeat& after = news.peer->heartbeat;
@@ -144,10 +174,42 @@ void FleetWatch::remember(const FleetSample& sample, Duration since_last) {
   while (history_.size() > kHistorySamples) history_.pop_front();
 }
 
-void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNews& news) {
+void FleetWatch::observe_stream(const FleetSample& sample) {
+  // A few skipped captures freeze nobody.
+  if ((status_.leads || sample.knows_stream) && (sample.frames == 0 || sample.skipped * 4 > sample.frames))
+    disturbed_at_ = now_;
+  // An encoder that has restarted does not know that there was a lecture, but the relays do.
+  const bool is_awaited = std::ranges::any_of(relays_, [](const auto& entry) {
+    return entry.second.is_present() && entry.second.heartbeat.is_in_lecture;
+  });
+  troubles_.source_lost.note(
+      now_, source() == SourceState::kDisconnected || (source() == SourceState::kNotStarted && is_awaited));
+  const std::uint64_t made = recent(&FleetSample::frames, kLastingSamples);
+  troubles_.no_frames.note(now_, knows_frame_rate() && made == 0);
+  troubles_.skipping.note(now_, knows_frame_rate() &&
+                                    recent(&FleetSample::skipped, kLastingSamples) * 2 > made &&
+                                    now_ - leaders_jam_.episode().ended_at > kLasting);
+  troubles_.old_common_frame.note(
+      now_, knows_frame_rate() && made > 0 && census_.viewers > 0 && sample.common_age > kOldCommonFrame);
+}
+
+// An encoder that stood still made no frames and skipped captures, whatever its source did.
+bool FleetWatch::knows_frame_rate() const {
+  const auto lately = history_.end() - std::min<std::ptrdiff_t>(kLastingSamples, std::ssize(history_));
+  return source() == SourceState::kLive && now_ - steady_since() > 2 * kLasting &&
+         std::all_of(lately, history_.end(), [](const FleetSample& sample) { return sample.knows_stream; });
+}
+
+void FleetWatch::observe_own(const HeartbeatNews& news) {
   own_.awake_at = news.awake_at;
-  own_.pause = news.pause;
   own_.sound = news.sound;
+  for (const Outage& pause : news.pauses) own_.pause = own_.pauses.emplace_back(pause);
+  const auto is_old = [&](const Outage& stop) { return now_ - stop.ended_at > kFaultMemory; };
+  std::erase_if(own_.pauses, is_old);
+  std::erase_if(past_stops_, is_old);
+}
+
+void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNews& news) {
   if (status.leads || (news.peer && news.peer->heartbeat.leads)) {
     leaders_jam_.note(now_, status.leads ? news.link_queue : news.peer->heartbeat.link_queue,
                       kFullLeadersLink);
@@ -157,21 +219,36 @@ void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNe
     peer_.emplace();
   } else if (status.leads != status_.leads) {
     own_.changed_role_at = now_;
+    past_stops_.push_back({.ended_at = now_});
     // One that was replaced in its sleep cannot tell when.
     const bool has_slept = !status.leads && now_ - own_.pause.ended_at < kSettling;
     own_.takeover_at = has_had_leader_ && !has_slept ? now_ : kLongAgo;
   }
-  if (news.peer) take_heartbeat(*peer_, *news.peer);
+  if (news.peer) take_heartbeat(*peer_, *news.peer, past_stops_);
   has_had_leader_ = has_had_leader_ || status.leads || peer_->heartbeat.leads;
   if (peer_->heard_at && silence(*peer_->heard_at) > kPeerSilence) peer_->is_silent = true;
-  const wire::EncoderHeartbeat& other = peer_->heartbeat;
-  no_single_leader_.note(now_, status.leads == (peer_->is_present() && other.leads));
-  // Until there is a picture, a standby has nothing to be ready with.
-  standby_unready_.note(now_, status.leads ? !other.ready && status.source == SourceState::kLive
-                                           : !status.ready && other.source == SourceState::kLive);
-  const auto [leaders, standbys] =
-      status.leads ? std::pair(status.source, other.source) : std::pair(other.source, status.source);
-  standby_without_source_.note(now_, leaders == SourceState::kLive && standbys != SourceState::kLive);
+  troubles_.peer_silent.note(now_, peer_->is_silent);
+  troubles_.no_single_leader.note(now_, status.leads == (peer_->is_present() && peer_->heartbeat.leads));
+  observe_standby(status);
+}
+
+void FleetWatch::observe_standby(const EncoderStatus& status) {
+  const bool is_pair = peer_->is_present() && !troubles_.no_single_leader.holds();
+  const auto note = [&](const auto& leader, const auto& standby) {
+    // Until there is a picture, a standby has nothing to be ready with.
+    const bool is_live = is_pair && leader.source == SourceState::kLive;
+    troubles_.standby_unready.note(now_, is_live && !standby.ready);
+    troubles_.standby_without_source.note(now_, is_live && standby.source != SourceState::kLive);
+    const bool is_in_doubt = is_pair && !standby.ready;
+    troubles_.standby_without_relays.note(now_, is_in_doubt && standby.lacks_relays);
+    troubles_.standby_without_voters.note(now_, is_in_doubt && standby.lacks_voters);
+  };
+  status.leads ? note(status, peer_->heartbeat) : note(peer_->heartbeat, status);
+}
+
+std::optional<SourceState> FleetWatch::source() const {
+  if (status_.leads || !peer_) return status_.source;
+  return leader_id() ? std::optional(peer_->heartbeat.source) : std::nullopt;
 }
 
 std::optional<std::uint32_t> FleetWatch::leader_id() const {
@@ -200,7 +277,7 @@ void FleetWatch::hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sam
   }
   WatchedRelay& relay = relays_[heartbeat.relay];
   const wire::RelayHeartbeat before = relay.heartbeat;
-  if (take_heartbeat<wire::RelayHeartbeat>(relay, heard)) {
+  if (take_heartbeat<wire::RelayHeartbeat>(relay, heard, past_stops_)) {
     const std::uint32_t freezes = heartbeat.freezes - std::min(before.freezes, heartbeat.freezes);
     if (!relay.recent_freezes.empty()) relay.recent_freezes.back() = freezes;
     sample.freezes += freezes;
@@ -210,13 +287,15 @@ void FleetWatch::hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sam
     if (before.draining && relay.dropped == 0) relay.restart = {};
   }
   relay.queues = heard.queues;
+  relay.doubled_at = heard.doubled_at;
+  // Its file may be newer than the one that this encoder read.
+  relay.is_listed = relay.is_listed || (heartbeat.is_listed && !heartbeat.rejected);
 
+  if (!is_news(before, heartbeat, &wire::RelayHeartbeat::starved)) return;
   const Outage starved = Outage::from(heartbeat.starved, heard.at);
-  if (starved.ended_at > relay.told_starved.ended_at + kRollTick / 2) {
-    const bool goes_on = relay.unjudged && starved.ended_at - starved.length <= relay.unjudged->ended_at;
-    if (!relay.unjudged || goes_on) relay.unjudged = starved;
-    disturbed_at_ = std::max(disturbed_at_, starved.ended_at);
-  }
+  const bool goes_on = relay.unjudged && starved.ended_at - starved.length <= relay.unjudged->ended_at;
+  if (!relay.unjudged || goes_on) relay.unjudged = starved;
+  disturbed_at_ = std::max(disturbed_at_, starved.ended_at);
   relay.told_starved = starved;
 }
 
@@ -240,7 +319,7 @@ void FleetWatch::review(WatchedRelay& relay) {
   // A longer route looks like a queue too, but it does not begin with harm.
   // Viewers back off or leave within a second, so one sighting is enough if it comes as their links turn
   // poor.
-  const bool is_onset = relay.poor_links.since() != kNever && !relay.poor_links.has_lasted(now_, kLasting);
+  const bool is_onset = relay.poor_links.holds() && !relay.poor_links.has_lasted(now_, kLasting);
   if (heartbeat.census.do_most_suffer() || relay.outward_jam.was_just_seen(now_))
     relay.outward_jam.note(now_, relay.queues.outward, kFullRelaysLink, is_onset ? 1 : kLastingSamples);
   if (heartbeat.uplink_loss_percent > 0 && !leaders_jam_.was_just_seen(now_))
@@ -279,8 +358,9 @@ void FleetWatch::judge_starvations() {
 }
 
 std::vector<Outage> FleetWatch::stops() const {
-  std::vector<Outage> all{
-      {own_.started_at - kLongAgo, own_.started_at}, own_.pause, {.ended_at = own_.changed_role_at}};
+  std::vector<Outage> all = past_stops_;
+  all.push_back({own_.started_at - kLongAgo, own_.started_at});
+  all.insert(all.end(), own_.pauses.begin(), own_.pauses.end());
   if (is_hung()) all.push_back({now_ - own_.awake_at, now_});
   all.push_back(leaders_jam_.episode());
   if (peer_) add_stops(*peer_, all);
@@ -295,7 +375,20 @@ std::vector<Outage> FleetWatch::stops() const {
 
 // An encoder that stands still hears nobody, so that time does not count.
 Duration FleetWatch::silence(Instant heard_at) const {
-  return own_.awake_at - std::max(heard_at, own_.pause.ended_at);
+  Duration silence = own_.awake_at - heard_at;
+  for (const Outage& pause : own_.pauses)
+    silence -= std::clamp(pause.ended_at - heard_at, Duration{}, pause.length);
+  return silence;
+}
+
+Instant FleetWatch::all_heard_since() const {
+  Instant oldest = own_.awake_at;
+  const auto include = [&](const auto& server) {
+    if (server.is_present()) oldest = std::min(oldest, server.heard_at.value_or(kLongAgo));
+  };
+  if (peer_) include(*peer_);
+  for (const auto& [id, relay] : relays_) include(relay);
+  return oldest;
 }
 
 Instant FleetWatch::steady_since() const {

@@ -3,16 +3,12 @@
 #include <deque>
 #include <map>
 
-#include "service/admin/finding.h"
 #include "service/admin/heartbeat.h"
+#include "service/admin/streak.h"
 #include "service/settings/settings.h"
 
 namespace holdfast::inline service {
 
-inline constexpr Duration kWatchPeriod = 1s;
-// What counts as "lately" in a diagnosis.
-inline constexpr std::size_t kRecentSamples = 10;
-inline constexpr std::size_t kLastingSamples = kLasting / kWatchPeriod;
 inline constexpr double kLossyServerLink = 0.05;
 
 // One period of the fleet's life. Counts are of what happened within it.
@@ -30,37 +26,6 @@ struct FleetSample {
   std::uint64_t wrong_pictures = 0;
   std::uint64_t freezes = 0;
   std::uint64_t refusals = 0;
-};
-
-// Since when something has been true at every sample.
-class Streak {
- public:
-  void note(Instant now, bool holds) { since_ = holds ? std::min(since_, now) : kNever; }
-  [[nodiscard]] Instant since() const { return since_; }
-  [[nodiscard]] bool has_lasted(Instant now, Duration span) const { return since_ <= now - span; }
-
- private:
-  Instant since_ = kNever;
-};
-
-// A queue that stood on a server's link. Senders back off from it, so it is seen again and again, and not at
-// every sample.
-class Jam {
- public:
-  // It is a jam once it has been seen `sightings` times.
-  void note(Instant now, Duration queue, Duration limit, std::size_t sightings = kLastingSamples);
-
-  [[nodiscard]] const Outage& episode() const { return episode_; }
-  [[nodiscard]] Duration longest_queue() const { return longest_queue_; }
-  [[nodiscard]] bool was_just_seen(Instant now) const { return now - last_seen_at_ <= kLasting; }
-  [[nodiscard]] bool goes_on(Instant now) const { return now - episode_.ended_at < kLasting; }
-
- private:
-  std::size_t sightings_ = 0;
-  Instant first_seen_at_;
-  Instant last_seen_at_ = kLongAgo;
-  Outage episode_;
-  Duration longest_queue_{};
 };
 
 template <typename Heartbeat>
@@ -83,11 +48,12 @@ struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
   Jam outward_jam;
   Jam inward_jam;
   std::uint32_t dropped = 0;  // the viewers that it still had when its last process ended in a drain
+  Instant doubled_at = kLongAgo;
   Outage told_starved;
   std::optional<Outage> unjudged;  // a starvation that news of another server may yet explain
   Outage starved;                  // one that nothing explained
   Streak draining;
-  Streak unattached;
+  Streak unattached{kSettling};
   Streak lossy;
   Streak overloaded;
   Streak slow_link;
@@ -107,9 +73,10 @@ class FleetWatch {
   FleetWatch(Instant now, const std::vector<ListedRelay>& listed, std::uint32_t own_id = 1);
 
   // Call it once each kWatchPeriod.
-  void observe(Instant now, EncoderStatus status, const HeartbeatNews& news);
+  void observe(Instant now, EncoderStatus status, HeartbeatNews news);
 
   [[nodiscard]] Instant now() const { return now_; }
+  // An encoder that has been replaced does not lead here, whatever it believes.
   [[nodiscard]] const EncoderStatus& status() const { return status_; }
   [[nodiscard]] const std::map<RelayId, WatchedRelay>& relays() const { return relays_; }
   // Of the relays that are present.
@@ -134,9 +101,11 @@ class FleetWatch {
   struct Own {
     std::uint32_t id = 1;
     Instant started_at;
-    Instant awake_at;  // its loop's last turn
-    Outage pause;
-    Outage unheard;  // most relays were starved at once, and no server had stopped
+    Instant awake_at;             // its loop's last turn
+    std::deque<Outage> pauses;    // of the last minute
+    Outage pause;                 // the newest
+    Instant claimed_at = kNever;  // since when it has believed that it leads
+    Outage unheard;               // most relays were starved at once, and no server had stopped
     Instant changed_role_at = kLongAgo;
     Instant takeover_at = kLongAgo;  // the last such change that replaced a leader
     SoundReading sound;
@@ -145,6 +114,8 @@ class FleetWatch {
   [[nodiscard]] bool is_hung() const { return now_ - own_.awake_at > kRollTick + kPauseGap; }
   // The last start, pause or change of leader. Relays take a few seconds to find an encoder again.
   [[nodiscard]] Instant steady_since() const;
+  // Every server that is present has been heard since then.
+  [[nodiscard]] Instant all_heard_since() const;
   // The last time that a fault of the source or of a server gave viewers cause to freeze.
   [[nodiscard]] Instant disturbed_at() const { return disturbed_at_; }
 
@@ -153,7 +124,9 @@ class FleetWatch {
   [[nodiscard]] std::uint32_t peer_id() const { return 3 - own_.id; }
   // Nothing unless exactly one is known to lead.
   [[nodiscard]] std::optional<std::uint32_t> leader_id() const;
-  // There is a standby, with the newest picture and a live source.
+  // The leader's, or nothing if no leader is heard.
+  [[nodiscard]] std::optional<SourceState> source() const;
+  // There is a standby that is ready, and has a live source.
   [[nodiscard]] bool can_take_over() const;
   // By the word of either encoder.
   [[nodiscard]] bool are_keys_blocked() const {
@@ -165,9 +138,24 @@ class FleetWatch {
   [[nodiscard]] const Jam& leaders_jam() const { return leaders_jam_; }
   // When all the relays that an encoder feeds were last seen to lose packets together.
   [[nodiscard]] Instant shared_loss_at() const { return shared_loss_at_; }
-  [[nodiscard]] const Streak& standby_without_source() const { return standby_without_source_; }
-  [[nodiscard]] const Streak& standby_unready() const { return standby_unready_; }
-  [[nodiscard]] const Streak& no_single_leader() const { return no_single_leader_; }
+
+  struct Troubles {
+    Streak source_lost{0s};
+    Streak no_frames{0s};  // in kLasting, from a live source
+    Streak skipping{0s};   // over a third of the captures in kLasting
+    Streak old_common_frame{kSettling};
+    Streak shared_loss;
+    Streak keys_blocked;
+    Streak no_single_leader{kSettling};
+    Streak peer_silent{0s};
+    Streak standby_without_source{kSettling};
+    Streak standby_without_relays{kSettling};
+    Streak standby_without_voters{kSettling};
+    Streak standby_unready{kSettling};
+  };
+  [[nodiscard]] const Troubles& troubles() const { return troubles_; }
+  // The last kLastingSamples say what the source gives.
+  [[nodiscard]] bool knows_frame_rate() const;
 
  private:
   [[nodiscard]] bool says_either(bool own, bool wire::EncoderHeartbeat::* peers) const {
@@ -176,7 +164,11 @@ class FleetWatch {
   [[nodiscard]] FleetSample sample_stream(Instant now, const EncoderStatus& status,
                                           const HeartbeatNews& news) const;
   void remember(const FleetSample& sample, Duration since_last);
+  void settle_claims(Instant now, EncoderStatus& status, HeartbeatNews& news);
+  void observe_own(const HeartbeatNews& news);
   void observe_encoders(const EncoderStatus& status, const HeartbeatNews& news);
+  void observe_standby(const EncoderStatus& status);
+  void observe_stream(const FleetSample& sample);
   void hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample);
   void review(WatchedRelay& relay);
   [[nodiscard]] bool is_loss_shared() const;
@@ -191,9 +183,8 @@ class FleetWatch {
   Jam leaders_jam_;
   Instant shared_loss_at_ = kLongAgo;
   bool has_had_leader_ = false;
-  Streak standby_without_source_;
-  Streak standby_unready_;
-  Streak no_single_leader_;
+  Troubles troubles_;
+  std::vector<Outage> past_stops_;  // of any server, in the last minute
   std::map<RelayId, WatchedRelay> relays_;
   std::map<Address, OtherVersion> other_versions_;
   Census census_;

@@ -75,6 +75,9 @@ void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<
   watch_uplink(now, status);
   // These go to the new address, whose encoder must not take the relay for its own.
   const bool is_attached = status.attached && !status.is_at_old_address;
+  if (status.source == SourceState::kLive) heartbeat_.is_in_lecture = true;
+  if (status.source == SourceState::kEnded || status.connections + status.census.viewers == 0)
+    heartbeat_.is_in_lecture = false;
   // A relay that drains may stop at any turn.
   const bool is_news = status.draining || is_attached != heartbeat_.attached;
   if (now < due_at_ && !is_news) return;
@@ -138,8 +141,17 @@ bool HeartbeatCollector::answer(Instant now, const Address& from, Sender& sender
   const bool is_echo_ours = echo.encoder.life == life_;
   const bool is_taken = is_same_life || (is_echo_ours && began_at_ + echo.encoder.uptime > sender.heard_at);
   send_message(port_, from, {}, wire::HeartbeatReply{heartbeat.stamp, to_second, is_taken, stamp(now)});
+  // It ran while the process last heard did, or it is back after that one took its place.
+  const Instant ran_at = began_at_ + echo.encoder.uptime;
+  if (!is_same_life && is_echo_ours && ran_at > sender.life_taken_at &&
+      (!is_taken || heartbeat.stamp.life == sender.former_life))
+    sender.doubled_at = std::max(sender.doubled_at, ran_at);
   if (!is_taken) return false;
-  if (!is_same_life) sender.gauge = {};
+  if (!is_same_life) {
+    sender.gauge = {};
+    sender.former_life = sender.newest.life;
+    sender.life_taken_at = now;
+  }
   sender.newest = heartbeat.stamp;
   sender.heard_at = now;
   // What waited for a process that stood still did not wait on a link.
@@ -167,8 +179,9 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
       return;
     if (is_ours) sender.address = heartbeat.address;
     const std::scoped_lock lock(mutex_);
-    news_.relays.insert_or_assign(heartbeat.relay,
-                                  Heard<wire::RelayHeartbeat>{heartbeat, now, sender.gauge.queues()});
+    news_.relays.insert_or_assign(
+        heartbeat.relay,
+        Heard<wire::RelayHeartbeat>{heartbeat, now, sender.gauge.queues(), sender.doubled_at});
   };
   const auto on_peer = [&](const wire::EncoderHeartbeat& heartbeat) {
     if (!answer(now, from, peer_, heartbeat, false)) return;
@@ -217,6 +230,9 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .echo = peers_reply_.echo(),
                                            .leads = status.leads,
                                            .ready = ready,
+                                           .lacks_relays = status.lacks_relays,
+                                           .lacks_voters = status.lacks_voters,
+                                           .is_followed = status.fleet.relays > 0,
                                            .keys_blocked = status.keys_blocked,
                                            .voters_differ = status.voters_differ,
                                            .source = status.source,
@@ -229,8 +245,8 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
     send_message(port_, *peer, SessionId{}, heartbeat);
   }
   const std::scoped_lock lock(mutex_);
+  if (pauses_.last_pause().ended_at > news_.awake_at) news_.pauses.push_back(pauses_.last_pause());
   news_.awake_at = now;
-  news_.pause = pauses_.last_pause();
   news_.ready = ready;
   news_.link_queue = queue;
   news_.sound = sound;
@@ -243,6 +259,7 @@ void HeartbeatCollector::set_admin_address(const std::string& address) {
 HeartbeatNews HeartbeatCollector::take_news() {
   const std::scoped_lock lock(mutex_);
   HeartbeatNews news = news_;
+  news_.pauses.clear();
   news_.peer.reset();
   news_.relays.clear();
   news_.other_versions.clear();

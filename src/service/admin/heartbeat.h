@@ -56,6 +56,7 @@ class HeartbeatSender {
   HeartbeatSender(Instant now, std::uint64_t life, std::string_view stream, RelayId relay, std::string site,
                   const std::string& contact, ServerPort& port, Recorder& recorder);
 
+  void set_listed(bool is_listed) { heartbeat_.is_listed = is_listed; }
   // False if the datagram is not a reply.
   bool on_datagram(Instant now, ByteView datagram);
   Instant on_wake(Instant now) { return pauses_.on_wake(now); }
@@ -81,6 +82,7 @@ struct Heard {
   Heartbeat heartbeat;
   Instant at;
   PathQueues queues;
+  Instant doubled_at = kLongAgo;  // when two processes were last heard to run under its name
 };
 
 // A server that asked to attach with another version of the protocol.
@@ -94,7 +96,7 @@ struct OtherVersion {
 // What an encoder's loop has learnt since it was last asked.
 struct HeartbeatNews {
   Instant awake_at;
-  Outage pause;
+  std::vector<Outage> pauses;
   bool has_peer = false;
   bool ready = false;     // as a standby, at some turn lately
   Duration link_queue{};  // what it sends waits this long on the way to most relays
@@ -121,6 +123,9 @@ class HeartbeatCollector {
  private:
   struct Sender {
     wire::HeartbeatStamp newest;
+    std::optional<std::uint64_t> former_life;
+    Instant life_taken_at = kNever;
+    Instant doubled_at = kLongAgo;
     std::optional<Instant> heard_at;
     QueueGauge gauge;
     std::optional<std::string> address;  // of the last relay of this stream that had the number

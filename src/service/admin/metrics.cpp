@@ -143,7 +143,13 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
     sheet.add("trouble", "The fleet page's verdict: 0 good, 1 warning, 2 bad", raw(finding.level),
               {{"area", std::string(finding.area)}});
   }
+  // The session of a relay that has restarted outlives it for a while.
+  std::map<RelayId, ChildStatus> branches;
   for (const ChildStatus& child : status.children) {
+    ChildStatus& kept = branches[child.relay];
+    if (child.counted || !kept.counted) kept = child;
+  }
+  for (const auto& [id, child] : branches) {
     const Labels labels{{"relay", std::to_string(raw(child.relay))}, {"site", as_utf8(child.site)}};
     sheet.add_load("branch", child.load, labels);
     sheet.add("branch_round_trip_seconds", "From the encoder to the relay", to_seconds(child.round_trip),

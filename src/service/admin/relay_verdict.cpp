@@ -21,6 +21,37 @@ RelayVerdict missing(RelayVerdict verdict) {
   return verdict;
 }
 
+RelayVerdict recall(const FleetWatch& watch, const Outage& outage, std::string_view state,
+                    std::string_view what) {
+  RelayVerdict verdict = fault(state, kWarning, outage.ended_at,
+                               fmt::format("{} for {}, {} ago.", what, in_words(outage.length),
+                                           in_words(watch.now() - outage.ended_at)));
+  verdict.is_over = true;
+  return verdict;
+}
+
+// A link that is full for every relay of a site at once is one that they share.
+bool is_sites_link_full(const FleetWatch& watch, const WatchedRelay& relay) {
+  std::size_t full = 0;
+  for (const auto& [id, other] : watch.relays()) {
+    if (other.heartbeat.site != relay.heartbeat.site || !other.is_present() || other.takes_no_viewers())
+      continue;
+    if (!other.heartbeat.slow_link && watch.now() - other.outward_jam.episode().ended_at > kFaultMemory)
+      return false;
+    ++full;
+  }
+  return full > 1 && !relay.heartbeat.site.empty();
+}
+
+std::string describe_full_link(const FleetWatch& watch, const WatchedRelay& relay, const std::string& how) {
+  if (!is_sites_link_full(watch, relay))
+    return fmt::format("Its own link {}. Set relay.egress_mbps to what the link carries.", how);
+  return fmt::format(
+      "The link of all relays at {} {}. If they share one, divide what it carries among their "
+      "relay.egress_mbps.",
+      relay.heartbeat.site, how);
+}
+
 RelayVerdict judge_absence(const FleetWatch& watch, const WatchedRelay& relay) {
   for (const auto& [from, other] : watch.other_versions()) {
     if (other.relay != relay.heartbeat.relay) continue;
@@ -63,16 +94,18 @@ std::optional<RelayVerdict> judge_jam(const FleetWatch& watch, const WatchedRela
   const std::string when =
       goes_on ? "is full"
               : fmt::format("was full for {}, {} ago", in_words(jam.episode().length), in_words(ago));
-  return fault(
-      "congested",
-      goes_on && jam.episode().length > kSettling && relay.heartbeat.census.do_most_suffer() ? kBad
-                                                                                             : kWarning,
-      jam.episode().ended_at,
-      is_outward ? fmt::format("Its own link {}, with a queue of {} ms. Set relay.egress_mbps to what "
-                               "the link carries.",
-                               when, jam.longest_queue() / 1ms)
-                 : fmt::format("The link from the encoder to it {}, with a queue of {} ms.", when,
-                               jam.longest_queue() / 1ms));
+  RelayVerdict verdict =
+      fault("congested",
+            goes_on && jam.episode().length > kSettling && relay.heartbeat.census.do_most_suffer() ? kBad
+                                                                                                   : kWarning,
+            jam.episode().ended_at,
+            is_outward
+                ? describe_full_link(
+                      watch, relay, fmt::format("{}, with a queue of {} ms", when, jam.longest_queue() / 1ms))
+                : fmt::format("The link from the encoder to it {}, with a queue of {} ms.", when,
+                              jam.longest_queue() / 1ms));
+  verdict.is_over = !goes_on;
+  return verdict;
 }
 
 std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const WatchedRelay& relay) {
@@ -86,21 +119,22 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
     return missing(fault("rejected", kBad, relay.unattached.since(),
                          "It has another fleet.stream or protocol version than the encoder."));
   }
+  if (now - relay.doubled_at < kSettling) {
+    return fault("doubled", kBad, relay.doubled_at, "Two relays run with this id. Give each its own.");
+  }
   if (heartbeat.slow_link) {
-    return fault(
-        "congested", heartbeat.census.do_most_suffer() ? kBad : kWarning, relay.slow_link.since(),
-        fmt::format(
-            "Its own link was full, so it keeps to {}. Set relay.egress_mbps to what the link carries.",
-            count_of(heartbeat.capacity.seats, "seat")));
+    return fault("congested", heartbeat.census.do_most_suffer() ? kBad : kWarning, relay.slow_link.since(),
+                 describe_full_link(
+                     watch, relay, "was full, so it keeps to " + count_of(heartbeat.capacity.seats, "seat")));
   }
   if (relay.outward_jam.goes_on(now) || relay.inward_jam.goes_on(now)) return judge_jam(watch, relay);
   const bool is_settled = now - watch.steady_since() >= kSettling;
-  if (is_settled && relay.unattached.has_lasted(now, kSettling)) {
+  if (is_settled && relay.unattached.is_fault(now)) {
     return missing(fault("detached", kBad, relay.unattached.since(),
                          fmt::format("It runs, but no parent has counted it for {}.",
                                      in_words(now - relay.unattached.since()))));
   }
-  if (is_settled && relay.lossy.has_lasted(now, kLasting)) {
+  if (is_settled && relay.lossy.is_fault(now)) {
     return fault("lossy", heartbeat.uplink_loss_percent > 300 * kLossyServerLink ? kBad : kWarning,
                  relay.lossy.since(),
                  fmt::format("Its link from {} loses {}% of packets.",
@@ -120,27 +154,32 @@ std::optional<RelayVerdict> judge_past_fault(const FleetWatch& watch, const Watc
   const Outage* newest = std::max({&relay.restart, &relay.pause, &relay.starved},
                                   [](auto* one, auto* other) { return one->ended_at < other->ended_at; });
   if (watch.now() - newest->ended_at > kFaultMemory) return std::nullopt;
-  const auto over = [&](std::string_view state, std::string_view what) {
-    return fault(state, kWarning, newest->ended_at,
-                 fmt::format("{} for {}, {} ago.", what, in_words(newest->length),
-                             in_words(watch.now() - newest->ended_at)));
-  };
   if (newest == &relay.restart && relay.dropped > 0) {
-    return over("restarted",
-                fmt::format("It dropped {} in mid-drain, and was away", count_of(relay.dropped, "viewer")));
+    return recall(watch, *newest, "restarted",
+                  fmt::format("It dropped {} in mid-drain, and was away", count_of(relay.dropped, "viewer")));
   }
-  if (newest == &relay.restart) return over("restarted", "With no drain, it was away");
-  if (newest == &relay.pause) return over("paused", "Its process stood still");
-  return over("interrupted", "It was cut off from its parent");
+  if (newest == &relay.restart) return recall(watch, *newest, "restarted", "With no drain, it was away");
+  if (newest == &relay.pause) return recall(watch, *newest, "paused", "Its process stood still");
+  return recall(watch, *newest, "interrupted", "It was cut off from its parent");
+}
+
+std::optional<RelayVerdict> judge_past_strain(const FleetWatch& watch, const WatchedRelay& relay) {
+  const Outage& loss = relay.lossy.past();
+  const Instant leaders_fault_at =
+      std::max({watch.shared_loss_at(), watch.leaders_jam().episode().ended_at, watch.steady_since()});
+  if (watch.now() - loss.ended_at <= kFaultMemory && loss.ended_at - leaders_fault_at >= Census::kLately)
+    return recall(watch, loss, "lossy", "The link from its parent lost packets");
+  if (watch.now() - relay.overloaded.past().ended_at > kFaultMemory) return std::nullopt;
+  RelayVerdict verdict = recall(watch, relay.overloaded.past(), "overloaded", "It left frames out");
+  verdict.finding.area = "capacity";
+  return verdict;
 }
 
 // Only a relay's own viewers, many of them and on links that look clean, are evidence against it.
 std::optional<RelayVerdict> judge_by_viewers(const FleetWatch& watch, const WatchedRelay& relay) {
   const Census& own = relay.heartbeat.census;
-  if (own.on_poor_links * 2 > own.viewers) {
-    return RelayVerdict{.state = "good", .finding = {"links", kGood, "Most of its viewers have poor links."}};
-  }
-  if (own.viewers < kTellingViewers || are_freezes_explained(watch)) return std::nullopt;
+  if (own.on_poor_links * 2 > own.viewers || own.viewers < kTellingViewers || are_freezes_explained(watch))
+    return std::nullopt;
   if (relay.trailing.has_lasted(watch.now(), kLastingGuests))
     return fault("slow", kBad, relay.trailing.since(), "Most of its viewers trail, on links that are clean.");
   const Census& all = watch.census();
@@ -157,9 +196,12 @@ std::optional<RelayVerdict> judge_by_viewers(const FleetWatch& watch, const Watc
 
 RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) {
   if (!relay.is_present()) return judge_absence(watch, relay);
-  for (const auto judge : {judge_present_fault, judge_past_fault, judge_jam, judge_by_viewers}) {
+  for (const auto judge :
+       {judge_present_fault, judge_past_fault, judge_jam, judge_by_viewers, judge_past_strain}) {
     if (std::optional<RelayVerdict> verdict = judge(watch, relay)) return std::move(*verdict);
   }
+  if (const Census& own = relay.heartbeat.census; own.on_poor_links * 2 > own.viewers)
+    return {.state = "good", .finding = {"links", kGood, "Most of its viewers have poor links."}};
   return {.state = relay.heartbeat.attached ? "good" : "attaching",
           .finding = {"relays", kGood, relay.takes_no_viewers() ? "It takes no viewers." : ""}};
 }

@@ -12,6 +12,7 @@ struct RelayVerdict {
   Finding finding;
   Instant since = kLongAgo;  // when the fault began, or ended if it is over
   bool is_missing = false;   // the fleet should have it, and it does not serve
+  bool is_over = false;
 };
 
 RelayVerdict judge_relay(const FleetWatch& watch, const WatchedRelay& relay);

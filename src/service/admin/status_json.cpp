@@ -97,6 +97,8 @@ json describe_encoders(const FleetWatch& watch, const EncoderHooks& hooks) {
           {"leads", status.leads},
           {"leader", watch.leader_id() ? json(*watch.leader_id()) : json()},
           {"ready", status.ready},
+          {"lacks_relays", status.lacks_relays},
+          {"lacks_voters", status.lacks_voters},
           {"term", raw(status.term)},
           {"voters", watch.peer() ? json(hooks.voters) : json::array()},
           {"voters_differ", watch.do_voters_differ()},
@@ -144,12 +146,13 @@ std::string finish(json status, const std::string& stream, SourceState source, D
 }  // namespace
 
 std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks,
-                                const std::string& challenge) {
+                                const std::string& challenge, Instant now) {
   const EncoderStatus& status = watch.status();
   const Diagnosis diagnosis = diagnose(watch);
   json all{{"role", "encoder"},
            {"well", diagnosis.is_well},
            {"age_ms", std::max(watch.now() - watch.own().awake_at, Duration{}) / 1ms},
+           {"oldest_news_ms", (std::max(now, watch.now()) - watch.all_heard_since()) / 1ms},
            {"encoder", describe_encoders(watch, hooks)},
            {"challenge", challenge},
            {"sound", describe(watch.own().sound)},
@@ -189,6 +192,7 @@ std::string relay_status_json(const std::string& stream, const RelayHooks& relay
                  {"draining", status.draining},
                  {"drain_left_s", to_tenths(to_seconds(relay.drain_left()))},
                  {"children", status.children},
+                 {"only_counted", status.only_counted},
                  {"connections", status.connections},
                  {"freezes", status.own.freezes},
                  {"refusals", status.own.refusals},

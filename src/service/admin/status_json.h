@@ -9,7 +9,7 @@ namespace holdfast::inline service {
 
 // What GET /status gives, for the fleet page and `holdfast status`.
 std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks,
-                                const std::string& challenge);
+                                const std::string& challenge, Instant now = kLongAgo);
 std::string relay_status_json(const std::string& stream, const RelayHooks& relay, const std::string& life);
 
 // Why a relay should get no viewers now, in a few words. Empty if it is ready.

@@ -287,6 +287,7 @@ Settings load_settings(const Sources& sources) {
     settings.relay.encoder_inputs.push_back({encoder.input, encoder.input_passphrase});
   }
   for (const RelaySettings& relay : relays) {
+    if (relay.id == settings.relay.id) settings.relay.is_listed = true;
     settings.encoder.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
     // A relay's own certificate is trusted only by its pins, which no file has.
     if (relay.advertise.empty() || relay.certificate.empty() || relay.max_viewers == 0) continue;

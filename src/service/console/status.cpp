@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -122,22 +123,51 @@ json ask_leader(const std::vector<AdminClient>& servers) {
   return *std::ranges::max_element(answers, {}, rank);
 }
 
-json await_status(const std::vector<AdminClient>& servers, Instant deadline) {
-  for (; monotonic_now() < deadline; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
+// An encoder knows only the relays that its file listed when it started, and those that it has heard.
+json miss_unknown_relays(json status, const std::vector<RelaySettings>& listed) {
+  if (status.value("protocol", 0) != kFleetProtocolVersion || status.at("role") != "encoder") return status;
+  std::vector<std::uint32_t> unknown;
+  for (const RelaySettings& relay : listed) {
+    const auto is_known = [&](const json& row) {
+      return row.at("id") == relay.id.value_or(0) && (row.at("listed") == true || row.at("present") == true);
+    };
+    if (std::ranges::none_of(status.at("relays"), is_known)) unknown.push_back(relay.id.value_or(0));
+  }
+  if (unknown.empty()) return status;
+  status["well"] = false;
+  for (json& finding : status.at("findings")) {
+    if (finding.at("area") != "relays") continue;
+    if (finding.at("level") == "good") finding["level"] = "warning";
+    finding["text"] =
+        fmt::format("{} In this file, but not in the fleet: relay{} {}.", text(finding.at("text")),
+                    unknown.size() == 1 ? "" : "s", fmt::join(unknown, ", "));
+  }
+  return status;
+}
+
+// A server that stopped just before the wait began is still well by its last heartbeat.
+json await_status(const std::function<json()>& ask, Duration patience) {
+  const Instant began_at = monotonic_now();
+  for (; monotonic_now() < began_at + patience; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
     try {
-      if (json status = ask_leader(servers); is_well(status)) return status;
+      const Instant now = monotonic_now();
+      json status = ask();
+      if (is_well(status) && now - status.value("oldest_news_ms", std::int64_t{0}) * 1ms >= began_at)
+        return status;
     } catch (const ServerError&) {
       continue;
     }
   }
-  return ask_leader(servers);
+  return ask();
 }
 
 }  // namespace
 
 bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out) {
-  const json status =
-      await_status(choose_servers(sources, options.admin), monotonic_now() + from_seconds(options.wait_s));
+  const std::vector<AdminClient> servers = choose_servers(sources, options.admin);
+  const std::vector<RelaySettings> listed = load_listed_relays(sources);
+  const json status = await_status([&] { return miss_unknown_relays(ask_leader(servers), listed); },
+                                   from_seconds(options.wait_s));
   if (options.as_json) {
     out << status << '\n';
   } else if (status.value("protocol", 0) != kFleetProtocolVersion) {

@@ -68,6 +68,7 @@ struct RelaySettings {
   ServerSettings server;
   AccessSettings access;
   std::optional<std::uint32_t> id;  // drawn at random if not set
+  bool is_listed = false;           // the file has a section for it
   std::string site;
   std::vector<std::string> encoders{"127.0.0.1:7400"};  // one or two
   std::string listen = "127.0.0.1:4433";                // UDP and TCP, for viewers

@@ -140,6 +140,36 @@ TEST(Encoder, AsAStandbyFetchesFromAnotherRelayWhenItsOwnWillNotFeedIt) {
   }
 }
 
+TEST(Encoder, AsAStandbyIsReadyOnlyWhileItHearsMostRelaysAndMostVoters) {
+  const auto status_without = [](const std::set<std::size_t>& cut) {
+    MiniFleet fleet(steady_screen(4000),
+                    {{RelayId{1}, RelayId{2}, RelayId{3}}, {RelayId{1}, RelayId{2}, RelayId{3}}});
+    for (int count = 0; count < 7; ++count) fleet.add_relay();
+    fleet.run(8s);
+    fleet.tamper = [&](const Packet& packet) {
+      return !cut.contains(packet.from) || packet.to != MiniFleet::kSecondEncoder;
+    };
+    fleet.run(4s);
+    return fleet.encoder(1).status(fleet.now());
+  };
+  EXPECT_TRUE(status_without({1, 4, 5}).ready);
+  const EncoderStatus unelected = status_without({4, 5, 6, 7});
+  EXPECT_FALSE(unelected.ready);
+  EXPECT_TRUE(unelected.lacks_relays && !unelected.lacks_voters);
+  const EncoderStatus fenced = status_without({1, 2});
+  EXPECT_FALSE(fenced.ready);
+  EXPECT_TRUE(fenced.lacks_voters && !fenced.lacks_relays);
+}
+
+TEST(Encoder, GivesTheAgeOfACommonFrameThatItsCacheHasDropped) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 2; ++count) fleet.add_relay();
+  fleet.run(8s);
+  fleet.tamper = [](const Packet& packet) { return packet.hop != Hop::kToEncoder; };
+  fleet.run(50s);
+  EXPECT_GT(fleet.encoder().status(fleet.now()).common_age, 45s);
+}
+
 TEST(Encoder, SkipsCapturesToStayUnderItsCap) {
   MiniFleet fleet(steady_screen(40'000));
   fleet.run(22s);

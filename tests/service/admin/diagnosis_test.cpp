@@ -5,8 +5,12 @@ namespace holdfast {
 namespace {
 
 using testing::AllOf;
+using testing::AnyOf;
+using testing::ContainsRegex;
+using testing::Each;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::StartsWith;
 
 TEST_F(DiagnosisTest, BlamesNothingInAHealthyFleet) {
   relays[0].status.census.on_poor_links = 10;
@@ -25,7 +29,9 @@ TEST_F(DiagnosisTest, BlamesOnlyTheSourceThoughEveryoneFreezes) {
   status.common_age = 300ms;
   freeze_everyone();
   thaw();
-  EXPECT_THAT(ever_blamed, always("source bad"));
+  EXPECT_THAT(blamed(), only("source warning: Live, at 32 frames a second. No frame was made for 5 s"));
+  EXPECT_THAT(ever_blamed, Each(AnyOf(StartsWith("source bad"), ContainsRegex("^source warning: .* ago"))));
+  pass(kFaultMemory);
   EXPECT_THAT(blamed(), IsEmpty());
 }
 
@@ -96,6 +102,80 @@ TEST_F(DiagnosisTest, AVoterWithNoViewersIsNoFaultAndNoLimitToRaise) {
   relays[1].status.own.free_seats = 0;
   pass(2s);
   EXPECT_THAT(blamed(), only("The limit on 1 relay is \"egress\""));
+}
+
+TEST_F(DiagnosisTest, ASourceThatIsLostAcrossARestartIsRedUnlessTheLectureHadEnded) {
+  const auto restart_after = [&](SourceState last) {
+    for_all([&](RelayStatus& relay) { relay.source = SourceState::kLive; });
+    pass(1s);
+    for_all([&](RelayStatus& relay) { relay.source = last; });
+    pass(1s);
+    status.source = SourceState::kNotStarted;
+    fps = 0;
+    start_encoder();
+    for_all([](RelayStatus& relay) { relay.source = SourceState::kNotStarted; });
+    pass(30s);
+  };
+  restart_after(SourceState::kDisconnected);
+  EXPECT_THAT(blamed(), only("source bad: Students were watching"));
+  EXPECT_FALSE(is_well());
+  restart_after(SourceState::kEnded);
+  EXPECT_THAT(blamed(), only("source warning: Waiting"));
+  restart_after(SourceState::kLive);
+  EXPECT_FALSE(is_well());
+  for_all([](RelayStatus& relay) { relay.census = {}; });
+  pass(2s);
+  for_all([](RelayStatus& relay) { relay.census = {.viewers = 9}; });
+  pass(2s);
+  EXPECT_TRUE(is_well()) << "these have come for the next lecture";
+}
+
+TEST_F(DiagnosisTest, ALostSourceStaysOnShowForAMinute) {
+  status.source = SourceState::kDisconnected;
+  pass(6s);
+  status.source = SourceState::kLive;
+  pass(51s);
+  EXPECT_THAT(blamed(), only("source warning: Live, at 32 frames a second. It was lost for 6 s, 50 s ago."));
+  EXPECT_TRUE(is_well());
+  pass(11s);
+  EXPECT_THAT(blamed(), IsEmpty());
+}
+
+TEST_F(DiagnosisTest, FreezesFromSkippedCapturesAreNotBlamedOnTheStudentsLinks) {
+  fps = 4;
+  freeze_everyone();
+  for (int second = 0; second < 30; ++second) {
+    status.skipped_captures += 26;
+    pass(1s);
+  }
+  EXPECT_THAT(ever_blamed, always("source warning: The encoder skips"));
+}
+
+TEST_F(DiagnosisTest, ACommonFrameThatStandsStillIsAFaultThoughNobodyIsAMember) {
+  for_all([](RelayStatus& relay) { relay.census = {.viewers = 2}; });
+  status.common_age = 53s;
+  pass(7s);
+  EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. No frame has been common for 53 s"));
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(DiagnosisTest, AFleetWithNoSeatIsNotWell) {
+  for_all([](RelayStatus& relay) { relay = {.attached = true, .capacity = {0, RefusalReason::kEgress}}; });
+  pass(2s);
+  EXPECT_THAT(blamed(), only("capacity bad: 0 free seats. No relay can seat anybody."));
+  EXPECT_THAT(blamed(), only("relay.egress_mbps"));
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(DiagnosisTest, RefusalsThatGoOnBesideFreeSeatsAreAFaultAndNameTheRelayThatHasThem) {
+  for_all([](RelayStatus& relay) { relay.own.free_seats = 0; });
+  relays[2].status.own.free_seats = 100;
+  for (int round = 0; round < 4; ++round) {
+    relays[0].status.own.refusals += 4;
+    pass(4s);
+  }
+  EXPECT_THAT(blamed(), only("unable to reach the free seats, at relay 2."));
+  EXPECT_FALSE(is_well());
 }
 
 }  // namespace

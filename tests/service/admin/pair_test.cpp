@@ -9,6 +9,7 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 TEST_F(DiagnosisTest, AStandbyThatIsMissingOrUnreadyIsAWarning) {
   has_peer = true;
@@ -91,6 +92,11 @@ TEST_F(PairTest, AStandbyWithNoSourceIsAWarningOnBothPages) {
 TEST_F(PairTest, BlockedKeysAreAFaultOfTheEncoderAndLeaveNoCapacity) {
   status.keys_blocked = true;
   pass(1s);
+  EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("encoder bad"), Not(HasSubstr("declare-dead"))),
+                                    HasSubstr("capacity bad")))
+      << "the other is heard, so it is not dead";
+  peer.reset();
+  pass(3s);
   EXPECT_THAT(blamed(), ElementsAre(AllOf(HasSubstr("encoder bad"), HasSubstr("`holdfast declare-dead 2`")),
                                     HasSubstr("capacity bad: 200 free seats. Nobody can take one")));
   EXPECT_THAT(metrics(), HasSubstr("\nholdfast_keys_blocked 1\n"));
@@ -156,6 +162,77 @@ TEST_F(PairTest, EachLinksToTheOthersPageWhereABrowserCouldReachIt) {
   EXPECT_EQ(other_at("0.0.0.0:7401", "b.example.edu")["page"], "http://b.example.edu:7401/");
   EXPECT_EQ(other_at("127.0.0.1:7399", "127.0.0.1")["page"], "http://127.0.0.1:7399/");
   EXPECT_EQ(other_at("127.0.0.1:7401", "b.example.edu")["page"], nullptr);
+}
+
+TEST_F(PairTest, AStandbyThatLacksRelaysOrVotersIsNotReadyEvenBeforeTheLecture) {
+  status.source = SourceState::kNotStarted;
+  peer_status = {.leads = false, .lacks_relays = true};
+  pass(8s);
+  EXPECT_THAT(blamed().back(),
+              HasSubstr("The standby, encoder 2, is not ready: it does not hear most relays"));
+  EXPECT_FALSE(is_well());
+  peer_status = {.leads = false, .lacks_voters = true};
+  pass(8s);
+  EXPECT_THAT(blamed().back(), HasSubstr("it does not hear most voters"));
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(PairTest, TheLeaderIsTheOneThatRelaysFollowThoughTheOtherStillClaimsToLead) {
+  status.fleet.relays = 4;
+  peer_status = {.leads = true, .keys_blocked = true, .source = SourceState::kLive};
+  pass(20s);
+  EXPECT_THAT(ever_blamed, always("encoder warning: Encoder 1 leads. The standby, encoder 2, is not ready"));
+  EXPECT_EQ(status_json()["encoder"]["other"]["leads"], false);
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(PairTest, ALeaderThatRelaysHaveLeftNamesItsSuccessorAndPagesNobodyForKeys) {
+  status.keys_blocked = true;
+  peer_status = {.leads = true, .source = SourceState::kLive, .fleet = {.relays = 4}};
+  pass(25s);
+  EXPECT_THAT(blamed(), only("encoder warning: Encoder 2 leads. It took over 24 s ago"));
+  EXPECT_THAT(metrics(),
+              AllOf(HasSubstr("\nholdfast_keys_blocked 0\n"), HasSubstr("\nholdfast_encoder_leads 0\n")));
+  EXPECT_EQ(status_json()["history"]["fps"].back(), 32);
+}
+
+TEST_F(PairTest, TwoLeadersThatBothHaveRelaysAreAFault) {
+  status.fleet.relays = 2;
+  peer_status = {.leads = true, .source = SourceState::kLive, .fleet = {.relays = 2}};
+  pass(7s);
+  EXPECT_THAT(blamed(), only("encoder bad: Both encoders say that they lead"));
+}
+
+TEST_F(PairTest, AKilledLeaderIsNoSecondLeader) {
+  swap_roles();
+  peer_status.fleet.relays = 4;
+  pass(5500ms);
+  peer.reset();
+  swap_roles();
+  for (int second = 0; second < 3; ++second) {
+    pass(1s);
+    EXPECT_EQ(watch->leader_id(), 1);
+    EXPECT_EQ(status_json()["encoder"]["other"]["leads"], false);
+  }
+}
+
+TEST_F(PairTest, AStandbyThatDiedAndIsBackStaysOnShowForAMinute) {
+  peer.reset();
+  pass(5s);
+  start_peer();
+  pass(50s);
+  EXPECT_THAT(blamed(), only("is ready. Encoder 2 restarted, and was away for 6 s"));
+  EXPECT_TRUE(is_well());
+  pass(15s);
+  EXPECT_THAT(blamed(), IsEmpty());
+}
+
+TEST_F(PairTest, SaysHowOldTheOldestHeartbeatIsThatItsVerdictRestsOn) {
+  EXPECT_LE(status_json()["oldest_news_ms"], 500);
+  peer.reset();
+  pass(1s);
+  EXPECT_TRUE(is_well());
+  EXPECT_EQ(status_json()["oldest_news_ms"], 1000);
 }
 
 }  // namespace

@@ -160,5 +160,79 @@ TEST_F(DiagnosisTest, TotalsSurviveARelaysRestart) {
   EXPECT_EQ(watch->history().size(), 300);
 }
 
+TEST_F(DiagnosisTest, ADeadRelayIsDownThoughTheEncoderStutters) {
+  relays[3].runs = false;
+  for (int round = 0; round < 4; ++round) {
+    encoder_runs = false;
+    pass(250ms);
+    encoder_runs = true;
+    pass(1250ms);
+  }
+  EXPECT_EQ(state_of(3), "down");
+  EXPECT_EQ(watch->census().viewers, 150);
+}
+
+TEST_F(DiagnosisTest, NoRelayIsBlamedForAnyOfSeveralPausesOfTheEncoder) {
+  const auto pause = [&](Duration span, bool starves) {
+    heartbeats.clear();
+    encoder_runs = false;
+    relays[1].status.starved = starves;
+    pass(span);
+    replay_heartbeats();
+    keeper->on_wake(now);
+    keeper->on_turn(now, status, std::nullopt);
+    watch->observe(now, status, keeper->take_news());
+    encoder_runs = true;
+    relays[1].status.starved = false;
+  };
+  for (Duration gap = 1s; gap < 9s; gap += kRollTick) {
+    pause(750ms, true);
+    pass(gap);
+    pause(500ms, false);
+    pass(6s);
+  }
+  EXPECT_THAT(ever_blamed, always("This encoder"));
+}
+
+TEST_F(DiagnosisTest, ARelayThatOnlyItsOwnFileListsIsMissedWhenItStops) {
+  listed.pop_back();
+  start_encoder();
+  relays[3].sender->set_listed(true);
+  pass(10s);
+  relays[3].status = {.attached = true, .draining = true};
+  pass(1s);
+  relays[3].runs = false;
+  pass(100s);
+  EXPECT_THAT(blamed(), only("Relay 3 (stopped)"));
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(DiagnosisTest, TwoRelaysWithOneIdAreAFault) {
+  relays.emplace_back();
+  start_relay(4, 3);
+  pass(5s);
+  EXPECT_EQ(state_of(3), "doubled");
+  EXPECT_FALSE(is_well());
+}
+
+TEST_F(DiagnosisTest, ARelayThatStaysOverloadedIsNotWell) {
+  relays[1].status.own.overloaded = 1;
+  pass(2s);
+  EXPECT_TRUE(is_well());
+  pass(3s);
+  EXPECT_FALSE(is_well());
+  relays[1].status.own.overloaded = 0;
+  pass(30s);
+  EXPECT_THAT(blamed(), only("Overloaded in the last minute: relay 1."));
+  EXPECT_TRUE(is_well());
+}
+
+TEST_F(DiagnosisTest, ARelayThatHasRestartedHasOneSetOfSeries) {
+  status.children = {{.relay = RelayId{1}, .load = {.members = 7}},
+                     {.relay = RelayId{1}, .load = {.members = 2}}};
+  pass(1s);
+  EXPECT_THAT(metrics(), HasSubstr("gauge\nholdfast_branch_members{relay=\"1\",site=\"\"} 2\n#"));
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -179,5 +179,37 @@ TEST_F(DiagnosisTest, TellsAFullLinkToOneRelayFromTheLeadersOwn) {
   EXPECT_THAT(blamed(), only("encoder bad"));
 }
 
+TEST_F(DiagnosisTest, LossOnALinkBetweenServersIsNotWellAndThenStaysOnShowForAMinute) {
+  relays[1].status.uplink_loss = 0.1;
+  pass(6s);
+  EXPECT_FALSE(is_well());
+  relays[1].status.uplink_loss = 0;
+  pass(50s);
+  EXPECT_THAT(blamed(),
+              only("relays warning: 4 relays attached. Relay 1 (lossy): The link from its parent lost"));
+  EXPECT_TRUE(is_well());
+  pass(15s);
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0.2; });
+  pass(6s);
+  for_all([](RelayStatus& relay) { relay.uplink_loss = 0; });
+  pass(50s);
+  EXPECT_THAT(blamed(), only("encoder warning: Every relay lost packets from the encoder for 6 s"));
+}
+
+TEST_F(DiagnosisTest, NamesARelayWhoseViewersAloneHavePoorLinks) {
+  relays[2].status.census = {.viewers = 50, .members = 50, .on_poor_links = 40, .frozen = 50};
+  pass(6s);
+  EXPECT_THAT(blamed(), only("poor at relay 2, so check the server's own link too"));
+}
+
+TEST_F(DiagnosisTest, NamesTheSiteWhenTheLinksOfAllItsRelaysAreFull) {
+  for (const std::size_t id : {2, 3}) {
+    relays[id].queues.outward = 80ms;
+    relays[id].status.census = {.viewers = 50, .on_poor_links = 50};
+  }
+  pass(10s);
+  EXPECT_THAT(blamed(), only("The link of all relays at south is full"));
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -16,6 +16,10 @@ constexpr Duration kPeerSilence = 1200ms;
 // Longer than it takes the relays to find a new leader.
 constexpr Duration kBlockedAfter = 1s;
 
+bool is_within_reach(Instant now, const Child& child) {
+  return child.is_heard(now) && child.path().least_round_trip() < kFarthestVoter;
+}
+
 }  // namespace
 
 KeyFence::KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config, const Children& children,
@@ -127,11 +131,18 @@ std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
   if (now - peer_heard_at_ < kFarthestVoter + 2 * kHelloInterval && peer_.run == Run{})
     votes.push_back(kRoot);
   for (const auto& child : children_.list()) {
-    if (child->is_heard(now) && child->progress()->run == led_ &&
-        child->path().least_round_trip() < kFarthestVoter)
+    if (is_within_reach(now, *child) && child->progress()->run == led_)
       votes.push_back(child->attach().relay);
   }
   return votes;
+}
+
+bool KeyFence::hears_most_voters(Instant now) const {
+  std::vector<RelayId> votes;
+  for (const auto& child : children_.list()) {
+    if (is_within_reach(now, *child)) votes.push_back(child->attach().relay);
+  }
+  return is_quorum(votes);
 }
 
 const wire::VoteRequest* KeyFence::peer(Instant now) const {

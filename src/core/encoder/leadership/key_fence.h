@@ -38,6 +38,8 @@ class KeyFence {
   [[nodiscard]] bool is_peer_declared_dead() const { return is_peer_declared_dead_; }
   // For some time it has heard too few of those whose votes it needs.
   [[nodiscard]] bool is_blocked(Instant now) const;
+  // If it led, it would not need the other encoder's vote.
+  [[nodiscard]] bool hears_most_voters(Instant now) const;
   [[nodiscard]] bool do_voters_differ() const { return electorates_.size() > 1; }
   [[nodiscard]] bool has_peer() const { return config_.peer.has_value(); }
   // What the other encoder said last, or null if it has not been heard lately.

@@ -215,8 +215,12 @@ bool Standby::is_ready() const {
 }
 
 // A lone encoder has no rival that the other half could elect.
+bool Standby::is_most_of_fleet(std::uint64_t relays) const {
+  return 2 * relays + (config_.peer ? 0 : 1) > survey_.fleet;
+}
+
 bool Standby::is_elected() const {
-  return 2 * survey_.votes() + (config_.peer ? 0 : 1) > survey_.fleet && is_ready();
+  return is_most_of_fleet(survey_.votes()) && is_ready();
 }
 
 // A split that has taken the leader and some relays may have taken the source too. Viewers that are sent even

@@ -45,6 +45,7 @@ class Standby {
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
   // It is not ready while each new spine frame is fetched and decoded, which is no news to an operator.
   [[nodiscard]] bool was_ready_lately(Instant now) const { return now - ready_at_ < 500ms; }
+  [[nodiscard]] bool hears_enough_to_be_elected() const { return is_most_of_fleet(survey_.heard); }
 
  private:
   // The counts are of relays, with each child standing for its subtree.
@@ -76,6 +77,7 @@ class Standby {
   void drop_feed(Instant now);
   [[nodiscard]] bool is_replay_too_slow(Instant now) const;
   [[nodiscard]] bool is_ready() const;
+  [[nodiscard]] bool is_most_of_fleet(std::uint64_t relays) const;
   [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool may_have_lost_source(Instant now, Instant heard_until) const;
   [[nodiscard]] bool should_lead(Instant now) const;

@@ -369,6 +369,8 @@ void Producer::declare_common(Instant now) {
                     .count = static_cast<std::uint32_t>(tally.cited.size())});
   children_.record_citations(tally);
   planner_.pin(common);
+  if (common != newest_common_)
+    common_captured_ = source_time(now) - cache_.spine_age(common, source_time(now));
   newest_common_ = common;
 }
 

@@ -48,6 +48,9 @@ class Producer {
   // The newest key is being sent, and no relay is known to have it.
   [[nodiscard]] bool is_key_on_its_way() const;
   [[nodiscard]] FrameId common() const { return newest_common_; }
+  [[nodiscard]] Duration common_age(Instant now) const {
+    return newest_common_ == FrameId{} ? Duration{} : source_time(now) - common_captured_;
+  }
   // Rises by one for each capture period, except while it skips captures on purpose.
   [[nodiscard]] std::uint32_t owed() const { return newest_capture_ - excused_; }
   [[nodiscard]] Duration spine_period() const;
@@ -96,8 +99,9 @@ class Producer {
   Duration renewal_wait_{};
   bool has_begun_ = false;
   FrameId newest_made_{};
-  FrameId newest_shared_key_{};  // that it has begun
-  FrameId newest_common_{};      // outlasts the pin, which a shared key clears before relays have that key
+  FrameId newest_shared_key_{};   // that it has begun
+  FrameId newest_common_{};       // outlasts the pin, which a shared key clears before relays have that key
+  SourceTime common_captured_{};  // the cache may have dropped that frame
   std::uint64_t serial_ = 0;
   std::uint32_t newest_capture_ = 0;
   std::uint32_t excused_ = 0;
