@@ -70,6 +70,13 @@ std::optional<std::string_view> program_for(std::span<char* const> words) {
                            ", which is missing; it is in the package holdfast");
 }
 
+// Gives `code`, unless some of the output was lost.
+int deliver_output(int code) {
+  if (!std::cout) throw std::runtime_error("cannot write the output");
+  if (!std::cout.flush()) throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  return code;
+}
+
 }  // namespace
 
 RegisterCommand::RegisterCommand(std::string_view name, DeclareCommand declare) noexcept {
@@ -91,13 +98,13 @@ int run_program(std::string_view program, std::vector<char*> arguments) try {
   try {
     app.parse(static_cast<int>(arguments.size()), arguments.data());
   } catch (const CLI::Success& request) {
-    return app.exit(request);
+    return deliver_output(app.exit(request));
   }
   if (app.get_subcommands().empty()) {
     std::cerr << app.help();
     return kExitBadInput;
   }
-  return runners.at(app.get_subcommands().front())();
+  return deliver_output(runners.at(app.get_subcommands().front())());
 } catch (const ServerError& error) {
   std::cerr << "holdfast: " << error.what() << '\n';
   return kExitFailed;

@@ -11,7 +11,7 @@ inline constexpr int kExitFailed = 1;
 inline constexpr int kExitBadInput = 2;
 
 // Declares a subcommand's flags on `app`, and returns what runs it and gives the exit code.
-// An exception ends the program with its message on one line, and kExitBadInput.
+// An exception ends the program with its message on one line, and kExitBadInput. So does lost output.
 using DeclareCommand = std::function<int()> (*)(CLI::App& app);
 
 // Each *_command.cpp holds one of these at namespace scope, and has a row in the table of commands.cpp.

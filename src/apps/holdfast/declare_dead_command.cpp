@@ -9,7 +9,7 @@ namespace holdfast::inline apps {
 namespace {
 
 std::function<int()> declare(CLI::App& app) {
-  const auto sources = add_operator_settings(app, {});
+  const auto sources = add_operator_settings(app, {"fleet.stream"});
   const auto dead = std::make_shared<std::uint32_t>();
   const auto admin = std::make_shared<std::string>();
   app.add_option("encoder", *dead, "The encoder that is dead, 1 or 2. Be sure that it is off.")

@@ -9,7 +9,7 @@ namespace holdfast::inline apps {
 namespace {
 
 std::function<int()> declare(CLI::App& app) {
-  const auto sources = add_operator_settings(app, {"relay.id"});
+  const auto sources = add_operator_settings(app, {"relay.id", "fleet.stream"});
   const auto options = std::make_shared<StatusOptions>();
   app.add_option("--admin", options->admin,
                  "A server's admin HOST:PORT; else the leading encoder's, or that of relay --id");

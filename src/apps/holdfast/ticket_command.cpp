@@ -19,7 +19,6 @@ std::function<int()> declare_ticket(CLI::App& app) {
   app.add_flag("--bare", order->bare, "Print the ticket alone, with no address");
   return [sources, order] {
     for (const std::string& link : make_links(load_settings(sources()), *order)) std::cout << link << '\n';
-    if (!std::cout.flush()) throw std::system_error(errno, std::generic_category(), "cannot write the links");
     return 0;
   };
 }

@@ -21,7 +21,24 @@ void require_together(bool is_set, std::string_view key, bool other_is_set, std:
   if (is_set && !other_is_set) throw std::invalid_argument(fmt::format("{} needs {} too", key, other));
 }
 
+std::vector<std::uint32_t> unlisted_voters(const EncoderSettings& settings) {
+  std::vector<std::uint32_t> voters = settings.voters;
+  std::erase_if(voters, [&](std::uint32_t voter) {
+    return std::ranges::count(settings.relays, voter, &ListedRelay::id) > 0;
+  });
+  return voters;
+}
+
 }  // namespace
+
+void require_listed_voters(const EncoderSettings& settings) {
+  const std::vector<std::uint32_t> unlisted = unlisted_voters(settings);
+  if (unlisted.empty()) return;
+  throw std::invalid_argument(fmt::format(
+      "fleet.voters names relay {0}, which has no [relays.{0}] section; name another relay in its "
+      "place or take it out, then restart the standby and the leader",
+      unlisted.front()));
+}
 
 void require_fit(const EncoderSettings& settings) {
   const ServerSettings& server = settings.server;
@@ -39,12 +56,8 @@ void require_fit(const EncoderSettings& settings) {
     throw std::invalid_argument(
         "two encoders need the relays listed as [relays.N], since some of them vote on key frames");
   }
-  for (const std::uint32_t voter : settings.voters) {
-    if (std::ranges::count(settings.relays, voter, &ListedRelay::id) == 0) {
-      throw std::invalid_argument(
-          fmt::format("fleet.voters names relay {0}, which has no [relays.{0}] section", voter));
-    }
-  }
+  // A retired voter is one that never answers, which is no reason to stay down while the rest can decide.
+  if (2 * unlisted_voters(settings).size() >= settings.voters.size()) require_listed_voters(settings);
   require_credential("encoder.admin_listen", server.admin_listen, "fleet.admin_token",
                      !server.admin_token.empty());
 }

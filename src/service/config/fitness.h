@@ -9,4 +9,7 @@ namespace holdfast::inline service {
 void require_fit(const EncoderSettings& settings);
 void require_fit(const RelaySettings& settings);
 
+// Stricter than an encoder is at its start, when it needs only most of them.
+void require_listed_voters(const EncoderSettings& settings);
+
 }  // namespace holdfast::inline service

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 #include <sstream>
 
 #include "core/base/terms.h"
@@ -17,6 +19,9 @@
 
 namespace holdfast::inline service {
 namespace {
+
+// The servers' user reads the file through its group.
+constexpr mode_t kMode = 0640;
 
 constexpr std::string_view kTemplate =
     R"(# One Holdfast fleet. Every server reads this same file. It holds secrets, so keep it from students.
@@ -94,19 +99,29 @@ HostPort place_of(std::string_view flag, const std::string& text, std::uint16_t 
   return *place;
 }
 
-// On every address of the family of `place`.
-std::string listen_everywhere(const HostPort& place, std::uint16_t port) {
-  return quote(format_host_port({place.host.find(':') == std::string::npos ? "0.0.0.0" : "::", port}));
+bool is_ipv6(const HostPort& place) {
+  return place.host.find(':') != std::string::npos;
 }
 
-std::string listen_for(const HostPort& place) {
-  return is_loopback(place) ? quote(format_host_port(place)) : listen_everywhere(place, place.port);
+bool is_same_host(const HostPort& one, const HostPort& other) {
+  return one.host == other.host || (is_loopback(one) && is_loopback(other));
+}
+
+// On every address of the family of `place`. IPv6 takes in IPv4.
+std::string listen_everywhere(const HostPort& place, std::uint16_t port) {
+  return quote(format_host_port({is_ipv6(place) ? "::" : "0.0.0.0", port}));
+}
+
+// At `place`, with a socket that can also reach `peer`.
+std::string listen_for(const HostPort& place, const HostPort& peer) {
+  return is_loopback(place) ? quote(format_host_port(place))
+                            : listen_everywhere(is_ipv6(peer) ? peer : place, place.port);
 }
 
 // Chromium dials WebTransport at one address of a name, and prefers IPv6.
 std::string listen_for_students(const HostPort& place) {
   const bool is_name = !is_loopback(place) && !parse_address(format_host_port(place));
-  return is_name ? quote(format_host_port({"::", place.port})) : listen_for(place);
+  return is_name ? quote(format_host_port({"::", place.port})) : listen_for(place, place);
 }
 
 std::string standby_section(const HostPort& encoder, const HostPort& standby) {
@@ -114,7 +129,8 @@ std::string standby_section(const HostPort& encoder, const HostPort& standby) {
       "\n# Start the two with `holdfast encoder --id 1` and `--id 2`. Any key of [encoder] may be set again "
       "for one.\n"
       "[encoders.2]\nlisten = {}\n{}",
-      listen_for(standby), standby.host == encoder.host ? "admin_listen = \"127.0.0.1:7399\"\n" : "");
+      listen_for(standby, encoder),
+      is_same_host(standby, encoder) ? "admin_listen = \"127.0.0.1:7399\"\n" : "");
 }
 
 std::string voters_lines(std::size_t relay_count) {
@@ -137,6 +153,12 @@ std::string starter_text(const FleetPlan& plan) {
       plan.standby.empty() ? std::nullopt : std::optional(place_of("--standby", plan.standby, 7400));
   if (standby && plan.encoder.empty()) throw std::invalid_argument("--standby needs --encoder too");
   if (standby == encoder) throw std::invalid_argument("--standby: is the same as --encoder");
+  if (standby && (is_loopback(encoder) != is_loopback(*standby) ||
+                  (is_loopback(encoder) && is_ipv6(encoder) != is_ipv6(*standby)))) {
+    throw std::invalid_argument("--standby: a loopback address reaches only another of its own family");
+  }
+  // A relay's socket must reach both.
+  const HostPort widest = standby && is_ipv6(*standby) ? *standby : encoder;
   std::vector<HostPort> relays;
   relays.reserve(plan.relays.size());
   for (const std::string& relay : plan.relays) {
@@ -159,22 +181,21 @@ std::string starter_text(const FleetPlan& plan) {
                                                 quote(format_host_port(*standby)))
                                   : quote(format_host_port(encoder))),
       fmt::arg("voters", standby ? voters_lines(relays.size()) : ""),
-      fmt::arg("encoder_listen", listen_for(encoder)), fmt::arg("secret", make_secret()),
+      fmt::arg("encoder_listen", listen_for(encoder, widest)), fmt::arg("secret", make_secret()),
       fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
       fmt::arg("caption_token", make_secret()),
       fmt::arg("class_size",
                plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size) : "# class_size = 300"),
       fmt::arg("max_mbps", kDefaultMaxMbps),
       fmt::arg("transport", is_local ? std::string(kOnLoopback)
-                                     : fmt::format(kWithCertificate, listen_everywhere(encoder, 7403))));
+                                     : fmt::format(kWithCertificate, listen_everywhere(widest, 7403))));
   if (standby) text += standby_section(encoder, *standby);
   for (std::size_t i = 0; i < relays.size(); ++i) {
     text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
                         listen_for_students(relays[i]), quote(format_host_port(relays[i])));
-    const bool shares_host = std::ranges::count(relays, relays[i].host, &HostPort::host) > 1;
-    if (!shares_host) continue;
+    if (std::ranges::count_if(relays, std::bind_front(is_same_host, relays[i])) == 1) continue;
     text += fmt::format("admin_listen = \"127.0.0.1:{}\"\n", 7402 + 2 * i);
-    if (!is_local) text += fmt::format("fleet_listen = {}\n", listen_everywhere(encoder, 7403 + 2 * i));
+    if (!is_local) text += fmt::format("fleet_listen = {}\n", listen_everywhere(widest, 7403 + 2 * i));
   }
   return text;
 }
@@ -184,10 +205,14 @@ std::string starter_text(const FleetPlan& plan) {
 void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan) {
   const std::string text = starter_text(plan);
   if (file.has_parent_path()) std::filesystem::create_directories(file.parent_path());
-  const Descriptor out(check_system(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640),
+  const Descriptor out(check_system(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kMode),
                                     "cannot create " + file.string()));
-  if (::write(out.get(), text.data(), text.size()) != std::ssize(text)) {
-    throw std::system_error(errno, std::generic_category(), file.string());
+  // The umask may have cut the mode. A file system that has no modes refuses this, and does no harm.
+  ::fchmod(out.get(), kMode);
+  if (const ssize_t written = ::write(out.get(), text.data(), text.size()); written != std::ssize(text)) {
+    const int error = written < 0 ? errno : ENOSPC;
+    std::filesystem::remove(file);
+    throw std::system_error(error, std::generic_category(), file.string());
   }
 }
 

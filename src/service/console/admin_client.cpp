@@ -10,20 +10,19 @@
 
 namespace holdfast::inline service {
 
-AdminClient::AdminClient(const Settings& settings, const std::string& address)
+AdminClient::AdminClient(const Sources& sources, const Settings& settings, const std::string& address)
     : relay_(settings.relay.id),
-      server_(settings.relay.id ? settings.relay.server : settings.encoder.server) {
+      server_(settings.relay.id ? settings.relay.server : settings.encoder.server),
+      knows_stream_(!sources.file.empty() || sources.flags.contains("fleet.stream") ||
+                    sources.variables.contains("HOLDFAST_FLEET_STREAM")) {
   if (address.empty() && server_.admin_listen.empty()) {
     throw std::invalid_argument(fmt::format("{}.admin_listen is not set; give --config, or --admin HOST:PORT",
                                             settings.relay.id ? "relay" : "encoder"));
   }
   auto place = parse_host_port(address.empty() ? server_.admin_listen : address);
   if (!place) throw std::invalid_argument("--admin: " + place.error());
-  if (is_wildcard(*place)) {
-    const std::string& known_as =
-        settings.relay.id ? settings.relay.advertise : settings.encoder.encoders.at(settings.encoder.index());
-    place->host = parse_advertised(known_as, 1).value_or(HostPort{"localhost"}).host;
-  }
+  // The token crosses plain HTTP, so it leaves this host only for an address that was named for it.
+  if (is_wildcard(*place)) place->host = "localhost";
   address_ = format_host_port(*place);
 }
 
@@ -43,7 +42,12 @@ std::string AdminClient::call(const std::string& path, const std::string& comman
 nlohmann::json AdminClient::status() const {
   auto status = nlohmann::json::parse(call("/status", ""), nullptr, /*allow_exceptions=*/false);
   if (!status.contains("role")) throw ServerError(address_ + " is not a Holdfast admin listener");
-  // Every host has the same loopback address, so on the wrong host another relay answers.
+  // Every host has the same loopback address, so on the wrong host another server answers.
+  if (knows_stream_ && status["stream"] != server_.stream) {
+    throw ServerError(
+        fmt::format("{} carries the stream {}, and not \"{}\"; check the host and --config, or give --stream",
+                    address_, status["stream"].dump(), server_.stream));
+  }
   if (relay_ && status["id"] != *relay_) {
     throw ServerError(fmt::format("{} is {}; run this on the host of relay {}", address_,
                                   status["id"].is_null() ? "the encoder" : "relay " + status["id"].dump(),

@@ -14,10 +14,11 @@ class AdminClient {
   static constexpr Duration kPollPeriod = 200ms;
 
   // The relay that `settings` selects by its id, or else the encoder. A non-empty `address` overrides theirs.
-  AdminClient(const Settings& settings, const std::string& address);
+  // `sources` are those that the settings came from.
+  AdminClient(const Sources& sources, const Settings& settings, const std::string& address);
 
   [[nodiscard]] const std::string& address() const { return address_; }
-  // Throws ServerError if another than the selected relay answers.
+  // Throws ServerError if another than the selected relay answers, or a server of another lecture.
   [[nodiscard]] nlohmann::json status() const;
   void start_drain() const;
   void declare_peer_dead(const std::string& challenge) const;
@@ -27,6 +28,7 @@ class AdminClient {
 
   std::optional<std::uint32_t> relay_;
   ServerSettings server_;
+  bool knows_stream_;
   std::string address_;
 };
 

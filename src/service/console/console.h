@@ -21,8 +21,8 @@ struct StatusOptions {
 // Of the relay that the settings select, or else of the whole fleet as its leading encoder sees it.
 bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out);
 
-// Returns once the relay has handed its viewers over and stopped.
-bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out);
+// Returns once the relay has handed its viewers and child relays over, and stopped.
+bool drain_relay(const Sources& sources, const std::string& admin, std::ostream& out);
 
 // Tells the other encoder that `dead` is. Throws ServerError if that one still hears it.
 void declare_dead(const Sources& sources, std::uint32_t dead, const std::string& admin, std::ostream& out);

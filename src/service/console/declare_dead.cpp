@@ -15,7 +15,7 @@ void declare_dead(const Sources& sources, std::uint32_t dead, const std::string&
     throw std::invalid_argument("fleet.encoder names one encoder, which needs no votes");
   settings.relay.id.reset();
   settings.encoder = encoders.at(living - 1);
-  const AdminClient encoder(settings, admin);
+  const AdminClient encoder(sources, settings, admin);
   const nlohmann::json status = encoder.status();
   // Both hosts have the same loopback address.
   if (status.value("/encoder/id"_json_pointer, 0U) != living) {

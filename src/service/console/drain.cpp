@@ -25,16 +25,19 @@ std::optional<json> status_in_same_life(const AdminClient& relay, const json& be
   return std::nullopt;
 }
 
+int viewers(const json& status) {
+  return status.at("load").value("members", 0) + status.at("load").value("guests", 0) +
+         status.value("only_counted", 0);
+}
+
 }  // namespace
 
-bool drain_relay(const Settings& settings, const std::string& admin, std::ostream& out) {
+bool drain_relay(const Sources& sources, const std::string& admin, std::ostream& out) {
+  const Settings settings = load_settings(sources);
   if (!settings.relay.id && admin.empty()) throw std::invalid_argument("name the relay with --id or --admin");
-  const AdminClient relay(settings, admin);
+  const AdminClient relay(sources, settings, admin);
   const json before = relay.status();
   if (before.at("role") != "relay") throw ServerError(relay.address() + " is the encoder, and not a relay");
-  const auto viewers = [](const json& status) {
-    return status.at("load").value("members", 0) + status.at("load").value("guests", 0);
-  };
   relay.start_drain();
   out << fmt::format("Relay {} is handing over {} viewers.\n", before.at("id").dump(), viewers(before))
       << std::flush;
@@ -52,17 +55,21 @@ bool drain_relay(const Settings& settings, const std::string& admin, std::ostrea
     last = *status;
     std::this_thread::sleep_for(AdminClient::kPollPeriod);
   }
-  const int left = viewers(last);
-  if (left == 0) {
+  const int children = last.value("children", 0);
+  if (viewers(last) + children == 0) {
     out << "It has stopped.\n";
-  } else if (time_left(last) > kLastMoment) {
-    out << fmt::format(
-        "It ended or hung in mid-drain with {} viewers left, who must fail over. See its log.\n", left);
-  } else {
-    out << fmt::format("Time ran out with {} viewers left, who must fail over. Do other relays have room?\n",
-                       left);
+    return true;
   }
-  return left == 0;
+  const std::string left = fmt::format("{} viewers{} left, who must fail over", viewers(last),
+                                       children == 0 ? "" : fmt::format(" and {} child relays", children));
+  if (time_left(last) > kLastMoment) {
+    out << fmt::format("It ended or hung in mid-drain with {}. See its log.\n", left);
+  } else {
+    out << fmt::format(
+        "Time ran out with {}. {}\n", left,
+        children == 0 ? "Do other relays have room?" : "Can those relays reach an encoder or another relay?");
+  }
+  return false;
 }
 
 }  // namespace holdfast::inline service

@@ -8,6 +8,8 @@
 #include <memory>
 #include <mutex>
 
+#include "transport/net/addresses.h"
+
 namespace holdfast::inline service {
 namespace {
 
@@ -37,17 +39,46 @@ CURLcode trust(CURL* /*curl*/, SSL_CTX* context, const std::string* ca_file) {
   return CURLE_OK;
 }
 
+struct HeaderWatch {
+  CURL* curl;
+  Reply* reply;
+};
+
+// libcurl shows a connection's TLS only while the call lasts.
+std::size_t note_certificate(const char* /*line*/, std::size_t /*one*/, std::size_t size,
+                             HeaderWatch* watch) {
+  const curl_tlssessioninfo* tls = nullptr;
+  curl_easy_getinfo(watch->curl, CURLINFO_TLS_SSL_PTR, &tls);
+  if (watch->reply->certificate || tls == nullptr || tls->internals == nullptr) return size;
+  const X509* leaf = SSL_get0_peer_certificate(static_cast<const SSL*>(tls->internals));
+  PeerCertificate certificate;
+  if (std::tm end{}; leaf != nullptr && ASN1_TIME_to_tm(X509_get0_notAfter(leaf), &end) == 1 &&
+                     X509_digest(leaf, EVP_sha256(), certificate.hash.data(), nullptr) == 1) {
+    // The clock's range ends in 2262, and some certificates' in 9999.
+    certificate.expires = std::chrono::system_clock::from_time_t(
+        std::min(timegm(&end), std::chrono::system_clock::to_time_t(WallTime::max())));
+    watch->reply->certificate = certificate;
+  }
+  return size;
+}
+
+using Lines = std::unique_ptr<curl_slist, decltype([](curl_slist* lines) { curl_slist_free_all(lines); })>;
+
 }  // namespace
 
 HttpClient::HttpClient() : curl_(curl_easy_init(), &curl_easy_cleanup) {}
 
 tl::expected<Reply, std::string> HttpClient::fetch(const Call& call) {
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, &curl_slist_free_all);
+  Lines headers;
   for (const std::string& line : call.headers)
     headers.reset(curl_slist_append(headers.release(), line.c_str()));
+  const Lines route(call.address
+                        ? curl_slist_append(nullptr, format_address(*call.address).insert(0, "::").c_str())
+                        : nullptr);
   Reply reply;
   std::array<char, CURL_ERROR_SIZE> cause{};
   CURL* curl = curl_.get();
+  HeaderWatch watch{curl, &reply};
   // The options point into this frame.
   const std::unique_ptr<CURL, decltype(&curl_easy_reset)> options(curl, &curl_easy_reset);
   curl_easy_setopt(curl, CURLOPT_URL, call.url.c_str());
@@ -58,6 +89,9 @@ tl::expected<Reply, std::string> HttpClient::fetch(const Call& call) {
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, cause.data());
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &append);
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &reply.body);
+  curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, &note_certificate);
+  curl_easy_setopt(curl, CURLOPT_HEADERDATA, &watch);
+  curl_easy_setopt(curl, CURLOPT_CONNECT_TO, route.get());
   if (call.post) {
     curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, std::ssize(call.body));
     curl_easy_setopt(curl, CURLOPT_POSTFIELDS, call.body.data());

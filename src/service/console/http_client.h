@@ -1,11 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "core/base/address.h"
 #include "core/base/time.h"
+#include "transport/net/certificate.h"
 
 namespace holdfast::inline service {
 
@@ -16,12 +19,19 @@ struct Call {
   std::string body;
   std::string ca_file;  // if empty, the system's CAs are trusted
   Duration timeout = 5s;
+  std::optional<Address> address;  // dialled in place of the URL's host, whose name is still verified
+};
+
+struct PeerCertificate {
+  CertificateHash hash{};
+  WallTime expires;
 };
 
 struct Reply {
   long status = 0;
   std::string body;
   std::string content_type;
+  std::optional<PeerCertificate> certificate;  // over HTTPS
 };
 
 // Keeps its connections open from one call to the next.

@@ -95,11 +95,11 @@ void print_relay(json status, std::ostream& out) {
 
 std::vector<AdminClient> choose_servers(const Sources& sources, const std::string& admin) {
   Settings settings = load_settings(sources);
-  if (settings.relay.id || !admin.empty()) return {AdminClient(settings, admin)};
+  if (settings.relay.id || !admin.empty()) return {AdminClient(sources, settings, admin)};
   std::vector<AdminClient> encoders;
   for (const EncoderSettings& encoder : load_listed_encoders(sources)) {
     settings.encoder = encoder;
-    encoders.emplace_back(settings, "");
+    encoders.emplace_back(sources, settings, "");
   }
   return encoders;
 }

@@ -53,7 +53,8 @@ std::string host_of(std::string_view authority) {
 
 RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& clock,
                              std::function<void()> on_captions)
-    : stream_(settings.server.stream),
+    : id_(settings.id),
+      stream_(settings.server.stream),
       advertised_host_(host_of(settings.advertise)),
       asks_for_tickets_(!settings.access.signing_keys.empty()),
       clock_(clock),
@@ -77,6 +78,9 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
                               {"fleet_protocol", kFleetProtocolVersion},
                               {"stream", stream_},
                               {"contacts", contacts_.get()}};
+  if (id_) {
+    body["relay"] = *id_;
+  }
   if (!decision.pass.empty()) {
     body["ticket"] = decision.pass;
   }

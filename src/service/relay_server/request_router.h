@@ -42,6 +42,7 @@ class RequestRouter {
   [[nodiscard]] HttpResponse caption_response(const CaptionDesk::Answer& answer);
   [[nodiscard]] bool trusts_origin(std::string_view origin) const;
 
+  std::optional<std::uint32_t> id_;
   std::string stream_;
   std::string advertised_host_;
   bool asks_for_tickets_;

@@ -34,10 +34,12 @@ SrtUrl caller_of(const SrtUrl& listener, const std::string& host) {
           .label = std::string(kSrtScheme) + format_host_port(place)};
 }
 
-}  // namespace
+struct Plan {
+  SrtUrl place;
+  std::vector<SrtUrl> copies;
+};
 
-tl::expected<std::unique_ptr<SrtSplitter>, std::string> SrtSplitter::open(
-    const std::string& input, const std::vector<CopyTarget>& targets, const SrtListener::Tell& tell) {
+tl::expected<Plan, std::string> make_plan(const std::string& input, const std::vector<CopyTarget>& targets) {
   std::vector<SrtUrl> copies;
   for (const CopyTarget& target : targets) {
     const auto listener = parse_listener(target.input, target.passphrase);
@@ -49,13 +51,28 @@ tl::expected<std::unique_ptr<SrtSplitter>, std::string> SrtSplitter::open(
   }
   const auto place = parse_listener(input, copies.at(0).option("passphrase").value_or(""));
   if (!place) return tl::unexpected(place.error());
-  const auto tell_of_input = [tell, label = place->label](const std::string& news) {
+  return Plan{*place, std::move(copies)};
+}
+
+}  // namespace
+
+std::optional<std::string> SrtSplitter::find_fault(const std::string& input,
+                                                   const std::vector<CopyTarget>& targets) {
+  const auto plan = make_plan(input, targets);
+  return plan ? std::nullopt : std::optional(plan.error());
+}
+
+tl::expected<std::unique_ptr<SrtSplitter>, std::string> SrtSplitter::open(
+    const std::string& input, const std::vector<CopyTarget>& targets, const SrtListener::Tell& tell) {
+  auto plan = make_plan(input, targets);
+  if (!plan) return tl::unexpected(plan.error());
+  const auto tell_of_input = [tell, label = plan->place.label](const std::string& news) {
     tell("input " + label + " " + news);
   };
-  auto listener = SrtListener::open(*place, tell_of_input);
-  if (!listener) return tl::unexpected(place->label + ": " + listener.error());
+  auto listener = SrtListener::open(plan->place, tell_of_input);
+  if (!listener) return tl::unexpected(plan->place.label + ": " + listener.error());
   return std::unique_ptr<SrtSplitter>(
-      new SrtSplitter(*std::move(listener), std::move(copies), tell_of_input));
+      new SrtSplitter(*std::move(listener), std::move(plan->copies), tell_of_input));
 }
 
 SrtSplitter::SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies,

@@ -28,6 +28,10 @@ class SrtSplitter {
                                                                       const std::vector<CopyTarget>& targets,
                                                                       const SrtListener::Tell& tell);
 
+  // What open() would say is wrong with these, short of taking the port.
+  static std::optional<std::string> find_fault(const std::string& input,
+                                               const std::vector<CopyTarget>& targets);
+
   // Where the targets' hosts are, in their order. The splitter looks up no name itself.
   void set_hosts(const std::vector<Address>& hosts);
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -356,6 +357,40 @@ TEST_F(ConfigTest, StarterRelaysCanReachAnEncoderOnIpv6) {
   for (const RelaySettings& relay : load_listed_relays(sources)) {
     EXPECT_THAT(relay.fleet_listen, testing::StartsWith("[::]:"));
   }
+}
+
+TEST_F(ConfigTest, AllStarterServersCanReachAStandbyOnIpv6) {
+  EXPECT_THAT(complaint([&] {
+                write_starter_config(sources.file,
+                                     {.encoder = "127.0.0.1", .standby = "[::1]", .relays = {"r"}});
+              }),
+              HasSubstr("--standby"));
+  write_starter_config(sources.file, {.encoder = "192.0.2.1", .standby = "[2001:db8::2]", .relays = {"r1"}});
+  EXPECT_EQ(load_listed_relays(sources).at(0).fleet_listen, "[::]:7403");
+  for (const EncoderSettings& encoder : load_listed_encoders(sources)) EXPECT_EQ(encoder.listen, "[::]:7400");
+}
+
+TEST_F(ConfigTest, StarterServersOnLoopbackShareNoAdminPort) {
+  write_starter_config(
+      sources.file,
+      {.encoder = "127.0.0.1", .standby = "127.0.0.2", .relays = {"127.0.0.1:4433", "127.0.0.2:4433"}});
+  const auto relays = load_listed_relays(sources);
+  const auto encoders = load_listed_encoders(sources);
+  EXPECT_NE(relays.at(0).server.admin_listen, relays.at(1).server.admin_listen);
+  EXPECT_NE(encoders.at(0).server.admin_listen, encoders.at(1).server.admin_listen);
+}
+
+TEST_F(ConfigTest, TheServersGroupCanReadTheStarterFileUnderAnyUmask) {
+  const mode_t before = umask(077);
+  write_starter_config(sources.file, {});
+  umask(before);
+  EXPECT_EQ(std::filesystem::status(sources.file).permissions(), std::filesystem::perms{0640});
+}
+
+TEST_F(ConfigTest, AnEncoderStartsWithoutARetiredVoterWhileMostAreLeft) {
+  const Settings settings = load("fleet.voters = [1, 2, 3]\n[relays]\n1.site = 'a'\n2.site = 'b'\n");
+  EXPECT_EQ(complaint([&] { require_fit(settings.encoder); }), "accepted");
+  EXPECT_THAT(settings.encoder.voters, ElementsAre(1, 2, 3)) << "the other encoder still has these";
 }
 
 TEST_F(ConfigTest, ALinkSaysWhatWasOrdered) {

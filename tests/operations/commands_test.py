@@ -1,0 +1,62 @@
+"""The operator's commands act on the right server, and their exit codes are true."""
+
+import json
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from rig import HOLDFAST, SOURCE, ProcessTest, SecuredFleetTest, free_port
+
+
+class WrongServerTest(SecuredFleetTest):
+    def test_another_lectures_file_stops_nothing(self):
+        port = self.relays[0].ports["admin_port"]
+        self.config.write_text(self.config.read_text().replace('"lecture"', '"history"'))
+        relay = ("--id", 11, "--admin", f"127.0.0.1:{port}")
+        for command in (("status",), ("status", *relay), ("drain", *relay)):
+            self.assertIn('carries the stream "lecture"', self.holdfast(*command, code=1))
+        self.assertFalse(json.loads(self.admin(self.relays[0], "/status"))["draining"])
+        self.holdfast("status", *relay, "--stream", "lecture", "--wait", 60)
+
+    def test_a_wildcard_admin_port_is_sought_on_this_host(self):
+        settings = {"HOLDFAST_RELAY_ADMIN_LISTEN": f"0.0.0.0:{self.relays[0].ports['admin_port']}",
+                    "HOLDFAST_RELAY_ADVERTISE": "127.0.0.2"}
+        self.assertIn("has stopped", self.holdfast("drain", "--id", 11, env=settings))
+
+
+class BridgeAtItsTimeout(BaseHTTPRequestHandler):
+    """A relay whose time runs out with no viewer and one child. Then it is gone."""
+
+    def do_GET(self):
+        status = {"role": "relay", "id": 1, "life": "a", "load": {}, "children": 1, "drain_left_s": 0.1}
+        self.server.calls += 1
+        self.send_response(200 if self.server.calls < 6 else 503)
+        self.end_headers()
+        self.wfile.write(json.dumps(status).encode())
+
+    do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+class ExitCodeTest(ProcessTest):
+    def test_a_drain_that_leaves_a_child_relay_has_failed(self):
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", free_port()), BridgeAtItsTimeout))
+        server.calls = 0
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        told = self.run_to_end(HOLDFAST, "drain", "--admin", f"127.0.0.1:{server.server_port}", code=1)
+        self.assertIn("Time ran out with 0 viewers and 1 child relays left", told)
+
+    def test_lost_output_is_an_error(self):
+        records = SOURCE / "tests/lab/check/version-2"
+        for command in (["secret"], ["--version"], ["dump", records], ["check", records],
+                        ["sim", records / "scenario.json"], ["init", "--config", self.folder / "fleet.toml"]):
+            with self.subTest(command[0]):
+                told = self.run_to_end("sh", "-c", '"$@" >/dev/full', "sh", HOLDFAST, *command, code=2)
+                self.assertIn("cannot write the output", told)
+
+
+if __name__ == "__main__":
+    unittest.main()

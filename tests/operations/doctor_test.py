@@ -1,0 +1,119 @@
+"""`doctor` fails each setup that would fail a student, or a server's next start."""
+
+import os
+import secrets
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from rig import HOLDFAST, ProcessTest, free_port
+
+
+class DoctorTest(ProcessTest):
+    """Two relays with their own certificates, behind the name lecture.example.edu."""
+
+    def setUp(self):
+        super().setUp()
+        self.config, self.port = self.folder / "fleet.toml", free_port()
+        self.token, self.ca = secrets.token_hex(32), self.folder / "ca.pem"
+        encoder = f"127.0.0.1:{free_port()}"
+        self.text = f"""
+            fleet = {{url = "https://lecture.example.edu:{self.port}", encoder = "{encoder}", \
+                      secret = "{secrets.token_hex(32)}", admin_token = "{self.token}"}}
+            access.signing_keys = ["{secrets.token_hex(32)}"]
+            encoder.listen = "{encoder}"
+        """
+        for number in (1, 2):
+            self.certify(number, "lecture", f"relay{number}")
+            self.text += f"""
+                [relays.{number}]
+                listen = "127.0.0.{number}:{self.port}"
+                advertise = "relay{number}.example.edu"
+                admin_listen = "127.0.0.1:{free_port()}"
+                certificate = "{number}.crt"
+                private_key = "{number}.key"
+            """
+        self.config.write_text(self.text)
+        self.start(HOLDFAST, "encoder", "--config", self.config)
+        self.relays = {number: self.serve(number) for number in (1, 2)}
+
+    def certify(self, number, *names, days=90):
+        chain = self.folder / f"{number}.crt"
+        self.run_to_end("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
+                        "-days", days, "-subj", f"/CN={secrets.token_hex(4)}", "-out", chain,
+                        "-addext", "subjectAltName=" + ",".join(f"DNS:{name}.example.edu" for name in names),
+                        "-keyout", chain.with_suffix(".key"))
+        with self.ca.open("a") as trusted:
+            trusted.write(chain.read_text())
+
+    def serve(self, number):
+        relay = self.start(HOLDFAST, "relay", "--config", self.config, "--id", number)
+        self.run_to_end(HOLDFAST, "status", "--config", self.config, "--id", number, "--wait", 60)
+        return relay
+
+    def stop(self, number):
+        self.relays[number].kill()
+        self.relays[number].wait()
+
+    def doctor(self, *arguments, code=1, **settings):
+        return self.run_to_end(HOLDFAST, "doctor", "--config", self.config, "--ca-file", self.ca, *arguments,
+                               code=code, env=os.environ | settings)
+
+    def test_an_address_that_leads_to_another_relay(self):
+        self.doctor(code=0)
+        self.config.write_text(self.text.replace("relay2.example", "relay1.example"))
+        self.assertRegex(self.doctor(), r"FAIL +relay 2 +page .* is relay 1")
+
+    def test_each_address_of_the_shared_name_and_each_served_certificates_end(self):
+        self.stop(2)
+        self.certify(2, "relay2", days=3)
+        self.serve(2)
+        report = self.doctor()
+        self.assertRegex(report, r"FAIL +students +page .* at 127.0.0.2")
+        self.assertRegex(report, r"warn +relay 2 +certificate +the one served by .* has 2 days left")
+
+    def test_certificate_files_that_the_relay_does_not_serve(self):
+        self.doctor("--id", 1, code=0)
+        chain, key = self.folder / "1.crt", self.folder / "1.key"
+        leaf = chain.read_text()
+        chain.write_text(leaf.strip() + leaf)
+        self.assertRegex(self.doctor("--id", 1), r"FAIL +relay 1 +certificate")
+        key.unlink()
+        self.assertRegex(self.doctor("--id", 1), r"FAIL +relay 1 +certificate .*1.key")
+        # The relay keeps its old one, since this lacks a name.
+        self.certify(1, "relay1")
+        self.assertRegex(self.doctor("--id", 1), r"FAIL +relay 1 +certificate +it does not serve")
+
+    def test_a_relay_that_is_down_or_runs_with_an_old_file(self):
+        self.config.write_text(self.text.replace(self.token, secrets.token_hex(32)))
+        self.assertRegex(self.doctor("--id", 2), r"FAIL +relay 2 +fleet .*401")
+        self.config.write_text(self.text + f'[relays.99]\nmax_viewers = 0\nadmin_listen = "127.0.0.1:{free_port()}"')
+        self.assertRegex(self.doctor("--id", 99), r"FAIL +relay 99 +fleet .*does not answer")
+
+    def test_settings_that_a_restart_would_meet(self):
+        self.assertRegex(self.doctor(HOLDFAST_ENCODER_INPUT="srt://0.0.0.0:9000"), r"FAIL.*encoder.input.*passphrase")
+        local = {"HOLDFAST_ENCODER_INPUT": "srt://127.0.0.1:9000?mode=listener",
+                 "HOLDFAST_RELAY_INPUT": "srt://0.0.0.0:9001"}
+        self.assertRegex(self.doctor(**local), r"FAIL +relay 1 .*relay.input.*passphrase")
+        self.assertIn("10 to 79", self.doctor(**local, HOLDFAST_ENCODER_INPUT_PASSPHRASE="short"))
+        self.doctor(**local, HOLDFAST_ENCODER_INPUT_PASSPHRASE="long enough now", code=0)
+        self.config.write_text(self.text.replace("fleet = {", "fleet = {voters = [1, 2, 3], "))
+        self.assertRegex(self.doctor(), r"FAIL.*names relay 3.*take it out")
+
+
+HOSTS = """127.0.0.1 localhost relay1.example.edu lecture.example.edu
+127.0.0.2 relay2.example.edu lecture.example.edu"""
+
+if __name__ == "__main__":
+    # In a namespace, so that this machine's own names stay as they are.
+    if sys.argv[1:2] != ["inside"]:
+        if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+            print("This test needs root, to make namespaces.")
+            sys.exit(77)
+        os.execvp("unshare", ["unshare", "--mount", sys.executable, "-B", __file__, "inside", *sys.argv[1:]])
+    with tempfile.NamedTemporaryFile() as hosts:
+        Path(hosts.name).write_text(HOSTS)
+        subprocess.run(["mount", "--bind", hosts.name, "/etc/hosts"], check=True)
+        unittest.main(argv=sys.argv[:1] + sys.argv[2:])
