@@ -4,6 +4,7 @@
 
 #include "core/base/usable_cores.h"
 #include "lab/check/audience.h"
+#include "lab/check/completeness.h"
 #include "lab/check/encoder_checks.h"
 #include "lab/check/parallel.h"
 #include "lab/check/server_checks.h"
@@ -42,6 +43,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
   }
   report.duration_s = to_seconds(check::length(world.run));
 
+  check::require_every_log(world, logs);
   const check::Fleet fleet(world, stream, logs, options.clock_error, findings);
   const check::Evidence evidence{world, stream, numbering, fleet, options.clock_error};
   const check::SpanSet standby_behind = check::judge_encoders(stream, options.clock_error, findings);

@@ -6,14 +6,11 @@ namespace holdfast::inline lab::check {
 
 std::vector<Subject> gather_subjects(const World& world, std::vector<ScannedLog>& logs) {
   std::map<ViewerId, Life> lives;
-  bool has_viewer_log = false;
   for (ScannedLog& log : logs) {
     for (auto& [id, trace] : log.traces) {
       Life& life = lives.try_emplace(id, Life{.id = id}).first->second;
       life.sources.push_back({static_cast<std::size_t>(&log - logs.data()), &trace});
-      if (log.owner.role == NodeRole::kViewers) {
-        has_viewer_log = true;
-      } else {
+      if (log.owner.role != NodeRole::kViewers) {
         life.at_relays.push_back(&trace);
       }
     }
@@ -24,9 +21,6 @@ std::vector<Subject> gather_subjects(const World& world, std::vector<ScannedLog>
         life->second.sent_away.insert(at);
       }
     }
-  }
-  if (!world.numbers.empty() && !has_viewer_log) {
-    throw std::runtime_error("the viewers' records are missing or empty");
   }
   if (lives.empty() && !world.is_described()) {
     throw std::runtime_error("the records name no viewer, so there is nothing to judge");

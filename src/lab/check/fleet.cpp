@@ -75,11 +75,6 @@ Fleet::Fleet(const World& world, const Stream& stream, std::vector<ScannedLog>& 
   if (sessions_.empty() && !world.is_described()) {
     throw std::runtime_error("the relays' records are missing or empty");
   }
-  for (const auto& [id, note] : world.relays) {
-    if (!relays_.contains(id)) {
-      throw std::runtime_error(fmt::format("the records of relay {} are missing", raw(id)));
-    }
-  }
   for (auto& [id, relay] : relays_) {
     std::ranges::stable_sort(relay.sessions, {}, &Session::attached);
     close_dead_logs(relay);

@@ -110,6 +110,15 @@ void require_known_events(const std::vector<std::string>& names) {
   }
 }
 
+void require_known_nodes(const Records& records, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (std::ranges::none_of(records.logs,
+                             [&](const StoredLog& log) { return owner_name(log.owner) == name; })) {
+      throw std::runtime_error(fmt::format("these records have no node called '{}'", name));
+    }
+  }
+}
+
 struct Cursor {
   EventReader reader;
   std::string node;
@@ -135,6 +144,7 @@ TrueTime start_of(const Records& records) {
 
 void dump_records(const Records& records, const DumpFilter& filter, std::ostream& out) {
   require_known_events(filter.events);
+  require_known_nodes(records, filter.nodes);
   const Selection selection(records, filter);
   for (const LabNote& note : records.notes) {
     if (selection.has(note)) {

@@ -1,6 +1,8 @@
 #include "service/records/event_codec.h"
 
 #include <fmt/core.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 #include <algorithm>
 #include <atomic>
@@ -58,6 +60,9 @@ constexpr bool is_identifier(int field) {
   return field == 0 || field == 1 || field == 7 || field == 8;
 }
 
+// A kill can cut the growth of a file short, at a multiple of this.
+constexpr std::size_t kPageBytes = 4096;
+
 constexpr std::uint16_t kValueFollows = 0x8000;
 
 constexpr std::uint64_t zigzag(std::uint64_t difference) {
@@ -89,6 +94,16 @@ std::uint8_t* put_identifier(LogContext& context, std::uint64_t value, std::uint
   }
   context.table[slot] = value;
   return put_fixed(value, put_fixed(static_cast<std::uint16_t>(slot | kValueFollows), out));
+}
+
+bool is_blank(ByteView bytes) {
+  return std::ranges::all_of(bytes, [](std::uint8_t byte) { return byte == 0; });
+}
+
+std::array<std::uint8_t, kSealBytes> seal_of(ByteView events) {
+  std::array<std::uint8_t, kSealBytes> seal{};
+  put_fixed(XXH3_64bits(events.data(), events.size()), &seal[1]);
+  return seal;
 }
 
 }  // namespace
@@ -140,8 +155,33 @@ std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event,
   return end;
 }
 
+void seal_block(std::span<std::uint8_t> events) {
+  put_fixed(seal_of(events), events.data() + events.size());
+}
+
+void EventReader::check_end_of_block() const {
+  const ByteView block = log_->blocks[next_block_ - 1];
+  const ByteView events = block.first(block.size() - rest_.size());
+  const bool is_last = next_block_ == log_->blocks.size();
+  const std::size_t file_bytes = block.size() + (next_block_ == 1 ? kLogHeaderBytes : 0);
+  const bool is_whole = file_bytes >= kLogBlockBytes;
+  // Its writer never closed the log, and may have been killed in the middle of an event, or still be at work.
+  if (is_last && (is_whole || block.empty() || (is_blank(block) && file_bytes % kPageBytes == 0))) {
+    if (is_blank(rest_.subspan(std::min(rest_.size(), kMaxEncodedEventBytes)))) return;
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (rest_.front() == 0) fail("zeros among its events");
+    return;
+  }
+  if (rest_.size() > (is_last ? kSealBytes : kMaxEncodedEventBytes)) fail("zeros in place of events");
+  // Older releases wrote only the end mark, and a store in memory still does.
+  if (is_blank(rest_) && (is_last ? rest_.size() == 1 : !rest_.empty())) return;
+  if (rest_.size() < kSealBytes) fail("it is cut short");
+  if (!std::ranges::equal(rest_.first(kSealBytes), seal_of(events))) fail("a wrong checksum");
+}
+
 bool EventReader::next(StampedEvent& out) {
   while (rest_.empty() || rest_.front() == 0) {
+    if (next_block_ > 0 && !is_growing_) check_end_of_block();
     if (next_block_ > log_->mapped_from && next_block_ <= log_->mapped_until) {
       release_pages(log_->blocks[next_block_ - 1]);
     }

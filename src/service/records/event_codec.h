@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "service/records/record_store.h"
@@ -44,20 +45,27 @@ struct LogContext {
 // Writes at most kMaxEncodedEventBytes over zeroed memory, and returns the end.
 std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event, std::uint8_t* out);
 
-// Gives the events of one log in the order written. Throws on damage.
+// Writes the end mark and the checksum after a block's `events`. An event always leaves room for them.
+inline constexpr std::size_t kSealBytes = 1 + sizeof(std::uint64_t);
+void seal_block(std::span<std::uint8_t> events);
+
+// Gives the events of one log in the order written. Throws on damage, at the latest when its block ends.
 class EventReader {
  public:
-  explicit EventReader(const StoredLog& log) : log_(&log) {}
+  // A log that `is_growing` may be trimmed at any moment, so nothing past its events is read.
+  explicit EventReader(const StoredLog& log, bool is_growing = false) : log_(&log), is_growing_(is_growing) {}
 
   bool next(StampedEvent& out);
 
  private:
+  void check_end_of_block() const;
   std::uint8_t take_byte();
   std::uint64_t take_varint();
   std::uint64_t take_identifier();
   [[noreturn]] void fail(const char* what) const;
 
   const StoredLog* log_;
+  bool is_growing_;
   std::size_t next_block_ = 0;
   ByteView rest_;
   LogContext context_;

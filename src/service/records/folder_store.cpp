@@ -5,6 +5,7 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <set>
 #include <stdexcept>
 
 #include "service/records/block_recorder.h"
@@ -27,22 +28,28 @@ class FileRecorder final : public BlockRecorder {
 
   ~FileRecorder() override {
     if (block_) {
+      seal();
       std::error_code untrimmed;  // the rest is zeros, which readers skip
-      fs::resize_file(path_, size_ - room() + 1, untrimmed);
+      fs::resize_file(path_, size_ - room() + kSealBytes, untrimmed);
     }
   }
 
  private:
+  void seal() { seal_block(events_.first(events_.size() - room())); }
+
   std::span<std::uint8_t> next_block() override {
+    if (block_) seal();
     const std::size_t skipped = size_ == 0 ? kLogHeaderBytes : 0;
     block_ = File(path_, O_RDWR).map_to_write(size_, kLogBlockBytes);
     size_ += kLogBlockBytes;
-    return std::span(block_.get(), kLogBlockBytes).subspan(skipped);
+    events_ = std::span(block_.get(), kLogBlockBytes).subspan(skipped);
+    return events_;
   }
 
   fs::path path_;
   std::size_t size_ = 0;
   File::Mapping block_;
+  std::span<std::uint8_t> events_;  // the block, but for a header
 };
 
 bool create_log(const fs::path& path, LogOwner owner) try {
@@ -96,9 +103,16 @@ class FolderStore final : public RecordStore {
 
 std::vector<fs::path> record_files(const fs::path& folder) {
   std::vector<fs::path> files;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
-    if (entry.is_regular_file() && is_record_file(entry.path())) {
-      files.push_back(entry.path());
+  // Links are followed, but nothing is taken twice.
+  std::set<fs::path> seen{fs::canonical(folder)};
+  for (fs::recursive_directory_iterator entry(folder, fs::directory_options::follow_directory_symlink), end;
+       entry != end; ++entry) {
+    const bool is_record = entry->is_regular_file() && is_record_file(entry->path());
+    if (!is_record && !entry->is_directory()) continue;
+    if (!seen.insert(fs::canonical(entry->path())).second) {
+      entry.disable_recursion_pending();
+    } else if (is_record) {
+      files.push_back(entry->path());
     }
   }
   std::ranges::sort(files);
@@ -141,8 +155,8 @@ void undo_clock_steps(std::vector<StoredLog>& logs) {
   };
   std::map<SessionId, std::vector<Opening>> by_host;
   for (StoredLog& log : logs) {
-    if (StampedEvent first; EventReader(log).next(first) && first.event.kind == EventKind::kClockSet &&
-                            first.event.session != SessionId{}) {
+    if (StampedEvent first; EventReader(log, /*is_growing=*/true).next(first) &&
+                            first.event.kind == EventKind::kClockSet && first.event.session != SessionId{}) {
       const Duration offset =
           std::clamp(Duration{static_cast<std::int64_t>(first.event.checksum)}, -kLatestTime, kLatestTime);
       by_host[first.event.session].push_back({first.at - offset, offset, &log});
@@ -218,7 +232,7 @@ EncodersProgress read_encoders_progress(const fs::path& folder) {
   EncodersProgress progress;
   TrueTime newest{};
   for (const StoredLog& log : records.logs) {
-    EventReader reader(log);
+    EventReader reader(log, /*is_growing=*/true);
     for (StampedEvent stamped; reader.next(stamped);) {
       if (stamped.event.kind != EventKind::kMade) continue;
       if (is_key(stamped.event.frame_kind)) progress.key_frames.push_back(stamped.at);

@@ -192,6 +192,14 @@ Records Script::records() const {
     clock.time = line.at;
     log->record(line.event);
   }
+  // Each start of an encoder opens a log, even if nothing is written there.
+  const auto open_empty_log = [&](std::uint32_t encoder) {
+    std::ignore = store->open_log({.role = NodeRole::kEncoder, .encoder = encoder}, clock);
+  };
+  if (start.encoders == 2 && !logs[kNextEncoder]) open_empty_log(1);
+  for (const FaultNote& fault : faults) {
+    if (fault.kind == FaultKind::kKill && fault.target == FaultTarget::kEncoder) open_empty_log(fault.id);
+  }
   const auto note_all = [&](const auto& notes) {
     for (const auto& note : notes) {
       store->note(note);

@@ -63,6 +63,29 @@ TEST(Version2, OpensWholeAndGivesTheSameFigures) {
   EXPECT_FALSE(report.server_sent_bytes);
 }
 
+// Between them they have two encoders, and a second start of an encoder and of a relay.
+TEST(StoredRun, IsRefusedWithoutAnyOneOfItsLogs) {
+  for (const char* folder : {"version-1", "version-2"}) {
+    const Records whole = read_records(fs::path(HOLDFAST_SOURCE_DIR "/tests/lab/check") / folder);
+    for (const StoredLog& lost : whole.logs) {
+      Records records = whole;
+      std::erase_if(records.logs, [&](const StoredLog& log) { return log.name == lost.name; });
+      EXPECT_THAT([&] { check_records(records); },
+                  testing::ThrowsMessage<std::runtime_error>(HasSubstr("missing")))
+          << lost.name;
+    }
+  }
+}
+
+TEST(StoredRun, IsRefusedWithoutTheNotesOfOneSwarmsHost) {
+  Records records = read_records(HOLDFAST_SOURCE_DIR "/tests/lab/check/version-2");
+  std::erase_if(records.notes, [](const LabNote& note) {
+    return std::holds_alternative<LifeNote>(note) && std::get<LifeNote>(note).number == 0;
+  });
+  EXPECT_THAT([&] { check_records(records); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("viewer 0 are missing")));
+}
+
 // One process's WallClock, on a host whose wall clock is set back an hour at 1 ms.
 struct SteppedClock final : TrueClock {
   static constexpr Duration kStep = -1h;

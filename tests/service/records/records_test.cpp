@@ -131,6 +131,53 @@ TEST_F(RecordsTest, TheLastEventOutlivesSigkill) {
   expect_random(read_records(folder));
 }
 
+TEST_F(RecordsTest, ALinkedFolderIsReadOnce) {
+  write_random(*make_folder_store(folder / "disk"));
+  fs::create_directory(folder / "run");
+  fs::create_directory_symlink(folder / "disk", folder / "run/host");
+  fs::create_directory_symlink(folder / "run", folder / "run/latest");
+  expect_random(read_records(folder / "run"));
+  expect_random(read_records(folder));
+}
+
+TEST_F(RecordsTest, ZerosACutOrAFlippedBitAreDamage) {
+  write_random(*make_folder_store(folder));
+  const fs::path file = fs::directory_iterator(folder)->path();
+  const std::string whole = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+  const auto expect_damage = [&](const std::string& bytes) {
+    std::ofstream(file) << bytes;
+    const Records records = read_records(folder);
+    EventReader reader(records.logs.at(0));
+    const auto read_all = [&] {
+      for (StampedEvent event; reader.next(event);) continue;
+    };
+    EXPECT_THAT(read_all, ThrowsMessage<std::runtime_error>(HasSubstr("damaged")));
+  };
+  for (const std::size_t page :
+       {std::size_t{8192}, kLogBlockBytes - 4096, kLogBlockBytes, whole.size() - 4096}) {
+    expect_damage(std::string(whole).replace(page, 4096, 4096, '\0'));
+  }
+  for (std::size_t step = 1; step <= 20; ++step) {
+    std::string flipped = whole;
+    flipped[whole.size() / 21 * step] ^= 1;
+    expect_damage(flipped);
+  }
+  expect_damage(whole.substr(0, whole.size() - kSealBytes));
+}
+
+TEST_F(RecordsTest, ALogThatWasNeverClosedMayEndInHalfAnEventButHaveNoHole) {
+  const std::string header = std::string("HOLDFAST\2") + std::string(11, '\0');
+  std::string log = header + std::string("\1\0\2\0\7\7", 6);
+  log.resize(kLogBlockBytes);
+  write_file("a.hflog", log);
+  std::ostringstream out;
+  dump_records(read_records(folder), {}, out);
+  EXPECT_THAT(out.str(), HasSubstr("captured"));
+  log[4096] = 1;
+  write_file("a.hflog", log);
+  expect_refused("zeros among its events");
+}
+
 TEST_F(RecordsTest, LogsOpenedAtOneInstantStayApart) {
   const auto store = make_folder_store(folder);
   const auto first = store->open_log({NodeRole::kEncoder}, clock);
@@ -224,6 +271,7 @@ TEST_F(RecordsTest, DumpsOneViewersTimelineAcrossLogs) {
   EXPECT_THAT(out.str(), Not(HasSubstr(R"("asked")")));
   EXPECT_THROW(dump_records(store->read(), {.viewer = "5"}, out), std::runtime_error);
   EXPECT_THROW(dump_records(store->read(), {.events = {"shown"}}, out), std::runtime_error);
+  EXPECT_THROW(dump_records(store->read(), {.nodes = {"relay-8"}}, out), std::runtime_error);
 }
 
 // The numbers are part of the format.
