@@ -69,6 +69,13 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
   }
   if (troubled.size() > 1)
     add(finding, kGood, fmt::format("Also in trouble: {}.", name_relays(Verdicts(troubled).subspan(1))));
+  if (watch.troubles().unheard_relays.is_fault(watch.now())) {
+    add(finding, kWarning,
+        fmt::format(
+            "The stream reaches {}, so some that are not heard are fed through others. Check that their UDP "
+            "reaches the encoder.",
+            count_of(watch.status().fleet.relays, "relay")));
+  }
   const auto draining =
       select(relays, [](const RelayVerdict& verdict) { return verdict.state == "draining"; });
   if (!draining.empty()) add(finding, kGood, fmt::format("Now draining: {}.", name_relays(draining)));

@@ -113,6 +113,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) 
   attached_relays_ = 0;
   free_seats_ = 0;
   for (auto& [id, relay] : relays_) review(relay);
+  count_unheard();
   std::erase_if(relays_, [&](const auto& entry) {
     const WatchedRelay& relay = entry.second;
     return !relay.is_listed && relay.heartbeat.draining && now - *relay.heard_at > kForgetDrainedAfter;
@@ -328,6 +329,17 @@ void FleetWatch::review(WatchedRelay& relay) {
   free_seats_ += heartbeat.free_seats;
   // Its viewers may be counted elsewhere before it is known to be down.
   if (silence(*relay.heard_at) < 3 * heartbeat.interval) census_ += heartbeat.census;
+}
+
+// A relay that cannot reach the encoder is fed through another. Only the tree's sums then tell of it.
+void FleetWatch::count_unheard() {
+  const Load& tree = status_.fleet;
+  const auto heard =
+      std::ranges::count_if(relays_, [](const auto& entry) { return entry.second.is_present(); });
+  troubles_.unheard_relays.note(now_, status_.leads && tree.relays > heard);
+  if (!troubles_.unheard_relays.is_fault(now_)) return;
+  census_.members = std::max(census_.members, tree.members);
+  census_.viewers = std::max({census_.viewers, census_.members, tree.members + tree.guests});
 }
 
 // Loss that all share crosses the limit at a different moment for each.

@@ -79,7 +79,7 @@ class FleetWatch {
   // An encoder that has been replaced does not lead here, whatever it believes.
   [[nodiscard]] const EncoderStatus& status() const { return status_; }
   [[nodiscard]] const std::map<RelayId, WatchedRelay>& relays() const { return relays_; }
-  // Of the relays that are present.
+  // Of the relays that are present, and of any that serve unheard.
   [[nodiscard]] const Census& census() const { return census_; }
   [[nodiscard]] std::uint32_t attached_relays() const { return attached_relays_; }
   [[nodiscard]] std::uint64_t free_seats() const { return free_seats_; }
@@ -144,6 +144,7 @@ class FleetWatch {
     Streak no_frames{0s};  // in kLasting, from a live source
     Streak skipping{0s};   // over a third of the captures in kLasting
     Streak old_common_frame{kSettling};
+    Streak unheard_relays{kSettling};  // the tree counts more than are heard
     Streak shared_loss;
     Streak keys_blocked;
     Streak no_single_leader{kSettling};
@@ -171,6 +172,7 @@ class FleetWatch {
   void observe_stream(const FleetSample& sample);
   void hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample);
   void review(WatchedRelay& relay);
+  void count_unheard();
   [[nodiscard]] bool is_loss_shared() const;
   void judge_starvations();
   [[nodiscard]] std::vector<Outage> stops() const;

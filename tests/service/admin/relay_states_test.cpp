@@ -234,5 +234,17 @@ TEST_F(DiagnosisTest, ARelayThatHasRestartedHasOneSetOfSeries) {
   EXPECT_THAT(metrics(), HasSubstr("gauge\nholdfast_branch_members{relay=\"1\",site=\"\"} 2\n#"));
 }
 
+TEST_F(DiagnosisTest, ARelayThatIsFedThroughAnotherIsSaidToServeAndItsViewersCount) {
+  relays[3].runs = false;
+  status.fleet = {.relays = 4, .members = 200};
+  pass(10s);
+  EXPECT_THAT(blamed(),
+              only("The stream reaches 4 relays, so some that are not heard are fed through others"));
+  EXPECT_EQ(watch->census().viewers, 200);
+  status.fleet = {.relays = 3, .members = 150};
+  pass(1s);
+  EXPECT_THAT(blamed(), ElementsAre(testing::Not(HasSubstr("fed through"))));
+}
+
 }  // namespace
 }  // namespace holdfast
