@@ -3,11 +3,13 @@
 
 import re
 import sys
+import tomllib
 from collections import defaultdict
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 TESTS = ("tests/**/*.cpp", "tests/**/*.py", "web/tests/*.js")
+MISSES = "tests/lab/played/misses.toml"
 MARK = re.compile(r'(?:KnownIssue(?: \w+)?|known_issue|knownIssue)\(\s*"([a-z0-9-]+)"')
 
 
@@ -18,6 +20,8 @@ def marks() -> dict[str, list[str]]:
         for mark in MARK.finditer(text):
             line = text.count("\n", 0, mark.start()) + 1
             places[mark[1]].append(f"{file.relative_to(ROOT)}:{line}")
+    for name, scenarios in tomllib.loads((ROOT / MISSES).read_text()).items():
+        places[name] += [f"played.{scenario}" for scenario in scenarios]
     return places
 
 

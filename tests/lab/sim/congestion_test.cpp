@@ -82,6 +82,8 @@ TEST(ALoneRelaysSlowLink, KeepsItsViewersAndRefusesNewcomers) {
   const SimulatedRun run(scenario);
   EXPECT_EQ(run.failures(), "");
   EXPECT_EQ(admitted_at_relay_0(run, 11s, 30s), 0);
+  const KnownIssue issue("slow-relay-link", "least_fps", KnownIssue::kSometimes);
+  EXPECT_GE(least_fps(run, 12, 29), 20);
 }
 
 TEST(ARelaysLinkThatIsQuickAgain, HasItsViewersBack) {
@@ -96,6 +98,8 @@ TEST(ALinkThatStaysSlow, CostsLittleEachTimeThatItIsTriedAgain) {
   EXPECT_EQ(run.failures(), "");
   EXPECT_GE(least_fps(run, 12, 129), 20) << "what check 8 asks on average, in every second";
   EXPECT_GT(admitted_at_relay_0(run, 70s, 130s), 0);
+  const KnownIssue issue("slow-relay-link", "least_fps", KnownIssue::kSometimes);
+  EXPECT_GE(least_fps(run, 12, 129), 28);
 }
 
 // The seats see just what they would see of the relay's own link.
@@ -109,6 +113,7 @@ TEST(ABuildingsFullLink, CostsItsRelayNoSeats) {
     "events": [{"at_s": 10, "kind": "rate", "who": {"cohort": "class", "pick_groups": 1}, "for_s": 3, "mbps": 50}]})"));
   EXPECT_THAT(run.events(EventKind::kRedirected), testing::IsEmpty());
   EXPECT_GE(admitted_at_relay_0(run, 16s, 20s), 4);
+  run.expect_all_checks();
 }
 
 // Its messages to its parent are then as late as in a queue, while its viewers meet one of their own.
@@ -122,19 +127,36 @@ TEST(ALongerRouteToTheParent, CostsARelayNoSeats) {
     "events": [{"at_s": 10, "kind": "degrade", "who": {"relay_ids": [0]}, "for_s": 6, "loss_pct": 0, "delay_ms": 20}]})");
   scenario.sites.resize(1);
   scenario.sites.front().relays = {0, 0};
-  EXPECT_EQ(admitted_at_relay_0(SimulatedRun(scenario), 17s, 20s), 4);
+  const SimulatedRun run(scenario);
+  EXPECT_EQ(admitted_at_relay_0(run, 17s, 20s), 4);
+  run.expect_all_checks();
 }
 
-Report crowded(const std::string& name) {
-  return SimulatedRun(load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/" + name + ".json"), 81).report;
+// The bytes that it is sent, over a loss-free stream's.
+double crowded(const std::string& name, std::uint64_t seed) {
+  const SimulatedRun run(load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/" + name + ".json"), seed);
+  EXPECT_EQ(describe_failures(run.report, true), "") << seed;
+  return *run.report.all.bytes_ratio;
+}
+
+double worst_of_three(const std::string& name) {
+  return std::max({crowded(name, 82), crowded(name, 83), crowded(name, 84)});
 }
 
 TEST(AnOverloadedPolicer, IsNotFloodedAfterEachCut) {
-  EXPECT_LT(*crowded("class_behind_a_policer").all.bytes_ratio, 2.15);
+  const double first = crowded("class_behind_a_policer", 81);
+  EXPECT_LT(first, 2.15);
+  const double worst = std::max(first, worst_of_three("class_behind_a_policer"));
+  const KnownIssue issue("crowded-building", "worst", KnownIssue::kSometimes);
+  EXPECT_LT(worst, 1.9);
 }
 
 TEST(AnOverloadedLink, IsNotFloodedByNewSeatsOnTcp) {
-  EXPECT_LT(*crowded("class_on_tcp_behind_a_full_link").all.bytes_ratio, 2.1);
+  const double first = crowded("class_on_tcp_behind_a_full_link", 81);
+  EXPECT_LT(first, 2.1);
+  const double worst = std::max(first, worst_of_three("class_on_tcp_behind_a_full_link"));
+  const KnownIssue issue("crowded-building", "worst", KnownIssue::kSometimes);
+  EXPECT_LT(worst, 1.9);
 }
 
 Report behind_uplink(double mbps) {
@@ -152,6 +174,13 @@ TEST(ABuildingsUplink, IsSentLittleMoreThanAFreeLinkAndNeverFreezes) {
   EXPECT_EQ(shared.all.freezes, 0);
 }
 
+TEST(ABuildingsUplink, WithAFifthToSpareNeverFreezes) {
+  const Report shared = behind_uplink(450);
+  EXPECT_EQ(describe_failures(shared, false), "");
+  const KnownIssue issue("crowded-building", "freezes", KnownIssue::kSometimes);
+  EXPECT_EQ(shared.all.freezes, 0);
+}
+
 // The link is back at 32 s. Every viewer then needs a key to be a member again, and those alone fill it
 // for 2.3 s.
 TEST(ABuildingThatReturns, GoesOnFromItsKeys) {
@@ -164,6 +193,8 @@ TEST(ABuildingThatReturns, GoesOnFromItsKeys) {
   EXPECT_EQ(live_at.size(), 200);
   for (const auto& [viewer, at] : live_at) EXPECT_LT(at, 39s);
   EXPECT_GT(std::ranges::count_if(live_at, [](const auto& each) { return each.second < 37500ms; }), 100);
+  const KnownIssue issue("crowded-building", "live_at", KnownIssue::kSometimes);
+  EXPECT_EQ(std::ranges::count_if(live_at, [](const auto& each) { return each.second >= 37s; }), 0);
 }
 
 }  // namespace

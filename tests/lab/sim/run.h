@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <sstream>
+
+#include "kits/known_kit/known_issue.h"
 #include "kits/lab_kit/small_scenario.h"
 #include "lab/check/check.h"
 #include "lab/search/search.h"
@@ -22,6 +25,12 @@ struct SimulatedRun {
 
   // Empty if all twelve checks hold.
   [[nodiscard]] std::string failures() const { return describe_failures(report, false); }
+
+  // Fails once for each broken rule, so that a known issue can name its own.
+  void expect_all_checks() const {
+    std::istringstream lines(failures());
+    for (std::string line; std::getline(lines, line);) ADD_FAILURE() << line;
+  }
 
   [[nodiscard]] std::vector<StampedEvent> events(EventKind kind) const {
     std::vector<StampedEvent> found;

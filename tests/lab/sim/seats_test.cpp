@@ -33,6 +33,7 @@ TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
   const auto roomy = delay_with(64);
   EXPECT_LE(*full.p50, 1.15 * *roomy.p50);
   EXPECT_LE(*full.p99, 1.15 * *roomy.p99);
+  EXPECT_LE(*full.p50, 224);
 }
 
 TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {
@@ -45,6 +46,22 @@ TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {
 TEST(Seats, ThatAreOfferedButHeldSendNobodyRoundInCircles) {
   const SimulatedRun run(known_case("crowded-door"));
   EXPECT_EQ(run.failures(), "");
+}
+
+// Each relay's frames are late for a moment, so that every viewer asks a spare for them.
+TEST(Seats, ThatViewersOnlyBorrowAreRefusedToNoNewcomer) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 13,
+    "sites": [{"name": "near", "relays": [0, 3], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 25, "egress_mbps": 2000}],
+    "cohorts": [{"name": "class", "link": "plain", "count": 90, "relays": [0, 3],
+                 "joins": [{"from_s": 3, "to_s": 4, "count": 70}, {"from_s": 8.1, "to_s": 8.6, "count": 20}]}],
+    "events": [{"at_s": 8, "kind": "partition", "who": {"site": "near"}, "peer": {"role": "its_viewers"},
+                "direction": "out", "effect": "hold", "for_s": 0.24}],
+    "checks": {"refusals": "none"}})"));
+  EXPECT_GT(std::ranges::count_if(run.events(EventKind::kAdmitted),
+                                  [](const StampedEvent& each) { return each.at > 8s; }),
+            40);
+  const KnownIssue issue("false-full", "join.refusals");
+  run.expect_all_checks();
 }
 
 TEST(Seats, AreFoundThoughTheNearRelaysAreNearlyFull) {
