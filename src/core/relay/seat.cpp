@@ -83,10 +83,11 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
 // A handover is taken only as a tenure begins at a seat, so it earns nothing after this relay has lost its
 // members.
 bool Seat::hear(Instant now, const wire::ViewerReport& report) {
-  const bool is_handed_over = report.tenure > gate().report().tenure &&
-                              context_.admission->has_genuine_handover(now, viewer(), report);
+  const bool begins_tenure = report.tenure > gate().report().tenure;
   if (!attendee_.hear(report)) return false;
-  if (is_handed_over) attendee_.set_keyed(true);
+  if (const auto voucher =
+          begins_tenure ? context_.admission->voucher_in(now, viewer(), report) : std::nullopt)
+    attendee_.hand_over(*voucher);
   return true;
 }
 
@@ -169,11 +170,11 @@ void Seat::notify(Instant now) {
                       .leave = context_.admission->is_closed() || is_asked_to_leave_,
                       .too_slow = feed_.is_too_slow(),
                       .keyed = attendee_.is_keyed(),
-                      .member = attendee_.is_member(),
+                      .member = attendee_.is_full_member(),
                       .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now)};
   // It goes along with the key, since this relay may die before it hears that the key has arrived.
-  const bool vouches =
-      !attendee_.has_counted() && (attendee_.is_keyed() ? gate().report().catching_up : feed_.sends_key());
+  const bool vouches = !attendee_.has_counted() && !attendee_.is_on_probation() &&
+                       (attendee_.is_keyed() ? gate().report().catching_up : feed_.sends_key());
   const bool is_news = (vouches && told_.handover.proof == 0) || standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;

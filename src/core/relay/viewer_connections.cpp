@@ -142,7 +142,7 @@ void ViewerConnections::hear_unseated(Instant now, ViewerId viewer, const wire::
   auto& [attendee, heard_at] = found->second;
   const std::uint32_t withdrawals = attendee.gate().report().confirmed.withdrawals;
   if (attendee.hear(report) && attendee.has_counted()) heard_at = now;
-  review_member(attendee, withdrawals);
+  review_member(now, attendee, withdrawals);
   if (!attendee.is_keyed()) unseated_.erase(found);
 }
 
@@ -153,7 +153,7 @@ void ViewerConnections::hear_withdrawal(Instant now, ViewerId viewer, const wire
   Seat& seat = *found->second->seat;
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
   if (report.confirmed.withdrawals == withdrawals || !seat.attendee().hear(report)) return;
-  review_member(seat.attendee(), withdrawals);
+  review_member(now, seat.attendee(), withdrawals);
   seat.replan(now);
   after_plan(now, *found->second);
 }
@@ -162,7 +162,11 @@ void ViewerConnections::forget_unseated(ViewerId viewer) {
   if (auto node = unseated_.extract(viewer)) membership_.demote(node.mapped().attendee);
 }
 
-void ViewerConnections::review_member(Attendee& attendee, std::uint32_t withdrawals_before) {
+void ViewerConnections::review_member(Instant now, Attendee& attendee, std::uint32_t withdrawals_before) {
+  if (attendee.is_on_probation()) {
+    if (const auto voucher = admission_.voucher_in(now, attendee.viewer(), attendee.gate().report()))
+      attendee.hear_again(*voucher);
+  }
   if (attendee.gate().report().confirmed.withdrawals != withdrawals_before || !attendee.is_keyed())
     membership_.demote(attendee);
 }
@@ -243,12 +247,15 @@ wire::WaitAck ViewerConnections::standing(Instant now, const wire::Hello& hello)
                     .starved = stream.may_lack_lecture(now),
                     .cut_off = stream.is_cut_off(now) || !is_in_same_run(stream, hello),
                     .keyed = attendee != nullptr && attendee->is_keyed(),
-                    .member = attendee != nullptr && attendee->is_member()};
+                    .member = attendee != nullptr && attendee->is_full_member()};
   // One that left before it counted here takes its key with it. For the others, a relay that may be about to
   // lose its members cannot vouch.
   const bool may_vouch = admission_.is_closed() && !ack.cut_off && !stream.is_carrying_members;
-  if (ack.keyed && unseated_.contains(hello.viewer) && (may_vouch || !attendee->has_counted())) {
-    ack.handover = admission_.handover_for(unseated_.at(hello.viewer).heard_at, hello.viewer);
+  if (ack.keyed && unseated_.contains(hello.viewer) && !attendee->is_on_probation() &&
+      (may_vouch || !attendee->has_counted())) {
+    const Instant heard_at = unseated_.at(hello.viewer).heard_at;
+    ack.handover = ack.member ? admission_.handover_for_member(heard_at, hello.viewer)
+                              : admission_.handover_for(heard_at, hello.viewer);
     context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = hello.viewer});
   }
   return ack;
@@ -279,7 +286,7 @@ void ViewerConnections::take_over(Instant now, Connection& connection, Connectio
   }
   connection.answered_request = hello.sequence_base;
   connection.seat->relink(now, connection.id, connection.carrier, hello);
-  review_member(connection.seat->attendee(), withdrawals);
+  review_member(now, connection.seat->attendee(), withdrawals);
   after_plan(now, connection);
 }
 
@@ -338,7 +345,7 @@ void ViewerConnections::on_feedback(Instant now, Connection& connection, const w
   Seat& seat = *connection.seat;
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
   seat.on_feedback(now, feedback);
-  review_member(seat.attendee(), withdrawals);
+  review_member(now, seat.attendee(), withdrawals);
   after_plan(now, connection);
 }
 

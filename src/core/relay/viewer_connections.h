@@ -69,7 +69,7 @@ class ViewerConnections {
   void hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report);
   void hear_withdrawal(Instant now, ViewerId viewer, const wire::ViewerReport& report);
   void forget_unseated(ViewerId viewer);
-  void review_member(Attendee& attendee, std::uint32_t withdrawals_before);
+  void review_member(Instant now, Attendee& attendee, std::uint32_t withdrawals_before);
   Attendee* find(ViewerId viewer);
   void admit(Instant now, Connection& connection, const wire::Hello& hello);
   void end_former_life(Instant now, Connection& connection);

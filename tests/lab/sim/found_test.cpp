@@ -97,7 +97,9 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"old_term_keeps_the_slots", Check::kCommon},
         Finding{"former_counter_hears_late", Check::kMembership},
         Finding{"common_frame_ages_across_restarts", Check::kCommon},
-        Finding{"member_that_owes_a_key", Check::kMembership}));
+        Finding{"member_that_owes_a_key", Check::kMembership},
+        Finding{"relay_dies_in_its_drain", Check::kMembership},
+        Finding{"cut_off_relay_dies_in_its_drain", Check::kMembership}));
 
 class OnceStuck : public testing::TestWithParam<const char*> {};
 

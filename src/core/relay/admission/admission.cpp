@@ -14,8 +14,8 @@ namespace {
 constexpr Duration kRetryAfter = 3s;
 // The fleet's sums are up to this many reviews old.
 constexpr std::size_t kReviewsToTheRootAndBack = 6;
-// It outlasts a break of 1,300 ms on its way, and not the loss of the relay that took it.
-constexpr Duration kHandoverLife = 1800ms;
+// In place of a count of keys, in the proof of a handover.
+constexpr std::uint32_t kOfAMember = UINT32_MAX;
 // Capacity leaves more slack than this, so a figure that wavers moves nobody.
 constexpr double kToleratedExcess = 1.1;
 
@@ -56,14 +56,25 @@ wire::Handover Admission::handover_for(Instant heard_at, ViewerId viewer, std::u
   return {at, handover_proof(viewer, at, keys)};
 }
 
-bool Admission::has_genuine_handover(Instant now, ViewerId viewer, const wire::ViewerReport& report) const {
+// It is dated no later than the relay's parent is known to have heard it.
+wire::Handover Admission::handover_for_member(Instant heard_at, ViewerId viewer) const {
+  return handover_for(std::min(heard_at, stream_.fresh_until - kCutOffAfter), viewer, kOfAMember);
+}
+
+std::optional<Voucher> Admission::voucher_in(Instant now, ViewerId viewer,
+                                             const wire::ViewerReport& report) const {
   const wire::Handover& handover = report.handover;
-  if (handover.proof == 0 || std::chrono::abs(stream_.clock.at(now) - handover.at) >= kHandoverLife)
-    return false;
+  const Duration age = stream_.clock.at(now) - handover.at;
+  if (handover.proof == 0 || std::chrono::abs(age) >= kHandoverLife) return std::nullopt;
   // Another relay may have sent it one more key since.
-  const std::array<std::uint32_t, 3> met{0, report.keys_verified, minus_or_zero(report.keys_verified, 1)};
-  return std::ranges::any_of(
-      met, [&](std::uint32_t keys) { return handover.proof == handover_proof(viewer, handover.at, keys); });
+  const std::array<std::uint32_t, 4> met{kOfAMember, 0, report.keys_verified,
+                                         minus_or_zero(report.keys_verified, 1)};
+  for (const std::uint32_t keys : met) {
+    // This relay's reading of the stream's clock is late by its distance from the encoder.
+    if (handover.proof == handover_proof(viewer, handover.at, keys))
+      return Voucher{now - age - directory_.here().from_root / 2, keys == kOfAMember};
+  }
+  return std::nullopt;
 }
 
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,

@@ -8,6 +8,7 @@
 #include "core/relay/admission/link_gauge.h"
 #include "core/relay/admission/redirects.h"
 #include "core/relay/admission/reservations.h"
+#include "core/relay/membership/attendee.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
 #include "core/wire/viewer_messages.h"
@@ -22,8 +23,9 @@ class Admission {
   [[nodiscard]] SeatPass pass_for(ViewerId holder) const;
   // With `keys`, it holds only once the viewer has verified that many.
   [[nodiscard]] wire::Handover handover_for(Instant heard_at, ViewerId viewer, std::uint32_t keys = 0) const;
-  [[nodiscard]] bool has_genuine_handover(Instant now, ViewerId viewer,
-                                          const wire::ViewerReport& report) const;
+  [[nodiscard]] wire::Handover handover_for_member(Instant heard_at, ViewerId viewer) const;
+  [[nodiscard]] std::optional<Voucher> voucher_in(Instant now, ViewerId viewer,
+                                                  const wire::ViewerReport& report) const;
   // Nothing if it is admitted. A refusal with offers is a redirect. `pass` is genuine, or none.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                      std::size_t seated);

@@ -4,6 +4,15 @@
 
 namespace holdfast::inline core {
 
+// It outlasts a break of 1,300 ms on its way, and not the loss of the relay that took it.
+inline constexpr Duration kHandoverLife = 1800ms;
+
+// A genuine handover.
+struct Voucher {
+  Instant at;               // when the relay that gave it was known to be well
+  bool is_counted = false;  // that relay still counts the viewer, and could yet be lost with it
+};
+
 // What a relay knows of a viewer that it feeds, counts, or both: what it has confirmed, and whether it
 // counts.
 class Attendee {
@@ -25,7 +34,23 @@ class Attendee {
   [[nodiscard]] bool needs_key() const { return asks_to_count() && !is_keyed(); }
   void set_keyed(bool keyed) {
     standing_ = keyed && asks_to_count() ? std::max(standing_, Standing::kKeyed) : Standing::kUnkeyed;
+    vouched_at_ = kNever;
   }
+  void hand_over(Voucher voucher) {
+    set_keyed(true);
+    if (voucher.is_counted && is_keyed()) vouched_at_ = voucher.at;
+  }
+  // A viewer whose old relay is lost before this one counts it needs a key after all. So it is on probation
+  // until that relay has been well since its promotion here, or has let it go.
+  [[nodiscard]] bool is_on_probation() const { return vouched_at_ != kNever; }
+  [[nodiscard]] Instant vouched_at() const { return vouched_at_; }
+  void hear_again(Voucher voucher) {
+    const bool has_passed = !voucher.is_counted || (member_ && voucher.at > promoted_at_);
+    vouched_at_ = has_passed ? kNever : std::max(vouched_at_, voucher.at);
+  }
+  void note_promotion(Instant now) { promoted_at_ = now; }
+  // What the viewer is told, since it then leaves its old relay.
+  [[nodiscard]] bool is_full_member() const { return member_ && !is_on_probation(); }
   // Since it earned that.
   [[nodiscard]] bool has_counted() const { return member_ || standing_ == Standing::kHasCounted; }
   [[nodiscard]] bool is_member() const { return member_; }
@@ -43,6 +68,8 @@ class Attendee {
   Gate gate_;
   Standing standing_ = Standing::kUnkeyed;
   bool member_ = false;
+  Instant vouched_at_ = kNever;
+  Instant promoted_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

@@ -42,7 +42,9 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   for (const FrameHeader* frame : live) {
     if (!is_reported(frame->id)) unreported.push_back(frame->id);
   }
+  bool awaits_voucher = false;
   for (Attendee* viewer : viewers) {
+    if (viewer->is_on_probation() && now - viewer->vouched_at() > kHandoverLife) drop_all({&viewer, 1});
     if (!keeps_up(*viewer, live, source_now)) {
       if (viewer->is_member()) lagged_at_[viewer->viewer()] = now;
       demote(*viewer);
@@ -55,7 +57,11 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
                           !lagged_at_.contains(viewer->viewer()) &&
                           stream_.cache.trail(viewer->gate().report().confirmed.newest, source_now) <=
                               stream_.lag_limit - kPromotionMargin;
-    if (may_join && holds_all_in_use(*viewer, live)) change(*viewer, true);
+    if (may_join && holds_all_in_use(*viewer, live)) {
+      change(*viewer, true);
+      viewer->note_promotion(now);
+    }
+    awaits_voucher = awaits_voucher || (viewer->is_member() && viewer->is_on_probation());
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
     // reported.
@@ -74,12 +80,17 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
     reported_.clear();
     return holdings;
   }
-  for (const FrameId id : unreported) {
+  add_reported(unreported);
+  // No declaration may count a member on probation.
+  if (!awaits_voucher) holdings.frames = reported_;
+  return holdings;
+}
+
+void Membership::add_reported(const std::vector<FrameId>& frames) {
+  for (const FrameId id : frames) {
     if (reported_.size() < wire::Holdings::kMaxFrames) reported_.push_back(id);
   }
   std::sort(reported_.begin(), reported_.end());
-  holdings.frames = reported_;
-  return holdings;
 }
 
 // A member is judged on each spine frame that it lacks, so that skipping one cannot hold up the common frame.

@@ -35,6 +35,7 @@ class Membership {
   [[nodiscard]] bool is_reported(FrameId id) const;
   [[nodiscard]] bool keeps_up(const Attendee& viewer, const Spine& live, SourceTime now) const;
   [[nodiscard]] bool holds_all_in_use(const Attendee& viewer, const Spine& live) const;
+  void add_reported(const std::vector<FrameId>& frames);
   void change(Attendee& viewer, bool member);
 
   const Stream& stream_;

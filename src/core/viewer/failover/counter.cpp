@@ -82,6 +82,8 @@ void Counter::on_notice(const Link& link, const wire::Notice& notice) {
 void Counter::on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack) {
   if (left_.is_at(link) && ack.hello >= left_.number && !ack.member)
     left_counts_until_ = std::min(left_counts_until_, now + kReportTakes);
+  if (drained_.is_at(link) && ack.handover.at > drained_.standing.handover.at)
+    drained_.standing.handover = ack.handover;
   if (!is_at(link) || links_.is_at_seat(link) || ack.hello < current_.number) return;
   // One that is back from a silence has as long again to get through to the encoder.
   if (!current_.standing.cut_off) able_at_ = now;
