@@ -100,7 +100,7 @@ is dead, the second takes over. That needs no timer, and a stranger without the 
 - Left plus right is mono. A balanced microphone in a stereo socket makes that zero. The mixer inverts one side while the
   difference is 6 dB above the sum. Taking the left alone would have lost a voice that is only on the right.
 
-## Not solved
+## Later changes
 
-Over RTSP and RTP, FFmpeg reads the network itself, so a still picture waits in the parser for the next one. HLS does not pass the gate, so new
-tables in its segments are not followed.
+The rules for [a pipe](bugs/connectors-01-recording-skips.md), for [a falling delay](bugs/long-08-fast-clock-cuts-the-sound.md) and for [a stall](bugs/connectors-15-sound-chopped-after-a-stall.md) have changed since.
+[What is not solved](bugs/k09-stale-pictures-from-inputs.md) has a page of its own.

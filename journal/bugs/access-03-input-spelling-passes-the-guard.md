@@ -1,6 +1,6 @@
 # Another spelling of an input's URL let anyone present
 
-This is `access/03` and its twin `connectors/14`.
+This is `access/03` and its twins `connectors/14` and `client1/11`.
 
 **Found by** independent tests of access and of the inputs.
 
@@ -15,7 +15,7 @@ underneath, as its `protocol_whitelist`. Reading FFmpeg's source for the same ki
 - `udp://127.0.0.1:9000?localaddr=0.0.0.0` overrode the address that had been checked.
 - An SDP file from a web server, or sent to a TCP listener, made FFmpeg listen for RTP on every address.
 - `srt://0.0.0.0:9000?mode=rendezvous` needed no passphrase.
-- RTSP took its media on UDP ports from any sender. It now prefers TCP, and over UDP hears only the server.
+- RTSP took its media on UDP ports from any sender. It now prefers TCP, and over UDP hears only the ports that the server has named.
 - `https://localhost/x?listen=1` counted as a listener, and so its certificate was not verified.
 
 **Tests.** `InputSpelling.*`, `Guard.AWebServerCannotMakeTheEncoderListen`, `Guard.FilesMayBeJoinedButNotWithAListener`, and two more cases in `InputPlace.ALabelHoldsNoSecretEvenIfTheUrlIsMistyped`.

@@ -8,4 +8,4 @@
 
 **Fix.** Top fields are shown at twice their height. Bottom fields are left out, since they lie half a row lower and text would tremble.
 
-**Test.** `RealFile.HevcsLoneFieldsHaveTheirFramesHeight`.
+**Test.** `Fields.OfHevcHaveTheirFramesHeight`.

@@ -28,19 +28,6 @@ void keep_complaint(void* /*source*/, int level, const char* format, va_list arg
   first_complaint.resize(std::min(first_complaint.size(), first_complaint.find_first_of("\r\n")));
 }
 
-// Left alone, FFmpeg trusts any certificate. An option for the input would not reach a playlist's segments.
-int open_verified(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
-                  AVDictionary** options) {
-  static const auto open_plainly = Owned<AVFormatContext>(avformat_alloc_context())->io_open;
-  AVDictionary* own = nullptr;
-  AVDictionary** given = options == nullptr ? &own : options;
-  av_dict_set(given, "tls_verify", "1", 0);
-  const int result = open_plainly(input, opened, url, flags, given);
-  av_dict_set(given, "tls_verify", nullptr, 0);  // left over, unless there was TLS
-  av_dict_free(&own);
-  return result;
-}
-
 }  // namespace
 
 tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPlace& place,
@@ -57,8 +44,37 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPla
   return demuxer->connect().map([&] { return std::move(demuxer); });
 }
 
-bool Demuxer::is_transport_stream() const {
-  return context_->iformat == av_find_input_format("mpegts");
+bool Demuxer::is_web_camera() const {
+  return is("mpjpeg") && place_.url.starts_with("http") && avio_size(connection_) <= 0;
+}
+
+bool Demuxer::may_be_live() const {
+  return place_.kind != InputKind::kRecording || place_.is_pipe ||
+         (!place_.is_file && (context_->duration <= 0 || is_transport_stream()));
+}
+
+// Options for the input would not reach a playlist's segments.
+int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
+                       AVDictionary** options) {
+  static const auto open_plainly = Owned<AVFormatContext>(avformat_alloc_context())->io_open;
+  auto& self = *static_cast<Demuxer*>(input->interrupt_callback.opaque);
+  const bool is_first = self.is_opening_ && url == self.place_.url;
+  AVDictionary* own = nullptr;
+  AVDictionary** given = options == nullptr ? &own : options;
+  av_dict_set(given, "tls_verify", "1", 0);  // left alone, FFmpeg trusts any certificate
+  av_dict_set(given, "reconnect", "1", 0);   // a download that breaks goes on where it broke
+  if (!is_first) {
+    // For 11 s in all. While the input is being opened, the operator would rather know at once.
+    av_dict_set(given, "reconnect_delay_max", "7", 0);
+    av_dict_set(given, "reconnect_on_http_error", "5xx", 0);
+    av_dict_set_int(given, "reconnect_on_network_error", self.is_opening_ ? 0 : 1, 0);
+  }
+  const int result = open_plainly(input, opened, url, flags, given);
+  av_dict_set(given, "tls_verify", nullptr, 0);  // left over, unless there was TLS
+  av_dict_free(&own);
+  self.last_opening_ = result;
+  if (result < 0 && result != AVERROR_EXIT) self.lost_part_ = self.explain(result);
+  return result;
 }
 
 tl::expected<void, std::string> Demuxer::connect() {
@@ -71,10 +87,8 @@ tl::expected<void, std::string> Demuxer::connect() {
   AVDictionary* options = nullptr;
   // Otherwise the %20d in "my%20deck.png" would stand for the numbers of a series of images.
   if (place_.is_file) av_dict_set(&options, "pattern_type", "none", 0);
-  if (place_.kind == InputKind::kRecording && place_.device.empty()) {
-    av_dict_set(&options, "ignore_loop", "0", 0);  // an animated image repeats as its header says
-    av_dict_set(&options, "reconnect", "1", 0);    // a download that breaks goes on where it broke
-  }
+  // An animated image repeats as its header says.
+  if (place_.device.empty()) av_dict_set(&options, "ignore_loop", "0", 0);
   for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
   const AVInputFormat* device = place_.device.empty() ? nullptr : av_find_input_format(place_.device.c_str());
   const int opened = open_context(device, &options);
@@ -96,7 +110,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   ++generation_;
   AVFormatContext* context = avformat_alloc_context();
   context->interrupt_callback = {must_give_up, this};
-  if (feed_ || !place_.listens) context->io_open = open_verified;
+  if (feed_ || !place_.listens) context->io_open = open_part;
   if (feed_) {
     io_.reset(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 0, this,
                                  read_feed, nullptr, nullptr));
@@ -117,9 +131,13 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   }
   if (result >= 0 && !is_transport_stream()) gate_.open_wide();
   // On a live input this would hold back the first seconds, and the decoders find out all that it does.
-  if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream())) {
+  if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream()) &&
+      !is_web_camera()) {
     result = avformat_find_stream_info(context, nullptr);
   }
+  if (result >= 0 && is_web_camera())
+    context->streams[0]->time_base = {1, AV_TIME_BASE};  // stamped on arrival
+  if (result >= 0 && (is("rtsp") || is("rtp"))) held_picture_.emplace();
   is_opening_ = false;
   return std::min(result, 0);
 }
@@ -154,24 +172,37 @@ void Demuxer::start_waiting(Duration patience) {
 int Demuxer::must_give_up(void* demuxer) {
   auto& self = *static_cast<Demuxer*>(demuxer);
   const Instant now = monotonic_now();
-  self.waited_ = self.waited() + std::min(now - self.asked_at_.exchange(now), kLongestWait);
+  const Duration step = std::min(now - self.asked_at_.exchange(now), kLongestWait);
+  self.waited_ = self.waited() + step;
   if (self.on_waiting_) self.on_waiting_();
-  const bool is_over = self.waited() > self.patience_.load() || now > self.interrupts_at_.load();
-  return self.stop_.stop_requested() || is_over ? 1 : 0;
+  if (self.held_picture_) {
+    self.held_picture_->look(*self.context_, step);
+    // Not amid packets, since over TCP half of one would be lost.
+    if (self.waited() >= kStillTime && self.held_picture_->is_still()) self.flushes_ = true;
+  }
+  return self.flushes_ || self.is_out_of_patience() || now > self.interrupts_at_.load() ? 1 : 0;
+}
+
+bool Demuxer::is_out_of_patience() const {
+  return stop_.stop_requested() || waited() > patience_.load();
 }
 
 tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
   first_complaint.clear();
   start_waiting(patience);
   Owned<AVPacket> packet(av_packet_alloc());
-  while (must_give_up(this) == 0) {
+  for (must_give_up(this); !is_out_of_patience(); must_give_up(this)) {
+    flushes_ = held_picture_ && held_picture_->is_still();
     const int result = av_read_frame(context_.get(), packet.get());
     if (result >= 0) return packet;
-    if (result == AVERROR(EAGAIN)) {
+    if (result == AVERROR(EAGAIN) || flushes_) {
       std::this_thread::sleep_for(2ms);
       continue;
     }
     if (result != AVERROR_EOF) return tl::unexpected(explain(result));
+    // To a playlist's demuxer, any failure is the end.
+    if (is_out_of_patience()) break;
+    if (last_opening_ < 0 && is("hls")) return tl::unexpected(explain(last_opening_));
     const TsGate::Stop stop = gate_.stop();
     if (stop == TsGate::Stop::kNone) return nullptr;
     gate_.go_on();

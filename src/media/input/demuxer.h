@@ -3,13 +3,17 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
+#include <string_view>
 #include <tl/expected.hpp>
+#include <utility>
 
 #include "core/base/time.h"
 #include "media/input/byte_feed.h"
 #include "media/input/ffmpeg.h"
+#include "media/input/held_picture.h"
 #include "media/input/input_place.h"
 #include "media/input/ts_gate.h"
 
@@ -30,25 +34,36 @@ class Demuxer {
   // It is replaced, and its streams with it, when the input brings new tables. Then generation() rises.
   [[nodiscard]] AVFormatContext& context() const { return *context_; }
   [[nodiscard]] int generation() const { return generation_; }
-  [[nodiscard]] bool is_transport_stream() const;
+  [[nodiscard]] bool is(std::string_view format) const { return context_->iformat->name == format; }
+  [[nodiscard]] bool is_transport_stream() const { return is("mpegts"); }
+  // One that serves JPEGs over HTTP, with no timestamps and no end.
+  [[nodiscard]] bool is_web_camera() const;
+  [[nodiscard]] bool is_live_playlist() const { return is("hls") && context_->duration <= 0; }
+  // Whether its next packets may not exist yet.
+  [[nodiscard]] bool may_be_live() const;
   // What FFmpeg opened itself, if anything.
   [[nodiscard]] AVIOContext* connection() const { return connection_; }
 
   // Null at the end.
   tl::expected<Owned<AVPacket>, std::string> read(Duration patience);
+  // Why a part of a playlist was left out, if one was since the last call.
+  std::string take_lost_part() { return std::exchange(lost_part_, {}); }
   // How long the input has kept the present read waiting. Time that this process was paused does not count.
   [[nodiscard]] Duration waited() const { return waited_; }
   // Whether the last packet had arrived some time before it could be read.
-  [[nodiscard]] bool was_held() const { return gate_.stop() != TsGate::Stop::kNone; }
+  [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }
 
  private:
   Demuxer(const InputPlace& place, std::stop_token stop) : place_(place), stop_(std::move(stop)) {}
 
   tl::expected<void, std::string> connect();
   int open_context(const AVInputFormat* format, AVDictionary** options);
+  static int open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
+                       AVDictionary** options);
   void start_waiting(Duration patience);
   static int read_feed(void* demuxer, std::uint8_t* into, int size);
   static int must_give_up(void* demuxer);
+  [[nodiscard]] bool is_out_of_patience() const;
   [[nodiscard]] std::string explain(int error) const;
 
   const InputPlace place_;
@@ -60,6 +75,12 @@ class Demuxer {
   std::atomic<Instant> interrupts_at_ = kNever;
   int generation_ = 0;
   bool is_opening_ = false;
+  int last_opening_ = 0;  // of a part, as an AVERROR
+  std::string lost_part_;
+
+  // Only for RTP. An interrupted read makes FFmpeg flush its parsers.
+  std::optional<HeldPicture> held_picture_;
+  bool flushes_ = false;
 
   // Only for a pipe, an SRT call and MPEG-TS. FFmpeg reads other inputs itself.
   std::unique_ptr<ByteFeed> feed_;

@@ -31,6 +31,11 @@ bool is_yuv(const AVFrame& frame) {
   return format.nb_components >= 3 && (format.flags & AV_PIX_FMT_FLAG_RGB) == 0;
 }
 
+bool is_grey(const AVFrame& frame) {
+  return frame.format != AV_PIX_FMT_PAL8 &&
+         av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame.format))->nb_components < 3;
+}
+
 // The primaries of standard definition are so near BT.709's that players leave them, and converting is dear.
 bool is_wide_gamut(AVColorPrimaries primaries) {
   return primaries == AVCOL_PRI_BT2020 || primaries == AVCOL_PRI_SMPTE431 ||
@@ -102,6 +107,9 @@ bool PictureCorrector::correct(AVFrame& frame) {
   // A PNG that calls itself interlaced has no fields. Better filters than this one wait for the next frame.
   const bool is_interlaced = is_yuv(frame) && frame.interlaced_frame != 0;
   std::string filters = is_interlaced && !has_lone_fields_ ? ",kerndeint" : "";
+  // The scaler would turn a palette into BT.601, whatever it is told.
+  if (frame.format == AV_PIX_FMT_PAL8) filters += ",format=rgb24";
+  if (is_grey(frame) && frame.color_range == AVCOL_RANGE_UNSPECIFIED) frame.color_range = AVCOL_RANGE_JPEG;
   filters += to_bt709_for(frame);
   if (is_interlaced && has_lone_fields_) filters += double_height_of(frame);
   filters += turn_;

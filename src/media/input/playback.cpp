@@ -11,7 +11,6 @@
 namespace holdfast::inline media {
 namespace {
 
-constexpr Duration kDisplayCheckPeriod = 1s;
 // In packets, which is about 10 s. A live input does not say beforehand what it will send.
 constexpr std::uint64_t kMaxSoundBeforeVideo = 500;
 // Sound never pauses, so a sender that has sound and sends nothing has gone. It is hung up on only later.
@@ -31,9 +30,8 @@ bool is_run_of_images(const AVFormatContext& input) {
   return format.ends_with("_pipe") || format == "mjpeg";
 }
 
-bool is_animation(const AVFormatContext& input) {
-  const std::string_view format = input.iformat->name;
-  return format == "gif" || format == "apng";
+bool is_animation(const Demuxer& demuxer) {
+  return demuxer.is("gif") || demuxer.is("apng");
 }
 
 // As long as two of its pictures, which may be few.
@@ -42,15 +40,10 @@ Duration longest_pause_of(const Demuxer& device) {
   return rate.num > 0 ? from_seconds(2 / av_q2d(rate)) : Duration{};
 }
 
-PictureSize size_of_display(const Demuxer& display) {
-  const AVCodecParameters& video = *display.context().streams[0]->codecpar;
-  return {video.width, video.height};
-}
-
-// FFmpeg would go on grabbing the old corner of an X display that grew.
-bool is_resized(const Demuxer& display, const InputPlace& place) {
-  const auto afresh = Demuxer::open(place, {});
-  return afresh && size_of_display(**afresh) != size_of_display(display);
+Timeline::Recording kind_of_recording(const Demuxer& demuxer, const InputPlace& place) {
+  if (demuxer.is_live_playlist()) return Timeline::Recording::kBroadcast;
+  const bool may_be_live = place.is_pipe || (!place.is_file && demuxer.is_transport_stream());
+  return may_be_live ? Timeline::Recording::kMayBeLive : Timeline::Recording::kWhole;
 }
 
 // The same for two copies of a file, or zero if it has no length, or is so short that it may be one image.
@@ -73,20 +66,24 @@ Duration latency_of(const InputPlace& place) {
 }  // namespace
 
 Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-                   WantedTracks wanted, Av1Source& output)
+                   WantedTracks wanted, Av1Source& output, Tell tell)
     : demuxer_(std::move(demuxer)),
       device_thread_(device_thread),
       place_(place),
       wanted_(wanted),
       output_(output),
       latency_(latency_of(place)),
-      timeline_(place.kind,
-                /*may_be_live=*/place.is_pipe || (!place.is_file && demuxer_->is_transport_stream())) {
-  const bool sets_state = wanted.pictures && place.kind == InputKind::kNetwork;
+      tell_(std::move(tell)),
+      display_(place.device == "x11grab" ? std::make_shared<DisplayWatch>(place) : nullptr),
+      is_web_camera_(demuxer_->is_web_camera()),
+      timeline_(place.kind, kind_of_recording(*demuxer_, place)) {
+  leave_other_renditions(*demuxer_, place);
+  const bool sets_state =
+      wanted.pictures && (place.kind == InputKind::kNetwork || demuxer_->is_live_playlist());
   demuxer_->on_waiting(sets_state ? [this] { notice_silence(demuxer_->waited()); } : std::function<void()>());
   if (place.is_file && demuxer_->connection() != nullptr) file_.emplace(*demuxer_->connection());
   if (!wanted.pictures || place.kind != InputKind::kRecording) return;
-  if (is_animation(demuxer_->context())) {
+  if (is_animation(*demuxer_)) {
     output_.hold_still();
   } else if (!place.is_pipe) {
     output_.step().set_recording(mark_of_recording(demuxer_->context()));
@@ -120,6 +117,9 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_->was_held())
       output_.hear(monotonic_now() - latency_);
     if (std::exchange(is_silent_, false) && pictures_.track) pictures_.track->show_again();
+    if (const std::string cause = demuxer_->take_lost_part(); !cause.empty()) {
+      tell_("cannot fetch one of its parts: " + cause);
+    }
     if (file_) file_->on_packet(**packet);
     undelivered.push_back(std::move(*packet));
     may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
@@ -137,16 +137,12 @@ tl::expected<Owned<AVPacket>, std::string> Playback::read(const std::stop_token&
          sleep_until(stop, monotonic_now() + kFilePollPeriod)) {
   }
   if (device_thread_ == nullptr) return demuxer_->read(patience());
-
-  std::optional<InputPlace> display;
-  if (place_.device == "x11grab" && monotonic_now() >= next_display_check_) {
-    next_display_check_ = monotonic_now() + kDisplayCheckPeriod;
-    display = place_;
-  }
   return device_thread_->call(
       stop,
-      [device = demuxer_, display]() -> tl::expected<Owned<AVPacket>, std::string> {
-        if (display && is_resized(*device, *display)) return tl::unexpected<std::string>("its size changed");
+      [device = demuxer_, display = display_]() -> tl::expected<Owned<AVPacket>, std::string> {
+        if (display) {
+          if (const auto checked = display->check(*device); !checked) return tl::unexpected(checked.error());
+        }
         return device->read(kLiveSilence);
       },
       [this, pause = longest_pause_of(*demuxer_)](Duration waited) { notice_silence(waited - pause); });
@@ -176,14 +172,15 @@ bool Playback::has_shown_a_picture() const {
 bool Playback::was_an_image() const {
   if (!has_shown_a_picture() || sound_.track) return false;
   const AVFormatContext& input = demuxer_->context();
-  return is_animation(input) ||
+  return is_animation(*demuxer_) ||
          pictures_.track->packets() <= (is_run_of_images(input) ? kMaxPartsOfImage : 1);
 }
 
 Duration Playback::patience() {
-  // A still screen with no sound sends nothing at all. A port for MPEG-TS is open to the next sender as it
-  // is.
-  const bool can_wait = place_.tells_of_leaving || (place_.listens && demuxer_->is_transport_stream());
+  // A still screen with no sound sends nothing at all. A UDP port for MPEG-TS is open to the next sender as
+  // it is.
+  const bool can_wait =
+      place_.tells_of_leaving || (place_.url.starts_with("udp:") && demuxer_->is_transport_stream());
   if (!has_sound_ && can_wait) return kLongestStill;
   return place_.kind == InputKind::kRecording ? kRecordingSilence + timeline_.in_hand(monotonic_now())
                                               : kLiveSilence;
@@ -213,7 +210,7 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
     // New tables may come between two keys, so a decoder that still fits is kept.
     if (!route.track || route.codec != stream.codecpar->codec_id) {
       route.codec = stream.codecpar->codec_id;
-      auto opened = Track::open_decoder(stream, place_);
+      auto opened = Track::open_decoder(stream, demuxer_->may_be_live());
       if (!opened) return tl::unexpected(opened.error());
       decoder = std::move(*opened);
     }
@@ -243,6 +240,9 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     samples_ += av_get_audio_frame_duration2(stream.codecpar, packet.size);
   }
   const Instant now = monotonic_now();
+  if (is_web_camera_) {
+    packet.pts = packet.dts = now.time_since_epoch().count();
+  }
   const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
   if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
   read_at_ = now;

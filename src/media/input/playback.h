@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -9,6 +10,7 @@
 #include "media/av1/av1_source.h"
 #include "media/input/demuxer.h"
 #include "media/input/device_thread.h"
+#include "media/input/display_watch.h"
 #include "media/input/growing_file.h"
 #include "media/input/recording_end.h"
 #include "media/input/splicer.h"
@@ -26,9 +28,11 @@ struct WantedTracks {
 // Plays one opening of an input.
 class Playback {
  public:
+  using Tell = std::function<void(const std::string&)>;
+
   // A device is read on `device_thread`, which is null for other inputs.
   Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-           WantedTracks wanted, Av1Source& output);
+           WantedTracks wanted, Av1Source& output, Tell tell);
   Playback(const Playback&) = delete;
   Playback& operator=(const Playback&) = delete;
   ~Playback();
@@ -64,7 +68,9 @@ class Playback {
   WantedTracks wanted_;
   Av1Source& output_;
   const Duration latency_;
-  Instant next_display_check_ = kLongAgo;
+  Tell tell_;
+  std::shared_ptr<DisplayWatch> display_;
+  const bool is_web_camera_;
   Instant read_at_;           // of the last packet that had a place in time
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted

@@ -45,7 +45,7 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::open(const std::stop
       preferred_stream(**demuxer, place_, wanted_.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO);
   if (stream == nullptr)
     return tl::unexpected<std::string>(wanted_.pictures ? "it has no video" : "it has no sound");
-  const auto decoder = Track::open_decoder(*stream, place_);
+  const auto decoder = Track::open_decoder(*stream, (*demuxer)->may_be_live());
   if (!decoder) return tl::unexpected(decoder.error());
   return demuxer;
 }
@@ -73,9 +73,14 @@ void Reader::run(const std::stop_token& stop) {
     report_opened({});
     tell("is connected");
 
-    Playback playback(std::move(*demuxer), device_thread_.get(), place_, wanted_, output_);
+    // Only now is it known what an HTTP server sends.
+    InputPlace place = place_;
+    if ((*demuxer)->is_web_camera()) place.kind = InputKind::kNetwork;
+    const bool is_live_playlist = (*demuxer)->is_live_playlist();
+    Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_,
+                      [this](const std::string& news) { tell(news); });
     const auto played = playback.run(stop);
-    const bool is_recording = place_.kind == InputKind::kRecording;
+    const bool is_recording = place.kind == InputKind::kRecording && (played || !is_live_playlist);
     if (stop.stop_requested()) return;
     if (is_recording && playback.was_an_image()) {
       output_.hold_still();

@@ -1,6 +1,7 @@
 #include "media/input/splicer.h"
 
 #include <algorithm>
+#include <string_view>
 
 #include "media/av1/capturer.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kMaxHole = 10s;
 constexpr Duration kMaxStill = 20min;
 // A live input whose timestamps leap further would stand still for as long.
 constexpr Duration kMaxLiveLeap = 2s;
+// RTCP moves each of a camera's tracks to its true time, and that is no joint.
+constexpr Duration kMaxCorrection = 5s;
 // How far apart muxers let the tracks get.
 constexpr Duration kInterleave = 1s;
 // Real timestamps are far smaller, and sums of these cannot overflow.
@@ -40,8 +43,12 @@ bool Splicer::restamp(AVPacket& packet, const AVFormatContext& input, std::optio
   if (packet.duration <= 0 || !is_usable(packet.duration)) packet.duration = kCapturePeriod.count();
   // A trimmed file keeps the frames that others are predicted from. The decoder drops their output.
   const bool is_hidden = (packet.flags & AV_PKT_FLAG_DISCARD) != 0;
-  if (!is_hidden && (own.last || other.last)) {
-    choose_offset(own, other, Duration{packet.dts}, (input.iformat->flags & AVFMT_TS_DISCONT) != 0, passed);
+  // Matroska has no times of decoding, so slides with B-frames step back by seconds. A file is joined at a
+  // key.
+  const bool may_be_reordered = is_video && !passed && (packet.flags & AV_PKT_FLAG_KEY) == 0 &&
+                                (input.iformat->flags & AVFMT_TS_DISCONT) == 0;
+  if (!is_hidden && !may_be_reordered && (own.last || other.last)) {
+    choose_offset(own, other, Duration{packet.dts}, *input.iformat, passed);
   }
   packet.dts += own.offset.count();
   packet.pts += own.offset.count();
@@ -52,13 +59,15 @@ bool Splicer::restamp(AVPacket& packet, const AVFormatContext& input, std::optio
 }
 
 // The first track to reach a joint sets the offset, and the other takes it when its own packets get there.
-void Splicer::choose_offset(Line& own, const Line& other, Duration stamp, bool may_leap,
+void Splicer::choose_offset(Line& own, const Line& other, Duration stamp, const AVInputFormat& format,
                             std::optional<Duration> passed) {
+  const bool may_leap = (format.flags & AVFMT_TS_DISCONT) != 0;
+  const Duration correction = std::string_view(format.name) == "rtsp" ? kMaxCorrection : 0s;
   const Duration end = std::max(own.end, other.end);
   const Duration max_hole = sound_.end > end - kInterleave ? kMaxHole : kMaxStill;
   const auto fits = [&](Duration offset) {
-    return (!own.last || stamp + offset >= *own.last - kMaxStepBack) &&
-           (!own.last || !passed || stamp + offset <= end + *passed + kMaxLiveLeap) &&
+    return (!own.last || stamp + offset >= *own.last - kMaxStepBack - correction) &&
+           (!own.last || !passed || stamp + offset <= end + *passed + kMaxLiveLeap + correction) &&
            (!may_leap || stamp + offset <= end + max_hole);
   };
   const auto distance = [&](Duration offset) { return std::chrono::abs(stamp + offset - end); };

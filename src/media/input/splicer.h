@@ -24,7 +24,7 @@ class Splicer {
     Duration end = Duration::min();
   };
 
-  void choose_offset(Line& own, const Line& other, Duration stamp, bool may_leap,
+  void choose_offset(Line& own, const Line& other, Duration stamp, const AVInputFormat& format,
                      std::optional<Duration> passed);
 
   Line pictures_;

@@ -9,6 +9,17 @@ namespace {
 // In packets of the others, which is several seconds. A stream may be listed and never sent.
 constexpr int kMaxPassedOver = 500;
 
+// A playlist may offer the same lecture at several sizes, each with sound of its own.
+int best_of_renditions(AVFormatContext& input, AVMediaType type) {
+  const std::span streams(input.streams, input.nb_streams);
+  const auto largest = std::ranges::max_element(streams, {}, [](auto* stream) {
+    return std::int64_t{stream->codecpar->width} * stream->codecpar->height;
+  });
+  if (largest == streams.end() || (*largest)->codecpar->width == 0) return -1;
+  const int index = (*largest)->index;
+  return type == AVMEDIA_TYPE_VIDEO ? index : av_find_best_stream(&input, type, -1, index, nullptr, 0);
+}
+
 }  // namespace
 
 // FFmpeg prefers the stream of which it has seen most, and does not count sound whose rate it has yet to
@@ -18,18 +29,34 @@ const AVStream* preferred_stream(const Demuxer& demuxer, const InputPlace& place
   const std::span streams(input.streams, input.nb_streams);
   const bool goes_by_order =
       place.kind == InputKind::kNetwork || (demuxer.is_transport_stream() && !place.is_file);
-  const int best = goes_by_order ? -1 : av_find_best_stream(&input, type, -1, -1, nullptr, 0);
+  int best = -1;
+  if (demuxer.is("hls") || demuxer.is("dash")) {
+    best = best_of_renditions(input, type);
+  } else if (!goes_by_order) {
+    best = av_find_best_stream(&input, type, -1, -1, nullptr, 0);
+  }
   if (best >= 0) return streams[best];
   const auto first =
       std::ranges::find(streams, type, [](auto* stream) { return stream->codecpar->codec_type; });
   return first == streams.end() ? nullptr : *first;
 }
 
+void leave_other_renditions(const Demuxer& demuxer, const InputPlace& place) {
+  const AVFormatContext& input = demuxer.context();
+  if (!demuxer.is("hls") || input.nb_programs < 2) return;
+  const AVStream* pictures = preferred_stream(demuxer, place, AVMEDIA_TYPE_VIDEO);
+  const AVStream* sound = preferred_stream(demuxer, place, AVMEDIA_TYPE_AUDIO);
+  for (AVStream* stream : std::span(input.streams, input.nb_streams)) {
+    if (stream != pictures && stream != sound) stream->discard = AVDISCARD_ALL;
+  }
+}
+
 bool StreamChoice::turns_to(const AVStream& stream, const Demuxer& demuxer, const InputPlace& place) {
   const AVFormatContext& input = demuxer.context();
+  if (stream.discard == AVDISCARD_ALL) return false;
   // A playlist's segments do not pass the gate, so their new tables show only as more streams.
   const bool turns = generation_ == demuxer.generation()
-                         ? stream.index >= streams_known_ && input.iformat == av_find_input_format("hls")
+                         ? stream.index >= streams_known_ && demuxer.is("hls")
                          : &stream == preferred_stream(demuxer, place, stream.codecpar->codec_type) ||
                                ++passed_over_ > kMaxPassedOver;
   if (!turns) return false;

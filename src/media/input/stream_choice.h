@@ -7,6 +7,8 @@ namespace holdfast::inline media {
 // The stream of that type to play, or null. Two encoders that join a live input at different times agree on
 // it.
 const AVStream* preferred_stream(const Demuxer& demuxer, const InputPlace& place, AVMediaType type);
+// So that they are not downloaded.
+void leave_other_renditions(const Demuxer& demuxer, const InputPlace& place);
 
 // Keeps to one of an input's streams of a type, and chooses again when its tables change.
 class StreamChoice {

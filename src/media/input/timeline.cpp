@@ -33,6 +33,7 @@ void Timeline::on_read(Duration decoded, Duration shown, Instant now, bool was_h
   if (is_live_ && !origin_) origin_ = just_in_time;
   if (was_held) return;
   if (is_live_) origin_ = std::max(*origin_, just_in_time);
+  if (recording_ == Recording::kBroadcast) undo_pauses(just_in_time, now);
   window_.earliest = std::min(window_.earliest, just_in_time);
   window_.latest = std::max(window_.latest, just_in_time);
   if (now >= window_.ends) close_window(now);
@@ -40,7 +41,8 @@ void Timeline::on_read(Duration decoded, Duration shown, Instant now, bool was_h
 
 void Timeline::close_window(Instant now) {
   const Window window = std::exchange(window_, {.ends = now + kWindow});
-  if (may_be_live_) is_live_ = pace_.keeps_to_real_time(window.earliest, window.was_blocked) && origin_;
+  if (recording_ == Recording::kMayBeLive)
+    is_live_ = pace_.keeps_to_real_time(window.earliest, window.was_blocked) && origin_;
   const Duration spare = is_live_ ? *origin_ - window.latest : Duration{};
   if (spare > kLeastFall) {
     spared_ += spare;
@@ -53,6 +55,14 @@ void Timeline::close_window(Instant now) {
   }
   spared_ = {};
   needed_ = kLongAgo;
+}
+
+// The stall is over once a segment comes half as long before its old time as any did.
+void Timeline::undo_pauses(Instant just_in_time, Instant now) {
+  earliest_ = std::min(earliest_, just_in_time);
+  if (unpaused_origin_ == kNever || just_in_time > earliest_ + ((unpaused_origin_ - earliest_) / 2)) return;
+  origin_ = std::exchange(unpaused_origin_, kNever);
+  fell_at_ = now;
 }
 
 void Timeline::on_blocked() {
@@ -104,7 +114,11 @@ Instant Timeline::due(Duration stamp, Instant now) {
   const std::scoped_lock lock(mutex_);
   if (!origin_) return now;
   if (kind_ != InputKind::kRecording) return *origin_ + std::min(stamp, newest_stamp_ + kMaxReordering);
-  if (!is_live_ && !keeps_step_ && now - (*origin_ + stamp) > kMaxLateness) origin_ = now - stamp;
+  const bool hurries = is_live_ || keeps_step_ || now < fell_at_ + kLongestHurry;
+  if (!hurries && now - (*origin_ + stamp) > kMaxLateness) {
+    unpaused_origin_ = std::min(unpaused_origin_, *origin_);
+    origin_ = now - stamp;
+  }
   return *origin_ + stamp;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <mutex>
 #include <optional>
 
@@ -14,10 +15,15 @@ namespace holdfast::inline media {
 // Any thread may call.
 class Timeline {
  public:
-  // A recording that `may_be_live`, such as a pipe, counts as live for as long as it keeps to real time.
-  Timeline(InputKind kind, bool may_be_live)
+  enum class Recording : std::uint8_t {
+    kWhole,
+    kMayBeLive,  // such as a pipe, which counts as live for as long as it keeps to real time
+    kBroadcast,  // comes seconds at a time, so it keeps the delay that it began with
+  };
+
+  explicit Timeline(InputKind kind, Recording recording = Recording::kWhole)
       : kind_(kind),
-        may_be_live_(may_be_live && kind == InputKind::kRecording),
+        recording_(kind == InputKind::kRecording ? recording : Recording::kWhole),
         is_live_(kind != InputKind::kRecording) {}
 
   // For each packet of either track, with the timestamps at which it is to be decoded and shown. One that
@@ -51,9 +57,10 @@ class Timeline {
   };
 
   void close_window(Instant now);
+  void undo_pauses(Instant just_in_time, Instant now);
 
   const InputKind kind_;
-  const bool may_be_live_;
+  const Recording recording_;
   std::mutex mutex_;
   bool is_live_;
   bool keeps_step_ = false;
@@ -63,6 +70,9 @@ class Timeline {
   Window window_;
   SenderPace pace_;
   Instant fell_at_ = kLongAgo;
+  // Of a broadcast.
+  Instant earliest_ = kNever;
+  Instant unpaused_origin_ = kNever;
   // Of the latest run of windows that had time to spare.
   Duration spared_{};
   Instant needed_ = kLongAgo;

@@ -1,5 +1,6 @@
 #include "media/input/track.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "transport/net/clock.h"
@@ -13,7 +14,8 @@ namespace {
 constexpr std::size_t kMaxQueuedPictures = 2048;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
 constexpr std::size_t kPacketOverheadBytes = 512;
-// A live picture that waited this long for the decoder is dropped, with all up to the next key frame.
+// A live picture that waited this long for the decoder is dropped, with all up to the next key frame,
+// if that has come. A sender may have none in sight.
 constexpr Duration kMaxBacklog = 1500ms;
 // A tenth more, since timestamps are rounded.
 constexpr Duration kSameCapture = kCapturePeriod * 11 / 10;
@@ -27,7 +29,7 @@ constexpr std::int64_t kMaxDecodedPixels = std::int64_t{8192} * 8192;
 }  // namespace
 
 tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(const AVStream& stream,
-                                                                               const InputPlace& place) {
+                                                                               bool may_be_live) {
   if (std::int64_t{stream.codecpar->width} * stream.codecpar->height > kMaxDecodedPixels) {
     return tl::unexpected<std::string>("its picture has more pixels than 8192x8192");
   }
@@ -39,8 +41,8 @@ tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(c
   decoder->pkt_timebase = {1, AV_TIME_BASE};
   decoder->max_pixels = kMaxDecodedPixels;
   decoder->thread_count = codec->id == AV_CODEC_ID_AV1 ? 1 : kDecoderThreads;  // dav1d's workers can deadlock
-  // Frame threads add delay.
-  if (place.kind != InputKind::kRecording || place.is_pipe) {
+  // Frame threads hold pictures back until more come.
+  if (may_be_live) {
     decoder->thread_type = FF_THREAD_SLICE;
     if (codec->id == AV_CODEC_ID_AV1) decoder->flags |= AV_CODEC_FLAG_LOW_DELAY;
   }
@@ -72,6 +74,13 @@ void Track::show_again() {
 bool Track::has_queued() {
   const std::scoped_lock lock(mutex_);
   return !queue_.empty();
+}
+
+bool Track::has_queued_key() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(queue_, [](const Queued& queued) {
+    return queued.packet && (queued.packet->flags & AV_PKT_FLAG_KEY) != 0;
+  });
 }
 
 bool Track::has_room() const {
@@ -129,7 +138,8 @@ bool Track::is_too_late(const AVPacket& packet, Instant read) {
   const Instant now = monotonic_now();
   if (kind_ != InputKind::kRecording) {
     return is_video_ && kind_ == InputKind::kNetwork &&
-           now - std::max(read, timeline_.awaited_since(Duration{packet.dts})) > kMaxBacklog;
+           now - std::max(read, timeline_.awaited_since(Duration{packet.dts})) > kMaxBacklog &&
+           has_queued_key();
   }
   timeline_.keep_step(output_.step().leaders_start(now));
   if (!timeline_.is_long_past(Duration{packet.dts}, now)) return false;

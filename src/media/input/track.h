@@ -27,7 +27,7 @@ class Track {
     PictureCorrector corrector;
   };
   static tl::expected<std::unique_ptr<Decoder>, std::string> open_decoder(const AVStream& stream,
-                                                                          const InputPlace& place);
+                                                                          bool may_be_live);
 
   Track(AVMediaType type, InputKind kind, Timeline& timeline, Av1Source& output);
 
@@ -54,6 +54,7 @@ class Track {
 
   void enqueue(const std::stop_token& stop, Queued queued);
   [[nodiscard]] bool has_room() const;
+  bool has_queued_key();
   void run(const std::stop_token& stop);
   bool is_too_late(const AVPacket& packet, Instant read);
   void decode(const std::stop_token& stop, const AVPacket* packet, Instant read);

@@ -19,8 +19,6 @@ constexpr std::uint8_t kProgramMap = 2;
 constexpr int kPacketsToBeSure = 5;
 constexpr int kPaddingPackets = 48;
 constexpr std::size_t kMaxTables = 1024;
-// Several frames at any usual rate, and too short for a student to mind.
-constexpr Duration kStillTime = 150ms;
 // No muxer puts so many bunches of sound inside one picture, after so long a wait.
 constexpr int kOthersAfterWholePicture = 3;
 

@@ -10,6 +10,9 @@
 
 namespace holdfast::inline media {
 
+// Several frames at any usual rate, and too short for a student to mind.
+inline constexpr Duration kStillTime = 150ms;
+
 // Passes an input's bytes on unchanged, and stops at two places in MPEG-TS where FFmpeg must be told that the
 // input has ended.
 class TsGate {

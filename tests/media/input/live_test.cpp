@@ -90,6 +90,16 @@ TEST_F(Srt, TakesAPresenterWhoIsBackBeforeTheOldCallIsKnownToBeDead) {
   EXPECT_TRUE(run_until_size({640, 360}));
 }
 
+TEST_F(Srt, AfterAPauseOfTheEncoderThePictureMovesWithNoNewKey) {
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener"}), "");
+  const ToolCommand presenter(kFfmpeg + "-re " + flashes_and_beeps("64x64", 300) +
+                              "-c:v libx264 -preset ultrafast -g 9000 -c:a aac -f mpegts " + url);
+  ASSERT_TRUE(driver.run_until([&] { return flash_times().size() >= 2; }));
+  const std::string self = std::to_string(getpid());
+  ASSERT_TRUE(ToolCommand("sh -c 'kill -STOP " + self + "; sleep 2; kill -CONT " + self + "'").succeeds());
+  EXPECT_TRUE(driver.run_until([&] { return flash_times().size() >= 6; }));
+}
+
 // As when a restarted encoder is given the stream from its middle.
 TEST_F(Srt, PlaysTheFirstSoundTrackOfTheTablesWhicheverComesFirst) {
   const std::string file = make(
@@ -252,6 +262,14 @@ TEST_F(X11, FollowsADisplayThatChangesColourShrinksAndGrows) {
   server.signal(SIGTERM);
   EXPECT_TRUE(driver.run_until(SourceState::kDisconnected));
   EXPECT_TRUE(run_for_frames(5));
+}
+
+TEST_F(X11, ADisplayThatExitsIsDisconnectedEvenIfItsPointerIsNotDrawn) {
+  ToolCommand server("Xvfb -displayfd 1 -noreset -nolisten tcp -screen 0 320x240x24");
+  ASSERT_EQ(driver.open({.url = ":" + server.read_line(60s).value() + "?draw_mouse=0"}), "");
+  ASSERT_TRUE(run_until_size({320, 240}));
+  server.signal(SIGTERM);
+  EXPECT_TRUE(driver.run_until(SourceState::kDisconnected));
 }
 
 TEST_F(X11, ADisplayThatHangsIsDisconnectedUntilItAnswersAndDoesNotHoldUpClosing) {

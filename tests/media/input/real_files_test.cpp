@@ -97,6 +97,22 @@ TEST_P(Coded, AColourComesOutAsItWentIn) {
   EXPECT_NEAR(*picture.row(2, 0), 182, GetParam().tolerance);
 }
 
+TEST_F(RealFile, APalettesColoursAreBt709s) {
+  ASSERT_EQ(driver.open({.url = make("green.png",
+                                     "-f lavfi -i color=0x00FF00:s=64x64:d=0.04,format=rgb24 "
+                                     "-vf 'split[a][b];[a]palettegen[p];[b][p]paletteuse' -frames:v 1")}),
+            "");
+  ASSERT_TRUE(run_until_size({64, 64}));
+  EXPECT_NEAR(*shown().row(0, 0), 173, 2);
+}
+
+TEST_F(RealFile, AGreyImageKeepsItsLightestShades) {
+  std::ofstream(path("grey.pgm")) << "P5 640 640 255\n" << std::string(std::size_t{640} * 640, '\xec');
+  ASSERT_EQ(driver.open({.url = path("grey.pgm")}), "");
+  ASSERT_TRUE(run_until_size({640, 640}));
+  EXPECT_NEAR(*shown().row(0, 0), 219, 2);
+}
+
 TEST_F(RealFile, InterlacedMotionHasNoCombs) {
   const Picture& picture =
       last_picture_of(make("camcorder.ts",
@@ -106,13 +122,16 @@ TEST_F(RealFile, InterlacedMotionHasNoCombs) {
   EXPECT_NEAR(*picture.row(0, 100), *picture.row(0, 101), (kWhite - kBlack) / 4.0);
 }
 
-TEST_F(RealFile, HevcsLoneFieldsHaveTheirFramesHeight) {
-  const std::string fields =
-      "-f lavfi -i color=s=320x96:r=60 -t 0.5 -c:v libx265 -preset ultrafast "
-      "-x265-params log-level=none:interlace=tff:pools=1 ";
-  EXPECT_EQ(last_picture_of(make("square.ts", fields)).size(), (PictureSize{320, 192}));
-  EXPECT_EQ(last_picture_of(make("shaped.ts", fields + "-vf scale=480:96,setsar=1/2")).size(),
-            (PictureSize{480, 192}));
+// The shape that a field states may be that of its frame's pixels, or of its own.
+class Fields : public RealFile, public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Shaped, Fields, testing::Values("1/1", "1/2"));
+
+TEST_P(Fields, OfHevcHaveTheirFramesHeight) {
+  const std::string file =
+      make("fields.ts",
+           "-f lavfi -i color=s=320x96:r=60,setsar=" + GetParam() +
+               " -t 1 -c:v libx265 -preset ultrafast -x265-params log-level=none:interlace=tff:pools=1");
+  EXPECT_EQ(last_picture_of(file).size(), (PictureSize{320, 192}));
 }
 
 TEST_F(RealFile, TheLastPictureOfAQuickBurstIsTheOneThatStays) {

@@ -21,7 +21,8 @@ struct Heard {
 };
 
 // Each frame is 20 ms of sound, and is played as a track would play it.
-Heard play(InputKind kind, Duration length, const Arrival& arrival) {
+Heard play(InputKind kind, Duration length, const Arrival& arrival,
+           Timeline::Recording recording = Timeline::Recording::kMayBeLive) {
   const Owned<AVFrame> frame(av_frame_alloc());
   frame->format = AV_SAMPLE_FMT_S16;
   frame->sample_rate = kSampleRate;
@@ -30,7 +31,7 @@ Heard play(InputKind kind, Duration length, const Arrival& arrival) {
   av_frame_get_buffer(frame.get(), 0);
   av_samples_set_silence(frame->data, 0, kPacketSamples, 1, AV_SAMPLE_FMT_S16);
 
-  Timeline timeline(kind, /*may_be_live=*/true);
+  Timeline timeline(kind, recording);
   OpusPacker packer;
   Heard heard;
   const Instant start{1h};
@@ -67,7 +68,7 @@ Duration with_a_stall(Duration arrival) {
 }
 
 TEST(Timeline, AFastClockCostsNoSoundAndAddsNoDelay) {
-  Timeline timeline(InputKind::kNetwork, false);
+  Timeline timeline(InputKind::kNetwork);
   Instant last{};
   for (Duration stamp{}; stamp < 1h; stamp += kAudioPacketTime) {
     const Instant now = Instant{1h} + stamp - (stamp / 1000);
@@ -116,6 +117,20 @@ TEST(Timeline, ALivePipeShedsItsOpeningBacklogAndAStall) {
   const Heard heard = play(InputKind::kRecording, 30s,
                            [](Duration stamp) { return with_a_stall(std::max<Duration>(stamp - 5s, 0s)); });
   EXPECT_LT(heard.last_delay, 100ms);
+}
+
+TEST(Timeline, ALivePlaylistKeepsItsSegmentsInHandAndShedsAStall) {
+  const auto segment = [](Duration stamp) { return std::max<Duration>(in_bunches(stamp, 2s) - 6s, 0s); };
+  const Heard steady = play(InputKind::kRecording, 40s, segment, Timeline::Recording::kBroadcast);
+  EXPECT_GT(steady.sound, 39900ms);
+  const Heard stalled = play(
+      InputKind::kRecording, 40s,
+      [&](Duration stamp) {
+        return segment(stamp) >= 10s ? std::max<Duration>(segment(stamp), 22s) : segment(stamp);
+      },
+      Timeline::Recording::kBroadcast);
+  EXPECT_EQ(stalled.holes, 1);
+  EXPECT_EQ(stalled.last_delay, steady.last_delay);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 """Serves a folder on loopback, and prints its URL. Usage: web_server.py FOLDER [CERTIFICATE KEY]
 
 With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`, ranges are not served.
+A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
+With `?endless`, the answer has no length, and the connection stays open.
 """
 import http.server
 import os
@@ -14,7 +16,17 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         url = urlsplit(self.path)
         options = parse_qs(url.query, keep_blank_values=True)
+        if (refusal := Path(url.path[1:] + ".refuse")).exists():
+            status = int(refusal.read_text())
+            refusal.unlink()
+            return self.send_error(status)
+        if not Path(url.path[1:]).exists():
+            return self.send_error(404)
         data = Path(url.path[1:]).read_bytes()
+        if "endless" in options:
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + data)
+            self.rfile.read()
+            return None
         start = 0 if "whole" in options else int(self.headers.get("Range", "bytes=0-")[6:].split("-")[0])
         self.send_response(200 if "whole" in options else 206)
         if "whole" not in options:
@@ -22,6 +34,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(data) - start))
         self.end_headers()
         self.wfile.write(data[:int(options["cut"][0])] if "cut" in options and start == 0 else data[start:])
+        return None
 
 
 os.chdir(sys.argv[1])

@@ -3,6 +3,8 @@
 
 #include <fstream>
 
+#include "media/input/demuxer.h"
+#include "media/input/splicer.h"
 #include "tools.h"
 
 namespace holdfast {
@@ -131,6 +133,20 @@ TEST_P(Slides, TheFirstAndTheLastStayAsLongAsTheOthers) {
   ASSERT_THAT(flashes, SizeIs(1));
   EXPECT_LT(flashes[0] - driver.captures.front().at, 8s) << "two slides early, by the time of decoding";
   EXPECT_GE(time_shown(), 8500ms);
+}
+
+TEST_F(WholeRecording, OfSlidesWithBFramesInMatroskaKeepsItsTimes) {
+  const std::string file = make("slides.mkv", "-f lavfi -i color=s=64x64:r=1/3 -f lavfi -i sine -t 60");
+  const auto demuxer = Demuxer::open(parse_input(file, "").value(), {}).value();
+  Splicer splicer;
+  std::vector<Duration> times;
+  while (const Owned<AVPacket> packet = demuxer->read(60s).value()) {
+    splicer.restamp(*packet, demuxer->context(), std::nullopt);
+    if (packet->stream_index == 0) times.emplace_back(packet->pts);
+  }
+  std::ranges::sort(times);
+  ASSERT_THAT(times, SizeIs(20));
+  for (int slide = 0; slide < 20; ++slide) ASSERT_EQ(times[slide] / 1s, 3 * slide);
 }
 
 class Image : public InputTest {

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/time.h"
+#include "media/input/ffmpeg.h"
+
+namespace holdfast::inline media {
+
+// Tells when FFmpeg's parser holds a whole picture that came over RTP, and the sender has no more for now.
+// The parser would keep it until the next begins, since it is not told of RTP's marker.
+class HeldPicture {
+ public:
+  // Between any two RTP packets, and while none comes.
+  void look(const AVFormatContext& input, Duration waited_since_last_look);
+  [[nodiscard]] bool is_still() const;
+
+ private:
+  std::int64_t parsed_bytes_ = 0;
+  std::int64_t last_fragment_ = 0;
+  std::int64_t full_fragment_ = 0;
+  Duration waited_{};
+};
+
+}  // namespace holdfast::inline media

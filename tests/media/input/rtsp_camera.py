@@ -1,0 +1,62 @@
+"""An RTSP server on loopback for one client, which prints its URL. Usage: rtsp_camera.py H264_FILE tcp|udp STALL_S
+
+It sends the file's pictures over RTP at once, and then nothing. It stalls in the middle of the last.
+Over UDP, a stranger sends a packet of its own under each number first.
+"""
+import re
+import socket
+import struct
+import sys
+import time
+from pathlib import Path
+
+SDP = "v=0\r\nc=IN IP4 127.0.0.1\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\na=fmtp:96 packetization-mode=1\r\n"
+FRAGMENT_BYTES = 1000
+
+
+def payloads(unit: bytes) -> list[bytes]:
+    """RFC 6184's FU-A, for a unit that needs it."""
+    if len(unit) <= FRAGMENT_BYTES:
+        return [unit]
+    starts = range(1, len(unit), FRAGMENT_BYTES)
+    return [bytes([unit[0] & 0xE0 | 28, (at == 1) << 7 | (at == starts[-1]) << 6 | unit[0] & 31])
+            + unit[at:at + FRAGMENT_BYTES] for at in starts]
+
+
+def send(port: int) -> None:
+    units = re.split(b"\0?\0\0\1", Path(sys.argv[1]).read_bytes())[1:]
+    count, stamp = 0, 0
+    for unit in units:
+        for index, payload in enumerate(payloads(unit)):
+            if unit is units[-1] and index == 1:
+                time.sleep(float(sys.argv[3]))
+            count += 1
+            packet = struct.pack(">BBHII", 0x80, 96, count, stamp, 1) + payload
+            if port:
+                with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+                    stranger.sendto(packet[:12] + b"\x09\x10", ("127.0.0.1", port))
+                link.sendto(packet, ("127.0.0.1", port))
+            else:
+                client.sendall(struct.pack(">cBH", b"$", 0, len(packet)) + packet)
+        stamp += 3000 if unit[0] & 31 in (1, 5) else 0
+
+
+link = socket.socket(type=socket.SOCK_DGRAM)
+link.bind(("127.0.0.1", 0))
+server = socket.create_server(("127.0.0.1", 0))
+print(f"rtsp://127.0.0.1:{server.getsockname()[1]}/screen", flush=True)
+client, request, port = server.accept()[0], "", 0
+for line in client.makefile(newline=""):
+    request += line
+    if line != "\r\n":
+        continue
+    status = "461 Unsupported Transport" if "AVP/TCP" in request and sys.argv[2] == "udp" else "200 OK"
+    answer = f"RTSP/1.0 {status}\r\n" + "".join(re.findall(r"(?:CSeq|Transport): .*\n", request)) + "Session: 1\r\n"
+    if asked := re.search(r"client_port=(\d+)", request):
+        port = int(asked[1])
+        answer = answer.replace("client_port", f"server_port={link.getsockname()[1]};client_port")
+    body = SDP if request.startswith("DESCRIBE") else ""
+    client.sendall(f"{answer}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+    if request.startswith("PLAY"):
+        send(port)
+    request = ""

@@ -1,0 +1,89 @@
+// Senders that send nothing while the screen is still, and have no sound.
+#include <gmock/gmock.h>
+
+#include "kits/known_kit/known_issue.h"
+#include "media/input/reader.h"
+#include "media/input/ts_gate.h"
+#include "tools.h"
+#include "ts_sender.h"
+
+namespace holdfast {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string kLive = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p ";
+// Black, and white after 6 s.
+const std::string kSlides =
+    "-f lavfi -i \"color=s=64x64:d=7,drawbox=c=white:t=fill:enable='gt(t,1)',select='lt(n,5)+eq(n,150)'\" "
+    "-fps_mode passthrough -muxdelay 0 " +
+    kLive;
+
+class StillScreen : public InputTest, public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Over, StillScreen, testing::Values("tcp", "udp"));
+
+// The second slide is predicted from the first, so it is lost with the connection.
+TEST_P(StillScreen, ShowsItsNextSlideHoweverLate) {
+  const std::string file = make("slides.ts", kSlides);
+  const std::string url =
+      GetParam() + "://" + HeldPort(GetParam() == "tcp" ? SOCK_STREAM : SOCK_DGRAM).address;
+  ASSERT_EQ(driver.open({.url = url + "?listen=1"}), "");
+  const std::jthread sender = send_transport_stream({file, url});
+  EXPECT_TRUE(driver.run_until([&] { return !flash_times().empty(); }));
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("nothing came")));
+}
+
+class Rtsp : public InputTest, public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Over, Rtsp, testing::Values("tcp 0", "tcp 1", "udp 0", "udp 1"));
+
+TEST_P(Rtsp, TheLastPictureIsShownWholeWithoutWaitingForTheNext) {
+  const std::string file =
+      make("screen.h264",
+           "-f lavfi -i \"color=s=128x128,geq=lum='if(eq(N,2),200+20*random(1),16)':cb=128:cr=128\" "
+           "-frames:v 3 -qp 10 " +
+               kLive);
+  ToolCommand camera("python3 " INPUT_TESTS "/rtsp_camera.py " + file + " " + GetParam());
+  ASSERT_EQ(driver.open({.url = camera.read_line(60s).value()}), "");
+  ASSERT_TRUE(driver.run_until([&] { return !flash_times().empty(); }));
+  EXPECT_GT(*shown().row(0, 127), 128);
+}
+
+class FarStillScreen : public InputTest {};
+
+TEST_F(FarStillScreen, IsNotHungUpOn) {
+  const KnownIssue issue("far-still-screen", "nothing came in time");
+  const std::string file = make("slides.ts", kSlides);
+  const std::string url = "tcp://" + HeldPort(SOCK_STREAM).address;
+  // The place of a far host, which is then served on loopback.
+  InputPlace place = parse_input("tcp://192.0.2.1:9000", "").value();
+  place.listens = true;
+  place.url = url + "?listen=1";
+  std::promise<std::string> dropped;
+  Av1Source source(kDefaultMaxMbps, [] {});
+  std::once_flag once;
+  Reader reader(place, {}, source, [&](const std::string& news) {
+    if (news.find("has dropped") != std::string::npos) std::call_once(once, [&] { dropped.set_value(news); });
+  });
+  ASSERT_TRUE(reader.wait_until_open().has_value());
+  const std::jthread sender = send_transport_stream({file, url});
+  EXPECT_THAT(dropped.get_future().get(), Not(HasSubstr("nothing came in time")));
+}
+
+TEST(ExactFit, APictureThatFillsItsLastPacketIsPassedOn) {
+  const KnownIssue issue("exact-fit-picture", "kStill");
+  TsGate gate;
+  Bytes passed(1 << 16);
+  for (int count = 0; count < 8; ++count) {
+    Bytes packet = count == 0 ? Bytes{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0} : Bytes{0x47, 1, 0, 0x10};
+    packet.resize(188, 1);
+    gate.put(packet, {});
+  }
+  gate.take(passed);
+  gate.put({}, 60s);
+  gate.take(passed);
+  EXPECT_EQ(gate.stop(), TsGate::Stop::kStill);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,111 @@
+// Playlists, cameras and live streams over HTTP.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "kits/known_kit/known_issue.h"
+#include "tools.h"
+
+namespace holdfast {
+namespace {
+
+using testing::HasSubstr;
+
+class WebInput : public InputTest {
+ protected:
+  void make_segment(const std::string& name, const std::string& size, const std::string& options = "") {
+    make(name, flashes_and_beeps(size, 1) + "-c:v libx264 -c:a aac " + options);
+  }
+
+  void list(const std::vector<std::string>& segments, const std::string& ending = "#EXT-X-ENDLIST\n") {
+    std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n";
+    for (const std::string& name : segments) text += "#EXT-X-DISCONTINUITY\n#EXTINF:1,\n" + name + "\n";
+    std::ofstream(path("next")) << text << ending;
+    std::filesystem::rename(path("next"), path("list.m3u8"));
+  }
+
+  void play(const std::string& name = "list.m3u8") {
+    ASSERT_EQ(driver.open({.url = server.url + name}), "");
+    ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+  }
+
+  WebServer server{path("")};
+};
+
+TEST_F(WebInput, ASegmentThatFailsOnceIsFetchedAgain) {
+  for (const char* name : {"a.ts", "b.ts", "c.ts"}) make_segment(name, "64x64");
+  list({"a.ts", "b.ts", "c.ts"});
+  std::ofstream(path("b.ts.refuse")) << 503;
+  play();
+  EXPECT_GE(driver.audio.size(), 135);
+}
+
+TEST_F(WebInput, ASegmentThatIsMissingIsNamedInTheLog) {
+  make_segment("a.ts", "64x64");
+  list({"a.ts", "b.ts", "a.ts"});
+  play();
+  EXPECT_THAT(driver.notices(), HasSubstr("cannot fetch one of its parts"));
+}
+
+TEST_F(WebInput, ALivePlaylistThatFailsIsOpenedAgainAndEndsOnlyWhenItSaysSo) {
+  make("a.ts", flashes_and_beeps("64x64", 8) + "-c:v libx264 -c:a aac");
+  make_segment("b.ts", "96x64");
+  list({"a.ts"}, "");
+  ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
+  std::filesystem::remove(path("list.m3u8"));
+  ASSERT_TRUE(driver.run_until([&] {
+    return driver.state() == SourceState::kEnded || driver.notices().find("has dropped") != std::string::npos;
+  }));
+  list({"b.ts"});
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+}
+
+TEST_F(WebInput, TheLargestRenditionIsStreamed) {
+  make_segment("small.m3u8", "64x64");
+  make_segment("large.m3u8", "128x96");
+  std::ofstream(path("all.m3u8")) << "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nsmall.m3u8\n"
+                                  << "#EXT-X-STREAM-INF:BANDWIDTH=2000\nlarge.m3u8\n";
+  play("all.m3u8");
+  EXPECT_EQ(shown().size(), (PictureSize{128, 96}));
+  EXPECT_GE(driver.audio.size(), 45);
+}
+
+TEST_F(WebInput, APlaylistGoesOnWhenItsSegmentsHaveOtherPids) {
+  make("a.ts", flashes_and_beeps("64x64", 8) + "-c:v libx264 -c:a aac");
+  make_segment("b.ts", "96x64", "-mpegts_start_pid 0x200");
+  list({"a.ts", "b.ts"});
+  play();
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+  EXPECT_GE(driver.audio.size(), 430);
+}
+
+TEST_F(WebInput, APlaylistGoesOnWhenItsSegmentsHaveOtherCodecs) {
+  const KnownIssue issue("hls-new-codec", "the second codec");
+  make_segment("a.ts", "64x64");
+  make_segment("b.ts", "96x64", "-c:v mpeg2video");
+  list({"a.ts", "b.ts"});
+  play();
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64})) << "the second codec";
+}
+
+// Frame threads would keep the last three pictures of a sender that has no more for now.
+TEST_F(WebInput, ALiveStreamsPictureDoesNotWaitForLaterOnes) {
+  make("live.ts", flashes_and_beeps("64x64", 12) +
+                      "-c:v libx264 -tune zerolatency -c:a aac -muxdelay 0 "
+                      "-vf \"trim=0:12,select='lt(n,5)+between(n,15,17)'\" -fps_mode passthrough");
+  ASSERT_EQ(driver.open({.url = server.url + "live.ts?endless"}), "");
+  EXPECT_TRUE(driver.run_until([&] { return !flash_times().empty() && brightness.back() < 128; }, 25s));
+}
+
+// FFmpeg would play these 1,500 pictures at 25 a second.
+TEST_F(WebInput, ACamerasPicturesAreShownAsTheyCome) {
+  make("camera.mjpg",
+       "-f lavfi -i \"color=s=64x64,drawbox=c=white:t=fill:enable='gt(n,1490)'\" -frames:v 1500 -f mpjpeg");
+  ASSERT_EQ(driver.open({.url = server.url + "camera.mjpg?endless"}), "");
+  EXPECT_TRUE(driver.run_until([&] { return !flash_times().empty(); }, 30s));
+  EXPECT_NE(driver.state(), SourceState::kEnded);
+}
+
+}  // namespace
+}  // namespace holdfast
