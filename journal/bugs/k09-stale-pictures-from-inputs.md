@@ -10,6 +10,8 @@
 | HLS did not follow new PIDs. | The stream was chosen once. | Fixed. A stream that appears later in a playlist takes over. | `WebInput.APlaylistGoesOnWhenItsSegmentsHaveOtherPids` |
 | HLS does not follow a new codec on an old PID. | Its inner demuxer never looks at a known PID's type again, and cannot be reached to restart it. | Open, as `hls-new-codec`. | `WebInput.APlaylistGoesOnWhenItsSegmentsHaveOtherCodecs` |
 | One picture in 184 of silent MPEG-TS waits for the next. So does any over `rtp://` or HTTP. | A video PES states no length. One that fills its last packet is the same, byte for byte, as one whose sender has stalled. | Open, as `exact-fit-picture`. | `ExactFit.APictureThatFillsItsLastPacketIsPassedOn` |
+| `tlpktdrop=0` could hang libsrt. | Version 1.5.1's delivery thread spins at a lost packet. | Fixed. Dropping is always on. | `Srt.CannotBeToldToWaitForEverForALostPacket` |
+| SRT's default latency spoils the picture of a presenter 100 ms away with loss. | The handshake fixes the latency before a round trip is measured. | Open, as `far-presenter-needs-a-latency`. The log names the value to set. | `FarSrt.LosesNothingWithNoSetting` |
 
 ## Flushing a parser safely
 
@@ -23,3 +25,4 @@ A stall of 150 ms just between two slices of one picture would still cut it. Abo
 - `exact-fit-picture`: decode the held bytes in a second decoder that has followed from the last key, and show them if they are whole. That doubles the decoding. A time limit in its place would damage pictures on every long stall.
 - `far-still-screen`: keep-alives on the connection, which needs a socket of our own under RTMP and RTSP, or an FFmpeg that has the option.
 - `hls-new-codec`: fetch the segments ourselves, and pass them through `TsGate`.
+- `far-presenter-needs-a-latency`: a default of 400 ms would do for 100 ms, and add 280 ms to every lecture, twice through a relay. Or hang up, and give that host's next call the latency that fits, which ends the lecture of a sender that does not call again. Neither was built.

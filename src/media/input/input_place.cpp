@@ -115,8 +115,11 @@ tl::expected<InputPlace, std::string> srt_place(const std::string& text, const s
   if (!calls && url->option("passphrase")->empty() && !is_loopback_host(url->place.host)) {
     return tl::unexpected(url->label + ": anyone could present here; set a passphrase");
   }
+  // With dropping off, libsrt 1.5.1 can hang at a lost packet. Of two values, FFmpeg takes the first.
+  std::string dropping = text;
+  if (url->option("tlpktdrop")) dropping.insert(text.find('?') + 1, "tlpktdrop=1&");
   InputPlace place{.kind = InputKind::kNetwork,
-                   .url = text,
+                   .url = dropping,
                    .protocols = "srt",
                    .listens = url->listens,
                    .tells_of_leaving = true,

@@ -28,21 +28,21 @@ constexpr double kRoundTripsToComplain = 3;
 constexpr std::size_t kRememberedCopies = 64;
 
 // The options of FFmpeg's srt:// URLs that matter to a receiver. FFmpeg gives latencies in microseconds.
+// `tlpktdrop` is not among them, since with it off libsrt 1.5.1 can hang at a lost packet.
 struct NumberOption {
   const char* name;
   SRT_SOCKOPT option;
   int divisor = 1;
 };
-constexpr std::array<NumberOption, 10> kNumberOptions{{{"latency", SRTO_LATENCY, 1000},
-                                                       {"tsbpddelay", SRTO_LATENCY, 1000},
-                                                       {"rcvlatency", SRTO_RCVLATENCY, 1000},
-                                                       {"tlpktdrop", SRTO_TLPKTDROP},
-                                                       {"nakreport", SRTO_NAKREPORT},
-                                                       {"lossmaxttl", SRTO_LOSSMAXTTL},
-                                                       {"pbkeylen", SRTO_PBKEYLEN},
-                                                       {"mss", SRTO_MSS},
-                                                       {"ffs", SRTO_FC},
-                                                       {"rcvbuf", SRTO_RCVBUF}}};
+constexpr std::array<NumberOption, 9> kNumberOptions{{{"latency", SRTO_LATENCY, 1000},
+                                                      {"tsbpddelay", SRTO_LATENCY, 1000},
+                                                      {"rcvlatency", SRTO_RCVLATENCY, 1000},
+                                                      {"nakreport", SRTO_NAKREPORT},
+                                                      {"lossmaxttl", SRTO_LOSSMAXTTL},
+                                                      {"pbkeylen", SRTO_PBKEYLEN},
+                                                      {"mss", SRTO_MSS},
+                                                      {"ffs", SRTO_FC},
+                                                      {"rcvbuf", SRTO_RCVBUF}}};
 
 // Returns the name of an option that is refused.
 std::optional<std::string> configure(const SrtSocket& socket, const SrtUrl& url) {

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "kits/known_kit/known_issue.h"
 #include "media/input/input_place.h"
 #include "tools.h"
 #include "ts_sender.h"
@@ -135,6 +136,17 @@ class FarSrt : public Srt {
 TEST_F(FarSrt, NamesTheLossAndTheLatencyThatFits) {
   present("");
   EXPECT_THAT(driver.notices(), testing::ContainsRegex("% packet loss .* add &latency=[4-9][0-9]0000 "));
+}
+
+TEST_F(FarSrt, LosesNothingWithNoSetting) {
+  const KnownIssue issue("far-presenter-needs-a-latency", "packet loss");
+  present("");
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("packet loss")));
+}
+
+TEST_F(Srt, CannotBeToldToWaitForEverForALostPacket) {
+  EXPECT_EQ(parse_input(url + "?latency=1&tlpktdrop=0", "").value().option("tlpktdrop"), "1");
+  EXPECT_EQ(driver.open({.url = url + "?mode=listener&tlpktdrop=no"}), "") << "a listener does not read it";
 }
 
 TEST_F(FarSrt, LosesNothingWithALongEnoughLatency) {
