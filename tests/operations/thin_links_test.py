@@ -7,6 +7,7 @@ import sys
 import time
 import unittest
 
+from known_issue import known_issue
 from rig import HOLDFAST, SOURCE, ProcessTest, get, until
 
 # The encoder's own start excuses every freeze for this long.
@@ -25,7 +26,7 @@ class ThinLinksTest(ProcessTest):
         server = self.start(HOLDFAST, role, "--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0", *arguments)
         return json.loads(server.stdout.readline())
 
-    def watch(self, counts, rtt_ms=4, mbps=100):
+    def watch(self, counts, rtt_ms=4, mbps=100, aftermath_s=AFTERMATH_S):
         """`counts` viewers at each relay. Those of relay 1 have the given link."""
         scenario = json.loads((SOURCE / "scenarios/lecture-small.json").read_text())
         wired = scenario["links"]["wired"]
@@ -40,7 +41,7 @@ class ThinLinksTest(ProcessTest):
         self.start(HOLDFAST, "swarm", self.folder / "viewers.json", "--relay",
                    ",".join(f"127.0.0.1:{relay['viewer_port']}" for relay in self.relays))
         until("the viewers", lambda: self.status()["fleet"]["viewers"] == sum(counts))
-        time.sleep(AFTERMATH_S)
+        time.sleep(aftermath_s)
 
     def hold(self, mbps, *ports):
         """Puts all that is sent from `ports` through one queue of 100 ms."""
@@ -82,6 +83,18 @@ class ThinLinksTest(ProcessTest):
         self.watch([3, 30, 3])
         self.hold(25, self.relays[1]["viewer_port"], self.relays[1]["fleet_port"])
         self.expect_only("relays", r"Relay 1 \(congested\): Its own link")
+
+    @known_issue("policed-link", "'links' != 'relays'|waiting for a verdict", sometimes=True)
+    def test_a_relays_own_link_that_drops_packets_with_no_queue(self):
+        self.watch([1, 12, 1], aftermath_s=0)
+        self.addCleanup(self.run_to_end, "nft", "delete table inet policer")
+        self.run_to_end("nft", f"""table inet policer {{ chain in {{
+            type filter hook input priority 0
+            udp sport {{ {self.relays[1]["viewer_port"]}, {self.relays[1]["fleet_port"]} }} \\
+              limit rate over 1000 kbytes/second drop; }}; }}""")
+        blamed = until("a verdict", lambda: [each["area"] for each in self.status()["findings"]
+                                             if each["level"] != "good" and each["area"] in ("links", "relays")])
+        self.assertEqual(blamed[0], "relays")
 
     def test_the_encoders_link(self):
         self.watch([3, 3, 3])
