@@ -6,6 +6,6 @@
 
 **Cause.** A seat is held no longer than it was used, and each reload or move begins a new one.
 
-**Fix.** A page that reloads has its seat held for the whole 5 s if it had come with a genuine pass. That gives nobody more than before, since any holder of a pass can reserve one seat for as long by waiting.
+**Fix.** A page that reloads has its seat held for the whole time if it had come with a genuine pass. Any holder of a pass can reserve one seat by waiting in any case.
 
 **Test.** `FullLecture.HoldsTheSeatOfAPageThatReloadsTwiceInARow`, in which the newcomer was seated.

@@ -55,6 +55,22 @@ TEST_F(FullLecture, GivesTheSeatOfAPageThatReloadsToNoCopyOfAnothersTab) {
   EXPECT_TRUE(is_seated_at_relay_1(pass));
 }
 
+TEST_F(FullLecture, HoldsTheSeatOfASlowPageFromNewcomersForHalfAMinute) {
+  fleet.run(30s);
+  begin_reload();
+  const Instant from = fleet.now();
+  while (fleet.now() < from + 40s && !is_seated_at_relay_1({})) fleet.run(500ms);
+  EXPECT_NEAR(to_seconds(fleet.now() - from), 30, 1);
+}
+
+// It may have been closed, and the other may have lost its relay.
+TEST_F(FullLecture, GivesTheSeatOfAPageThatStaysAwayToAnotherWatcherSooner) {
+  fleet.run(30s);
+  begin_reload();
+  fleet.run(6s);
+  EXPECT_TRUE(is_seated_at_relay_1(fleet.viewer(1).pass()));
+}
+
 TEST(FullRelay, ThatHasNeverHeardAnEncoderSendsViewersToTheOthersThatItsFileLists) {
   MiniFleet fleet(steady_screen(4000));
   fleet.suspend_encoder(1h);

@@ -11,6 +11,9 @@ namespace {
 
 // Long enough to dial again, or for several hellos of a viewer that waits to be lost.
 constexpr Duration kReservationLife = 5s;
+// A course page may be slow to reach its player. A closed tab says the same goodbye, so the rest of this time
+// is kept only from newcomers.
+constexpr Duration kReloadLife = 30s;
 constexpr std::size_t kMaxReservations = 32'768;
 constexpr Duration kDeafAfter = 1s;
 // The root needs this long to hear from all the relays, and to miss one that has gone.
@@ -38,7 +41,7 @@ void Reservations::on_vanished(Instant now, ViewerId holder, Duration used) {
 }
 
 void Reservations::on_reloading(Instant now, ViewerId holder, Duration used) {
-  add(holder, {.renewed_at = now, .life = std::min(used, kReservationLife), .is_reloading = true});
+  add(holder, {.renewed_at = now, .life = std::min(used, kReloadLife), .is_reloading = true});
   ++reloading_;
 }
 
@@ -76,8 +79,9 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
   boost::unordered::erase_if(named_, [&](const auto& reservation) { return has_lapsed(reservation.second); });
   seatless_ = static_cast<std::uint32_t>(
       std::ranges::count_if(named_, [](const auto& each) { return each.second.is_seatless; }));
-  reloading_ = static_cast<std::uint32_t>(
-      std::ranges::count_if(named_, [](const auto& each) { return each.second.is_reloading; }));
+  reloading_ = static_cast<std::uint32_t>(std::ranges::count_if(named_, [&](const auto& each) {
+    return each.second.is_reloading && now - each.second.renewed_at < kReservationLife;
+  }));
   if (stream_status != nullptr && has_lapsed({back_since_, kReservationLife})) expected_ = 0;
 }
 

@@ -21,7 +21,7 @@ class Reservations {
   void on_hung_up(ViewerId holder, ConnectionId connection);
   // A seat is held no longer than it was used, so that taking seat after seat gains nothing.
   void on_vanished(Instant now, ViewerId holder, Duration used);
-  // Its page is reloading, so no other viewer gets that seat, whatever its pass.
+  // Its page is reloading, so at first no other viewer gets that seat, whatever its pass.
   void on_reloading(Instant now, ViewerId holder, Duration used);
   void remove(ViewerId holder) { named_.erase(holder); }
   // One who was watching asks for a seat, though there may be no stream to give it yet.
