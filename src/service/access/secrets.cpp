@@ -47,6 +47,10 @@ std::string platform_pass_key(std::string_view secret) {
   return prove(secret, "platform passes");
 }
 
+std::uint64_t fingerprint(std::string_view key, const std::string& text) {
+  return std::stoull(prove(key, text).substr(0, 16), nullptr, 16);
+}
+
 bool same_secret(std::string_view one, std::string_view other) {
   return one.size() == other.size() && gnutls_memcmp(one.data(), other.data(), one.size()) == 0;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,9 @@ std::string death_proof(std::string_view fleet_secret, std::string_view challeng
 
 // Signs the passes of a platform's students.
 std::string platform_pass_key(std::string_view secret);
+
+// 64 bits that tell texts apart, though someone chooses them.
+std::uint64_t fingerprint(std::string_view key, const std::string& text);
 
 // Takes the same time wherever the two differ.
 bool same_secret(std::string_view one, std::string_view other);

@@ -6,6 +6,8 @@
 #include <map>
 #include <mutex>
 
+#include "service/access/secrets.h"
+
 namespace holdfast::inline service {
 
 class TicketVerifier::State : public std::enable_shared_from_this<State> {
@@ -50,8 +52,17 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     const std::lock_guard lock(mutex_);
     if (is_at_cap(holder)) return {refuse(TicketFault::kTooManyConnections)};
     ++connections_[holder];
-    return {.hold = TicketHold(this, [self = shared_from_this(), holder](void*) { self->release(holder); })};
+    return {.hold = TicketHold(this, [self = shared_from_this(), holder](void*) { self->release(holder); }),
+            .holder = tag(holder)};
   }
+
+  void bar(std::vector<HolderTag> holders) {
+    std::ranges::sort(holders);
+    const std::lock_guard lock(mutex_);
+    barred_ = std::move(holders);
+  }
+
+  std::uint32_t limit() { return limit_of(*current_keys()); }
 
   std::uint64_t refusals(TicketFault fault) const { return refusals_.at(static_cast<std::size_t>(fault)); }
 
@@ -61,10 +72,16 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     return keys_;
   }
 
+  static std::uint32_t limit_of(const Keyring& keys) {
+    return keys.settings().max_devices * kConnectionsPerDevice;
+  }
+
+  HolderTag tag(const std::string& holder) const { return HolderTag{fingerprint(stream_, holder)}; }
+
   bool is_at_cap(const std::string& holder) const {
     const auto held = connections_.find(holder);
-    return held != connections_.end() &&
-           held->second >= keys_->settings().max_devices * kConnectionsPerDevice;
+    return (held != connections_.end() && held->second >= limit_of(*keys_)) ||
+           std::ranges::binary_search(barred_, tag(holder));
   }
 
   void release(const std::string& holder) {
@@ -81,6 +98,7 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
   std::array<std::atomic<std::uint64_t>, kTicketFaultCount> refusals_{};
   std::mutex mutex_;  // guards what follows, and is never held while a signature is checked
   std::shared_ptr<const Keyring> keys_;
+  std::vector<HolderTag> barred_;
   std::map<std::string, std::uint32_t> connections_;  // by holder; no larger than the relay's connections
 };
 
@@ -101,6 +119,14 @@ JoinDecision TicketVerifier::join(WallTime now, std::string_view ticket) const {
 
 ConnectDecision TicketVerifier::connect(WallTime now, std::string_view ticket) {
   return state_->connect(now, ticket);
+}
+
+void TicketVerifier::bar(std::vector<HolderTag> holders) {
+  state_->bar(std::move(holders));
+}
+
+std::uint32_t TicketVerifier::limit() const {
+  return state_->limit();
 }
 
 std::uint64_t TicketVerifier::refusals(TicketFault fault) const {

@@ -2,9 +2,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "service/access/holder_seats.h"
 #include "service/access/ticket.h"
 #include "service/settings/settings.h"
 #include "transport/net/certificate.h"
@@ -25,6 +28,7 @@ struct JoinDecision {
 struct ConnectDecision {
   TicketFault fault{};
   TicketHold hold;
+  std::optional<HolderTag> holder;  // of a personal ticket
 };
 
 // Judges the tickets shown to one relay. With no keys configured it lets everyone in. Thread-safe.
@@ -42,6 +46,11 @@ class TicketVerifier {
   [[nodiscard]] JoinDecision join(WallTime now, std::string_view ticket) const;
   // For each WebTransport or WebSocket /watch.
   [[nodiscard]] ConnectDecision connect(WallTime now, std::string_view ticket);
+
+  // Refuses these holders, and no others, as having too many devices.
+  void bar(std::vector<HolderTag> holders);
+  // Of one holder: its connections here, and its seats in the fleet.
+  [[nodiscard]] std::uint32_t limit() const;
 
   [[nodiscard]] std::uint64_t refusals(TicketFault fault) const;
 

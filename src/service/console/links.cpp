@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "service/access/ticket.h"
+#include "transport/net/places.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -49,6 +50,10 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
   const std::vector<std::string>& keys = settings.relay.access.signing_keys;
   if (keys.empty()) throw std::invalid_argument("access.signing_keys is not set; `holdfast init` makes one");
   if (settings.url.empty() && !order.bare) throw std::invalid_argument("fleet.url is not set");
+  if (!order.bare && !settings.url.starts_with("https:") &&
+      !is_loopback(parse_page_url(settings.url).value())) {
+    throw std::invalid_argument("fleet.url must be https://, or the link's ticket would travel in the clear");
+  }
   if (std::ranges::any_of(order.holders, [](const std::string& holder) {
         return holder.empty() || holder.size() > kMaxHolderBytes || holder.find('\0') != std::string::npos;
       })) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "core/fleet/envelope.h"
 #include "service/server/log.h"
 #include "transport/net/clock.h"
 
@@ -57,7 +58,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
              [this](const Address& from, ByteView message) {
                const Instant now = basics_.clock().now();
                if (!heartbeats_.on_datagram(monotonic_now(), from, message) &&
-                   !captions_.on_server_message(now, from, message))
+                   !take_holder_seats(from, message) && !captions_.on_server_message(now, from, message))
                  encoder_.on_server_message(now, from, message);
              }),
       sound_(settings.input.empty() ? std::nullopt : std::optional<SoundMeter>(std::in_place)),
@@ -99,6 +100,14 @@ bool EncoderServer::declare_peer_dead() {
     outcome->set_value(is_done);
   });
   return is_declared.wait_for(2 * kLongestCommand) == std::future_status::ready && is_declared.get();
+}
+
+bool EncoderServer::take_holder_seats(const Address& from, ByteView datagram) {
+  const std::optional<Envelope> envelope = Envelope::open(datagram);
+  return envelope && wire::dispatch<HolderSeats>(envelope->message, [&](const HolderSeats& told) {
+           const FullHolders full = holders_.take(monotonic_now(), told);
+           if (!full.counts.empty()) send_message(fleet_, from, {}, full);
+         });
 }
 
 void EncoderServer::run() {

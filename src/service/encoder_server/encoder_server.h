@@ -5,6 +5,7 @@
 #include "core/captions/caption_servers.h"
 #include "core/encoder/encoder.h"
 #include "media/input/sound_meter.h"
+#include "service/access/holder_seats.h"
 #include "service/admin/admin.h"
 #include "service/encoder_server/open_source.h"
 #include "service/server/address_book.h"
@@ -40,6 +41,8 @@ class EncoderServer {
   EncoderHooks admin_hooks(const EncoderSettings& settings);
   // From the admin listener's thread.
   bool declare_peer_dead();
+  // False if the datagram is something else.
+  bool take_holder_seats(const Address& from, ByteView datagram);
   void keep_house(Instant now);
 
   ServerBasics basics_;
@@ -50,6 +53,7 @@ class EncoderServer {
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
   EncoderCaptions captions_;
+  HolderTally holders_;
   Snapshot<Published> published_;
   AdminListener admin_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "core/fleet/envelope.h"
 #include "service/server/input_log.h"
 #include "service/server/log.h"
 #include "transport/net/contact.h"
@@ -84,7 +85,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
                const Instant now = basics_.clock().now();
-               if (!heartbeats_->on_datagram(monotonic_now(), message) &&
+               if (!heartbeats_->on_datagram(monotonic_now(), message) && !take_full_holders(message) &&
                    !caption_port_.captions().on_server_message(now, from, message))
                  relay_->on_server_message(now, from, message);
              }),
@@ -265,7 +266,26 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
              {"handshakes", sample.handshakes}});
 }
 
+void RelayServer::tell_of_holders(Instant now) {
+  const auto list = holders_.next_list(now, id_, router_.verifier().limit(), ports_.personal_seats());
+  for (const Address& encoder : encoders_.addresses()) {
+    if (list && encoder != Address{}) relay_->send_upward(now, encoder, wire::write(*list).view());
+  }
+  router_.verifier().bar(holders_.barred(now));
+}
+
+bool RelayServer::take_full_holders(ByteView datagram) {
+  const std::optional<Envelope> envelope = Envelope::open(datagram);
+  return envelope && wire::dispatch<FullHolders>(envelope->message, [this](const FullHolders& full) {
+           const Instant now = basics_.clock().now();
+           const std::vector<ConnectionId> surplus = holders_.take(now, full, ports_.personal_seats());
+           router_.verifier().bar(holders_.barred(now));
+           for (const ConnectionId connection : surplus) ports_.expel(connection);
+         });
+}
+
 void RelayServer::keep_house(Instant now) {
+  tell_of_holders(now);
   RelayStatus status = relay_->status(now);
   measure_cpu(now, status);
   certificate_.advance(basics_.clock().wall());

@@ -58,6 +58,9 @@ class RelayServer final : private RelayHost {
   void drain();
   void stop_if_drained(Instant now, const RelayStatus& status);
   void measure_cpu(Instant now, const RelayStatus& status);
+  void tell_of_holders(Instant now);
+  // False if the datagram is something else.
+  bool take_full_holders(ByteView datagram);
   void keep_house(Instant now);
   void publish(RelayStatus status);
 
@@ -77,6 +80,7 @@ class RelayServer final : private RelayHost {
   std::optional<HeartbeatSender> heartbeats_;
   CpuGauge gauge_;
   FrameDropper dropper_;
+  HolderRoll holders_;
   Instant drain_deadline_ = kNever;
   Instant drained_at_ = kNever;
   bool terminated_ = false;

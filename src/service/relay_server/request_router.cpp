@@ -17,8 +17,11 @@ HttpResponse json_response(int status, const nlohmann::ordered_json& body) {
           .headers = {{"Access-Control-Allow-Origin", "*"}}};
 }
 
-HttpResponse refusal(TicketFault fault) {
-  return json_response(http_status(fault), {{"error", explain(fault)}, {"code", name(fault)}});
+HttpResponse refusal(TicketFault fault,
+                     const nlohmann::ordered_json& more = nlohmann::ordered_json::object()) {
+  nlohmann::ordered_json body{{"error", explain(fault)}, {"code", name(fault)}};
+  body.update(more);
+  return json_response(http_status(fault), body);
 }
 
 HttpResponse not_found() {
@@ -57,6 +60,8 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
       stream_(settings.server.stream),
       advertised_host_(host_of(settings.advertise)),
       asks_for_tickets_(!settings.access.signing_keys.empty()),
+      is_in_the_clear_(settings.certificate.empty() &&
+                       !is_loopback(parse_host_port(settings.listen).value())),
       clock_(clock),
       verifier_(settings),
       desk_(settings.access, std::move(on_captions)) {}
@@ -66,11 +71,29 @@ HttpResponse RequestRouter::answer(const HttpRequest& request) {
   if (request.method != "GET") {
     return {.status = 405, .body = "only GET and HEAD are served\n", .headers = {{"Allow", "GET, HEAD"}}};
   }
-  return request.path() == "/join" ? join(request) : page_file(request);
+  if (request.path() == "/join") return join(request);
+  if (would_expose_ticket(request)) {
+    return {
+        .status = 403,
+        .body = "This lecture must be opened over https://. Ask its operator to set relay.certificate.\n"};
+  }
+  return page_file(request);
+}
+
+// The page would send its ticket the way that it came. A proxy that ends TLS is the operator's own choice.
+bool RequestRouter::would_expose_ticket(const HttpRequest& request) const {
+  return is_in_the_clear_ && !is_loopback(HostPort{host_of(request.header("host"))}) &&
+         !request.header("x-forwarded-proto").starts_with("https") &&
+         request.header("forwarded").find("proto=https") == std::string_view::npos;
 }
 
 HttpResponse RequestRouter::join(const HttpRequest& request) const {
   const JoinDecision decision = verifier_.join(clock_.wall(), request.query("ticket"));
+  if (decision.fault == TicketFault::kMissing && is_in_the_clear_) {
+    // With its pins, `doctor` can show its ticket over WebTransport alone.
+    const std::vector<std::string> contacts = contacts_.get();
+    return refusal(decision.fault, {{"contact", contacts.empty() ? "" : contacts.front()}});
+  }
   if (decision.fault != TicketFault::kNone) {
     return refusal(decision.fault);
   }
@@ -121,7 +144,7 @@ WatchDecision RequestRouter::watch(const HttpRequest& request) {
   }
   ConnectDecision decision = verifier_.connect(clock_.wall(), request.query("ticket"));
   return {decision.fault == TicketFault::kNone ? HttpResponse() : refusal(decision.fault),
-          std::move(decision.hold)};
+          std::move(decision.hold), decision.holder};
 }
 
 // Loopback alone keeps no secret: any site that the user opens can connect to it.

@@ -16,6 +16,7 @@ namespace holdfast::inline service {
 struct WatchDecision {
   HttpResponse response;  // status 200 lets the viewer in
   TicketHold hold;        // to be kept for as long as the connection
+  std::optional<HolderTag> holder;
 };
 
 // Every request to a relay's public port: the page, /join, /watch on either carrier, and /captions.
@@ -40,12 +41,14 @@ class RequestRouter {
   [[nodiscard]] HttpResponse join(const HttpRequest& request) const;
   [[nodiscard]] HttpResponse post_captions(const HttpRequest& request);
   [[nodiscard]] HttpResponse caption_response(const CaptionDesk::Answer& answer);
+  [[nodiscard]] bool would_expose_ticket(const HttpRequest& request) const;
   [[nodiscard]] bool trusts_origin(std::string_view origin) const;
 
   std::optional<std::uint32_t> id_;
   std::string stream_;
   std::string advertised_host_;
   bool asks_for_tickets_;
+  bool is_in_the_clear_;  // other hosts reach it over plain HTTP
   const ServerClock& clock_;
   TicketVerifier verifier_;
   CaptionDesk desk_;

@@ -69,13 +69,30 @@ void ViewerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
 }
 
 void ViewerPorts::close(ConnectionId connection) {
+  admitted_.erase(connection);
   if (is_websocket(connection)) {
-    websockets_.erase(connection);
     http_->close(connection);
   } else {
-    sessions_.erase(connection);
     endpoint_->close(connection);
   }
+}
+
+void ViewerPorts::expel(ConnectionId connection) {
+  close(connection);
+  relay_->on_viewer_closed(clock_.now(), connection);
+}
+
+HolderRoll::Seated ViewerPorts::personal_seats() const {
+  HolderRoll::Seated seated;
+  for (const ConnectionId connection : relay_->seats()) {
+    const auto found = admitted_.find(connection);
+    if (found == admitted_.end()) continue;
+    if (const std::optional<HolderTag>& holder = found->second.holder) seated[*holder].push_back(connection);
+  }
+  for (auto& [holder, connections] : seated) {
+    std::ranges::sort(connections, {}, [this](ConnectionId each) { return admitted_.at(each).order; });
+  }
+  return seated;
 }
 
 Instant ViewerPorts::flush(Instant now) {
@@ -98,7 +115,7 @@ int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std
   WatchDecision decision =
       router_.watch({.target = std::string(path), .headers = {{"origin", std::string(origin)}}});
   if (decision.response.status == kStatusOk) {
-    sessions_[connection] = std::move(decision.hold);
+    admitted_[connection] = {std::move(decision.hold), decision.holder, ++opened_};
   }
   return decision.response.status;
 }
@@ -112,29 +129,29 @@ void ViewerPorts::on_message(Instant now, ConnectionId connection, ByteView mess
 }
 
 void ViewerPorts::on_closed(Instant now, ConnectionId connection) {
-  sessions_.erase(connection);
+  admitted_.erase(connection);
   relay_->on_viewer_closed(clock_.from_machine(now), connection);
 }
 
 HttpResponse ViewerPorts::on_upgrade(ConnectionId connection, const HttpRequest& request) {
   WatchDecision decision = router_.watch(request);
   if (decision.response.status == kStatusOk) {
-    websocket_tickets_[connection] = std::move(decision.hold);
+    websocket_tickets_[connection] = {std::move(decision.hold), decision.holder};
   }
   return std::move(decision.response);
 }
 
 // If the loop is so far behind that it drops a post, the core or the viewer times the connection out.
 void ViewerPorts::on_opened(ConnectionId connection) {
-  loop_.post([this, connection] {
-    websockets_.insert(connection);
+  loop_.post([this, connection, holder = websocket_tickets_[connection].holder] {
+    admitted_[connection] = {.holder = holder, .order = ++opened_};
     relay_->on_viewer_opened(clock_.now(), connection, Carrier::kWebSocket);
   });
 }
 
 void ViewerPorts::on_message(ConnectionId connection, ByteView message) {
   loop_.post([this, connection, copy = Bytes(message.begin(), message.end())] {
-    if (websockets_.contains(connection)) {
+    if (admitted_.contains(connection)) {
       deliver(clock_.now(), connection, copy);
     }
   });
@@ -143,7 +160,7 @@ void ViewerPorts::on_message(ConnectionId connection, ByteView message) {
 void ViewerPorts::on_closed(ConnectionId connection) {
   websocket_tickets_.erase(connection);
   loop_.post([this, connection] {
-    if (websockets_.erase(connection) > 0) {
+    if (admitted_.erase(connection) > 0) {
       relay_->on_viewer_closed(clock_.now(), connection);
     }
   });

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "core/captions/caption_servers.h"
 #include "core/relay/relay.h"
@@ -24,6 +23,9 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
+  // As close(), for a connection that the core has not given up.
+  void expel(ConnectionId connection);
+  [[nodiscard]] HolderRoll::Seated personal_seats() const;
   // As QuicEndpoint::flush(), on the machine's clock.
   Instant flush(Instant now);
   void set_certificate(const ServedCertificate& served);
@@ -36,6 +38,12 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   [[nodiscard]] const QuicEndpoint& endpoint() const { return *endpoint_; }
 
  private:
+  struct Admitted {
+    TicketHold hold;
+    std::optional<HolderTag> holder;
+    std::uint64_t order = 0;
+  };
+
   void listen(const RelaySettings& settings, const ServedCertificate& served);
   void deliver(Instant now, ConnectionId connection, ByteView message);
 
@@ -56,9 +64,9 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   RequestRouter& router_;
   std::optional<Relay>& relay_;
   RelayCaptions& captions_;
-  std::unordered_map<ConnectionId, TicketHold> sessions_;
-  std::unordered_set<ConnectionId> websockets_;                     // those that the core knows
-  std::unordered_map<ConnectionId, TicketHold> websocket_tickets_;  // the HTTP thread's
+  std::uint64_t opened_ = 0;
+  std::unordered_map<ConnectionId, Admitted> admitted_;           // on either carrier
+  std::unordered_map<ConnectionId, Admitted> websocket_tickets_;  // the HTTP thread's
   std::unique_ptr<QuicEndpoint> endpoint_;
   std::unique_ptr<HttpServer> http_;
 };

@@ -412,5 +412,10 @@ TEST_F(ConfigTest, ALinkSaysWhatWasOrdered) {
   EXPECT_THAT(complaint([&] { make_links(settings, {.holders = {"\xff"}}); }), HasSubstr("--for"));
 }
 
+TEST_F(ConfigTest, MakesNoLinkWhoseTicketWouldTravelInTheClear) {
+  write_starter_config(sources.file, {.url = "http://lecture.example.edu"});
+  EXPECT_THAT(complaint([&] { make_links(load_settings(sources), {}); }), HasSubstr("must be https://"));
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -102,5 +102,20 @@ TEST(RequestRouter, WithKeysJoinAndWatchNeedATicketAndThePageDoesNot) {
   EXPECT_EQ(router.watch(get("/watch?ticket=a.b.c")).response.status, 403);
 }
 
+TEST(RequestRouter, GivesNoPageThatWouldSendItsTicketInTheClear) {
+  const ServerClock clock;
+  RelaySettings settings{.access = {.signing_keys = {std::string(32, 'k')}}, .listen = "0.0.0.0:80"};
+  const auto status = [&](const decltype(HttpRequest::headers)& headers) {
+    return RequestRouter(settings, clock)
+        .answer({.method = "GET", .target = "/", .headers = headers})
+        .status;
+  };
+  EXPECT_EQ(status({{"host", "relay.example.edu"}}), 403);
+  EXPECT_EQ(status({{"host", "localhost:80"}}), 200);
+  EXPECT_EQ(status({{"host", "relay.example.edu"}, {"x-forwarded-proto", "https"}}), 200);
+  settings.certificate = "chain.pem";
+  EXPECT_EQ(status({{"host", "relay.example.edu"}}), 200);
+}
+
 }  // namespace
 }  // namespace holdfast
