@@ -9,7 +9,7 @@
 **Fix.** Refusing a ticket that has already crossed protects nothing, so the senders are stopped. Such a relay gives other hosts no page, unless a proxy says that it has ended TLS. `holdfast ticket` makes no `http://` link beyond loopback.
 `doctor` asks such a relay only for its pins, and shows its pass over WebTransport. The relay still serves WebTransport to a page that came from another relay over HTTPS.
 
-**Test.** `RequestRouter.GivesNoPageThatWouldSendItsTicketInTheClear`, `ConfigTest.MakesNoLinkWhoseTicketWouldTravelInTheClear` and `operations.clear_text`.
+**Test.** `RequestRouter.GivesNoPageThatWouldSendItsTicketInTheClear`, `ConfigTest.MakesNoLinkWhoseTicketWouldTravelInTheClear` and `operations.names`.
 
 **What stays open** (`admin-port-has-no-tls`). An admin port is off by default, and `init` puts it on loopback, so by default the token crosses no network. An operator who opens it to a network still sends the token in the clear.
 TLS there needs a certificate for each encoder, which a fleet does not have, and would break every Prometheus that scrapes it today. The token only reads.

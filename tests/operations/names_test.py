@@ -1,5 +1,8 @@
-"""Servers whose names have both an A and an AAAA record, with a name server that sometimes fails."""
+"""Servers whose names have both an A and an AAAA record, with a name server that sometimes fails.
 
+Being beyond loopback, they also show what crosses a network in the clear."""
+
+import http.server
 import json
 import os
 import socket
@@ -10,6 +13,7 @@ import tempfile
 import threading
 import unittest
 
+from known_issue import known_issue
 from rig import HOLDFAST, ProcessTest, free_port, until
 
 A, AAAA = 1, 28
@@ -86,6 +90,40 @@ class NamesTest(ProcessTest):
         relay.wait()
         self.serve("relay", "--id", 1, "--listen", "0.0.0.0:443")
         self.assertRegex(self.run_to_end(*doctor, code=1), r"FAIL +relay 1 +WebTransport UDP \[2001:db8::1\]:443")
+
+    def eavesdrop(self, port):
+        """Gives a list that gets the head of each plain HTTP request to that port."""
+        heard = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                heard.append(f"{self.path}\n{self.headers}")
+                self.send_error(404)
+
+            def log_message(self, *_):
+                pass
+
+        server = self.enterContext(http.server.HTTPServer((ADDRESSES[A], port), Handler))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        return heard
+
+    def test_doctor_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone(self):
+        heard = self.eavesdrop(80)
+        self.config.write_text(self.config.read_text().replace('"fullchain.pem"', '""').replace('"privkey.pem"', '""')
+                               .replace("https://", "http://"))
+        self.serve("encoder")
+        self.serve("relay", "--id", 1)
+        output = self.run_to_end(HOLDFAST, "doctor", "--config", self.config, code=1)
+        self.assertRegex(output, "ok +relay 1 +WebTransport")
+        self.assertIn("/join", "".join(heard))
+        self.assertNotIn("ticket=", "".join(heard))
+
+    @known_issue("admin-port-has-no-tls", "'Bearer' unexpectedly found")
+    def test_the_admin_token_does_not_cross_a_network_in_the_clear(self):
+        heard = self.eavesdrop(7411)
+        self.start(HOLDFAST, "status", "--config", self.config, "--admin", f"{ADDRESSES[A]}:7411").wait()
+        self.assertNotIn("Bearer", "".join(heard))
 
 
 if __name__ == "__main__":

@@ -39,7 +39,7 @@ bool check_public_name(Checkup& checkup, const HostPort& place) {
   return true;
 }
 
-// A pass, since it may cross plain HTTP, and any other ticket can be swapped for a whole visit.
+// A pass, since the pins of a relay may be false, and any other ticket can be swapped for a whole visit.
 std::string short_ticket(const RelaySettings& relay) {
   if (relay.access.signing_keys.empty()) return "";
   const auto expires = std::chrono::floor<std::chrono::seconds>(system_clock::now() + 1min);
@@ -60,13 +60,14 @@ std::optional<Contact> check_join_at(Checkup& checkup, const Door& door,
   const auto ask = [&](const std::string& query) {
     return fetch({.url = door.origin + "/join" + query, .ca_file = door.ca_file, .address = address});
   };
-  const auto reply = ask("?ticket=" + short_ticket(relay));
+  const bool is_in_the_clear = door.origin.starts_with("http:") && !is_loopback(door.place);
+  const auto reply = ask(is_in_the_clear ? "" : "?ticket=" + short_ticket(relay));
   if (!reply) {
     checkup.fail("page", name + ": " + reply.error());
     return std::nullopt;
   }
   const json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
-  if (body.contains("code")) {
+  if (body.contains("code") && !is_in_the_clear) {
     checkup.fail("tickets", fmt::format("a fresh ticket is refused as {} by {}; compare its config and its "
                                         "clock with this machine's",
                                         body["code"].dump(), name));
@@ -99,9 +100,9 @@ std::optional<Contact> check_join_at(Checkup& checkup, const Door& door,
   if (!relay.access.signing_keys.empty()) {
     const auto bare = ask("");
     const bool refuses = bare && bare->status == http_status(TicketFault::kMissing);
-    checkup.judge(refuses, "tickets",
-                  refuses ? "it takes a fresh ticket, and refuses a join with none"
-                          : "it does not refuse a join with no ticket");
+    const char* well = is_in_the_clear ? "it refuses a join with no ticket"
+                                       : "it takes a fresh ticket, and refuses a join with none";
+    checkup.judge(refuses, "tickets", refuses ? well : "it does not refuse a join with no ticket");
   }
   const auto contact = parse_contact(body["contacts"][0].get<std::string>());
   if (!contact) checkup.fail("page", contact.error());

@@ -89,20 +89,20 @@ bool RequestRouter::would_expose_ticket(const HttpRequest& request) const {
 
 HttpResponse RequestRouter::join(const HttpRequest& request) const {
   const JoinDecision decision = verifier_.join(clock_.wall(), request.query("ticket"));
-  if (decision.fault == TicketFault::kMissing && is_in_the_clear_) {
-    // With its pins, `doctor` can show its ticket over WebTransport alone.
-    const std::vector<std::string> contacts = contacts_.get();
-    return refusal(decision.fault, {{"contact", contacts.empty() ? "" : contacts.front()}});
-  }
-  if (decision.fault != TicketFault::kNone) {
-    return refusal(decision.fault);
-  }
   nlohmann::ordered_json body{{"version", kProtocolVersion},
                               {"fleet_protocol", kFleetProtocolVersion},
                               {"stream", stream_},
                               {"contacts", contacts_.get()}};
   if (id_) {
     body["relay"] = *id_;
+  }
+  if (decision.fault == TicketFault::kMissing && is_in_the_clear_) {
+    // With this relay's own pins, `doctor` can keep its ticket to WebTransport.
+    while (body["contacts"].size() > 1) body["contacts"].erase(1);
+    return refusal(decision.fault, body);
+  }
+  if (decision.fault != TicketFault::kNone) {
+    return refusal(decision.fault);
   }
   if (!decision.pass.empty()) {
     body["ticket"] = decision.pass;

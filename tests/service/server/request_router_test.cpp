@@ -106,9 +106,7 @@ TEST(RequestRouter, GivesNoPageThatWouldSendItsTicketInTheClear) {
   const ServerClock clock;
   RelaySettings settings{.access = {.signing_keys = {std::string(32, 'k')}}, .listen = "0.0.0.0:80"};
   const auto status = [&](const decltype(HttpRequest::headers)& headers) {
-    return RequestRouter(settings, clock)
-        .answer({.method = "GET", .target = "/", .headers = headers})
-        .status;
+    return RequestRouter(settings, clock).answer({.method = "GET", .target = "/", .headers = headers}).status;
   };
   EXPECT_EQ(status({{"host", "relay.example.edu"}}), 403);
   EXPECT_EQ(status({{"host", "localhost:80"}}), 200);
