@@ -9,3 +9,6 @@
 **Fix.** The seal and the simulator take the session's id on top of any message. That is 1,221 bytes sealed, within the 1,232 of an IPv6 path of 1,280. Pieces keep their size, so viewers see no change.
 
 **Test.** `FleetSockets.CarryAPieceOfAFleetOfAnyAge`, and `Message.APieceFitsWithEveryNumberAtItsLargest` for viewers' links. The sequence number is the only one that could be longer, past 2^63.
+
+On real processes at 160 days the longest gap is now 0.2 s, and a joiner waits 0.6 s. That run moves the relays' clocks with libfaketime, which at first hung them, and we blamed the HTTP thread's pacing.
+The stacks showed libfaketime waiting for its own lock: it reads its file while it holds that, and mimalloc reads the clock when it allocates. `MIMALLOC_DECOMMIT_DELAY=0 MIMALLOC_ALLOW_DECOMMIT=0` avoided it.
