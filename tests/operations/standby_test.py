@@ -92,6 +92,29 @@ class StandbyTest(ProcessTest):
         self.await_pair(leader=2)
         self.assertRegex(self.holdfast("doctor"), r"ok +encoder 1 +standby +it stands by, and is ready")
 
+    def test_status_does_not_wait_on_the_word_of_a_standby_that_has_gone(self) -> None:
+        self.start_encoder(1)
+        second = self.start_encoder(2)
+        for number in (1, 2, 3):
+            self.start_relay(number)
+        self.assertIn("Encoder 1 leads", self.holdfast("status", "--wait", str(PATIENCE_S)))
+        second.terminate()
+        second.wait()
+        self.holdfast("status", "--wait", "5", code=1)
+
+    def test_status_misses_a_relay_that_was_added_to_the_file(self) -> None:
+        for number in (1, 2):
+            self.start_encoder(number)
+        for number in (1, 2, 3):
+            self.start_relay(number)
+        self.await_pair(leader=1)
+        with self.config.open("a") as file:
+            file.write(f'[relays.4]\nlisten = "127.0.0.1:0"\nadmin_listen = "127.0.0.1:{free_port()}"\n')
+        self.assertIn("In this file, but not in the fleet: relay 4.", self.holdfast("status", code=1))
+        self.start_relay(4)
+        until("the encoder to expect it",
+              lambda: any(row["id"] == 4 and row["listed"] for row in self.standing(1)["relays"]))
+
     def start_relay(self, number: int) -> "subprocess.Popen[str]":
         relay: subprocess.Popen[str] = self.start(HOLDFAST, "relay", "--config", self.config, "--id", number)
         return relay

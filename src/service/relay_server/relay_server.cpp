@@ -117,6 +117,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                  static_cast<RelayHost&>(*this), basics_.recorder());
   heartbeats_.emplace(monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(),
                       fleet_, basics_.recorder());
+  heartbeats_->set_listed(settings.is_listed);
   relay_->set_cpu_budget({.seats = gauge_.seats()});
   publish(relay_->status(now));
   encoders_.follow(fleet_.local_address());
