@@ -9,8 +9,8 @@ function reload(): void {
 addEventListener("pageshow", ({ persisted }) => {
   if (persisted) reload();
 });
-// A new link that differs only in its fragment carries a new ticket.
-addEventListener("hashchange", reload);
 
 inherit();
+// A new link that differs only in its fragment carries a new ticket. By now the seat is in its history.
+addEventListener("hashchange", reload);
 void new Player().run();

@@ -20,12 +20,22 @@ export function ticketInLink(): string | null {
   return inFragment ?? new URLSearchParams(location.search).get("ticket");
 }
 
-export function recall(): Memory {
+function inHistory(): Memory {
   return (history.state as Memory | null) ?? {};
 }
 
+// A new link makes a new entry in the history while this page still runs.
+const ticket = ticketInLink();
+let memory = inHistory();
+
+export function recall(): Memory {
+  return memory;
+}
+
+/** The seat goes with the tab to a new link, and the pass does not. */
 export function remember(change: Memory): void {
-  history.replaceState({ ...recall(), ...change }, "");
+  memory = { ...memory, ...change };
+  history.replaceState(ticketInLink() === ticket ? memory : { ...inHistory(), seat: memory.seat }, "");
 }
 
 function withStorage<Result>(use: (storage: Storage) => Result): Result | undefined {
@@ -44,7 +54,6 @@ function takeNote(storage: Storage): Note | null {
 
 /** Takes over from the page before. A duplicated tab has the same history, and must not take the first one's seat. */
 export function inherit(): void {
-  const ticket = ticketInLink();
   const note = withStorage(takeNote);
   const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
   const { seat, pass } = recall();
@@ -52,6 +61,7 @@ export function inherit(): void {
     seat: note?.seat ?? (navigation?.type === "reload" ? seat : undefined),
     pass: pass ?? (note?.ticket === ticket ? note.pass : undefined),
   });
+  addEventListener("hashchange", () => remember({}));
   addEventListener("pagehide", () => {
     withStorage((storage) =>
       storage.setItem(noteKey, JSON.stringify({ ...recall(), ticket } satisfies Note)),
