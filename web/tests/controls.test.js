@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
+import { postCaption } from "./rig/captions.js";
 import { scopedTest } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
 import { sleep } from "./rig/processes.js";
@@ -105,6 +106,55 @@ scopedTest("the slider and the arrows set the volume", async (scope) => {
   await untilLoudness(0, 0);
   await page.keyboard.press("m");
   await untilLoudness(0.017, 0.035);
+
+  const isMuted = () => page.$eval("#mute", (button) => button.ariaPressed === "true");
+  for (const key of ["m", "ArrowDown"]) await page.keyboard.press(key);
+  assert.ok(await isMuted());
+  await page.keyboard.press("ArrowUp");
+  assert.ok(!(await isMuted()));
+});
+
+scopedTest("after a click on the bar the arrows move a zoomed picture, and the bar hides", async (scope) => {
+  const tab = await watchLecture(scope);
+  const { page } = tab;
+  const scroll = () => page.$eval("#stage", ({ scrollLeft }) => scrollLeft);
+  await page.waitForSelector("#volume", { visible: true });
+  await page.keyboard.press("z");
+  await page.click("#volume");
+  const middle = await scroll();
+  await page.keyboard.press("ArrowRight");
+  assert.ok((await scroll()) > middle);
+
+  await page.click("#zoom");
+  await page.keyboard.press("ArrowRight");
+  await page.mouse.move(50, 50);
+  await tab.until("the bar to hide", () =>
+    page.$eval("#bar", (bar) => getComputedStyle(bar).opacity === "0"),
+  );
+});
+
+scopedTest("on a phone captions take away no slider in use, and no notice covers them", async (scope) => {
+  const [fleet, browser] = await Promise.all([startFleet(scope, { encoderArgs: lecture }), launch(scope)]);
+  const tab = await Tab.open(browser, fleet.url, { viewport: { ...phone, width: 390 } });
+  const { page } = tab;
+  await tab.watch(5);
+  await page.waitForSelector("#volume", { visible: true });
+  await page.keyboard.press("ArrowDown");
+  await postCaption(fleet.url, "So the total energy of the system is conserved.\n".repeat(10));
+  await page.waitForSelector("#captions p");
+  for (const width of [390, phone.width]) {
+    await page.setViewport({ ...phone, width });
+    assert.ok((await widthOf(tab, "#volume")) >= 24);
+    assert.ok((await boxOf(tab, "#fullscreen")).right <= width);
+  }
+
+  await fleet.encoder.stop("SIGKILL");
+  await tab.untilState("encoderLost");
+  await tab.screenshot("phone-captions");
+  const [card, captions] = await page.$$eval("#captions, #card", (both) =>
+    both.reverse().map((each) => each.getBoundingClientRect().toJSON()),
+  );
+  assert.ok(card.bottom <= captions.top, `${card.bottom} > ${captions.top}`);
 });
 
 scopedTest("on a phone every control has a name, fits, and is large enough to touch", async (scope) => {

@@ -41,6 +41,7 @@ export class Controls {
   private readonly wakeLock = new WakeLock();
   private readonly zoom: Zoom;
   private readonly fullScreen: FullScreen;
+  private percent = this.volume.valueAsNumber;
   private pointerType = "";
   private lastTap: MouseEvent | undefined;
 
@@ -63,6 +64,11 @@ export class Controls {
     this.stage.ondblclick = () => {
       if (this.pointerType === "mouse") this.fullScreen.toggle();
     };
+    // A control that kept a pointer's focus would take the arrows, and hold the bar in sight after any key.
+    const bar = element("bar", HTMLElement);
+    bar.onpointerup = bar.onclick = ({ type, detail }) => {
+      if (type === "pointerup" || detail > 0) this.stage.focus({ preventScroll: true });
+    };
     document.onfullscreenchange = this.reflect.bind(this);
     addEventListener("keydown", this.onKey.bind(this));
     addEventListener("click", () => {
@@ -80,6 +86,7 @@ export class Controls {
     this.enlarge.disabled = !hasPicture;
     this.unmute.hidden = !isPlaying || !this.speaker.needsGesture();
     this.wakeLock.want(hasPicture && !document.hidden);
+    if (!hasPicture && this.zoom.isZoomed()) this.zoom.toggle();
     this.zoom.layOut();
     this.reflect();
   }
@@ -99,9 +106,12 @@ export class Controls {
 
   /** The ear hears the square as even steps. */
   private setVolume(percent: number): void {
+    const staysMuted = this.speaker.isMuted() && percent <= this.percent;
     this.volume.valueAsNumber = percent;
-    this.speaker.setVolume((this.volume.valueAsNumber / 100) ** 2);
-    this.speaker.setMuted(this.volume.valueAsNumber === 0);
+    this.percent = this.volume.valueAsNumber;
+    this.speaker.setVolume((this.percent / 100) ** 2);
+    this.speaker.setMuted(staysMuted || this.percent === 0);
+    this.volume.classList.add("used");
   }
 
   /** Not every phone's browser reports a double tap. */
