@@ -39,7 +39,9 @@ scopedTest("no picture is left once the lecture has ended", async (scope) => {
   const fleet = await startFleet(scope, { encoderArgs: ["--input", await makeClapper(scope, 15)] });
   const tab = await Tab.open(browser, fleet.url);
   await tab.watch(1);
+  await tab.page.keyboard.press("z");
   await expectState(tab, "ended", /ended/, "none");
+  assert.equal(await tab.page.$(".zoomed"), null);
   const late = await Tab.open(browser, fleet.url);
   await late.untilState("ended");
   assert.deepEqual(await late.pictures(), []);
@@ -65,7 +67,7 @@ scopedTest("it outlasts a restart of its encoder, and of its only relay", async 
   assert.equal(new Set(terms).size, 2);
 
   await fleet.relays[0].stop("SIGKILL");
-  await expectState(tab, "relaysDown", /servers are down/, "stale");
+  await expectState(tab, "turnedAway", /servers cannot be reached/, "stale");
   // It comes back with a new certificate, which only the join endpoint can tell.
   await startRelay(scope, fleet.encoder.fleet_port, 0, { port: fleet.relays[0].viewer_port });
   await tab.watch();
@@ -81,6 +83,18 @@ scopedTest("a full lecture says so, and lets the viewer in when a seat is free",
   assert.match(await second.text("aside"), /Trying again in \d+ s/);
   await first.page.close();
   await second.watch();
+});
+
+scopedTest("a student who waits for a seat is told of the end", async (scope) => {
+  const browser = await launch(scope);
+  const encoderArgs = ["--input", await makeClapper(scope, 12)];
+  const fleet = await startFleet(scope, { encoderArgs, relayArgs: ["--max-viewers", 1] });
+  const first = await Tab.open(browser, fleet.url);
+  await first.until("a seat", async () => (await first.status())?.seated);
+  const second = await Tab.open(browser, fleet.url);
+  await second.until("a refusal", async () => (await second.status())?.refusal === "seats");
+  await expectState(second, "ended", /ended/, "none");
+  assert.equal((await second.status()).seated, false);
 });
 
 scopedTest("a network that dies is called that, in mid-lecture and on the full card", async (scope) => {
@@ -114,6 +128,7 @@ scopedTest("a background tab is live while frames come, and only then", async (s
   await tab.until("the tab to be hidden", () => tab.page.evaluate(() => document.hidden));
   await sleep(4000);
   assert.match(await tab.page.title(), /^Live/);
+  await tab.until("scripts to be told so", async () => (await tab.status()).state === "live");
   await fleet.encoder.stop("SIGKILL");
   await tab.untilState("encoderLost");
 });

@@ -300,7 +300,7 @@ void RelayServer::publish(RelayStatus status) {
   std::vector<std::string> contacts = status.other_relays;
   contacts.insert(contacts.begin(), contact());
   router_.set_contacts(std::move(contacts));
-  router_.set_not_started(status.source == SourceState::kNotStarted);
+  router_.set_source(status.source);
 
   const WebTransportCounters quic = ports_.endpoint().counters();
   std::vector<Figure> figures = log_.figures();

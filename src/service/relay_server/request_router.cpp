@@ -107,9 +107,9 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
   if (!decision.pass.empty()) {
     body["ticket"] = decision.pass;
   }
-  if (not_started_) {
-    body["not_started"] = true;
-  }
+  const SourceState source = source_;
+  if (source == SourceState::kNotStarted) body["not_started"] = true;
+  if (source == SourceState::kEnded) body["ended"] = true;
   return json_response(200, body);
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/terms.h"
 #include "service/access/ticket_verifier.h"
 #include "service/caption_desk/caption_desk.h"
 #include "service/server/snapshot.h"
@@ -32,8 +33,8 @@ class RequestRouter {
 
   // What /join offers, this relay first.
   void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }
-  // A relay with no encoder seats nobody, so only the join endpoint can tell an early student why.
-  void set_not_started(bool not_started) { not_started_ = not_started; }
+  // Only the join endpoint can tell a student with no seat that the lecture has not started, or has ended.
+  void set_source(SourceState source) { source_ = source; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }
   [[nodiscard]] CaptionDesk& desk() { return desk_; }
 
@@ -53,7 +54,7 @@ class RequestRouter {
   TicketVerifier verifier_;
   CaptionDesk desk_;
   Snapshot<std::vector<std::string>> contacts_;
-  std::atomic<bool> not_started_ = false;
+  std::atomic<SourceState> source_ = SourceState::kLive;
 };
 
 }  // namespace holdfast::inline service

@@ -6,14 +6,15 @@ import { recall, remember, ticketInLink } from "./memory";
 export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
 
 export type JoinAnswer =
-  | { outcome: "invited"; invitation: Invitation; hasStarted: boolean }
+  | { outcome: "invited"; invitation: Invitation; hasStarted: boolean; hasEnded: boolean }
   | { outcome: "denied"; denial: Denial; reason: string }
-  /** A server that turns a request away shows that the network works, and silence shows nothing. */
-  | { outcome: "unreachable"; wasTurnedAway: boolean };
+  /** A browser does not tell a closed port from the false certificate of a network that wants a sign-in. */
+  | { outcome: "unreachable"; sign: "silence" | "turnedAway" | "strangePage" };
 
 const timeoutMs = 4000;
 // A closed port or a proxy's error comes back within this. A missing router takes 3 s to give up on.
 const promptMs = 2500;
+const networkAuthenticationRequired = 511;
 const maxReasonLength = 200;
 const maxContacts = 16;
 // As in src/service/access/ticket.h. A server cannot say what is wrong with a request that is too long to read.
@@ -24,6 +25,11 @@ function denialOf(status: number, code: unknown, ticket: string | null): Denial 
   if (status === 429) return "ticketBusy";
   if (code === "not_yet_valid") return "ticketEarly";
   return code === "expired" ? "ticketExpired" : "ticketInvalid";
+}
+
+/** A relay answers in JSON, and a proxy in front of a dead one with an error. */
+function isStrangePage({ ok, status, headers }: Response): boolean {
+  return status === networkAuthenticationRequired || (ok && /html/i.test(headers.get("content-type") ?? ""));
 }
 
 async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer> {
@@ -38,6 +44,7 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
       cache: "no-store",
       signal: AbortSignal.timeout(timeoutMs),
     });
+    if (isStrangePage(response)) return { outcome: "unreachable", sign: "strangePage" };
     const body = (await response.json()) as Record<string, unknown>;
     if ([401, 403, 429].includes(response.status)) {
       const reason = typeof body.error === "string" ? body.error.slice(0, maxReasonLength) : "";
@@ -48,13 +55,14 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
       const pass = typeof body.ticket === "string" && body.ticket !== "" ? body.ticket : ticket;
       if (contacts.length > 0) {
         const invitation = { stream: body.stream, contacts, ticket: pass };
-        return { outcome: "invited", invitation, hasStarted: body.not_started !== true };
+        const [hasStarted, hasEnded] = [body.not_started !== true, body.ended === true];
+        return { outcome: "invited", invitation, hasStarted, hasEnded };
       }
     }
   } catch (error) {
     console.warn("The join endpoint gave no answer", error);
   }
-  return { outcome: "unreachable", wasTurnedAway: performance.now() - askedAt < promptMs };
+  return { outcome: "unreachable", sign: performance.now() - askedAt < promptMs ? "turnedAway" : "silence" };
 }
 
 export function joinEndpointOf(contact: string): string {
@@ -64,6 +72,8 @@ export function joinEndpointOf(contact: string): string {
 export class Joiner {
   private endpoints = ["join"];
   private failures = 0;
+  /** The browser shows a stranger's answer only if it came from the page's own address. */
+  private strangePage: JoinAnswer | undefined;
 
   /** Every relay is a front door, so one that does not answer is passed over until another fails. */
   async join(): Promise<JoinAnswer> {
@@ -75,6 +85,8 @@ export class Joiner {
       answer = await ask(endpoint, ticketInLink() ?? pass);
 
     if (answer.outcome === "unreachable") this.failures += 1;
+    if (answer.outcome === "unreachable" && answer.sign === "strangePage") this.strangePage = answer;
+    else if (answer.outcome !== "unreachable" || endpoint === "join") this.strangePage = undefined;
     if (answer.outcome === "invited") {
       const { contacts, ticket } = answer.invitation;
       const others = contacts.map(joinEndpointOf);
@@ -82,6 +94,6 @@ export class Joiner {
       this.failures = 0;
       if (ticket !== null) remember({ pass: ticket });
     }
-    return answer;
+    return this.strangePage ?? answer;
   }
 }

@@ -11,7 +11,8 @@ export type PlayerState =
   | "unknownStream"
   | "offline"
   | "unreachable"
-  | "relaysDown"
+  | "turnedAway"
+  | "signIn"
   | "encoderLost"
   | "noKey"
   | "blocked"
@@ -116,11 +117,17 @@ export const wordings: Record<PlayerState, Wording> = {
     "Nothing is getting through to you",
     "Check your network. If other sites work, the fault is on the lecture's side. This page keeps trying.",
   ],
-  relaysDown: [
+  turnedAway: [
     "warn",
-    "Servers down",
-    "The lecture's servers are down",
-    `If other sites work, there is nothing for you to fix. ${keepOpen} it keeps trying.`,
+    "Cannot connect",
+    "The lecture's servers cannot be reached",
+    "Open another site, in case your network wants a sign-in. If that works, the servers are down. This page keeps trying.",
+  ],
+  signIn: [
+    "warn",
+    "Sign in",
+    "Your network seems to want a sign-in",
+    "Open another site in a new tab, and sign in there. The lecture will come back by itself.",
   ],
   encoderLost: [
     "warn",

@@ -1,4 +1,5 @@
 // Joins, runs the Worker, and keeps the page telling the truth.
+import { viewerStates } from "../terms";
 import type { DecoderName, FromWorker, Invitation, Picture, ViewerStatus } from "../terms";
 import { useMirrors } from "../worker/download";
 import { Captions } from "./captions";
@@ -22,6 +23,8 @@ const renderMs = 250;
 // While the core finds no seat, its contacts or its ticket may be out of date. Otherwise they age slowly.
 const rejoinSeatlessMs = 3000;
 const rejoinDeniedMs = 15_000;
+// A refusal does not say that the lecture has ended, or that the next has begun.
+const rejoinRefusedMs = 10_000;
 const rejoinSeatedMs = 600_000;
 const reloadMs = 2000;
 
@@ -73,13 +76,18 @@ export class Player {
 
     let joinedAt = -Infinity;
     while (!this.final) {
-      const whenLostMs = this.witness.answer?.outcome === "denied" ? rejoinDeniedMs : rejoinSeatlessMs;
-      if (performance.now() - joinedAt > (this.witness.isLost() ? whenLostMs : rejoinSeatedMs)) {
+      if (performance.now() - joinedAt > this.rejoinMs()) {
         this.accept(await this.joiner.join());
         joinedAt = performance.now();
       }
       await sleep(spread(renderMs));
     }
+  }
+
+  private rejoinMs(): number {
+    if (this.witness.isSeated()) return rejoinSeatedMs;
+    if (!this.witness.isLost()) return rejoinRefusedMs;
+    return this.witness.answer?.outcome === "denied" ? rejoinDeniedMs : rejoinSeatlessMs;
   }
 
   private accept(answer: JoinAnswer): void {
@@ -132,7 +140,8 @@ export class Player {
       remember({ seat: status.seat });
     if (status.seated && recall().reloadedToUpdate) remember({ reloadedToUpdate: false });
     if (hasNoLecture(status)) this.screen.clear();
-    if (this.witness.situation().state === "outdated") this.update();
+    const { state } = this.witness.situation();
+    if (state === "outdated") this.update();
     this.statistics.update(status, {
       picture: this.screen.description,
       decoder,
@@ -141,7 +150,8 @@ export class Player {
       sound: this.describeSound(),
     });
     this.render();
-    announce("status", status);
+    // The core goes by the pictures that it displays, and a hidden tab has none.
+    announce("status", { ...status, state: viewerStates.find((each) => each === state) ?? status.state });
   }
 
   /** Reloads once. If the page that comes is no better, a second reload would only start a loop. */
@@ -171,6 +181,7 @@ export class Player {
   private render(): void {
     const situation = this.final ? { state: this.final } : this.witness.situation();
     this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
+    if (situation.state === "ended") this.screen.clear();
     this.screen.mark(situation.state);
     this.controls.update(isPlaying(situation.state), this.screen.hasPicture());
   }

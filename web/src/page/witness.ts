@@ -1,8 +1,7 @@
 // Decides what state the player is in, and so whose problem a stop is.
 import type { ViewerStatus } from "../terms";
 import type { JoinAnswer } from "./join";
-import { isPlaying } from "./notice";
-import type { Situation } from "./notice";
+import type { PlayerState, Situation } from "./notice";
 
 // A relay speaks to a seated viewer many times a second.
 const answerMs = 1500;
@@ -27,6 +26,13 @@ const refusalStates = {
   unavailable: "unavailable",
   noKey: "noKey",
 } as const;
+const unreachableStates = {
+  silence: "unreachable",
+  turnedAway: "turnedAway",
+  strangePage: "signIn",
+} as const;
+// In these the page would not hear of the next lecture, and the student can do something about it.
+const statesThatOutrankTheEnd: PlayerState[] = ["offline", "signIn", "outdated", "unknownStream"];
 
 interface Pictures {
   hasPicture(): boolean;
@@ -49,6 +55,7 @@ export class Witness {
   private starvedSince = Infinity;
   private shownAt = -Infinity;
   private endedAt = -Infinity;
+  /** The latest word of a relay: in the stream if the page has a seat, or else from the join endpoint. */
   private hasEnded = false;
 
   constructor(
@@ -63,6 +70,8 @@ export class Witness {
     const since = this.seatless?.since ?? now;
     this.seatless = answer.outcome === "invited" && this.status ? { since, ms: now - since } : undefined;
     this.answer = answer;
+    if (answer.outcome === "denied") this.hasEnded = false;
+    if (answer.outcome === "invited" && !this.isSeated()) this.noteEnd(answer.hasEnded);
   }
 
   onStatus(status: ViewerStatus): void {
@@ -75,6 +84,7 @@ export class Witness {
     this.lateSince = isLate ? Math.min(this.lateSince, now) : Infinity;
     this.status = status;
     if (!this.isLost()) this.answer = this.seatless = undefined;
+    if (this.isSeated()) this.noteEnd(status.state === "ended");
   }
 
   /** No relay speaks to it, or none has given it a seat or a refusal. */
@@ -84,14 +94,22 @@ export class Witness {
     return !status.seated && ["joining", "reconnecting"].includes(status.state);
   }
 
-  /** Servers are stopped after a lecture, which is no news to a student. Only new pictures undo the end. */
+  isSeated(): boolean {
+    return this.status?.seated === true && !this.isLost();
+  }
+
+  /** Servers are stopped after a lecture, which is no news to a student. */
   situation(): Situation {
     const situation = this.isLost() ? this.whyLost() : this.whileHeard();
-    if (situation.state === "ended") [this.hasEnded, this.endedAt] = [true, performance.now()];
-    const isBack = isPlaying(situation.state) && this.verifiedAt > this.endedAt;
-    if (isBack || situation.state === "outdated") this.hasEnded = false;
     this.wasLive = this.screen.hasPicture() && (this.wasLive || situation.state === "live");
-    return this.hasEnded ? { state: "ended" } : situation;
+    return this.hasEnded && !statesThatOutrankTheEnd.includes(situation.state)
+      ? { state: "ended" }
+      : situation;
+  }
+
+  private noteEnd(hasEnded: boolean): void {
+    this.hasEnded = hasEnded;
+    if (hasEnded) this.endedAt = performance.now();
   }
 
   private waiting(): Situation {
@@ -102,10 +120,8 @@ export class Witness {
     const { answer } = this;
     if (answer?.outcome === "denied")
       return { state: answer.denial, aside: answer.denial === "ticketInvalid" ? answer.reason : "" };
-    if (answer?.outcome === "unreachable") {
-      if (!navigator.onLine) return { state: "offline" };
-      return { state: answer.wasTurnedAway ? "relaysDown" : "unreachable" };
-    }
+    if (answer?.outcome === "unreachable")
+      return { state: navigator.onLine ? unreachableStates[answer.sign] : "offline" };
     if (this.startFailure !== undefined) return { state: "cannotStart", aside: this.startFailure };
     const hasWaited = (this.seatless?.ms ?? 0) > dialMs;
     if (hasWaited && performance.now() > this.answerDueAt + dialMs) {
@@ -127,6 +143,9 @@ export class Witness {
     if (["ended", "notStarted", "outdated"].includes(status.state)) return { state: status.state };
     const isFlowing = now - this.verifiedAt < flowMs;
     if (!isFlowing && now - this.starvedSince > flowMs / 2) return { state: "encoderLost" };
+    // The core takes the wait for the next lecture for a pause in the one that it has shown.
+    if (status.state === "sourceDisconnected" && this.endedAt > -Infinity && this.verifiedAt <= this.endedAt)
+      return { state: "notStarted" };
     if (["sourceDisconnected", "tooSlow"].includes(status.state)) return { state: status.state };
     if (status.state === "stranded" && !this.screen.isDecoderSlow()) return { state: "stranded" };
     if (status.delayMs > tooLateMs && now - this.lateSince > catchUpMs)
