@@ -6,6 +6,6 @@
 
 **Cause.** Free seats were compared with the audience, and 0 is not less than 0.
 
-**Fix.** Capacity is red when every relay runs and none has a seat, and the card names the limit. `HoldfastNoSeats` warns of it.
+**Fix.** Capacity is red when every relay runs and none has a seat, and the card names the limit. `HoldfastNoSeats` warns of it. `doctor` fails a file that gives no seat, with or without a class size.
 
-**Test.** `DiagnosisTest.AFleetWithNoSeatIsNotWell`, and a case in `alerts_test.yml`.
+**Test.** `DiagnosisTest.AFleetWithNoSeatIsNotWell`, a case in `alerts_test.yml`, and `operations.doctor`.

@@ -5,7 +5,7 @@ import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from rig import HOLDFAST, SOURCE, ProcessTest, SecuredFleetTest, free_port
+from rig import HOLDFAST, SOURCE, SWARM_SIZE, ProcessTest, SecuredFleetTest, free_port, until
 
 
 class WrongServerTest(SecuredFleetTest):
@@ -22,6 +22,20 @@ class WrongServerTest(SecuredFleetTest):
         settings = {"HOLDFAST_RELAY_ADMIN_LISTEN": f"0.0.0.0:{self.relays[0].ports['admin_port']}",
                     "HOLDFAST_RELAY_ADVERTISE": "127.0.0.2"}
         self.assertIn("has stopped", self.holdfast("drain", "--id", 11, env=settings))
+
+
+class StopTest(SecuredFleetTest):
+    def test_a_relay_that_stops_logs_the_visits_that_it_cuts_off(self):
+        self.watch()
+        self.relays[1].kill()
+        relay = self.relays[0]
+        until("all on one relay", lambda: json.loads(self.admin(relay, "/status"))["load"]["members"] == SWARM_SIZE)
+        relay.terminate()
+        until("the drain", lambda: '"draining"' in relay.log.read_text())
+        relay.terminate()
+        self.assertEqual(relay.wait(), 0)
+        lines = map(json.loads, relay.log.read_text().splitlines())
+        self.assertEqual(len({line["support_code"] for line in lines if line.get("end") == "stopped"}), SWARM_SIZE)
 
 
 class BridgeAtItsTimeout(BaseHTTPRequestHandler):

@@ -99,6 +99,7 @@ class DoctorTest(ProcessTest):
         self.assertRegex(self.doctor(**local), r"FAIL +relay 1 .*relay.input.*passphrase")
         self.assertIn("10 to 79", self.doctor(**local, HOLDFAST_ENCODER_INPUT_PASSPHRASE="short"))
         self.doctor(**local, HOLDFAST_ENCODER_INPUT_PASSPHRASE="long enough now", code=0)
+        self.assertRegex(self.doctor(HOLDFAST_RELAY_EGRESS_MBPS="10"), r"FAIL +config +seats +the fleet seats 0")
         self.config.write_text(self.text.replace("fleet = {", "fleet = {voters = [1, 2, 3], "))
         self.assertRegex(self.doctor(), r"FAIL.*names relay 3.*take it out")
 

@@ -25,7 +25,7 @@ class RefusalsTest(SecuredFleetTest):
         tickets = {
             "missing": "",
             "malformed": "nonsense",
-            "expired": self.ticket("--from", "2020-01-01T09:00Z"),
+            "expired": self.holdfast("ticket", "--bare", "--from", "2020-01-01T09:00Z", code=1).split()[0],
             "forged": self.ticket(env={"HOLDFAST_ACCESS_SIGNING_KEYS": secrets.token_hex(32)}),
             "wrong_stream": self.ticket("--stream", "seminar"),
         }

@@ -19,7 +19,10 @@ std::function<int()> declare_ticket(CLI::App& app) {
   app.add_flag("--bare", order->bare, "Print the ticket alone, with no address");
   return [sources, order] {
     for (const std::string& link : make_links(load_settings(sources()), *order)) std::cout << link << '\n';
-    return 0;
+    const auto now = std::chrono::system_clock::now();
+    if (expiry_of(*order, now) > std::chrono::floor<std::chrono::seconds>(now)) return 0;
+    std::cerr << "holdfast: that has expired already; check --from and --valid\n";
+    return kExitFailed;
   };
 }
 

@@ -48,6 +48,15 @@ enum class RefusalReason : std::uint8_t {
   kNoKey
 };
 
-enum class VisitEnd : std::uint8_t { kLeft, kClosed, kSilent, kReplaced, kMalformed, kFlooded, kNoKey };
+enum class VisitEnd : std::uint8_t {
+  kLeft,
+  kClosed,
+  kSilent,
+  kReplaced,
+  kMalformed,
+  kFlooded,
+  kNoKey,
+  kStopped
+};
 
 }  // namespace holdfast::inline core

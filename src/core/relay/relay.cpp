@@ -337,6 +337,12 @@ std::vector<ConnectionId> Relay::seats() const {
   return connections;
 }
 
+std::vector<Visit> Relay::open_visits(Instant now) const {
+  std::vector<Visit> visits;
+  for (const Seat* seat : core_->seats()) visits.push_back(seat->visit(now, VisitEnd::kStopped));
+  return visits;
+}
+
 std::pair<Epoch, SourceTime> Relay::source_time(Instant now) const {
   return {core_->stream().cache.epoch(), core_->stream().clock.at(now)};
 }

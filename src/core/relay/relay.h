@@ -95,6 +95,8 @@ class Relay {
   // For what travels beside the stream, as captions do.
   [[nodiscard]] std::vector<Address> children() const;
   [[nodiscard]] std::vector<ConnectionId> seats() const;
+  // The visits that would end if it stopped now.
+  [[nodiscard]] std::vector<Visit> open_visits(Instant now) const;
   [[nodiscard]] std::pair<Epoch, SourceTime> source_time(Instant now) const;
   // Outside any session. The relay then sends that much less of its own, so the caller must keep to a few a
   // second.

@@ -75,6 +75,10 @@ Sizing size_fleet(std::uint32_t class_size, double max_mbps, const std::vector<R
   const std::string count =
       fmt::format("the fleet seats {} at {:g} Mbit/s, and {} with its largest relay lost", seats.total,
                   max_mbps, seats.with_a_relay_lost());
+  if (class_size == 0 && seats.total == 0) {
+    return {kNot,
+            fmt::format("{}; check relay.egress_mbps, which is in Mbit/s, and relay.max_viewers", count)};
+  }
   if (class_size == 0) return {kWithARelayLost, count + "; set fleet.class_size to have that judged"};
   if (seats.with_a_relay_lost() >= class_size)
     return {kWithARelayLost, fmt::format("{}, which is enough for a class of {}", count, class_size)};

@@ -41,9 +41,11 @@ void check_pair(Checkup& checkup, const json& status) {
   if (own.at("leads") == true) return checkup.ok("standby", "it leads");
   if (status["source"] != "live")
     return checkup.warn("standby", "it stands by, and cannot take over until a source reaches it");
-  checkup.judge(own["ready"] == true, "standby",
-                own["ready"] == true ? "it stands by, and is ready to take over"
-                                     : "it stands by, but does not have the newest picture");
+  if (own["ready"] == true) return checkup.ok("standby", "it stands by, and is ready to take over");
+  checkup.fail("standby", own.value("lacks_relays", false) ? "it stands by, but does not hear most relays"
+                          : own.value("lacks_voters", false)
+                              ? "it stands by, but does not hear most voters"
+                              : "it stands by, but does not have the newest picture");
 }
 
 void check_voters(Checkup& checkup, const json& own, const std::vector<std::uint32_t>& in_file) {

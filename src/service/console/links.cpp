@@ -45,6 +45,10 @@ std::string sign(const Ticket& ticket, const std::string& key) try {
 
 }  // namespace
 
+sys_seconds expiry_of(const LinkOrder& order, system_clock::time_point now) {
+  return (order.from.empty() ? floor<seconds>(now) : parse_time(order.from)) + parse_span(order.valid);
+}
+
 std::vector<std::string> make_links(const Settings& settings, const LinkOrder& order,
                                     system_clock::time_point now) {
   const std::vector<std::string>& keys = settings.relay.access.signing_keys;
@@ -62,7 +66,7 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
 
   Ticket ticket{.stream = settings.relay.server.stream};
   if (!order.from.empty()) ticket.starts = parse_time(order.from);
-  ticket.expires = (order.from.empty() ? floor<seconds>(now) : ticket.starts) + parse_span(order.valid);
+  ticket.expires = expiry_of(order, now);
   // A fragment is never sent, so the ticket stays out of proxies' logs and Referer headers.
   const std::string page =
       order.bare ? "" : settings.url + (settings.url.ends_with('/') ? "" : "/") + "#ticket=";

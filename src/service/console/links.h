@@ -15,6 +15,8 @@ struct LinkOrder {
   bool bare = false;
 };
 
+std::chrono::sys_seconds expiry_of(const LinkOrder& order, std::chrono::system_clock::time_point now);
+
 // One link for each holder, in order. Throws std::invalid_argument that names a bad flag or a missing key.
 std::vector<std::string> make_links(
     const Settings& settings, const LinkOrder& order,

@@ -27,6 +27,8 @@ const char* name_of(VisitEnd end) {
       return "malformed";
     case VisitEnd::kFlooded:
       return "flooded";
+    case VisitEnd::kStopped:
+      return "stopped";
     case VisitEnd::kNoKey:
       return "no_key";
   }

@@ -148,6 +148,7 @@ void RelayServer::run() {
     fleet_.flush();
     return std::min({due, next_wake, ports_.flush(machine_now)});
   });
+  for (const Visit& visit : relay_->open_visits(clock.now())) log_.visit_ended(visit);
   log_event(LogLevel::kInfo, "relay stopped", {{"relay", raw(id_)}});
 }
 
