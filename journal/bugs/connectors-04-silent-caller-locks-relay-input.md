@@ -6,11 +6,13 @@
 
 **Cause.** The relay read a call until libsrt ended it. The limit on silence is the encoder's, and the encoder's hanging up never reached the presenter.
 
-**Fix.** The relay ends a call that has been silent for 3 s once no encoder holds a copy of it. It calls an encoder again only when it has bytes to send.
+**Fix.** The relay ends a call that has been silent for 3 s once no encoder holds a copy of it and another caller waits. It calls an encoder again only when it has bytes to send.
 
-**Not taken.** A plain limit of 3 s at the relay, or one that applies while another caller waits. A still screen with no sound sends nothing either, so a second presenter could have
+**Not taken.** A plain limit of 3 s at the relay, with or without another caller. A still screen with no sound sends nothing either, so a second presenter could have
 pushed the first out. Only the encoder reads the stream and knows whether it has sound, so the relay follows its verdict.
 
 **Test.** `operations.presenters`, `test_one_who_sends_nothing_makes_way_for_the_next`. On 0.4.0 the next presenter is never live.
 
-**Cost.** If every encoder is down while a presenter with no sound shows a still screen, the relay now hangs up, as a direct call would end too.
+**What failed.** The first version did not wait for another caller, and [hung up on the only presenter](cap2-01-relay-hangs-up-on-the-only-presenter.md).
+
+**Cost.** None.

@@ -1,8 +1,9 @@
-"""A presenter who calls a relay is taken or hung up on just as by an encoder, whoever else has called."""
+"""A presenter who calls a relay gets in, or is hung up on as a second one, whoever else has called."""
 
 import json
 import os
 import signal
+import time
 import unittest
 
 from rig import free_port, until
@@ -14,17 +15,43 @@ class PresentersTest(SplitFleetTest):
         super().setUp()
         self.encoders = [self.serve("encoder", number) for number in (1, 2)]
 
-    def test_one_who_sends_nothing_makes_way_for_the_next(self):
-        self.serve("relay", 1)
+    def present_through_a_pipe(self):
+        """Gives the process that makes the stream. Another holds the call, which stays up if the first stops."""
         os.mkfifo(pipe := self.folder / "capture")
-        capture = self.present(to=pipe)
         self.start("ffmpeg", "-v", "error", "-probesize", "50k", "-f", "mpegts", "-i", pipe, "-c", "copy",
                    "-f", "mpegts", self.url())
+        return self.present(to=pipe)
+
+    def test_one_who_sends_nothing_makes_way_for_the_next(self):
+        self.serve("relay", 1)
+        capture = self.present_through_a_pipe()
         self.await_sources("live")
         capture.send_signal(signal.SIGSTOP)
         self.await_sources("disconnected")
         self.present()
         self.await_sources("live")
+
+    def test_one_who_sends_nothing_is_kept_while_nobody_else_calls(self):
+        self.serve("relay", 1)
+        capture = self.present_through_a_pipe()
+        self.await_sources("live")
+        capture.send_signal(signal.SIGSTOP)
+        until("the encoders to hang up", lambda: all("has dropped" in each.log.read_text() for each in self.encoders))
+        time.sleep(0.5)
+        capture.send_signal(signal.SIGCONT)
+        self.await_sources("live")
+
+    def test_one_who_starts_again_at_another_relay_is_no_rival_to_its_last_call(self):
+        self.serve("relay", 1)
+        port = free_port()
+        other_relay = self.serve("relay", 2, "--input", f"srt://127.0.0.1:{port}?mode=listener")
+        crashed = self.present(to=self.url() + "&latency=1500000")
+        self.await_sources("live")
+        crashed.kill()
+        again = self.present(to=self.url(port=port) + "&latency=1500000")
+        self.await_sources("disconnected")
+        self.await_sources("live")
+        self.assertIsNone(again.poll(), other_relay.log.read_text())
 
     def test_a_second_one_at_another_relay_is_hung_up_on(self):
         self.serve("relay", 1)

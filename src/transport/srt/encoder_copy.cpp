@@ -75,7 +75,8 @@ void EncoderCopy::send_until_it_ends(const std::stop_token& stop, const SrtSocke
   }
 }
 
-// A presenter who has fallen silent is not put through again, since the encoder would wait for it anew.
+// It dials only with bytes to send. So a silent presenter keeps no encoder waiting, and the last call of one
+// who has started again has had SRT's latency to drain from another relay.
 void EncoderCopy::run(const std::stop_token& stop) {
   std::string name = draw_copy_name(presenter_);
   std::string last_news;
@@ -83,7 +84,7 @@ void EncoderCopy::run(const std::stop_token& stop) {
     if (!stop.stop_requested() && std::exchange(last_news, news) != news) tell_(news);
   };
   const std::string trouble = "cannot be copied to " + url_.label + ": ";
-  do {
+  while (await_bytes(stop)) {
     const auto call = dial(stop, name);
     if (call) {
       tell("is copied to " + url_.label);
@@ -99,9 +100,9 @@ void EncoderCopy::run(const std::stop_token& stop) {
                                                           : "no answer, or a wrong passphrase"));
       state_ = State::kAway;
     }
-  } while (sleep_until(stop, monotonic_now() +
-                                 (state_ == State::kTurnedAway ? kPauseWhenTurnedAway : kRedialPause)) &&
-           await_bytes(stop));
+    const Duration pause = state_ == State::kTurnedAway ? kPauseWhenTurnedAway : kRedialPause;
+    if (!sleep_until(stop, monotonic_now() + pause)) return;
+  }
 }
 
 }  // namespace holdfast::inline transport

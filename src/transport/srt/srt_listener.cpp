@@ -97,6 +97,9 @@ class SrtListener::Call final : public SrtCall {
   }
 
   [[nodiscard]] Address peer() const override { return peer_; }
+  [[nodiscard]] bool is_another_waiting() const override {
+    return listener_.caller_ && listener_.caller_->socket->is_connected();
+  }
 
  private:
   // Zero once the call is broken.

@@ -24,6 +24,7 @@ class SrtCall {
   // Returns how many bytes it read, which is 0 if none came in 50 ms, or nothing once the call is over.
   virtual std::optional<std::size_t> read(std::span<std::uint8_t> into) = 0;
   [[nodiscard]] virtual Address peer() const = 0;
+  [[nodiscard]] virtual bool is_another_waiting() const = 0;
 };
 
 // Takes one presenter's call at a time. FFmpeg's own listener closes once it has a caller, so it can tell of

@@ -93,7 +93,7 @@ Address SrtSplitter::host(std::size_t target) {
 }
 
 // The encoders are called afresh for each presenter, so they see just what a direct call would show them, and
-// their hanging up goes back to the presenter. Returns how the call ended.
+// they decide who presents. Returns how the call ended.
 std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
   std::list<EncoderCopy> copies;
   for (const SrtUrl& url : copies_) {
@@ -102,12 +102,13 @@ std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
   const auto any_is = [&](EncoderCopy::State state) {
     return std::ranges::find(copies, state, &EncoderCopy::state) != copies.end();
   };
-  const Instant began = monotonic_now();
-  Instant heard_at = began;
+  Instant began = kNever;
+  Instant heard_at = monotonic_now();
   std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
   for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
     const Instant now = monotonic_now();
     if (*bytes != 0) {
+      began = std::min(began, now);
       heard_at = now;
       for (EncoderCopy& copy : copies) copy.put(ByteView(message).first(*bytes));
     }
@@ -116,7 +117,9 @@ std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
       return fmt::format("turned away a second presenter, at {}: an encoder has another one",
                          format_ip(call.peer()));
     }
-    if (!is_taken && now - heard_at >= kLongSilence) return "has dropped: it sends nothing";
+    if (!is_taken && now - heard_at >= kLongSilence && call.is_another_waiting()) {
+      return "has dropped: it sends nothing, and another presenter is calling";
+    }
   }
   return "has dropped";
 }
