@@ -4,6 +4,7 @@
 #include <unigbrk.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/locale/encoding_utf.hpp>
 #include <cstdint>
 #include <optional>
@@ -34,21 +35,39 @@ std::optional<Direction> first_direction(std::string_view text) {
   return std::nullopt;
 }
 
-// A sentence of Arabic or Hebrew may start with a Latin term, so its words are counted. One in capitals is
-// likely to be such a term, and counts half.
+// Where a script has no spaces, a word is about two letters.
+std::ptrdiff_t words_in(const std::u32string& letters) {
+  const auto is_unspaced = [](char32_t letter) {
+    constexpr std::array<std::string_view, 7> kScripts{"Han", "Hiragana", "Katakana", "Thai",
+                                                       "Lao", "Khmer",    "Myanmar"};
+    const uc_script_t* script = uc_script(letter);
+    return script != nullptr && std::ranges::find(kScripts, script->name) != kScripts.end();
+  };
+  return std::max<std::ptrdiff_t>(1, std::ranges::count_if(letters, is_unspaced) / 2);
+}
+
+// A sentence of Arabic or Hebrew may start with a Latin term, so its words are counted. It wins a tie with
+// words in capitals, which are likely to be such terms.
 Direction direction_of(std::string_view text) {
   if (first_direction(text) == Direction::kRightToLeft) return Direction::kRightToLeft;
   if (text.starts_with(kLeftToRightMark)) return Direction::kLeftToRight;
-  int balance = 0;
+  std::ptrdiff_t right_to_left = 0;
+  std::ptrdiff_t left_to_right = 0;
+  bool are_all_terms = true;
   while (!text.empty()) {
     const std::string_view word = text.substr(0, text.find(' '));
     text.remove_prefix(std::min(word.size() + 1, text.size()));
     const std::optional<Direction> direction = first_direction(word);
-    if (direction == Direction::kRightToLeft) balance += 2;
-    if (direction == Direction::kLeftToRight)
-      balance -= std::ranges::any_of(letters_of(word), uc_is_lower) ? 2 : 1;
+    if (direction == Direction::kRightToLeft) ++right_to_left;
+    if (direction != Direction::kLeftToRight) continue;
+    const std::u32string letters = letters_of(word);
+    left_to_right += words_in(letters);
+    are_all_terms = are_all_terms && std::ranges::any_of(letters, uc_is_upper) &&
+                    std::ranges::none_of(letters, uc_is_lower);
   }
-  return balance > 0 ? Direction::kRightToLeft : Direction::kLeftToRight;
+  const bool wins =
+      right_to_left > left_to_right || (right_to_left == left_to_right && right_to_left > 0 && are_all_terms);
+  return wins ? Direction::kRightToLeft : Direction::kLeftToRight;
 }
 
 // Unicode's clusters part a consonant from one that is stacked under it, and from a vowel written before it.

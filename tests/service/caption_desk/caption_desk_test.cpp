@@ -62,6 +62,13 @@ TEST(CaptionText, EachRowReadsInTheDirectionOfItsLine) {
     EXPECT_THAT(*split_captions(text), ElementsAre(text));
 }
 
+TEST(CaptionText, AQuotationTurnsNoLineAround) {
+  for (const std::string text :
+       {"THE GREETING IS السلام عليكم", "इसका अर्थ है السلام عليكم", "인사말은 שלום עליכם 이라고 합니다",
+        "ヘブライ語の挨拶は שלום עליכם と言います。", "阿拉伯语的问候是 السلام عليكم"})
+    EXPECT_THAT(*split_captions(text), ElementsAre(text));
+}
+
 TEST(CaptionText, OtherBytesAreRefusedWithTheirCause) {
   for (const char* text : {"caf\xe9", "caf\xc0\xaf", "caf\xed\xa0\x80", "caf\xf0\x9f\x91"})
     EXPECT_THAT(split_captions(text).error(), HasSubstr("not UTF-8, at byte 4"));
