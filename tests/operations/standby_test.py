@@ -72,6 +72,9 @@ class StandbyTest(ProcessTest):
                 rest = rest[12 + size:]
             self.assertTrue(saved)
             self.assertEqual(saved - made, set())
+            decoded = self.run_to_end("ffprobe", "-v", "error", "-count_frames", "-show_entries",
+                                      "stream=nb_read_frames", "-of", "csv=p=0", self.folder / f"{number}.ivf")
+            self.assertEqual(decoded.strip(), str(len(saved)), "the frames that it followed decode too")
 
     def test_doctor_follows_a_takeover(self) -> None:
         first = self.start_encoder(1)

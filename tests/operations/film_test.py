@@ -1,0 +1,33 @@
+"""The frame rate of a picture that changes all over, on the four cores that the manual advises."""
+
+import json
+import os
+import re
+import time
+import unittest
+
+from known_issue import known_issue
+from rig import HOLDFAST, ProcessTest, get, until
+
+GRAINY_FILM = "lavfi:testsrc2=size=2560x1440:rate=30,noise=alls=12:allf=t,trim=end_frame=30,loop=-1:30"
+
+
+class FilmTest(ProcessTest):
+    @known_issue("slow-film", "frames a second", sometimes=True)
+    def test_it_keeps_twenty_frames_a_second(self):
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))
+        encoder = self.start("taskset", "-c", cores, HOLDFAST, "encoder", "--listen", "127.0.0.1:0",
+                             "--admin-listen", "127.0.0.1:0", "--input", GRAINY_FILM)
+        ports = json.loads(encoder.stdout.readline())
+        self.start(HOLDFAST, "relay", "--listen", "127.0.0.1:0", "--encoder", f"127.0.0.1:{ports['fleet_port']}")
+
+        def made():
+            return int(re.search(r"^holdfast_frames_total\S* (\d+)", get(ports["admin_port"], "/metrics")[1], re.M)[1])
+
+        first, began = until("the first frames", made), time.monotonic()
+        time.sleep(5)
+        self.assertGreaterEqual((made() - first) / (time.monotonic() - began), 20, "frames a second")
+
+
+if __name__ == "__main__":
+    unittest.main()
