@@ -12,6 +12,7 @@
 #include "transport/http/identity.h"
 #include "transport/net/places.h"
 #include "transport/net/quoting.h"
+#include "transport/net/renewal.h"
 #include "transport/srt/srt_splitter.h"
 
 namespace holdfast::inline service {
@@ -144,6 +145,7 @@ std::optional<CertificateHash> check_certificate_files(Checkup& checkup, const R
     return std::nullopt;
   }
   make_https_identity(*certificate);
+  if (const auto fault = find_key_fault(*certificate)) checkup.fail("certificate", *fault);
   check_expiry(checkup, relay.certificate, certificate->expires);
   if (certificate->is_rsa) {
     checkup.warn("certificate",

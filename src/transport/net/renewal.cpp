@@ -57,6 +57,11 @@ class Chain {
 
 }  // namespace
 
+std::optional<std::string> find_key_fault(const Certificate& certificate) {
+  if (Chain(certificate).has_key_for_browsers()) return std::nullopt;
+  return "browsers take only ECDSA keys on P-256 or P-384, and RSA keys of 2,048 bits or more";
+}
+
 std::optional<std::string> find_setback(const Certificate& current, const Certificate& next,
                                         const std::vector<std::string>& hosts, const std::string& ca_file) {
   const WallTime now = std::chrono::system_clock::now();
@@ -68,9 +73,7 @@ std::optional<std::string> find_setback(const Certificate& current, const Certif
     if (before.covers(host) && !after.covers(host)) return "it lacks the name " + host;
   }
   if (before.is_for_servers() && !after.is_for_servers()) return "it is not for TLS servers";
-  if (before.has_key_for_browsers() && !after.has_key_for_browsers()) {
-    return "browsers take only ECDSA keys on P-256 or P-384, and RSA keys of 2,048 bits or more";
-  }
+  if (auto fault = find_key_fault(next); fault && before.has_key_for_browsers()) return fault;
   if (before.has_link_that_is_missing_from(after))
     return "it lacks its issuer's certificate; use the full chain";
 

@@ -273,16 +273,14 @@ TEST(Servers, KeepTheOldCertificateOnBothCarriersIfOneRefusesTheNew) {
 
 TEST(Servers, KeepTheOldCertificateIfTheNewOneLacksTheirName) {
   const ScratchFolder folder;
-  const std::string chain = folder.path() / "chain.pem";
-  const std::string key = folder.path() / "key.pem";
   const std::string old_chain = folder.path() / "old.pem";
-  write_certificate(chain, key);
-  std::filesystem::copy_file(chain, old_chain);
+  const std::string both = folder.path() / "both.pem";
+  write_certificate(old_chain, both);
+  std::ofstream(both, std::ios::app) << read_text(old_chain);
   const Server encoder = start_encoder();
-  const Server relay = start_relay(encoder, {"--certificate", chain, "--private-key", key});
+  const Server relay = start_relay(encoder, {"--certificate", both, "--private-key", both});
   const Certificate nameless = make_self_signed_certificate();
-  std::ofstream(chain) << nameless.chain_pem;
-  std::ofstream(key) << nameless.key_pem;
+  std::ofstream(both) << nameless.chain_pem << nameless.key_pem;
   ASSERT_TRUE(eventually([&] {
     return relay.log().find("lacks the name 127.0.0.1") != std::string::npos ||
            !relay.logged("certificate renewed").empty();

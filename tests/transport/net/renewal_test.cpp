@@ -72,5 +72,12 @@ TEST_F(Renewal, AnythingIsAsGoodAsOneThatHasExpired) {
   EXPECT_EQ(find_setback(current, make_self_signed_certificate(), hosts), std::nullopt);
 }
 
+TEST_F(Renewal, KnowsTheKeysThatChromiumRefuses) {
+  EXPECT_EQ(find_key_fault(issue("next", "-newkey ec -pkeyopt ec_paramgen_curve:P-384")), std::nullopt);
+  for (const char* key : {"-newkey ec -pkeyopt ec_paramgen_curve:P-521", "-newkey rsa-pss"}) {
+    EXPECT_THAT(find_key_fault(issue("next", key)), Optional(HasSubstr("browsers take only"))) << key;
+  }
+}
+
 }  // namespace
 }  // namespace holdfast
