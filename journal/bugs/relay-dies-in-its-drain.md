@@ -14,3 +14,6 @@ Having the old relay let go first would be simpler, but check 4 also forbids tha
 **Tests.** `relay_dies_in_its_drain` and `cut_off_relay_dies_in_its_drain` among the search's saved findings, which failed `membership.no_key`.
 
 **Cost.** The common frame stands for a few round trips in each drain, and for up to 1.8 s if the draining relay dies. A client that does not pass on newer handovers is sent a key in a drain.
+
+**Since then,** 4,200 seeds of `search --wide` have had no failure of checks 1, 2, 3, 9 or 10, or of who may be counted. The search also drains several relays at once, and relays whose viewers have nowhere to go, which fails checks of timing.
+One finding of a single drain is not traced: in seed 31000519 without its other faults, a viewer on a satellite link is told that it is refused while the other relay has room.
