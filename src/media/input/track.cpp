@@ -219,7 +219,9 @@ void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
 void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant at) {
   const Duration length = Duration{1s} * frame.nb_samples / frame.sample_rate;
   frame_stamp_ += length;
-  if (kind_ == InputKind::kDevice) at -= length;  // it was read once its last sample was there
+  // It was read once its last sample was there. But sound that is much older when it is passed on is not
+  // sent.
+  if (kind_ == InputKind::kDevice) at -= std::min(length, kAudioPacketTime);
   for (AudioPacket& packet : packer_.pack(frame, at)) {
     if (sleep_until(stop, packet.at)) output_.play(std::move(packet));
   }
