@@ -1,0 +1,20 @@
+# K41: fault tests had been loosened, deleted or left on a lucky seed
+
+**Found by** a reader who compared the tests of 0.4.0 with those of 0.3.0.
+
+**How it showed.** CI was green while the customer's own `rough-tree` failed a check in `sim`, since no test played any of the customer's fault scenarios. Saved findings asserted only the check that had once broken, on one seed.
+
+**Fix.** `tests/lab/played` holds every saved fault scenario to all twelve checks, and `misses.toml` names each rule that is expected to break. The second checker's 41 deleted scenarios are back.
+The assertions that had been dropped are back beside the weaker ones, and marked where they fail.
+
+| restored | result |
+|---|---|
+| a full link's median delay of 224 ms at most; all checks for a building's full link and for a longer route | pass |
+| `Seats.ThatViewersOnlyBorrow…`; all checks for `shaky-podium` | fail: `false-full`, `lone-restart` |
+| 28 frames a second on a link that stays slow; 20 at a lone slow relay | 26 and 5: `slow-relay-link` |
+| a building live again in 5 s; no freeze at 450 Mbit/s; 1.9 times the bytes behind a full link, on four seeds | 54 viewers late, 155 freezes, 2.01 and 2.06: `crowded-building` |
+
+**What is weak.** A miss is filed under a known issue by the rule that it breaks, and most were not traced to a cause. The list has rules and no counts, since any change of timing moves the counts.
+Ten of the fixes' commits moved about twenty entries, both ways.
+
+**Cost.** About 2,000 CPU seconds in CI. These tests do not run under the sanitizers.
