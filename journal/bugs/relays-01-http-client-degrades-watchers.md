@@ -16,4 +16,5 @@ Under the same client the students now keep 30 frames a second, and the seats st
 **What failed.** At first the pacer slept only as long as it was in debt. Waking cost more than a step and was charged too, so a handshake took 33 ms. It now sleeps for at least 4 ms.
 One share of a third for handshakes and requests together served 28 page loads a second where 0.4.0 served 41, on a crowded machine. The old "third" had missed part of each handshake, and was really 39%.
 
-**Cost.** One reading of the thread's CPU clock for each handler. A client that floods delays other students' page loads, since all take turns. Turns are by connection, so one with thousands of connections gets most of them.
+**Cost.** A relay with 60 WebSocket viewers uses about 13% more CPU (2.3 and 2.5 s against 2.0 and 2.2 s in two trials of 25 s), for timing each handler and for more system calls.
+A storm gets 51 page loads a second, against 40. A client that floods delays other students' page loads, since all take turns. Turns are by connection, so one with thousands of connections gets most of them.

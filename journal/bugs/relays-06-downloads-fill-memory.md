@@ -17,5 +17,7 @@
 | the largest request, but for its last bytes | 444 MB | 55 MB |
 | 3,200 tiny headers, and an unread download | 473 MB | 121 MB |
 
+Over HTTPS the cap was not reached, since handshakes are paced and an unread download ends after 60 s. At 6,100 connections the peak was 239 MB.
+
 
 **Test.** `operations.downloads`, over HTTP and HTTPS, and `HttpServerTest.UnfinishedRequestsShareABudgetAndTheOldestGivesWay`.
