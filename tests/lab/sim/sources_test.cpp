@@ -122,6 +122,15 @@ TEST(Sources, AStillImageIsShownOnlyIfThePresenterStaysAway) {
   EXPECT_EQ(viewers_of(run, 0, 21s, 22s), 10);
 }
 
+TEST(Sources, AStillImageStartsWhileTheOtherEncoderAndARelayAreOff) {
+  const SimulatedRun run =
+      run_pair({source("encoder", "still", 8),
+                R"({"at_s": 8, "kind": "kill", "who": {"role": "standby"}, "for_s": null})",
+                R"({"at_s": 8, "kind": "kill", "who": {"relay_ids": [3]}, "for_s": null})",
+                R"({"at_s": 8, "kind": "kill", "who": {"role": "encoder"}, "for_s": 5})"});
+  EXPECT_EQ(viewers_of(run, 0, 20s, 21s), 10);
+}
+
 // After a short break the relays still have a key of the lecture before.
 TEST(Sources, AClassThatWaitsIsShownNothingOfTheLectureBefore) {
   for (const char* break_s : {"5", "25"}) {

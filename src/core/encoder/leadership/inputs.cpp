@@ -9,7 +9,7 @@ namespace {
 
 // A better input that is back within this time has cost viewers less than two changes of leader would.
 constexpr Duration kLongestAbsence = 3s;
-// By then a standby has heard that the recording is over, and does not play the last of its own copy.
+// By then a standby's copy of the recording is over too, so it does not take over to play the last of it.
 constexpr Duration kEndIsKnown = 1s;
 
 }  // namespace
@@ -19,14 +19,16 @@ void Inputs::poll(Instant now, const Run& led) {
   if (const wire::VoteRequest* peer = fence_.peer(now)) {
     has_heard_peer_ = true;
     is_withheld_ = config_.has_only_test_picture && !peer->has_only_test_picture;
-  } else if (config_.has_only_test_picture && !has_heard_peer_ && !cache_.spine().empty()) {
+  } else if (config_.has_only_test_picture && !has_heard_peer_ && last_known_ && !cache_.spine().empty()) {
     is_withheld_ = cache_.spine().back()->header().codec != source_.format().codec;
   }
-  if (own() == wire::Input::kMoving) moving_at_ = now;
+  if (state() != SourceState::kEnded) moving_at_ = own() == wire::Input::kMoving ? now : kLongAgo;
   rivals_ = judge_rival(now, led);
   misses_voter_ = fence_.peer(now) == nullptr && !fence_.is_peer_declared_dead() &&
                   !std::ranges::all_of(config_.voters, [&](RelayId voter) { return heard_.contains(voter); });
-  if (rivals_ < lately_ && now - lately_at_ < kLongestAbsence) return;
+  // After a recording's end, all that the other encoder could come back with is its start.
+  const bool are_both_over = state() == SourceState::kEnded && fence_.peer(now) != nullptr;
+  if (rivals_ < lately_ && now - lately_at_ < kLongestAbsence && !are_both_over) return;
   lately_ = rivals_;
   lately_at_ = now;
 }
@@ -41,14 +43,17 @@ wire::Input Inputs::judge_rival(Instant now, const Run& led) {
     const wire::Progress& its = *child->progress();
     heard_[child->attach().relay] = {now, its.relays};
     if (is_news || its.run != led) fleet_ = std::max(fleet_, its.fleet_relays);
-    if (is_fed_by_other_encoder(its, config_.index)) served = std::max(served, its.standing.input);
+    if (is_fed_by_other_encoder(its, config_.index))
+      last_known_ = served = std::max(served, its.standing.input);
   }
   // A relay with no leader ends its session every 2 s, and is back a moment later.
   std::erase_if(heard_, [&](const auto& each) { return now - each.second.at > kCutOffAfter; });
-  if (const wire::VoteRequest* peer = fence_.peer(now)) return peer->input;
+  if (const wire::VoteRequest* peer = fence_.peer(now)) return last_known_.emplace(peer->input);
   std::uint64_t heard = 0;
   for (const auto& [relay, subtree] : heard_) heard += subtree.relays;
-  return heard < fleet_ && !fence_.is_peer_declared_dead() ? wire::Input::kMoving : served;
+  if (heard >= fleet_ || fence_.is_peer_declared_dead()) return served;
+  // Servers that are switched off look the same, so an image is not held back on a mere guess.
+  return own() == wire::Input::kNone ? wire::Input::kMoving : last_known_.value_or(wire::Input::kNone);
 }
 
 wire::Input Inputs::own() const {

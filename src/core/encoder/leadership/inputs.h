@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "core/encoder/encoder.h"
 #include "core/encoder/leadership/key_fence.h"
@@ -46,6 +47,8 @@ class Inputs {
   const FrameCache& cache_;
   const Children& children_;
   const KeyFence& fence_;
+  // The other encoder's input, if that one has been known to live since this one started.
+  std::optional<wire::Input> last_known_;
   wire::Input rivals_{};
   wire::Input lately_{};  // the best of those
   Instant lately_at_ = kLongAgo;
