@@ -17,6 +17,6 @@
 **Test.** The four tests of a split in `tests/lab/sim/sources_test.cpp`, and `test_it_sends_nothing_when_its_source_goes_with_the_leader` in `tests/operations/standby_input_test.py`.
 On the unfixed encoder, `search --wide --encoders 2 --split --no-tree` finds stuck viewers in seed 159. It now fails only for one viewer that has no route, as it does with a lone encoder.
 
-**Cost.** When relays are lost with the leader, a takeover with an SRT source comes later by about SRT's latency.
+**Cost.** When relays are lost with the leader, a takeover with an SRT source came later by about SRT's latency, until [enc2/02](enc2-02-takeover-waits-for-the-latency.md).
 
 **What is left.** An encoder that already leads with a still image keeps its viewers in a split.

@@ -3,8 +3,10 @@
 import json
 import re
 import signal
+import sys
 import time
 import unittest
+from pathlib import Path
 
 from known_issue import known_issue
 from rig import HOLDFAST, ProcessTest, free_port, get, until
@@ -27,8 +29,7 @@ class StandbyInputTest(ProcessTest):
             listen = "{fleet[number - 1]}"
             admin_listen = "127.0.0.1:{admin_port}"
             """ for number, admin_port in self.admin_ports.items()))
-        for number in (1, 2, 3):
-            self.serve("relay", number)
+        self.relays = {number: self.serve("relay", number) for number in (1, 2, 3)}
 
     def serve(self, role, number, *flags):
         server = self.start(HOLDFAST, role, "--config", self.config, "--id", number, *flags)
@@ -42,6 +43,11 @@ class StandbyInputTest(ProcessTest):
         metrics = get(self.admin_ports[number], "/metrics")[1]
         return int(re.search(r"^holdfast_frames_total\S* (\d+)", metrics, re.MULTILINE)[1])
 
+    def present(self, place):
+        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=s=160x90:r=30", "-f", "lavfi",
+                   "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-pix_fmt", "yuv420p",
+                   "-f", "mpegts", place)
+
     def present_through_a_relay(self):
         """Gives that relay's process, and the encoders'."""
         text = self.config.read_text()
@@ -52,9 +58,7 @@ class StandbyInputTest(ProcessTest):
         place = f"srt://127.0.0.1:{free_port()}"
         copier = self.serve("relay", 4, "--input", f"{place}?mode=listener")
         encoders = {number: self.serve("encoder", number) for number in (1, 2)}
-        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=s=160x90:r=30", "-f", "lavfi",
-                   "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-pix_fmt", "yuv420p",
-                   "-f", "mpegts", place)
+        self.present(place)
         until("a standby that could take over", lambda: self.frames() > FPS and self.status(1)["well"])
         return copier, encoders
 
@@ -86,11 +90,66 @@ class StandbyInputTest(ProcessTest):
         until("the lecture again", lambda: self.frames_of(1) > 0)
         self.assertEqual(self.frames_of(2), 0)
 
-    def restart_the_standby_of_a_recording(self):
-        """Gives the leader's number and process, once the standby is back."""
-        talk = self.folder / "talk.mp4"
+    def test_the_test_picture_starts_after_a_lecture_while_the_other_encoder_is_off(self):
+        first = self.serve("encoder", 1, "--input", "lavfi:testsrc=s=160x90:r=30")
+        until("the lecture", lambda: self.frames_of(1) > FPS)
+        first.kill()
+        first.wait()
+        self.serve("encoder", 1)
+        until("the test picture", lambda: self.frames_of(1) > 0)
+
+    def test_it_does_not_wait_out_the_latency_when_a_relay_goes_with_the_leader(self):
+        latency_s = 3
+        encoders = {}
+        for number in (1, 2):
+            place = f"srt://127.0.0.1:{free_port()}"
+            encoders[number] = self.serve("encoder", number, "--input",
+                                          f"{place}?mode=listener&latency={latency_s}000000")
+            self.present(place)
+        until("a standby that could take over", lambda: self.frames() > FPS and all(
+            self.status(number)["source"] == "live" for number in (1, 2)) and any(
+            self.status(number)["encoder"]["ready"] for number in (1, 2)))
+        leader = self.status(1)["encoder"]["leader"]
+        frames, since = self.frames_of(3 - leader), time.monotonic()
+        encoders[leader].kill()
+        self.relays[3].kill()
+        until("the takeover", lambda: self.frames_of(3 - leader) > frames)
+        self.assertLess(time.monotonic() - since, latency_s - 0.5)
+
+    def record(self, name, seconds, *flags):
+        talk = self.folder / name
         self.run_to_end("ffmpeg", "-v", "error", "-f", "lavfi", "-i", f"testsrc=s=160x90:r={FPS}", "-f", "lavfi",
-                        "-i", "sine", "-t", RECORDING_S, "-g", FPS // 2, "-pix_fmt", "yuv420p", talk)
+                        "-i", "sine", "-t", seconds, "-g", FPS // 2, "-pix_fmt", "yuv420p", *flags, talk)
+        return talk
+
+    def test_a_whole_copy_goes_on_when_the_leaders_download_is_cut_short(self):
+        talk = self.record("talk.mp4", 8, "-movflags", "+faststart")
+        server = self.start(sys.executable, Path(__file__).parents[1] / "media/input/web_server.py", self.folder)
+        url = f"{server.stdout.readline().strip()}talk.mp4?whole&cut={talk.stat().st_size // 2}"
+        self.serve("encoder", 1, "--input", url)
+        until("the lecture", lambda: self.frames_of(1) > 0)
+        self.serve("encoder", 2, "--input", talk)
+        until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
+        self.assertGreater(self.frames_of(2), 0)
+
+    def test_restarting_one_and_then_the_other_plays_no_ended_recording_again(self):
+        talk = self.record("talk.mp4", 2)
+        encoders = {number: self.serve("encoder", number, "--input", talk) for number in (1, 2)}
+        until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
+        time.sleep(3)  # until a standby no longer hurries through the last pictures
+        leader = 1 if self.status(1)["encoder"]["leads"] else 2
+        for number in (3 - leader, leader):
+            encoders[number].kill()
+            encoders[number].wait()
+            if number == leader:
+                until("the takeover", lambda: self.status(3 - leader)["encoder"]["leads"])
+            self.serve("encoder", number, "--input", talk)
+            until("its end", lambda: self.status(number)["source"] == "ended")
+        self.assertEqual(self.frames(), 0)
+
+    def restart_the_standby_of_a_recording(self, name="talk.mp4"):
+        """Gives the leader's number and process, once the standby is back."""
+        talk = self.record(name, RECORDING_S)
         encoders = {number: self.serve("encoder", number, "--input", talk) for number in (1, 2)}
         until("half of it", lambda: self.frames() > RECORDING_S * FPS / 2 or self.status(1)["source"] == "ended")
         leader = 1 if self.status(1)["encoder"]["leads"] else 2
@@ -105,6 +164,11 @@ class StandbyInputTest(ProcessTest):
 
     def test_the_end_of_a_recording_ends_the_lecture(self):
         self.restart_the_standby_of_a_recording()
+        until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
+        self.assertLess(self.frames(), (RECORDING_S + 3) * FPS)
+
+    def test_the_end_of_a_recording_in_mpeg_ts_ends_the_lecture(self):
+        self.restart_the_standby_of_a_recording("talk.ts")
         until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
         self.assertLess(self.frames(), (RECORDING_S + 3) * FPS)
 

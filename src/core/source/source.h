@@ -7,6 +7,7 @@
 #include "core/base/bytes.h"
 #include "core/base/event.h"
 #include "core/base/ids.h"
+#include "core/base/recording_marks.h"
 #include "core/base/terms.h"
 #include "core/base/time.h"
 
@@ -55,9 +56,8 @@ struct AudioPacket {
 
 // How far a recording has been played.
 struct RecordingPlace {
-  std::uint32_t recording = 0;  // tells one from another; zero for any other input, or before it has begun
-  Duration played{};
-  bool has_ended = false;
+  RecordingMarks recording;  // none for any other input, or before it has begun
+  Duration played{};         // it runs on past the end
 };
 
 struct SourceFormat {

@@ -2,6 +2,7 @@
 
 #include "core/base/address.h"
 #include "core/base/load.h"
+#include "core/base/recording_marks.h"
 #include "core/base/run.h"
 #include "core/wire/link_messages.h"
 
@@ -160,9 +161,9 @@ struct StreamStatus {
   bool keys_blocked = false;    // it is out of touch with those who must consent to a key
   bool may_be_outdone = false;  // it has no source, and the other encoder may be serving relays from one
   SourceState source{};
-  SourceTime live_since{};      // what was captured before this may be of another lecture
-  std::uint32_t recording = 0;  // tells one recording from another; zero for any other input
-  Duration played{};            // of that recording, at `beat`
+  SourceTime live_since{};   // what was captured before this may be of another lecture
+  RecordingMarks recording;  // none for any other input
+  Duration played{};         // of that recording, at `beat`
   SourceTime source_now{};
   SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
   FrameId newest_key{};
@@ -182,7 +183,8 @@ struct StreamStatus {
     io.flags(self.keys_blocked, self.may_be_outdone);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.live_since);
-    io.number(self.recording);
+    io.number(self.recording.whole);
+    io.number(self.recording.beginning);
     io.duration(self.played);
     io.duration(self.source_now);
     io.duration(self.first_key_at);

@@ -57,6 +57,11 @@ void Av1Source::end() {
   wake_();
 }
 
+void Av1Source::hold_still() {
+  step_.set_recording({});  // an image has no place to keep
+  is_still_image_ = true;
+}
+
 void Av1Source::wait_until_streaming(const std::stop_token& stop, Instant latest) {
   std::unique_lock lock(mutex_);
   streaming_.wait_until(lock, stop, to_steady(latest), [this] { return is_streaming_; });
@@ -73,12 +78,9 @@ RecordingPlace Av1Source::place(Instant /*now*/) const {
 }
 
 void Av1Source::keep_step(Instant /*now*/, const RecordingPlace& leaders) {
-  if (state_ == SourceState::kEnded || !step_.on_leader(monotonic_now(), leaders)) return;
-  if (leaders.has_ended) {
-    end();
-  } else if (step_.is_off()) {
-    disconnect();
-  }
+  if (state_ == SourceState::kEnded) return;
+  step_.on_leader(monotonic_now(), leaders);
+  if (step_.is_off()) disconnect();
 }
 
 Instant Av1Source::deadline() const {

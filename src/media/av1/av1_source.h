@@ -29,10 +29,10 @@ class Av1Source : public Source {
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
   void disconnect();
   void end();
-  // For an input that comes over a network: what has just been read was sent at that time.
+  // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   // No picture will follow the one shown.
-  void hold_still() { is_still_image_ = true; }
+  void hold_still();
   // A recording shows no picture while this says that it is off.
   RecordingStep& step() { return step_; }
   // Blocks until the first frame has been encoded or followed, but not past `latest`.

@@ -9,7 +9,7 @@ constexpr Duration kLeaderSilence = 1s;
 
 }  // namespace
 
-void RecordingStep::set_recording(std::uint32_t recording) {
+void RecordingStep::set_recording(RecordingMarks recording) {
   const std::scoped_lock lock(mutex_);
   recording_ = recording;
 }
@@ -20,13 +20,12 @@ void RecordingStep::on_picture(Instant now, Duration played) {
   if (is_off_ || now - heard_at_ < kLeaderSilence) compare(now);
 }
 
-bool RecordingStep::on_leader(Instant now, const RecordingPlace& leaders) {
+void RecordingStep::on_leader(Instant now, const RecordingPlace& leaders) {
   const std::scoped_lock lock(mutex_);
-  if (leaders.recording != recording_) return false;
+  if (!leaders.recording.match(recording_)) return;
   leaders_start_ = now - leaders.played;
   heard_at_ = now;
   compare(now);
-  return true;
 }
 
 void RecordingStep::compare(Instant now) {
@@ -45,7 +44,7 @@ std::optional<Instant> RecordingStep::leaders_start(Instant now) const {
 
 RecordingPlace RecordingStep::place(Instant now) const {
   const std::scoped_lock lock(mutex_);
-  if (!start_ || recording_ == 0) return {};
+  if (!start_ && !is_off_) return {};
   return {.recording = recording_, .played = now - (is_off_ ? leaders_start_ : *start_)};
 }
 

@@ -10,11 +10,11 @@ namespace holdfast::inline media {
 // Compares this encoder's place in a recording with the leader's in the same one. Any thread may call.
 class RecordingStep {
  public:
-  void set_recording(std::uint32_t recording);
+  void set_recording(RecordingMarks recording);
   // A picture from so far into it is being shown.
   void on_picture(Instant now, Duration played);
-  // Returns false if the leader plays something else.
-  bool on_leader(Instant now, const RecordingPlace& leaders);
+  // The end of the leader's copy is not told, since that one may be cut short.
+  void on_leader(Instant now, const RecordingPlace& leaders);
 
   // Its pictures are not those that the class has come to.
   [[nodiscard]] bool is_off() const;
@@ -26,7 +26,7 @@ class RecordingStep {
   void compare(Instant now);
 
   mutable std::mutex mutex_;
-  std::uint32_t recording_ = 0;
+  RecordingMarks recording_;
   std::optional<Instant> start_;
   Instant leaders_start_ = kLongAgo;
   Instant heard_at_ = kLongAgo;

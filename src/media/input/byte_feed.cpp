@@ -36,6 +36,8 @@ class SrtFeed final : public ByteFeed {
     return bytes ? static_cast<int>(*bytes) : AVERROR_EOF;
   }
 
+  [[nodiscard]] std::optional<Instant> heard_until() const override { return call_->heard_until(); }
+
  private:
   std::unique_ptr<SrtCall> call_;
 };

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <tl/expected.hpp>
@@ -25,6 +26,8 @@ class ByteFeed {
 
   // Returns how many bytes it read, which is 0 if none came in about kFeedWaitMs, or an AVERROR.
   virtual int read(std::span<std::uint8_t> into) = 0;
+  // If it can tell what has arrived beyond what it has given, a time since which something has.
+  [[nodiscard]] virtual std::optional<Instant> heard_until() const { return std::nullopt; }
 };
 
 // The error is an AVERROR.

@@ -50,6 +50,9 @@ class Demuxer {
   std::string take_lost_part() { return std::exchange(lost_part_, {}); }
   // How long the input has kept the present read waiting. Time that this process was paused does not count.
   [[nodiscard]] Duration waited() const { return waited_; }
+  [[nodiscard]] std::optional<Instant> heard_until() const {
+    return feed_ ? feed_->heard_until() : std::nullopt;
+  }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }
 

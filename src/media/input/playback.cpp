@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "media/input/recording_marks.h"
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
 
@@ -46,13 +47,6 @@ Timeline::Recording kind_of_recording(const Demuxer& demuxer, const InputPlace& 
   return may_be_live ? Timeline::Recording::kMayBeLive : Timeline::Recording::kWhole;
 }
 
-// The same for two copies of a file, or zero if it has no length, or is so short that it may be one image.
-std::uint32_t mark_of_recording(const AVFormatContext& input) {
-  if (Duration{input.duration} < 1s) return 0;
-  const std::int64_t bytes = input.pb == nullptr ? 0 : avio_size(input.pb);
-  return static_cast<std::uint32_t>(input.duration ^ bytes) | 1U;
-}
-
 // How long SRT holds each packet back, to have time to resend it.
 Duration latency_of(const InputPlace& place) {
   if (!place.url.starts_with("srt:")) return {};
@@ -86,7 +80,7 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
   if (is_animation(*demuxer_)) {
     output_.hold_still();
   } else if (!place.is_pipe) {
-    output_.step().set_recording(mark_of_recording(demuxer_->context()));
+    output_.step().set_recording(marks_of_recording(*demuxer_, place));
   }
 }
 
@@ -115,8 +109,10 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     if (!packet) return tl::unexpected(packet.error());
     if (*packet == nullptr) return {};
     if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_->was_held())
-      output_.hear(monotonic_now() - latency_);
-    if (std::exchange(is_silent_, false) && pictures_.track) pictures_.track->show_again();
+      output_.hear(demuxer_->heard_until().value_or(monotonic_now() - latency_));
+    // Only sound can tell that a sender is back while its screen stands still.
+    const bool is_back = std::exchange(is_silent_, false) && has_sound_ && pictures_.track;
+    const int joints = splicer_.joints();
     if (const std::string cause = demuxer_->take_lost_part(); !cause.empty()) {
       tell_("cannot fetch one of its parts: " + cause);
     }
@@ -127,6 +123,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     for (Owned<AVPacket>& next : std::exchange(undelivered, {})) {
       if (auto delivered = deliver(stop, std::move(next)); !delivered) return delivered;
     }
+    if (is_back && splicer_.joints() == joints) pictures_.track->show_again();
   }
 }
 
@@ -192,6 +189,7 @@ void Playback::notice_silence(Duration waited) {
   if (waited < (never_pauses ? kDisconnectedSilence : kLiveSilence)) return;
   if (timeline_.in_hand(monotonic_now()) > 0s) return;
   is_silent_ = true;
+  joints_at_silence_ = splicer_.joints();
   output_.disconnect();
 }
 
@@ -226,7 +224,9 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
     return tl::unexpected<std::string>("it has sound but no video");
   }
   place_in_time(*packet, route);
-  route.track->push(stop, std::move(packet), std::move(decoder));
+  // On UDP, only timestamps that start again after a silence tell of the next sender.
+  const std::optional<int> joints = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
+  route.track->push(stop, std::move(packet), std::move(decoder), joints && *joints != splicer_.joints());
   return {};
 }
 

@@ -75,6 +75,7 @@ class Playback {
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
+  std::optional<int> joints_at_silence_;  // until the next picture is read
   std::optional<GrowingFile> file_;
   RecordingEnd end_;
   Splicer splicer_;

@@ -87,11 +87,12 @@ void Reader::run(const std::stop_token& stop) {
       return;
     }
     tell((is_recording ? "has ended" : "has dropped") + (played ? "" : ": " + played.error()));
+    // A recording that breaks off is lost first, so that a standby with a whole copy takes over at once.
+    if (wanted_.pictures && !(is_recording && played)) output_.disconnect();
     if (is_recording) {
       if (wanted_.pictures && sleep_until(stop, monotonic_now() + kLastPictureTime)) output_.end();
       return;
     }
-    if (wanted_.pictures) output_.disconnect();
   } while (sleep_until(stop, monotonic_now() + kReopenPause));
 }
 

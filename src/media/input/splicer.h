@@ -15,6 +15,7 @@ class Splicer {
   // timestamp and follows on from the last. A live sender's timestamps cannot gain much on the time that has
   // `passed` since its last packet.
   bool restamp(AVPacket& packet, const AVFormatContext& input, std::optional<Duration> passed);
+  [[nodiscard]] int joints() const { return joints_; }
 
  private:
   struct Line {

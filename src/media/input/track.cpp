@@ -61,9 +61,10 @@ std::size_t Track::Queued::bytes() const {
   return kPacketOverheadBytes + (packet ? static_cast<std::size_t>(packet->size) : 0);
 }
 
-void Track::push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder) {
+void Track::push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder,
+                 bool is_new_sender) {
   ++packets_;
-  enqueue(stop, {std::move(packet), monotonic_now(), std::move(decoder)});
+  enqueue(stop, {std::move(packet), monotonic_now(), std::move(decoder), is_new_sender});
 }
 
 void Track::show_again() {
@@ -110,16 +111,18 @@ void Track::run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     if (queue_.empty()) {
       lock.unlock();
-      show_held_picture(stop);
+      if (!timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
       lock.lock();
     }
     if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
     queued_bytes_ -= queue_.front().bytes();
-    auto [packet, read, decoder] = std::move(queue_.front());
+    auto [packet, read, decoder, is_new_sender] = std::move(queue_.front());
+    if (is_new_sender) shown_ = nullptr;
     queue_.pop_front();
     changed_.notify_all();
     lock.unlock();
 
+    if (is_new_sender && decoder_) drop_held_pictures();
     if (decoder) {
       if (decoder_) decode(stop, nullptr, read);
       show_held_picture(stop);
@@ -143,9 +146,13 @@ bool Track::is_too_late(const AVPacket& packet, Instant read) {
   }
   timeline_.keep_step(output_.step().leaders_start(now));
   if (!timeline_.is_long_past(Duration{packet.dts}, now)) return false;
+  drop_held_pictures();
+  return true;
+}
+
+void Track::drop_held_pictures() {
   held_.reset();
   avcodec_flush_buffers(decoder_->codec.get());
-  return true;
 }
 
 void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant read) {

@@ -37,7 +37,9 @@ class Track {
   bool has_queued();
 
   // Waits while the queue is full. The first packet brings a decoder, and so does the first of another codec.
-  void push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder);
+  // At a new sender's first packet, the pictures that the decoder holds back are dropped.
+  void push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder,
+            bool is_new_sender = false);
   // Makes the source live again, even if the screen is still.
   void show_again();
   // Waits until all that was pushed has been played.
@@ -48,6 +50,7 @@ class Track {
     Owned<AVPacket> packet;  // null at the end
     Instant read;
     std::unique_ptr<Decoder> decoder;
+    bool is_new_sender = false;
 
     [[nodiscard]] std::size_t bytes() const;
   };
@@ -57,6 +60,7 @@ class Track {
   bool has_queued_key();
   void run(const std::stop_token& stop);
   bool is_too_late(const AVPacket& packet, Instant read);
+  void drop_held_pictures();
   void decode(const std::stop_token& stop, const AVPacket* packet, Instant read);
   void cue(const std::stop_token& stop, const AVFrame& first);
   void hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at);

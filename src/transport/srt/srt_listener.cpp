@@ -87,6 +87,7 @@ class SrtListener::Call final : public SrtCall {
     }
     // What is read may be older than the rival's call by SRT's latency, so it does not show who is there now.
     if (listener_.caller_ && packets_received() > received_before_rival_) listener_.turn_away_caller(label_);
+    note_arrivals();
     if (monotonic_now() >= next_loss_check_) check_loss();
     if (!socket_->is_ready_within(kSrtWaitMs)) return 0;
     const int bytes =
@@ -96,6 +97,7 @@ class SrtListener::Call final : public SrtCall {
     return static_cast<std::size_t>(bytes);
   }
 
+  [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Address peer() const override { return peer_; }
   [[nodiscard]] bool is_another_waiting() const override {
     return listener_.caller_ && listener_.caller_->socket->is_connected();
@@ -106,6 +108,12 @@ class SrtListener::Call final : public SrtCall {
   [[nodiscard]] std::int64_t packets_received() const {
     SRT_TRACEBSTATS link{};
     return srt_bstats(socket_->id(), &link, /*clear=*/0) == 0 ? link.pktRecvTotal : 0;
+  }
+
+  void note_arrivals() {
+    const Instant last_counted_at = std::exchange(counted_at_, monotonic_now());
+    const std::int64_t received = packets_received();
+    if (received > std::exchange(received_, received)) heard_until_ = last_counted_at;
   }
 
   void check_loss() {
@@ -130,6 +138,9 @@ class SrtListener::Call final : public SrtCall {
   Address peer_;
   std::string label_;
   std::int64_t received_before_rival_ = 0;
+  std::int64_t received_ = 0;
+  Instant counted_at_ = kLongAgo;
+  Instant heard_until_ = kLongAgo;
   Instant next_loss_check_ = monotonic_now() + kLossPeriod;
 };
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "core/base/time.h"
 #include "transport/srt/srt_url.h"
 
 namespace holdfast::inline transport {
@@ -23,6 +24,8 @@ class SrtCall {
 
   // Returns how many bytes it read, which is 0 if none came in 50 ms, or nothing once the call is over.
   virtual std::optional<std::size_t> read(std::span<std::uint8_t> into) = 0;
+  // A packet has arrived since this time, though SRT's latency may keep it from being read yet.
+  [[nodiscard]] virtual Instant heard_until() const = 0;
   [[nodiscard]] virtual Address peer() const = 0;
   [[nodiscard]] virtual bool is_another_waiting() const = 0;
 };

@@ -34,6 +34,26 @@ TEST_P(StillScreen, ShowsItsNextSlideHoweverLate) {
   EXPECT_THAT(driver.notices(), Not(HasSubstr("nothing came")));
 }
 
+class UdpPort : public InputTest {};
+
+// The decoder still holds the last of the first sender's pictures, which has B-frames.
+TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOneComes) {
+  const std::string codec = ":s=64x64:r=5:d=2 -c:v libx264 -preset veryfast -threads 1 -pix_fmt yuv420p";
+  const std::string white = make("white.ts", "-f lavfi -i color=white" + codec);
+  const std::string black = make("black.ts", "-f lavfi -i color=black" + codec);
+  const std::string url = "udp://" + HeldPort().address;
+  ASSERT_EQ(driver.open({.url = url}), "");
+  const std::jthread first = send_transport_stream({white, url});
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  const std::jthread second = send_transport_stream({black, url});
+  ASSERT_TRUE(driver.run_until([&] { return driver.live_since() != kNever; }));
+  const Instant live_since = driver.live_since();
+  ASSERT_TRUE(driver.run_until([&] { return *shown().row(0, 0) < 128; }));
+  for (std::size_t frame = 0; frame < brightness.size(); ++frame) {
+    if (driver.frames[frame].capture.at >= live_since) ASSERT_LT(brightness[frame], 128);
+  }
+}
+
 class Rtsp : public InputTest, public testing::WithParamInterface<std::string> {};
 INSTANTIATE_TEST_SUITE_P(Over, Rtsp, testing::Values("tcp 0", "tcp 1", "udp 0", "udp 1"));
 

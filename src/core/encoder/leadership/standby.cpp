@@ -60,10 +60,8 @@ void Standby::on_beacon(Instant now, const wire::Beacon& beacon) {
   if (!std::exchange(knows_way_round_, true)) clock_ = {};
   clock_.observe(now, news.source_now + beacon.place.from_root / 2);
   // One that waited in a queue, as while this process stood still, tells of the past.
-  if (news.recording == 0 || feed_->stamp(now) - beacon.echo > kCutOffAfter) return;
-  leaders_place_ = {.recording = news.recording,
-                    .played = news.played + (news.source_now - news.beat),
-                    .has_ended = news.source == SourceState::kEnded};
+  if (news.recording == RecordingMarks{} || feed_->stamp(now) - beacon.echo > kCutOffAfter) return;
+  leaders_place_ = {.recording = news.recording, .played = news.played + (news.source_now - news.beat)};
 }
 
 std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool is_source_idle) {
