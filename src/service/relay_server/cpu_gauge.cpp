@@ -44,7 +44,10 @@ void CpuGauge::add(const CpuSample& sample) {
     // Only what it has never been without, since a flat allowance would hide a slow host on a still screen.
     const double waste =
         std::clamp(calmest_.busy - kUpkeep - readings_.back().slowness * calmest_.work, 0.0, kMostWaste);
-    const double slowness = ((busy_ - waste) / (1 - waste) + kLightLoad) / (kUpkeep + expected + kLightLoad);
+    // Seats grow with the threads, so a busy relay would keep some for each if they all had this allowance.
+    const double allowance =
+        (kUpkeep + kLightLoad) * std::lerp(1.0, 1.0 / threads_, std::min(busy_ / kTargetBusy, 1.0));
+    const double slowness = ((busy_ - waste) / (1 - waste) + kLightLoad) / (expected + allowance);
     learn({busy_ < kSaturated ? slowness : std::max(slowness, slowness_), std::pow(kUpkeep + expected, 2)},
           seconds);
   }

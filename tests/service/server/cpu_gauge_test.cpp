@@ -8,6 +8,8 @@
 
 #include "core/base/random.h"
 #include "core/relay/admission/capacity.h"
+#include "kits/known_kit/known_issue.h"
+
 namespace holdfast {
 namespace {
 
@@ -120,6 +122,27 @@ TEST(CpuGauge, ABusyHttpThreadCountsThoughTheRelaysOwnIsIdle) {
     gauge.add(sample);
   }
   EXPECT_LE(gauge.seats(), 300);
+}
+
+TEST_P(CpuGaugeWithWaste, ManyThreadsOnPartOfOneCoreAdmitNoMoreThanItCarries) {
+  for (const std::uint32_t threads : {8, 16, 64}) {
+    Machine machine{.waste = GetParam(), .viewer_cost = 5e-3};
+    machine.gauge = CpuGauge(machine.sample, threads);
+    for (int quarter = 0; quarter < 160; ++quarter) {
+      machine.waiting += 3;
+      machine.run(250ms);
+    }
+    EXPECT_LT(machine.demand(kSlides), 1) << threads;
+    EXPECT_LE(machine.gauge.seats(), machine.sample.viewers) << threads;
+  }
+}
+
+TEST(CpuGauge, SeatsNoMoreOfARushThanItsCoreCarries) {
+  Machine machine{.waste = 0.02};
+  machine.run(20s);
+  machine.sample.viewers = machine.gauge.seats();
+  const KnownIssue issue("short-of-cpu", "machine.demand");
+  EXPECT_LT(machine.demand(kCap), 1);
 }
 
 TEST_P(CpuGaugeWithWaste, AFastMomentLetsFewOfAWaitingCrowdIn) {
