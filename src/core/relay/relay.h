@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,6 +31,8 @@ struct RelayConfig {
   std::uint32_t max_viewers = 1000;
   double egress_mbps = 10000;
   std::string fleet_secret;  // signs seat passes
+  // Dates them, since no other clock outlasts an epoch.
+  std::function<Duration()> unix_time = [] { return Duration{}; };
 };
 
 struct CpuBudget {

@@ -61,6 +61,7 @@ class Seat final : private PieceSink {
   // When its viewer last spoke to this relay as to its own, and last told of a freeze.
   [[nodiscard]] Instant watched_at() const { return watched_at_; }
   [[nodiscard]] Instant froze_at() const { return froze_at_; }
+  void renew(SeatPass pass) { pass_ = pass; }
   void forget_key() { feed_.forget_key(); }
   // The viewer takes its frames from another relay as soon as one seats it.
   void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }

@@ -89,7 +89,11 @@ void ViewerConnections::on_goodbye(Instant now, Connection& connection, const wi
 void ViewerConnections::on_closed(Instant now, ConnectionId id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
-  drop(now, *found->second, VisitEnd::kClosed);
+  Connection& connection = *found->second;
+  // Proxies reset WebSockets, and a viewer that is back at once needs no key.
+  if (connection.carrier == Carrier::kWebSocket && connection.seat && connection.seat->attendee().is_keyed())
+    keep_counting(now, connection, VisitEnd::kClosed);
+  drop(now, connection, VisitEnd::kClosed);
 }
 
 void ViewerConnections::on_hello(Instant now, Connection& connection, const wire::Hello& hello) {
@@ -100,14 +104,11 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
   withdrawals_.hear(now, hello.viewer, hello.report.confirmed.withdrawals);
   connection.newest_hello = hello.report.number;
   connection.viewer = hello.viewer;
-  if (connection.pass == SeatPass{} && hello.pass != SeatPass{} &&
-      hello.pass == admission_.pass_for(hello.pass.holder))
-    connection.pass = hello.pass;
+  if (connection.pass == SeatPass{} && admission_.is_valid(hello.pass)) connection.pass = hello.pass;
   if (hello.waits && connection.seat) {
-    unseated_.emplace(hello.viewer, Unseated{connection.seat->attendee(), now});
     const bool lacks_key = connection.seat->feed().lacks_key();
     if (lacks_key) admission_.on_turned_away();
-    unseat(now, connection, lacks_key ? VisitEnd::kNoKey : VisitEnd::kLeft);
+    keep_counting(now, connection, lacks_key ? VisitEnd::kNoKey : VisitEnd::kLeft);
   }
   hear_unseated(now, hello.viewer, hello.report);
   const bool is_repeat = connection.answered_request == hello.sequence_base;
@@ -200,7 +201,8 @@ void ViewerConnections::admit(Instant now, Connection& connection, const wire::H
   }
   context_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
   connection.had_watched = connection.pass != SeatPass{};
-  if (!connection.had_watched) connection.pass = admission_.pass_for(hello.viewer);
+  connection.pass = admission_.pass_for(connection.had_watched ? connection.pass.holder : hello.viewer,
+                                        admission_.pass_period());
   connection.answered_request = hello.sequence_base;
   const auto counted = unseated_.extract(hello.viewer);
   connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass,
@@ -215,7 +217,8 @@ void ViewerConnections::admit(Instant now, Connection& connection, const wire::H
 // A pass is good for one seat. If the page that used it here has gone, this is that page after a reload.
 // Otherwise it is a copy, and a newcomer.
 void ViewerConnections::end_former_life(Instant now, Connection& connection) {
-  const auto former = std::ranges::find(seated_, connection.pass, &Connection::pass);
+  const auto former = std::ranges::find(seated_, connection.pass.holder,
+                                        [](const Connection* each) { return each->pass.holder; });
   if (former == seated_.end()) return;
   if (now - (*former)->heard_at >= kPageGone) {
     drop(now, **former, VisitEnd::kReplaced);
@@ -409,6 +412,7 @@ void ViewerConnections::sweep(Instant now) {
     presence_check_at_ = now + kPresenceCheck / 4;
   next_sweep_at_ = now + 500ms;
   withdrawals_.forget_old(now);
+  renew_passes();
   std::vector<ConnectionId> silent;
   for (const auto& [id, connection] : connections_) {
     const bool is_absent =
@@ -428,6 +432,20 @@ void ViewerConnections::sweep(Instant now) {
     if (now - counted.heard_at > (admission_.is_closed() ? kPassingSeatSilence : kSeatSilence))
       forget_unseated(viewer);
   }
+}
+
+void ViewerConnections::renew_passes() {
+  const std::int64_t period = admission_.pass_period();
+  if (std::exchange(pass_period_, period) == period) return;
+  for (Connection* connection : seated_) {
+    connection->pass = admission_.pass_for(connection->pass.holder, period);
+    connection->seat->renew(connection->pass);
+  }
+}
+
+void ViewerConnections::keep_counting(Instant now, Connection& connection, VisitEnd end) {
+  unseated_.emplace(connection.seat->viewer(), Unseated{connection.seat->attendee(), now});
+  unseat(now, connection, end);
 }
 
 void ViewerConnections::release(Instant now, Connection& connection, VisitEnd end) {

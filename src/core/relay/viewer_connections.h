@@ -83,10 +83,12 @@ class ViewerConnections {
   void refuse(Instant now, Connection& connection, const wire::Hello& hello, wire::Refusal refusal);
   void after_plan(Instant now, Connection& connection);
   void queue(Instant now, Connection& connection);
+  void keep_counting(Instant now, Connection& connection, VisitEnd end);
   void unseat(Instant now, Connection& connection, VisitEnd end);
   void release(Instant now, Connection& connection, VisitEnd end);
   void drop(Instant now, Connection& connection, VisitEnd end);
   void sweep(Instant now);
+  void renew_passes();
   static void vacate(Connection& connection);
 
   // To a connection with no seat.
@@ -111,6 +113,7 @@ class ViewerConnections {
   wire::Requests requests_;
   Instant next_sweep_at_ = kLongAgo;
   Instant presence_check_at_ = kLongAgo;
+  std::int64_t pass_period_ = 0;  // of the seats' passes
   std::uint64_t redirects_ = 0;
   std::uint64_t dropped_ = 0;
 };

@@ -103,6 +103,9 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                              std::to_string(contact().size() - kMaxContactBytes) + " characters too long");
   }
   const Instant now = basics_.clock().now();
+  const auto unix_time = [this] {
+    return std::chrono::floor<Duration>(basics_.clock().wall().time_since_epoch());
+  };
   relay_.emplace(now,
                  RelayConfig{.seed = draw_seed(),
                              .id = id_,
@@ -113,7 +116,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                              .listed = listed_contacts(settings),
                              .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
                              .egress_mbps = egress_mbps_,
-                             .fleet_secret = settings.server.fleet_secret},
+                             .fleet_secret = settings.server.fleet_secret,
+                             .unix_time = unix_time},
                  static_cast<RelayHost&>(*this), basics_.recorder());
   heartbeats_.emplace(monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(),
                       fleet_, basics_.recorder());

@@ -2,6 +2,7 @@
 
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -200,6 +201,21 @@ TEST_P(Liar, ThatClaimsLossAndHidesItsRateGetsNoMoreThanANewSeat) {
   lie(ask_for_keys_without_end);
   expect_others_unharmed();
   EXPECT_LT(mbps_to(bad), kSeatInitialMbps);
+}
+
+TEST(BadViewers, ThatHideTheirRateDrawNoMoreThanASeatReserves) {
+  MiniFleet fleet(steady_screen(22'000));
+  fleet.add_viewer(fleet.add_relay());
+  fleet.run(kWarmUp);
+  fleet.tamper = [](Packet& packet) {
+    if (packet.hop == Hop::kViewerToRelay) rewrite<wire::Feedback>(packet.bytes, ask_for_keys_without_end);
+    return true;
+  };
+  const std::uint64_t before = fleet.bytes_sent_to(0);
+  fleet.run(kSpell);
+  const double drawn_mbps = static_cast<double>(fleet.bytes_sent_to(0) - before) * 8e-6 / to_seconds(kSpell);
+  const KnownIssue issue("liar-draws-more", "drawn_mbps");
+  EXPECT_LE(drawn_mbps, kDefaultMaxMbps * kSeatToCap);
 }
 
 TEST_F(BadViewer, ThatWithdrawsWithoutEndGetsAKeyEveryTwoSecondsAtMost) {

@@ -3,6 +3,7 @@
 
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -136,6 +137,43 @@ TEST_F(SeatPasses, HoldOneSeatThoughShownAtEveryRelay) {
   fleet.run(3s);
   EXPECT_EQ(status().fleet.free_seats, 1U);
   EXPECT_EQ(fleet.relay(kRoomy).status(fleet.now()).own.free_seats, 1U);
+}
+
+TEST_F(SeatPasses, HoldOneSeatEachThoughThereAreOverFour) {
+  const std::vector<SeatPass> passes = collect_passes();
+  std::vector<std::size_t> relays{kRoomy};
+  while (relays.size() < 9) relays.push_back(fleet.add_relay(0, {.max_viewers = 1}));
+  fleet.relay(kRoomy).set_cpu_budget({.seats = 1});
+  fleet.run(8s);
+  for (std::size_t at = 0; at < 5; ++at) say(connect(kFull), passes[at], true);
+  ASSERT_EQ(held(), 5U);
+  for (const std::size_t relay : relays) fleet.add_viewer(relay);
+  fleet.run(3s);
+  const KnownIssue issue("false-full", "free_seats");
+  EXPECT_EQ(status().fleet.free_seats, 5U);
+}
+
+TEST_F(SeatPasses, ExpireUnlessTheirHolderGoesOnWatching) {
+  const std::vector<SeatPass> passes = collect_passes();
+  fleet.wall_clock_ahead = 15min;
+  const ConnectionId early = connect(kFull);
+  say(early, passes[0], true);
+  EXPECT_EQ(held(), 1U);
+  fleet.close(0, early);
+  fleet.wall_clock_ahead = 30min;
+  fleet.run(2s);
+  say(connect(kFull), passes[1], true);
+  EXPECT_EQ(held(), 0U);
+  say(connect(kFull), fleet.viewer(0).pass(), true);
+  EXPECT_EQ(held(), 1U);
+}
+
+TEST_F(SeatPasses, AreGoodAtARelayWhoseClockIsBehind) {
+  fleet.wall_clock_ahead = 15min;
+  const SeatPass pass = collect_passes().back();
+  fleet.wall_clock_ahead = {};
+  say(connect(kFull), pass, true);
+  EXPECT_EQ(held(), 1U);
 }
 
 TEST_F(SeatPasses, OfOneWhoHasASeatBorrowNoneThatIsOwedToAnother) {

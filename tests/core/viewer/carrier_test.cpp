@@ -87,5 +87,34 @@ TEST(Contacts, NameOneHostWhateverTheirPortsAndPins) {
   EXPECT_FALSE(is_same_relay("a.example:443#x", "a.example:444#x"));
 }
 
+class ResetWebSockets : public Watching, public testing::WithParamInterface<std::size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Relays, ResetWebSockets, testing::Values(1, 3));
+
+TEST_P(ResetWebSockets, CostNoKey) {
+  largest_datagram = 0;
+  start(GetParam());
+  for (int reset = 0; reset < 3; ++reset) {
+    for (const MiniFleet::Dial& dial : fleet.dials) {
+      if (dial.carrier == kWebSocket && dial.relay == 1) fleet.close(0, dial.connection);
+    }
+    fleet.run(reset == 0 ? 1s : 9s);
+  }
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+  EXPECT_EQ(count(EventKind::kDemoted), 0U);
+}
+
+TEST_F(Carriers, ThatAreResetForGoodLeaveNoMemberBehind) {
+  largest_datagram = 0;
+  start(1);
+  is_offline = true;
+  for (const MiniFleet::Dial& dial : fleet.dials) fleet.close(0, dial.connection);
+  fleet.run(2s);
+  EXPECT_EQ(count(EventKind::kReleased), 1U);
+  EXPECT_EQ(count(EventKind::kDemoted), 1U);
+}
+
 }  // namespace
 }  // namespace holdfast

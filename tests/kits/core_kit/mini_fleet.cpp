@@ -179,13 +179,15 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
   const auto number = static_cast<std::uint32_t>(relays_.size() + 1);
   std::vector<Address> encoders{address_of(parent)};
   if (parent == 0 && encoders_.size() > 1) encoders.push_back(address_of(kSecondEncoder));
-  relays_.push_back(std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
-                                                                   .id = RelayId{number},
-                                                                   .contact = contact_of(number),
-                                                                   .encoders = encoders,
-                                                                   .listed = limits.listed,
-                                                                   .max_viewers = limits.max_viewers,
-                                                                   .egress_mbps = limits.egress_mbps}));
+  relays_.push_back(
+      std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
+                                                     .id = RelayId{number},
+                                                     .contact = contact_of(number),
+                                                     .encoders = encoders,
+                                                     .listed = limits.listed,
+                                                     .max_viewers = limits.max_viewers,
+                                                     .egress_mbps = limits.egress_mbps,
+                                                     .unix_time = [this] { return wall_clock_ahead; }}));
   return number;
 }
 

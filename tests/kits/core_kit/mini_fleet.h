@@ -84,6 +84,8 @@ class MiniFleet final : private Recorder {
   [[nodiscard]] std::uint64_t bytes_sent_to(std::size_t viewer) const;
   [[nodiscard]] std::vector<Stamped> events(EventKind kind, Instant since = kLongAgo) const;
 
+  // The relays' time of day, which otherwise stands still.
+  Duration wall_clock_ahead{};
   // Every dial so far. One for which `answers` is false is never answered.
   std::vector<Dial> dials;
   std::function<std::string(std::size_t relay)> contact_of = [](std::size_t relay) {

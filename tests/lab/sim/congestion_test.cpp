@@ -93,6 +93,15 @@ TEST(ARelaysLinkThatIsQuickAgain, HasItsViewersBack) {
   EXPECT_GE(admitted_at_relay_0(run, 15s, 150s), 30);
 }
 
+TEST(AJamOfAMoment, CostsALoneRelayNoSeatsOnceItIsOver) {
+  Scenario scenario = with_slow_relay(25, 0.7, 24);
+  scenario.sites.resize(1);
+  scenario.sites.front().relays = {0, 0};
+  const SimulatedRun run(scenario);
+  const KnownIssue issue("false-full", "admitted_at_relay_0");
+  EXPECT_GE(admitted_at_relay_0(run, 12s, 24s), 4);
+}
+
 TEST(ALinkThatStaysSlow, CostsLittleEachTimeThatItIsTriedAgain) {
   const SimulatedRun run(with_slow_relay(25, 130, 130));
   EXPECT_EQ(run.failures(), "");

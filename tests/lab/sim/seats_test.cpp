@@ -154,5 +154,22 @@ TEST(Seats, APauseOfTheWholeStreamSeatsFewViewersAtTheirSpares) {
   EXPECT_LE(std::ranges::count_if(run.events(EventKind::kAdmitted), is_late), 6);
 }
 
+// It depends on where among the frames the leader dies.
+TEST(Seats, AChangeOfLeaderSeatsFewViewersAtTheirSpares) {
+  std::ptrdiff_t second_seats = 0;
+  for (const double at_s : {12.0, 12.05, 12.1, 12.15, 12.2}) {
+    const SimulatedRun run(small_scenario(fmt::format(
+        R"({{"duration_s": 14, "encoders": 2, "links": {{"plain": {{"rtt_ms": 120}}}},
+        "cohorts": [{{"name": "class", "link": "plain", "count": 30, "relays": [0, 3],
+                      "joins": [{{"from_s": 3, "to_s": 4, "count": 30}}]}}],
+        "events": [{{"at_s": {}, "kind": "kill", "who": {{"role": "encoder"}}, "for_s": 5, "state": "wiped"}}]}})",
+        at_s)));
+    const auto is_late = [](const StampedEvent& admitted) { return admitted.at > 12s; };
+    second_seats = std::max(second_seats, std::ranges::count_if(run.events(EventKind::kAdmitted), is_late));
+  }
+  const KnownIssue issue("surge-at-a-takeover", "second_seats", KnownIssue::kSometimes);
+  EXPECT_LE(second_seats, 3);
+}
+
 }  // namespace
 }  // namespace holdfast

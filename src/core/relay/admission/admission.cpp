@@ -12,6 +12,8 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kRetryAfter = 3s;
+// A pass is good in the period in which it was signed, and in the next.
+constexpr Duration kPassPeriod = 15min;
 // The fleet's sums are up to this many reviews old.
 constexpr std::size_t kReviewsToTheRootAndBack = 6;
 // In place of a count of keys, in the proof of a handover.
@@ -39,8 +41,21 @@ std::uint64_t Admission::sign(const std::string& text) const {
   return proof;
 }
 
-SeatPass Admission::pass_for(ViewerId holder) const {
-  return {holder, sign("holdfast seat pass " + std::to_string(raw(holder)) + " " + config_.stream)};
+std::int64_t Admission::pass_period() const {
+  return config_.unix_time() / kPassPeriod;
+}
+
+SeatPass Admission::pass_for(ViewerId holder, std::int64_t period) const {
+  return {holder, sign("holdfast seat pass " + std::to_string(raw(holder)) + " " + std::to_string(period) +
+                       " " + config_.stream)};
+}
+
+// Its signer's clock may be ahead.
+bool Admission::is_valid(SeatPass pass) const {
+  const std::int64_t period = pass_period();
+  return pass != SeatPass{} &&
+         std::ranges::any_of(std::array{period, period - 1, period + 1},
+                             [&](std::int64_t each) { return pass == pass_for(pass.holder, each); });
 }
 
 std::uint64_t Admission::handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const {

@@ -20,7 +20,9 @@ class Admission {
  public:
   Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
 
-  [[nodiscard]] SeatPass pass_for(ViewerId holder) const;
+  [[nodiscard]] std::int64_t pass_period() const;
+  [[nodiscard]] SeatPass pass_for(ViewerId holder, std::int64_t period) const;
+  [[nodiscard]] bool is_valid(SeatPass pass) const;
   // With `keys`, it holds only once the viewer has verified that many.
   [[nodiscard]] wire::Handover handover_for(Instant heard_at, ViewerId viewer, std::uint32_t keys = 0) const;
   [[nodiscard]] wire::Handover handover_for_member(Instant heard_at, ViewerId viewer) const;

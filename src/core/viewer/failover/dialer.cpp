@@ -75,6 +75,12 @@ void Dialer::redial_feeder(Instant now) {
   if (!is_dialed) dial(now, feeder.contact, kWebSocket);
 }
 
+void Dialer::redial(Instant now, const std::string& contact) {
+  const bool is_reached =
+      links_.any([&](const Link& link) { return is_same_relay(link.contact, contact) && link.answers(now); });
+  if (!is_reached) dial(now, contact, kWebSocket);
+}
+
 // Only a relay that was offered just now is known to be running.
 void Dialer::find_spare(Instant now, const SpareChoice& choose) {
   if (!alarm_.reached(now, spare_.at)) return;

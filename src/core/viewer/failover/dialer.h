@@ -23,6 +23,7 @@ class Dialer {
   void search(Instant now);
   // By WebSocket, which costs nothing if it fails.
   void redial_feeder(Instant now);
+  void redial(Instant now, const std::string& contact);
   // These two are in no hurry, and back off.
   // `choose` names one of the relays that could be dialed by that carrier, or none.
   using SpareChoice = std::function<std::string(const std::vector<ContactBook::Entry>&, Carrier)>;

@@ -49,7 +49,13 @@ void Links::on_opened(Instant now, Link& link) {
 }
 
 void Links::on_closed(Instant now, Link& link) {
+  // A proxy may have reset it. The relay then still counts the viewer, and another would have to send a key.
+  const bool is_way_to_counter =
+      link.carrier == Carrier::kWebSocket && link.counts_viewer && counter_.is_at(link);
+  const std::string contact = link.contact;
   set_.forget(link);
+  if (is_way_to_counter && set_.any([&](const Link& other) { return other.answers(now); }))
+    dialer_.redial(now, contact);
   alarm_.set(now);
 }
 

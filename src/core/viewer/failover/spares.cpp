@@ -79,6 +79,24 @@ std::vector<const Link*> Spares::fit_links(Instant now) const {
   return fit;
 }
 
+// The second spare, if only one is ready. It tells when that changes, so nothing need be dialed to find out.
+const Link* Spares::stand_in(Instant now) const {
+  // Only an offer names a relay's site, and one with no seats at all is never offered.
+  const auto was_offered = [&](const Link& link) {
+    return dialer_.contacts().renewed(link.contact).site != 0;
+  };
+  const auto found = std::ranges::find_if(links_.all(), [&](const Link& link) {
+    return link.state == State::kWaiting && !link.is_ready && was_offered(link) && !links_.is_at_seat(link) &&
+           now - std::min(now, link.unanswered_since) < kLongestSilence && !is_surpassed(now, link);
+  });
+  return found == links_.all().end() ? nullptr : &*found;
+}
+
+bool Spares::has_declined(std::string_view contact) const {
+  return std::ranges::any_of(declined_,
+                             [&](const std::string& each) { return is_same_relay(each, contact); });
+}
+
 void Spares::fill(Instant now, std::uint16_t home_site) {
   const Link& feeder = *links_.feeder();
   dialer_.find_spare(now, [&](const std::vector<ContactBook::Entry>& offered, Carrier carrier) {
@@ -90,6 +108,7 @@ void Spares::fill(Instant now, std::uint16_t home_site) {
     std::string chosen;
     auto best = worth(choose(candidates(coming), feeder, home_site), feeder, home_site);
     for (const ContactBook::Entry& entry : offered) {
+      if (has_declined(entry.contact)) continue;
       std::vector<Candidate> more = candidates(coming);
       std::erase_if(more, [&](const Candidate& each) { return is_same_relay(each.contact, entry.contact); });
       more.push_back({entry.contact, entry.site, carrier});
@@ -106,6 +125,11 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
   const Link& feeder = *links_.feeder();
   const std::vector<Candidate> kept = choose(candidates(fit_links(now)), feeder, home_site);
   count_ = kept.size();
+  // A link passes for ready until its first answer.
+  const auto proven = std::ranges::count_if(
+      kept, [](const Candidate& each) { return each.link->heard_at > each.link->since; });
+  const Link* second = proven == 1 ? stand_in(now) : nullptr;
+  if (second == nullptr) declined_.clear();
   const auto is_unwanted = [&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
     if (link.state == State::kDialing) return is_websocket && (is_full() || links_.is_at_seat(link));
@@ -113,10 +137,12 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
     // It may be the way back from WebSocket.
     if (links_.is_at_seat(link)) return is_websocket || feeder.carrier == link.carrier;
     // One that is not ready is better than none.
-    return is_surpassed(now, link) || !(counter_.needs(link) || (count_ == 0 && link.answers(now)));
+    return is_surpassed(now, link) ||
+           !(counter_.needs(link) || &link == second || (count_ == 0 && link.answers(now)));
   };
   links_.close_if([&](const Link& link) {
     if (!is_unwanted(link)) return false;
+    if (second != nullptr && !link.is_ready && !has_declined(link.contact)) declined_.push_back(link.contact);
     // A relay that was its counter would otherwise go on counting it, and could die doing so.
     if (!counter_.needs(link)) links_.say_goodbye(link);
     return true;

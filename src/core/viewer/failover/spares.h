@@ -25,11 +25,14 @@ class Spares {
  private:
   [[nodiscard]] bool is_surpassed(Instant now, const Link& link) const;
   [[nodiscard]] std::vector<const Link*> fit_links(Instant now) const;
+  [[nodiscard]] const Link* stand_in(Instant now) const;
+  [[nodiscard]] bool has_declined(std::string_view contact) const;
 
   LinkSet& links_;
   Dialer& dialer_;
   const Counter& counter_;
   std::size_t count_ = 0;
+  std::vector<std::string> declined_;  // relays that were not ready either, while there is a stand-in
 };
 
 }  // namespace holdfast::inline core

@@ -1,0 +1,60 @@
+// A search for a spare or for frames comes to an end.
+#include "kits/known_kit/known_issue.h"
+#include "spare_fixture.h"
+
+namespace holdfast {
+namespace {
+
+using Searches = Watching;
+
+// Only relay 5 says that it is ready, as when it has restarted in a fleet that is nearly full.
+class UnevenFleet : public Watching {
+ protected:
+  UnevenFleet() {
+    edit = [this](Packet& packet) {
+      if (packet.hop != Hop::kToViewer) return true;
+      rewrite<wire::WaitAck>(packet.bytes,
+                             [&](wire::WaitAck& ack) { ack.ready = ready.contains(packet.from); });
+      return true;
+    };
+    start(5);
+    fleet.run(40s);
+    settled_at = fleet.now();
+  }
+
+  std::size_t connections(std::size_t relay) { return fleet.relay(relay).status(fleet.now()).connections; }
+
+  std::set<std::size_t> ready{5};
+};
+
+TEST_F(UnevenFleet, IsNotDialedForEver) {
+  fleet.run(60s);
+  EXPECT_EQ(dials(), 0U);
+  EXPECT_EQ(connections(5), 1U);
+  EXPECT_EQ(connections(2) + connections(3) + connections(4), 1U) << "its second spare";
+}
+
+TEST_F(UnevenFleet, IsSearchedAgainWhenTheReadySpareIsLost) {
+  for (const std::size_t relay : {2, 3, 4}) {
+    if (connections(relay) == 0) ready.insert(relay);
+  }
+  unreachable = {5};
+  fleet.run(30s);
+  EXPECT_TRUE(status().has_spare);
+  for (const std::size_t relay : {2, 3, 4}) EXPECT_EQ(connections(relay), ready.count(relay)) << relay;
+}
+
+TEST_F(Searches, HoldFewConnectionsWhileTheEncoderIsDown) {
+  start(16);
+  fleet.run(30s);
+  cut_off = {0};
+  fleet.run(10s);
+  std::size_t held_connections = 0;
+  for (std::size_t relay = 1; relay <= 16; ++relay)
+    held_connections += fleet.relay(relay).status(fleet.now()).connections;
+  const KnownIssue issue("searches-pile-up", "held_connections");
+  EXPECT_LE(held_connections, 6U);
+}
+
+}  // namespace
+}  // namespace holdfast
