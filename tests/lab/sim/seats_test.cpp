@@ -48,6 +48,13 @@ TEST(Seats, ThatAreOfferedButHeldSendNobodyRoundInCircles) {
   EXPECT_EQ(run.failures(), "");
 }
 
+// About one seed in a hundred shows it, and any change of timing picks another.
+TEST(Seats, AreFoundByAFarViewerForWhomOneIsHeld) {
+  const SimulatedRun run(known_case("crowded-door"), 85);
+  const KnownIssue issue("false-full", "seats.lost", KnownIssue::kSometimes);
+  run.expect_all_checks();
+}
+
 // Each relay's frames are late for a moment, so that every viewer asks a spare for them.
 TEST(Seats, ThatViewersOnlyBorrowAreRefusedToNoNewcomer) {
   const SimulatedRun run(small_scenario(R"({"duration_s": 13,

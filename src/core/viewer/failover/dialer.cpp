@@ -103,6 +103,10 @@ void Dialer::find_spare(Instant now, const SpareChoice& choose) {
   alarm_.set(spare_.at);
 }
 
+bool Dialer::has_long_sought_spare() const {
+  return kRace * (1 << std::min(spare_.count, 16)) > kLongestSpareWait;
+}
+
 void Dialer::try_webtransport(Instant now, const std::string& contact) {
   const bool udp_works = works(now, kWebTransport);
   const bool is_under_way = links_.any([&](const Link& link) {

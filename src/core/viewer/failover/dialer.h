@@ -28,6 +28,8 @@ class Dialer {
   // `choose` names one of the relays that could be dialed by that carrier, or none.
   using SpareChoice = std::function<std::string(const std::vector<ContactBook::Entry>&, Carrier)>;
   void find_spare(Instant now, const SpareChoice& choose);
+  // Its waits between such dials have grown to their longest, so the trouble is not a passing one.
+  [[nodiscard]] bool has_long_sought_spare() const;
   void try_webtransport(Instant now, const std::string& contact);
   // The relay did not know the viewer, so no silence of that relay's shows that UDP has stopped.
   void on_new_seat() { has_udp_worked_ = false; }

@@ -128,7 +128,7 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
   // A link passes for ready until its first answer.
   const auto proven = std::ranges::count_if(
       kept, [](const Candidate& each) { return each.link->heard_at > each.link->since; });
-  const Link* second = proven == 1 ? stand_in(now) : nullptr;
+  const Link* second = proven == 1 && dialer_.has_long_sought_spare() ? stand_in(now) : nullptr;
   if (second == nullptr) declined_.clear();
   const auto is_unwanted = [&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
