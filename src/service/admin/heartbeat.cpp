@@ -75,7 +75,9 @@ void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<
   watch_uplink(now, status);
   // These go to the new address, whose encoder must not take the relay for its own.
   const bool is_attached = status.attached && !status.is_at_old_address;
-  if (status.source == SourceState::kLive) heartbeat_.is_in_lecture = true;
+  // A relay that gets nothing goes on saying what the source was last.
+  if (status.source == SourceState::kLive && status.attached && !status.starved)
+    heartbeat_.is_in_lecture = true;
   if (status.source == SourceState::kEnded || status.connections + status.census.viewers == 0)
     heartbeat_.is_in_lecture = false;
   // A relay that drains may stop at any turn.

@@ -32,6 +32,29 @@ TEST_F(DiagnosisTest, AThousandRelaysReportSlowlyAndARestartOfTheEncoderRaisesNo
   EXPECT_THAT(blamed(), only("Relay 617 (down)"));
 }
 
+TEST_F(DiagnosisTest, AClassThatComesWhileNoEncoderRunsHasSeenNoLecture) {
+  for_all([](RelayStatus& relay) { relay = {.attached = true, .source = SourceState::kLive}; });
+  pass(2s);
+  encoder_runs = false;
+  for_all([](RelayStatus& relay) {
+    relay = {.starved = true, .source = SourceState::kLive, .census = {.viewers = 5}, .connections = 5};
+  });
+  pass(10s);
+  status.source = SourceState::kNotStarted;
+  fps = 0;
+  start_encoder();
+  encoder_runs = true;
+  // The new encoder's word of its source comes after the relay is attached.
+  for_all([](RelayStatus& relay) { relay.attached = true; });
+  pass(kRollTick);
+  for_all([](RelayStatus& relay) {
+    relay.starved = false;
+    relay.source = SourceState::kNotStarted;
+  });
+  pass(20s);
+  EXPECT_THAT(blamed(), testing::Contains(testing::HasSubstr("source warning: Waiting")));
+}
+
 TEST_F(DiagnosisTest, ARelayIsHeardAgainWhenAnotherWithItsIdHasGone) {
   relays.emplace_back();
   start_relay(4, 3);
