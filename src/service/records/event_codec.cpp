@@ -60,9 +60,6 @@ constexpr bool is_identifier(int field) {
   return field == 0 || field == 1 || field == 7 || field == 8;
 }
 
-// A kill can cut the growth of a file short, at a multiple of this.
-constexpr std::size_t kPageBytes = 4096;
-
 constexpr std::uint16_t kValueFollows = 0x8000;
 
 constexpr std::uint64_t zigzag(std::uint64_t difference) {
@@ -167,9 +164,8 @@ void EventReader::check_end_of_block() const {
   const bool is_whole = file_bytes >= kLogBlockBytes;
   // Its writer never closed the log, and may have been killed in the middle of an event, or still be at work.
   if (is_last && (is_whole || block.empty() || (is_blank(block) && file_bytes % kPageBytes == 0))) {
-    if (is_blank(rest_.subspan(std::min(rest_.size(), kMaxEncodedEventBytes)))) return;
-    std::atomic_thread_fence(std::memory_order_acquire);
-    if (rest_.front() == 0) fail("zeros among its events");
+    if (!is_blank(rest_.subspan(std::min(rest_.size(), kMaxEncodedEventBytes))))
+      fail("zeros among its events");
     return;
   }
   if (rest_.size() > (is_last ? kSealBytes : kMaxEncodedEventBytes)) fail("zeros in place of events");
@@ -181,7 +177,7 @@ void EventReader::check_end_of_block() const {
 
 bool EventReader::next(StampedEvent& out) {
   while (rest_.empty() || rest_.front() == 0) {
-    if (next_block_ > 0 && !is_growing_) check_end_of_block();
+    if (next_block_ > 0) check_end_of_block();
     if (next_block_ > log_->mapped_from && next_block_ <= log_->mapped_until) {
       release_pages(log_->blocks[next_block_ - 1]);
     }

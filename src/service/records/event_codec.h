@@ -16,6 +16,8 @@ constexpr bool is_known_version(std::uint64_t version) {
   return version >= 1 && version <= kRecordVersion;
 }
 inline constexpr std::size_t kLogBlockBytes = std::size_t{256} << 10;
+// A kill can cut the growth of a file short, at a multiple of this.
+inline constexpr std::size_t kPageBytes = 4096;
 inline constexpr std::size_t kLogHeaderBytes = 20;
 inline constexpr std::size_t kMaxEncodedEventBytes = 160;
 // Over 2,000 years, and small enough that sums of times cannot overflow.
@@ -52,8 +54,7 @@ void seal_block(std::span<std::uint8_t> events);
 // Gives the events of one log in the order written. Throws on damage, at the latest when its block ends.
 class EventReader {
  public:
-  // A log that `is_growing` may be trimmed at any moment, so nothing past its events is read.
-  explicit EventReader(const StoredLog& log, bool is_growing = false) : log_(&log), is_growing_(is_growing) {}
+  explicit EventReader(const StoredLog& log) : log_(&log) {}
 
   bool next(StampedEvent& out);
 
@@ -65,7 +66,6 @@ class EventReader {
   [[noreturn]] void fail(const char* what) const;
 
   const StoredLog* log_;
-  bool is_growing_;
   std::size_t next_block_ = 0;
   ByteView rest_;
   LogContext context_;

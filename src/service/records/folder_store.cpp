@@ -2,11 +2,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <deque>
 #include <fstream>
 #include <map>
 #include <mutex>
 #include <set>
 #include <stdexcept>
+#include <utility>
 
 #include "service/records/block_recorder.h"
 #include "service/records/mapped_file.h"
@@ -119,12 +121,33 @@ std::vector<fs::path> record_files(const fs::path& folder) {
   return files;
 }
 
-StoredLog split_log(const fs::path& path, ByteView file) {
-  StoredLog log = read_log_header(path.string(), file);
-  for (std::size_t offset = 0; offset < file.size(); offset += kLogBlockBytes) {
-    log.blocks.push_back(file.subspan(offset, std::min(kLogBlockBytes, file.size() - offset)));
+// What the blocks of stored logs point into.
+struct LogStorage {
+  std::vector<File::Mapping> mappings;
+  std::deque<Bytes> copies;
+};
+
+// A writer sets each byte once, so two reads that agree show the block as it stood at one instant.
+Bytes copy_open_block(const File& file, std::size_t offset) {
+  Bytes block = file.read(offset, kLogBlockBytes);
+  for (Bytes before; block != before;) before = std::exchange(block, file.read(offset, kLogBlockBytes));
+  return block;
+}
+
+StoredLog read_log(const fs::path& path, std::size_t size, LogStorage& storage) {
+  const File file(path, O_RDONLY);
+  const ByteView mapped{storage.mappings.emplace_back(file.map_to_read(size)).get(), size};
+  StoredLog log = read_log_header(path.string(), mapped);
+  for (std::size_t offset = 0; offset < size; offset += kLogBlockBytes) {
+    log.blocks.push_back(mapped.subspan(offset, std::min(kLogBlockBytes, size - offset)));
   }
   log.mapped_until = log.blocks.size();
+  // It may still be open. Its writer trims the last block at the end, and a mapped page that is gone is
+  // fatal.
+  if (size % kPageBytes == 0) {
+    --log.mapped_until;
+    log.blocks.back() = storage.copies.emplace_back(copy_open_block(file, log.mapped_until * kLogBlockBytes));
+  }
   log.blocks.front() = log.blocks.front().subspan(kLogHeaderBytes);
   return log;
 }
@@ -155,8 +178,8 @@ void undo_clock_steps(std::vector<StoredLog>& logs) {
   };
   std::map<SessionId, std::vector<Opening>> by_host;
   for (StoredLog& log : logs) {
-    if (StampedEvent first; EventReader(log, /*is_growing=*/true).next(first) &&
-                            first.event.kind == EventKind::kClockSet && first.event.session != SessionId{}) {
+    if (StampedEvent first; EventReader(log).next(first) && first.event.kind == EventKind::kClockSet &&
+                            first.event.session != SessionId{}) {
       const Duration offset =
           std::clamp(Duration{static_cast<std::int64_t>(first.event.checksum)}, -kLatestTime, kLatestTime);
       by_host[first.event.session].push_back({first.at - offset, offset, &log});
@@ -171,15 +194,14 @@ void undo_clock_steps(std::vector<StoredLog>& logs) {
 }
 
 Records read_files(const std::vector<fs::path>& files) {
-  const auto mappings = std::make_shared<std::vector<File::Mapping>>();
-  Records records{.storage = mappings};
+  const auto storage = std::make_shared<LogStorage>();
+  Records records{.storage = storage};
   for (const fs::path& path : files) {
     const std::size_t size = fs::file_size(path);
     if (path.extension() == kNotesExtension) {
       read_notes(path, records.notes);
     } else if (size > 0) {  // a process can be killed before it writes the header
-      mappings->push_back(File(path, O_RDONLY).map_to_read(size));
-      records.logs.push_back(split_log(path, {mappings->back().get(), size}));
+      records.logs.push_back(read_log(path, size, *storage));
     }
   }
   undo_clock_steps(records.logs);
@@ -232,7 +254,7 @@ EncodersProgress read_encoders_progress(const fs::path& folder) {
   EncodersProgress progress;
   TrueTime newest{};
   for (const StoredLog& log : records.logs) {
-    EventReader reader(log, /*is_growing=*/true);
+    EventReader reader(log);
     for (StampedEvent stamped; reader.next(stamped);) {
       if (stamped.event.kind != EventKind::kMade) continue;
       if (is_key(stamped.event.frame_kind)) progress.key_frames.push_back(stamped.at);

@@ -32,6 +32,16 @@ void File::append(ByteView bytes) const {
   }
 }
 
+Bytes File::read(std::size_t offset, std::size_t size) const {
+  Bytes bytes(size);
+  const ssize_t count = ::pread(descriptor_, bytes.data(), size, static_cast<off_t>(offset));
+  if (count < 0) {
+    fail(errno);
+  }
+  bytes.resize(static_cast<std::size_t>(count));
+  return bytes;
+}
+
 File::Mapping File::map_to_write(std::size_t offset, std::size_t size) const {
   if (const int error =
           ::posix_fallocate(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size))) {

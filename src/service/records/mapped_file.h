@@ -28,6 +28,8 @@ class File {
 
   // In one system call, so that the appends of several processes do not interleave.
   void append(ByteView bytes) const;
+  // Fewer than `size` bytes if the file ends first.
+  [[nodiscard]] Bytes read(std::size_t offset, std::size_t size) const;
   // Reserves the disk space first, so a full disk is an error here and not a signal later.
   [[nodiscard]] Mapping map_to_write(std::size_t offset, std::size_t size) const;
   [[nodiscard]] Mapping map_to_read(std::size_t size) const;

@@ -131,6 +131,13 @@ TEST_F(RecordsTest, TheLastEventOutlivesSigkill) {
   expect_random(read_records(folder));
 }
 
+TEST_F(RecordsTest, ALogMayBeClosedWhileItIsRead) {
+  auto log = write_random(*make_folder_store(folder));
+  const Records records = read_records(folder);
+  log.reset();
+  expect_random(records);
+}
+
 TEST_F(RecordsTest, ALinkedFolderIsReadOnce) {
   write_random(*make_folder_store(folder / "disk"));
   fs::create_directory(folder / "run");
