@@ -38,6 +38,21 @@ class StopTest(SecuredFleetTest):
         self.assertEqual(len({line["support_code"] for line in lines if line.get("end") == "stopped"}), SWARM_SIZE)
 
 
+class WaitTest(SecuredFleetTest):
+    def holdfast(self, *arguments, **options):
+        output = super().holdfast(*arguments, **options)
+        if arguments == ("init",):
+            # The relay that it lists never runs here.
+            self.config.write_text(self.config.read_text().partition("\n[relays.1")[0])
+        return output
+
+    def test_the_shortest_wait_misses_a_relay_that_has_just_died(self):
+        self.holdfast("status", "--wait", 60)
+        self.relays[1].kill()
+        self.relays[1].wait()
+        self.assertIn("Relay 12 (down)", self.holdfast("status", "--wait", 0.1, code=1))
+
+
 class BridgeAtItsTimeout(BaseHTTPRequestHandler):
     """A relay whose time runs out with no viewer and one child. Then it is gone."""
 

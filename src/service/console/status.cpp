@@ -145,20 +145,21 @@ json miss_unknown_relays(json status, const std::vector<RelaySettings>& listed) 
   return status;
 }
 
-// A server that stopped just before the wait began is still well by its last heartbeat.
+// A server that stopped just before the wait began is still well by its last heartbeat. So the wait goes on,
+// past its time if need be, until that server is heard or missed.
 json await_status(const std::function<json()>& ask, Duration patience) {
-  const Instant began_at = monotonic_now();
-  for (; monotonic_now() < began_at + patience; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
+  if (patience == Duration{}) return ask();
+  for (const Instant began_at = monotonic_now();; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
+    const Instant now = monotonic_now();
+    const bool is_late = now >= began_at + patience;
     try {
-      const Instant now = monotonic_now();
       json status = ask();
-      if (is_well(status) && now - status.value("oldest_news_ms", std::int64_t{0}) * 1ms >= began_at)
-        return status;
+      const bool is_fresh = now - status.value("oldest_news_ms", std::int64_t{0}) * 1ms >= began_at;
+      if (is_well(status) ? is_fresh : is_late) return status;
     } catch (const ServerError&) {
-      continue;
+      if (is_late) throw;
     }
   }
-  return ask();
 }
 
 }  // namespace
