@@ -108,6 +108,17 @@ std::optional<RelayVerdict> judge_jam(const FleetWatch& watch, const WatchedRela
   return verdict;
 }
 
+// A relay takes minutes to trust its link again. That costs nobody a seat once the class has gone.
+RelayVerdict judge_slow_link(const FleetWatch& watch, const WatchedRelay& relay) {
+  const wire::RelayHeartbeat& heartbeat = relay.heartbeat;
+  RelayVerdict verdict =
+      fault("congested", heartbeat.census.do_most_suffer() ? kBad : kWarning, relay.slow_link.since(),
+            describe_full_link(watch, relay,
+                               "was full, so it keeps to " + count_of(heartbeat.capacity.seats, "seat")));
+  verdict.is_over = watch.census().viewers == 0;
+  return verdict;
+}
+
 std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const WatchedRelay& relay) {
   const Instant now = watch.now();
   const wire::RelayHeartbeat& heartbeat = relay.heartbeat;
@@ -122,11 +133,7 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
   if (now - relay.doubled_at < kSettling) {
     return fault("doubled", kBad, relay.doubled_at, "Two relays run with this id. Give each its own.");
   }
-  if (heartbeat.slow_link) {
-    return fault("congested", heartbeat.census.do_most_suffer() ? kBad : kWarning, relay.slow_link.since(),
-                 describe_full_link(
-                     watch, relay, "was full, so it keeps to " + count_of(heartbeat.capacity.seats, "seat")));
-  }
+  if (heartbeat.slow_link && watch.census().viewers > 0) return judge_slow_link(watch, relay);
   if (relay.outward_jam.goes_on(now) || relay.inward_jam.goes_on(now)) return judge_jam(watch, relay);
   const bool is_settled = now - watch.steady_since() >= kSettling;
   if (is_settled && relay.unattached.is_fault(now)) {
@@ -147,6 +154,7 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
                         .finding = {"capacity", kWarning, "It cannot keep up, and leaves frames out."},
                         .since = relay.overloaded.since()};
   }
+  if (heartbeat.slow_link) return judge_slow_link(watch, relay);
   return std::nullopt;
 }
 

@@ -129,6 +129,17 @@ TEST_F(DiagnosisTest, NamesARelayThatHasFoundItsLinkSlowAndSentItsViewersAway) {
   EXPECT_THAT(blamed(), testing::IsEmpty());
 }
 
+TEST_F(DiagnosisTest, AFullLinkIsOverOnceTheClassHasGone) {
+  relays[1].status.slow_link_mbps = 24.3;
+  relays[1].status.census = {};
+  pass(5s);
+  EXPECT_FALSE(is_well());
+  for_all([](RelayStatus& relay) { relay.census = {}; });
+  pass(2s);
+  EXPECT_THAT(blamed(), only("Relay 1 (congested): Its own link was full, so it keeps to"));
+  EXPECT_TRUE(is_well());
+}
+
 TEST_F(DiagnosisTest, AShortQueueIsTheRelaysFaultIfItsViewersLinksTurnPoorJustThen) {
   relays[1].queues.outward = 100ms;
   relays[1].status.census = {.viewers = 50, .members = 50, .on_poor_links = 50, .frozen = 50};
