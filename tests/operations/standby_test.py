@@ -47,6 +47,28 @@ class StandbyTest(ProcessTest):
     def test_an_encoder_must_be_told_which_it_is(self) -> None:
         self.assertIn("--id 1 or --id 2", self.holdfast("encoder", code=2))
 
+    def test_an_encoder_warns_of_a_voter_that_has_no_section(self) -> None:
+        self.config.write_text(self.config.read_text().replace("voters = [1, 2, 3]", "voters = [1, 2, 9]"))
+        encoder: Any = self.start_encoder(1)
+        until("its start", lambda: "encoder started" in encoder.log.read_text())
+        lines = map(json.loads, encoder.log.read_text().splitlines())
+        self.assertEqual([line["relay"] for line in lines if line["event"] == "voter has no section"], [9])
+
+    def test_one_of_two_voters_is_replaced_while_it_still_runs(self) -> None:
+        text = self.config.read_text()
+        self.config.write_text(text.replace("voters = [1, 2, 3]", "voters = [1, 2]"))
+        encoders = {number: self.start_encoder(number) for number in (1, 2)}
+        for number in (1, 2, 3):
+            self.start_relay(number)
+        standby = until("a standby", lambda: [n for n in encoders if self.standing(n)["encoder"]["ready"]])[0]
+        self.config.write_text(text.replace("voters = [1, 2, 3]", "voters = [1, 3]"))
+        for number in (standby, 3 - standby):
+            encoders[number].terminate()
+            encoders[number].wait()
+            self.start_encoder(number)
+            self.await_pair(leader=3 - number)
+        self.holdfast("status", "--wait", str(PATIENCE_S))
+
     def test_a_leader_that_is_deposed_saves_no_frame_that_it_never_sent(self) -> None:
         records = self.folder / "records"
         encoders = {number: self.start_encoder(number, "--input", "lavfi:testsrc2=s=320x180", "--records", records,

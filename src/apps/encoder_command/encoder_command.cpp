@@ -2,6 +2,7 @@
 
 #include "apps/cli/settings_flags.h"
 #include "media/synthetic/synthetic_source.h"
+#include "service/config/fitness.h"
 #include "service/encoder_server/encoder_server.h"
 #include "service/encoder_server/open_source.h"
 #include "service/server/drifting_clock.h"
@@ -57,6 +58,10 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
       }
       return open_source(settings, loop, on_sound);
     });
+    for (const std::uint32_t voter : unlisted_voters(settings)) {
+      log_event(LogLevel::kWarn, "voter has no section",
+                {{"relay", voter}, {"cure", "replace it in fleet.voters, or take it out"}});
+    }
     announce(
         {{"ready", "encoder"}, {"fleet_port", server.fleet_port()}, {"admin_port", server.admin_port()}});
     server.run();

@@ -21,6 +21,8 @@ void require_together(bool is_set, std::string_view key, bool other_is_set, std:
   if (is_set && !other_is_set) throw std::invalid_argument(fmt::format("{} needs {} too", key, other));
 }
 
+}  // namespace
+
 std::vector<std::uint32_t> unlisted_voters(const EncoderSettings& settings) {
   std::vector<std::uint32_t> voters = settings.voters;
   std::erase_if(voters, [&](std::uint32_t voter) {
@@ -28,8 +30,6 @@ std::vector<std::uint32_t> unlisted_voters(const EncoderSettings& settings) {
   });
   return voters;
 }
-
-}  // namespace
 
 void require_listed_voters(const EncoderSettings& settings) {
   const std::vector<std::uint32_t> unlisted = unlisted_voters(settings);

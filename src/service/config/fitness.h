@@ -9,6 +9,8 @@ namespace holdfast::inline service {
 void require_fit(const EncoderSettings& settings);
 void require_fit(const RelaySettings& settings);
 
+// Those with no [relays.N] section.
+std::vector<std::uint32_t> unlisted_voters(const EncoderSettings& settings);
 // Stricter than an encoder is at its start, when it needs only most of them.
 void require_listed_voters(const EncoderSettings& settings);
 
