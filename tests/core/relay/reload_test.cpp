@@ -55,12 +55,20 @@ TEST_F(FullLecture, GivesTheSeatOfAPageThatReloadsToNoCopyOfAnothersTab) {
   EXPECT_TRUE(is_seated_at_relay_1(pass));
 }
 
-TEST_F(FullLecture, HoldsTheSeatOfASlowPageFromNewcomersForHalfAMinute) {
+TEST_F(FullLecture, HoldsTheSeatOfASlowPageFromNewcomersForFifteenSeconds) {
   fleet.run(30s);
   begin_reload();
   const Instant from = fleet.now();
   while (fleet.now() < from + 40s && !is_seated_at_relay_1({})) fleet.run(500ms);
-  EXPECT_NEAR(to_seconds(fleet.now() - from), 30, 1);
+  EXPECT_NEAR(to_seconds(fleet.now() - from), 15, 1);
+}
+
+TEST_F(FullLecture, ThatEveryoneHasLeftHoldsItsSeatsNoLonger) {
+  fleet.run(30s);
+  fleet.viewer(1).leave(fleet.now(), true);
+  begin_reload();
+  fleet.run(16s);
+  EXPECT_TRUE(is_seated_at_relay_1({}));
 }
 
 // It may have been closed, and the other may have lost its relay.

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kReservationLife = 5s;
 // A course page may be slow to reach its player. A closed tab says the same goodbye, so the rest of this time
 // is kept only from newcomers.
-constexpr Duration kReloadLife = 30s;
+constexpr Duration kReloadLife = 15s;
 constexpr std::size_t kMaxReservations = 32'768;
 constexpr Duration kDeafAfter = 1s;
 // The root needs this long to hear from all the relays, and to miss one that has gone.
@@ -73,8 +73,13 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
       std::exchange(refusals_, stream_status->fleet.refusals) < stream_status->fleet.refusals)
     heard_at_ = now;
   if (now - heard_at_ > kDeafAfter && now - heard_at_ < kLongestFault) deaf_at_ = now;
+  // Silence is no sign of a fault if everyone has said goodbye.
+  const bool have_all_left =
+      std::ranges::all_of(named_, [](const auto& each) { return each.second.is_reloading; });
   const auto has_lapsed = [&](const Reservation& reservation) {
-    return now - std::max(reservation.renewed_at, deaf_at_) > reservation.life;
+    const bool may_be_unheard = !(reservation.is_reloading && have_all_left) &&
+                                now - deaf_at_ <= std::min(reservation.life, kReservationLife);
+    return now - reservation.renewed_at > reservation.life && !may_be_unheard;
   };
   boost::unordered::erase_if(named_, [&](const auto& reservation) { return has_lapsed(reservation.second); });
   seatless_ = static_cast<std::uint32_t>(
