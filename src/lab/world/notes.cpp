@@ -72,6 +72,8 @@ void note_world(const World& world, TrueTime start, RecordStore& store) {
 
 void note_fault(const World& world, const Fault& fault, TrueTime start, RecordStore& store) {
   if (fault.kind == Disruption::kDrain) return;  // which is no fault, and excuses nothing
+  // Nor does a still image, of which the encoder goes on making frames.
+  if (fault.kind == Disruption::kSource && fault.source == SourceFault::kStill) return;
   FaultNote note{.kind = kNotedKinds.at(raw(fault.kind)),
                  .target = FaultTarget::kViewer,
                  .id = fault.target.index,

@@ -160,5 +160,16 @@ TEST_P(SearchSeeds, BreakNoSafetyCheck) {
 
 INSTANTIATE_TEST_SUITE_P(From, SearchSeeds, testing::Values(1, 11, 21, 31));
 
+class WideSearchSeeds : public SearchSeeds {};
+
+TEST_P(WideSearchSeeds, BreakNoSafetyCheck) {
+  std::ostringstream out;
+  EXPECT_EQ(
+      search_for_faults({.first_seed = GetParam(), .seeds = 10, .safety_only = true, .wide = true}, out), 0)
+      << out.str();
+}
+
+INSTANTIATE_TEST_SUITE_P(From, WideSearchSeeds, testing::Values(1, 11));
+
 }  // namespace
 }  // namespace holdfast

@@ -131,6 +131,15 @@ TEST(Sources, AStillImageStartsWhileTheOtherEncoderAndARelayAreOff) {
   EXPECT_EQ(viewers_of(run, 0, 20s, 21s), 10);
 }
 
+TEST(Sources, AStillImageExcusesNoGap) {
+  const auto faults_of = [](const char* state) {
+    return std::ranges::count_if(run_pair({source("encoder", state, 10, "2")}).records.notes,
+                                 [](const LabNote& note) { return std::holds_alternative<FaultNote>(note); });
+  };
+  EXPECT_EQ(faults_of("still"), 0);
+  EXPECT_EQ(faults_of("lost"), 1);
+}
+
 // After a short break the relays still have a key of the lecture before.
 TEST(Sources, AClassThatWaitsIsShownNothingOfTheLectureBefore) {
   for (const char* break_s : {"5", "25"}) {
