@@ -22,4 +22,6 @@ underneath, as its `protocol_whitelist`. Reading FFmpeg's source for the same ki
 
 **Cost.** Rare schemes, such as `sftp://`, `srtp://`, `sctp://`, `zmq:` and `async:`, must now be piped in.
 
-**Not covered.** The `movie` filter in a `lavfi:` graph opens its own input, and FFmpeg 5.1 passes it no list of protocols.
+**Filter graphs.** The `movie` filter in a `lavfi:` graph opens its own input, and FFmpeg 5.1 passes it no list of protocols. So `graph_guard.cpp` reads the graph first, with FFmpeg's own tokenizer.
+A filter that opens something may name only a file, and `zmq`, which listens for commands, is refused. The test is `InputSpelling.NoFilterOfAGraphUsesANetwork`.
+The cost is that a network's stream can no longer be filtered in the encoder, and must be piped in. The filters are a list, which a later FFmpeg may outgrow.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "media/input/ffmpeg.h"
+#include "media/input/graph_guard.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -90,11 +91,16 @@ bool is_device(const std::string& name) {
          AV_IS_INPUT_DEVICE(format->priv_class->category);
 }
 
-InputPlace device_place(const std::string& device, const std::string& rest) {
-  // A filter graph is a device to FFmpeg, but nothing paces it, and a question mark may be part of it.
-  if (device == "lavfi")
-    return {.kind = InputKind::kRecording, .url = rest, .device = device, .label = device};
+// A filter graph is a device to FFmpeg, but nothing paces it, and a question mark may be part of it.
+tl::expected<InputPlace, std::string> graph_place(const std::string& graph) {
+  if (const auto filter = filter_beyond_files(graph)) {
+    return tl::unexpected("lavfi: to keep strangers out, " + *filter +
+                          " may not use a network; give its URL as the input, or pipe it in");
+  }
+  return InputPlace{.kind = InputKind::kRecording, .url = graph, .device = "lavfi", .label = "lavfi"};
+}
 
+InputPlace device_place(const std::string& device, const std::string& rest) {
   InputPlace place{.kind = InputKind::kDevice, .url = without_options(rest), .device = device};
   place.label = device + ":" + place.url;
   if (device == "x11grab") place.options.emplace_back("framerate", "30");
@@ -216,6 +222,7 @@ tl::expected<InputPlace, std::string> parse_input(const std::string& text, const
   const std::size_t colon = text.find(':');
   if (!exists && colon != std::string::npos) {
     const std::string prefix = text.substr(0, colon);
+    if (prefix == "lavfi") return graph_place(text.substr(colon + 1));
     if (is_device(prefix)) return device_place(prefix, text.substr(colon + 1));
     if (is_network_url(text, colon)) {
       const std::string url = with_two_slashes(text, colon);

@@ -35,6 +35,18 @@ TEST(InputSpelling, OneWithoutItsSlashesMeansTheSame) {
   EXPECT_EQ(srt.srt_listener->option("passphrase"), "four-random-words");
 }
 
+TEST(InputSpelling, NoFilterOfAGraphUsesANetwork) {
+  for (const std::string graph :
+       {R"(movie='udp\://127.0.0.1\:9000')", R"(color[out0]; [a] amovie=udp\\:127.0.0.1\\:9000 [out1])",
+        R"(color[a];'mo'vie@talk=loop=0:filename='https\://localhost/talk')", "movie=x:f=sap",
+        R"(movie='concat\:a.ts|udp\://127.0.0.1\:9000')", R"(color,subtitles='rtsp\://127.0.0.1/a')",
+        "movie=a.sdp:format_opts=protocol_whitelist=udp", "color,zmq"}) {
+    const auto place = parse_input("lavfi:" + graph, "");
+    EXPECT_THAT(place ? "it is let in" : place.error(), HasSubstr("keep strangers out")) << graph;
+  }
+  EXPECT_TRUE(parse_input(R"(lavfi:color[zmq];[zmq]drawtext=text='a,movie=http\://b')", "").has_value());
+}
+
 class Guard : public InputTest {};
 
 TEST_F(Guard, FilesMayBeJoinedButNotWithAListener) {
@@ -42,6 +54,11 @@ TEST_F(Guard, FilesMayBeJoinedButNotWithAListener) {
   EXPECT_EQ(driver.open({.url = "concat:" + part + "|" + part}), "");
   EXPECT_THAT(driver.open({.url = "concat:" + part + "|udp://" + HeldPort().address}),
               HasSubstr("a stranger"));
+}
+
+TEST_F(Guard, AGraphMayOpenAFile) {
+  const std::string film = make("film.ts", "-f lavfi -i color=s=64x64 -t 1");
+  EXPECT_EQ(driver.open({.url = "lavfi:movie=" + film + ":loop=0,hflip"}), "");
 }
 
 TEST_F(Guard, AWebServerCannotMakeTheEncoderListen) {

@@ -1,0 +1,67 @@
+#include "media/input/graph_guard.h"
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "media/input/ffmpeg.h"
+
+extern "C" {
+#include <libavutil/avstring.h>
+}
+
+namespace holdfast::inline media {
+namespace {
+
+constexpr auto kListeners = std::to_array<std::string_view>({"zmq", "azmq"});
+constexpr auto kOpeners = std::to_array<std::string_view>(
+    {"movie", "amovie", "subtitles", "removelogo", "find_rect", "cover_rect"});
+// These do not take their input for a file's name.
+constexpr auto kNetworkFormats = std::to_array<std::string_view>({"rtsp", "rtp", "sap", "lavfi"});
+
+std::string take_text(char* allocated) {
+  std::string text = allocated == nullptr ? "" : allocated;
+  av_free(allocated);
+  return text;
+}
+
+// What a file names in its turn, FFmpeg keeps to files unless it is given other protocols.
+bool keeps_to_files(const std::string& options) {
+  for (const char* rest = options.c_str(); *rest != '\0'; rest += *rest == ':' ? 1 : 0) {
+    char* allocated = nullptr;
+    char* key = nullptr;
+    if (av_opt_get_key_value(&rest, "=", ":", AV_OPT_FLAG_IMPLICIT_KEY, &key, &allocated) < 0) return false;
+    av_free(key);
+    const std::string value = take_text(allocated);
+    const char* protocol = avio_find_protocol_name(value.c_str());
+    if (protocol == nullptr || std::string_view(protocol) != "file" ||
+        std::ranges::count(kNetworkFormats, value) > 0 ||
+        value.find("protocol_whitelist") != std::string::npos) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+// A graph is filters, NAME[@ID][=OPTIONS], among [LABELS], commas and semicolons.
+std::optional<std::string> filter_beyond_files(const std::string& graph) {
+  for (const char* rest = graph.c_str(); *rest != '\0'; rest += *rest == '\0' ? 0 : 1) {
+    const bool is_label = *rest == '[';
+    const std::string word = take_text(av_get_token(&rest, is_label ? "]" : "=,;["));
+    if (is_label) continue;
+    std::string options;
+    if (*rest == '=') {
+      ++rest;
+      options = take_text(av_get_token(&rest, "[],;"));
+    }
+    std::string name = word.substr(0, word.find('@'));
+    if (std::ranges::count(kListeners, name) > 0) return name;
+    if (std::ranges::count(kOpeners, name) > 0 && !keeps_to_files(options)) return name;
+    if (*rest == '[') --rest;  // the next turn reads the label
+  }
+  return std::nullopt;
+}
+
+}  // namespace holdfast::inline media
