@@ -13,4 +13,7 @@
 
 **What stays open** (`admin-port-has-no-tls`). An admin port is off by default, and `init` puts it on loopback, so by default the token crosses no network. An operator who opens it to a network still sends the token in the clear.
 TLS there needs a certificate for each encoder, which a fleet does not have, and would break every Prometheus that scrapes it today. The token only reads.
-`holdfast swarm` sends the ticket that it is given to the plain addresses that it is given, and a page that was opened on loopback may try a plain WebSocket at a relay that has no certificate.
+
+**Two more senders.** `holdfast swarm` sent its ticket to any plain address, and a page that was opened on loopback used plain HTTP and WebSocket at every relay.
+The swarm now does as `doctor` does, and the page uses TLS at any relay beyond loopback. The tests are `test_swarm_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone` in `operations.names`, and `web/tests/tickets.test.js`.
+The cost is that neither has WebSocket at a remote relay with no certificate, and that the swarm does not learn at its start that such a relay refuses its ticket. Pins that come over plain HTTP keep out only those who listen, and not one who can forge the answer.

@@ -10,4 +10,5 @@
 
 **Test.** `ConfigTest.AllStarterServersCanReachAStandbyOnIpv6` and `StarterServersOnLoopbackShareNoAdminPort`.
 
-`init` asks no DNS, so for an encoder whose name has only an AAAA record it still writes `0.0.0.0`. The relay then names the setting to change.
+**Names.** `init` asks no DNS, and wrote `0.0.0.0` for an encoder whose name has only an AAAA record. It now writes `[::]` for any name, which takes in IPv4. On a kernel with no IPv6, the servers' socket reads that as `0.0.0.0`, as the students' does.
+The test is `test_the_starter_file_serves_an_encoder_whose_name_has_only_an_ipv6_address` in `operations.names`.

@@ -14,7 +14,7 @@ import threading
 import unittest
 
 from known_issue import known_issue
-from rig import HOLDFAST, ProcessTest, free_port, until
+from rig import HOLDFAST, ProcessTest, free_port, until, write_small_scenario
 
 A, AAAA = 1, 28
 SERVFAIL = 2
@@ -23,7 +23,9 @@ ADDRESSES = {A: "192.0.2.1", AAAA: "2001:db8::1"}
 
 
 class NameServer(threading.Thread):
-    """Answers every name with `records`, and fails each question of a type that is not there."""
+    """Answers every name with `records`, and fails each question of a type that is not there.
+
+    For a type whose record is None, it says that the name has none."""
 
     def __init__(self):
         super().__init__(daemon=True)
@@ -41,7 +43,7 @@ class NameServer(threading.Thread):
                 answer = struct.pack("!HHHIH", 0xC00C, kind, 1, 0, len(data)) + data
             else:
                 answer = b""
-            head = struct.pack("!HHHHH", 0x8180 | (0 if answer else SERVFAIL), 1, bool(answer), 0, 0)
+            head = struct.pack("!HHHHH", 0x8180 | (0 if kind in self.records else SERVFAIL), 1, bool(answer), 0, 0)
             self.socket.sendto(query[:2] + head + question + answer, client)
 
 
@@ -91,6 +93,11 @@ class NamesTest(ProcessTest):
         self.serve("relay", "--id", 1, "--listen", "0.0.0.0:443")
         self.assertRegex(self.run_to_end(*doctor, code=1), r"FAIL +relay 1 +WebTransport UDP \[2001:db8::1\]:443")
 
+    def test_the_starter_file_serves_an_encoder_whose_name_has_only_an_ipv6_address(self):
+        self.names.records[A] = None
+        self.serve("encoder")
+        self.assertIn("attached", self.serve("relay", "--id", 1).stdout.readline())
+
     def eavesdrop(self, port):
         """Gives a list that gets the head of each plain HTTP request to that port."""
         heard = []
@@ -108,10 +115,28 @@ class NamesTest(ProcessTest):
         self.addCleanup(server.shutdown)
         return heard
 
-    def test_doctor_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone(self):
-        heard = self.eavesdrop(80)
+    def drop_certificate(self):
         self.config.write_text(self.config.read_text().replace('"fullchain.pem"', '""').replace('"privkey.pem"', '""')
                                .replace("https://", "http://"))
+
+    def test_swarm_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone(self):
+        ticket = self.run_to_end(HOLDFAST, "ticket", "--config", self.config, "--bare").split()[0]
+        swarm = (HOLDFAST, "swarm", write_small_scenario(self.folder, 600), "--ticket", ticket, "--relay")
+        heard = self.eavesdrop(8080)
+        self.start(*swarm, f"{NAME}:8080,{NAME}:8080")
+        until("a request", lambda: heard)
+        self.assertNotIn("ticket=", "".join(heard))
+
+        self.drop_certificate()
+        self.serve("encoder")
+        self.serve("relay", "--id", 1)
+        self.start(*swarm, f"{NAME}:443,{NAME}:443")
+        status = (HOLDFAST, "status", "--config", self.config, "--json")
+        until("members", lambda: json.loads(self.start(*status).communicate()[0])["fleet"]["members"])
+
+    def test_doctor_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone(self):
+        heard = self.eavesdrop(80)
+        self.drop_certificate()
         self.serve("encoder")
         self.serve("relay", "--id", 1)
         output = self.run_to_end(HOLDFAST, "doctor", "--config", self.config, code=1)

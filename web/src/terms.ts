@@ -169,14 +169,16 @@ export interface Invitation {
   ticket: string | null;
 }
 
-/** Also in a Worker that runs from a blob, whose own protocol is "blob:". */
-export function pageProtocol(): string {
-  return new URL(location.origin).protocol;
+/** Requests carry the ticket, so only a plain page may do without TLS, and only on loopback. */
+export function needsTls(contact: string): boolean {
+  // The origin holds also in a Worker that runs from a blob, whose own protocol is "blob:".
+  const isPagePlain = location.origin.startsWith("http:");
+  return !isPagePlain || !/^(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(#|$)/.test(contact);
 }
 
 /** Where a relay serves `path`, which has no leading slash. */
 export function urlAt(contact: string, path: string): string {
-  return `${pageProtocol()}//${contact.replace(/#.*/, "")}/${path}`;
+  return `${needsTls(contact) ? "https" : "http"}://${contact.replace(/#.*/, "")}/${path}`;
 }
 
 export type ToWorker =

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "core/base/terms.h"
@@ -44,7 +45,19 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, st
     throw std::runtime_error(fmt::format("--relay: the scenario has {} relays, and {} are named",
                                          world.relays().size(), access.relays.size()));
   }
-  for (const std::string& relay : access.relays) entries_.push_back({parse_relay(relay, "/join" + query_)});
+  for (const std::string& relay : access.relays) {
+    WebTarget join = parse_relay(relay, "/join");
+    if (!would_expose_ticket(join)) {
+      join.path += query_;
+    } else if (std::ranges::any_of(world.viewers(), &ViewerPlan::udp_blocked)) {
+      throw std::runtime_error(
+          fmt::format("relay {}: viewers with no UDP would send the ticket in the clear; give it a "
+                      "certificate, and write "
+                      "https:// first",
+                      relay));
+    }
+    entries_.push_back({std::move(join)});
+  }
   for (Entry& entry : entries_) {
     const Instant give_up = monotonic_now() + kPatience;
     while (entry.contact.empty()) {
@@ -78,6 +91,10 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, st
   });
 }
 
+bool SwarmDirectory::would_expose_ticket(const WebTarget& target) const {
+  return !query_.empty() && !target.tls && !is_loopback(target.address);
+}
+
 void SwarmDirectory::ask_some() {
   for (std::size_t asked = 0; asked < kAskedAtOnce; ++asked) ask(entries_[next_asked_++ % entries_.size()]);
 }
@@ -86,7 +103,9 @@ void SwarmDirectory::ask(Entry& entry) {
   if (std::exchange(entry.asking, true)) return;
   client_.get(entry.join, kAnswerTime, [this, &entry](int status, const std::string& body) {
     entry.asking = false;
-    if (status != 200) {
+    // A relay with no certificate tells its own contact to one who shows no ticket.
+    const bool tells_contact = status == 401 && would_expose_ticket(entry.join);
+    if (status != 200 && !tells_contact) {
       const std::string cause = body.substr(0, std::min<std::size_t>(body.find('\n'), 200));
       entry.trouble = status == 0 ? cause : fmt::format("status {}: {}", status, cause);
       if (status == 0 && !entry.join.tls) entry.trouble += " (write https:// first if it has a certificate)";
@@ -129,7 +148,8 @@ std::optional<Destination> SwarmDirectory::find(std::string_view contact) const 
   const std::scoped_lock lock(mutex_);
   for (std::size_t position = 0; parsed && position < entries_.size(); ++position) {
     const WebTarget& watch = entries_[position].watch;
-    if (watch.place == parsed->place) return Destination{world_.relays()[position].id, *parsed, watch};
+    if (watch.place == parsed->place)
+      return Destination{world_.relays()[position].id, *parsed, watch, !would_expose_ticket(watch)};
   }
   return std::nullopt;
 }

@@ -23,6 +23,7 @@ struct Destination {
   RelayId relay{};
   Contact contact;
   WebTarget watch;
+  bool has_websocket = true;  // not if the ticket would cross a network in the clear
 };
 
 // Each relay's contact, kept fresh from its join endpoint, since a restart changes the certificate.
@@ -50,6 +51,7 @@ class SwarmDirectory {
     bool asking = false;
   };
 
+  [[nodiscard]] bool would_expose_ticket(const WebTarget& target) const;
   void ask(Entry& entry);
   void learn(Entry& entry, const std::string& body);
   void ask_some();

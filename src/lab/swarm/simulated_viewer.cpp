@@ -67,7 +67,8 @@ void SimulatedViewer::note_bytes() const {
 }
 
 void SimulatedViewer::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
-  if (const std::optional<Destination> destination = device_.thread.swarm.directory.find(contact)) {
+  const std::optional<Destination> destination = device_.thread.swarm.directory.find(contact);
+  if (destination && (carrier == Carrier::kWebTransport || destination->has_websocket)) {
     const auto open = carrier == Carrier::kWebTransport ? open_webtransport : open_websocket;
     connections_.push_back({id, open(now(), id, *destination, device_, *this)});
   } else {

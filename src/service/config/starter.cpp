@@ -103,25 +103,24 @@ bool is_ipv6(const HostPort& place) {
   return place.host.find(':') != std::string::npos;
 }
 
+// A name may have only an AAAA record. If it has both kinds, Chromium dials WebTransport on IPv6 alone.
+bool may_be_ipv6(const HostPort& place) {
+  return is_ipv6(place) || (!is_loopback(place) && !parse_address(format_host_port(place)));
+}
+
 bool is_same_host(const HostPort& one, const HostPort& other) {
   return one.host == other.host || (is_loopback(one) && is_loopback(other));
 }
 
 // On every address of the family of `place`. IPv6 takes in IPv4.
 std::string listen_everywhere(const HostPort& place, std::uint16_t port) {
-  return quote(format_host_port({is_ipv6(place) ? "::" : "0.0.0.0", port}));
+  return quote(format_host_port({may_be_ipv6(place) ? "::" : "0.0.0.0", port}));
 }
 
 // At `place`, with a socket that can also reach `peer`.
 std::string listen_for(const HostPort& place, const HostPort& peer) {
   return is_loopback(place) ? quote(format_host_port(place))
-                            : listen_everywhere(is_ipv6(peer) ? peer : place, place.port);
-}
-
-// Chromium dials WebTransport at one address of a name, and prefers IPv6.
-std::string listen_for_students(const HostPort& place) {
-  const bool is_name = !is_loopback(place) && !parse_address(format_host_port(place));
-  return is_name ? quote(format_host_port({"::", place.port})) : listen_for(place, place);
+                            : listen_everywhere(may_be_ipv6(peer) ? peer : place, place.port);
 }
 
 std::string standby_section(const HostPort& encoder, const HostPort& standby) {
@@ -158,7 +157,7 @@ std::string starter_text(const FleetPlan& plan) {
     throw std::invalid_argument("--standby: a loopback address reaches only another of its own family");
   }
   // A relay's socket must reach both.
-  const HostPort widest = standby && is_ipv6(*standby) ? *standby : encoder;
+  const HostPort widest = standby && may_be_ipv6(*standby) ? *standby : encoder;
   std::vector<HostPort> relays;
   relays.reserve(plan.relays.size());
   for (const std::string& relay : plan.relays) {
@@ -192,7 +191,7 @@ std::string starter_text(const FleetPlan& plan) {
   if (standby) text += standby_section(encoder, *standby);
   for (std::size_t i = 0; i < relays.size(); ++i) {
     text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
-                        listen_for_students(relays[i]), quote(format_host_port(relays[i])));
+                        listen_for(relays[i], relays[i]), quote(format_host_port(relays[i])));
     if (std::ranges::count_if(relays, std::bind_front(is_same_host, relays[i])) == 1) continue;
     text += fmt::format("admin_listen = \"127.0.0.1:{}\"\n", 7402 + 2 * i);
     if (!is_local) text += fmt::format("fleet_listen = {}\n", listen_everywhere(widest, 7403 + 2 * i));

@@ -8,6 +8,7 @@
 #include "service/server/log.h"
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
+#include "transport/net/places.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -44,7 +45,7 @@ bool tells_of_other_version(ByteView datagram) {
 
 FleetSocket::FleetSocket(EventLoop& loop, const Address& local, const std::string& secret,
                          UdpSocket::Receiver receiver)
-    : loop_(loop), socket_(local), seal_(secret), receiver_(std::move(receiver)) {
+    : loop_(loop), socket_(bindable(local)), seal_(secret), receiver_(std::move(receiver)) {
   loop_.watch(socket_.descriptor(), [this] {
     socket_.receive([this](const Address& from, ByteView packet) { on_packet(from, packet); });
   });

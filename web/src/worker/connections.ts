@@ -1,5 +1,5 @@
 // The core's connections, over WebTransport datagrams or WebSocket messages.
-import { pageProtocol } from "../terms";
+import { needsTls } from "../terms";
 import type { Carrier } from "../terms";
 
 /** Never called from inside a method of Connections. */
@@ -107,7 +107,7 @@ export class Connections {
     const events = this.eventsOf(connection);
     const [address = "", pins] = contact.split("#");
     try {
-      const socketScheme = pageProtocol() === "https:" ? "wss" : "ws";
+      const socketScheme = needsTls(contact) ? "wss" : "ws";
       this.wires.set(
         connection,
         carrier === "WebTransport"
