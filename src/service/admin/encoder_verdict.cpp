@@ -177,6 +177,7 @@ void judge_stops(const FleetWatch& watch, Finding& finding) {
   } else {
     recall(watch, finding, watch.own().pause, own_name(watch) + " stood still");
   }
+  recall(watch, finding, watch.own().restart, "This encoder restarted during the lecture, and was away");
   if (watch.peer()) recall_peer(watch, *watch.peer(), finding);
   recall(watch, finding, watch.troubles().no_single_leader, "No single encoder led");
   recall(watch, finding, watch.own().unheard, "Suspect the leader or its link: most relays were cut off");

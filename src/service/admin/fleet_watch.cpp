@@ -29,7 +29,7 @@ bool overlap(const Outage& one, const Outage& other) {
 // An episode is told again and again. Only the sender's own clock shows which it is, since a heartbeat may
 // have waited before it was read.
 template <typename Heartbeat>
-bool is_news(const Heartbeat& before, const Heartbeat& after, wire::Episode Heartbeat::* episode) {
+bool is_news(const Heartbeat& before, const Heartbeat& after, wire::Episode Heartbeat::*episode) {
   const auto end = [&](const Heartbeat& each) { return each.stamp.uptime - (each.*episode).ended_ago; };
   return (after.*episode).length > Duration{} &&
          (before.stamp.life != after.stamp.life || (before.*episode).length == Duration{} ||
@@ -294,6 +294,9 @@ void FleetWatch::hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sam
 
   if (!is_news(before, heartbeat, &wire::RelayHeartbeat::starved)) return;
   const Outage starved = Outage::from(heartbeat.starved, heard.at);
+  // No process remembers the one before it, but a relay that went hungry across the start does.
+  if (!peer_ && heartbeat.is_in_lecture && overlap(starved, {.ended_at = own_.started_at}))
+    own_.restart = starved;
   const bool goes_on = relay.unjudged && starved.ended_at - starved.length <= relay.unjudged->ended_at;
   if (!relay.unjudged || goes_on) relay.unjudged = starved;
   disturbed_at_ = std::max(disturbed_at_, starved.ended_at);
@@ -407,7 +410,7 @@ Instant FleetWatch::steady_since() const {
   return is_hung() ? now_ : std::max({own_.started_at, own_.pause.ended_at, own_.changed_role_at});
 }
 
-std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::* count, std::size_t samples) const {
+std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::*count, std::size_t samples) const {
   std::uint64_t sum = 0;
   for (std::size_t i = history_.size() - std::min(samples, history_.size()); i < history_.size(); ++i) {
     sum += history_[i].*count;

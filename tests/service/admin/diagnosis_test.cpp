@@ -104,6 +104,23 @@ TEST_F(DiagnosisTest, AVoterWithNoViewersIsNoFaultAndNoLimitToRaise) {
   EXPECT_THAT(blamed(), only("The limit on 1 relay is \"egress\""));
 }
 
+TEST_F(DiagnosisTest, ALoneEncoderThatRestartsDuringALectureIsAmberForAMinute) {
+  for_all([](RelayStatus& relay) { relay.source = SourceState::kLive; });
+  pass(1s);
+  encoder_runs = false;
+  for_all([](RelayStatus& relay) { relay.starved = true; });
+  pass(3s);
+  start_encoder();
+  encoder_runs = true;
+  pass(500ms);
+  for_all([](RelayStatus& relay) { relay.starved = false; });
+  pass(30s);
+  EXPECT_THAT(blamed(), only("encoder warning: This encoder restarted during the lecture, and was away for"));
+  EXPECT_TRUE(is_well());
+  pass(kFaultMemory);
+  EXPECT_THAT(blamed(), IsEmpty());
+}
+
 TEST_F(DiagnosisTest, ASourceThatIsLostAcrossARestartIsRedUnlessTheLectureHadEnded) {
   const auto restart_after = [&](SourceState last) {
     for_all([&](RelayStatus& relay) { relay.source = SourceState::kLive; });
