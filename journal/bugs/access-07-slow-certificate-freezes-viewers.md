@@ -13,4 +13,5 @@ A relay whose loop has not run for 2 s is not ready, and says that its main thre
 **Test.** `operations.stalls` puts FIFOs in place of the certificate and the config, and `AdminTest.ARelayThatIsStuckIsNotReady`. With the share stalled for 6 s, the longest gap is 50 ms.
 
 **What still waits.** The start, before there is a stream. And `--records`, a flag for tests: it writes into a mapped file so that a killed server loses nothing, and a stalled disk can hold up such a write.
+That breaks no promise, and is left. Records promise that an event is written before anything that follows from it is sent, so the stream has to wait for them. The manual's commands put a server's records in `/dev/shm`, which has no disk.
 Standard output was [operator/11](operator-11-unread-log.md), and a look-up at shutdown [access/05](access-05-failed-dns-answer.md).

@@ -10,4 +10,5 @@
 
 **Test.** `DiagnosisTest.ACommonFrameThatStandsStillIsAFaultThoughNobodyIsAMember` and `Encoder.GivesTheAgeOfACommonFrameThatItsCacheHasDropped`.
 
-**Limits.** A relay's own `common_age_ms` still stops at the length of its cache.
+**Limits.** A relay's own `common_age_ms` still stops at the length of its cache, once a newer key lets the cache drop the frame. It is open as `relay-common-age`, with the test `CommonFrame.HasItsTrueAgeAtARelayWhoseCacheHasDroppedIt`.
+The relay's membership already keeps that frame's time, and the status could take it from there.

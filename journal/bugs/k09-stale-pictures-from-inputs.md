@@ -9,7 +9,8 @@
 | The same, from another host. | FFmpeg 5.1 sets no TCP keep-alive and does not give out its socket, so a dead host looks like a still screen. | Open, as `far-still-screen`. | `FarStillScreen.IsNotHungUpOn` |
 | HLS did not follow new PIDs. | The stream was chosen once. | Fixed. A stream that appears later in a playlist takes over. | `WebInput.APlaylistGoesOnWhenItsSegmentsHaveOtherPids` |
 | HLS does not follow a new codec on an old PID. | Its inner demuxer never looks at a known PID's type again, and cannot be reached to restart it. | Open, as `hls-new-codec`. | `WebInput.APlaylistGoesOnWhenItsSegmentsHaveOtherCodecs` |
-| One picture in 184 of silent MPEG-TS waits for the next. So does any over `rtp://` or HTTP. | A video PES states no length. One that fills its last packet is the same, byte for byte, as one whose sender has stalled. | Open, as `exact-fit-picture`. | `ExactFit.APictureThatFillsItsLastPacketIsPassedOn` |
+| One picture in 184 of silent MPEG-TS waits for the next. | A video PES states no length. One that fills its last packet is the same, byte for byte, as one whose sender has stalled. | Open, as `exact-fit-picture`. | `ExactFit.APictureThatFillsItsLastPacketIsPassedOn` |
+| Any still picture in MPEG-TS over `rtp://`, or over HTTP with no sound, waits for the next. | An HTTP read cannot be interrupted without sending its request again, so `TsGate` never learns of the wait. RTP has an inner demuxer, which is not behind the gate. | Open, as `held-slide`. | `HeldSlide.*` |
 | `tlpktdrop=0` could hang libsrt. | Version 1.5.1's delivery thread spins at a lost packet. | Fixed. Dropping is always on. | `Srt.CannotBeToldToWaitForEverForALostPacket` |
 | SRT's default latency spoils the picture of a presenter 100 ms away with loss. | The handshake fixes the latency before a round trip is measured. | Open, as `far-presenter-needs-a-latency`. The log names the value to set. | `FarSrt.LosesNothingWithNoSetting` |
 
@@ -23,6 +24,7 @@ A stall of 150 ms just between two slices of one picture would still cut it. Abo
 ## What would close the rest
 
 - `exact-fit-picture`: decode the held bytes in a second decoder that has followed from the last key, and show them if they are whole. That doubles the decoding. A time limit in its place would damage pictures on every long stall.
+- `held-slide`: read HTTP on a thread of its own, and unpack RTP ourselves, so that both pass through `TsGate` as TCP does, over which the test's file is shown whole. Neither was tried.
 - `far-still-screen`: keep-alives on the connection, which needs a socket of our own under RTMP and RTSP, or an FFmpeg that has the option.
 - `hls-new-codec`: fetch the segments ourselves, and pass them through `TsGate`.
 - `far-presenter-needs-a-latency`: a default of 400 ms would do for 100 ms, and add 280 ms to every lecture, twice through a relay. Or hang up, and give that host's next call the latency that fits, which ends the lecture of a sender that does not call again. Neither was built.

@@ -6,6 +6,6 @@
 
 **Cause.** Any failure to write the header was fatal.
 
-**Fix.** Only a path that is wrong, forbidden or read-only is. For any other error the encoder logs a warning and runs without saving. `status` does not show that.
+**Fix.** Only a path that is wrong, forbidden or read-only is. For any other error the encoder logs a warning and runs without saving. `status` does not show that, which is left: the manual promises the warning, and `status` says nothing of saving, so nothing false.
 
 **Test.** `SavedStream.OnAFullDiskKeepsNoEncoderFromStarting`.

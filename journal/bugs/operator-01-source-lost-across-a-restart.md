@@ -11,3 +11,4 @@
 **Test.** `DiagnosisTest.ASourceThatIsLostAcrossARestartIsRedUnlessTheLectureHadEnded`.
 
 **Limits.** If every relay restarts too, nothing remembers the lecture. A pipe whose writer is killed ends just as one that is closed on purpose, so that is still an ended source, in amber.
+That is left, since it breaks no promise: the manual says that a pipe's end ends the lecture, and the kernel tells a reader nothing of why the writer went.

@@ -12,3 +12,4 @@ Refusals that go on for over 10 s are red even beside free seats, and the card n
 **Test.** `tests/core/relay/refusal_count_test.cpp`, and `DiagnosisTest.RefusalsThatGoOnBesideFreeSeatsAreAFaultAndNameTheRelayThatHasThem`.
 
 **Limits.** The seats of a relay that students cannot reach still count as free, since no server can tell which students can reach it.
+That is left. The seats are free, so the figure is true and breaks no promise, and the refusals beside them are red.

@@ -9,3 +9,4 @@
 **Test.** `DiagnosisTest.ARelayThatIsFedThroughAnotherIsSaidToServeAndItsViewersCount`.
 
 **Limits.** The tree carries only sums. So that relay's row still says "down", and its freezes, refusals and free seats are not counted.
+It is open as `fed-relay-shown-down`, with the test `DiagnosisTest.ARelayThatIsFedThroughAnotherIsNotCalledDown`. The cure is for relays to pass heartbeats on, which changes the protocol.

@@ -2,6 +2,7 @@
 
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -238,6 +239,27 @@ TEST(CommonFrame, MovesAgainAfterAStopOfAnyLength) {
     EXPECT_TRUE(fleet.viewer(0).status(fleet.now()).member) << stop.count();
     EXPECT_LT(fleet.encoder().status(fleet.now()).common_age, 2s) << stop.count();
   }
+}
+
+TEST(CommonFrame, HasItsTrueAgeAtARelayWhoseCacheHasDroppedIt) {
+  const KnownIssue issue("relay-common-age", "fleet.relay");
+  MiniFleet fleet(steady_screen(4000));
+  const std::size_t relay = fleet.add_relay();
+  fleet.add_viewer(relay);
+  fleet.run(5s);
+  fleet.tamper = [](Packet& packet) {
+    if (packet.hop != Hop::kToEncoder) return true;
+    rewrite_in_session<wire::Report>(packet, [](wire::Report report) {
+      report.holdings = {.abstains = false};
+      return bytes_of(report);
+    });
+    return true;
+  };
+  fleet.run(45s);
+  fleet.add_viewer(relay);  // until its key comes, the cache keeps all since the last one
+  fleet.run(5s);
+  ASSERT_TRUE(fleet.encoder().status(fleet.now()).common_age > 45s) << "the frame has moved";
+  EXPECT_GT(fleet.relay(relay).status(fleet.now()).common_age, 45s);
 }
 
 TEST(Uplink, TakesSoundOnlyFromAParentThatHasItsOwnEncodersStream) {

@@ -1,4 +1,5 @@
 // What is said of a relay that pauses, dies, drains, restarts or is cut off.
+#include "kits/known_kit/known_issue.h"
 #include "staged_fleet.h"
 
 namespace holdfast {
@@ -244,6 +245,14 @@ TEST_F(DiagnosisTest, ARelayThatIsFedThroughAnotherIsSaidToServeAndItsViewersCou
   status.fleet = {.relays = 3, .members = 150};
   pass(1s);
   EXPECT_THAT(blamed(), ElementsAre(testing::Not(HasSubstr("fed through"))));
+}
+
+TEST_F(DiagnosisTest, ARelayThatIsFedThroughAnotherIsNotCalledDown) {
+  const KnownIssue issue("fed-relay-shown-down", "down");
+  relays[3].runs = false;
+  status.fleet = {.relays = 4, .members = 200};
+  pass(10s);
+  EXPECT_NE(state_of(3), "down");
 }
 
 }  // namespace
