@@ -219,19 +219,21 @@ TEST(Uplink, ThatGetsBeaconsAndNoFramesDoesNotHoldUpTheCommonFrameForItsGuests) 
   EXPECT_TRUE(fleet.events(EventKind::kDemoted, from).empty());
 }
 
+bool empty_reports(Packet& packet) {
+  if (packet.hop != Hop::kToEncoder) return true;
+  rewrite_in_session<wire::Report>(packet, [](wire::Report report) {
+    report.holdings = {.abstains = false};
+    return bytes_of(report);
+  });
+  return true;
+}
+
 TEST(CommonFrame, MovesAgainAfterAStopOfAnyLength) {
   for (Duration stop = 6s; stop < 16s; stop += 2300ms) {
     MiniFleet fleet(steady_screen(4000));
     fleet.add_viewer(fleet.add_relay());
     fleet.run(5s);
-    fleet.tamper = [](Packet& packet) {
-      if (packet.hop != Hop::kToEncoder) return true;
-      rewrite_in_session<wire::Report>(packet, [](wire::Report report) {
-        report.holdings = {.abstains = false};
-        return bytes_of(report);
-      });
-      return true;
-    };
+    fleet.tamper = empty_reports;
     fleet.run(stop);
     ASSERT_FALSE(fleet.viewer(0).status(fleet.now()).member);
     fleet.tamper = [](Packet& /*packet*/) { return true; };
@@ -247,14 +249,7 @@ TEST(CommonFrame, HasItsTrueAgeAtARelayWhoseCacheHasDroppedIt) {
   const std::size_t relay = fleet.add_relay();
   fleet.add_viewer(relay);
   fleet.run(5s);
-  fleet.tamper = [](Packet& packet) {
-    if (packet.hop != Hop::kToEncoder) return true;
-    rewrite_in_session<wire::Report>(packet, [](wire::Report report) {
-      report.holdings = {.abstains = false};
-      return bytes_of(report);
-    });
-    return true;
-  };
+  fleet.tamper = empty_reports;
   fleet.run(45s);
   fleet.add_viewer(relay);  // until its key comes, the cache keeps all since the last one
   fleet.run(5s);
