@@ -22,5 +22,25 @@ TEST_P(RollingRestart, CostsNoKeyAndNoFreeze) {
   EXPECT_EQ(run.report.key_bytes_to_members, 0);
 }
 
+TEST(ADrain, HandsOverAViewerWithAVeryLongRoundTrip) {
+  const SimulatedRun run(
+      small_scenario(R"({"duration_s": 34, "links": {"plain": {"covered": false, "rtt_ms": 800}},
+    "cohorts": [{"name": "class", "link": "plain", "count": 4, "relays": [0, 0],
+                 "joins": [{"from_s": 3, "to_s": 4, "count": 4}]}],
+    "events": [{"at_s": 18, "kind": "drain", "who": {"relay_ids": [0]}}]})"));
+  const auto is_late = [](const StampedEvent& each) { return each.at > 18s; };
+  const auto seats_taken = std::ranges::count_if(run.events(EventKind::kAdmitted), is_late);
+  const KnownIssue issue("far-viewer-in-a-drain", "seats_taken");
+  EXPECT_EQ(seats_taken, 4) << "each takes one seat at another relay, and keeps it";
+}
+
+TEST(ADrain, RefusesNoFarViewerWhileThereIsRoom) {
+  const Scenario scenario =
+      load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/open/far_viewer_is_refused_in_a_drain.json");
+  const SimulatedRun run(scenario, scenario.seeds.front());
+  const KnownIssue issue("far-viewer-in-a-drain", "join.refusals", KnownIssue::kSometimes);
+  run.expect_all_checks();
+}
+
 }  // namespace
 }  // namespace holdfast
