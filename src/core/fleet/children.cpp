@@ -47,7 +47,8 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   Child& child = **found;
   if (wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal /*dismissal*/) { dismiss(child); }))
     return false;
-  if (wire::dispatch<wire::Retirement>(message, [&](const auto& retirement) { on_retirement(retirement); }))
+  if (wire::dispatch<wire::Retirement>(message,
+                                       [&](const auto& retirement) { on_retirement(now, retirement); }))
     return false;
   bool is_new_report = false;
   wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
@@ -70,9 +71,9 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
 
 // Two encoders of one name know nothing of each other's keys. So the whole fleet follows the first relay that
 // moves, however long the others' DNS records last.
-void Children::on_retirement(const wire::Retirement& retirement) {
+void Children::on_retirement(Instant now, const wire::Retirement& retirement) {
   if (self_ != kRoot || std::ranges::count(children_, retirement.session, &Child::session) > 0) return;
-  successor_ = retirement.successor;
+  retired_.emplace(retirement.successor, load(now).relays);
   while (!children_.empty()) dismiss(*children_.back());
 }
 
@@ -91,7 +92,7 @@ std::vector<Address> Children::relay_addresses() const {
 // The session may be one that this server had just before it restarted, and then its members need not be
 // lost.
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
-  const wire::Dismissal dismissal{.handover = successor_ || now - began_at_ < kSessionSilence};
+  const wire::Dismissal dismissal{.handover = retired_ || now - began_at_ < kSessionSilence};
   const auto answer = [&](const auto& /*message*/) {
     send_message(port_, from, envelope.session, dismissal);
   };
@@ -123,11 +124,15 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     send_message(port_, from, {}, wire::Referral{.nonce = attach.nonce, .to = to});
   };
   if (attach.follows_move && !attach.is_referred) {
-    successor_.reset();
+    retired_.reset();
     if (attach.fed_by != Run{} && attach.fed_by != welcome_.own_run) has_news_of_predecessor_ = true;
   }
-  if (successor_) {
-    refer(*successor_);
+  if (retired_ && retired_->is_in_vain(now, attach)) {
+    retired_.reset();
+    has_news_of_predecessor_ = true;
+  }
+  if (retired_) {
+    refer(retired_->successor());
     return;
   }
   if (attach.role == wire::ChildRole::kCounted && welcome_.leader) {
@@ -261,7 +266,7 @@ Instant Children::deadline_of(const Child& child) const {
 void Children::dismiss(const Child& child) {
   recorder_.record(
       {.kind = EventKind::kSessionEnded, .relay = child.attach().relay, .session = child.session()});
-  send_message(port_, child.address(), child.session(), wire::Dismissal{.handover = successor_.has_value()});
+  send_message(port_, child.address(), child.session(), wire::Dismissal{.handover = retired_.has_value()});
   std::erase_if(children_, [&](const auto& each) { return each.get() == &child; });
 }
 

@@ -7,6 +7,7 @@
 #include "core/base/event.h"
 #include "core/base/token_bucket.h"
 #include "core/fleet/egress_pace.h"
+#include "core/fleet/retirement.h"
 
 namespace holdfast::inline core {
 
@@ -74,7 +75,7 @@ class Children {
 
  private:
   void on_attach(Instant now, const Address& from, const wire::Attach& attach);
-  void on_retirement(const wire::Retirement& retirement);
+  void on_retirement(Instant now, const wire::Retirement& retirement);
   void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
   void dismiss(const Child& child);
   [[nodiscard]] Address next_top_relay(Instant now, const Child& child);
@@ -97,7 +98,7 @@ class Children {
   EgressPace pace_;
   Welcome welcome_;
   wire::Footing footing_;
-  std::optional<Address> successor_;  // of a retired encoder
+  std::optional<RetiredFor> retired_;
   bool has_news_of_predecessor_ = false;
   Random names_;  // draws the relays that beacons name
   std::vector<RelayId> voters_;

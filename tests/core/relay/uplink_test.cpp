@@ -95,6 +95,14 @@ class MovedEncoder : public testing::Test {
 
   void point_name_at(std::uint16_t encoder) { fleet.relay(1).set_encoders({Address{.port = encoder}}); }
 
+  void cut_off_new_encoder(Duration span) {
+    fleet.tamper = [](Packet& packet) {
+      return packet.from != MiniFleet::kSecondEncoder && packet.to != MiniFleet::kSecondEncoder;
+    };
+    fleet.run(span);
+    fleet.tamper = [](Packet& /*packet*/) { return true; };
+  }
+
   void expect_all_at(std::size_t index) {
     EXPECT_EQ(fleet.encoder(index).status(fleet.now()).fleet.members, 3U);
     EXPECT_EQ(fleet.encoder(1 - index).status(fleet.now()).fleet.relays, 0U);
@@ -123,6 +131,34 @@ TEST_F(MovedEncoder, CanMoveBack) {
   point_name_at(0);
   fleet.run(8s);
   expect_all_at(0);
+}
+
+TEST_F(MovedEncoder, ThatIsLostGivesTheFleetBackToTheOneThatMostNamesMean) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5s);
+  expect_all_at(1);
+  fleet.suspend_encoder(1h, 1);
+  fleet.run(15s);
+  EXPECT_GE(fleet.encoder(0).status(fleet.now()).fleet.members, 2U);
+  for (const std::size_t viewer : {1, 2})
+    EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).state, ViewerState::kLive);
+}
+
+TEST_F(MovedEncoder, ThatIsBrieflyCutOffKeepsTheFleet) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5s);
+  cut_off_new_encoder(3s);
+  fleet.run(12s);
+  expect_all_at(1);
+}
+
+TEST_F(MovedEncoder, ThatMostNamesMeanKeepsTheFleetThroughALongCut) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.relay(2).set_encoders({Address{.port = MiniFleet::kSecondEncoder}});
+  fleet.run(5s);
+  cut_off_new_encoder(20s);
+  fleet.run(12s);
+  expect_all_at(1);
 }
 
 TEST_F(MovedEncoder, ThatDoesNotAnswerLeavesTheFleetWhereItIs) {
