@@ -43,8 +43,9 @@ std::vector<PublicKey> parse_key_set(const json& set) {
   std::vector<PublicKey> keys;
   for (const json& entry : set.value("keys", json::array({set}))) {
     const bool is_rsa = entry.value("kty", "") == "RSA";
+    const json operations = entry.value("key_ops", json());
     const bool verifies = entry.value("use", "sig") == "sig" &&
-                          std::ranges::count(entry.value("key_ops", json("verify")), json("verify")) > 0;
+                          (operations.empty() || std::ranges::count(operations, json("verify")) > 0);
     if (!verifies || (!is_rsa && entry.value("crv", "") != "P-256")) continue;
     const std::string first = from_base64url(entry.at(is_rsa ? "n" : "x").get<std::string>());
     const std::string second = from_base64url(entry.at(is_rsa ? "e" : "y").get<std::string>());

@@ -99,7 +99,10 @@ std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
 Keyring::Keyring(AccessSettings settings, const std::string& fleet_secret) : settings_(std::move(settings)) {
   // Only a fleet on loopback lacks the one secret that no rotation of ticket keys touches.
   const auto derive_from = [this](const std::vector<std::string>& secrets) {
-    std::ranges::transform(secrets, std::back_inserter(platform_pass_keys_), platform_pass_key);
+    // A pass is for the course that its token named.
+    const std::string course = json::array({settings_.platform_issuer, settings_.platform_audience}).dump();
+    for (const std::string& secret : secrets)
+      platform_pass_keys_.push_back(platform_pass_key(secret + course));
   };
   if (fleet_secret.empty()) {
     derive_from(settings_.platform_secrets);

@@ -226,6 +226,21 @@ TEST_F(TicketVerifierTest, ReadsAKeySet) {
   EXPECT_EQ(judge(platform::KeyPair(false).sign(claims)), kForged);
 }
 
+TEST_F(TicketVerifierTest, PassesOverOnlyAKeyThatNamesOtherOperations) {
+  const platform::KeyPair curve(false);
+  const platform::KeyPair other(false);
+  const auto judge_with = [&](const json& operations) {
+    json entry = curve.jwk();
+    entry["key_ops"] = operations;
+    trust(json{{"keys", {entry, other.jwk()}}}.dump(), ".json");
+    return judge(curve.sign(claims));
+  };
+  EXPECT_EQ(judge_with(nullptr), kNone);
+  EXPECT_EQ(judge_with(json::array()), kNone);
+  EXPECT_EQ(judge_with(json::array({"sign", "verify"})), kNone);
+  EXPECT_EQ(judge_with(json::array({"encrypt"})), kForged);
+}
+
 TEST_F(TicketVerifierTest, ReadsEveryKeyOfAFileWhateverItsName) {
   const platform::KeyPair rsa(true);
   const platform::KeyPair curve(false);
@@ -306,6 +321,16 @@ TEST_F(TicketVerifierTest, RevokingLinksEndsTheirPassesAndNotAPlatforms) {
     EXPECT_EQ(judge(sign_ticket({.stream = "lecture", .expires = kNow + 1h}, platform_pass_key(""))),
               kForged);
   }
+}
+
+TEST_F(TicketVerifierTest, APlatformsPassDoesNotOpenTheNextCourse) {
+  const std::string secret = make_secret();
+  settings.access.platform_secrets = {secret};
+  settings.server.fleet_secret = make_secret();
+  const std::string pass = TicketVerifier(settings).join(kNow, platform::sign_hmac(claims, secret)).pass;
+  EXPECT_EQ(judge(pass, kNow + 1h), kNone);
+  settings.access.platform_audience += "-next-term";
+  EXPECT_EQ(judge(pass, kNow + 1h), kForged);
 }
 
 TEST_F(TicketVerifierTest, TakesANullClaimForAnAbsentOne) {
