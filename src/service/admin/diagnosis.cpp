@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <span>
 
-#include "core/base/saturating.h"
 #include "service/admin/encoder_verdict.h"
 #include "transport/net/addresses.h"
 
@@ -189,7 +188,21 @@ std::string name_limit(Verdicts relays) {
                      limit_name(limit), how_to_raise(limit));
 }
 
-void judge_refusals(const FleetWatch& watch, Verdicts relays, bool is_tight, Finding& finding) {
+// Refusals from before there was room say nothing of who can reach it, and nor do the few that trail them.
+bool do_refusals_go_on_beside_room(const FleetWatch& watch) {
+  std::optional<std::size_t> newest;
+  const auto& history = watch.history();
+  for (std::size_t back = 1; back <= std::min(2 * kRecentSamples, history.size()); ++back) {
+    const FleetSample& sample = history[history.size() - back];
+    if (!sample.has_room) break;
+    if (sample.refusals == 0) continue;
+    if (!newest) newest = back;
+    if (back - *newest > kSettling / kWatchPeriod && back > kRecentSamples) return true;
+  }
+  return false;
+}
+
+void judge_refusals(const FleetWatch& watch, Verdicts relays, Finding& finding) {
   const std::uint64_t refusals = watch.recent(&FleetSample::refusals);
   if (refusals == 0) {
     if (const std::uint64_t past = watch.recent(&FleetSample::refusals, kFaultMemory / kWatchPeriod);
@@ -197,12 +210,10 @@ void judge_refusals(const FleetWatch& watch, Verdicts relays, bool is_tight, Fin
       add(finding, kGood, fmt::format("{} refused in the last minute.", count_of(past, "join")));
     return;
   }
-  const bool go_on = watch.recent(&FleetSample::refusals, 2 * kRecentSamples) > refusals;
-  add(finding, is_tight || go_on ? kBad : kWarning,
+  const bool go_on = do_refusals_go_on_beside_room(watch);
+  add(finding, !watch.history().back().has_room || go_on ? kBad : kWarning,
       fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
-  const bool lacked_keys = watch.are_keys_blocked() ||
-                           watch.now() - watch.troubles().keys_blocked.past().ended_at < 2 * Census::kLately;
-  if (!go_on || is_tight || lacked_keys) return;
+  if (!go_on) return;
   const auto with_room = select(relays, [](const RelayVerdict& each) {
     return each.relay->is_present() && each.relay->heartbeat.free_seats > 0;
   });
@@ -218,13 +229,12 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
     return each.relay->is_present() && each.relay->heartbeat.capacity.seats == 0 &&
            !each.relay->heartbeat.draining;
   });
-  const bool is_tight = has_no_seat || minus_or_zero(watch.free_seats(), watch.status().fleet.displaced) * 9 <
-                                           watch.census().viewers;
+  const bool is_tight = has_no_seat || watch.are_seats_tight();
   Finding finding{"capacity", is_tight ? kWarning : kGood, count_of(watch.free_seats(), "free seat") + '.'};
   if (has_no_seat) add(finding, kBad, "No relay can seat anybody.");
   if (watch.are_keys_blocked())
     add(finding, kBad, "Nobody can take one until the encoder can make key frames.");
-  judge_refusals(watch, relays, is_tight, finding);
+  judge_refusals(watch, relays, finding);
   if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0) {
     add(finding, kGood,
         fmt::format("{} kept for viewers who lost theirs, or who need resends.", count_of(owed, "seat")));

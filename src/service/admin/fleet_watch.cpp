@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/saturating.h"
+
 namespace holdfast::inline service {
 namespace {
 
@@ -127,6 +129,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) 
   judge_starvations();
 
   sample.census = census_;
+  sample.has_room = free_seats_ > 0 && !are_seats_tight() && !are_keys_blocked();
   sample.knows_viewers = attached_relays_ == relays_.size() && attached_relays_ > 0;
   if (now - own_.started_at >= kSettling) sample.knows_viewers = !is_hung();
   remember(sample, since_last);
@@ -256,6 +259,10 @@ std::optional<std::uint32_t> FleetWatch::leader_id() const {
   const bool peer_leads = peer_ && peer_->is_present() && peer_->heartbeat.leads;
   if (status_.leads == peer_leads) return std::nullopt;
   return peer_leads ? peer_id() : own_.id;
+}
+
+bool FleetWatch::are_seats_tight() const {
+  return minus_or_zero(free_seats_, status_.fleet.displaced) * 9 < census_.viewers;
 }
 
 bool FleetWatch::can_take_over() const {

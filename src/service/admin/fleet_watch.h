@@ -15,6 +15,7 @@ inline constexpr double kLossyServerLink = 0.05;
 struct FleetSample {
   bool knows_stream = false;   // this encoder led, or heard the one that did
   bool knows_viewers = false;  // it had had time to hear the relays
+  bool has_room = false;       // a joiner who reached every relay would have got a seat
   double fps = 0;
   double mbps = 0;
   Duration common_age{};
@@ -83,6 +84,8 @@ class FleetWatch {
   [[nodiscard]] const Census& census() const { return census_; }
   [[nodiscard]] std::uint32_t attached_relays() const { return attached_relays_; }
   [[nodiscard]] std::uint64_t free_seats() const { return free_seats_; }
+  // Under a tenth of the seats are free for a joiner.
+  [[nodiscard]] bool are_seats_tight() const;
   // Oldest first.
   [[nodiscard]] const std::deque<FleetSample>& history() const { return history_; }
   // The sum of a count over the last `samples`.

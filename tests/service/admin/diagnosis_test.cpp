@@ -184,6 +184,20 @@ TEST_F(DiagnosisTest, AFleetWithNoSeatIsNotWell) {
   EXPECT_FALSE(is_well());
 }
 
+TEST_F(DiagnosisTest, RefusalsThatNewSeatsHaveCuredAreOver) {
+  for_all([](RelayStatus& relay) { relay.own.free_seats = 0; });
+  for (int second = 0; second < 22; ++second) {
+    // Those who wait take a moment to hear of the seats.
+    if (second == 20) relays[2].status.own.free_seats = 100;
+    ++relays[0].status.own.refusals;
+    pass(1s);
+    EXPECT_EQ(is_well(), second >= 20) << second;
+  }
+  ever_blamed.clear();
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("capacity warning: 100 free seats."));
+}
+
 TEST_F(DiagnosisTest, RefusalsThatGoOnBesideFreeSeatsAreAFaultAndNameTheRelayThatHasThem) {
   for_all([](RelayStatus& relay) { relay.own.free_seats = 0; });
   relays[2].status.own.free_seats = 100;
