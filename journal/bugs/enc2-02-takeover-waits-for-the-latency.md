@@ -10,4 +10,5 @@
 
 **Test.** `test_it_does_not_wait_out_the_latency_when_a_relay_goes_with_the_leader` in `tests/operations/standby_input_test.py`.
 
-**What is left.** An encoder that calls its SRT sender does so through FFmpeg, which does not give that count. It still waits for the latency.
+**Open: `srt-caller-takes-over-late`.** An encoder that calls its SRT sender does so through FFmpeg, which does not give that count. It still waits for the latency.
+Without the wait it would send its buffer in a split, and strand its viewers as in encoders/08. The cure is to make that call with libsrt, as the listener does.

@@ -9,7 +9,7 @@ import unittest
 from pathlib import Path
 
 from known_issue import known_issue
-from rig import HOLDFAST, ProcessTest, free_port, get, until
+from rig import HOLDFAST, PATIENCE_S, ProcessTest, free_port, get, until
 
 RECORDING_S = 12
 FPS = 30
@@ -99,13 +99,20 @@ class StandbyInputTest(ProcessTest):
         until("the test picture", lambda: self.frames_of(1) > 0)
 
     def test_it_does_not_wait_out_the_latency_when_a_relay_goes_with_the_leader(self):
+        self.lose_a_relay_with_the_leader("listener", "caller")
+
+    @known_issue("srt-caller-takes-over-late", "not less than")
+    def test_nor_does_one_that_calls_its_sender(self):
+        self.lose_a_relay_with_the_leader("caller", "listener")
+
+    def lose_a_relay_with_the_leader(self, encoders_mode, senders_mode):
         latency_s = 3
         encoders = {}
         for number in (1, 2):
             place = f"srt://127.0.0.1:{free_port()}"
-            encoders[number] = self.serve("encoder", number, "--input",
-                                          f"{place}?mode=listener&latency={latency_s}000000")
-            self.present(place)
+            self.present(f"{place}?mode={senders_mode}&connect_timeout={PATIENCE_S}000")
+            url = f"{place}?mode={encoders_mode}&latency={latency_s}000000&connect_timeout=9000"
+            encoders[number] = self.serve("encoder", number, "--input", url)
         until("a standby that could take over", lambda: self.frames() > FPS and all(
             self.status(number)["source"] == "live" for number in (1, 2)) and any(
             self.status(number)["encoder"]["ready"] for number in (1, 2)))
