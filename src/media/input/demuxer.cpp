@@ -190,6 +190,7 @@ bool Demuxer::is_out_of_patience() const {
 tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
   first_complaint.clear();
   start_waiting(patience);
+  if (put_back_) return std::move(put_back_);
   Owned<AVPacket> packet(av_packet_alloc());
   for (must_give_up(this); !is_out_of_patience(); must_give_up(this)) {
     flushes_ = held_picture_ && held_picture_->is_still();

@@ -46,6 +46,8 @@ class Demuxer {
 
   // Null at the end.
   tl::expected<Owned<AVPacket>, std::string> read(Duration patience);
+  // The next read gives it again.
+  void put_back(Owned<AVPacket> packet) { put_back_ = std::move(packet); }
   // Why a part of a playlist was left out, if one was since the last call.
   std::string take_lost_part() { return std::exchange(lost_part_, {}); }
   // How long the input has kept the present read waiting. Time that this process was paused does not count.
@@ -80,6 +82,7 @@ class Demuxer {
   bool is_opening_ = false;
   int last_opening_ = 0;  // of a part, as an AVERROR
   std::string lost_part_;
+  Owned<AVPacket> put_back_;
 
   // Only for RTP. An interrupted read makes FFmpeg flush its parsers.
   std::optional<HeldPicture> held_picture_;

@@ -160,15 +160,15 @@ tl::expected<InputPlace, std::string> url_place(const std::string& name, const s
                    .url = url,
                    .protocols = scheme->protocols,
                    .listens = listens(*scheme, url),
+                   .is_on_loopback = is_loopback_host(host.data()),
                    .label = label};
   const std::string local = option_of(url, "localaddr").value_or(host.data());
-  if (place.listens && !(is_loopback_host(host.data()) && is_loopback_host(local))) {
+  if (place.listens && !(place.is_on_loopback && is_loopback_host(local))) {
     return tl::unexpected(label + ": anyone could present here; listen on loopback, or use SRT");
   }
   // FFmpeg sends no keep-alives, so a far host that dies leaves its connection open.
-  place.tells_of_leaving =
-      name == "unix" || (place.kind == InputKind::kNetwork && place.protocols.ends_with("tcp") &&
-                         is_loopback_host(host.data()));
+  place.tells_of_leaving = name == "unix" || (place.kind == InputKind::kNetwork &&
+                                              place.protocols.ends_with("tcp") && place.is_on_loopback);
   // Left alone, FFmpeg listens for UDP on every interface whatever the host.
   if (scheme->listens == Listens::kAlways) place.options.emplace_back("localaddr", local);
   // And it takes RTSP's media on UDP ports, from anyone.

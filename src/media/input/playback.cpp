@@ -19,6 +19,8 @@ constexpr Duration kDisconnectedSilence = 1s;
 constexpr Duration kLiveSilence = 3s;
 constexpr Duration kRecordingSilence = 30s;
 constexpr Duration kLongestStill = 24h;
+// So much sound with no picture is a screen that stands still.
+constexpr Duration kShortestStill = 500ms;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
@@ -60,12 +62,13 @@ Duration latency_of(const InputPlace& place) {
 }  // namespace
 
 Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-                   WantedTracks wanted, Av1Source& output, Tell tell)
+                   WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark, Tell tell)
     : demuxer_(std::move(demuxer)),
       device_thread_(device_thread),
       place_(place),
       wanted_(wanted),
       output_(output),
+      bookmark_(bookmark),
       latency_(latency_of(place)),
       tell_(std::move(tell)),
       display_(place.device == "x11grab" ? std::make_shared<DisplayWatch>(place) : nullptr),
@@ -117,6 +120,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
       tell_("cannot fetch one of its parts: " + cause);
     }
     if (file_) file_->on_packet(**packet);
+    if (demuxer_->is_live_playlist()) bookmark_.on_played(**packet);
     undelivered.push_back(std::move(*packet));
     may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
     if (may_be_one_image && pictures_.track) continue;
@@ -179,13 +183,13 @@ Duration Playback::patience() {
   const bool can_wait =
       place_.tells_of_leaving || (place_.url.starts_with("udp:") && demuxer_->is_transport_stream());
   if (!has_sound_ && can_wait) return kLongestStill;
-  return place_.kind == InputKind::kRecording ? kRecordingSilence + timeline_.in_hand(monotonic_now())
-                                              : kLiveSilence;
+  const bool may_be_slow = place_.kind == InputKind::kRecording || is_web_camera_;
+  return may_be_slow ? kRecordingSilence + timeline_.in_hand(monotonic_now()) : kLiveSilence;
 }
 
 void Playback::notice_silence(Duration waited) {
   const bool never_pauses = has_sound_ || place_.kind == InputKind::kDevice;
-  if (!wanted_.pictures || (!never_pauses && place_.tells_of_leaving)) return;
+  if (!wanted_.pictures || (!never_pauses && (place_.tells_of_leaving || is_web_camera_))) return;
   if (waited < (never_pauses ? kDisconnectedSilence : kLiveSilence)) return;
   if (timeline_.in_hand(monotonic_now()) > 0s) return;
   is_silent_ = true;
@@ -244,11 +248,24 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     packet.pts = packet.dts = now.time_since_epoch().count();
   }
   const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
+  // The parser that starts afresh after a still screen loses its first picture's timestamp.
+  const bool has_lost_stamp = is_video && packet.pts == AV_NOPTS_VALUE && demuxer_->is("rtsp");
   if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
   read_at_ = now;
   route.newest_stamp = Duration{packet.dts};
-  timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now, demuxer_->was_held());
+  const bool has_waited = is_video && has_waited_out_a_still(Duration{packet.dts});
+  timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
+                    demuxer_->was_held() || has_waited || has_lost_stamp);
   if (is_video) end_.on_picture(packet);
+}
+
+// A sender or a demuxer may keep its last pictures until the screen moves again. To delay the input until
+// those are in time would cost as much sound.
+bool Playback::has_waited_out_a_still(Duration picture) {
+  if (place_.kind != InputKind::kNetwork) return false;
+  const Duration sound = sound_.newest_stamp;
+  if (sound - std::exchange(sound_at_last_picture_, sound) > kShortestStill) still_until_ = sound;
+  return picture < still_until_;
 }
 
 }  // namespace holdfast::inline media

@@ -12,6 +12,7 @@
 #include "media/input/device_thread.h"
 #include "media/input/display_watch.h"
 #include "media/input/growing_file.h"
+#include "media/input/playlist_bookmark.h"
 #include "media/input/recording_end.h"
 #include "media/input/splicer.h"
 #include "media/input/stream_choice.h"
@@ -32,7 +33,7 @@ class Playback {
 
   // A device is read on `device_thread`, which is null for other inputs.
   Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-           WantedTracks wanted, Av1Source& output, Tell tell);
+           WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark, Tell tell);
   Playback(const Playback&) = delete;
   Playback& operator=(const Playback&) = delete;
   ~Playback();
@@ -56,6 +57,7 @@ class Playback {
   tl::expected<Owned<AVPacket>, std::string> read(const std::stop_token& stop);
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
   void place_in_time(AVPacket& packet, Route& route);
+  bool has_waited_out_a_still(Duration picture);
   void play_out(const std::stop_token& stop);
   bool is_supplied(AVMediaType type);
   [[nodiscard]] bool has_shown_a_picture() const;
@@ -67,6 +69,7 @@ class Playback {
   const InputPlace& place_;
   WantedTracks wanted_;
   Av1Source& output_;
+  PlaylistBookmark& bookmark_;
   const Duration latency_;
   Tell tell_;
   std::shared_ptr<DisplayWatch> display_;
@@ -76,6 +79,8 @@ class Playback {
   bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
   std::optional<int> joints_at_silence_;  // until the next picture is read
+  Duration sound_at_last_picture_{};
+  Duration still_until_ = Duration::min();
   std::optional<GrowingFile> file_;
   RecordingEnd end_;
   Splicer splicer_;

@@ -20,6 +20,7 @@ Reader::Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
       wanted_(wanted),
       output_(output),
       notice_(std::move(notice)),
+      bookmark_(wanted.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO),
       device_thread_(place_.kind == InputKind::kDevice ? std::make_unique<DeviceThread>() : nullptr),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -62,6 +63,10 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::answer_srt(const std
   return Demuxer::open(place_, stop, {}, std::move(call));
 }
 
+void Reader::end(const std::stop_token& stop) {
+  if (wanted_.pictures && sleep_until(stop, monotonic_now() + kLastPictureTime)) output_.end();
+}
+
 void Reader::run(const std::stop_token& stop) {
   do {
     auto demuxer = open(stop);
@@ -71,13 +76,23 @@ void Reader::run(const std::stop_token& stop) {
       continue;
     }
     report_opened({});
+    const bool is_live_playlist = (*demuxer)->is_live_playlist();
+    const auto found = bookmark_.pass_over_played(**demuxer, place_);
+    if (stop.stop_requested()) return;
+    if (found == PlaylistBookmark::Found::kAnotherList || (!found && is_live_playlist)) continue;
+    if (found != PlaylistBookmark::Found::kMore) {
+      tell("has ended" + (found ? "" : ": " + found.error()));
+      return end(stop);
+    }
     tell("is connected");
 
     // Only now is it known what an HTTP server sends.
     InputPlace place = place_;
-    if ((*demuxer)->is_web_camera()) place.kind = InputKind::kNetwork;
-    const bool is_live_playlist = (*demuxer)->is_live_playlist();
-    Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_,
+    if ((*demuxer)->is_web_camera()) {
+      place.kind = InputKind::kNetwork;
+      place.tells_of_leaving = place.is_on_loopback;
+    }
+    Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
                       [this](const std::string& news) { tell(news); });
     const auto played = playback.run(stop);
     const bool is_recording = place.kind == InputKind::kRecording && (played || !is_live_playlist);
@@ -89,10 +104,7 @@ void Reader::run(const std::stop_token& stop) {
     tell((is_recording ? "has ended" : "has dropped") + (played ? "" : ": " + played.error()));
     // A recording that breaks off is lost first, so that a standby with a whole copy takes over at once.
     if (wanted_.pictures && !(is_recording && played)) output_.disconnect();
-    if (is_recording) {
-      if (wanted_.pictures && sleep_until(stop, monotonic_now() + kLastPictureTime)) output_.end();
-      return;
-    }
+    if (is_recording) return end(stop);
   } while (sleep_until(stop, monotonic_now() + kReopenPause));
 }
 

@@ -178,13 +178,17 @@ TEST(InputPlace, AListenerBeyondLoopbackNeedsAPassphraseOfTheRightLength) {
 
 TEST(InputPlace, ALabelHoldsNoSecretEvenIfTheUrlIsMistyped) {
   for (const char* text :
-       {"srt://127.0.0.1:9000?passphrase=secret-words", "srt:/127.0.0.1:9000?passphrase=secret",
+       {"srt://127.0.0.1:9000?passphrase=secret-words", "srt:/127.0.0.1:9000?passphrase=secret-words",
         "127.0.0.1:9000&passphrase=secret", "rtsp://user:secret@127.0.0.1/feed",
         "rtmp://127.0.0.1/live/secret", "rtmp:/127.0.0.1/live/secret", "rtsp:/user:secret@127.0.0.1/feed",
         "user:secret@127.0.0.1/feed", "rtsp:/user:secret?more@127.0.0.1", "user:secret&more@127.0.0.1"}) {
     const auto place = parse_input(text, "");
-    EXPECT_THAT(place ? place->label : place.error(), Not(HasSubstr("secret")));
+    ASSERT_TRUE(place.has_value()) << text;
+    EXPECT_THAT(place->label, Not(HasSubstr("secret")));
   }
+  const auto too_short = parse_input("srt:/127.0.0.1:9000?passphrase=secret", "");
+  ASSERT_FALSE(too_short.has_value());
+  EXPECT_THAT(too_short.error(), Not(HasSubstr("secret")));
 }
 
 TEST(InputPlace, AListenerWithNoPassphraseStaysOnLoopback) {

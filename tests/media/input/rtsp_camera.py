@@ -1,7 +1,8 @@
-"""An RTSP server on loopback for one client, which prints its URL. Usage: rtsp_camera.py H264_FILE tcp|udp STALL_S
+"""An RTSP server on loopback for one client, which prints its URL. Usage: rtsp_camera.py H264_FILE tcp|udp|bare STALL_S
 
 It sends the file's pictures over RTP at once, and then nothing. It stalls in the middle of the last.
 Over UDP, a stranger sends a packet of its own under each number first.
+A bare camera uses UDP, names no ports of its own, and says goodbye over RTCP.
 """
 import re
 import socket
@@ -50,13 +51,17 @@ for line in client.makefile(newline=""):
     request += line
     if line != "\r\n":
         continue
-    status = "461 Unsupported Transport" if "AVP/TCP" in request and sys.argv[2] == "udp" else "200 OK"
+    status = "461 Unsupported Transport" if "AVP/TCP" in request and sys.argv[2] != "tcp" else "200 OK"
     answer = f"RTSP/1.0 {status}\r\n" + "".join(re.findall(r"(?:CSeq|Transport): .*\n", request)) + "Session: 1\r\n"
     if asked := re.search(r"client_port=(\d+)", request):
         port = int(asked[1])
+    if asked and sys.argv[2] != "bare":
         answer = answer.replace("client_port", f"server_port={link.getsockname()[1]};client_port")
     body = SDP if request.startswith("DESCRIBE") else ""
     client.sendall(f"{answer}Content-Length: {len(body)}\r\n\r\n{body}".encode())
     if request.startswith("PLAY"):
         send(port)
+        if sys.argv[2] == "bare":
+            time.sleep(0.5)
+            link.sendto(struct.pack(">BBHI", 0x81, 203, 1, 1) * 2, ("127.0.0.1", port + 1))
     request = ""

@@ -69,6 +69,33 @@ TEST_P(Rtsp, TheLastPictureIsShownWholeWithoutWaitingForTheNext) {
   EXPECT_GT(*shown().row(0, 127), 128);
 }
 
+class BareRtspCamera : public InputTest {};
+
+// Its reports, which keep sound and picture in step, come the same way as its goodbye.
+TEST_F(BareRtspCamera, IsHeardOverRtcp) {
+  const KnownIssue issue("rtsp-without-ports", "its goodbye is not heard");
+  const std::string file = make("screen.h264", "-f lavfi -i color=s=64x64 -frames:v 3 " + kLive);
+  ToolCommand camera("python3 " INPUT_TESTS "/rtsp_camera.py " + file + " bare 0");
+  ASSERT_EQ(driver.open({.url = camera.read_line(60s).value()}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_TRUE(driver.run_until([&] { return driver.notices().find("has dropped") != std::string::npos; }, 4s))
+      << "its goodbye is not heard";
+}
+
+class StillScreenOverRtp : public InputTest {};
+
+TEST_F(StillScreenOverRtp, KeepsItsSoundWhenItMovesAgain) {
+  const std::string file =
+      make("talk.nut", flashes_and_beeps("64x64", 9) + kLive +
+                           "-vf \"select='not(between(t,1,5))'\" -fps_mode passthrough -c:a aac");
+  const std::string url = "rtp://" + HeldPort().address;
+  ASSERT_EQ(driver.open({.url = url}), "");
+  const ToolCommand sender(kFfmpeg + "-re -i " + file + " -c copy -max_interleave_delta 1 -f rtp_mpegts " +
+                           url);
+  ASSERT_TRUE(driver.run_until([&] { return driver.audio.size() > 300; }));
+  EXPECT_LT(longest_silence(), 2s);
+}
+
 class FarStillScreen : public InputTest {};
 
 TEST_F(FarStillScreen, IsNotHungUpOn) {

@@ -1,6 +1,7 @@
 // Playlists, cameras and live streams over HTTP.
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <fstream>
 
 #include "kits/known_kit/known_issue.h"
@@ -61,6 +62,46 @@ TEST_F(WebInput, ALivePlaylistThatFailsIsOpenedAgainAndEndsOnlyWhenItSaysSo) {
   EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
 }
 
+// Six segments of a second each, of which the third and the fourth are played before the list fails.
+class DroppedPlaylist : public WebInput {
+ protected:
+  void SetUp() override {
+    make("all.m3u8", flashes_and_beeps("64x64", 6) +
+                         "-c:v libx264 -force_key_frames 'expr:gte(t,n_forced)' -c:a aac -hls_time 1");
+    list({"all2.ts", "all3.ts"}, "");
+    ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
+    std::filesystem::remove(path("list.m3u8"));
+    ASSERT_TRUE(driver.run_until([&] { return driver.notices().find("has dropped") != std::string::npos; }));
+    heard_ = driver.audio.size();
+  }
+
+  long seconds_until_the_end() {
+    EXPECT_TRUE(driver.run_until(SourceState::kEnded));
+    return std::lround(static_cast<double>(driver.audio.size() - heard_) / 50);
+  }
+
+ private:
+  std::size_t heard_ = 0;
+};
+
+TEST_F(DroppedPlaylist, GoesOnAfterWhatWasPlayed) {
+  list({"all2.ts", "all3.ts", "all4.ts"}, "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  list({"all2.ts", "all3.ts", "all4.ts", "all5.ts"});
+  EXPECT_EQ(seconds_until_the_end(), 2);
+}
+
+TEST_F(DroppedPlaylist, PlaysOnlyItsRestIfItWasClosedMeanwhile) {
+  list({"all0.ts", "all1.ts", "all2.ts", "all3.ts", "all4.ts", "all5.ts"});
+  EXPECT_EQ(seconds_until_the_end(), 2);
+  EXPECT_THAT(driver.notices(), testing::Not(HasSubstr("has ended:")));
+}
+
+TEST_F(DroppedPlaylist, EndsIfItWasClosedWithNothingNew) {
+  list({"all0.ts", "all1.ts", "all2.ts", "all3.ts"});
+  EXPECT_EQ(seconds_until_the_end(), 0);
+}
+
 TEST_F(WebInput, TheLargestRenditionIsStreamed) {
   make_segment("small.m3u8", "64x64");
   make_segment("large.m3u8", "128x96");
@@ -81,12 +122,13 @@ TEST_F(WebInput, APlaylistGoesOnWhenItsSegmentsHaveOtherPids) {
 }
 
 TEST_F(WebInput, APlaylistGoesOnWhenItsSegmentsHaveOtherCodecs) {
-  const KnownIssue issue("hls-new-codec", "the second codec");
+  const KnownIssue issue("hls-new-codec", "the first codec's picture stays");
   make_segment("a.ts", "64x64");
   make_segment("b.ts", "96x64", "-c:v mpeg2video");
   list({"a.ts", "b.ts"});
   play();
-  EXPECT_EQ(shown().size(), (PictureSize{96, 64})) << "the second codec";
+  ASSERT_NE(shown().size(), (PictureSize{64, 64})) << "the first codec's picture stays";
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
 }
 
 // Frame threads would keep the last three pictures of a sender that has no more for now.
@@ -105,6 +147,14 @@ TEST_F(WebInput, ACamerasPicturesAreShownAsTheyCome) {
   ASSERT_EQ(driver.open({.url = server.url + "camera.mjpg?endless"}), "");
   EXPECT_TRUE(driver.run_until([&] { return !flash_times().empty(); }, 30s));
   EXPECT_NE(driver.state(), SourceState::kEnded);
+}
+
+TEST_F(WebInput, ACameraWithFewPicturesStaysLive) {
+  make("camera.mjpg", "-f lavfi -i testsrc=s=320x180 -frames:v 3 -f mpjpeg");
+  ASSERT_EQ(driver.open({.url = server.url + "camera.mjpg?endless"}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_FALSE(driver.run_until([&] { return driver.state() != SourceState::kLive; }, 5s));
+  EXPECT_THAT(driver.notices(), testing::Not(HasSubstr("has dropped")));
 }
 
 }  // namespace

@@ -1,0 +1,68 @@
+#include "media/input/playlist_bookmark.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "media/input/stream_choice.h"
+
+namespace holdfast::inline media {
+namespace {
+
+// About five minutes, which is far more than three segments.
+constexpr std::size_t kRememberedPackets = 16384;
+constexpr Duration kPatience = 30s;
+// FFmpeg unwraps MPEG-TS timestamps by where it began to read.
+constexpr std::size_t kStampMask = (std::size_t{1} << 33) - 1;
+
+bool is_key(const AVPacket& packet) {
+  return (packet.flags & AV_PKT_FLAG_KEY) != 0;
+}
+
+std::size_t hash_of(const AVPacket& packet) {
+  const std::string_view bytes(reinterpret_cast<const char*>(packet.data),
+                               static_cast<std::size_t>(packet.size));
+  return std::hash<std::string_view>{}(bytes) ^ (static_cast<std::size_t>(packet.pts) & kStampMask);
+}
+
+}  // namespace
+
+void PlaylistBookmark::on_played(const AVPacket& packet) {
+  if (!is_key(packet)) return;
+  played_.push_back(hash_of(packet));
+  if (played_.size() > kRememberedPackets) played_.pop_front();
+}
+
+bool PlaylistBookmark::was_played(const AVPacket& packet) const {
+  return std::ranges::find(played_, hash_of(packet)) != played_.end();
+}
+
+tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_played(
+    Demuxer& demuxer, const InputPlace& place) {
+  if (played_.empty() || !demuxer.is("hls")) return Found::kMore;
+  leave_other_renditions(demuxer, place);
+  // A closed list may begin long before anything that is remembered.
+  bool is_searching = !demuxer.is_live_playlist();
+  // Less the old, since the last key. A presenter who starts afresh may show the same slide.
+  int new_sound = 0;
+  while (true) {
+    auto packet = demuxer.read(kPatience);
+    if (!packet) return tl::unexpected(packet.error());
+    if (*packet == nullptr) break;
+    const AVStream& stream = *demuxer.context().streams[(*packet)->stream_index];
+    if (!is_key(**packet) || stream.discard == AVDISCARD_ALL) continue;
+    if (stream.codecpar->codec_type != leading_) {
+      if (!is_searching) new_sound += was_played(**packet) ? -1 : 1;
+    } else if (std::exchange(new_sound, 0) <= 0 && was_played(**packet)) {
+      is_searching = false;
+    } else if (!is_searching) {
+      demuxer.put_back(std::move(*packet));
+      return Found::kMore;
+    }
+  }
+  if (!is_searching) return Found::kEnd;
+  played_.clear();
+  return Found::kAnotherList;
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "media/input/demuxer.h"
+
+namespace holdfast::inline media {
+
+// Remembers how far a live playlist was played, since FFmpeg opens it again three segments from its end, or
+// at its start once it is closed. It goes by content: a presenter who starts afresh uses the same names,
+// numbers and timestamps again.
+class PlaylistBookmark {
+ public:
+  enum class Found : std::uint8_t {
+    kMore,         // the demuxer's next packet is the first to play
+    kEnd,          // all of it has been played
+    kAnotherList,  // none of it has, so it is to be opened again
+  };
+
+  // It resumes at a key of the `leading` track.
+  explicit PlaylistBookmark(AVMediaType leading) : leading_(leading) {}
+
+  void on_played(const AVPacket& packet);
+  tl::expected<Found, std::string> pass_over_played(Demuxer& demuxer, const InputPlace& place);
+
+ private:
+  [[nodiscard]] bool was_played(const AVPacket& packet) const;
+
+  const AVMediaType leading_;
+  std::deque<std::size_t> played_;  // hashes of the latest key frames and sound
+};
+
+}  // namespace holdfast::inline media
