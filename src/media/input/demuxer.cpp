@@ -15,6 +15,8 @@ constexpr Duration kOpenTime = 10s;
 // FFmpeg asks whether to give up at least every 100 ms, so the rest of a longer time was no wait for the
 // input.
 constexpr Duration kLongestWait = 250ms;
+// A request that failed after so long has had all its retries.
+constexpr Duration kLongFailure = 5s;
 constexpr int kBufferBytes = 32 << 10;
 
 // FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
@@ -195,6 +197,11 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
   for (must_give_up(this); !is_out_of_patience(); must_give_up(this)) {
     flushes_ = held_picture_ && held_picture_->is_still();
     const int result = av_read_frame(context_.get(), packet.get());
+    // When a playlist fails, FFmpeg gives up its last packets. So late, they would make the input live again.
+    if (result >= 0 && is_live_playlist()) {
+      if (is_out_of_patience()) break;
+      if (last_opening_ < 0 && waited() > kLongFailure) return tl::unexpected(explain(last_opening_));
+    }
     if (result >= 0) return packet;
     if (result == AVERROR(EAGAIN) || flushes_) {
       std::this_thread::sleep_for(2ms);
