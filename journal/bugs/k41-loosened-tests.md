@@ -14,7 +14,7 @@ The assertions that had been dropped are back beside the weaker ones, and marked
 | 28 frames a second on a link that stays slow; 20 at a lone slow relay | 26 and 5: `slow-relay-link` |
 | a building live again in 5 s; no freeze at 450 Mbit/s; 1.9 times the bytes behind a full link, on four seeds | 54 viewers late, 155 freezes, 2.01 and 2.06: `crowded-building` |
 
-**What is weak.** A miss is filed under a known issue by the rule that it breaks, and most were not traced to a cause. The list has rules and no counts, since any change of timing moves the counts.
-Ten of the fixes' commits moved about twenty entries, both ways.
+**What is weak.** A miss is filed under a known issue by the rule that it breaks, and most were not traced to a cause. Any change of timing moves the list: a few of the fixes moved about twenty entries, both ways.
+At first it had no counts. A second reader pointed out that one gap and 10,000 then pass alike, so each marked assertion has a ceiling.
 
 **Cost.** About 2,000 CPU seconds in CI. These tests do not run under the sanitizers.

@@ -1,7 +1,7 @@
 """Plays one saved scenario in `sim`, and demands all twelve checks. Usage: play.py HOLDFAST FILE SEEDS [SHARE]
 
 It plays the file's first seed and the SEEDS - 1 after it, with one in SHARE of the viewers and of the seats.
-The rules that misses.toml lists for the file are expected to fail. Any other fails the test.
+The rules that misses.toml lists for the file are expected to fail, up to their counts. Anything more fails the test.
 """
 
 import json
@@ -61,17 +61,20 @@ def main(program, file, seeds, share="1"):
     if share != "1":
         shrink(scenario, int(share))
     issues = tomllib.loads((HERE / "misses.toml").read_text())
-    expected = {rule: issue for issue, files in issues.items() for rule in files.get(Path(file).stem, [])}
-    shown = set()
+    expected = {rule: (issue, most) for issue, files in issues.items()
+                for rule, most in files.get(Path(file).stem, {}).items()}
+    shown, has_failed = set(), False
     for seed in range(scenario["seeds"][0], scenario["seeds"][0] + int(seeds)):
         for rule, count in broken_rules(program, scenario, seed).items():
             shown.add(rule)
-            verdict = f"Known issue {expected[rule]} shows" if rule in expected else "FAIL"
+            issue, most = expected.get(rule, (None, 0))
+            has_failed |= count > most
+            verdict = "FAIL" if count > most else f"Known issue {issue} shows"
             print(f"{verdict}: seed {seed} breaks {rule} {count} times")
     # Any change of timing moves a seed, so a miss that is gone may only be luck.
     for rule in expected.keys() - shown:
-        print(f"Known issue {expected[rule]} did not show this time, as {rule}.")
-    return 1 if shown - expected.keys() else 0
+        print(f"Known issue {expected[rule][0]} did not show this time, as {rule}.")
+    return int(has_failed)
 
 
 if __name__ == "__main__":

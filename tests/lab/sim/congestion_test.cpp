@@ -82,6 +82,7 @@ TEST(ALoneRelaysSlowLink, KeepsItsViewersAndRefusesNewcomers) {
   const SimulatedRun run(scenario);
   EXPECT_EQ(run.failures(), "");
   EXPECT_EQ(admitted_at_relay_0(run, 11s, 30s), 0);
+  EXPECT_GE(least_fps(run, 12, 29), 3);
   const KnownIssue issue("slow-relay-link", "least_fps", KnownIssue::kSometimes);
   EXPECT_GE(least_fps(run, 12, 29), 20);
 }
@@ -156,6 +157,7 @@ TEST(AnOverloadedPolicer, IsNotFloodedAfterEachCut) {
   const double first = crowded("class_behind_a_policer", 81);
   EXPECT_LT(first, 2.15);
   const double worst = std::max(first, worst_of_three("class_behind_a_policer"));
+  EXPECT_LT(worst, 2.15);
   const KnownIssue issue("crowded-building", "worst", KnownIssue::kSometimes);
   EXPECT_LT(worst, 1.9);
 }
@@ -164,6 +166,7 @@ TEST(AnOverloadedLink, IsNotFloodedByNewSeatsOnTcp) {
   const double first = crowded("class_on_tcp_behind_a_full_link", 81);
   EXPECT_LT(first, 2.1);
   const double worst = std::max(first, worst_of_three("class_on_tcp_behind_a_full_link"));
+  EXPECT_LT(worst, 2.15);
   const KnownIssue issue("crowded-building", "worst", KnownIssue::kSometimes);
   EXPECT_LT(worst, 1.9);
 }
@@ -186,6 +189,7 @@ TEST(ABuildingsUplink, IsSentLittleMoreThanAFreeLinkAndNeverFreezes) {
 TEST(ABuildingsUplink, WithAFifthToSpareNeverFreezes) {
   const Report shared = behind_uplink(450);
   EXPECT_EQ(describe_failures(shared, false), "");
+  EXPECT_LT(shared.all.freezes, 240);
   const KnownIssue issue("crowded-building", "freezes", KnownIssue::kSometimes);
   EXPECT_EQ(shared.all.freezes, 0);
 }

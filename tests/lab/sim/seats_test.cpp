@@ -67,6 +67,7 @@ TEST(Seats, ThatViewersOnlyBorrowAreRefusedToNoNewcomer) {
   EXPECT_GT(std::ranges::count_if(run.events(EventKind::kAdmitted),
                                   [](const StampedEvent& each) { return each.at > 8s; }),
             40);
+  EXPECT_LE(run.report.violations(Rule::kRefusals), 20) << "only the newcomers";
   const KnownIssue issue("false-full", "join.refusals");
   run.expect_all_checks();
 }

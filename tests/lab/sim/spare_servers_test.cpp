@@ -163,6 +163,7 @@ TEST(LoneEncoder, SendsJoinersNoOldKeyWhileANewOneIsOnItsWay) {
   EXPECT_EQ(run.report.violations(Check::kRecovery), run.report.violations(Rule::kGap)) << run.failures();
   for (const Check check : {Check::kReturn, Check::kNoHiding, Check::kSeats})
     EXPECT_EQ(run.report.violations(check), 0) << run.failures();
+  EXPECT_LE(run.report.violations(Rule::kGap), 165);
   const KnownIssue issue("lone-restart", "recovery.gap");
   run.expect_all_checks();
 }
