@@ -10,8 +10,9 @@
 
 **Not taken.** Believing any one relay. A single relay with an old record that is cut off from the successor would then start a second stream.
 
-**Limit.** A successor that is paused for over 5 s, while most records still name the old encoder, looks dead. When it wakes there are two streams with no fence between their keys, as in 0.4.0, until one more relay's record changes.
-If half of the relays or more never come back, the retired encoder needs a restart.
+**What failed.** A successor that was only away [then served beside the old encoder](seat3-01-two-encoders-after-a-move.md).
+
+**Open.** If half of the relays or more never come back, the retired encoder needs a restart (seat3/03, `retired-with-few-relays`). The find's script allows a freeze of 8 s, and measures 8.0 to 8.4.
 
 **Tests.** `MovedEncoder.ThatIsLostGivesTheFleetBack…` fails without the fix. `ThatIsBrieflyCutOffKeepsTheFleet` and `ThatMostNamesMeanKeepsTheFleetThroughALongCut` guard the other side.
 

@@ -36,6 +36,8 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
     return false;
   }
   wire::dispatch<wire::Attach>(message, [&](const wire::Attach& attach) { on_attach(now, from, attach); });
+  wire::dispatch<wire::SuccessorProbe>(message,
+                                       [&](const auto& probe) { on_successor_probe(now, from, probe); });
 
   const auto found = std::find_if(children_.begin(), children_.end(),
                                   [&](const auto& child) { return child->session() == envelope.session; });
@@ -73,8 +75,24 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
 // moves, however long the others' DNS records last.
 void Children::on_retirement(Instant now, const wire::Retirement& retirement) {
   if (self_ != kRoot || std::ranges::count(children_, retirement.session, &Child::session) > 0) return;
-  retired_.emplace(retirement.successor, load(now).relays);
+  retire(now, retirement.successor);
+}
+
+void Children::retire(Instant now, const Address& successor) {
+  retired_.emplace(successor, load(now).relays);
+  lost_successor_.reset();
   while (!children_.empty()) dismiss(*children_.back());
+}
+
+// A successor that was only away makes no key while the other serves, and gets the whole fleet again.
+void Children::on_successor_probe(Instant now, const Address& from, const wire::SuccessorProbe& probe) {
+  if (self_ != kRoot) return;
+  if (!probe.is_answer) {
+    has_news_of_predecessor_ = true;
+    if (counts_any()) send_message(port_, from, {}, wire::SuccessorProbe{.is_answer = true});
+  } else if (lost_successor_) {
+    retire(now, Address(*lost_successor_));
+  }
 }
 
 bool Children::counts_any() const {
@@ -125,9 +143,11 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
   };
   if (attach.follows_move && !attach.is_referred) {
     retired_.reset();
+    lost_successor_.reset();
     if (attach.fed_by != Run{} && attach.fed_by != welcome_.own_run) has_news_of_predecessor_ = true;
   }
   if (retired_ && retired_->is_in_vain(now, attach)) {
+    lost_successor_ = retired_->successor();
     retired_.reset();
     has_news_of_predecessor_ = true;
   }
@@ -227,6 +247,10 @@ void Children::poll(Instant now, const wire::StreamStatus& stream_status, const 
   if (self_ == kRoot && now >= next_tidy_at_) {
     next_tidy_at_ = now + 20ms;
     if (Child* misplaced = misplaced_child(now, children_, voters_)) misplaced->ask_to_move();
+  }
+  if (lost_successor_ && now >= next_probe_at_) {
+    next_probe_at_ = now + kBeaconInterval;
+    send_message(port_, *lost_successor_, {}, wire::SuccessorProbe{});
   }
   for (std::size_t at = children_.size(); at-- > 0;) {
     if (children_[at]->lease_end() <= now) dismiss(*children_[at]);

@@ -76,6 +76,8 @@ class Children {
  private:
   void on_attach(Instant now, const Address& from, const wire::Attach& attach);
   void on_retirement(Instant now, const wire::Retirement& retirement);
+  void retire(Instant now, const Address& successor);
+  void on_successor_probe(Instant now, const Address& from, const wire::SuccessorProbe& probe);
   void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
   void dismiss(const Child& child);
   [[nodiscard]] Address next_top_relay(Instant now, const Child& child);
@@ -99,6 +101,8 @@ class Children {
   Welcome welcome_;
   wire::Footing footing_;
   std::optional<RetiredFor> retired_;
+  std::optional<Address> lost_successor_;
+  Instant next_probe_at_ = kLongAgo;
   bool has_news_of_predecessor_ = false;
   Random names_;  // draws the relays that beacons name
   std::vector<RelayId> voters_;

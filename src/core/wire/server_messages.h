@@ -114,6 +114,15 @@ struct Retirement {
   }
 };
 
+// From an encoder that has taken its relays back, to the successor that seemed lost. That one sends it back
+// as soon as it has a relay.
+struct SuccessorProbe {
+  static constexpr std::uint8_t kType = 28;
+  bool is_answer = false;
+
+  static void fields(auto& io, auto& self) { io.flags(self.is_answer); }
+};
+
 void load_fields(auto& io, auto& load) {
   io.number(load.relays);
   io.number(load.members);

@@ -152,6 +152,34 @@ TEST_F(MovedEncoder, ThatIsBrieflyCutOffKeepsTheFleet) {
   expect_all_at(1);
 }
 
+TEST_F(MovedEncoder, ThatSeemedLostGetsTheWholeFleetAgain) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5s);
+  const Instant from = fleet.now();
+  cut_off_new_encoder(8s);
+  EXPECT_GE(fleet.encoder(0).status(fleet.now()).fleet.relays, 2U);
+  fleet.run(20s);
+  expect_all_at(1);
+  std::map<FrameId, Instant> keys;
+  for (const auto& [at, accepted] : fleet.events(EventKind::kKeyAccepted, from))
+    keys.try_emplace(accepted.frame, at);
+  std::vector<Instant> times;
+  for (const auto& [frame, at] : keys) times.push_back(at);
+  std::ranges::sort(times);
+  ASSERT_GE(times.size(), 2U);
+  for (std::size_t next = 1; next < times.size(); ++next) EXPECT_GE(times[next] - times[next - 1], 2s);
+}
+
+TEST_F(MovedEncoder, ThatIsLostLeavesNoLoneRelayDark) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5s);
+  fleet.suspend_encoder(1h, 1);
+  fleet.tamper = [](Packet& packet) { return packet.hop != Hop::kToEncoder || packet.from == 3; };
+  fleet.run(30s);
+  const KnownIssue issue("retired-with-few-relays", "fleet.relays");
+  EXPECT_GE(fleet.encoder(0).status(fleet.now()).fleet.relays, 1U);
+}
+
 TEST_F(MovedEncoder, ThatMostNamesMeanKeepsTheFleetThroughALongCut) {
   point_name_at(MiniFleet::kSecondEncoder);
   fleet.relay(2).set_encoders({Address{.port = MiniFleet::kSecondEncoder}});
