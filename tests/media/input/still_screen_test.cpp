@@ -34,24 +34,35 @@ TEST_P(StillScreen, ShowsItsNextSlideHoweverLate) {
   EXPECT_THAT(driver.notices(), Not(HasSubstr("nothing came")));
 }
 
-class UdpPort : public InputTest {};
-
-// The decoder still holds the last of the first sender's pictures, which has B-frames.
-TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOneComes) {
-  const std::string codec = ":s=64x64:r=5:d=2 -c:v libx264 -preset veryfast -threads 1 -pix_fmt yuv420p";
-  const std::string white = make("white.ts", "-f lavfi -i color=white" + codec);
-  const std::string black = make("black.ts", "-f lavfi -i color=black" + codec);
-  const std::string url = "udp://" + HeldPort().address;
-  ASSERT_EQ(driver.open({.url = url}), "");
-  const std::jthread first = send_transport_stream({white, url});
-  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
-  const std::jthread second = send_transport_stream({black, url});
-  ASSERT_TRUE(driver.run_until([&] { return driver.live_since() != kNever; }));
-  const Instant live_since = driver.live_since();
-  ASSERT_TRUE(driver.run_until([&] { return *shown().row(0, 0) < 128; }));
-  for (std::size_t frame = 0; frame < brightness.size(); ++frame) {
-    if (driver.frames[frame].capture.at >= live_since) ASSERT_LT(brightness[frame], 128);
+class UdpPort : public InputTest {
+ protected:
+  // The decoder still holds the last of the first sender's pictures, which has B-frames.
+  void expect_only_the_next_sender(const std::string& next_flags) {
+    const std::string codec = ":s=64x64:r=5:d=2 -c:v libx264 -preset veryfast -threads 1 -pix_fmt yuv420p";
+    const std::string white = make("white.ts", "-f lavfi -i color=white" + codec);
+    const std::string black = make("black.ts", "-f lavfi -i color=black" + codec + next_flags);
+    const std::string url = "udp://" + HeldPort().address;
+    ASSERT_EQ(driver.open({.url = url}), "");
+    const std::jthread first = send_transport_stream({white, url});
+    ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+    const std::jthread second = send_transport_stream({black, url});
+    ASSERT_TRUE(driver.run_until([&] { return driver.live_since() != kNever; }));
+    const Instant live_since = driver.live_since();
+    ASSERT_TRUE(driver.run_until([&] { return *shown().row(0, 0) < 128; }));
+    for (std::size_t frame = 0; frame < brightness.size(); ++frame) {
+      if (driver.frames[frame].capture.at >= live_since)
+        ASSERT_LT(brightness[frame], 128) << "an old picture";
+    }
   }
+};
+
+TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOneComes) {
+  expect_only_the_next_sender("");
+}
+
+TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOnesTimestampsRunOn) {
+  const KnownIssue issue("udp-sender-runs-on", "an old picture", KnownIssue::kSometimes);
+  expect_only_the_next_sender(" -output_ts_offset 5");
 }
 
 class Rtsp : public InputTest, public testing::WithParamInterface<std::string> {};

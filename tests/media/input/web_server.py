@@ -1,6 +1,7 @@
 """Serves a folder on loopback, and prints its URL. Usage: web_server.py FOLDER [CERTIFICATE KEY]
 
 With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`, ranges are not served.
+With `?stall=S` beside `cut`, the rest follows after S seconds.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
 With `?endless`, the answer has no length, and the connection stays open.
 """
@@ -8,6 +9,7 @@ import http.server
 import os
 import ssl
 import sys
+import time
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
@@ -34,6 +36,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(data) - start))
         self.end_headers()
         self.wfile.write(data[:int(options["cut"][0])] if "cut" in options and start == 0 else data[start:])
+        if "stall" in options and start == 0:
+            time.sleep(float(options["stall"][0]))
+            self.wfile.write(data[int(options["cut"][0]):])
         return None
 
 
