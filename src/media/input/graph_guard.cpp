@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <sstream>
 #include <string_view>
 
 #include "media/input/ffmpeg.h"
@@ -25,17 +26,31 @@ std::string take_text(char* allocated) {
   return text;
 }
 
+bool is_file(const std::string& name) {
+  const char* protocol = avio_find_protocol_name(name.c_str());
+  return protocol != nullptr && std::string_view(protocol) == "file";
+}
+
+bool names_only_files(const std::string& value) {
+  constexpr std::string_view kJoined = "concat:";
+  if (!value.starts_with(kJoined)) return is_file(value);
+  std::istringstream names(value.substr(kJoined.size()));
+  for (std::string name; std::getline(names, name, '|');) {
+    if (!is_file(name)) return false;
+  }
+  return true;
+}
+
 // What a file names in its turn, FFmpeg keeps to files unless it is given other protocols.
 bool keeps_to_files(const std::string& options) {
   for (const char* rest = options.c_str(); *rest != '\0'; rest += *rest == ':' ? 1 : 0) {
     char* allocated = nullptr;
     char* key = nullptr;
     if (av_opt_get_key_value(&rest, "=", ":", AV_OPT_FLAG_IMPLICIT_KEY, &key, &allocated) < 0) return false;
-    av_free(key);
+    const std::string name = take_text(key);
     const std::string value = take_text(allocated);
-    const char* protocol = avio_find_protocol_name(value.c_str());
-    if (protocol == nullptr || std::string_view(protocol) != "file" ||
-        std::ranges::count(kNetworkFormats, value) > 0 ||
+    if (name == "s" || name == "streams") continue;  // such as v:0, which is no URL
+    if (!names_only_files(value) || std::ranges::count(kNetworkFormats, value) > 0 ||
         value.find("protocol_whitelist") != std::string::npos) {
       return false;
     }

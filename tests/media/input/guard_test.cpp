@@ -47,6 +47,19 @@ TEST(InputSpelling, NoFilterOfAGraphUsesANetwork) {
   EXPECT_TRUE(parse_input(R"(lavfi:color[zmq];[zmq]drawtext=text='a,movie=http\://b')", "").has_value());
 }
 
+TEST(GraphGuard, LetsAMoviePickItsStreamsAndJoinFiles) {
+  for (const std::string graph :
+       {R"(movie=a.mp4:s='v\:0')", R"(amovie=a.mp4:streams='a\:1')", R"(movie='concat\:a.ts|b.ts')"}) {
+    EXPECT_TRUE(parse_input("lavfi:" + graph, "").has_value()) << graph;
+  }
+  for (const std::string graph :
+       {R"(movie=s='v\:0':filename='udp\://127.0.0.1\:9000')", R"(movie='concat\:rtsp\://127.0.0.1/a|b.ts')",
+        R"(movie='concat\:a.ts|concat\:tcp\://127.0.0.1\:9000')",
+        R"(movie='concat\:a.sdp':format_opts=protocol_whitelist=udp)"}) {
+    EXPECT_FALSE(parse_input("lavfi:" + graph, "").has_value()) << graph;
+  }
+}
+
 class Guard : public InputTest {};
 
 TEST_F(Guard, FilesMayBeJoinedButNotWithAListener) {
