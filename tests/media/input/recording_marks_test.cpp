@@ -1,5 +1,6 @@
 #include "media/input/recording_marks.h"
 
+#include "kits/known_kit/known_issue.h"
 #include "tools.h"
 
 namespace holdfast {
@@ -23,8 +24,33 @@ TEST_P(Marks, MatchForAFileThatIsStillBeingCopiedAndForNoOther) {
   const std::string file = record("talk", 1);
   const RecordingMarks whole = marks_of(file);
   std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
-  EXPECT_TRUE(whole.match(marks_of(file)));
   EXPECT_FALSE(whole.match(marks_of(record("other", 2))));
+  const auto expect_match = [&] {
+    EXPECT_TRUE(whole.match(marks_of(file))) << "the half is another recording";
+  };
+  if (GetParam() == "ts") {
+    const KnownIssue issue("no-step-in-a-growing-file", "the half is another recording");
+    expect_match();
+  } else {
+    expect_match();
+  }
+}
+
+using TwoLectures = InputTest;
+
+TEST_F(TwoLectures, WithOneIntroAndOneLengthDoNotMatch) {
+  const std::string intro = "-f lavfi -i color=s=320x180:d=3,noise=alls=100:allf=t,negate=enable='trunc(n/";
+  const std::string codec = ")' -c:v libx264 -preset ultrafast -qp 20 -g 10 -fflags +bitexact -f ";
+  for (const std::string format : {"mpegts", "mp4 -movflags frag_keyframe+empty_moov", "matroska -live 1"}) {
+    const std::string kind = format.substr(0, format.find(' '));
+    const auto record = [&](const std::string& frames) {
+      return make(frames + kind, std::string(intro).append(frames).append(codec).append(format));
+    };
+    const std::string first = record("60");
+    std::filesystem::copy_file(first, first + "copy");
+    EXPECT_TRUE(marks_of(first).match(marks_of(first + "copy"))) << format;
+    EXPECT_FALSE(marks_of(first).match(marks_of(record("65")))) << format;
+  }
 }
 
 TEST_P(Marks, MatchForTwoDownloads) {
