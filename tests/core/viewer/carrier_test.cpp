@@ -106,6 +106,24 @@ TEST_P(ResetWebSockets, CostNoKey) {
   EXPECT_EQ(count(EventKind::kDemoted), 0U);
 }
 
+TEST_F(Carriers, CostNoKeyWhenTheSparesAreResetJustBeforeTheSeat) {
+  largest_datagram = 0;
+  start(3);
+  for (int round = 0; round < 6; ++round) {
+    const std::size_t seat = relay();
+    for (const bool is_seat : {false, true}) {
+      for (const MiniFleet::Dial& dial : fleet.dials) {
+        if (dial.carrier == kWebSocket && (dial.relay == seat) == is_seat) fleet.close(0, dial.connection);
+      }
+      fleet.run(5ms);
+    }
+    fleet.run(10s);
+  }
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
 TEST_F(Carriers, ThatAreResetForGoodLeaveNoMemberBehind) {
   largest_datagram = 0;
   start(1);

@@ -50,12 +50,9 @@ void Links::on_opened(Instant now, Link& link) {
 
 void Links::on_closed(Instant now, Link& link) {
   // A proxy may have reset it. The relay then still counts the viewer, and another would have to send a key.
-  const bool is_way_to_counter =
-      link.carrier == Carrier::kWebSocket && link.counts_viewer && counter_.is_at(link);
-  const std::string contact = link.contact;
+  if (link.carrier == Carrier::kWebSocket && link.counts_viewer && counter_.is_at(link))
+    reset_counter_ = link.contact;
   set_.forget(link);
-  if (is_way_to_counter && set_.any([&](const Link& other) { return other.answers(now); }))
-    dialer_.redial(now, contact);
   alarm_.set(now);
 }
 
@@ -197,6 +194,9 @@ void Links::poll(Instant now) {
   if (now < alarm_.at() && need_ == Need::kNothing) return;
   alarm_.clear();
   if (left_) return;
+  // Until some relay answers, the search does the dialing. It ends at the first seat, wherever that is.
+  if (!reset_counter_.empty() && set_.any([&](const Link& link) { return link.answers(now); }))
+    dialer_.redial(now, std::exchange(reset_counter_, {}));
   choice_.poll(now);
   if (const Link* feeder = set_.feeder()) kbps_ = feeder->seat.notice.kbps;
   counter_.poll(now, reports_ + 1);

@@ -70,6 +70,7 @@ class Links {
   Need need_ = Need::kNothing;
   std::uint64_t reports_ = 0;
   std::uint64_t verified_at_search_ = 0;
+  std::string reset_counter_;  // its contact, until it is dialed again
   SeatPass pass_;
   std::uint16_t home_site_ = 0;
   std::uint32_t kbps_ = 0;
