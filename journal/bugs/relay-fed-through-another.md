@@ -2,11 +2,12 @@
 
 **Found by** an independent test of the operator's tools, as a lead.
 
-**Cause.** Heartbeats go straight to the encoder, which such a relay cannot reach.
+**Cause.** Heartbeats went only straight to the encoder, which such a relay cannot reach.
 
-**Fix.** When the tree has counted more relays than are heard for 5 s, the card says so, and the leader takes its totals of viewers from the tree.
+**Fix.** A relay whose heartbeats get no reply also sends them to its parent, which passes them on and brings the replies back (`HeartbeatDetour`). Its row says "detoured", and all its figures count.
 
-**Test.** `DiagnosisTest.ARelayThatIsFedThroughAnotherIsSaidToServeAndItsViewersCount`.
+**What failed.** The first fix compared the tree's sums with the relays that were heard. It mended the total of viewers, but the row still said "down", and that relay's freezes, refusals and free seats were missing. It is deleted.
 
-**Limits.** The tree carries only sums. So that relay's row still says "down", and its freezes, refusals and free seats are not counted.
-It is open as `fed-relay-shown-down`, with the test `DiagnosisTest.ARelayThatIsFedThroughAnotherIsNotCalledDown`. The cure is for relays to pass heartbeats on, which changes the protocol.
+**Tests.** The three `DetourTest` cases, which say "down" without the fix. They replace two tests that staged such a relay as one that sends nothing at all.
+
+**Cost.** A parent sends up to 4 more messages a second to each encoder, out of its allowance under check 10. The relays behind it take turns, so with many of them a death is noticed later: after about a second for each.

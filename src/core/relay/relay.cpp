@@ -117,6 +117,7 @@ class Relay::Core final : private Uplink::Listener {
         .draining = admission_.is_closed(),
         .rejection = uplink_.rejection(),
         .parent = uplink_.parent(),
+        .parent_address = uplink_.parent_address(),
         .is_at_old_address = uplink_.is_at_old_address(),
         .source = stream_.stream_status.source,
         .common_age = stream_.cache.spine_age(stream_.stream_status.common, stream_.clock.at(now)),

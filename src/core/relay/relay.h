@@ -49,6 +49,7 @@ struct RelayStatus {
   bool drained = false;                    // and nobody would lose anything if it stopped now
   std::optional<RefusalReason> rejection;  // why the root will not have it
   RelayId parent = kRoot;
+  Address parent_address;
   bool is_at_old_address = false;  // the encoder that counts it is no longer the one that its name means
   SourceState source{};
   Duration common_age{};

@@ -9,7 +9,8 @@
 #include "core/wire/link_messages.h"
 
 // What each server tells the encoders about itself, for the operator's pages alone. It goes straight to them
-// with a SessionId of zero, so it arrives whatever has become of the tree.
+// with a SessionId of zero, so it arrives whatever has become of the tree. If no reply comes that way, it
+// also goes through the relay's parent.
 namespace holdfast::inline core::wire {
 
 // A time of trouble, which is told again and again so that no loss hides it.
@@ -38,13 +39,14 @@ struct HeartbeatStamp {
 struct HeartbeatReply {
   static constexpr std::uint8_t kType = 42;
   HeartbeatStamp heartbeat;
-  bool to_second = false;  // as the heartbeat had it
+  bool to_second = false;    // as the heartbeat had it
+  bool is_detoured = false;  // the same
   bool is_taken = false;
   HeartbeatStamp encoder;
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.heartbeat);
-    io.flags(self.to_second, self.is_taken);
+    io.flags(self.to_second, self.is_detoured, self.is_taken);
     HeartbeatStamp::fields(io, self.encoder);
   }
 };
@@ -66,8 +68,9 @@ struct RelayHeartbeat {
   static constexpr std::size_t kMaxAddressBytes = 64;
   HeartbeatStamp stamp;  // the low half of its life is the stream's tag
   ReplyEcho echo;
-  bool to_second = false;  // of the two encoders
-  Duration interval{};     // until the next heartbeat
+  bool to_second = false;    // of the two encoders
+  bool is_detoured = false;  // it goes through other relays
+  Duration interval{};       // until the next heartbeat
   RelayId relay{};
   RelayId parent = kRoot;
   std::string site;
@@ -99,7 +102,7 @@ struct RelayHeartbeat {
     io.text(self.address, kMaxAddressBytes);
     io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
              self.to_second, self.slow_link);
-    io.flags(self.is_listed, self.is_in_lecture);
+    io.flags(self.is_listed, self.is_in_lecture, self.is_detoured);
     Episode::fields(io, self.pause);
     Episode::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);

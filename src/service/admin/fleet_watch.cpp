@@ -31,7 +31,7 @@ bool overlap(const Outage& one, const Outage& other) {
 // An episode is told again and again. Only the sender's own clock shows which it is, since a heartbeat may
 // have waited before it was read.
 template <typename Heartbeat>
-bool is_news(const Heartbeat& before, const Heartbeat& after, wire::Episode Heartbeat::* episode) {
+bool is_news(const Heartbeat& before, const Heartbeat& after, wire::Episode Heartbeat::*episode) {
   const auto end = [&](const Heartbeat& each) { return each.stamp.uptime - (each.*episode).ended_ago; };
   return (after.*episode).length > Duration{} &&
          (before.stamp.life != after.stamp.life || (before.*episode).length == Duration{} ||
@@ -115,7 +115,6 @@ void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) 
   attached_relays_ = 0;
   free_seats_ = 0;
   for (auto& [id, relay] : relays_) review(relay);
-  count_unheard();
   std::erase_if(relays_, [&](const auto& entry) {
     const WatchedRelay& relay = entry.second;
     return !relay.is_listed && relay.heartbeat.draining && now - *relay.heard_at > kForgetDrainedAfter;
@@ -318,6 +317,7 @@ void FleetWatch::review(WatchedRelay& relay) {
   const bool is_present = relay.is_present();
   relay.draining.note(now_, is_present && heartbeat.draining);
   relay.unattached.note(now_, is_present && !heartbeat.attached);
+  relay.detoured.note(now_, is_present && heartbeat.is_detoured);
   relay.lossy.note(now_, is_present && heartbeat.uplink_loss_percent > 100 * kLossyServerLink);
   relay.overloaded.note(now_, is_present && heartbeat.overloaded);
   relay.slow_link.note(now_, is_present && heartbeat.slow_link);
@@ -339,17 +339,6 @@ void FleetWatch::review(WatchedRelay& relay) {
   free_seats_ += heartbeat.free_seats;
   // Its viewers may be counted elsewhere before it is known to be down.
   if (silence(*relay.heard_at) < 3 * heartbeat.interval) census_ += heartbeat.census;
-}
-
-// A relay that cannot reach the encoder is fed through another. Only the tree's sums then tell of it.
-void FleetWatch::count_unheard() {
-  const Load& tree = status_.fleet;
-  const auto heard =
-      std::ranges::count_if(relays_, [](const auto& entry) { return entry.second.is_present(); });
-  troubles_.unheard_relays.note(now_, status_.leads && tree.relays > heard);
-  if (!troubles_.unheard_relays.is_fault(now_)) return;
-  census_.members = std::max(census_.members, tree.members);
-  census_.viewers = std::max({census_.viewers, census_.members, tree.members + tree.guests});
 }
 
 // Loss that all share crosses the limit at a different moment for each.
@@ -417,7 +406,7 @@ Instant FleetWatch::steady_since() const {
   return is_hung() ? now_ : std::max({own_.started_at, own_.pause.ended_at, own_.changed_role_at});
 }
 
-std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::* count, std::size_t samples) const {
+std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::*count, std::size_t samples) const {
   std::uint64_t sum = 0;
   for (std::size_t i = history_.size() - std::min(samples, history_.size()); i < history_.size(); ++i) {
     sum += history_[i].*count;

@@ -55,6 +55,7 @@ struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
   Outage starved;                  // one that nothing explained
   Streak draining;
   Streak unattached{kSettling};
+  Streak detoured{kSettling};  // it is heard only through other relays
   Streak lossy;
   Streak overloaded;
   Streak slow_link;
@@ -80,7 +81,7 @@ class FleetWatch {
   // An encoder that has been replaced does not lead here, whatever it believes.
   [[nodiscard]] const EncoderStatus& status() const { return status_; }
   [[nodiscard]] const std::map<RelayId, WatchedRelay>& relays() const { return relays_; }
-  // Of the relays that are present, and of any that serve unheard.
+  // Of the relays that are present.
   [[nodiscard]] const Census& census() const { return census_; }
   [[nodiscard]] std::uint32_t attached_relays() const { return attached_relays_; }
   [[nodiscard]] std::uint64_t free_seats() const { return free_seats_; }
@@ -89,7 +90,7 @@ class FleetWatch {
   // Oldest first.
   [[nodiscard]] const std::deque<FleetSample>& history() const { return history_; }
   // The sum of a count over the last `samples`.
-  [[nodiscard]] std::uint64_t recent(std::uint64_t FleetSample::* count,
+  [[nodiscard]] std::uint64_t recent(std::uint64_t FleetSample::*count,
                                      std::size_t samples = kRecentSamples) const;
   // These do not fall when a relay restarts.
   [[nodiscard]] std::uint64_t freezes() const { return freezes_; }
@@ -148,7 +149,6 @@ class FleetWatch {
     Streak no_frames{0s};  // in kLasting, from a live source
     Streak skipping{0s};   // over a third of the captures in kLasting
     Streak old_common_frame{kSettling};
-    Streak unheard_relays{kSettling};  // the tree counts more than are heard
     Streak shared_loss;
     Streak keys_blocked;
     Streak no_single_leader{kSettling};
@@ -163,7 +163,7 @@ class FleetWatch {
   [[nodiscard]] bool knows_frame_rate() const;
 
  private:
-  [[nodiscard]] bool says_either(bool own, bool wire::EncoderHeartbeat::* peers) const {
+  [[nodiscard]] bool says_either(bool own, bool wire::EncoderHeartbeat::*peers) const {
     return own || (peer_ && peer_->is_present() && peer_->heartbeat.*peers);
   }
   [[nodiscard]] FleetSample sample_stream(Instant now, const EncoderStatus& status,
@@ -176,7 +176,6 @@ class FleetWatch {
   void observe_stream(const FleetSample& sample);
   void hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample);
   void review(WatchedRelay& relay);
-  void count_unheard();
   [[nodiscard]] bool is_loss_shared() const;
   void judge_starvations();
   [[nodiscard]] std::vector<Outage> stops() const;

@@ -25,6 +25,10 @@ std::optional<ByteView> outside_sessions(ByteView datagram) {
   return envelope && envelope->session == SessionId{} ? std::optional(envelope->message) : std::nullopt;
 }
 
+bool has_relay_as_parent(const RelayStatus& status) {
+  return status.attached && status.parent != kRoot;
+}
+
 }  // namespace
 
 wire::Episode Outage::as_told(Instant now) const {
@@ -50,8 +54,9 @@ bool ReplyMemory::take(const wire::HeartbeatReply& reply, const wire::HeartbeatS
 
 HeartbeatSender::HeartbeatSender(Instant now, std::uint64_t life, std::string_view stream, RelayId relay,
                                  std::string site, const std::string& contact, ServerPort& port,
-                                 Recorder& recorder)
+                                 SendUpward send_upward, Recorder& recorder)
     : port_(port),
+      send_upward_(std::move(send_upward)),
       recorder_(recorder),
       began_at_(now),
       due_at_(now),
@@ -62,16 +67,37 @@ HeartbeatSender::HeartbeatSender(Instant now, std::uint64_t life, std::string_vi
           .address = contact.substr(0, std::min(contact.find('#'), wire::RelayHeartbeat::kMaxAddressBytes))} {
 }
 
-bool HeartbeatSender::on_datagram(Instant now, ByteView datagram) {
+bool HeartbeatSender::on_datagram(Instant now, const Address& from, ByteView datagram) {
   const std::optional<ByteView> message = outside_sessions(datagram);
-  return message && wire::dispatch<wire::HeartbeatReply>(*message, [&](const wire::HeartbeatReply& reply) {
-           const bool is_new =
-               replies_.at(reply.to_second ? 1 : 0).take(reply, {heartbeat_.stamp.life, now - began_at_});
-           if (is_new && !reply.is_taken) due_at_ = now;
-         });
+  const auto hold = [&](const wire::RelayHeartbeat& heartbeat) {
+    if (heartbeat.is_detoured) routes_.at(heartbeat.to_second ? 1 : 0).detour.hold(now, from, heartbeat);
+  };
+  return message &&
+         (wire::dispatch<wire::RelayHeartbeat>(*message, hold) ||
+          wire::dispatch<wire::HeartbeatReply>(*message, [&](const auto& reply) { on_reply(now, reply); }));
+}
+
+void HeartbeatSender::on_reply(Instant now, const wire::HeartbeatReply& reply) {
+  Route& route = routes_.at(reply.to_second ? 1 : 0);
+  if (route.reply.take(reply, {heartbeat_.stamp.life, now - began_at_})) {
+    if (!reply.is_detoured) route.unanswered = 0;
+    if (!reply.is_taken) due_at_ = now;
+  } else if (const std::optional<Address> child = route.detour.take_way_back(reply.heartbeat.life)) {
+    send_message(port_, *child, {}, reply);
+  }
 }
 
 void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
+  beat(now, status, encoders);
+  for (std::size_t place = 0; place < encoders.size(); ++place) {
+    Route& route = routes_.at(place);
+    const std::optional<wire::RelayHeartbeat> held = route.detour.take_next(now, kRollTick);
+    if (held && (!route.is_broken() || has_relay_as_parent(status)))
+      send_upward_(route.is_broken() ? status.parent_address : encoders[place], wire::write(*held).view());
+  }
+}
+
+void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
   watch_uplink(now, status);
   // These go to the new address, whose encoder must not take the relay for its own.
   const bool is_attached = status.attached && !status.is_at_old_address;
@@ -105,8 +131,11 @@ void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<
   heartbeat_.refusals = status.own.refusals;
 
   for (std::size_t place = 0; place < encoders.size(); ++place) {
-    heartbeat_.echo = replies_.at(place).echo();
+    Route& route = routes_.at(place);
+    heartbeat_.echo = route.reply.echo();
     heartbeat_.to_second = place == 1;
+    ++route.unanswered;
+    if (route.is_broken() && has_relay_as_parent(status)) route.detour.hold(now, {}, heartbeat_);
     const wire::Writer message = wire::write(heartbeat_);
     recorder_.record({.kind = EventKind::kSentUpward,
                       .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size()),
@@ -136,13 +165,16 @@ HeartbeatCollector::HeartbeatCollector(Instant now, std::uint64_t life, std::str
 // A process that is not the one last heard must first give back a reply that is newer than that one's last
 // heartbeat. A recording cannot, however many processes ago it was made.
 bool HeartbeatCollector::answer(Instant now, const Address& from, Sender& sender, const auto& heartbeat,
-                                bool to_second) {
+                                wire::HeartbeatReply reply) {
   const bool is_same_life = sender.heard_at && heartbeat.stamp.life == sender.newest.life;
   if (is_same_life && heartbeat.stamp.uptime <= sender.newest.uptime) return false;
   const wire::ReplyEcho& echo = heartbeat.echo;
   const bool is_echo_ours = echo.encoder.life == life_;
   const bool is_taken = is_same_life || (is_echo_ours && began_at_ + echo.encoder.uptime > sender.heard_at);
-  send_message(port_, from, {}, wire::HeartbeatReply{heartbeat.stamp, to_second, is_taken, stamp(now)});
+  reply.heartbeat = heartbeat.stamp;
+  reply.is_taken = is_taken;
+  reply.encoder = stamp(now);
+  send_message(port_, from, {}, reply);
   // It ran while the process last heard did, or it is back after that one took its place.
   const Instant ran_at = began_at_ + echo.encoder.uptime;
   if (!is_same_life && is_echo_ours && ran_at > sender.life_taken_at &&
@@ -161,7 +193,7 @@ bool HeartbeatCollector::answer(Instant now, const Address& from, Sender& sender
                            pauses_.last_pause().ended_at > began_at_ + echo.encoder.uptime;
   const bool sender_stood_still = Outage::from(heartbeat.pause, now).ended_at + kRollTick >
                                   now - (heartbeat.stamp.uptime - echo.heard_at);
-  if (is_echo_ours && !stood_still && !sender_stood_still)
+  if (is_echo_ours && !reply.is_detoured && !stood_still && !sender_stood_still)
     sender.gauge.add(now, stamp(now).uptime - heartbeat.stamp.uptime, echo.heard_at - echo.encoder.uptime);
   return true;
 }
@@ -177,7 +209,8 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
     if (!is_ours && sender.address && sender.address != heartbeat.address) return;
     heartbeat.rejected = heartbeat.rejected || !is_ours;
     if (std::max(heartbeat.census.members, heartbeat.census.on_websocket) > heartbeat.census.viewers ||
-        !answer(now, from, sender, heartbeat, heartbeat.to_second))
+        !answer(now, from, sender, heartbeat,
+                {.to_second = heartbeat.to_second, .is_detoured = heartbeat.is_detoured}))
       return;
     if (is_ours) sender.address = heartbeat.address;
     const std::scoped_lock lock(mutex_);
@@ -186,7 +219,7 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
         Heard<wire::RelayHeartbeat>{heartbeat, now, sender.gauge.queues(), sender.doubled_at});
   };
   const auto on_peer = [&](const wire::EncoderHeartbeat& heartbeat) {
-    if (!answer(now, from, peer_, heartbeat, false)) return;
+    if (!answer(now, from, peer_, heartbeat, {})) return;
     const std::scoped_lock lock(mutex_);
     news_.peer = {heartbeat, now};
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -9,6 +10,7 @@
 #include "core/encoder/encoder.h"
 #include "core/relay/relay.h"
 #include "core/wire/heartbeat.h"
+#include "service/admin/heartbeat_detour.h"
 #include "service/admin/queue_gauge.h"
 
 namespace holdfast::inline service {
@@ -53,24 +55,38 @@ class ReplyMemory {
 // A relay's side: tells each encoder how it is, less often the larger the fleet.
 class HeartbeatSender {
  public:
+  // Counts the message against the relay's limit on messages upward.
+  using SendUpward = std::function<void(const Address& to, ByteView message)>;
+
   HeartbeatSender(Instant now, std::uint64_t life, std::string_view stream, RelayId relay, std::string site,
-                  const std::string& contact, ServerPort& port, Recorder& recorder);
+                  const std::string& contact, ServerPort& port, SendUpward send_upward, Recorder& recorder);
 
   void set_listed(bool is_listed) { heartbeat_.is_listed = is_listed; }
-  // False if the datagram is not a reply.
-  bool on_datagram(Instant now, ByteView datagram);
+  // False if the datagram is neither a reply nor another relay's heartbeat.
+  bool on_datagram(Instant now, const Address& from, ByteView datagram);
   Instant on_wake(Instant now) { return pauses_.on_wake(now); }
   void on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders);
 
  private:
+  struct Route {
+    ReplyMemory reply;
+    int unanswered = 0;  // heartbeats that went straight to the encoder
+    HeartbeatDetour detour;
+
+    [[nodiscard]] bool is_broken() const { return unanswered > 2; }
+  };
+
+  void on_reply(Instant now, const wire::HeartbeatReply& reply);
+  void beat(Instant now, const RelayStatus& status, std::span<const Address> encoders);
   void watch_uplink(Instant now, const RelayStatus& status);
 
   ServerPort& port_;
+  SendUpward send_upward_;
   Recorder& recorder_;
   Instant began_at_;
   Instant due_at_;
   wire::RelayHeartbeat heartbeat_;
-  std::array<ReplyMemory, 2> replies_;
+  std::array<Route, 2> routes_;
   PauseGauge pauses_;
   std::optional<Instant> fed_at_;
   std::uint32_t failed_parents_ = 0;
@@ -132,7 +148,8 @@ class HeartbeatCollector {
   };
 
   // Replies to a heartbeat. False for one that is late or played again.
-  bool answer(Instant now, const Address& from, Sender& sender, const auto& heartbeat, bool to_second);
+  bool answer(Instant now, const Address& from, Sender& sender, const auto& heartbeat,
+              wire::HeartbeatReply reply);
   void note_other_version(Instant now, const Address& from, ByteView message);
   [[nodiscard]] Duration link_queue(Instant now) const;
   [[nodiscard]] wire::HeartbeatStamp stamp(Instant now) const { return {life_, now - began_at_}; }

@@ -154,6 +154,11 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
                         .finding = {"capacity", kWarning, "It cannot keep up, and leaves frames out."},
                         .since = relay.overloaded.since()};
   }
+  if (relay.detoured.is_fault(now)) {
+    return fault(
+        "detoured", kWarning, relay.detoured.since(),
+        "It is fed, but is heard only through other relays. Check that its UDP reaches this encoder.");
+  }
   if (heartbeat.slow_link) return judge_slow_link(watch, relay);
   return std::nullopt;
 }

@@ -85,7 +85,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
                const Instant now = basics_.clock().now();
-               if (!heartbeats_->on_datagram(monotonic_now(), message) && !take_full_holders(message) &&
+               if (!heartbeats_->on_datagram(monotonic_now(), from, message) && !take_full_holders(message) &&
                    !caption_port_.captions().on_server_message(now, from, message))
                  relay_->on_server_message(now, from, message);
              }),
@@ -119,8 +119,12 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                              .fleet_secret = settings.server.fleet_secret,
                              .unix_time = unix_time},
                  static_cast<RelayHost&>(*this), basics_.recorder());
-  heartbeats_.emplace(monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(),
-                      fleet_, basics_.recorder());
+  heartbeats_.emplace(
+      monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(), fleet_,
+      [this](const Address& to, ByteView message) {
+        relay_->send_upward(basics_.clock().now(), to, message);
+      },
+      basics_.recorder());
   heartbeats_->set_listed(settings.is_listed);
   relay_->set_cpu_budget({.seats = gauge_.seats()});
   publish(relay_->status(now));

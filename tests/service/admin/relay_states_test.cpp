@@ -1,5 +1,4 @@
 // What is said of a relay that pauses, dies, drains, restarts or is cut off.
-#include "kits/known_kit/known_issue.h"
 #include "staged_fleet.h"
 
 namespace holdfast {
@@ -235,24 +234,50 @@ TEST_F(DiagnosisTest, ARelayThatHasRestartedHasOneSetOfSeries) {
   EXPECT_THAT(metrics(), HasSubstr("gauge\nholdfast_branch_members{relay=\"1\",site=\"\"} 2\n#"));
 }
 
-TEST_F(DiagnosisTest, ARelayThatIsFedThroughAnotherIsSaidToServeAndItsViewersCount) {
-  relays[3].runs = false;
-  status.fleet = {.relays = 4, .members = 200};
+class DetourTest : public DiagnosisTest {
+ protected:
+  void feed_through(std::uint16_t parent, std::uint32_t child) {
+    relays[child].reaches_encoder = false;
+    relays[child].status.parent = RelayId{parent};
+    relays[child].status.parent_address = {.port = parent};
+  }
+};
+
+TEST_F(DetourTest, ARelayThatIsFedThroughAnotherIsSaidToServeAndItsViewersCount) {
+  feed_through(1, 3);
   pass(10s);
-  EXPECT_THAT(blamed(),
-              only("The stream reaches 4 relays, so some that are not heard are fed through others"));
+  EXPECT_EQ(state_of(3), "detoured");
+  EXPECT_THAT(ever_blamed, always("It is fed, but is heard only through other relays"));
   EXPECT_EQ(watch->census().viewers, 200);
-  status.fleet = {.relays = 3, .members = 150};
-  pass(1s);
-  EXPECT_THAT(blamed(), ElementsAre(testing::Not(HasSubstr("fed through"))));
+  EXPECT_EQ(watch->free_seats(), 200);
+  relays[3].reaches_encoder = true;
+  pass(2s);
+  EXPECT_THAT(blamed(), testing::IsEmpty());
 }
 
-TEST_F(DiagnosisTest, ARelayThatIsFedThroughAnotherIsNotCalledDown) {
-  const KnownIssue issue("fed-relay-shown-down", "down");
-  relays[3].runs = false;
-  status.fleet = {.relays = 4, .members = 200};
+TEST_F(DetourTest, ARelayThatRestartsBehindTwoOthersIsHeardUntilItDies) {
+  feed_through(1, 2);
+  feed_through(2, 3);
+  start_relay(3);
   pass(10s);
-  EXPECT_NE(state_of(3), "down");
+  EXPECT_EQ(state_of(3), "detoured");
+  relays[3].runs = false;
+  pass(4s);
+  EXPECT_EQ(state_of(3), "down");
+  EXPECT_EQ(state_of(2), "detoured");
+}
+
+TEST_F(DetourTest, ThirtyRelaysBehindOneAreHeardInFourMessagesASecond) {
+  start_fleet(32);
+  for (std::uint32_t child = 2; child < 32; ++child) feed_through(1, child);
+  pass(30s);
+  for (int second = 0; second < 30; ++second) {
+    relays[1].sent_upward = 0;
+    pass(1s);
+    EXPECT_LE(relays[1].sent_upward, 4);
+    EXPECT_EQ(watch->census().viewers, 32 * 50);
+    for (std::uint32_t child = 2; child < 32; ++child) EXPECT_EQ(state_of(child), "detoured");
+  }
 }
 
 }  // namespace

@@ -29,6 +29,8 @@ class DiagnosisTest : public testing::Test {
                        .census = {.viewers = 50, .members = 50}};
     std::unique_ptr<HeartbeatSender> sender;
     bool runs = true;
+    bool reaches_encoder = true;
+    int sent_upward = 0;  // for other relays, or through them
     PathQueues queues;
   };
 
@@ -50,9 +52,14 @@ class DiagnosisTest : public testing::Test {
   void start_relay(std::uint32_t place, std::optional<std::uint32_t> id = {},
                    std::string_view stream = "lecture") {
     relays[place].runs = true;
+    ServerPort& port = port_of(static_cast<std::uint16_t>(place));
+    const auto send_upward = [this, place, &port](const Address& to, ByteView message) {
+      ++relays[place].sent_upward;
+      send_in_session(port, to, {}, message);
+    };
     relays[place].sender = std::make_unique<HeartbeatSender>(
         now, ++lives, stream, RelayId{id.value_or(place)}, place < 2 ? "north" : "south",
-        "host" + std::to_string(place) + "#pins", port_of(static_cast<std::uint16_t>(place)), recorder);
+        "host" + std::to_string(place) + "#pins", port, send_upward, recorder);
   }
 
   void start_encoder() {
@@ -165,12 +172,13 @@ class DiagnosisTest : public testing::Test {
     const std::uint16_t place = to == kEncoder ? from : to;
     const PathQueues queues = place < relays.size() ? relays[place].queues : PathQueues{};
     if (to == kEncoder) {
+      if (from < relays.size() && !relays[from].reaches_encoder) return;
       heartbeats.emplace_back(datagram.begin(), datagram.end());
       if (encoder_runs) keeper->on_datagram(now + queues.outward, {.port = from}, datagram);
     } else if (to == kPeer) {
       peer->on_datagram(now, {.port = from}, datagram);
     } else if (to < relays.size()) {
-      relays[to].sender->on_datagram(now + queues.outward + queues.inward, datagram);
+      relays[to].sender->on_datagram(now + queues.outward + queues.inward, {.port = from}, datagram);
     }
   }
 

@@ -66,6 +66,7 @@ class Uplink {
   }
   [[nodiscard]] bool has_spare() const { return spare_ && spare_->beacon(); }
   [[nodiscard]] RelayId parent() const { return parent_; }
+  [[nodiscard]] Address parent_address() const { return counted_ ? counted_->address() : Address{}; }
   [[nodiscard]] wire::Footing footing() const { return {rank_, counted_ && parent_ == kRoot && !successor_}; }
   [[nodiscard]] bool is_at_old_address() const { return counted_ && moved_encoder_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
