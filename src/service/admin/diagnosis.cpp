@@ -97,7 +97,7 @@ std::optional<std::string> worst_site(const FleetWatch& watch) {
 }
 
 // The least that a count has been in the last `samples`.
-std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::*count, std::size_t samples) {
+std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count, std::size_t samples) {
   const auto& history = watch.history();
   std::uint32_t least = watch.census().*count;
   for (std::size_t back = 1; back <= std::min(samples, history.size()); ++back)
@@ -110,13 +110,16 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   if (census.viewers == 0) return {"links", kGood, "Nobody is watching."};
   // Behind a server's full link, every student's link looks poor.
   // A link's loss is forgotten by the packet, which takes long on a still screen.
-  const bool is_jammed = watch.now() - watch.leaders_jam().episode().ended_at < Census::kLately ||
-                         std::ranges::any_of(watch.relays(), [&](const auto& entry) {
-                           const WatchedRelay& relay = entry.second;
-                           return relay.heartbeat.slow_link ||
-                                  watch.now() - relay.outward_jam.episode().ended_at <
-                                      (relay.poor_links.holds() ? kFaultMemory : Census::kLately + kSettling);
-                         });
+  const bool is_jammed =
+      watch.now() - watch.leaders_jam().episode().ended_at < Census::kLately ||
+      std::ranges::any_of(
+          watch.relays(),
+          [&](const auto& entry) {
+            const WatchedRelay& relay = entry.second;
+            return relay.heartbeat.slow_link ||
+                   watch.now() - relay.outward_jam.episode().ended_at <
+                       (relay.poor_links.holds() ? kFaultMemory : Census::kLately + kSettling);
+          });
   const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
   const std::uint32_t slow = lasting(watch, &Census::on_slow_links, kLastingSamples + 1);
   const bool are_many_poor =

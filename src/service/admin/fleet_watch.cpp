@@ -31,7 +31,7 @@ bool overlap(const Outage& one, const Outage& other) {
 // An episode is told again and again. Only the sender's own clock shows which it is, since a heartbeat may
 // have waited before it was read.
 template <typename Heartbeat>
-bool is_news(const Heartbeat& before, const Heartbeat& after, wire::Episode Heartbeat::*episode) {
+bool is_news(const Heartbeat& before, const Heartbeat& after, wire::Episode Heartbeat::* episode) {
   const auto end = [&](const Heartbeat& each) { return each.stamp.uptime - (each.*episode).ended_ago; };
   return (after.*episode).length > Duration{} &&
          (before.stamp.life != after.stamp.life || (before.*episode).length == Duration{} ||
@@ -406,7 +406,7 @@ Instant FleetWatch::steady_since() const {
   return is_hung() ? now_ : std::max({own_.started_at, own_.pause.ended_at, own_.changed_role_at});
 }
 
-std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::*count, std::size_t samples) const {
+std::uint64_t FleetWatch::recent(std::uint64_t FleetSample::* count, std::size_t samples) const {
   std::uint64_t sum = 0;
   for (std::size_t i = history_.size() - std::min(samples, history_.size()); i < history_.size(); ++i) {
     sum += history_[i].*count;

@@ -90,7 +90,7 @@ class FleetWatch {
   // Oldest first.
   [[nodiscard]] const std::deque<FleetSample>& history() const { return history_; }
   // The sum of a count over the last `samples`.
-  [[nodiscard]] std::uint64_t recent(std::uint64_t FleetSample::*count,
+  [[nodiscard]] std::uint64_t recent(std::uint64_t FleetSample::* count,
                                      std::size_t samples = kRecentSamples) const;
   // These do not fall when a relay restarts.
   [[nodiscard]] std::uint64_t freezes() const { return freezes_; }
@@ -163,7 +163,7 @@ class FleetWatch {
   [[nodiscard]] bool knows_frame_rate() const;
 
  private:
-  [[nodiscard]] bool says_either(bool own, bool wire::EncoderHeartbeat::*peers) const {
+  [[nodiscard]] bool says_either(bool own, bool wire::EncoderHeartbeat::* peers) const {
     return own || (peer_ && peer_->is_present() && peer_->heartbeat.*peers);
   }
   [[nodiscard]] FleetSample sample_stream(Instant now, const EncoderStatus& status,
