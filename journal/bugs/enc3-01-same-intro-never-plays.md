@@ -11,6 +11,4 @@ Any other file is marked by its size and 32 blocks of 64 KiB, spread from its fi
 
 **Test.** `TwoLectures.WithOneIntroAndOneLengthDoNotMatch`, which failed for MPEG-TS, fragmented MP4 and live Matroska.
 
-**Cost.** A standby keeps no step in a growing file that has no such header, as in 0.4.0 (`no-step-in-a-growing-file`). So the MPEG-TS case of
-`Marks.MatchForAFileThatIsStillBeingCopiedAndForNoOther` is now expected to fail. Two marks that are only compared cannot tell a longer copy from another lecture:
-the leader would have to send its size, and the standby mark as many bytes of its own file. Files of one size that differ only between the blocks still count as one.
+**Cost.** A standby kept no step in a growing file that has no such header. So [marks that grow with the file](no-step-in-a-growing-file.md) have since replaced the 32 blocks.

@@ -145,14 +145,12 @@ class StandbyInputTest(ProcessTest):
         self.serve("encoder", 2, "--input", standbys_input)
         until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
 
-    @known_issue("cut-file-ends-early", "part of the whole copy was lost", sometimes=True)
     def test_a_whole_copy_goes_on_at_once_when_the_leaders_mpeg_ts_file_is_cut_short(self):
         talk, cut = self.record("talk.ts", 8, "-muxrate", "3M"), self.folder / "cut.ts"
         cut.write_bytes(talk.read_bytes()[:talk.stat().st_size * 3 // 5])
         self.play_beside_a_standby(cut, talk)
         self.assertGreater(self.frames(), 7.5 * FPS, "part of the whole copy was lost")
 
-    @known_issue("stalled-standby-replays", "the standby played it again", sometimes=True)
     def test_a_standby_whose_download_stalls_plays_nothing_after_the_end(self):
         talk = self.record("talk.mp4", 8, "-movflags", "+faststart")
         server = self.start(sys.executable, Path(__file__).parents[1] / "media/input/web_server.py", self.folder)

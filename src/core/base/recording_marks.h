@@ -7,13 +7,11 @@ namespace holdfast::inline core {
 // What tells one recording from another. A mark that cannot be had is zero.
 struct RecordingMarks {
   std::uint32_t whole = 0;      // of its length and size
-  std::uint32_t beginning = 0;  // of a file's first bytes, which stay the same while it grows
+  std::uint32_t beginning = 0;  // of a file's header, if that tells of all of it
+  std::uint32_t stretches = 0;  // of a file, that have been read
+  std::uint32_t read = 0;       // of those
 
   friend bool operator==(const RecordingMarks&, const RecordingMarks&) = default;
-
-  [[nodiscard]] bool match(const RecordingMarks& other) const {
-    return (whole != 0 && whole == other.whole) || (beginning != 0 && beginning == other.beginning);
-  }
 };
 
 }  // namespace holdfast::inline core

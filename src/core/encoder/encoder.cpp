@@ -60,7 +60,7 @@ class Encoder::Core {
       acknowledge_wait(now);
     }
     if (standby_) poll_standby(now);
-    fence_.poll(now, run(), inputs_.own());
+    fence_.poll(now, run(), inputs_.own(), inputs_.has_more());
     if (!standby_) {
       inputs_.is_withheld() ? sound_.acknowledge_wait(now) : sound_.lead(now, producer_->source_time(now));
       producer_->poll(now);

@@ -60,6 +60,13 @@ struct RecordingPlace {
   Duration played{};         // it runs on past the end
 };
 
+// What is left of a recording.
+enum class Remainder : std::uint8_t {
+  kUnknown,
+  kNone,  // its last picture is over, or is about to be
+  kMore,  // it is in step with the leader's copy, and not near its own end
+};
+
 struct SourceFormat {
   CodecId codec{};
   int fps = 30;
@@ -81,6 +88,7 @@ class Source {
   // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.
   [[nodiscard]] virtual Instant heard_until() const { return kNever; }
   [[nodiscard]] virtual RecordingPlace place(Instant /*now*/) const { return {}; }
+  [[nodiscard]] virtual Remainder remainder() const { return Remainder::kUnknown; }
   // The leader is at that place. A source with the same recording is not live unless it is there too.
   virtual void keep_step(Instant /*now*/, const RecordingPlace& /*leaders*/) {}
 

@@ -194,6 +194,8 @@ struct StreamStatus {
     io.duration(self.live_since);
     io.number(self.recording.whole);
     io.number(self.recording.beginning);
+    io.number(self.recording.stretches);
+    io.number(self.recording.read);
     io.duration(self.played);
     io.duration(self.source_now);
     io.duration(self.first_key_at);
@@ -384,6 +386,7 @@ struct VoteRequest {
   Input input{};
   bool wants_vote = false;
   bool has_only_test_picture = false;  // it was given no input
+  bool has_more = false;               // it is in step with the leader's recording, and its copy goes on
   Voters voters;
 
   static void fields(auto& io, auto& self) {
@@ -395,7 +398,7 @@ struct VoteRequest {
     Run::fields(io, self.run);
     io.duration(self.key_wait);
     io.number(self.input, Input::kMoving);
-    io.flags(self.wants_vote, self.has_only_test_picture);
+    io.flags(self.wants_vote, self.has_only_test_picture, self.has_more);
     voter_list(io, self.voters);
   }
 };

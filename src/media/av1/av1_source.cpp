@@ -77,6 +77,10 @@ RecordingPlace Av1Source::place(Instant /*now*/) const {
   return step_.place(monotonic_now());
 }
 
+Remainder Av1Source::remainder() const {
+  return step_.remainder(monotonic_now());
+}
+
 void Av1Source::keep_step(Instant /*now*/, const RecordingPlace& leaders) {
   if (state_ == SourceState::kEnded) return;
   step_.on_leader(monotonic_now(), leaders);

@@ -45,6 +45,7 @@ class Av1Source : public Source {
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] RecordingPlace place(Instant /*now*/) const override;
+  [[nodiscard]] Remainder remainder() const override;
   void keep_step(Instant /*now*/, const RecordingPlace& leaders) override;
 
   std::optional<Capture> take_capture(Instant until) override;

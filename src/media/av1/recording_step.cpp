@@ -1,17 +1,43 @@
 #include "media/av1/recording_step.h"
 
+#include <algorithm>
+
 namespace holdfast::inline media {
 namespace {
 
 constexpr Duration kFarthestApart = 500ms;
 // Several of a relay's beacons to a standby.
 constexpr Duration kLeaderSilence = 1s;
+// The time that a takeover takes.
+constexpr Duration kAboutToEnd = 100ms;
+// Less than a reader keeps in hand, and more than a copy of the same length has when the leader's runs out.
+constexpr Duration kWorthATakeover = 600ms;
 
 }  // namespace
 
 void RecordingStep::set_recording(RecordingMarks recording) {
   const std::scoped_lock lock(mutex_);
   recording_ = recording;
+  stretches_.clear();
+}
+
+void RecordingStep::add_stretch(std::uint32_t mark) {
+  const std::scoped_lock lock(mutex_);
+  stretches_.push_back(mark);
+}
+
+void RecordingStep::on_read(Duration length, std::uint32_t stretches) {
+  const std::scoped_lock lock(mutex_);
+  length_read_ = length;
+  if (stretches == 0 || stretches > stretches_.size()) return;
+  recording_.stretches = stretches;
+  recording_.read = stretches_[stretches - 1];
+}
+
+void RecordingStep::on_read_out(Duration length) {
+  const std::scoped_lock lock(mutex_);
+  length_read_ = std::max(length_read_, length);
+  is_read_out_ = true;
 }
 
 void RecordingStep::on_picture(Instant now, Duration played) {
@@ -22,14 +48,24 @@ void RecordingStep::on_picture(Instant now, Duration played) {
 
 void RecordingStep::on_leader(Instant now, const RecordingPlace& leaders) {
   const std::scoped_lock lock(mutex_);
-  if (!leaders.recording.match(recording_)) return;
+  if (!is_same_as(leaders.recording)) return;
   leaders_start_ = now - leaders.played;
   heard_at_ = now;
   compare(now);
 }
 
+// A file may be cut short or still growing, so only what the leader has read of it is compared.
+bool RecordingStep::is_same_as(const RecordingMarks& other) const {
+  return (other.whole != 0 && other.whole == recording_.whole) ||
+         (other.beginning != 0 && other.beginning == recording_.beginning) ||
+         (other.stretches > 0 && other.stretches <= stretches_.size() &&
+          other.read == stretches_[other.stretches - 1]);
+}
+
+// A picture that stands because nothing more could be read falls behind too.
 void RecordingStep::compare(Instant now) {
-  is_off_ = std::chrono::abs(start_.value_or(now) - leaders_start_) > kFarthestApart;
+  is_off_ = std::chrono::abs(start_.value_or(now) - leaders_start_) > kFarthestApart ||
+            now - leaders_start_ > length_read_ + kFarthestApart;
 }
 
 bool RecordingStep::is_off() const {
@@ -46,6 +82,14 @@ RecordingPlace RecordingStep::place(Instant now) const {
   const std::scoped_lock lock(mutex_);
   if (!start_ && !is_off_) return {};
   return {.recording = recording_, .played = now - (is_off_ ? leaders_start_ : *start_)};
+}
+
+Remainder RecordingStep::remainder(Instant now) const {
+  const std::scoped_lock lock(mutex_);
+  if (!start_ || is_off_) return Remainder::kUnknown;
+  const Duration left = length_read_ - (now - *start_);
+  if (is_read_out_ && left < kAboutToEnd) return Remainder::kNone;
+  return now - heard_at_ < kLeaderSilence && left > kWorthATakeover ? Remainder::kMore : Remainder::kUnknown;
 }
 
 }  // namespace holdfast::inline media

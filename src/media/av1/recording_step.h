@@ -2,6 +2,7 @@
 
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "core/source/source.h"
 
@@ -11,6 +12,12 @@ namespace holdfast::inline media {
 class RecordingStep {
  public:
   void set_recording(RecordingMarks recording);
+  // The mark of its file up to the end of one more stretch, which may not have been read yet.
+  void add_stretch(std::uint32_t mark);
+  // It has been read for this length, and through so many stretches.
+  void on_read(Duration length, std::uint32_t stretches);
+  // It has no more than this length.
+  void on_read_out(Duration length);
   // A picture from so far into it is being shown.
   void on_picture(Instant now, Duration played);
   // The end of the leader's copy is not told, since that one may be cut short.
@@ -21,12 +28,17 @@ class RecordingStep {
   // When the leader's copy was at its beginning. None once this one has caught up and hears no leader.
   [[nodiscard]] std::optional<Instant> leaders_start(Instant now) const;
   [[nodiscard]] RecordingPlace place(Instant now) const;
+  [[nodiscard]] Remainder remainder(Instant now) const;
 
  private:
+  [[nodiscard]] bool is_same_as(const RecordingMarks& other) const;
   void compare(Instant now);
 
   mutable std::mutex mutex_;
   RecordingMarks recording_;
+  std::vector<std::uint32_t> stretches_;
+  Duration length_read_{};
+  bool is_read_out_ = false;
   std::optional<Instant> start_;
   Instant leaders_start_ = kLongAgo;
   Instant heard_at_ = kLongAgo;

@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "media/input/recording_marks.h"
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
 
@@ -83,7 +82,7 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
   if (is_animation(*demuxer_)) {
     output_.hold_still();
   } else if (!place.is_pipe) {
-    output_.step().set_recording(marks_of_recording(*demuxer_, place));
+    marker_.emplace(*demuxer_, place, output_.step());
   }
 }
 
@@ -158,6 +157,7 @@ bool Playback::is_supplied(AVMediaType type) {
 }
 
 void Playback::play_out(const std::stop_token& stop) {
+  if (marker_) output_.step().on_read_out(timeline_.length(end_.of_pictures(demuxer_->context())));
   if (pictures_.track) pictures_.track->finish(stop);
   if (sound_.track) sound_.track->finish(stop);
   if (place_.kind != InputKind::kRecording || !has_shown_a_picture() || was_an_image()) return;
@@ -257,6 +257,7 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
                     demuxer_->was_held() || has_waited || has_lost_stamp);
   if (is_video) end_.on_picture(packet);
+  if (marker_) marker_->on_read(timeline_.length());
 }
 
 // A sender or a demuxer may keep its last pictures until the screen moves again. To delay the input until

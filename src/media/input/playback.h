@@ -14,6 +14,7 @@
 #include "media/input/growing_file.h"
 #include "media/input/playlist_bookmark.h"
 #include "media/input/recording_end.h"
+#include "media/input/recording_marks.h"
 #include "media/input/splicer.h"
 #include "media/input/stream_choice.h"
 #include "media/input/timeline.h"
@@ -82,6 +83,7 @@ class Playback {
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();
   std::optional<GrowingFile> file_;
+  std::optional<RecordingMarker> marker_;
   RecordingEnd end_;
   Splicer splicer_;
   Timeline timeline_;

@@ -1,7 +1,6 @@
 #include "media/input/recording_marks.h"
 
 #include <algorithm>
-#include <fstream>
 #include <string>
 #include <string_view>
 
@@ -12,8 +11,11 @@ extern "C" {
 namespace holdfast::inline media {
 namespace {
 
-constexpr std::int64_t kBlockBytes = 64 << 10;
-constexpr std::int64_t kBlocksOfAHeadlessFile = 32;
+constexpr std::int64_t kHeaderBytes = 64 << 10;
+// A recorder may fill these in when it stops.
+constexpr std::int64_t kRewrittenBytes = 8 << 10;
+constexpr std::int64_t kLeastStretchBytes = 1 << 10;
+constexpr std::int64_t kSampleBytes = 32 << 10;
 
 // MPEG-TS states no length, so only a download of it is known by its size alone.
 std::uint32_t mark_of_whole(const Demuxer& demuxer, const InputPlace& place) {
@@ -32,30 +34,56 @@ bool header_tells_of_all(const AVFormatContext& context) {
   return format.starts_with("matroska") || format == "flv";
 }
 
-// Two lectures may open with the same title. So only such a header stands for a file, even while it is
-// being copied. Any other file is known by blocks from its first byte to its last.
-std::uint32_t mark_of_content(const Demuxer& demuxer, const InputPlace& place) {
-  constexpr std::string_view kScheme = "file:";
-  if (!place.is_file || !place.url.starts_with(kScheme) || demuxer.is_live_playlist()) return 0;
-  std::ifstream file(place.url.substr(kScheme.size()), std::ios::binary | std::ios::ate);
-  const std::int64_t size = file.tellg();
-  // A shorter one may be a mere list of other files.
-  if (size < (demuxer.is_transport_stream() ? 1 : kBlockBytes)) return 0;
-  const std::int64_t blocks = header_tells_of_all(demuxer.context()) ? 1 : kBlocksOfAHeadlessFile;
-  Bytes block(static_cast<std::size_t>(std::min(size, kBlockBytes)));
-  auto mark = static_cast<std::uint32_t>(blocks == 1 ? demuxer.context().duration : size);
-  for (std::int64_t index = 0; index < blocks; ++index) {
-    file.seekg((size - std::ssize(block)) * index / (kBlocksOfAHeadlessFile - 1));
-    file.read(reinterpret_cast<char*>(block.data()), std::ssize(block));
-    mark = av_crc(av_crc_get_table(AV_CRC_32_IEEE), mark, block.data(), block.size());
-  }
-  return file ? mark | 1U : 0;
+// A stretch is a small share of all before it, so that a file of any size has only some hundreds.
+std::int64_t end_of_stretch(std::int64_t from) {
+  return from + std::max(kLeastStretchBytes, from / 32);
 }
 
 }  // namespace
 
-RecordingMarks marks_of_recording(const Demuxer& demuxer, const InputPlace& place) {
-  return {.whole = mark_of_whole(demuxer, place), .beginning = mark_of_content(demuxer, place)};
+RecordingMarker::RecordingMarker(const Demuxer& demuxer, const InputPlace& place, RecordingStep& step)
+    : demuxer_(demuxer), step_(step), marked_until_(kRewrittenBytes), read_until_(kRewrittenBytes) {
+  constexpr std::string_view kScheme = "file:";
+  if (place.is_file && place.url.starts_with(kScheme) && !demuxer.is_live_playlist() &&
+      demuxer.connection() != nullptr)
+    file_.open(place.url.substr(kScheme.size()), std::ios::binary);
+  RecordingMarks marks{.whole = mark_of_whole(demuxer, place)};
+  // Two lectures may open with the same title, so only such a header stands for all of a file.
+  if (file_.is_open() && header_tells_of_all(demuxer.context()))
+    marks.beginning = add_to_mark(static_cast<std::uint32_t>(demuxer.context().duration), 0, kHeaderBytes);
+  step.set_recording(marks);
+  on_read({});
+}
+
+// Gives zero if those bytes cannot be read.
+std::uint32_t RecordingMarker::add_to_mark(std::uint32_t mark, std::int64_t from, std::int64_t bytes) {
+  Bytes block(static_cast<std::size_t>(bytes));
+  file_.clear();
+  file_.seekg(from);
+  file_.read(reinterpret_cast<char*>(block.data()), bytes);
+  return file_ ? av_crc(av_crc_get_table(AV_CRC_32_IEEE), mark, block.data(), block.size()) | 1U : 0;
+}
+
+void RecordingMarker::mark_new_stretches() {
+  const std::int64_t size = avio_size(demuxer_.connection());
+  // A shorter one may be a mere list of other files.
+  if (size < kHeaderBytes && !demuxer_.is_transport_stream()) return;
+  for (std::int64_t end = 0; (end = end_of_stretch(marked_until_)) <= size; marked_until_ = end) {
+    const std::uint32_t mark = add_to_mark(mark_, marked_until_, std::min(end - marked_until_, kSampleBytes));
+    if (mark == 0) return;
+    mark_ = mark;
+    step_.add_stretch(mark);
+  }
+}
+
+void RecordingMarker::on_read(Duration length) {
+  if (file_.is_open()) {
+    mark_new_stretches();
+    const std::int64_t position = std::min(avio_tell(demuxer_.connection()), marked_until_);
+    for (; end_of_stretch(read_until_) <= position; ++stretches_read_)
+      read_until_ = end_of_stretch(read_until_);
+  }
+  step_.on_read(length, stretches_read_);
 }
 
 }  // namespace holdfast::inline media

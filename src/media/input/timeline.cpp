@@ -98,6 +98,11 @@ bool Timeline::is_long_past(Duration stamp, Instant now) {
   return keeps_step_ && now - (*origin_ + stamp) > kLongestHurry;
 }
 
+Duration Timeline::length(std::optional<Duration> stamp) {
+  const std::scoped_lock lock(mutex_);
+  return first_stamp_ ? stamp.value_or(newest_stamp_) - *first_stamp_ : Duration{};
+}
+
 Duration Timeline::in_hand(Instant now, std::optional<Duration> stamp) {
   const std::scoped_lock lock(mutex_);
   if (!first_stamp_) return {};

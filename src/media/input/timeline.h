@@ -40,6 +40,8 @@ class Timeline {
   void keep_step(std::optional<Instant> leaders_start);
   // A standby's recording is so far behind that this frame is not worth decoding.
   bool is_long_past(Duration stamp, Instant now);
+  // From the first packet up to `stamp`, or else to the newest.
+  Duration length(std::optional<Duration> stamp = {});
   // How much is still to be played, up to `stamp` or else to the newest packet.
   Duration in_hand(Instant now, std::optional<Duration> stamp = {});
   // From when a live packet has been waiting for its decoder, and not for its time.

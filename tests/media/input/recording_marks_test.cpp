@@ -6,9 +6,33 @@
 namespace holdfast {
 namespace {
 
-RecordingMarks marks_of(const std::string& input) {
-  const InputPlace place = parse_input(input, "").value();
-  return marks_of_recording(*Demuxer::open(place, {}).value(), place);
+// An input as it is when this is made.
+struct Opened {
+  explicit Opened(const std::string& input)
+      : place(parse_input(input, "").value()),
+        demuxer(Demuxer::open(place, {}).value()),
+        marker(*demuxer, place, step) {}
+
+  // As a leader tells it, once it has played all that there is.
+  RecordingPlace play() {
+    while (demuxer->read(10s).value() != nullptr) marker.on_read(2s);
+    step.on_picture(Instant{}, 2s);
+    return step.place(Instant{});
+  }
+
+  bool follows(const RecordingPlace& leaders) {
+    step.on_leader(Instant{}, leaders);
+    return step.leaders_start(Instant{}).has_value();
+  }
+
+  InputPlace place;
+  std::unique_ptr<Demuxer> demuxer;
+  RecordingStep step;
+  RecordingMarker marker;
+};
+
+bool match(const std::string& leaders, const std::string& standbys) {
+  return Opened(standbys).follows(Opened(leaders).play());
 }
 
 class Marks : public InputTest, public testing::WithParamInterface<std::string> {
@@ -22,18 +46,26 @@ INSTANTIATE_TEST_SUITE_P(Of, Marks, testing::Values("ts", "mkv", "flv"));
 
 TEST_P(Marks, MatchForAFileThatIsStillBeingCopiedAndForNoOther) {
   const std::string file = record("talk", 1);
-  const RecordingMarks whole = marks_of(file);
-  std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
-  EXPECT_FALSE(whole.match(marks_of(record("other", 2))));
-  const auto expect_match = [&] {
-    EXPECT_TRUE(whole.match(marks_of(file))) << "the half is another recording";
-  };
+  const std::string half = path("half." + GetParam());
+  std::filesystem::copy_file(file, half);
+  std::filesystem::resize_file(half, std::filesystem::file_size(file) / 2);
+  EXPECT_FALSE(match(file, record("other", 2)));
+  EXPECT_FALSE(match(half, path("other." + GetParam())));
+  EXPECT_TRUE(match(half, file));
+
+  Opened standby(half);
+  const RecordingPlace leaders = Opened(file).play();
+  const auto size = static_cast<std::streamoff>(std::filesystem::file_size(half));
+  const auto expect_match = [&] { EXPECT_TRUE(standby.follows(leaders)) << "the half is another recording"; };
   if (GetParam() == "ts") {
     const KnownIssue issue("no-step-in-a-growing-file", "the half is another recording");
     expect_match();
   } else {
     expect_match();
   }
+  std::ofstream(half, std::ios::app) << std::ifstream(file).seekg(size).rdbuf();
+  standby.marker.on_read({});
+  expect_match();
 }
 
 using TwoLectures = InputTest;
@@ -48,8 +80,10 @@ TEST_F(TwoLectures, WithOneIntroAndOneLengthDoNotMatch) {
     };
     const std::string first = record("60");
     std::filesystem::copy_file(first, first + "copy");
-    EXPECT_TRUE(marks_of(first).match(marks_of(first + "copy"))) << format;
-    EXPECT_FALSE(marks_of(first).match(marks_of(record("65")))) << format;
+    EXPECT_TRUE(match(first, first + "copy")) << format;
+    const std::string second = record("65");
+    EXPECT_FALSE(match(first, second)) << format;
+    EXPECT_FALSE(match(second, first)) << format;
   }
 }
 
@@ -57,7 +91,7 @@ TEST_P(Marks, MatchForTwoDownloads) {
   record("talk", 1);
   const WebServer server(path(""));
   const std::string url = server.url + "talk." + GetParam();
-  EXPECT_TRUE(marks_of(url).match(marks_of(url)));
+  EXPECT_TRUE(match(url, url));
 }
 
 }  // namespace

@@ -61,7 +61,10 @@ wire::Input Inputs::own() const {
   return source_.is_still_image() ? wire::Input::kStillImage : wire::Input::kMoving;
 }
 
+// A copy that is cut short may look whole. So only the other encoder knows that it is not the lecture's end.
 wire::Input Inputs::standing(Instant now) const {
+  const wire::VoteRequest* peer = fence_.peer(now);
+  if (source_.remainder() == Remainder::kNone && peer != nullptr && peer->has_more) return wire::Input::kNone;
   return state() == SourceState::kEnded && now - moving_at_ < kEndIsKnown ? wire::Input::kMoving : own();
 }
 

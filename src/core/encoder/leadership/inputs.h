@@ -26,6 +26,7 @@ class Inputs {
   }
   [[nodiscard]] wire::Input own() const;
   [[nodiscard]] Instant heard_until() const { return source_.heard_until(); }
+  [[nodiscard]] bool has_more() const { return source_.remainder() == Remainder::kMore; }
   // As it tells the relays while it leads.
   [[nodiscard]] wire::Input standing(Instant now) const;
   // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to

@@ -67,8 +67,9 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   }
 }
 
-void KeyFence::poll(Instant now, const Run& led, wire::Input input) {
+void KeyFence::poll(Instant now, const Run& led, wire::Input input, bool has_more) {
   input_ = input;
+  has_more_ = has_more;
   if (std::exchange(led_, led) == Run{}) had_quorum_at_ = now;
   if (now < next_hello_at_) return;
   // While this process stood still it could hear nobody, which says nothing of the voters.
@@ -113,6 +114,7 @@ void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote
                                        .input = input_,
                                        .wants_vote = wants_vote,
                                        .has_only_test_picture = config_.has_only_test_picture,
+                                       .has_more = has_more_,
                                        .voters = config_.voters};
   send_message(port_, to, {}, vote_request);
 }
