@@ -168,6 +168,7 @@ class Encoder::Core {
     // Its own last key needs no mention: relays have it, or are about to.
     if (counts_.keys == keys_before_term_)
       stream_status.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
+    stream_status.next_key_at = producer_->next_key_at(now);
     stream_status.playout = config_.playout;
     stream_status.newest_key = cache_.newest_key_id();
     stream_status.common = producer_->common();

@@ -175,6 +175,7 @@ struct StreamStatus {
   Duration played{};         // of that recording, at `beat`
   SourceTime source_now{};
   SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
+  SourceTime next_key_at{};   // the earliest that a new one can leave, if it is asked for now
   FrameId newest_key{};
   FrameId common{};
   FrameId newest_spine{};
@@ -199,6 +200,7 @@ struct StreamStatus {
     io.duration(self.played);
     io.duration(self.source_now);
     io.duration(self.first_key_at);
+    io.duration(self.next_key_at);
     io.number(self.newest_key);
     io.number(self.common);
     io.number(self.newest_spine);
@@ -410,12 +412,14 @@ struct KeyConsent {
   Duration stamp{};
   RelayId voter = kRoot;  // kRoot is the other encoder
   Voters others;  // the other encoder's voters, as this relay last heard them, or else the vote request's own
+  Duration wait{};  // unless it is zero, this is no consent: the voter is bound for so long
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
     io.duration(self.stamp);
     io.number(self.voter);
     voter_list(io, self.others);
+    io.duration(self.wait);
   }
 };
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "core/fleet/envelope.h"
+#include "core/fleet/key_vote.h"
 #include "core/wire/server_messages.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
@@ -49,6 +51,30 @@ TEST(KeyFence, KeepsKeysApartWhenTheEncodersNameOtherVoters) {
     EXPECT_TRUE(fleet.encoder(1).status(fleet.now()).voters_differ);
     EXPECT_EQ(fleet.viewer(cut_off).status(fleet.now()).refusal, RefusalReason::kNoKey);
   }
+}
+
+// The voters have only just started, and the encoders cannot hear each other.
+TEST(KeyFence, TellsTheRelaysWhenTheNextKeyCanCome) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  Instant forecast = kNever;
+  fleet.tamper = [&](const Packet& packet) {
+    if (!is_between_servers(packet)) return true;
+    wire::dispatch<wire::Beacon>(Envelope::open(packet.bytes)->message, [&](const wire::Beacon& beacon) {
+      const wire::StreamStatus& news = beacon.stream_status;
+      if (packet.from == 0 && news.run != holdfast::Run{})
+        forecast = fleet.now() + (news.next_key_at - news.source_now);
+    });
+    return packet.from + packet.to != MiniFleet::kSecondEncoder;
+  };
+  fleet.run(10s);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(1500ms);
+  const Instant first = forecast;
+  fleet.run(1500ms);
+  const auto keys = fleet.events(EventKind::kKeyAccepted);
+  ASSERT_FALSE(keys.empty());
+  EXPECT_LT(std::chrono::abs(keys.front().at - first), 200ms);
+  EXPECT_LT(std::chrono::abs(keys.front().at + kKeySpacing - forecast), 200ms);
 }
 
 TEST(KeyFence, AReplayedVoteRequestBindsNoVote) {

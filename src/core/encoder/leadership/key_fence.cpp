@@ -40,6 +40,10 @@ void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
       message, [&](const auto& vote_request) { on_peer_vote_request(now, from, vote_request); });
   wire::dispatch<wire::KeyConsent>(message, [&](const wire::KeyConsent& consent) {
     if (consent.life != life_ || began_at_ + consent.stamp > now) return;
+    if (consent.wait != Duration{}) {
+      bound_until_[consent.voter] = now + std::min(consent.wait, kConsentLife + kKeySpacing);
+      return;
+    }
     Instant& newest = consents_.try_emplace(consent.voter, kLongAgo).first->second;
     newest = std::max(newest, began_at_ + consent.stamp);
     if (consent.voter != kRoot && consent.others != config_.voters) electorates_[consent.others] = now;
@@ -62,8 +66,12 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   // repeated.
   std::erase_if(electorates_, [&](const auto& each) { return each.second < now - kPeerSilence; });
   if (vote_request.voters != config_.voters) electorates_[vote_request.voters] = now;
-  if (vote_request.wants_vote && led_ == Run{} && own_vote_.consent(now, vote_request.life)) {
-    send_message(port_, from, {}, wire::KeyConsent{vote_request.life, vote_request.stamp});
+  if (led_ != Run{}) return;
+  const Duration wait = std::max(own_vote_.free_at(vote_request.life), now) - now;
+  if (vote_request.wants_vote ? own_vote_.consent(now, vote_request.life)
+                              : wait > Duration{} && vote_request.run != Run{}) {
+    send_message(port_, from, {},
+                 wire::KeyConsent{.life = vote_request.life, .stamp = vote_request.stamp, .wait = wait});
   }
 }
 
@@ -137,6 +145,19 @@ std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
       votes.push_back(child->attach().relay);
   }
   return votes;
+}
+
+Instant KeyFence::likely_opens_at(Instant now) const {
+  const auto free_at = [&](RelayId voter) {
+    const auto found = bound_until_.find(voter);
+    return found == bound_until_.end() ? now : found->second;
+  };
+  std::vector<RelayId> votes = config_.peer ? votes_within_reach(now) : std::vector<RelayId>{};
+  std::ranges::sort(votes, {}, free_at);
+  Instant voted_at = now;
+  for (; !votes.empty() && is_quorum(votes); votes.pop_back()) voted_at = free_at(votes.back());
+  const Instant opens = opens_at();
+  return std::max({now, voted_at, opens == kNever ? now + kKeySpacing : opens});
 }
 
 bool KeyFence::hears_most_voters(Instant now) const {

@@ -31,6 +31,8 @@ class KeyFence {
   [[nodiscard]] Instant opens_at() const {
     return std::max(limiter_.opens_at(), config_.peer ? own_vote_.free_at(life_) : kLongAgo);
   }
+  // With the waits that voters have told of. It is only a forecast, and lets no key out.
+  [[nodiscard]] Instant likely_opens_at(Instant now) const;
   [[nodiscard]] KeyLimiter& limiter() { return limiter_; }
 
   // False while the other encoder is heard, here or by a relay that is.
@@ -66,8 +68,9 @@ class KeyFence {
   std::map<wire::Voters, Instant>
       electorates_;                      // its own voters and the other's, with when each set was last named
   std::map<RelayId, Instant> consents_;  // when the vote request that each answered was sent
-  wire::VoteRequest peer_;               // the newest from the other encoder
-  Instant peer_heard_at_ = kLongAgo;     // when the newest of our vote requests that it has returned was sent
+  std::map<RelayId, Instant> bound_until_;
+  wire::VoteRequest peer_;            // the newest from the other encoder
+  Instant peer_heard_at_ = kLongAgo;  // when the newest of our vote requests that it has returned was sent
   bool is_peer_declared_dead_ = false;
   Instant had_quorum_at_;
   Instant next_vote_request_at_ = kLongAgo;

@@ -56,6 +56,7 @@ void Producer::poll(Instant now) {
     } else if (encoded->is_join_key || (encoding_ && is_key(encoding_->kind))) {
       held_key_ = std::move(encoded);
       held_since_ = now;
+      key_takes_ = now - key_begun_at_;
     } else {
       publish(now, *encoded);
     }
@@ -88,6 +89,11 @@ Duration Producer::time_led(Instant now) const {
 bool Producer::is_key_on_its_way() const {
   const auto awaits = [&](const auto& child) { return child->awaits_key(cache_); };
   return is_key_unaccepted_ && std::ranges::any_of(children_.list(), awaits);
+}
+
+SourceTime Producer::next_key_at(Instant now) const {
+  const Instant made_at = held_key_ ? now : (is_making_key() ? key_begun_at_ : now) + key_takes_;
+  return source_time(std::max(made_at, fence_.likely_opens_at(now)));
 }
 
 bool Producer::wind_down(Instant now) {
@@ -142,6 +148,7 @@ void Producer::take_captures(Instant now) {
     if (held_key_ || now + kKeyLead < fence_.opens_at()) return;
     needs_shared_key_ = false;
     newest_shared_key_ = newest->id;
+    key_begun_at_ = now;
     start_frame(now, *newest, planner_.plan_shared_key(*newest));
   } else if (byte_budget_.tokens(now) > 0 ||
              source_time(newest->at) - cache_.newest_captured() >= kLongestSkip) {
@@ -260,6 +267,7 @@ void Producer::start_join_key(Instant now) {
              .kind = FrameKind::kJoinKey,
              .reference_checksum = slot_checksums_[slot_of(spine)]};
   planner_.on_join_key(spine.id);
+  key_begun_at_ = now;
   source_.encode_join_key(now, spine.id);
 }
 

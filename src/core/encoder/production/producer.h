@@ -47,6 +47,8 @@ class Producer {
   [[nodiscard]] bool is_elected(Instant now) const;
   // The newest key is being sent, and no relay is known to have it.
   [[nodiscard]] bool is_key_on_its_way() const;
+  // The earliest that a new key can leave, if it is asked for now.
+  [[nodiscard]] SourceTime next_key_at(Instant now) const;
   [[nodiscard]] FrameId common() const { return newest_common_; }
   [[nodiscard]] Duration common_age(Instant now) const {
     return newest_common_ == FrameId{} ? Duration{} : source_time(now) - common_captured_;
@@ -112,6 +114,8 @@ class Producer {
   std::optional<FrameHeader> keying_;
   std::optional<Encoded> held_key_;  // until the fence lets it out
   Instant held_since_ = kLongAgo;
+  Instant key_begun_at_ = kLongAgo;
+  Duration key_takes_{};            // as the last one did
   bool is_key_unaccepted_ = false;  // it is out, and no relay has said that it has it
   Slots<std::uint64_t> slot_checksums_;
 };
