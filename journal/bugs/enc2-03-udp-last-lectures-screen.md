@@ -10,4 +10,4 @@
 
 **Test.** `UdpPort.ShowsNothingOfTheSenderBeforeWhenTheNextOneComes` in `tests/media/input/still_screen_test.cpp`.
 
-**What is left.** A new sender whose timestamps run on from the last one's looks like a screen that stood still. If the last had B-frames, its held pictures are then shown. So is a picture that the demuxer still held (`exact-fit-picture`).
+**What it left** was a new sender whose timestamps run on, which is [enc3/03](enc3-03-udp-sender-runs-on.md).

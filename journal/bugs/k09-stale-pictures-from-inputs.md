@@ -6,11 +6,11 @@
 |---|---|---|---|
 | Over RTSP, a still picture waited for the next. | FFmpeg's parser ends a picture when the next begins, and is not told of RTP's marker. | Fixed. After 150 ms with no video, `HeldPicture` interrupts the read, which makes FFmpeg flush its parser. | `Rtsp.TheLastPictureIsShownWholeWithoutWaitingForTheNext` |
 | A still input with no sound was dropped after 3 s, and its next slide was lost. | Silence was the only sign of a sender who had gone. | Fixed for connections on loopback, whose end the kernel always reports, and so for every listener. UDP says "disconnected", but keeps its port and its decoder. | `StillScreen.ShowsItsNextSlideHoweverLate` |
-| The same, from another host. | FFmpeg 5.1 sets no TCP keep-alive and does not give out its socket, so a dead host looks like a still screen. | Open, as `far-still-screen`. | `FarStillScreen.IsNotHungUpOn` |
+| The same, from another host. | FFmpeg 5.1 sets no TCP keep-alive and does not give out its socket, so a dead host looks like a still screen. | Fixed for all that runs on TCP. `OpenedSockets` finds the socket, and turns keep-alives on. Open for RIST, as `far-still-screen`. | `FarStillScreen.*`, `StillScreenOverRist.IsNotHungUpOn` |
 | HLS did not follow new PIDs. | The stream was chosen once. | Fixed. A stream that appears later in a playlist takes over. | `WebInput.APlaylistGoesOnWhenItsSegmentsHaveOtherPids` |
 | HLS does not follow a new codec on an old PID. | Its inner demuxer never looks at a known PID's type again, and cannot be reached to restart it. | Open, as `hls-new-codec`. | `WebInput.APlaylistGoesOnWhenItsSegmentsHaveOtherCodecs` |
-| One picture in 184 of silent MPEG-TS waits for the next. | A video PES states no length. One that fills its last packet is the same, byte for byte, as one whose sender has stalled. | Open, as `exact-fit-picture`. | `ExactFit.APictureThatFillsItsLastPacketIsPassedOn` |
-| Any still picture in MPEG-TS over `rtp://`, or over HTTP with no sound, waits for the next. | An HTTP read cannot be interrupted without sending its request again, so `TsGate` never learns of the wait. RTP has an inner demuxer, which is not behind the gate. | Open, as `held-slide`. | `HeldSlide.*` |
+| One picture in 184 of silent MPEG-TS waits for the next. | A video PES states no length. One that fills its last packet is the same, byte for byte, as one whose sender has stalled. | Fixed. It is decoded on trial. | `ExactFit.*` |
+| Any still picture in MPEG-TS over `rtp://`, or over HTTP with no sound, waits for the next. | An HTTP read cannot be interrupted without sending its request again, so `TsGate` never learns of the wait. RTP has an inner demuxer, which is not behind the gate. | Fixed. HTTP with no stated length is read on a thread of its own, and `RtpFeed` unpacks RTP, so both pass the gate as TCP does. | `HeldSlide.*`, `RtpFeed.*` |
 | `tlpktdrop=0` could hang libsrt. | Version 1.5.1's delivery thread spins at a lost packet. | Fixed. Dropping is always on. | `Srt.CannotBeToldToWaitForEverForALostPacket` |
 | SRT's default latency spoils the picture of a presenter 100 ms away with loss. | The handshake fixes the latency before a round trip is measured. | Open, as `far-presenter-needs-a-latency`. The log names the value to set. | `FarSrt.LosesNothingWithNoSetting` |
 
@@ -21,10 +21,32 @@ size. So the flush comes only after a short packet. The test stalls for 1 s insi
 
 A stall of 150 ms just between two slices of one picture would still cut it. About one picture in 150 ends on a packet that is nearly full, and waits for the next.
 
+## Decoding on trial
+
+A picture can be parsed without those that it is predicted from. So after 150 ms, `TrialPicture` gives a fresh decoder the last key and the doubtful picture, and asks whether it had to conceal anything.
+HEVC's decoder never says so, and took the first packet of a picture for all of it. It is therefore run again with other bytes behind the picture, which change only one that is cut short.
+
+These are 180 pictures of 640x360 for each row, cut at every fifth packet and before each last one.
+
+| codec | cuts | taken for whole | whole pictures that still wait |
+|---|---|---|---|
+| H.264, `zerolatency` | 1,361 | 3 | 0 |
+| H.264 with B-frames | 1,278 | 2 | 0 |
+| H.264 with CAVLC | 1,413 | 0 | 0 |
+| HEVC with B-frames | 1,286 | 3 | 4 |
+| HEVC, `zerolatency` | 1,432 | 0 | 0 |
+| MPEG-4 | 1,451 | 0 | 0 |
+| MPEG-2 with B-frames | 1,372 | 0 | 81 |
+
+So a stall of 150 ms inside a picture can now damage it, about once in 500. Seven of those eight cuts lacked only the last packet. The pictures that wait are in streams with B-frames, whose decoder holds a picture back in any case.
+A trial of H.264 at 2560x1440 takes 47 ms of the reader's time. A second decoder that follows all along would double the decoding, and a time limit would damage the picture at every long stall.
+
+## What keep-alives cost
+
+A far host that dies is given up after 5 s, where it was 3. A sender with no sound whose program hangs while its host answers now stays live, as it did on loopback: it cannot be told from a still screen.
+
 ## What would close the rest
 
-- `exact-fit-picture`: decode the held bytes in a second decoder that has followed from the last key, and show them if they are whole. That doubles the decoding. A time limit in its place would damage pictures on every long stall.
-- `held-slide`: read HTTP on a thread of its own, and unpack RTP ourselves, so that both pass through `TsGate` as TCP does, over which the test's file is shown whole. Neither was tried.
-- `far-still-screen`: keep-alives on the connection, which needs a socket of our own under RTMP and RTSP, or an FFmpeg that has the option.
+- `far-still-screen`: librist knows whether its peer is there, but FFmpeg does not pass that on. It would need a reader of our own on librist.
 - `hls-new-codec`: fetch the segments ourselves, and pass them through `TsGate`.
 - `far-presenter-needs-a-latency`: a default of 400 ms would do for 100 ms, and add 280 ms to every lecture, twice through a relay. Or hang up, and give that host's next call the latency that fits, which ends the lecture of a sender that does not call again. Neither was built.

@@ -4,6 +4,11 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
 #include "media/input/input_place.h"
 #include "transport/net/clock.h"
 #include "transport/net/descriptor.h"
@@ -62,6 +67,43 @@ class FfmpegFeed final : public ByteFeed {
   std::atomic<Instant>* interrupts_at_;
 };
 
+thread_local const std::stop_token* feed_thread_stop = nullptr;
+
+class ThreadFeed final : public ByteFeed {
+ public:
+  explicit ThreadFeed(AVIOContext* io) : feed_(io, nullptr) {}
+
+  int read(std::span<std::uint8_t> into) override {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, std::chrono::milliseconds(kFeedWaitMs),
+                      [this] { return !ready_.empty() || error_ < 0; });
+    changed_.notify_all();
+    return ready_.empty() ? error_ : move_bytes(ready_, into);
+  }
+
+ private:
+  void run(const std::stop_token& stop) {
+    feed_thread_stop = &stop;
+    Bytes fresh(kMaxDatagramRead);
+    while (true) {
+      const int bytes = feed_.read(fresh);
+      std::unique_lock lock(mutex_);
+      error_ = std::min(bytes, 0);
+      ready_.assign(fresh.begin(), fresh.begin() + std::max(bytes, 0));
+      changed_.notify_all();
+      changed_.wait(lock, stop, [this] { return ready_.empty(); });
+      if (error_ < 0 || stop.stop_requested()) return;
+    }
+  }
+
+  FfmpegFeed feed_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Bytes ready_;
+  int error_ = 0;
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+};
+
 }  // namespace
 
 tl::expected<std::unique_ptr<ByteFeed>, int> open_pipe_feed(const std::string& path) {
@@ -76,8 +118,23 @@ std::unique_ptr<ByteFeed> adopt_feed(AVIOContext* io, std::atomic<Instant>* inte
   return std::make_unique<FfmpegFeed>(io, interrupts_at);
 }
 
+std::unique_ptr<ByteFeed> adopt_feed_on_thread(AVIOContext* io) {
+  return std::make_unique<ThreadFeed>(io);
+}
+
+std::optional<bool> must_feed_thread_stop() {
+  return feed_thread_stop == nullptr ? std::nullopt : std::optional(feed_thread_stop->stop_requested());
+}
+
 std::unique_ptr<ByteFeed> adopt_feed(std::unique_ptr<SrtCall> call) {
   return call ? std::make_unique<SrtFeed>(std::move(call)) : nullptr;
+}
+
+int move_bytes(Bytes& from, std::span<std::uint8_t> into) {
+  const auto count = static_cast<int>(std::min(from.size(), into.size()));
+  std::copy_n(from.begin(), count, into.begin());
+  from.erase(from.begin(), from.begin() + count);
+  return count;
 }
 
 }  // namespace holdfast::inline media

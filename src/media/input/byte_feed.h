@@ -8,6 +8,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "core/base/bytes.h"
 #include "core/base/time.h"
 #include "media/input/ffmpeg.h"
 #include "transport/srt/srt_listener.h"
@@ -15,6 +16,7 @@
 namespace holdfast::inline media {
 
 inline constexpr int kFeedWaitMs = 50;
+inline constexpr std::size_t kMaxDatagramRead = 1 << 16;
 
 // The bytes of an input, in order. Unlike FFmpeg's own reading, it can tell that nothing has come.
 class ByteFeed {
@@ -35,7 +37,15 @@ tl::expected<std::unique_ptr<ByteFeed>, int> open_pipe_feed(const std::string& p
 // Takes over what FFmpeg has opened. With `interrupts_at`, which that connection's interrupt callback must
 // heed, a read returns in time. Without, it waits for bytes.
 std::unique_ptr<ByteFeed> adopt_feed(AVIOContext* io, std::atomic<Instant>* interrupts_at);
+// The same, for a connection whose reads must not be interrupted, as HTTP's. It is read on a thread of its
+// own.
+std::unique_ptr<ByteFeed> adopt_feed_on_thread(AVIOContext* io);
+// For that connection's interrupt callback: whether to give up, if it is called on such a thread.
+std::optional<bool> must_feed_thread_stop();
 // Null for a null call.
 std::unique_ptr<ByteFeed> adopt_feed(std::unique_ptr<SrtCall> call);
+
+// From the front of `from`, as many as fit. Returns how many.
+int move_bytes(Bytes& from, std::span<std::uint8_t> into);
 
 }  // namespace holdfast::inline media

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "media/input/rtp_feed.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline media {
@@ -17,6 +18,10 @@ constexpr Duration kOpenTime = 10s;
 constexpr Duration kLongestWait = 250ms;
 // A request that failed after so long has had all its retries.
 constexpr Duration kLongFailure = 5s;
+// For so long, the host of a live input may answer no keep-alive. A download is not opened again, so it has
+// longer.
+constexpr Duration kSendersAbsence = 5s;
+constexpr Duration kServersAbsence = 30s;
 constexpr int kBufferBytes = 32 << 10;
 
 // FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
@@ -93,7 +98,11 @@ tl::expected<void, std::string> Demuxer::connect() {
   if (place_.device.empty()) av_dict_set(&options, "ignore_loop", "0", 0);
   for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
   const AVInputFormat* device = place_.device.empty() ? nullptr : av_find_input_format(place_.device.c_str());
-  const int opened = open_context(device, &options);
+  const OpenedSockets sockets;
+  int opened = place_.url.starts_with("rtp:") ? await_rtp(options) : 0;
+  const bool is_unpacked = feed_ && place_.takes_any_sender;
+  if (opened >= 0) opened = open_context(is_unpacked ? av_find_input_format("mpegts") : device, &options);
+  if (opened >= 0) opened = adjust(sockets);
   const AVDictionaryEntry* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX);
   // Only a device's options are the user's own words.
   const std::string unknown_option = unused == nullptr || device == nullptr ? "" : unused->key;
@@ -105,6 +114,40 @@ tl::expected<void, std::string> Demuxer::connect() {
   if (opened < 0) return tl::unexpected(explain(opened));
   if (!unknown_option.empty()) return tl::unexpected("it has no option " + unknown_option);
   return {};
+}
+
+// FFmpeg's own demuxer of RTP would keep MPEG-TS from the gate. Any other payload is left to it.
+int Demuxer::await_rtp(const AVDictionary* options) {
+  AVDictionary* own = nullptr;
+  av_dict_copy(&own, options, 0);
+  av_dict_set(&own, "protocol_whitelist", place_.protocols.c_str(), 0);
+  const AVIOInterruptCB interrupt{must_give_up, this};
+  AVIOContext* io = nullptr;
+  const int opened = avio_open2(&io, place_.url.c_str(), AVIO_FLAG_READ, &interrupt, &own);
+  av_dict_free(&own);
+  if (opened < 0) return opened;
+  std::unique_ptr<ByteFeed> datagrams = adopt_feed(io, &interrupts_at_);
+  Bytes buffer(kMaxDatagramRead);
+  while (!is_out_of_patience()) {
+    const int bytes = datagrams->read(buffer);
+    if (bytes < 0) return bytes;
+    const ByteView first = ByteView(buffer).first(static_cast<std::size_t>(bytes));
+    if (!is_rtp_media(first)) continue;
+    if (is_rtp_transport_stream(first)) feed_ = unpack_rtp(std::move(datagrams), first);
+    return 0;
+  }
+  return AVERROR_EXIT;
+}
+
+int Demuxer::adjust(const OpenedSockets& sockets) {
+  if (is_endless_download_) {
+    is_kept_alive_ = sockets.keep_alive(kServersAbsence);
+  } else if (is_web_camera() || (place_.kind == InputKind::kNetwork && place_.protocols.ends_with("tcp"))) {
+    is_kept_alive_ = sockets.keep_alive(kSendersAbsence);
+  }
+  if (!is("rtsp")) return 0;
+  sockets.hear_rtcp_from_any_port();
+  return av_read_play(context_.get());
 }
 
 int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
@@ -126,15 +169,18 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   if (result >= 0 && !feed_) connection_ = context->pb;
   if (result >= 0 && !feed_ && is_transport_stream()) {
     // The header's reader has gone back to the first byte, so the same connection can start again, through
-    // the gate. An HTTP read that is interrupted would send its request again.
+    // the gate.
     context->flags |= AVFMT_FLAG_CUSTOM_IO;
-    feed_ = adopt_feed(context->pb, place_.kind == InputKind::kNetwork ? &interrupts_at_ : nullptr);
+    is_endless_download_ = place_.url.starts_with("http") && avio_size(connection_) <= 0;
+    feed_ = is_endless_download_
+                ? adopt_feed_on_thread(std::exchange(connection_, nullptr))
+                : adopt_feed(connection_, place_.kind == InputKind::kNetwork ? &interrupts_at_ : nullptr);
     return open_context(context->iformat, nullptr);
   }
   if (result >= 0 && !is_transport_stream()) gate_.open_wide();
   // On a live input this would hold back the first seconds, and the decoders find out all that it does.
   if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream()) &&
-      !is_web_camera()) {
+      !is_endless_download_ && !is_web_camera()) {
     result = avformat_find_stream_info(context, nullptr);
   }
   if (result >= 0 && is_web_camera())
@@ -172,6 +218,7 @@ void Demuxer::start_waiting(Duration patience) {
 
 // FFmpeg asks whenever it waits, so the first time shows that a listener has its port.
 int Demuxer::must_give_up(void* demuxer) {
+  if (const auto must_stop = must_feed_thread_stop()) return *must_stop ? 1 : 0;
   auto& self = *static_cast<Demuxer*>(demuxer);
   const Instant now = monotonic_now();
   const Duration step = std::min(now - self.asked_at_.exchange(now), kLongestWait);
@@ -202,6 +249,10 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
       if (is_out_of_patience()) break;
       if (last_opening_ < 0 && waited() > kLongFailure) return tl::unexpected(explain(last_opening_));
     }
+    if (result >= 0 && gate_.stop() == TsGate::Stop::kNewSender) {
+      av_packet_unref(packet.get());
+      continue;
+    }
     if (result >= 0) return packet;
     if (result == AVERROR(EAGAIN) || flushes_) {
       std::this_thread::sleep_for(2ms);
@@ -213,6 +264,7 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
     if (last_opening_ < 0 && is("hls")) return tl::unexpected(explain(last_opening_));
     const TsGate::Stop stop = gate_.stop();
     if (stop == TsGate::Stop::kNone) return nullptr;
+    if (stop == TsGate::Stop::kNewSender) ++new_senders_;
     gate_.go_on();
     io_->eof_reached = 0;
     const int opened = stop == TsGate::Stop::kNewTables ? open_context(context_->iformat, nullptr) : 0;

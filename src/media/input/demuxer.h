@@ -15,6 +15,7 @@
 #include "media/input/ffmpeg.h"
 #include "media/input/held_picture.h"
 #include "media/input/input_place.h"
+#include "media/input/opened_sockets.h"
 #include "media/input/ts_gate.h"
 
 namespace holdfast::inline media {
@@ -41,7 +42,11 @@ class Demuxer {
   [[nodiscard]] bool is_live_playlist() const { return is("hls") && context_->duration <= 0; }
   // Whether its next packets may not exist yet.
   [[nodiscard]] bool may_be_live() const;
-  // What FFmpeg opened itself, if anything.
+  // Whether a sender that is silent is still there.
+  [[nodiscard]] bool tells_of_leaving() const { return place_.tells_of_leaving || is_kept_alive_; }
+  // How often a port that takes any sender has been found to have a new one.
+  [[nodiscard]] int new_senders() const { return new_senders_; }
+  // What FFmpeg opened itself, if anything, unless another thread reads it.
   [[nodiscard]] AVIOContext* connection() const { return connection_; }
 
   // Null at the end.
@@ -59,9 +64,12 @@ class Demuxer {
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }
 
  private:
-  Demuxer(const InputPlace& place, std::stop_token stop) : place_(place), stop_(std::move(stop)) {}
+  Demuxer(const InputPlace& place, std::stop_token stop)
+      : place_(place), stop_(std::move(stop)), gate_(place.takes_any_sender) {}
 
   tl::expected<void, std::string> connect();
+  int await_rtp(const AVDictionary* options);
+  int adjust(const OpenedSockets& sockets);
   int open_context(const AVInputFormat* format, AVDictionary** options);
   static int open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
                        AVDictionary** options);
@@ -79,7 +87,10 @@ class Demuxer {
   std::atomic<Instant> asked_at_;
   std::atomic<Instant> interrupts_at_ = kNever;
   int generation_ = 0;
+  int new_senders_ = 0;
   bool is_opening_ = false;
+  bool is_endless_download_ = false;  // of MPEG-TS
+  bool is_kept_alive_ = false;
   int last_opening_ = 0;  // of a part, as an AVERROR
   std::string lost_part_;
   Owned<AVPacket> put_back_;

@@ -20,6 +20,8 @@ extern "C" {
 
 namespace holdfast::inline media {
 
+inline constexpr std::int64_t kMaxDecodedPixels = std::int64_t{8192} * 8192;
+
 struct FfmpegFree {
   void operator()(AVFormatContext* demuxer) const { avformat_close_input(&demuxer); }
   void operator()(AVIOContext* io) const {

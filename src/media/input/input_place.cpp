@@ -160,19 +160,20 @@ tl::expected<InputPlace, std::string> url_place(const std::string& name, const s
                    .url = url,
                    .protocols = scheme->protocols,
                    .listens = listens(*scheme, url),
-                   .is_on_loopback = is_loopback_host(host.data()),
+                   .takes_any_sender = scheme->listens == Listens::kAlways,
                    .label = label};
   const std::string local = option_of(url, "localaddr").value_or(host.data());
-  if (place.listens && !(place.is_on_loopback && is_loopback_host(local))) {
+  const bool is_on_loopback = is_loopback_host(host.data());
+  if (place.listens && !(is_on_loopback && is_loopback_host(local))) {
     return tl::unexpected(label + ": anyone could present here; listen on loopback, or use SRT");
   }
-  // FFmpeg sends no keep-alives, so a far host that dies leaves its connection open.
-  place.tells_of_leaving = name == "unix" || (place.kind == InputKind::kNetwork &&
-                                              place.protocols.ends_with("tcp") && place.is_on_loopback);
+  place.tells_of_leaving = name == "unix";
   // Left alone, FFmpeg listens for UDP on every interface whatever the host.
-  if (scheme->listens == Listens::kAlways) place.options.emplace_back("localaddr", local);
+  if (place.takes_any_sender) place.options.emplace_back("localaddr", local);
   // And it takes RTSP's media on UDP ports, from anyone.
   if (name == "rtsp") place.options.emplace_back("rtsp_flags", "prefer_tcp+filter_src");
+  // Until its sockets are ready for the first report.
+  if (name == "rtsp") place.options.emplace_back("initial_pause", "1");
   // Unlike TCP, it does not look for this in the URL.
   if (name == "rtmp" && place.listens) place.options.emplace_back("listen", "1");
   if (name == "https") place.formats = kVerifiedFormats;

@@ -31,7 +31,7 @@ struct InputPlace {
   bool is_pipe = false;           // `url` is its path
   bool listens = false;           // it waits for a sender
   bool tells_of_leaving = false;  // so a sender that is silent is still there
-  bool is_on_loopback = false;    // its URL names this host
+  bool takes_any_sender = false;  // a UDP port, which stays open from one to the next
   std::optional<SrtUrl> srt_listener;
   std::string label;  // names it with no password, passphrase or stream key
 

@@ -114,7 +114,8 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
       output_.hear(demuxer_->heard_until().value_or(monotonic_now() - latency_));
     // Only sound can tell that a sender is back while its screen stands still.
     const bool is_back = std::exchange(is_silent_, false) && has_sound_ && pictures_.track;
-    const int joints = splicer_.joints();
+    const int joints_before = joints();
+    new_senders_ = demuxer_->new_senders();
     if (const std::string cause = demuxer_->take_lost_part(); !cause.empty()) {
       tell_("cannot fetch one of its parts: " + cause);
     }
@@ -126,7 +127,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     for (Owned<AVPacket>& next : std::exchange(undelivered, {})) {
       if (auto delivered = deliver(stop, std::move(next)); !delivered) return delivered;
     }
-    if (is_back && splicer_.joints() == joints) pictures_.track->show_again();
+    if (is_back && joints() == joints_before) pictures_.track->show_again();
   }
 }
 
@@ -181,19 +182,19 @@ Duration Playback::patience() {
   // A still screen with no sound sends nothing at all. A UDP port for MPEG-TS is open to the next sender as
   // it is.
   const bool can_wait =
-      place_.tells_of_leaving || (place_.url.starts_with("udp:") && demuxer_->is_transport_stream());
+      demuxer_->tells_of_leaving() || (place_.takes_any_sender && demuxer_->is_transport_stream());
   if (!has_sound_ && can_wait) return kLongestStill;
-  const bool may_be_slow = place_.kind == InputKind::kRecording || is_web_camera_;
-  return may_be_slow ? kRecordingSilence + timeline_.in_hand(monotonic_now()) : kLiveSilence;
+  return place_.kind == InputKind::kRecording ? kRecordingSilence + timeline_.in_hand(monotonic_now())
+                                              : kLiveSilence;
 }
 
 void Playback::notice_silence(Duration waited) {
   const bool never_pauses = has_sound_ || place_.kind == InputKind::kDevice;
-  if (!wanted_.pictures || (!never_pauses && (place_.tells_of_leaving || is_web_camera_))) return;
+  if (!wanted_.pictures || (!never_pauses && demuxer_->tells_of_leaving())) return;
   if (waited < (never_pauses ? kDisconnectedSilence : kLiveSilence)) return;
   if (timeline_.in_hand(monotonic_now()) > 0s) return;
   is_silent_ = true;
-  joints_at_silence_ = splicer_.joints();
+  joints_at_silence_ = joints();
   output_.disconnect();
 }
 
@@ -228,9 +229,8 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
     return tl::unexpected<std::string>("it has sound but no video");
   }
   place_in_time(*packet, route);
-  // On UDP, only timestamps that start again after a silence tell of the next sender.
-  const std::optional<int> joints = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
-  route.track->push(stop, std::move(packet), std::move(decoder), joints && *joints != splicer_.joints());
+  const std::optional<int> before = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
+  route.track->push(stop, std::move(packet), std::move(decoder), before && *before != joints());
   return {};
 }
 

@@ -62,6 +62,8 @@ class Playback {
   void play_out(const std::stop_token& stop);
   bool is_supplied(AVMediaType type);
   [[nodiscard]] bool has_shown_a_picture() const;
+  // After a silence, one more of these tells of the next sender.
+  [[nodiscard]] int joints() const { return splicer_.joints() + new_senders_; }
   Duration patience();
   void notice_silence(Duration waited);
 
@@ -79,6 +81,7 @@ class Playback {
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
+  int new_senders_ = 0;                   // up to the last packet
   std::optional<int> joints_at_silence_;  // until the next picture is read
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();

@@ -88,10 +88,7 @@ void Reader::run(const std::stop_token& stop) {
 
     // Only now is it known what an HTTP server sends.
     InputPlace place = place_;
-    if ((*demuxer)->is_web_camera()) {
-      place.kind = InputKind::kNetwork;
-      place.tells_of_leaving = place.is_on_loopback;
-    }
+    if ((*demuxer)->is_web_camera()) place.kind = InputKind::kNetwork;
     Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
                       [this](const std::string& news) { tell(news); });
     const auto played = playback.run(stop);

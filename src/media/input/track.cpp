@@ -24,7 +24,6 @@ constexpr Duration kMaxHurry = 100ms;
 // Long enough for a new encoder's first key, and no use if the pictures begin long after the sound.
 constexpr Duration kMaxStartWait = 5s;
 constexpr int kDecoderThreads = 4;
-constexpr std::int64_t kMaxDecodedPixels = std::int64_t{8192} * 8192;
 
 }  // namespace
 

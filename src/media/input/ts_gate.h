@@ -7,13 +7,15 @@
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
+#include "media/input/trial_picture.h"
+#include "media/input/ts_packet.h"
 
 namespace holdfast::inline media {
 
 // Several frames at any usual rate, and too short for a student to mind.
 inline constexpr Duration kStillTime = 150ms;
 
-// Passes an input's bytes on unchanged, and stops at two places in MPEG-TS where FFmpeg must be told that the
+// Passes an input's bytes on unchanged, and stops at the places in MPEG-TS where FFmpeg must be told that the
 // input has ended.
 class TsGate {
  public:
@@ -23,7 +25,12 @@ class TsGate {
     kStill,
     // FFmpeg would go on with the old programs' streams and codecs.
     kNewTables,
+    // What FFmpeg still holds is from a sender who has gone.
+    kNewSender,
   };
+
+  // A UDP port `takes_any_sender`, with no word of one's leaving or the next one's coming.
+  explicit TsGate(bool takes_any_sender = false) : takes_any_sender_(takes_any_sender) {}
 
   // `waited` is how long they took to come. There may be none.
   void put(ByteView bytes, Duration waited);
@@ -43,15 +50,19 @@ class TsGate {
     bool is_video = false;
     int bytes_left = 0;  // negative if it states no length, as a picture need not
     bool is_whole = false;
+    TrialPicture picture;
   };
 
   void scan();
-  [[nodiscard]] bool is_still() const;
-  // False if the packet brings new tables, and must wait for a new demuxer.
-  bool inspect(ByteView packet);
-  bool remember_table(int pid, ByteView payload);
-  void follow_pes(int pid, bool starts, bool is_stuffed, ByteView payload);
+  bool is_still();
+  // Whether to stop before this packet.
+  Stop inspect(const TsPacket& packet);
+  [[nodiscard]] bool is_from_new_sender(const TsPacket& packet) const;
+  // False if the table is new, and must wait for a new demuxer.
+  bool remember_table(int pid, const TsTable& table);
+  void follow_pes(const TsPacket& packet);
 
+  const bool takes_any_sender_;
   Bytes bytes_;
   std::size_t scanned_ = 0;
   int packets_in_step_ = 0;
@@ -60,7 +71,12 @@ class TsGate {
   Stop stop_ = Stop::kNone;
 
   std::map<std::pair<int, int>, Bytes> tables_;  // by PID and program
-  std::map<int, Pes> open_;                      // by PID
+  // These three are by PID.
+  std::map<int, Pes> open_;
+  std::map<int, int> stream_types_;
+  std::map<int, int> counters_;
+  Duration silence_{};
+  bool has_paused_ = false;  // since the last picture
   bool holds_picture_ = false;
   Duration waited_since_video_{};
   int others_since_video_ = 0;

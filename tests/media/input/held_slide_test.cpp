@@ -1,7 +1,6 @@
 // Carriers of MPEG-TS with no sound, in which the last picture so far must not wait for another.
 #include <gmock/gmock.h>
 
-#include "kits/known_kit/known_issue.h"
 #include "tools.h"
 
 namespace holdfast {
@@ -22,14 +21,12 @@ class HeldSlide : public InputTest {
 };
 
 TEST_F(HeldSlide, IsShownOverHttp) {
-  const KnownIssue issue("held-slide", "the slide is held back");
   const WebServer server(path(""));
   ASSERT_EQ(driver.open({.url = server.url + "slides.ts?endless"}), "");
   expect_last_slide();
 }
 
 TEST_F(HeldSlide, IsShownOverRtp) {
-  const KnownIssue issue("held-slide", "the slide is held back");
   const std::string address = HeldPort().address;
   ASSERT_EQ(driver.open({.url = "rtp://" + address}), "");
   ToolCommand sender("python3 " INPUT_TESTS "/rtp_sender.py " + slides + " " + address);

@@ -3,6 +3,7 @@
 It sends the file's pictures over RTP at once, and then nothing. It stalls in the middle of the last.
 Over UDP, a stranger sends a packet of its own under each number first.
 A bare camera uses UDP, names no ports of its own, and says goodbye over RTCP.
+The stranger is then on another host, and says it first.
 """
 import re
 import socket
@@ -13,6 +14,7 @@ from pathlib import Path
 
 SDP = "v=0\r\nc=IN IP4 127.0.0.1\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\n"
 FRAGMENT_BYTES = 1000
+GOODBYE = struct.pack(">BBHI", 0x81, 203, 1, 1) * 2
 
 
 def payloads(unit: bytes) -> list[bytes]:
@@ -34,8 +36,7 @@ def send(port: int) -> None:
             count += 1
             packet = struct.pack(">BBHII", 0x80, 96, count, stamp, 1) + payload
             if port:
-                with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-                    stranger.sendto(packet[:12] + b"\x09\x10", ("127.0.0.1", port))
+                stranger.sendto(packet[:12] + b"\x09\x10", ("127.0.0.1", port))
                 link.sendto(packet, ("127.0.0.1", port))
             else:
                 client.sendall(struct.pack(">cBH", b"$", 0, len(packet)) + packet)
@@ -44,6 +45,8 @@ def send(port: int) -> None:
 
 link = socket.socket(type=socket.SOCK_DGRAM)
 link.bind(("127.0.0.1", 0))
+stranger = socket.socket(type=socket.SOCK_DGRAM)
+stranger.bind(("127.0.0.2" if sys.argv[2] == "bare" else "127.0.0.1", 0))
 server = socket.create_server(("127.0.0.1", 0))
 print(f"rtsp://127.0.0.1:{server.getsockname()[1]}/screen", flush=True)
 client, request, port = server.accept()[0], "", 0
@@ -60,8 +63,10 @@ for line in client.makefile(newline=""):
     body = SDP if request.startswith("DESCRIBE") else ""
     client.sendall(f"{answer}Content-Length: {len(body)}\r\n\r\n{body}".encode())
     if request.startswith("PLAY"):
+        if sys.argv[2] == "bare":
+            stranger.sendto(GOODBYE, ("127.0.0.1", port + 1))
         send(port)
         if sys.argv[2] == "bare":
             time.sleep(0.5)
-            link.sendto(struct.pack(">BBHI", 0x81, 203, 1, 1) * 2, ("127.0.0.1", port + 1))
+            link.sendto(GOODBYE, ("127.0.0.1", port + 1))
     request = ""

@@ -1,10 +1,12 @@
 // Senders that send nothing while the screen is still, and have no sound.
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include "kits/known_kit/known_issue.h"
-#include "media/input/reader.h"
-#include "media/input/ts_gate.h"
 #include "tools.h"
+#include "transport/net/clock.h"
+#include "transport/net/descriptor.h"
 #include "ts_sender.h"
 
 namespace holdfast {
@@ -61,7 +63,6 @@ TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOneComes) {
 }
 
 TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOnesTimestampsRunOn) {
-  const KnownIssue issue("udp-sender-runs-on", "an old picture", KnownIssue::kSometimes);
   expect_only_the_next_sender(" -output_ts_offset 5");
 }
 
@@ -84,13 +85,15 @@ class BareRtspCamera : public InputTest {};
 
 // Its reports, which keep sound and picture in step, come the same way as its goodbye.
 TEST_F(BareRtspCamera, IsHeardOverRtcp) {
-  const KnownIssue issue("rtsp-without-ports", "its goodbye is not heard");
-  const std::string file = make("screen.h264", "-f lavfi -i color=s=64x64 -frames:v 3 " + kLive);
+  const std::string file =
+      make("screen.h264",
+           "-f lavfi -i \"color=s=64x64,drawbox=c=white:t=fill:enable='eq(n,2)'\" -frames:v 3 " + kLive);
   ToolCommand camera("python3 " INPUT_TESTS "/rtsp_camera.py " + file + " bare 0");
   ASSERT_EQ(driver.open({.url = camera.read_line(60s).value()}), "");
   ASSERT_TRUE(driver.run_until(SourceState::kLive));
   EXPECT_TRUE(driver.run_until([&] { return driver.notices().find("has dropped") != std::string::npos; }, 4s))
       << "its goodbye is not heard";
+  EXPECT_THAT(flash_times(), testing::SizeIs(1)) << "a stranger's goodbye was heard";
 }
 
 class StillScreenOverRtp : public InputTest {};
@@ -107,40 +110,54 @@ TEST_F(StillScreenOverRtp, KeepsItsSoundWhenItMovesAgain) {
   EXPECT_LT(longest_silence(), 2s);
 }
 
-class FarStillScreen : public InputTest {};
+class StillScreenOverRist : public InputTest {};
 
-TEST_F(FarStillScreen, IsNotHungUpOn) {
+TEST_F(StillScreenOverRist, IsNotHungUpOn) {
   const KnownIssue issue("far-still-screen", "nothing came in time");
   const std::string file = make("slides.ts", kSlides);
-  const std::string url = "tcp://" + HeldPort(SOCK_STREAM).address;
-  // The place of a far host, which is then served on loopback.
-  InputPlace place = parse_input("tcp://192.0.2.1:9000", "").value();
-  place.listens = true;
-  place.url = url + "?listen=1";
-  std::promise<std::string> dropped;
-  Av1Source source(kDefaultMaxMbps, [] {});
-  std::once_flag once;
-  Reader reader(place, {}, source, [&](const std::string& news) {
-    if (news.find("has dropped") != std::string::npos) std::call_once(once, [&] { dropped.set_value(news); });
-  });
-  ASSERT_TRUE(reader.wait_until_open().has_value());
-  const std::jthread sender = send_transport_stream({file, url});
-  EXPECT_THAT(dropped.get_future().get(), Not(HasSubstr("nothing came in time")));
+  const std::string address = HeldPort().address;
+  ASSERT_EQ(driver.open({.url = "rist://@" + address}), "");
+  const std::jthread sender = send_transport_stream({file, "rist://" + address});
+  ASSERT_TRUE(driver.run_until(
+      [&] { return !flash_times().empty() || driver.notices().find("nothing came") != std::string::npos; }));
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("nothing came in time")));
 }
 
-TEST(ExactFit, APictureThatFillsItsLastPacketIsPassedOn) {
-  const KnownIssue issue("exact-fit-picture", "kStill");
-  TsGate gate;
-  Bytes passed(1 << 16);
-  for (int count = 0; count < 8; ++count) {
-    Bytes packet = count == 0 ? Bytes{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0} : Bytes{0x47, 1, 0, 0x10};
-    packet.resize(188, 1);
-    gate.put(packet, {});
+// It runs in a network of its own, in which loopback also has the address of a far host.
+class FarStillScreen : public InputTest {
+ protected:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs root";
+    ASSERT_TRUE(ToolCommand("ip link set lo up").succeeds());
+    ASSERT_TRUE(ToolCommand("ip address add 192.0.2.1 dev lo").succeeds());
   }
-  gate.take(passed);
-  gate.put({}, 60s);
-  gate.take(passed);
-  EXPECT_EQ(gate.stop(), TsGate::Stop::kStill);
+  void TearDown() override { setns(network_.get(), CLONE_NEWNET); }
+
+  void call(const std::string& url) {
+    const std::string file = make("slides.ts", kSlides);
+    sender_ = send_transport_stream({file, url + "?listen=1"});
+    const Instant deadline = monotonic_now() + 30s;
+    while (!driver.open({.url = url}).empty()) ASSERT_LT(monotonic_now(), deadline);
+    ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  }
+
+ private:
+  Descriptor network_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+  std::jthread sender_;
+};
+
+TEST_F(FarStillScreen, IsNotHungUpOn) {
+  call("tcp://192.0.2.1:9000");
+  ASSERT_TRUE(
+      driver.run_until([&] { return !flash_times().empty() || driver.state() != SourceState::kLive; }));
+  EXPECT_THAT(flash_times(), testing::SizeIs(1));
+  EXPECT_THAT(driver.notices(), Not(HasSubstr("nothing came in time")));
+}
+
+TEST_F(FarStillScreen, IsDisconnectedWhenItsHostStopsAnswering) {
+  call("tcp://192.0.2.1:9000");
+  ASSERT_TRUE(ToolCommand("ip link set lo down").succeeds());
+  EXPECT_TRUE(driver.run_until([&] { return driver.state() == SourceState::kDisconnected; }, 20s));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kPacketBytes = 188;
+constexpr int kVideoPid = 0x100;
 
 class Gate : public InputTest {
  protected:
@@ -43,6 +44,51 @@ TEST_F(Gate, StopsAfterAWholePictureButNotInAStallWithinOne) {
   EXPECT_EQ(pass(ByteView(picture).first(half), 10s).size(), half);
   EXPECT_EQ(gate.stop(), TsGate::Stop::kNone);
   EXPECT_EQ(pass(ByteView(picture).subspan(half), 1s).size(), picture.size() - half);
+  EXPECT_EQ(gate.stop(), TsGate::Stop::kStill);
+}
+
+class ExactFit : public Gate, public testing::WithParamInterface<std::string> {
+ protected:
+  // Lengthens the header of the last PES until that fills its last packet. Returns where it begins.
+  static std::size_t fit_last_picture(Bytes& clip) {
+    constexpr std::size_t kRoom = kPacketBytes - 4;
+    std::size_t begins = 0;
+    Bytes pes;
+    for (std::size_t place = 0; place < clip.size(); place += kPacketBytes) {
+      const TsPacket packet(ByteView(clip).subspan(place, kPacketBytes));
+      if (packet.pid != kVideoPid) continue;
+      if (packet.starts) {
+        begins = place;
+        pes.clear();
+      }
+      pes.insert(pes.end(), packet.payload.begin(), packet.payload.end());
+    }
+    const std::size_t lacking = kRoom - (pes.size() % kRoom);
+    pes.insert(pes.begin() + 9 + pes[8], lacking, 0xff);
+    pes[8] += lacking;
+    clip.resize(begins);
+    for (auto next = pes.begin(); next != pes.end(); next += kRoom) {
+      clip.insert(clip.end(), {0x47, static_cast<std::uint8_t>(next == pes.begin() ? 0x41 : 1), 0, 0x10});
+      clip.insert(clip.end(), next, next + kRoom);
+    }
+    return begins;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Of, ExactFit,
+                         testing::Values("-frames:v 1", "-frames:v 40 -g 25 -tune zerolatency -slices 4",
+                                         "-frames:v 40 -x264-params b-adapt=0",
+                                         "-frames:v 40 -preset ultrafast", "-frames:v 40 -c:v mpeg2video",
+                                         "-frames:v 40 -c:v mpeg4",
+                                         "-frames:v 40 -c:v libx265 -x265-params log-level=0"));
+
+TEST_P(ExactFit, APictureThatFillsItsLastPacketIsPassedOnButNoPartOfIt) {
+  Bytes clip = bytes_of("-b:v 2M " + GetParam());
+  const std::size_t begins = fit_last_picture(clip);
+  pass(ByteView(clip).first(begins));
+  for (std::size_t place = begins; place < clip.size(); place += kPacketBytes) {
+    ASSERT_EQ(gate.stop(), TsGate::Stop::kNone) << "with " << clip.size() - place << " bytes to come";
+    pass(ByteView(clip).subspan(place, kPacketBytes), kStillTime);
+  }
   EXPECT_EQ(gate.stop(), TsGate::Stop::kStill);
 }
 

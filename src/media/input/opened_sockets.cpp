@@ -1,0 +1,70 @@
+#include "media/input/opened_sockets.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <filesystem>
+
+#include "transport/net/socket_address.h"
+
+namespace holdfast::inline media {
+namespace {
+
+// Their descriptors, by names that are not used twice.
+std::map<std::string, int> open_sockets() {
+  std::map<std::string, int> sockets;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+    const std::string name = std::filesystem::read_symlink(entry, ignored);
+    if (name.starts_with("socket:")) sockets[name] = std::stoi(entry.path().filename());
+  }
+  return sockets;
+}
+
+bool set_option(int socket, int level, int option, int value) {
+  return setsockopt(socket, level, option, &value, sizeof value) == 0;
+}
+
+}  // namespace
+
+OpenedSockets::OpenedSockets() : older_(open_sockets()) {}
+
+std::vector<int> OpenedSockets::with_protocol(int protocol) const {
+  std::vector<int> found;
+  for (const auto& [name, socket] : open_sockets()) {
+    int own = 0;
+    socklen_t size = sizeof own;
+    if (!older_.contains(name) && getsockopt(socket, SOL_SOCKET, SO_PROTOCOL, &own, &size) == 0 &&
+        own == protocol) {
+      found.push_back(socket);
+    }
+  }
+  return found;
+}
+
+bool OpenedSockets::keep_alive(Duration limit) const {
+  constexpr int kProbeSeconds = 1;
+  bool is_set = false;
+  for (const int socket : with_protocol(IPPROTO_TCP)) {
+    is_set |= set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds) &&
+              set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds) &&
+              set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit / 1ms)) &&
+              set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  }
+  return is_set;
+}
+
+// Linux filters by host alone for a socket that is connected to port 0.
+void OpenedSockets::hear_rtcp_from_any_port() const {
+  for (const int socket : with_protocol(IPPROTO_UDP)) {
+    SocketAddress peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(socket, &peer.any, &size) != 0) continue;
+    in_port_t& port = peer.any.sa_family == AF_INET ? peer.v4.sin_port : peer.v6.sin6_port;
+    if (ntohs(port) != 1) continue;
+    port = 0;
+    std::ignore = connect(socket, &peer.any, size);
+  }
+}
+
+}  // namespace holdfast::inline media
