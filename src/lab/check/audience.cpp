@@ -69,8 +69,8 @@ void Audience::count(const Watch& watch, const SpanSet& entitled) {
     return;
   }
   const RunStartNote& start = *evidence_->world.start;
-  if (!start.refusals_required && !start.refusals_optional && !watch.refusals.empty()) {
-    findings_.add(Rule::kRefusals, watch.refusals.front(),
+  if (!start.refusals_required && !start.refusals_optional && !watch.told_no.empty()) {
+    findings_.add(Rule::kRefusals, watch.told_no.front(),
                   "{} was refused, and the scenario allows no refusal", watch.subject.name);
   }
   for (std::size_t index = 0; index < served_.size(); ++index) {
@@ -85,6 +85,12 @@ void Audience::explain_keys(const SpanSet& owed) {
     if (owed.inside({made - kKeyCauseLasts, made + evidence_->clock_error}) > Duration{}) {
       key_has_cause_[index] = true;
     }
+  }
+}
+
+void Audience::excuse_keys(const std::set<TrueTime>& made) {
+  for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
+    key_has_cause_[index] = key_has_cause_[index] || made.contains(evidence_->stream.keys[index].made);
   }
 }
 

@@ -16,8 +16,8 @@ class Audience {
   explicit Audience(const Evidence& evidence);
 
   void judge(const Subject& subject);
-  // Someone was owed a key during those times, so one that follows soon has a cause.
-  void explain_keys(const SpanSet& owed);
+  // The keys made at those moments had a cause other than a viewer.
+  void excuse_keys(const std::set<TrueTime>& made);
   void merge(const Audience& other);
   // Once all viewers are in.
   void conclude(Findings& findings, Report& report) const;
@@ -25,6 +25,8 @@ class Audience {
  private:
   void judge_server_faults(const Watch& watch);
   void count(const Watch& watch, const SpanSet& entitled);
+  // Someone was owed a key during those times, so one that follows soon has a cause.
+  void explain_keys(const SpanSet& owed);
   void judge_totals(Findings& findings) const;
 
   const Evidence* evidence_;

@@ -40,6 +40,7 @@ inline constexpr Duration kFeedingPause = 250ms;
 inline constexpr Duration kSameMoment = 100ms;
 
 inline constexpr Duration kKeyCauseLasts = 4s;
+inline constexpr Duration kGroundsLast = 10s;
 inline constexpr Duration kShortestRatedWatch = 1s;
 inline constexpr Duration kServedWithin = 1s;
 inline constexpr Duration kUnknownRoundTrip = 250ms;

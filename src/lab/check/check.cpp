@@ -46,7 +46,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
   check::require_every_log(world, logs);
   const check::Fleet fleet(world, stream, logs, options.clock_error, findings);
   const check::Evidence evidence{world, stream, numbering, fleet, options.clock_error};
-  const check::SpanSet standby_behind = check::judge_encoders(stream, options.clock_error, findings);
+  const std::set<TrueTime> standbys_keys = check::judge_encoders(stream, options.clock_error, findings);
   check::judge_servers(evidence, findings);
   check::describe_servers(evidence, report);
 
@@ -63,7 +63,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
   for (const check::Audience& audience : std::span(audiences).subspan(1)) {
     audiences.front().merge(audience);
   }
-  audiences.front().explain_keys(standby_behind);
+  audiences.front().excuse_keys(standbys_keys);
   audiences.front().conclude(findings, report);
   findings.write_to(report);
   return report;

@@ -1,6 +1,7 @@
 #include "lab/check/encoder_checks.h"
 
 #include <array>
+#include <utility>
 
 #include "lab/check/bounds.h"
 
@@ -127,21 +128,50 @@ class EncoderJudge {
   bool leads_ = false;
 };
 
+// A time for which an encoder that does not lead is far behind.
+struct Spell {
+  TimeSpan span;
+  std::set<FrameIndex> keys_taken;
+};
+
+// A spell explains the first key that follows its start, and those that it took meanwhile.
+void add_owed_keys(const Stream& stream, const Spell& spell, Duration clock_error, std::set<TrueTime>& owed) {
+  bool is_first = true;
+  for (const Key& key : stream.keys) {
+    const bool follows =
+        key.made >= spell.span.from - clock_error && key.made <= spell.span.until + kKeyCauseLasts;
+    if ((follows && std::exchange(is_first, false)) || spell.keys_taken.contains(key.frame)) {
+      owed.insert(key.made);
+    }
+  }
+}
+
 }  // namespace
 
-SpanSet judge_encoders(const Stream& stream, Duration clock_error, Findings& findings) {
-  std::vector<TimeSpan> behind;
+std::set<TrueTime> judge_encoders(const Stream& stream, Duration clock_error, Findings& findings) {
+  std::vector<Spell> spells;
   for (const StoredLog* log : stream.logs) {
     EncoderJudge judge(stream, *log, clock_error, findings);
     EventReader reader(*log);
+    bool is_behind = false;
     for (StampedEvent stamped; reader.next(stamped);) {
-      if (stream.logs.size() > 1 && judge.is_behind(stamped.at)) {
-        behind.push_back({stamped.at, stamped.at + 1us});
+      const auto& [at, event] = stamped;
+      const bool was_behind = std::exchange(is_behind, stream.logs.size() > 1 && judge.is_behind(at));
+      if (is_behind) {
+        Spell& spell = was_behind ? spells.back() : spells.emplace_back(Spell{.span = {at, at}});
+        spell.span.until = at;
+        if (event.kind == EventKind::kVerified && is_key(event.frame_kind)) {
+          spell.keys_taken.insert(stream.find(event));
+        }
       }
-      judge.take(stamped.at, stamped.event);
+      judge.take(at, event);
     }
   }
-  return SpanSet(std::move(behind));
+  std::set<TrueTime> owed;
+  for (const Spell& spell : spells) {
+    add_owed_keys(stream, spell, clock_error, owed);
+  }
+  return owed;
 }
 
 }  // namespace holdfast::inline lab::check

@@ -15,23 +15,6 @@ TimeSpan until_settled(const Watch& watch, TimeSpan upset) {
   return {upset.from - error, std::min(member_again, watch.until) + error};
 }
 
-// The key that check 6 lets it wait for, if its pictures came back sooner without one. This is kinder than
-// the text of check 5, and docs/promises.md says so.
-SpanSet late_keys(const Watch& watch) {
-  const SpanSet losses(counting_losses(watch));
-  std::vector<TimeSpan> waits;
-  for (const Gap& gap : watch.gaps) {
-    if (gap.is_return() && losses.inside(gap.span) == Duration{} &&
-        std::ranges::none_of(watch.keys_sent,
-                             [&](const KeySent& key) { return meets({key.at, key.at}, gap.span); })) {
-      const Duration bound =
-          watch.join_bound({gap.span.from, gap.returns_from + kJoinBase + kReturnExtra}) + kReturnExtra;
-      waits.push_back({gap.span.until, gap.returns_from + bound + watch.evidence.clock_error});
-    }
-  }
-  return SpanSet(std::move(waits));
-}
-
 // When it first confirmed a key that was sent to it after `since`.
 TrueTime rejoined(const Watch& watch, TrueTime since) {
   TrueTime first = kForever;
@@ -48,11 +31,10 @@ TrueTime rejoined(const Watch& watch, TrueTime since) {
 // that ended its wait for a picture meets that demand too.
 std::vector<TimeSpan> single_keys(const Watch& watch) {
   std::vector<TimeSpan> windows;
-  for (const TimeSpan& loss : counting_losses(watch)) {
+  for (const TimeSpan& loss : counting_losses(watch, LostTo::kEncoderOrViewer)) {
     const TrueTime met = rejoined(watch, loss.from + watch.evidence.clock_error);
     windows.push_back(clip(until_settled(watch, loss), {-kForever, met}));
   }
-  std::ranges::copy(late_keys(watch).spans(), std::back_inserter(windows));
   std::ranges::sort(windows, {}, &TimeSpan::until);
   return windows;
 }

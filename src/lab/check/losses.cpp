@@ -5,9 +5,10 @@
 namespace holdfast::inline lab::check {
 namespace {
 
-std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration round_trip) {
+std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration round_trip, LostTo whom) {
   const Evidence& evidence = watch.evidence;
-  std::vector<Block> blocks = watch.blocks_via(relay);
+  std::vector<Block> blocks =
+      whom == LostTo::kEncoder ? evidence.fleet.blocks_of(relay) : watch.blocks_via(relay);
   std::ranges::copy(evidence.fleet.report_blocks_of(relay), std::back_inserter(blocks));
   for (const Block& block : evidence.fleet.source_blocks()) {
     add_outside(evidence.fleet.with_old_leader(relay), block, blocks);
@@ -39,7 +40,7 @@ std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration roun
 
 }  // namespace
 
-std::vector<TimeSpan> counting_losses(const Watch& watch) {
+std::vector<TimeSpan> counting_losses(const Watch& watch, LostTo whom) {
   std::map<std::pair<RelayId, Duration>, std::vector<TimeSpan>> known;
   std::map<RelayId, std::vector<TimeSpan>> by_relay;
   for (const Membership* membership : watch.memberships) {
@@ -47,7 +48,7 @@ std::vector<TimeSpan> counting_losses(const Watch& watch) {
     const Duration round_trip = watch.evidence.world.round_trip(session.parent, session.relay);
     const auto [of_relay, is_new] = known.try_emplace({session.relay, round_trip});
     if (is_new) {
-      of_relay->second = losses_of(watch, session.relay, round_trip);
+      of_relay->second = losses_of(watch, session.relay, round_trip, whom);
     }
     for (const TimeSpan& loss : of_relay->second) {
       if (meets(loss, {membership->span.from, membership->span.until + kSameMoment})) {

@@ -45,11 +45,15 @@ void judge_masked(const Watch& watch, const Watch& own, Findings& findings) {
     }
   }
   judge_pace(own, measure_pace(own), Check::kMasked, findings);
-  // A key that was on its way, or that lets it catch up, is confirmed after the wait is over.
-  std::vector<TimeSpan> waits = key_entitlement(own).spans();
-  for (const Gap& gap : own.gaps) {
-    if (gap.is_return()) {
-      waits.push_back({gap.span.until, gap.span.until + kCatchUp});
+  // A key that was on its way is confirmed after the wait is over.
+  const SpanSet in_waits = key_entitlement(own);
+  std::vector<TimeSpan> waits = in_waits.spans();
+  for (const KeySent& key : own.keys_sent) {
+    if (in_waits.contains(key.at)) {
+      const auto [from, until] = own.keys_confirmed.equal_range(key.frame);
+      for (const auto& [frame, at] : std::ranges::subrange(from, until)) {
+        waits.push_back({at, at + 1us});
+      }
     }
   }
   const SpanSet entitled(std::move(waits));

@@ -183,7 +183,7 @@ class CountingJudge {
 // A spare keeps the pictures coming through the loss of the relay that counts the viewer, which then needs a
 // key. The 5 s start again after such a loss.
 SpanSet counting_upsets(const Watch& watch) {
-  std::vector<TimeSpan> upsets = counting_losses(watch);
+  std::vector<TimeSpan> upsets = counting_losses(watch, LostTo::kEncoder);
   for (TimeSpan& upset : upsets) {
     upset.from -= kSameMoment;
   }

@@ -1,5 +1,6 @@
 #include "lab/check/seats_check.h"
 
+#include <ranges>
 #include <set>
 
 #include "lab/check/bounds.h"
@@ -32,9 +33,13 @@ TrueTime after_net(const SpanSet& blocked, TrueTime from, Duration wait) {
   return kForever;
 }
 
+bool is_loss(const FaultNote& fault) {
+  return fault.until == kForever;
+}
+
 // A server lost for good counts as a fault that ends as it begins.
 TrueTime end_of(const FaultNote& fault) {
-  return fault.until == kForever ? fault.from : fault.until;
+  return is_loss(fault) ? fault.from : fault.until;
 }
 
 bool is_brief(const FaultNote& fault) {
@@ -53,6 +58,24 @@ void extend(Episode& episode, const FaultNote& fault, const Watch& own, const Sp
   }
 }
 
+// When it became certain that the viewer was not back in time, or kForever if it was.
+TrueTime missed_at(const Watch& own, const Episode& episode) {
+  TrueTime certain = episode.deadline;
+  for (auto picture = std::ranges::lower_bound(own.pictures, episode.span.until, {}, &Picture::at);
+       picture != own.pictures.end() && picture->at <= episode.deadline; ++picture) {
+    if (picture->captured >= episode.last_began) {
+      certain = std::max(certain, own.first_told_no({picture->at, picture->at + kSeatKept}));
+    }
+  }
+  return own.until <= episode.deadline ? kForever : certain;
+}
+
+// A loss for good undoes no miss that came before it.
+bool overlaps(const Watch& own, const Episode& earlier, const FaultNote& fault) {
+  return fault.from <= earlier.deadline + kSeatKept &&
+         !(is_loss(fault) && missed_at(own, earlier) < fault.from);
+}
+
 // A fault is joined to every earlier one whose wait it overlaps. Unless `joins_brief`, a brief one stands
 // alone and its time is left out of the others' waits, but its own wait starts only once those in force have
 // ended.
@@ -69,7 +92,7 @@ std::vector<Episode> find_episodes(const Watch& own, bool joins_brief) {
   for (const FaultNote* fault : faults) {
     Episode episode{.span = {fault->from, fault->from}};
     if (joins_brief || !is_brief(*fault)) {
-      for (; !episodes.empty() && fault->from <= episodes.back().deadline + kSeatKept; episodes.pop_back()) {
+      for (; !episodes.empty() && overlaps(own, episodes.back(), *fault); episodes.pop_back()) {
         const Episode& earlier = episodes.back();
         episode.span = {earlier.span.from, std::max(episode.span.until, earlier.span.until)};
         episode.watching_at = std::min(episode.watching_at, earlier.watching_at);
@@ -83,41 +106,46 @@ std::vector<Episode> find_episodes(const Watch& own, bool joins_brief) {
   return episodes;
 }
 
-bool keeps_seat(const Watch& own, const Episode& episode) {
-  for (auto picture = std::ranges::lower_bound(own.pictures, episode.span.until, {}, &Picture::at);
-       picture != own.pictures.end() && picture->at <= episode.deadline; ++picture) {
-    if (picture->captured >= episode.last_began &&
-        own.first_refusal({picture->at, picture->at + kSeatKept}) == kForever) {
-      return true;
-    }
-  }
-  return own.until <= episode.deadline;
+// One that an overlapping fault has just displaced needs a seat as much as one that has it.
+bool is_owed_seat(const Watch& watch, const FaultNote& loss) {
+  return std::ranges::any_of(watch.evidence.world.all_server_faults, [&](const FaultNote* fault) {
+    const bool is_in_force =
+        fault == &loss || (!is_loss(*fault) && meets({loss.from, loss.from}, span_of(*fault)));
+    return is_in_force && is_watching(watch, fault->from);
+  });
 }
 
 }  // namespace
 
 SeatsCheck::SeatsCheck(const World& world) : world_(&world) {
   for (const FaultNote* fault : world.all_server_faults) {
-    if (fault->until == kForever) {
-      losses_.push_back({.fault = fault});
+    if (is_loss(*fault) || !moments_.empty()) {
+      moments_.push_back({.fault = fault});
     }
   }
-  cases_.resize(losses_.size() + 1);
 }
 
-// One that an overlapping fault has just displaced needs a seat as much as one that has it.
+// A shortage lasts until enough have left of those who needed a seat at a loss.
 void SeatsCheck::count(const Watch& watch) {
-  for (Loss& loss : losses_) {
-    const TimeSpan moment{loss.fault->from, loss.fault->from};
+  bool needed_at_a_loss = false;
+  for (Moment& moment : moments_) {
+    const TrueTime at = moment.fault->from;
     const bool is_seated =
-        std::ranges::any_of(watch.seats, [&](const Seat& seat) { return meets(moment, seat.span); });
-    const bool is_owed = std::ranges::any_of(world_->all_server_faults, [&](const FaultNote* fault) {
-      const bool is_in_force =
-          fault == loss.fault || (fault->until != kForever && meets(moment, span_of(*fault)));
-      return is_in_force && moment.from <= watch.until && is_watching(watch, fault->from);
-    });
-    loss.seated += is_seated || is_owed ? 1 : 0;
+        std::ranges::any_of(watch.seats, [&](const Seat& seat) { return meets({at, at}, seat.span); });
+    const bool is_owed = is_loss(*moment.fault) ? is_owed_seat(watch, *moment.fault) : needed_at_a_loss;
+    const bool needs = is_seated || (is_owed && at <= watch.until);
+    moment.seats_needed += needs ? 1 : 0;
+    needed_at_a_loss = needed_at_a_loss || (needs && is_loss(*moment.fault));
   }
+}
+
+SeatsCheck::Stretch SeatsCheck::stretch_of(TimeSpan span) const {
+  const auto moments_by = [&](TrueTime at) -> std::size_t {
+    return std::ranges::upper_bound(moments_, at, {},
+                                    [](const Moment& moment) { return moment.fault->from; }) -
+           moments_.begin();
+  };
+  return {moments_by(span.from), moments_by(span.until)};
 }
 
 void SeatsCheck::judge(const Watch& own) {
@@ -129,15 +157,14 @@ void SeatsCheck::judge(const Watch& own) {
     if (episode.watching_at == kForever || length(episode.span) > kLongestSeatedFault) {
       continue;
     }
-
-    ++cases_[std::ranges::upper_bound(losses_, episode.deadline + kSeatKept, {},
-                                      [](const Loss& loss) { return loss.fault->from; }) -
-             losses_.begin()];
+    const TrueTime missed = missed_at(own, episode);
+    const Stretch stretch = stretch_of({episode.span.from, missed == kForever ? episode.deadline : missed});
+    ++cases_[stretch];
     // The two ways of joining can find one miss twice.
-    if (episode.span.from > missed_until && !keeps_seat(own, episode)) {
+    if (episode.span.from > missed_until && missed != kForever) {
       missed_until = episode.deadline;
       misses_.push_back(
-          {episode.watching_at, episode.deadline,
+          {episode.watching_at, stretch,
            fmt::format(
                "{} was watching when a server's fault began, and had no lasting picture {} ms after its end",
                own.subject.name, whole_ms(episode.deadline - episode.span.until))});
@@ -146,41 +173,47 @@ void SeatsCheck::judge(const Watch& own) {
 }
 
 void SeatsCheck::merge(const SeatsCheck& other) {
-  for (std::size_t index = 0; index < losses_.size(); ++index) {
-    losses_[index].seated += other.losses_[index].seated;
+  for (std::size_t index = 0; index < moments_.size(); ++index) {
+    moments_[index].seats_needed += other.moments_[index].seats_needed;
   }
-  std::ranges::transform(cases_, other.cases_, cases_.begin(), std::plus());
+  for (const auto& [stretch, count] : other.cases_) {
+    cases_[stretch] += count;
+  }
   misses_.insert(misses_.end(), other.misses_.begin(), other.misses_.end());
 }
 
-TrueTime SeatsCheck::shortage() const {
+std::vector<bool> SeatsCheck::shortages() const {
+  std::vector<bool> is_short{false};
   std::set<std::uint32_t> lost_encoders;
   std::map<RelayId, const RelayNote*> remaining = world_->relays;
-  for (const Loss& loss : losses_) {
-    if (loss.fault->target == FaultTarget::kEncoder) {
-      lost_encoders.insert(loss.fault->id);
-    } else {
-      remaining.erase(RelayId{loss.fault->id});
+  for (const auto& [fault, seats_needed] : moments_) {
+    if (is_loss(*fault) && fault->target == FaultTarget::kEncoder) {
+      lost_encoders.insert(fault->id);
+    } else if (is_loss(*fault)) {
+      remaining.erase(RelayId{fault->id});
     }
     std::uint64_t seats = 0;
     for (const auto& [id, relay] : remaining) {
       seats += relay->max_viewers;
     }
-    if (seats < loss.seated || lost_encoders.size() >= world_->start->encoders) {
-      return loss.fault->from;
-    }
+    // Only a loss starts a shortage.
+    is_short.push_back((is_loss(*fault) || is_short.back()) &&
+                       (seats < seats_needed || lost_encoders.size() >= world_->start->encoders));
   }
-  return kForever;
+  return is_short;
 }
 
 void SeatsCheck::conclude(Findings& findings) const {
-  const TrueTime judged_until = shortage();
-  for (std::size_t index = 0;
-       index < cases_.size() && (index == 0 || losses_[index - 1].fault->from < judged_until); ++index) {
-    findings.looked_at(Check::kSeats, cases_[index]);
+  const std::vector<bool> is_short = shortages();
+  const auto applies = [&](Stretch stretch) {
+    return std::ranges::none_of(std::views::iota(stretch.first, stretch.second + 1),
+                                [&](std::size_t moments) { return is_short[moments]; });
+  };
+  for (const auto& [stretch, count] : cases_) {
+    findings.looked_at(Check::kSeats, applies(stretch) ? count : 0);
   }
   for (const Miss& miss : misses_) {
-    if (miss.deadline + kSeatKept < judged_until) {
+    if (applies(miss.stretch)) {
       findings.add(Rule::kSeatLost, miss.at, "{}", miss.what);
     }
   }

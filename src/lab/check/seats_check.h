@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,22 +21,26 @@ class SeatsCheck {
   void conclude(Findings& findings) const;
 
  private:
-  struct Loss {
+  // The start of a server's fault, from the first loss for good on.
+  struct Moment {
     const FaultNote* fault = nullptr;
-    std::uint64_t seated = 0;  // viewers, as it began
+    std::uint64_t seats_needed = 0;
   };
+  // How many moments had come by the start of a case, and by its verdict.
+  using Stretch = std::pair<std::size_t, std::size_t>;
   struct Miss {
     TrueTime at{};
-    TrueTime deadline{};
+    Stretch stretch;
     std::string what;
   };
 
-  // When the servers that remain first fail to suffice, or kForever.
-  [[nodiscard]] TrueTime shortage() const;
+  [[nodiscard]] Stretch stretch_of(TimeSpan span) const;
+  // After each number of moments, whether the servers that remain fail to suffice.
+  [[nodiscard]] std::vector<bool> shortages() const;
 
   const World* world_;
-  std::vector<Loss> losses_;
-  std::vector<std::uint64_t> cases_;  // by how many losses came before their wait was over
+  std::vector<Moment> moments_;
+  std::map<Stretch, std::uint64_t> cases_;
   std::vector<Miss> misses_;
 };
 

@@ -70,7 +70,7 @@ Duration overdue_return(const Watch& watch, const Gap& gap) {
 void judge_gaps(const Watch& watch, Findings& findings) {
   for (std::size_t index = 0; index < watch.gaps.size(); ++index) {
     const Gap& gap = watch.gaps[index];
-    const TrueTime refused = watch.first_refusal(gap.span);
+    const TrueTime refused = watch.first_told_no(gap.span);
     findings.looked_at(gap.is_return() ? Check::kReturn : Check::kRecovery);
     if (gap.is_return()) {
       const TimeSpan wait = watch.up_to_refusal(gap.span);

@@ -47,6 +47,8 @@ class LogScan {
       step.frame = frame_as_made(Rule::kUnknownFrame, at, event);
     } else if (event.kind == EventKind::kConfirmed || event.kind == EventKind::kDisplayed) {
       step.frame = frame_as_verified(at, event);
+    } else if (event.kind == EventKind::kRefused) {
+      add_step(trace, {.at = at, .reason = static_cast<RefusalReason>(event.count), .kind = event.kind});
     } else {
       add_step(trace, step);
     }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/base/terms.h"
 #include "lab/check/stream.h"
 
 // One pass over a relay's or the viewers' log, which sorts its events by what they are about.
@@ -18,6 +19,7 @@ struct Step {
     FrameIndex frame = kNoFrame;
     std::uint32_t seats_taken;  // kReleased
     Soundtrack::Index packet;   // kPlayed
+    RefusalReason reason;       // kRefused
   };
   std::uint16_t relay = 0;  // a RelayIndex, in a viewer's own steps
   EventKind kind{};

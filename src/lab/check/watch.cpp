@@ -41,6 +41,32 @@ SpanSet with_old_leader(const Fleet& fleet, const std::vector<Seat>& carriers) {
   return SpanSet(std::move(spans));
 }
 
+// A relay does not record saying that no key can be made. It says so only on a seat, which then ends.
+bool has_grounds(const Life& life, const Step& refusal, Duration clock_error) {
+  const TimeSpan lately{refusal.at - kGroundsLast - clock_error, refusal.at + clock_error};
+  if (const auto sent = life.sent_away.lower_bound(lately.from);
+      sent != life.sent_away.end() && *sent <= lately.until) {
+    return true;
+  }
+  const auto changes_seat = [&](const Step& step) {
+    return (step.kind == EventKind::kAdmitted || step.kind == EventKind::kReleased) &&
+           meets({step.at, step.at}, lately);
+  };
+  return refusal.reason == RefusalReason::kNoKey &&
+         std::ranges::any_of(life.at_relays, [&](const Trace* trace) {
+           return std::ranges::any_of(trace->steps, changes_seat);
+         });
+}
+
+bool is_seated(std::span<const Seat> seats, TrueTime at) {
+  return std::ranges::any_of(seats, [&](const Seat& seat) { return seat.span.until > at; });
+}
+
+TrueTime first_within(const std::vector<TrueTime>& times, TimeSpan span) {
+  const auto first = std::ranges::lower_bound(times, span.from);
+  return first != times.end() && *first <= span.until ? *first : kForever;
+}
+
 }  // namespace
 
 Watch::Watch(const Evidence& known, const Subject& viewer)
@@ -109,6 +135,11 @@ void Watch::read_own_steps(const Life& life, TrueTime life_ends) {
       pictures.push_back(
           {step.at, evidence.stream.frames[step.frame].captured, joined, step.frame, step.relay, opens_life});
     } else if (step.kind == EventKind::kRefused) {
+      told_no.push_back(step.at);
+      if (is_seated(std::span(seats).subspan(first_seat), step.at) ||
+          !has_grounds(life, step, evidence.clock_error)) {
+        continue;
+      }
       refusals.push_back(step.at);
       if (asked != kForever) {
         waits.push_back({.span = {std::exchange(asked, kForever), step.at}});
@@ -442,8 +473,11 @@ Duration Watch::join_bound(TimeSpan span) const {
 }
 
 TrueTime Watch::first_refusal(TimeSpan span) const {
-  const auto refusal = std::ranges::lower_bound(refusals, span.from);
-  return refusal != refusals.end() && *refusal <= span.until ? *refusal : kForever;
+  return first_within(refusals, span);
+}
+
+TrueTime Watch::first_told_no(TimeSpan span) const {
+  return first_within(told_no, span);
 }
 
 TimeSpan Watch::up_to_refusal(TimeSpan span) const {

@@ -72,6 +72,7 @@ class Watch {
   // J, for the wait or the gap `span`.
   [[nodiscard]] Duration join_bound(TimeSpan span) const;
   [[nodiscard]] TrueTime first_refusal(TimeSpan span) const;
+  [[nodiscard]] TrueTime first_told_no(TimeSpan span) const;
   [[nodiscard]] TimeSpan up_to_refusal(TimeSpan span) const;
   [[nodiscard]] std::string describe_gap(std::size_t index) const;
 
@@ -81,8 +82,9 @@ class Watch {
   std::vector<Picture> pictures;
   std::vector<Gap> gaps;  // gaps[i] follows pictures[i]
   std::vector<Wait> waits;
-  std::vector<TrueTime> refusals;
-  std::vector<Seat> seats;  // by its own record
+  std::vector<TrueTime> refusals;  // that a relay gave and that left it no seat: only these end a wait
+  std::vector<TrueTime> told_no;   // those, and any other that the player showed
+  std::vector<Seat> seats;         // by its own record
   std::vector<KeySent> keys_sent;
   std::multimap<FrameIndex, TrueTime> keys_confirmed;
   std::vector<Block> blocks;  // by their start

@@ -43,7 +43,7 @@ TEST_F(Liveness, OldPicturesDoNotCount) {
 
 TEST_F(Liveness, ARefusalCountsUntilTheViewerAsksAgain) {
   freeze(150, 20s);
-  add(kViewers, 6s, {.kind = kRefused, .viewer = kAnn});
+  turn_away(6s);
   EXPECT_FALSE(breaks(Rule::kStuck));
   add(kViewers, 9s, {.kind = kAsked, .viewer = kAnn});
   EXPECT_TRUE(breaks(Rule::kStuck));

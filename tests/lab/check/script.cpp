@@ -130,6 +130,12 @@ void Script::freeze(std::uint64_t from_frame, Duration gap) {
   }
 }
 
+void Script::turn_away(TrueTime at) {
+  add(kRelay1, at - 5ms, {.kind = kTurnedAway, .viewer = kAnn});
+  add(kViewers, at, {.kind = kParted, .viewer = kAnn});
+  add(kViewers, at, {.kind = kRefused, .viewer = kAnn});
+}
+
 void Script::make_join_key(std::uint64_t frame) {
   Event key = about(kMade, {}, frame);
   key.frame_kind = FrameKind::kJoinKey;

@@ -62,6 +62,8 @@ class Script {
   void join_late(TrueTime asked, std::uint64_t frame);
   // Ann is served by relay 1 from `frame` on, and is a member there from `promoted`.
   void move(std::uint64_t frame, TrueTime promoted);
+  // Relay 1 turns Ann away, and she gives up her seat and takes that for her answer.
+  void turn_away(TrueTime at);
   void make_join_key(std::uint64_t frame);
   void send_join_key(Log relay, std::uint64_t frame);
 

@@ -22,10 +22,9 @@ class Seats : public testing::Test, public Script {
     start.refusals_optional = true;
     viewers[0].retry = 2s;
     fault(kPause, kRelay, 0, 5100ms, 7s);
-    refuse(7s);
+    turn_away(7s);
   }
 
-  void refuse(TrueTime at) { add(kViewers, at, {.kind = kRefused, .viewer = kAnn}); }
   void return_at(TrueTime at) { freeze(150, at - 5030ms); }
   [[nodiscard]] bool holds() const { return judge().violations(Check::kSeats) == 0; }
 };
@@ -46,15 +45,15 @@ TEST_F(Seats, OnlyCoveredViewersAreOwedOne) {
 
 TEST_F(Seats, OneMustLastFiveSeconds) {
   return_at(13030ms);
-  refuse(18031ms);
+  turn_away(18031ms);
   EXPECT_TRUE(holds());
-  refuse(18030ms);
+  turn_away(18030ms);
   EXPECT_FALSE(holds());
 }
 
 TEST_F(Seats, AViewerThatWasAlreadyRefusedIsOwedNone) {
   return_at(15s);
-  refuse(5099ms);
+  turn_away(5099ms);
   EXPECT_TRUE(holds());
 }
 
@@ -127,13 +126,34 @@ TEST_F(Seats, ALossForGoodIsJudgedWhileTheOtherSeatsSuffice) {
 TEST_F(Seats, ThoseJustDisplacedCountAmongWhoNeedOne) {
   end.at = 40s;
   return_at(25s);
-  add(kViewers, 7s, {.kind = kParted, .viewer = kAnn, .relay = RelayId{0}});
   faults[0].until = 9s;
   fault(kKill, kRelay, 0, 8s, kForever);
   relays[1].max_viewers = 2;
   EXPECT_FALSE(holds());
   relays[1].max_viewers = 1;
   EXPECT_TRUE(holds());
+}
+
+TEST_F(Seats, AreJudgedUpToTheLossThatLeavesTooFew) {
+  return_at(15s);
+  relays[0].max_viewers = 1;
+  fault(kKill, kRelay, 1, 13030ms, kForever);
+  EXPECT_TRUE(holds());
+  faults[1].from += 1ms;
+  EXPECT_FALSE(holds());
+}
+
+TEST_F(Seats, AreJudgedAgainOnceEnoughHaveLeft) {
+  end.at = 40s;
+  relays[0].max_viewers = 1;
+  fault(kKill, kRelay, 1, 1s, kForever);
+  faults[0] = {kPause, kRelay, 0, 15100ms, 17s};
+  edit(during(kViewers, 7s, 7s + 1us), [](Line& line) { line.at = 17s; });
+  edit(during(kRelay1, 6995ms, 6996ms), [](Line& line) { line.at = 16995ms; });
+  freeze(450, 25s);
+  EXPECT_TRUE(holds());
+  viewers[1].leaves = 15s;
+  EXPECT_FALSE(holds());
 }
 
 TEST_F(Seats, NoSeatSufficesWithoutAnEncoder) {
@@ -203,7 +223,17 @@ TEST_F(Masked, NoPictureGoesOnFromAKeyWithoutABlockOfItsOwn) {
   give_key(false);
   EXPECT_THAT(failing(), fails("masked"));
   fault(kSleep, kViewer, 0, 6s, 6100ms);
+  EXPECT_THAT(failing(), fails("masked")) << "its pictures were back before the key was sent";
+  faults.back().until = 6440ms;
   EXPECT_THAT(failing(), fails());
+}
+
+TEST_F(Masked, AKeyThatWasOnItsWayAtItsReturnIsExcused) {
+  give_key(false);
+  fault(kSleep, kViewer, 0, 6s, 6100ms);
+  edit([](const Line& line) { return is(kSent, kAnn, 193)(line) && is_key(line.event.frame_kind); },
+       [](Line& line) { line.at = 6090ms; });
+  EXPECT_EQ(judge().violations(Rule::kFromKey), 0U);
 }
 
 TEST_F(Masked, NoSharedKeyFollowsTheFirst) {

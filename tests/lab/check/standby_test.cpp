@@ -169,6 +169,16 @@ TEST_F(Standby, ExplainsAKeyOnlyWhileItIsBehind) {
   EXPECT_THAT(failing(), fails());
 }
 
+TEST_F(Standby, ExplainsOneKeyAndThoseThatItTakes) {
+  edit(is(kVerified, {}, 1, 185), [](Line& line) { line.at = 6300ms; });
+  make_join_key(193);
+  make_join_key(257);
+  EXPECT_EQ(judge().violations(Rule::kKeyCaused), 1U);
+  erase(is(kVerified, {}, 9, 249));
+  edit(is(kVerified, {}, 257), [](Line& line) { line.event.frame_kind = FrameKind::kJoinKey; });
+  EXPECT_EQ(judge().violations(Rule::kKeyCaused), 0U);
+}
+
 TEST_F(Standby, CapturesAreCountedAcrossTerms) {
   const auto predict_from = [&](std::uint64_t reference) {
     Script copy = *this;

@@ -25,7 +25,7 @@ class Timing : public testing::Test, public Script {
 
   void refuse(TrueTime at) {
     start.refusals_required = true;
-    add(kViewers, at, {.kind = kRefused, .viewer = kAnn});
+    turn_away(at);
   }
 };
 
@@ -213,23 +213,23 @@ TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
   EXPECT_EQ(report.violations(Check::kRecovery), 2U) << "it is sent one, and causes one";
   EXPECT_EQ(report.key_bytes_to_members, 1000U);
   faults[0].kind = kSleep;
+  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U) << "its pictures were back by then";
+  faults[0].until = 6440ms;
   EXPECT_THAT(failing(), fails());
   faults[0].from = faults[0].until = 1s;
   EXPECT_THAT(failing(), fails("recovery"));
 }
 
 // The join key of frame 289 is sent at 9,642 ms.
-TEST_F(Timing, ASevereBlockEarnsOneKeyInTheTimeOfCheck6) {
+TEST_F(Timing, ASevereBlockEarnsAKeyOnlyUntilThePictureIsBack) {
   make_join_key(289);
   send_join_key(kRelay0, 289);
-  block_ann(kSleep, 5s, 5700ms);
+  block_ann(kSleep, 5s, 7s);
+  Script early = *this;
+  early.freeze(150, 4600ms);
+  EXPECT_EQ(early.judge().violations(Rule::kKeySent), 1U);
+  freeze(150, 4634ms);
   EXPECT_THAT(failing(), fails());
-  faults[0].until = 5300ms;
-  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U);
-  faults[0].until = 5700ms;
-  make_join_key(193);
-  send_join_key(kRelay0, 193);
-  EXPECT_EQ(judge().violations(Rule::kKeySent), 1U);
 }
 
 TEST_F(Timing, AnUncoveredViewerExplainsAKeyOnlyWhileItNeedsOne) {
