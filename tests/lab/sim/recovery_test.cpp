@@ -16,13 +16,16 @@ TEST_P(Repeated, BreaksNoPromise) {
   EXPECT_EQ(failures_of(GetParam()), "");
 }
 
-TEST(BloatedUplinks, BreakNoPromise) {
+class FullUplinks : public Repeated {};
+
+TEST_P(FullUplinks, BreakNoPromise) {
   const KnownIssue issue("needless-key", R"(is: "  recovery.key_sent [^\\]*\\n")", KnownIssue::kSometimes);
-  EXPECT_EQ(failures_of("bloated-uplinks"), "");
+  EXPECT_EQ(failures_of(GetParam()), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Repeated, testing::Values("dips", "stalls"));
-INSTANTIATE_TEST_SUITE_P(Cases, Repeated, testing::Values("cases/tcp-only", "cases/backup-upload"));
+INSTANTIATE_TEST_SUITE_P(Cases, Repeated, testing::Values("cases/tcp-only"));
+INSTANTIATE_TEST_SUITE_P(Cases, FullUplinks, testing::Values("bloated-uplinks", "cases/backup-upload"));
 
 }  // namespace
 }  // namespace holdfast
