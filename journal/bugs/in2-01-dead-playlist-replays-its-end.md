@@ -10,7 +10,7 @@ A playlist that was closed during an outage was played again from its start.
 **Fix.** `PlaylistBookmark` keeps a hash of the bytes and timestamp of each key frame and packet of sound of about the last five minutes. A new opening is read, unplayed, up to the first
 key frame that is new or that follows new sound. A closed list is first searched for a known key frame. If it has none, it is another lecture, and is played whole.
 
-When a list failed, FFmpeg also gave up the last packets that it held, which made the input live for a second. Those are now dropped. Only the run on real processes shows that.
+When a list failed, FFmpeg also gave up the last packets that it held, which made the input live for a second. Those are now dropped. The two tests `WebInput.ALivePlaylist*IsNotLiveAgain*` show that.
 
 **Rejected.** Names, sequence numbers and timestamps alone. A presenter who starts afresh uses the same ones again, and would be passed over.
 

@@ -53,6 +53,11 @@ class PurgeTest(ProcessTest):
                                 f"{APT} purge holdfast", f"cat {CONFIG}.kept")
         self.assertIn("the-secrets", output)
 
+    def test_a_config_folder_that_is_read_only_does_not_block_a_removal(self):
+        output = self.on_a_host(self.install("holdfast", "9"), SET_UP, "mount --bind -o ro /etc/holdfast /etc/holdfast",
+                                f"{APT} remove holdfast", f"! test -e /usr/bin/holdfast && cat {CONFIG}")
+        self.assertIn("the-secrets", output)
+
     def test_an_upgrade_from_0_4_0_leaves_only_the_file(self):
         output = self.on_a_host(self.install("holdfast", "0.4.0"), SET_UP, self.install("holdfast", "9"),
                                 self.install("holdfast-relay", "9"), "echo files: /etc/holdfast/*")

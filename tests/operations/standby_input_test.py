@@ -173,6 +173,26 @@ class StandbyInputTest(ProcessTest):
             until("its end", lambda: self.status(number)["source"] == "ended")
         self.assertEqual(self.frames(), 0)
 
+    def list_segments(self, numbers, ending=""):
+        text = f"#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n"
+        (self.folder / "next").write_text(text + "".join(f"#EXTINF:2,\nall{each}.ts\n" for each in numbers) + ending)
+        (self.folder / "next").rename(self.folder / "live.m3u8")
+        return self.folder / "live.m3u8"
+
+    def test_a_live_playlist_is_played_once_whenever_the_standby_starts(self):
+        self.record("all.m3u8", 10, "-hls_time", 2)
+        playlist = self.list_segments(range(3))
+        encoders = {1: self.serve("encoder", 1, "--input", playlist)}
+        until("the lecture", lambda: self.frames_of(1) > 2 * FPS)
+        encoders[2] = self.serve("encoder", 2, "--input", playlist)
+        self.list_segments(range(5), "#EXT-X-ENDLIST\n")
+        for _ in range(2):
+            until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
+            self.assertEqual(self.frames_of(2), 0, "the standby played it again")
+            encoders[2].kill()
+            encoders[2].wait()
+            encoders[2] = self.serve("encoder", 2, "--input", playlist)
+
     def restart_the_standby_of_a_recording(self, name="talk.mp4"):
         """Gives the leader's number and process, once the standby is back."""
         talk = self.record(name, RECORDING_S)

@@ -8,8 +8,9 @@ namespace holdfast::inline core {
 struct RecordingMarks {
   std::uint32_t whole = 0;      // of its length and size
   std::uint32_t beginning = 0;  // of a file's header, if that tells of all of it
-  std::uint32_t stretches = 0;  // of a file, that have been read
-  std::uint32_t read = 0;       // of those
+  std::uint32_t stretches =
+      0;                   // of a file, that have been read; of a playlist, the ms up to its last key shown
+  std::uint32_t read = 0;  // of those, or of that key
 
   friend bool operator==(const RecordingMarks&, const RecordingMarks&) = default;
 };

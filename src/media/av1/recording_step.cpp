@@ -12,6 +12,8 @@ constexpr Duration kLeaderSilence = 1s;
 constexpr Duration kAboutToEnd = 100ms;
 // Less than a reader keeps in hand, and more than a copy of the same length has when the leader's runs out.
 constexpr Duration kWorthATakeover = 600ms;
+// More than a reader keeps in hand, even if every picture is a key.
+constexpr std::size_t kRememberedKeys = 4096;
 
 }  // namespace
 
@@ -19,6 +21,22 @@ void RecordingStep::set_recording(RecordingMarks recording) {
   const std::scoped_lock lock(mutex_);
   recording_ = recording;
   stretches_.clear();
+  keys_.clear();
+  is_read_out_ = is_off_ = false;
+  start_.reset();
+  heard_at_ = kLongAgo;
+}
+
+void RecordingStep::add_key(std::uint32_t mark, Duration at) {
+  const std::scoped_lock lock(mutex_);
+  keys_.push_back({mark, at});
+  if (keys_.size() > kRememberedKeys) keys_.pop_front();
+}
+
+void RecordingStep::on_closed(std::uint32_t whole, Duration length) {
+  const std::scoped_lock lock(mutex_);
+  recording_.whole = whole;
+  before_start_ = length;
 }
 
 void RecordingStep::add_stretch(std::uint32_t mark) {
@@ -48,8 +66,17 @@ void RecordingStep::on_picture(Instant now, Duration played) {
 
 void RecordingStep::on_leader(Instant now, const RecordingPlace& leaders) {
   const std::scoped_lock lock(mutex_);
-  if (!is_same_as(leaders.recording)) return;
-  leaders_start_ = now - leaders.played;
+  if (is_same_as(leaders.recording)) {
+    leaders_start_ = now - leaders.played;
+    goes_by_keys_ = false;
+  } else {
+    const auto key = std::find_if(keys_.rbegin(), keys_.rend(),
+                                  [&](const Key& own) { return own.mark == leaders.recording.read; });
+    if (key == keys_.rend()) return;
+    const Duration since_key = leaders.played - std::chrono::milliseconds(leaders.recording.stretches);
+    leaders_start_ = now - since_key - key->at;
+    goes_by_keys_ = true;
+  }
   heard_at_ = now;
   compare(now);
 }
@@ -62,10 +89,15 @@ bool RecordingStep::is_same_as(const RecordingMarks& other) const {
           other.read == stretches_[other.stretches - 1]);
 }
 
+// A live playlist cannot be hurried beyond its end, so it might never catch up with a leader that has gone.
+bool RecordingStep::is_bound(Instant now) const {
+  return (is_off_ && !goes_by_keys_) || now - heard_at_ < kLeaderSilence;
+}
+
 // A picture that stands because nothing more could be read falls behind too.
 void RecordingStep::compare(Instant now) {
-  is_off_ = std::chrono::abs(start_.value_or(now) - leaders_start_) > kFarthestApart ||
-            now - leaders_start_ > length_read_ + kFarthestApart;
+  is_off_ = is_bound(now) && (std::chrono::abs(start_.value_or(now) - leaders_start_) > kFarthestApart ||
+                              now - leaders_start_ > length_read_ + kFarthestApart);
 }
 
 bool RecordingStep::is_off() const {
@@ -75,13 +107,22 @@ bool RecordingStep::is_off() const {
 
 std::optional<Instant> RecordingStep::leaders_start(Instant now) const {
   const std::scoped_lock lock(mutex_);
-  return is_off_ || now - heard_at_ < kLeaderSilence ? std::optional(leaders_start_) : std::nullopt;
+  return is_bound(now) ? std::optional(leaders_start_) : std::nullopt;
 }
 
 RecordingPlace RecordingStep::place(Instant now) const {
   const std::scoped_lock lock(mutex_);
   if (!start_ && !is_off_) return {};
-  return {.recording = recording_, .played = now - (is_off_ ? leaders_start_ : *start_)};
+  const Duration played = now - (is_off_ ? leaders_start_ : *start_);
+  RecordingPlace place{.recording = recording_, .played = before_start_ + played};
+  const auto key =
+      std::find_if(keys_.rbegin(), keys_.rend(), [&](const Key& own) { return own.at <= played; });
+  // A live playlist that has run out will go on from there, whenever it does.
+  if (key != keys_.rend() && (played <= length_read_ || before_start_ > 0s)) {
+    place.recording.stretches = static_cast<std::uint32_t>((before_start_ + key->at) / 1ms);
+    place.recording.read = key->mark;
+  }
+  return place;
 }
 
 Remainder RecordingStep::remainder(Instant now) const {

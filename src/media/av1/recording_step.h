@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -14,6 +15,10 @@ class RecordingStep {
   void set_recording(RecordingMarks recording);
   // The mark of its file up to the end of one more stretch, which may not have been read yet.
   void add_stretch(std::uint32_t mark);
+  // A playlist has a key picture of that mark so far into it. Two encoders may have begun at different ones.
+  void add_key(std::uint32_t mark, Duration at);
+  // A playlist that was live has been played to its end, and is now a recording of that mark and length.
+  void on_closed(std::uint32_t whole, Duration length);
   // It has been read for this length, and through so many stretches.
   void on_read(Duration length, std::uint32_t stretches);
   // It has no more than this length.
@@ -31,18 +36,27 @@ class RecordingStep {
   [[nodiscard]] Remainder remainder(Instant now) const;
 
  private:
+  struct Key {
+    std::uint32_t mark;
+    Duration at;
+  };
+
   [[nodiscard]] bool is_same_as(const RecordingMarks& other) const;
+  [[nodiscard]] bool is_bound(Instant now) const;
   void compare(Instant now);
 
   mutable std::mutex mutex_;
   RecordingMarks recording_;
   std::vector<std::uint32_t> stretches_;
+  std::deque<Key> keys_;
+  Duration before_start_{};  // of a closed playlist, at most
   Duration length_read_{};
   bool is_read_out_ = false;
   std::optional<Instant> start_;
   Instant leaders_start_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
   bool is_off_ = false;
+  bool goes_by_keys_ = false;
 };
 
 }  // namespace holdfast::inline media

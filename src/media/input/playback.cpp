@@ -77,12 +77,13 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
   const bool sets_state =
       wanted.pictures && (place.kind == InputKind::kNetwork || demuxer_->is_live_playlist());
   demuxer_->on_waiting(sets_state ? [this] { notice_silence(demuxer_->waited()); } : std::function<void()>());
-  if (place.is_file && demuxer_->connection() != nullptr) file_.emplace(*demuxer_->connection());
+  if (place.is_file && demuxer_->connection() != nullptr && !demuxer_->is("hls"))
+    file_.emplace(*demuxer_->connection());
   if (!wanted.pictures || place.kind != InputKind::kRecording) return;
   if (is_animation(*demuxer_)) {
     output_.hold_still();
   } else if (!place.is_pipe) {
-    marker_.emplace(*demuxer_, place, output_.step());
+    marker_.emplace(*demuxer_, place, output_.step(), bookmark_.is_set());
   }
 }
 
@@ -120,7 +121,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
       tell_("cannot fetch one of its parts: " + cause);
     }
     if (file_) file_->on_packet(**packet);
-    if (demuxer_->is_live_playlist()) bookmark_.on_played(**packet);
+    if (demuxer_->is_live_playlist()) bookmark_.on_played(**packet, demuxer_->waited());
     undelivered.push_back(std::move(*packet));
     may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
     if (may_be_one_image && pictures_.track) continue;
@@ -179,6 +180,7 @@ bool Playback::was_an_image() const {
 }
 
 Duration Playback::patience() {
+  if (demuxer_->is_live_playlist()) return bookmark_.patience(timeline_.in_hand(monotonic_now()));
   // A still screen with no sound sends nothing at all. A UDP port for MPEG-TS is open to the next sender as
   // it is.
   const bool can_wait =
@@ -250,6 +252,9 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
   // The parser that starts afresh after a still screen loses its first picture's timestamp.
   const bool has_lost_stamp = is_video && packet.pts == AV_NOPTS_VALUE && demuxer_->is("rtsp");
+  const bool is_playlists_key =
+      marker_ && is_video && demuxer_->is("hls") && (packet.flags & AV_PKT_FLAG_KEY) != 0;
+  const std::uint32_t key = is_playlists_key ? static_cast<std::uint32_t>(hash_of(packet)) | 1U : 0;
   if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
   read_at_ = now;
   route.newest_stamp = Duration{packet.dts};
@@ -258,6 +263,7 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
                     demuxer_->was_held() || has_waited || has_lost_stamp);
   if (is_video) end_.on_picture(packet);
   if (marker_) marker_->on_read(timeline_.length());
+  if (key != 0) output_.step().add_key(key, timeline_.length(Duration{packet.pts}));
 }
 
 // A sender or a demuxer may keep its last pictures until the screen moves again. To delay the input until

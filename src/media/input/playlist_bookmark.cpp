@@ -11,7 +11,9 @@ namespace {
 
 // About five minutes, which is far more than three segments.
 constexpr std::size_t kRememberedPackets = 16384;
-constexpr Duration kPatience = 30s;
+constexpr Duration kLeastPatience = 3s;
+constexpr Duration kMostPatience = 30s;
+constexpr Duration kGrace = 1s;
 // FFmpeg unwraps MPEG-TS timestamps by where it began to read.
 constexpr std::size_t kStampMask = (std::size_t{1} << 33) - 1;
 
@@ -19,18 +21,23 @@ bool is_key(const AVPacket& packet) {
   return (packet.flags & AV_PKT_FLAG_KEY) != 0;
 }
 
+}  // namespace
+
 std::size_t hash_of(const AVPacket& packet) {
   const std::string_view bytes(reinterpret_cast<const char*>(packet.data),
                                static_cast<std::size_t>(packet.size));
   return std::hash<std::string_view>{}(bytes) ^ (static_cast<std::size_t>(packet.pts) & kStampMask);
 }
 
-}  // namespace
-
-void PlaylistBookmark::on_played(const AVPacket& packet) {
+void PlaylistBookmark::on_played(const AVPacket& packet, Duration waited) {
+  longest_wait_ = std::max(longest_wait_, waited);
   if (!is_key(packet)) return;
   played_.push_back(hash_of(packet));
   if (played_.size() > kRememberedPackets) played_.pop_front();
+}
+
+Duration PlaylistBookmark::patience(Duration in_hand) const {
+  return std::max(in_hand + kGrace, std::clamp(2 * longest_wait_, kLeastPatience, kMostPatience));
 }
 
 bool PlaylistBookmark::was_played(const AVPacket& packet) const {
@@ -46,7 +53,7 @@ tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_p
   // Less the old, since the last key. A presenter who starts afresh may show the same slide.
   int new_sound = 0;
   while (true) {
-    auto packet = demuxer.read(kPatience);
+    auto packet = demuxer.read(demuxer.is_live_playlist() ? patience() : kMostPatience);
     if (!packet) return tl::unexpected(packet.error());
     if (*packet == nullptr) break;
     const AVStream& stream = *demuxer.context().streams[(*packet)->stream_index];

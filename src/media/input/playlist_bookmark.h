@@ -10,6 +10,9 @@
 
 namespace holdfast::inline media {
 
+// Of its bytes and its timestamp.
+std::size_t hash_of(const AVPacket& packet);
+
 // Remembers how far a live playlist was played, since FFmpeg opens it again three segments from its end, or
 // at its start once it is closed. It goes by content: a presenter who starts afresh uses the same names,
 // numbers and timestamps again.
@@ -24,13 +27,19 @@ class PlaylistBookmark {
   // It resumes at a key of the `leading` track.
   explicit PlaylistBookmark(AVMediaType leading) : leading_(leading) {}
 
-  void on_played(const AVPacket& packet);
+  // It was `waited` for.
+  void on_played(const AVPacket& packet, Duration waited);
+  [[nodiscard]] bool is_set() const { return !played_.empty(); }
+  // FFmpeg waits for its old numbers if the presenter starts afresh. After this time the list is opened
+  // again, which is soon enough for the presenter's first segment to be among the last three.
+  [[nodiscard]] Duration patience(Duration in_hand = {}) const;
   tl::expected<Found, std::string> pass_over_played(Demuxer& demuxer, const InputPlace& place);
 
  private:
   [[nodiscard]] bool was_played(const AVPacket& packet) const;
 
   const AVMediaType leading_;
+  Duration longest_wait_{};
   std::deque<std::size_t> played_;  // hashes of the latest key frames and sound
 };
 

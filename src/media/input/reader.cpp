@@ -64,7 +64,13 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::answer_srt(const std
 }
 
 void Reader::end(const std::stop_token& stop) {
-  if (wanted_.pictures && sleep_until(stop, monotonic_now() + kLastPictureTime)) output_.end();
+  if (!wanted_.pictures || !sleep_until(stop, monotonic_now() + kLastPictureTime)) return;
+  output_.end();
+  if (!bookmark_.is_set()) return;
+  // An encoder that starts from now on finds a recording, and must know that the class has seen it.
+  if (const auto closed = Demuxer::open(place_, stop); closed && !(*closed)->is_live_playlist()) {
+    output_.step().on_closed(mark_of_whole(**closed, place_), Duration{(*closed)->context().duration});
+  }
 }
 
 void Reader::run(const std::stop_token& stop) {

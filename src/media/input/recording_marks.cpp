@@ -17,15 +17,6 @@ constexpr std::int64_t kRewrittenBytes = 8 << 10;
 constexpr std::int64_t kLeastStretchBytes = 1 << 10;
 constexpr std::int64_t kSampleBytes = 32 << 10;
 
-// MPEG-TS states no length, so only a download of it is known by its size alone.
-std::uint32_t mark_of_whole(const Demuxer& demuxer, const InputPlace& place) {
-  const std::int64_t length = std::max<std::int64_t>(demuxer.context().duration, 0);
-  const std::int64_t bytes = demuxer.connection() == nullptr ? 0 : avio_size(demuxer.connection());
-  const bool is_known =
-      Duration{length} >= 1s || (demuxer.is_transport_stream() && !place.is_file && bytes > 0);
-  return is_known ? static_cast<std::uint32_t>(length ^ bytes) | 1U : 0;
-}
-
 // Whether the file opens with a header that was filled in once all of it had been recorded.
 bool header_tells_of_all(const AVFormatContext& context) {
   if (Duration{context.duration} < 1s) return false;
@@ -41,13 +32,23 @@ std::int64_t end_of_stretch(std::int64_t from) {
 
 }  // namespace
 
-RecordingMarker::RecordingMarker(const Demuxer& demuxer, const InputPlace& place, RecordingStep& step)
+// MPEG-TS states no length, so only a download of it is known by its size alone.
+std::uint32_t mark_of_whole(const Demuxer& demuxer, const InputPlace& place) {
+  const std::int64_t length = std::max<std::int64_t>(demuxer.context().duration, 0);
+  const std::int64_t bytes = demuxer.connection() == nullptr ? 0 : avio_size(demuxer.connection());
+  const bool is_known =
+      Duration{length} >= 1s || (demuxer.is_transport_stream() && !place.is_file && bytes > 0);
+  return is_known ? static_cast<std::uint32_t>(length ^ bytes) | 1U : 0;
+}
+
+RecordingMarker::RecordingMarker(const Demuxer& demuxer, const InputPlace& place, RecordingStep& step,
+                                 bool is_resumed)
     : demuxer_(demuxer), step_(step), marked_until_(kRewrittenBytes), read_until_(kRewrittenBytes) {
   constexpr std::string_view kScheme = "file:";
-  if (place.is_file && place.url.starts_with(kScheme) && !demuxer.is_live_playlist() &&
+  if (place.is_file && place.url.starts_with(kScheme) && !demuxer.is("hls") &&
       demuxer.connection() != nullptr)
     file_.open(place.url.substr(kScheme.size()), std::ios::binary);
-  RecordingMarks marks{.whole = mark_of_whole(demuxer, place)};
+  RecordingMarks marks{.whole = is_resumed ? 0 : mark_of_whole(demuxer, place)};
   // Two lectures may open with the same title, so only such a header stands for all of a file.
   if (file_.is_open() && header_tells_of_all(demuxer.context()))
     marks.beginning = add_to_mark(static_cast<std::uint32_t>(demuxer.context().duration), 0, kHeaderBytes);

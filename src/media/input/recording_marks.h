@@ -7,10 +7,15 @@
 
 namespace holdfast::inline media {
 
+// Of its length and size, or zero if those are not known.
+std::uint32_t mark_of_whole(const Demuxer& demuxer, const InputPlace& place);
+
 // Tells `step` which recording it plays, by marks that two copies share even if a file is not all there.
 class RecordingMarker {
  public:
-  RecordingMarker(const Demuxer& demuxer, const InputPlace& place, RecordingStep& step);
+  // A playlist that `is_resumed` does not play from its beginning.
+  RecordingMarker(const Demuxer& demuxer, const InputPlace& place, RecordingStep& step,
+                  bool is_resumed = false);
 
   // The demuxer has given packets of this length in all.
   void on_read(Duration length);

@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <csignal>
 #include <fstream>
 
 #include "kits/known_kit/known_issue.h"
+#include "media/input/demuxer.h"
 #include "tools.h"
 
 namespace holdfast {
@@ -60,6 +62,37 @@ TEST_F(WebInput, ALivePlaylistThatFailsIsOpenedAgainAndEndsOnlyWhenItSaysSo) {
   list({"b.ts"});
   ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+}
+
+// The list's numbers begin at 0 again, so FFmpeg would wait for a fourth segment.
+TEST_F(WebInput, APresenterWhoStartsAfreshIsShownSoonAndFromTheStart) {
+  make_segment("a.ts", "64x64");
+  make_segment("b.ts", "96x64");
+  list({"a.ts", "a.ts", "a.ts"}, "");
+  ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
+  list({"b.ts"}, "");
+  EXPECT_TRUE(driver.run_until([&] { return shown().size() == PictureSize{96, 64}; }, 20s));
+}
+
+// FFmpeg gives up its last packets only when it gives up on the list.
+TEST_F(WebInput, ALivePlaylistThatStandsIsNotLiveAgainWhenItIsGivenUp) {
+  make_segment("a.ts", "64x64");
+  list({"a.ts"}, "");
+  const auto demuxer = Demuxer::open(parse_input(server.url + "list.m3u8", "").value(), {}).value();
+  int packets = 0;
+  for (; demuxer->read(2s).has_value(); ++packets) ASSERT_LT(demuxer->waited(), 2s) << "a late packet";
+  EXPECT_GT(packets, 0);
+}
+
+// Its requests are tried again for 11 s.
+TEST_F(WebInput, ALivePlaylistWhoseServerHasGoneIsNotLiveAgainWhenItFails) {
+  make_segment("a.ts", "64x64");
+  list({"a.ts"}, "");
+  const auto demuxer = Demuxer::open(parse_input(server.url + "list.m3u8", "").value(), {}).value();
+  server.process.signal(SIGKILL);
+  int packets = 0;
+  for (; demuxer->read(60s).has_value(); ++packets) ASSERT_LT(demuxer->waited(), 5s) << "a late packet";
+  EXPECT_GT(packets, 0);
 }
 
 // Six segments of a second each, of which the third and the fourth are played before the list fails.
