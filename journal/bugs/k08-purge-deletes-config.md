@@ -8,6 +8,6 @@
 
 **Fix.** No purge deletes it. apt purges a replaced package after it has unpacked the new one, so the new one's `preinst` removes a purge script of 0.4.0 or before. An older package may also come back, so `prerm` leaves the copy `holdfast.toml.kept`, which the next install removes.
 
-**Test.** `operations.purge` runs apt on a disk overlay, with the old scripts. Three of its four cases fail with the scripts of 0.4.0.
+**Test.** `operations.purge` runs apt on a disk overlay, with the old scripts. Three of its cases fail with the scripts of 0.4.0. Another shows that a copy which fails does not block a removal.
 
 **What no new package can mend.** On a host that has only ever had 0.4.0 or before, their own scripts run. After a return to one of them, its purge deletes the file, and leaves only the copy from before that return.

@@ -12,7 +12,7 @@
 | One picture in 184 of silent MPEG-TS waits for the next. | A video PES states no length. One that fills its last packet is the same, byte for byte, as one whose sender has stalled. | Fixed. It is decoded on trial. | `ExactFit.*` |
 | Any still picture in MPEG-TS over `rtp://`, or over HTTP with no sound, waits for the next. | An HTTP read cannot be interrupted without sending its request again, so `TsGate` never learns of the wait. RTP has an inner demuxer, which is not behind the gate. | Fixed. HTTP with no stated length is read on a thread of its own, and `RtpFeed` unpacks RTP, so both pass the gate as TCP does. | `HeldSlide.*`, `RtpFeed.*` |
 | `tlpktdrop=0` could hang libsrt. | Version 1.5.1's delivery thread spins at a lost packet. | Fixed. Dropping is always on. | `Srt.CannotBeToldToWaitForEverForALostPacket` |
-| SRT's default latency spoils the picture of a presenter 100 ms away with loss. | The handshake fixes the latency before a round trip is measured. | Open, as `far-presenter-needs-a-latency`. The log names the value to set. | `FarSrt.LosesNothingWithNoSetting` |
+| SRT's default latency spoils the picture of a presenter 100 ms away with loss. | The handshake fixes the latency before a round trip is measured. | Fixed. The latency is five round trips. | `FarSrt.*` |
 
 ## Flushing a parser safely
 
@@ -45,8 +45,15 @@ A trial of H.264 at 2560x1440 takes 47 ms of the reader's time. A second decoder
 
 A far host that dies is given up after 5 s, where it was 3. A sender with no sound whose program hangs while its host answers now stays live, as it did on loopback: it cannot be told from a still screen.
 
+## Fitting SRT's latency
+
+A handshake has two requests, one round trip apart, and a listener may set the latency at the second. libsrt answers the first by itself, and tells of it only in a note of its log, so that note is timed.
+A later libsrt that drops the note would leave the default, and fail the test. A caller must name its latency sooner, so it first sends a request of its own, which commits the listener to nothing.
+
+A presenter 30 ms away now has 160 ms in place of 120. A lost request counts as 250 ms more of distance, which errs on the safe side.
+A default of 400 ms was rejected, since it adds 280 ms to every lecture, and so was hanging up to give the next call a better latency, since some senders do not call again.
+
 ## What would close the rest
 
 - `far-still-screen`: librist knows whether its peer is there, but FFmpeg does not pass that on. It would need a reader of our own on librist.
 - `hls-new-codec`: fetch the segments ourselves, and pass them through `TsGate`.
-- `far-presenter-needs-a-latency`: a default of 400 ms would do for 100 ms, and add 280 ms to every lecture, twice through a relay. Or hang up, and give that host's next call the latency that fits, which ends the lecture of a sender that does not call again. Neither was built.

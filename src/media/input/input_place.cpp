@@ -131,6 +131,7 @@ tl::expected<InputPlace, std::string> srt_place(const std::string& text, const s
                    .tells_of_leaving = true,
                    .label = url->label};
   if (url->listens) place.srt_listener = *url;
+  if (calls && !url->listens) place.srt_callee = *url;
   if (!passphrase.empty()) place.options.emplace_back("passphrase", passphrase);
   return place;
 }

@@ -33,6 +33,7 @@ struct InputPlace {
   bool tells_of_leaving = false;  // so a sender that is silent is still there
   bool takes_any_sender = false;  // a UDP port, which stays open from one to the next
   std::optional<SrtUrl> srt_listener;
+  std::optional<SrtUrl> srt_callee;
   std::string label;  // names it with no password, passphrase or stream key
 
   // From the URL, or else from `options`.

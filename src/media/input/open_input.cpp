@@ -13,11 +13,21 @@
 #include "media/input/reader.h"
 #include "media/input/stream_saver.h"
 #include "transport/net/clock.h"
+#include "transport/srt/srt_latency.h"
 
 namespace holdfast::inline media {
 namespace {
 
 using Outcome = tl::expected<void, std::string>;
+
+// A caller must name its latency before SRT has measured the link.
+InputPlace with_fitting_latency(InputPlace place) {
+  if (!place.srt_callee || sets_latency(*place.srt_callee)) return place;
+  if (const std::optional<Duration> round_trip = measure_round_trip(*place.srt_callee)) {
+    place.options.emplace_back("rcvlatency", std::to_string(fitting_latency(*round_trip) / 1us));
+  }
+  return place;
+}
 
 // An AV1 source that owns what feeds it.
 class InputSource final : public Av1Source {
@@ -36,6 +46,7 @@ class InputSource final : public Av1Source {
       return {};
     }
     return parse_input(url, passphrase)
+        .map(with_fitting_latency)
         .and_then([&](const InputPlace& place) {
           return readers_.emplace_back(place, wanted, *this, notice_).wait_until_open();
         })

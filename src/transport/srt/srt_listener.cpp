@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <cmath>
 #include <system_error>
 #include <utility>
 
@@ -15,6 +14,8 @@
 #include "transport/net/clock.h"
 #include "transport/net/socket_address.h"
 #include "transport/srt/copy_name.h"
+#include "transport/srt/srt_latency.h"
+#include "transport/srt/srt_log.h"
 #include "transport/srt/srt_socket.h"
 
 namespace holdfast::inline transport {
@@ -22,8 +23,6 @@ namespace {
 
 constexpr Duration kLossPeriod = 2s;
 constexpr double kNotableLossPercent = 0.5;
-// Enough to send a lost packet again three times.
-constexpr double kRoundTripsOfLatency = 4;
 constexpr double kRoundTripsToComplain = 3;
 constexpr std::size_t kRememberedCopies = 64;
 
@@ -57,6 +56,18 @@ std::optional<std::string> configure(const SrtSocket& socket, const SrtUrl& url)
   }
   if (!socket.set(SRTO_PASSPHRASE, url.option("passphrase").value_or(""))) return "passphrase";
   return std::nullopt;
+}
+
+void fit_latency(SRTSOCKET call) {
+  const auto latency = static_cast<int>(fitting_latency(srt_handshake_time()).count());
+  srt_setsockflag(call, SRTO_RCVLATENCY, &latency, sizeof latency);
+}
+
+int latency_ms_of(SRTSOCKET id) {
+  int latency = 0;
+  int size = sizeof latency;
+  srt_getsockflag(id, SRTO_RCVLATENCY, &latency, &size);
+  return latency;
 }
 
 std::string last_error() {
@@ -121,15 +132,15 @@ class SrtListener::Call final : public SrtCall {
     SRT_TRACEBSTATS link{};
     if (srt_bstats(socket_->id(), &link, /*clear=*/1) != 0 || link.pktRecv == 0) return;
     const double percent = 100.0 * link.pktRcvLoss / static_cast<double>(link.pktRecv);
-    const double fitting_ms = std::ceil(kRoundTripsOfLatency * link.msRTT / 20) * 20;
+    const auto fitting_ms = static_cast<int>(fitting_latency(from_seconds(link.msRTT / 1000)).count());
     const bool is_too_short =
         percent >= kNotableLossPercent && link.msRcvTsbPdDelay < kRoundTripsToComplain * link.msRTT;
     if (link.pktRcvDrop == 0 && !is_too_short) return;
     listener_.tell_(fmt::format(
         "has {:.1f}% packet loss at a round trip of {:.0f} ms, too much for SRT's latency of {} ms, so "
         "pictures "
-        "may be damaged: add &latency={:.0f}000 to the presenter's URL, or lower the bit rate",
-        percent, link.msRTT, link.msRcvTsbPdDelay, std::max(fitting_ms, 2.0 * link.msRcvTsbPdDelay)));
+        "may be damaged: add &latency={}000 to the presenter's URL, or lower the bit rate",
+        percent, link.msRTT, link.msRcvTsbPdDelay, std::max(fitting_ms, 2 * link.msRcvTsbPdDelay)));
     next_loss_check_ = kNever;  // the latency is fixed for the whole call
   }
 
@@ -147,7 +158,8 @@ class SrtListener::Call final : public SrtCall {
 tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell) {
   const auto address = resolve_address(url.place);
   if (!address) return tl::unexpected(address.error());
-  std::unique_ptr<SrtListener> listener(new SrtListener(std::move(tell)));
+  time_srt_handshakes();
+  std::unique_ptr<SrtListener> listener(new SrtListener(std::move(tell), !sets_latency(url)));
   const auto socket = listener->socket_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
   if (const auto refused = configure(*socket, url)) return tl::unexpected("bad value for " + *refused);
 
@@ -155,7 +167,9 @@ tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const 
   if (family == AF_INET6) socket->set(SRTO_IPV6ONLY, 0);
   const SocketAddress bound = to_socket_address(*address, family);
   const auto screen = [](void* self, SRTSOCKET call, int, const sockaddr*, const char* stream_id) {
-    if (!static_cast<SrtListener*>(self)->has_turned_away(stream_id)) return 0;
+    auto& called = *static_cast<SrtListener*>(self);
+    if (called.fits_latency_) fit_latency(call);
+    if (!called.has_turned_away(stream_id)) return 0;
     srt_setrejectreason(call, SRT_REJX_CONFLICT);
     return -1;
   };
@@ -181,7 +195,7 @@ void SrtListener::accept_caller() {
     caller.label = fmt::format("{} through {}", format_ip(*presenter), caller.label);
     caller.copy_name = stream_id;
   }
-  tell_("is called from " + caller.label);
+  tell_(fmt::format("is called from {}, with a latency of {} ms", caller.label, latency_ms_of(id)));
   caller_ = std::move(caller);
 }
 

@@ -51,13 +51,14 @@ class SrtListener {
     std::string copy_name;  // empty unless it is a relay
   };
 
-  explicit SrtListener(Tell tell) : tell_(std::move(tell)) {}
+  SrtListener(Tell tell, bool fits_latency) : tell_(std::move(tell)), fits_latency_(fits_latency) {}
 
   void accept_caller();
   void turn_away_caller(const std::string& present);
   [[nodiscard]] bool has_turned_away(const char* copy_name);
 
   Tell tell_;
+  const bool fits_latency_;  // to each caller's round trip, since the URL sets none
   // libsrt's thread reads these, until `socket_` is closed.
   std::mutex mutex_;
   std::deque<std::string> turned_away_;

@@ -4,9 +4,11 @@
 #include <cstring>
 #include <fstream>
 
-#include "kits/known_kit/known_issue.h"
 #include "media/input/input_place.h"
 #include "tools.h"
+#include "transport/net/socket_address.h"
+#include "transport/srt/srt_latency.h"
+#include "transport/srt/srt_socket.h"
 #include "ts_sender.h"
 
 namespace holdfast {
@@ -116,12 +118,12 @@ TEST_F(Srt, PlaysTheFirstSoundTrackOfTheTablesWhicheverComesFirst) {
 class FarSrt : public Srt {
  protected:
   // 100 ms away, at 2% loss. The noise costs about 10 Mbit/s.
-  void present(const std::string& options) {
+  void present(const std::string& options, const std::string& encoders_options = "") {
     const std::string file =
         make("noise.ts",
              "-f lavfi -i \"color=s=160x176:r=30,geq=lum='random(1)*255':cb=128:cr=128\" "
              "-t 7 -c:v libx264 -preset ultrafast -qp 0 -g 30");
-    ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
+    ASSERT_EQ(driver.open({.url = url + "?mode=listener" + encoders_options, .passphrase = kPassphrase}), "");
     const std::string far = HeldPort().address;
     ToolCommand link(HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 2 --listen " + far + " --to " +
                      url.substr(std::strlen("srt://")));
@@ -134,14 +136,39 @@ class FarSrt : public Srt {
 };
 
 TEST_F(FarSrt, NamesTheLossAndTheLatencyThatFits) {
-  present("");
+  present("", "&latency=120000");
   EXPECT_THAT(driver.notices(), testing::ContainsRegex("% packet loss .* add &latency=[4-9][0-9]0000 "));
 }
 
 TEST_F(FarSrt, LosesNothingWithNoSetting) {
-  const KnownIssue issue("far-presenter-needs-a-latency", "packet loss");
   present("");
   EXPECT_THAT(driver.notices(), Not(HasSubstr("packet loss")));
+}
+
+// The latency that a caller asks for is told to the listener.
+TEST_F(FarSrt, AnEncoderThatCallsAsksForALatencyThatFits) {
+  const std::string far = HeldPort().address;
+  ToolCommand link(HOLDFAST_PROGRAM " lossy-link --rtt-ms 100 --loss-pct 0 --listen " + far + " --to " +
+                   url.substr(std::strlen("srt://")));
+  ASSERT_TRUE(link.read_line(60s).has_value());
+  const SrtSocket listener(SRT_EPOLL_IN);
+  const auto address = resolve_address(parse_srt_url(url, "").value().place).value();
+  const SocketAddress bound = to_socket_address(address, AF_INET);
+  ASSERT_EQ(srt_bind(listener.id(), &bound.any, sizeof bound.v4), 0);
+  ASSERT_EQ(srt_listen(listener.id(), 1), 0);
+  const std::jthread caller([&] { driver.open({.url = "srt://" + far}); });
+  ASSERT_TRUE(listener.is_ready_within(30'000));
+  const SrtSocket call(SRT_EPOLL_OUT, srt_accept(listener.id(), nullptr, nullptr));
+  int latency_ms = 0;
+  int size = sizeof latency_ms;
+  srt_getsockflag(call.id(), SRTO_PEERLATENCY, &latency_ms, &size);
+  EXPECT_GE(latency_ms, 500);
+}
+
+TEST(SrtLatency, IsTheDefaultForANearPresenterAndBoundedForAnyOther) {
+  EXPECT_EQ(fitting_latency(25ms), 120ms);
+  EXPECT_EQ(fitting_latency(100ms), 500ms);
+  EXPECT_EQ(fitting_latency(1h), 2s);
 }
 
 TEST_F(Srt, CannotBeToldToWaitForEverForALostPacket) {
