@@ -12,5 +12,12 @@
 
 **Cost.** The viewers of a dead relay are guests for 1.65 s longer. Their picture does not wait for that.
 
-**Still open** (`early-key`). A viewer that needs a key for its picture takes it at once, and counts by it. If it has just lost its decoder, and its old relay does not hear it, the same race remains. A second key would close it,
-but check 5 forbids that key wherever the old relay lives, and the viewer cannot tell which it is until its promotion is long overdue. `LostDecoder.WhoseOldRelayDiesJustAfterItsKeyCountsOnlyAfterAnother` shows it.
+**The same race with a key for the picture.** A viewer that had lost its decoder took a key at once from another relay, and counted by it, while its old relay could not hear it and still counted it.
+A second key would close that, but check 5 forbids one wherever the old relay died before the first. So the first key waits: a relay sends none to a viewer with no picture that says that it is a member elsewhere, for up to 1.6 s, by when the old relay has dropped it for trailing.
+A counter that hears the viewer lets it go within a round trip, so only a viewer whose counter is silent waits that long.
+
+Our first try had no time limit, and the viewer got no key at all: it leaves a silent counter only once another relay feeds it.
+`LostDecoder.IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo` shows it. It replaces a test that asked for the second key.
+
+**Still open** (`early-key`). A viewer that has a picture of another run does not wait. We tried that, and five viewers of `two_starved_relays_take_turns` were stuck for 12 s: they change seats every 0.4 to 0.8 s, and each seat began the wait again.
+A wait that the viewer keeps would add up to 1.6 s to its freeze. `ViewerOfAnotherRun.IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo` shows it.

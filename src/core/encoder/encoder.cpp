@@ -139,7 +139,6 @@ class Encoder::Core {
         Producer::Parts{source_, cache_, children_, fence_, inputs_, replica_, recorder_, counts_}, config_,
         inheritance, origin);
     recent_audience_.update(now, {.members = inheritance.recent_audience});
-    keys_before_term_ = counts_.keys;
     producer_->record_term(EventKind::kLed);
     children_.set_welcome({.own_run = run()});
     children_.set_feeding(now, true);
@@ -165,13 +164,11 @@ class Encoder::Core {
     const RecordingPlace place = source_.place(now);
     stream_status.recording = place.recording;
     stream_status.played = place.played;
-    // Its own last key needs no mention: relays have it, or are about to.
-    if (counts_.keys == keys_before_term_)
-      stream_status.first_key_at = producer_->source_time(std::max(fence_.opens_at(), now));
     stream_status.next_key_at = producer_->next_key_at(now);
     stream_status.playout = config_.playout;
     stream_status.newest_key = cache_.newest_key_id();
     stream_status.common = producer_->common();
+    stream_status.common_age = producer_->common_age(now);
     stream_status.newest_spine = cache_.newest_spine();
     stream_status.owed = producer_->owed();
     stream_status.spine_period = producer_->spine_period();
@@ -192,7 +189,6 @@ class Encoder::Core {
   SoundFeed sound_{source_, cache_, children_, recorder_};
   RecentAudience recent_audience_;
   EncoderStatus counts_;
-  std::uint64_t keys_before_term_ = 0;
   std::optional<Standby> standby_;    // unless it leads
   std::optional<Producer> producer_;  // while it leads, and then until the source is idle
 };

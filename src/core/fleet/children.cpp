@@ -125,8 +125,9 @@ Placement Children::placement_of(Instant now, const wire::Attach& attach) const 
   if (attach.role == wire::ChildRole::kFollower) return {.here = welcome_.followers && has_room};
   if (attach.role == wire::ChildRole::kSpare)
     return {.here = welcome_.spares && (self_ == kRoot ? has_room : has_room_for_spare(children_))};
-  const bool is_rivals = welcome_.own_run && attach.fed_by != Run{} && !attach.follows_move &&
-                         !have_same_encoder(attach.fed_by, *welcome_.own_run);
+  // An encoder that has only just started has no run yet.
+  const bool is_rivals = self_ == kRoot && attach.fed_by != Run{} && !attach.follows_move &&
+                         !have_same_encoder(attach.fed_by, welcome_.own_run.value_or(Run{}));
   if (!welcome_.counted || is_rivals || (welcome_.only_referred && !attach.is_referred)) return {};
   if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
   return place(now, children_, attach, self_ == kRoot);
@@ -321,14 +322,16 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     // The report that drops a slow member may be lost, and its relay's other members must not go with it.
     const bool trails = holdings.slowest != FrameId{} &&
                         cache_.trail(holdings.slowest, source_now) > lag_limit + kReportInterval;
+    const bool is_stale = holdings.staleness > lag_limit + kReportInterval;
+    // The child's own report, or one that it has merged.
+    const bool is_overdue = holdings.staleness > 2 * kReportInterval + child->path().least_round_trip();
     // While its session lasts, the root declares nothing rather than leave out members that may be well.
-    if (trails && self_ == kRoot && !holdings.abstains && child->report()->epoch == cache_.epoch() &&
-        child->report_age(now) > 2 * kReportInterval + child->path().least_round_trip() &&
+    if ((is_stale || (trails && is_overdue)) && self_ == kRoot && !holdings.abstains &&
+        holdings.slowest != FrameId{} && child->report()->epoch == cache_.epoch() &&
         cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
       tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
     }
-    if (trails || holdings.staleness > lag_limit + kReportInterval ||
-        child->report()->epoch != cache_.epoch()) {
+    if (trails || is_stale || child->report()->epoch != cache_.epoch()) {
       tally.skipped_some = tally.skipped_some || !holdings.abstains;
       continue;
     }

@@ -120,7 +120,7 @@ class Relay::Core final : private Uplink::Listener {
         .parent_address = uplink_.parent_address(),
         .is_at_old_address = uplink_.is_at_old_address(),
         .source = stream_.stream_status.source,
-        .common_age = stream_.cache.spine_age(stream_.stream_status.common, stream_.clock.at(now)),
+        .common_age = stream_.common_age(now),
         .capacity = admission_.capacity(),
         .slow_link_mbps = admission_.slow_link_mbps(),
         .own = own_load(now),
@@ -206,7 +206,9 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   void forget_keys() {
-    for (Seat* seat : viewers_.seats()) seat->forget_key();
+    for (Seat* seat : viewers_.seats()) {
+      if (membership_.is_lost_with_relay(seat->attendee())) seat->forget_key();
+    }
   }
 
   void review(Instant now) {
@@ -234,11 +236,17 @@ class Relay::Core final : private Uplink::Listener {
                         .holdings = tally.holdings,
                         .load = children_.load(now),
                         .takes_children = admission_.has_room_for_child(viewers_.seats().size())};
+    // It may be read too late to keep the members, so no declaration may rest on it.
+    if (stream_.is_carrying_members && counts_anyone(tally)) report.holdings.frames.clear();
     report.load += own_load(now);
     keep_lowest(report.load.claims);
     last_report_at_ = now;
     uplink_.send_report(now, std::move(report), membership_.view(), tally.cited.size(),
                         [&] { children_.record_citations(tally); });
+  }
+
+  bool counts_anyone(const Tally& tally) {
+    return !tally.cited.empty() || std::ranges::any_of(viewers_.attendees(), &Attendee::is_member);
   }
 
   LinkGauge::Sample sample_link() {

@@ -16,7 +16,9 @@ struct Stream {
   Instant heard_at = kLongAgo;       // the last new frame or beat, by any path
   Instant resumed_at = kLongAgo;     // when it last stopped being starved, or had a new run's first frame
   Instant fresh_until = kLongAgo;
-  Instant cut_off_at = kLongAgo;     // when it was last found to be
+  Instant cut_off_at = kLongAgo;  // when it was last found to be
+  Instant reached_root_at =
+      kLongAgo;                      // a report of this time or later is known to have had a way to the root
   bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
   std::uint64_t received_bytes = 0;
@@ -36,6 +38,12 @@ struct Stream {
   [[nodiscard]] bool can_get_key(Instant now) const {
     return stream_status.source == SourceState::kLive && !stream_status.keys_blocked && !is_starved(now) &&
            !is_cut_off(now);
+  }
+  // The cache may have dropped that frame, and a leader that has just begun has declared none.
+  [[nodiscard]] Duration common_age(Instant now) const {
+    const Duration cached = cache.spine_age(stream_status.common, clock.at(now));
+    if (stream_status.common_age == Duration{}) return cached;
+    return std::max(cached, stream_status.common_age + (clock.at(now) - stream_status.beat));
   }
   void hear(Instant now) {
     if (is_starved(now)) resumed_at = now;

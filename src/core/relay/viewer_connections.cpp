@@ -164,6 +164,7 @@ void ViewerConnections::forget_unseated(ViewerId viewer) {
 }
 
 void ViewerConnections::review_member(Instant now, Attendee& attendee, std::uint32_t withdrawals_before) {
+  attendee.note_heard(now);
   if (attendee.is_on_probation()) {
     if (const auto voucher = admission_.voucher_in(now, attendee.viewer(), attendee.gate().report()))
       attendee.hear_again(*voucher);
@@ -257,8 +258,10 @@ wire::WaitAck ViewerConnections::standing(Instant now, const wire::Hello& hello)
   if (ack.keyed && unseated_.contains(hello.viewer) && !attendee->is_on_probation() &&
       (may_vouch || !attendee->has_counted())) {
     const Instant heard_at = unseated_.at(hello.viewer).heard_at;
-    ack.handover = ack.member ? admission_.handover_for_member(heard_at, hello.viewer)
-                              : admission_.handover_for(heard_at, hello.viewer);
+    // Until the root can know that it has been let go, it could still be lost with this relay.
+    ack.handover = attendee->was_member_since(stream.reached_root_at)
+                       ? admission_.handover_for_member(heard_at, hello.viewer)
+                       : admission_.handover_for(heard_at, hello.viewer);
     context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = hello.viewer});
   }
   return ack;

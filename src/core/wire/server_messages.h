@@ -174,10 +174,10 @@ struct StreamStatus {
   RecordingMarks recording;  // none for any other input
   Duration played{};         // of that recording, at `beat`
   SourceTime source_now{};
-  SourceTime first_key_at{};  // of this term, at the earliest; zero once it is made
-  SourceTime next_key_at{};   // the earliest that a new one can leave, if it is asked for now
+  SourceTime next_key_at{};  // the earliest that a new one can leave, if it is asked for now
   FrameId newest_key{};
   FrameId common{};
+  Duration common_age{};  // at `beat`
   FrameId newest_spine{};
   std::uint32_t owed = 0;  // counts the captures that the leader means to send
   Duration spine_period{};
@@ -199,10 +199,10 @@ struct StreamStatus {
     io.number(self.recording.read);
     io.duration(self.played);
     io.duration(self.source_now);
-    io.duration(self.first_key_at);
     io.duration(self.next_key_at);
     io.number(self.newest_key);
     io.number(self.common);
+    io.duration(self.common_age);
     io.number(self.newest_spine);
     io.number(self.owed);
     io.duration(self.spine_period);

@@ -83,6 +83,25 @@ TEST_F(Root, SkipsASessionWhoseSlowestMemberTrailsWithoutEndingIt) {
   EXPECT_EQ(tally().holdings.frames, ids(49));
 }
 
+TEST_F(Root, WaitsForAHubWhoseReportRestsOnAnOldOne) {
+  report(attach(1), 1, ids(49, 57));
+  const SessionId hub = attach(2);
+  std::uint32_t number = 0;
+  const auto held_with = [&](std::uint64_t slowest, Duration staleness) {
+    const wire::Report message{
+        .number = ++number,
+        .epoch = kEpoch,
+        .holdings = {
+            .abstains = false, .frames = ids(1), .slowest = FrameId{slowest}, .staleness = staleness}};
+    children.on_message(now, {}, {hub, bytes_of(message)});
+    return tally().holdings.frames;
+  };
+  EXPECT_TRUE(held_with(49, 1700ms).empty());
+  EXPECT_TRUE(held_with(1, 1s).empty());
+  EXPECT_EQ(children.tally(now, capture_time(9) + 2600ms, {}, kRootLagLimit).holdings.frames, ids(49, 57))
+      << "but not for ever";
+}
+
 TEST_F(Root, DoesNotCountAReportThatWaitedInAQueue) {
   const SessionId session = attach(1);
   now += kRootLagLimit + 1ms;
@@ -95,6 +114,12 @@ TEST_F(Root, DismissesAReportThatComesAfterTheLease) {
   now += 2s;
   EXPECT_FALSE(report(session, 1, ids(57)));
   EXPECT_EQ(dismissed, std::vector{session});
+}
+
+TEST_F(Root, ThatHasJustStartedCountsNoRelayThatTheOtherEncoderFeeds) {
+  const wire::Attach fed{.nonce = 1, .stream = "lecture", .fed_by = {.epoch = kEpoch, .term = Term{20}}};
+  children.on_message(now, {}, {.message = bytes_of(fed)});
+  EXPECT_TRUE(children.list().empty());
 }
 
 TEST_F(Root, GrantsARepeatedRequestOneSession) {

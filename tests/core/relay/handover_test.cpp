@@ -227,8 +227,7 @@ TEST_F(Handover, ThatNeverCameIsFollowedByAKeyOnlyOnceTheOldRelayHasLetGo) {
   EXPECT_GT(keyed_at, fleet.events(EventKind::kDemoted, from).at(0).at + 100ms);
 }
 
-TEST(LostDecoder, WhoseOldRelayDiesJustAfterItsKeyCountsOnlyAfterAnother) {
-  const KnownIssue issue("early-key", "keys");
+TEST(LostDecoder, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
   MiniFleet fleet(steady_screen(4000));
   for (int count = 0; count < 3; ++count) fleet.add_relay();
   fleet.run(1s);
@@ -246,10 +245,39 @@ TEST(LostDecoder, WhoseOldRelayDiesJustAfterItsKeyCountsOnlyAfterAnother) {
   };
   fleet.viewer(0).on_decoder_lost(from);
   while (status().keys == 1 && fleet.now() < from + 3s) fleet.run(1ms);
-  ASSERT_TRUE(fleet.events(EventKind::kDemoted, from).empty());
+  ASSERT_EQ(status().keys, 2U);
+  ASSERT_EQ(fleet.events(EventKind::kDemoted, from).size(), 1U);
+  EXPECT_GT(fleet.now(), fleet.events(EventKind::kDemoted, from)[0].at + 100ms);
   fleet.run(6s);
   ASSERT_TRUE(status().member);
-  EXPECT_EQ(status().keys, 3U);
+  EXPECT_EQ(status().keys, 2U);
+}
+
+// Relay 1 is alone with the first encoder, and then loses its viewer.
+TEST(ViewerOfAnotherRun, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
+  const KnownIssue issue("early-key", "has_let_go");
+  MiniFleet fleet(steady_screen(4000), {{RelayId{2}}, {RelayId{2}}});
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(4s);
+  fleet.add_viewer(1);
+  fleet.run(4s);
+  bool is_parted = false;
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop == Hop::kToViewer) return !is_parted || packet.from != 1;
+    if (packet.hop != Hop::kViewerToRelay) return (packet.from <= 1) == (packet.to <= 1);
+    return !is_parted ||
+           std::ranges::find(fleet.dials, packet.connection, &MiniFleet::Dial::connection)->relay != 1;
+  };
+  fleet.run(6s);
+  const auto keys = [&] { return fleet.viewer(0).status(fleet.now()).keys; };
+  ASSERT_EQ(keys(), 1U);
+  const Instant from = fleet.now();
+  is_parted = true;
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay != 1; };
+  while (keys() == 1 && fleet.now() < from + 4s) fleet.run(1ms);
+  ASSERT_EQ(keys(), 2U);
+  const bool has_let_go = !fleet.events(EventKind::kDemoted, from).empty();
+  EXPECT_TRUE(has_let_go);
 }
 
 TEST_F(Handover, IsNotWaitedForWhenNoEncoderRuns) {

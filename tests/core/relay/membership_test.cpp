@@ -108,6 +108,66 @@ TEST_F(Members, OneThatTrailedWaitsUntilItsRelayWouldKnowOfBeingCutOff) {
   EXPECT_TRUE(trailing.is_member());
 }
 
+class SilentMembers : public Members {
+ protected:
+  // Of three members, the first `silent` are last heard now. It returns when they seem to trail by 1.5 s.
+  void fall_silent(std::size_t silent) {
+    for (int count = 0; count < 3; ++count) seat(ids(1, 9)).note_heard(now);
+    review();
+    now += capture_time(17) + 1500ms - capture_time(26);
+    for (Attendee* viewer : std::span(seats).subspan(silent)) speak(*viewer);
+  }
+  void speak(Attendee& viewer) {
+    confirm(viewer, ids(1, 9, 17, 25));
+    viewer.note_heard(now);
+  }
+};
+
+TEST_F(SilentMembers, StayWhenTheyAreTheMostAndNoFrameIsReportedMeanwhile) {
+  fall_silent(2);
+  const wire::Holdings holdings = review();
+  EXPECT_FALSE(holdings.abstains);
+  EXPECT_TRUE(holdings.frames.empty());
+  speak(*seats[0]);
+  now += kReportInterval;
+  EXPECT_TRUE(review().frames.empty());
+  speak(*seats[1]);
+  EXPECT_EQ(review().frames, ids(1, 9, 17, 25));
+  EXPECT_TRUE(std::ranges::all_of(seats, &Attendee::is_member));
+}
+
+TEST_F(SilentMembers, GoAfterOneAndAHalfSeconds) {
+  const Instant heard_at = now;
+  fall_silent(2);
+  now = heard_at + 1500ms;
+  EXPECT_EQ(review().frames, ids(1, 9, 17, 25));
+  EXPECT_FALSE(seats[0]->is_member());
+}
+
+TEST_F(SilentMembers, HoldNobodyBackWhenTheyAreFew) {
+  fall_silent(1);
+  EXPECT_EQ(review().frames, ids(1, 9, 17, 25));
+  EXPECT_FALSE(seats[0]->is_member());
+}
+
+TEST_F(Members, OnlyThoseThatTheRootMayBeCountingLoseTheirKeysWithTheSession) {
+  const Attendee& former = seat(ids(1, 9, 17, 25));
+  const Attendee& let_go_unheard = seat(ids(1, 9, 17, 25));
+  const Attendee& member = seat(ids(1, 9, 17, 25));
+  review();
+  confirm(*seats[0], ids(1));
+  membership.demote(*seats[0]);
+  stream.reached_root_at = now += kReportInterval;
+  review();
+  membership.demote(*seats[1]);
+  const Attendee& joiner = seat(ids(1));
+  membership.end_session(seats);
+  EXPECT_TRUE(former.is_keyed());
+  EXPECT_TRUE(joiner.is_keyed());
+  EXPECT_FALSE(let_go_unheard.is_keyed());
+  EXPECT_FALSE(member.is_keyed());
+}
+
 TEST_F(Members, FramesThatAnAnchorBypassedAreNoLongerReportedOrRequired) {
   seat(ids(1, 9, 17, 25));
   review();

@@ -27,6 +27,13 @@ TEST(Recovery, ReplaysALongAbsenceOnAShortLinkAndNotOnALongOne) {
   EXPECT_EQ(choose_remedy(viewer_at(140ms, 3s)), Remedy::kReplay);
 }
 
+TEST(Recovery, GoesOnFromAKeyThatMustBeSentInAnyCase) {
+  RecoveryCase known = viewer_at(100ms, 6s);
+  EXPECT_EQ(choose_remedy(known), Remedy::kReplay);
+  known.needs_key = true;
+  EXPECT_EQ(choose_remedy(known), Remedy::kCachedKey);
+}
+
 TEST(Recovery, GivesAJoinerTheCachedKeyUnlessReplayFromItIsTooSlow) {
   RecoveryCase known = viewer_at(140ms, std::nullopt);
   known.cached_key.age = 3s;

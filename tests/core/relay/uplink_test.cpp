@@ -308,7 +308,6 @@ TEST(CommonFrame, MovesAgainAfterAStopOfAnyLength) {
 }
 
 TEST(CommonFrame, HasItsTrueAgeAtARelayWhoseCacheHasDroppedIt) {
-  const KnownIssue issue("relay-common-age", "fleet.relay");
   MiniFleet fleet(steady_screen(4000));
   const std::size_t relay = fleet.add_relay();
   fleet.add_viewer(relay);

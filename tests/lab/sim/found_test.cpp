@@ -101,6 +101,8 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"common_frame_ages_across_restarts", Check::kCommon},
         Finding{"member_that_owes_a_key", Check::kMembership},
         Finding{"relay_dies_in_its_drain", Check::kMembership},
+        Finding{"let_go_unheard_in_a_drain", Check::kMembership},
+        Finding{"carried_over_and_read_late", Check::kMembership},
         Finding{"cut_off_relay_dies_in_its_drain", Check::kMembership}));
 
 TEST(FoundAgain, AFarViewerOnTcpIsSentNoKey) {

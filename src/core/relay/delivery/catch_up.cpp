@@ -9,9 +9,24 @@ namespace {
 constexpr Duration kOldestKey = 3200ms;
 // A change of encoder can put the next key off by 2 s more, and a first picture is promised within 2.5 s.
 constexpr Duration kLongestKeyWait = 1900ms;
+// One who has watched before is promised a picture 1.5 s later than a joiner.
+constexpr Duration kLongestKeyWaitOnReturn = 3200ms;
+// From a key to the live edge. The viewer then needs no newer one.
+constexpr Duration kQuickReplay = 2500ms;
 constexpr Duration kAgingKey = 2200ms;
 // No replay begins further back, so its picture would stay for ever.
 constexpr Duration kOldestStandInKey = 20s;
+
+bool is_replay_from_key_quick(RecoveryCase known) {
+  known.may_use_cached_key = true;
+  return time_to_live(known, Remedy::kCachedKey) <= kQuickReplay;
+}
+
+// An old key stands in for a late one only as a last resort, since the viewer may then need the new key too.
+Duration longest_key_wait(const FeedView& view, const RecoveryCase& known) {
+  return view.gate.report().keys_verified > 0 && !is_replay_from_key_quick(known) ? kLongestKeyWaitOnReturn
+                                                                                  : kLongestKeyWait;
+}
 
 }  // namespace
 
@@ -68,9 +83,10 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
       wants_.anchor = true;
       break;
     case Remedy::kCachedKey:
+      if (awaits_release(view)) break;
       keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.gate, view.sender);
       picture_key_ = cache.newest_key_id();
-      is_picture_key_old_ = known.cached_key.age >= kOldestKey;
+      is_picture_key_old_ = known.cached_key.age >= kOldestKey && !is_replay_from_key_quick(known);
       break;
     case Remedy::kNextKey:
       passed_over_key_ = cache.newest_key_id();
@@ -93,27 +109,38 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
-  const Duration key_wait = std::max(view.stream.stream_status.first_key_at - view.source_now, Duration{});
+  const Duration key_wait = std::max(view.stream.stream_status.next_key_at - view.source_now, Duration{});
   const bool is_cached_key_of_use = key && key->header().id > view.position &&
                                     key->header().captured >= view.stream.stream_status.live_since &&
                                     (view.gate.report().confirmed.epoch == cache.epoch() ||
                                      term_of(key->header().id) >= view.gate.least_term(cache.epoch()));
-  const bool is_next_key_late =
-      blank_since_ < view.now + key_wait - kLongestKeyWait && is_cached_key_of_use &&
-      cached.age < kOldestStandInKey &&
-      key->header().id >= std::max(view.stream.stream_status.newest_key, cache.chain_from());
   // A queue that has just drained is still in the average, and would make a replay look hopeless.
   const Path& path = view.sender.path();
-  return {.round_trip = std::min(path.round_trip(), path.least_round_trip() + path.queue()),
-          .bytes_per_second = view.sender.bytes_per_second(),
-          .spine_period = view.spine_period(),
-          .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
-          .cached_key = cached,
-          .behind = can_replay ? std::optional(behind) : std::nullopt,
-          .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.stream_status.common),
-          .may_use_cached_key =
-              may_use_key && (cached.age < kOldestKey || is_next_key_late) && is_cached_key_of_use,
-          .may_use_next_key = may_use_key && !is_next_key_late};
+  RecoveryCase known{
+      .round_trip = std::min(path.round_trip(), path.least_round_trip() + path.queue()),
+      .bytes_per_second = view.sender.bytes_per_second(),
+      .spine_period = view.spine_period(),
+      .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
+      .cached_key = cached,
+      .behind = can_replay ? std::optional(behind) : std::nullopt,
+      .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.stream_status.common)};
+  const bool is_next_key_late =
+      is_cached_key_of_use && blank_since_ < view.now + key_wait - longest_key_wait(view, known) &&
+      cached.age < kOldestStandInKey &&
+      key->header().id >= std::max(view.stream.stream_status.newest_key, cache.chain_from());
+  known.may_use_cached_key =
+      may_use_key && (cached.age < kOldestKey || is_next_key_late) && is_cached_key_of_use;
+  known.may_use_next_key = may_use_key && !is_next_key_late;
+  known.needs_key = view.attendee.needs_key();
+  return known;
+}
+
+// A key earns membership here, so it must not come just before the loss of a relay that counts the viewer.
+// One that does not hear the viewer lets it go for trailing. A viewer with a picture stays at no seat for so
+// long.
+bool CatchUp::awaits_release(const FeedView& view) const {
+  return view.attendee.is_member_elsewhere() && view.now - kRootLagLimit - kReportInterval < blank_since_ &&
+         view.position == FrameId{};
 }
 
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.

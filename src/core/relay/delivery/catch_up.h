@@ -35,6 +35,7 @@ class CatchUp {
  private:
   void recover(const FeedView& view, bool can_replay);
   [[nodiscard]] RecoveryCase recovery_case(const FeedView& view, Duration behind, bool can_replay) const;
+  [[nodiscard]] bool awaits_release(const FeedView& view) const;
   void earn_membership(const FeedView& view);
   static bool is_present(const FeedView& view);
 

@@ -77,7 +77,9 @@ Remedy choose_remedy(const RecoveryCase& known) {
   Remedy chosen = Remedy::kReplay;
   std::optional<Duration> least;
   for (const Remedy remedy : {Remedy::kReplay, Remedy::kAnchor, Remedy::kCachedKey, Remedy::kNextKey}) {
-    if (least && *least <= (remedy == Remedy::kAnchor ? kQuickWithoutAnchor : kQuick)) break;
+    // A key that it must be sent in any case costs nothing more.
+    const bool is_cheap = remedy == Remedy::kAnchor || (known.needs_key && chosen == Remedy::kReplay);
+    if (least && *least <= (is_cheap ? kQuickWithoutAnchor : kQuick)) break;
     const std::optional<Duration> time = time_to_live(known, remedy);
     if (time && (!least || *time < kMuchQuicker * *least)) {
       chosen = remedy;

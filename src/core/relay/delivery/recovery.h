@@ -28,6 +28,7 @@ struct RecoveryCase {
   bool may_use_anchor = true;
   bool may_use_cached_key = true;
   bool may_use_next_key = true;
+  bool needs_key = false;  // to be a member, whatever the remedy
 };
 
 // In the order of their cost: a key costs the viewer's link, and the next key the servers too.

@@ -26,6 +26,9 @@ class Attendee {
     return gate_.hear(report);
   }
 
+  void note_heard(Instant now) { heard_at_ = now; }
+  [[nodiscard]] Instant heard_at() const { return heard_at_; }
+
   [[nodiscard]] ViewerId viewer() const { return viewer_; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] bool asks_to_count() const { return gate_.report().tenure != 0; }
@@ -53,11 +56,20 @@ class Attendee {
   [[nodiscard]] bool is_full_member() const { return member_ && !is_on_probation(); }
   // Since it earned that.
   [[nodiscard]] bool has_counted() const { return member_ || standing_ == Standing::kHasCounted; }
+  // It is one, or was at a review of that time or later.
+  [[nodiscard]] bool was_member_since(Instant since) const {
+    return member_ || reviewed_as_member_at_ >= since;
+  }
+  void note_review(Instant now) {
+    if (member_) reviewed_as_member_at_ = now;
+  }
   [[nodiscard]] bool is_member() const { return member_; }
   void set_member(bool member) {
     member_ = member;
     if (member) standing_ = Standing::kHasCounted;
   }
+  // By its own word.
+  [[nodiscard]] bool is_member_elsewhere() const { return !asks_to_count() && gate_.report().member; }
   // For the operator's figures, in which a viewer stands where it is fed.
   [[nodiscard]] bool is_member_anywhere() const { return asks_to_count() ? member_ : gate_.report().member; }
 
@@ -68,8 +80,10 @@ class Attendee {
   Gate gate_;
   Standing standing_ = Standing::kUnkeyed;
   bool member_ = false;
+  Instant heard_at_ = kNever;
   Instant vouched_at_ = kNever;
   Instant promoted_at_ = kLongAgo;
+  Instant reviewed_as_member_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

@@ -12,6 +12,18 @@ constexpr Duration kRestAfterLag = kCutOffAfter + kReportInterval;
 // Members are promised a common frame under 4 s old. After a long stop there are none until it has caught up.
 constexpr Duration kOldestCommonForMembers = 3700ms;
 constexpr Duration kOldestCommonForJoining = 3s;
+// A viewer speaks to the relay that counts it several times as often.
+constexpr Duration kSilent = 300ms;
+
+bool are_most_members_silent(Instant now, std::span<Attendee* const> viewers) {
+  std::size_t members = 0;
+  std::size_t silent = 0;
+  for (const Attendee* viewer : viewers) {
+    members += viewer->is_member() ? 1 : 0;
+    silent += viewer->is_member() && viewer->heard_at() < now - kSilent ? 1 : 0;
+  }
+  return silent > std::max<std::size_t>(members / 2, 1);
+}
 
 }  // namespace
 
@@ -19,22 +31,14 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   const Epoch epoch = stream_.cache.epoch();
   const SourceTime source_now = stream_.clock.at(now);
   Spine live = stream_.cache.live_spine(stream_.stream_status.common);
-  // A new term may take the common frame out of the cache.
   const FrameId common = stream_.stream_status.common;
-  if (common == FrameId{} || std::exchange(common_, common) != common)
-    common_captured_ = source_now - stream_.cache.spine_age(common, source_now);
-  common_age_ = source_now - std::min(common_captured_, live.empty() ? source_now : live.front()->captured);
+  measure_common_age(live, source_now);
   // A relay that has just started may lack the common frame, and so not know how old it is.
   const bool is_common_young = !live.empty() && common_age_ <= kOldestCommonForJoining &&
                                (live.front()->id == common || live.front()->kind == FrameKind::kSharedKey);
-  // A viewer forgets its confirmations of an earlier term, whose frames can no longer become common.
-  std::erase_if(
-      live, [&](const FrameHeader* frame) { return term_of(frame->id) < term_of(stream_.cache.newest()); });
-  std::erase_if(reported_, [&](FrameId id) {
-    return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) { return frame->id == id; });
-  });
-
+  forget_old_frames(live);
   std::erase_if(lagged_at_, [&](const auto& each) { return now - each.second >= kRestAfterLag; });
+  if (are_most_members_silent(now, viewers)) deaf_at_ = now;
 
   wire::Holdings holdings;
   FrameId slowest_guest{};
@@ -42,10 +46,18 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   for (const FrameHeader* frame : live) {
     if (!is_reported(frame->id)) unreported.push_back(frame->id);
   }
-  bool awaits_voucher = false;
+  bool is_in_doubt = false;
   for (Attendee* viewer : viewers) {
     if (viewer->is_on_probation() && now - viewer->vouched_at() > kHandoverLife) drop_all({&viewer, 1});
-    if (!keeps_up(*viewer, live, source_now)) {
+    const bool trails = !keeps_up(*viewer, live, source_now);
+    if (trails && may_be_unheard(now, *viewer)) {
+      viewer->note_review(now);
+      holdings.abstains = false;
+      is_in_doubt = true;
+      unreported.clear();
+      continue;
+    }
+    if (trails) {
       if (viewer->is_member()) lagged_at_[viewer->viewer()] = now;
       demote(*viewer);
       continue;
@@ -61,7 +73,8 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
       change(*viewer, true);
       viewer->note_promotion(now);
     }
-    awaits_voucher = awaits_voucher || (viewer->is_member() && viewer->is_on_probation());
+    viewer->note_review(now);
+    is_in_doubt = is_in_doubt || (viewer->is_member() && viewer->is_on_probation());
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
     // reported.
@@ -81,9 +94,26 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
     return holdings;
   }
   add_reported(unreported);
-  // No declaration may count a member on probation.
-  if (!awaits_voucher) holdings.frames = reported_;
+  // No declaration may count a member on probation, or one that may trail.
+  if (!is_in_doubt) holdings.frames = reported_;
   return holdings;
+}
+
+void Membership::measure_common_age(const Spine& live, SourceTime source_now) {
+  // A new term may take the common frame out of the cache.
+  const FrameId common = stream_.stream_status.common;
+  if (common == FrameId{} || std::exchange(common_, common) != common)
+    common_captured_ = source_now - stream_.cache.spine_age(common, source_now);
+  common_age_ = source_now - std::min(common_captured_, live.empty() ? source_now : live.front()->captured);
+}
+
+void Membership::forget_old_frames(Spine& live) {
+  // A viewer forgets its confirmations of an earlier term, whose frames can no longer become common.
+  std::erase_if(
+      live, [&](const FrameHeader* frame) { return term_of(frame->id) < term_of(stream_.cache.newest()); });
+  std::erase_if(reported_, [&](FrameId id) {
+    return std::none_of(live.begin(), live.end(), [&](const FrameHeader* frame) { return frame->id == id; });
+  });
 }
 
 void Membership::add_reported(const std::vector<FrameId>& frames) {
@@ -110,6 +140,13 @@ bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime 
   });
 }
 
+// When most fall silent together it is this relay that is cut off, and another may be feeding them. They stay
+// for as long as a viewer may stall.
+bool Membership::may_be_unheard(Instant now, const Attendee& viewer) const {
+  return viewer.is_member() && deaf_at_ >= now - 2 * kReportInterval && viewer.heard_at() < now - kSilent &&
+         viewer.heard_at() > now - kRootLagLimit && common_age_ <= kOldestCommonForJoining;
+}
+
 bool Membership::holds_all_in_use(const Attendee& viewer, const Spine& live) const {
   const auto holds = [&](FrameId id) { return viewer.gate().holds(stream_.cache.epoch(), id); };
   const FrameId common = stream_.stream_status.common;
@@ -119,6 +156,11 @@ bool Membership::holds_all_in_use(const Attendee& viewer, const Spine& live) con
   const bool holds_common = common == FrameId{} || is_key(live.front()->kind) ||
                             term_of(common) < term_of(live.front()->id) || holds(common);
   return holds_common && std::all_of(reported_.begin(), reported_.end(), holds);
+}
+
+// One that the root cannot be counting keeps the key that it has earned.
+bool Membership::is_lost_with_relay(const Attendee& viewer) const {
+  return viewer.was_member_since(stream_.reached_root_at) || viewer.is_on_probation();
 }
 
 bool Membership::is_reported(FrameId id) const {
@@ -152,15 +194,15 @@ void Membership::end_epoch(std::span<Attendee* const> viewers) {
 
 void Membership::drop_all(std::span<Attendee* const> viewers) {
   for (Attendee* viewer : viewers) {
+    if (is_lost_with_relay(*viewer)) viewer->set_keyed(false);
     demote(*viewer);
-    viewer->set_keyed(false);
   }
 }
 
 void Membership::end_session(std::span<Attendee* const> viewers) {
   for (Attendee* viewer : viewers) {
+    if (is_lost_with_relay(*viewer)) viewer->set_keyed(false);
     viewer->set_member(false);
-    viewer->set_keyed(false);
   }
   reported_.clear();
   view_ = 0;

@@ -22,11 +22,12 @@ class Membership {
   // Into the session that has just replaced the last, before its members could be dropped.
   void carry_over(std::span<Attendee* const> viewers);
   void end_epoch(std::span<Attendee* const> viewers);
-  // Each viewer must earn its membership again.
+  // Each member must earn its membership again.
   void end_session(std::span<Attendee* const> viewers);
-  // The session goes on, but each viewer needs a key again.
+  // The session goes on, but each member needs a key again.
   void drop_all(std::span<Attendee* const> viewers);
 
+  [[nodiscard]] bool is_lost_with_relay(const Attendee& viewer) const;
   [[nodiscard]] std::uint32_t view() const { return view_; }
 
  private:
@@ -34,7 +35,10 @@ class Membership {
 
   [[nodiscard]] bool is_reported(FrameId id) const;
   [[nodiscard]] bool keeps_up(const Attendee& viewer, const Spine& live, SourceTime now) const;
+  [[nodiscard]] bool may_be_unheard(Instant now, const Attendee& viewer) const;
   [[nodiscard]] bool holds_all_in_use(const Attendee& viewer, const Spine& live) const;
+  void measure_common_age(const Spine& live, SourceTime source_now);
+  void forget_old_frames(Spine& live);
   void add_reported(const std::vector<FrameId>& frames);
   void change(Attendee& viewer, bool member);
 
@@ -43,7 +47,8 @@ class Membership {
   std::uint32_t view_ = 0;
   FrameId common_{};
   SourceTime common_captured_{};
-  Duration common_age_{};  // at the last review
+  Duration common_age_{};       // at the last review
+  Instant deaf_at_ = kLongAgo;  // when most members were last found silent
   std::vector<FrameId> reported_;
   std::map<ViewerId, Instant> lagged_at_;  // those demoted for trailing, lately
 };

@@ -130,7 +130,8 @@ bool Uplink::is_in_own_run(const ParentLink& link) const {
 
 void Uplink::on_counted_beacon(Instant now) {
   const wire::Beacon& beacon = *counted_->beacon();
-  if (beacon.report_echo != Duration{}) {
+  // An answer that comes too late does not show that the report was heard in time.
+  if (beacon.report_echo != Duration{} && !has_carried_too_long(now)) {
     reported_at_ = now - (counted_->stamp(now) - beacon.report_echo);
     stream_.is_carrying_members = false;
   }
@@ -148,6 +149,7 @@ void Uplink::on_counted_beacon(Instant now) {
     stream_.fresh_until = kLongAgo;
   } else if (is_in_own_run(*counted_)) {
     counted_at_ = std::max(counted_at_, std::min(counted_->echoed_at(), now - place_.unheard));
+    stream_.reached_root_at = std::min(counted_at_, reported_at_);
     if (now - awaited_since_ < stream_.lag_limit) stream_.fresh_until = counted_->echoed_at() + kCutOffAfter;
   }
   if (!is_fresh(now, *counted_) || place_.starved) return;
@@ -198,8 +200,12 @@ void Uplink::check_lease(Instant now) {
 }
 
 // The last report that was heard may have left well before the break began.
+bool Uplink::has_carried_too_long(Instant now) const {
+  return stream_.is_carrying_members && now - reported_at_ >= kParentLease;
+}
+
 bool Uplink::has_lost_members(Instant now) {
-  if (!stream_.is_carrying_members || now - reported_at_ < kParentLease) return false;
+  if (!has_carried_too_long(now)) return false;
   stream_.is_carrying_members = false;
   reported_at_ = attached_at_;
   return true;

@@ -101,6 +101,7 @@ class Uplink {
   void record_feed(const ParentLink& link, bool feeds);
 
   [[nodiscard]] bool is_spare_counted(Instant now) const;
+  [[nodiscard]] bool has_carried_too_long(Instant now) const;
   [[nodiscard]] Instant lease_end() const;
   [[nodiscard]] wire::Progress progress(Instant now) const;
   wire::Writer seal_report(Instant now, wire::Report& report, std::uint32_t view, std::size_t citations);

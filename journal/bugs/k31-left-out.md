@@ -1,0 +1,24 @@
+# K31: healthy viewers were left out of the membership
+
+**Found by** the fault search and the customer's `rough-tree` (`membership.left_out`). We sorted 35 failures in 500 seeds of `--wide`, 5 in 600 ordinary seeds, and the saved scenarios.
+
+| cause | where | state |
+|---|---|---|
+| A hub hears nothing and goes on reporting. Its children's age and its own both count as staleness, so the root skipped it after 0.77 s, just before they moved. | `rough-tree` | fixed |
+| A hub merges a report that is nearly too old, and the root then skips the whole hub. | `grafting` | fixed |
+| A relay is cut from its viewers for 1.3 s while spares feed them. It took their silence for trailing, and demoted them for 630 ms. | `double-trouble` | fixed |
+| A relay that is fed through another asks the encoders for a place. A standby that had just started gave it one, since it learned that it had no run only once it had a child. | `joiner_makes_do_with_an_old_key` | fixed |
+| A drain in a fleet with no free seat ends by its timeout, with viewers on the relay. | 29 of the 35 | no system can pass |
+| The cut from the viewers lasts 1.35 to 1.5 s, or comes again before they are heard. | `left-out`, `search-10034407` | open |
+| The counter of a guest is killed. The viewer waits 1.5 s for it, then 1.65 s before its next tenure, and then for its key. | `restless-class` | open |
+
+**Fixes.** The root declares nothing while a report with members is too old, at any depth, for up to 1 s past the limit. It did so only for a child's own report.
+When most of a relay's members fall silent together, each stays for 1.5 s from its last word, and the relay reports no frames meanwhile. So no declaration counts a viewer that may trail.
+We did not do that for a single silent viewer: in a large class some viewer is always silent, and no frame would ever be common.
+An encoder with no run counts no relay that the other one feeds.
+
+**Tests.** `Root.WaitsForAHubWhoseReportRestsOnAnOldOne`, `SilentMembers.*` and `Root.ThatHasJustStartedCountsNoRelayThatTheOtherEncoderFeeds`.
+
+**Cost.** In those faults the common frame stands still for longer: up to 1 s behind a hub, and about 0.3 s behind silent viewers.
+
+**Why the longer cut stays.** A viewer speaks every 75 to 150 ms, so a cut of 1.4 s can be a silence of 1.6 s. The relay sees the same when its viewers have stalled for that long, and must then have removed them. Only check 4's allowance could pay for both.
