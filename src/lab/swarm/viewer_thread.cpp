@@ -26,7 +26,7 @@ ViewerThread::ViewerThread(SwarmCommons& swarm, const std::vector<std::uint32_t>
     by_index_[index] = &viewers_.emplace_back(commons_, plan, shared_link, outputs);
   }
   thread_ = std::thread([this] {
-    reserve_memory(viewers_.size());
+    const std::vector<Bytes> reserve = reserve_memory(viewers_.size());
     ready_ = true;
     ready_.notify_one();
     started_.wait(false);

@@ -4,9 +4,6 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
-#include <vector>
-
-#include "core/base/bytes.h"
 #include "transport/net/descriptor.h"
 
 #ifdef HOLDFAST_MIMALLOC
@@ -18,7 +15,9 @@ namespace {
 
 constexpr std::size_t kOtherDescriptors = 256;
 constexpr std::size_t kChunkBytes = 8 << 10;
-constexpr std::size_t kChunksPerViewer = 60;
+constexpr std::size_t kChunksPerViewer = 128;
+// The allocator unmaps a block of 32 MB as soon as it is empty, so a few chunks are left in each.
+constexpr std::size_t kChunksPerPin = 1024;
 
 }  // namespace
 
@@ -43,8 +42,13 @@ void keep_memory() {
 #endif
 }
 
-void reserve_memory(std::size_t viewers) {
-  const std::vector<Bytes> touched(viewers * kChunksPerViewer, Bytes(kChunkBytes, 1));
+std::vector<Bytes> reserve_memory(std::size_t viewers) {
+  std::vector<Bytes> touched(viewers * kChunksPerViewer, Bytes(kChunkBytes, 1));
+  std::vector<Bytes> pins;
+  for (std::size_t left = touched.size(); left > 0; left -= std::min(left, kChunksPerPin)) {
+    pins.push_back(std::move(touched[left - 1]));
+  }
+  return pins;
 }
 
 }  // namespace holdfast::inline lab
