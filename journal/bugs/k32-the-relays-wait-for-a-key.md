@@ -1,0 +1,11 @@
+# K32: the relay's part of a late join
+
+**Found by** the fault search (`join.late`), in 18 of 600 seeds.
+
+**Cause.** A relay let an old key stand in only after 1.9 s of waiting, unless the run had made no key yet. It could not know that voters were bound.
+
+**Fix.** It goes by the encoder's `next_key_at`, and sends the old key at once when the new one would be too late. [K28](k28-needless-keys.md) has the rule, and a sooner one that we dropped.
+
+**Still open** (`late-join`, `first-key-waits-for-votes`, `slow-join-key`). Of 16 of those seeds that we looked at, most restart the encoders and most relays during the join, or start them together, so the relay that seats the joiner may have no key to give.
+An old key is of use only while the cache has the spine from it, so none that is over 20 s old stands in. The tests of the last two issues both have an older one.
+The wait also begins again at each seat, since a Hello does not say how long the viewer has waited.
