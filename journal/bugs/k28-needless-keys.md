@@ -5,7 +5,7 @@
 | cause | fix | test |
 |---|---|---|
 | A viewer that came back while the next key was late was sent an old one after 1.9 s, and then the new one too. | One who has watched before is promised 1.5 s more than a joiner, so it waits up to 3.2 s, unless the replay from the old key is quick. Nobody whose replay is quick is sent the new key as well. | `played.old-key` |
-| The relay knew the time of a run's first key only, and took no bound voter into account. | It goes by the encoder's `next_key_at`, so an old key stands in at once when the new one is known to be too late. | none of its own |
+| The relay knew the time of a run's first key only, and took no bound voter into account. | It goes by the encoder's `next_key_at`, so an old key stands in at once when the new one is known to be too late. | `played.key-wait` |
 | A lost session took every viewer's key, and cancelled every key on its way. | Only those that the root may still be counting lose theirs, and those on probation. | `Members.OnlyThoseThatTheRootMayBeCountingLoseTheirKeysWithTheSession` |
 | A viewer that needed a key to be a member replayed for seconds, and was then sent the key. | It goes on from that key if that is much quicker. | `Recovery.GoesOnFromAKeyThatMustBeSentInAnyCase` |
 

@@ -10,4 +10,4 @@
 
 **Test.** `Search/Found.StaysFixed` with `let_go_unheard_in_a_drain`.
 
-**Cost.** A probation that ends in this way lasts about one report longer.
+**Cost.** A probation that ends in this way lasts about 0.6 s longer, which leaves each hub on the way time to pass the report on.
