@@ -22,6 +22,7 @@ struct Capture {
       0;  // a guess, made before encoding, at the cost of the change since the last one
   std::uint32_t chain_bytes = 0;  // its cost in a plain chain of deltas, or 0 if unknown
   bool needs_key = false;         // no earlier picture can be its reference (the size changed)
+  bool can_wait = false;          // but until that key, it can be coded at the old size
 };
 
 struct EncodeRequest {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/base/invariant.h"
+#include "media/av1/fit_picture.h"
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
 
@@ -96,12 +97,12 @@ std::optional<Capture> Av1Source::take_capture(Instant until) {
   std::optional<Capturer::Taken> taken = capturer_.take(until);
   if (!taken || state_ == SourceState::kEnded) return std::nullopt;
   taken_ = std::move(*taken);
-  if (captured_size_.exchange(taken_.picture->size()) != taken_.picture->size()) {
-    has_reference_ = false;
-    frame_thread_.post([this] { frames_.prepare(captured_size_); });
-  }
+  const PictureSize size = taken_.picture->size();
+  if (!has_reference_ && coded_size_.exchange(size) != size)
+    frame_thread_.post([this] { frames_.prepare(coded_size_); });
   taken_.capture.id = FrameId{raw(taken_.capture.id) + id_offset_};
-  taken_.capture.needs_key = !has_reference_;
+  taken_.capture.needs_key = !has_reference_ || size != coded_size_.load();
+  taken_.capture.can_wait = has_reference_;
   return taken_.capture;
 }
 
@@ -109,16 +110,19 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
   slots_.apply(request);
   invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
   const bool key = is_key(request.kind);
-  invariant(key || has_reference_, "a picture of a new size gets a key");
+  invariant(key || has_reference_, "the first picture gets a key");
+  if (key) coded_size_ = taken_.picture->size();
   has_reference_ = true;
   const Duration usual = key || std::exchange(is_resuming_, false) ? kMaxKeyTime : kMaxFrameTime;
   const Instant hung_at = hung_at_ = now + std::max(usual, 2 * last_encode_time_.load());
   const Instant live_since = capturer_.live_since();
   const bool is_first = request.kind != FrameKind::kInner && taken_.capture.at >= live_since &&
                         std::exchange(page_live_since_, live_since) != live_since;
-  frame_thread_.post([this, now, hung_at, request, is_first, taken = taken_] {
+  frame_thread_.post([this, now, hung_at, request, is_first, taken = taken_, size = coded_size_.load()] {
+    const SharedPicture picture =
+        taken.picture->size() == size ? taken.picture : fit_picture(*taken.picture, size);
     if (is_first) frames_.forget_page();
-    std::optional<Bytes> payload = frames_.encode(now, taken.picture, request, taken.capture.change_bytes);
+    std::optional<Bytes> payload = frames_.encode(now, picture, request, taken.capture.change_bytes);
     last_encode_time_ = monotonic_now() - now;
     const bool is_new_spine = payload && request.kind != FrameKind::kInner;
     finish({to_encoded(request.id, false, std::move(payload)), is_new_spine ? frames_.spine() : Spine{}});
@@ -146,7 +150,8 @@ void Av1Source::renumber(FrameId id) {
 
 bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
   const SharedPicture followed = follower_.picture();
-  if (!followed || followed->size() != captured_size_.load()) return false;
+  if (!followed || !taken_.picture || followed->size() != taken_.picture->size()) return false;
+  coded_size_ = followed->size();
   slots_.keep_only(reference, slot);
   has_reference_ = true;
   is_resuming_ = true;

@@ -73,7 +73,7 @@ class Av1Source : public Source {
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
   std::atomic<Instant> heard_until_ = kNever;
   std::atomic<Duration> last_encode_time_{};
-  std::atomic<PictureSize> captured_size_;
+  std::atomic<PictureSize> coded_size_;
   std::atomic<bool> is_still_image_ = false;
 
   RecordingStep step_;
@@ -87,7 +87,7 @@ class Av1Source : public Source {
   Capturer::Taken taken_;
   std::uint64_t id_offset_ = 0;  // from the capturer's numbers to the stream's, modulo 2^64
   SlotTable slots_;
-  bool has_reference_ = false;  // of the captured size
+  bool has_reference_ = false;  // of the coded size
   bool is_resuming_ = false;
   Instant page_live_since_ = kNever;  // of the input whose frames a join key may replay
   FrameId spine_id_{};

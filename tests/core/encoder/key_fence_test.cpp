@@ -77,6 +77,31 @@ TEST(KeyFence, TellsTheRelaysWhenTheNextKeyCanCome) {
   EXPECT_LT(std::chrono::abs(keys.front().at + kKeySpacing - forecast), 200ms);
 }
 
+// Were its voter bound in vain, the winner's next key would wait for that after the heal.
+TEST(KeyFence, TheSideOfASplitThatCanGetNoMajorityBindsNoVote) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 2; ++count) fleet.add_viewer(fleet.add_relay());
+  fleet.add_viewer(1);
+  fleet.run(10s);
+  fleet.tamper = [](const Packet& packet) {
+    return !is_between_servers(packet) || (packet.from <= 1) == (packet.to <= 1);
+  };
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.viewer != 3 || dial.relay == 2; };
+  const Instant split = fleet.now();
+  while (!fleet.encoder(1).status(fleet.now()).leads && fleet.now() < split + 5s) fleet.run(20ms);
+  fleet.add_viewer(2);
+  fleet.run(1500ms);
+  ASSERT_TRUE(fleet.encoder(1).status(fleet.now()).leads);
+  const Instant healed = fleet.now();
+  fleet.tamper = [](const Packet& /*packet*/) { return true; };
+  fleet.run(500ms);
+  fleet.add_viewer(1);
+  fleet.run(3s);
+  const auto keys = fleet.events(EventKind::kKeyAccepted, healed);
+  ASSERT_FALSE(keys.empty());
+  EXPECT_LT(keys.front().at - healed, 1200ms);
+}
+
 TEST(KeyFence, AReplayedVoteRequestBindsNoVote) {
   MiniFleet fleet(steady_screen(4000), 2);
   for (int count = 0; count < 3; ++count) fleet.add_relay();

@@ -158,7 +158,12 @@ TEST_F(MovedEncoder, ThatSeemedLostGetsTheWholeFleetAgain) {
   const Instant from = fleet.now();
   cut_off_new_encoder(8s);
   EXPECT_GE(fleet.encoder(0).status(fleet.now()).fleet.relays, 2U);
-  fleet.run(20s);
+  // A move needs no key by itself, so a page that keeps reloading asks for them.
+  for (int count = 0; count < 8; ++count) {
+    fleet.reload_viewer(1, 2);
+    fleet.run(1s);
+  }
+  fleet.run(12s);
   expect_all_at(1);
   std::map<FrameId, Instant> keys;
   for (const auto& [at, accepted] : fleet.events(EventKind::kKeyAccepted, from))

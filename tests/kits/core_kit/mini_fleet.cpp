@@ -37,6 +37,7 @@ class AdjustableSource final : public Source {
   AdjustableSource(const ScreenModel& screen, Instant start) : inner_(screen, 1, start) {}
 
   void resize() { resized_ = true; }
+  void spoil(int frames) { to_spoil_ = frames; }
   void slow_down(Duration each) { extra_time_ = each; }
   void slow_down_join_keys(Duration each) { extra_key_time_ = each; }
   void hold_still(bool is_still) { is_still_ = is_still; }
@@ -50,16 +51,26 @@ class AdjustableSource final : public Source {
   std::optional<Capture> take_capture(Instant now) override {
     while (has_ended_ && inner_.take_capture(now)) continue;
     std::optional<Capture> capture = inner_.take_capture(now);
-    if (capture) capture->needs_key = std::exchange(resized_, false);
+    if (!capture) return capture;
+    capture->needs_key = resized_;
+    capture->can_wait = true;
     return capture;
   }
   void encode(Instant now, const EncodeRequest& request) override {
+    resized_ = resized_ && !is_key(request.kind);
     inner_.encode(now + extra_time_, request);
   }
   void encode_join_key(Instant now, FrameId spine) override {
     inner_.encode_join_key(now + extra_key_time_, spine);
   }
-  std::optional<Encoded> take_encoded(Instant now) override { return inner_.take_encoded(now); }
+  std::optional<Encoded> take_encoded(Instant now) override {
+    std::optional<Encoded> encoded = inner_.take_encoded(now);
+    if (encoded && to_spoil_ > 0) {
+      --to_spoil_;
+      encoded->is_wrong = true;
+    }
+    return encoded;
+  }
   std::optional<AudioPacket> take_audio(Instant /*now*/) override { return std::nullopt; }
   void follow(Instant now, const FollowedFrame& frame) override { inner_.follow(now, frame); }
   Following following(Instant now) override { return inner_.following(now); }
@@ -72,6 +83,7 @@ class AdjustableSource final : public Source {
  private:
   SyntheticSource inner_;
   bool resized_ = false;
+  int to_spoil_ = 0;
   bool is_still_ = false;
   bool has_ended_ = false;
   Duration extra_time_{};
@@ -284,6 +296,10 @@ void MiniFleet::close(std::size_t viewer, ConnectionId connection) {
 
 void MiniFleet::resize_screen() {
   for (const auto& node : encoders_) node->source.resize();
+}
+
+void MiniFleet::spoil_next_frames(int count) {
+  encoders_.front()->source.spoil(count);
 }
 
 void MiniFleet::slow_join_keys(Duration each) {

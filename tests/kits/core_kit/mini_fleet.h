@@ -66,8 +66,10 @@ class MiniFleet final : private Recorder {
   void send(Packet packet, Duration delay = kOneWay);
   void open(std::size_t viewer, ConnectionId connection, std::size_t relay, Carrier carrier);
   void close(std::size_t viewer, ConnectionId connection);
-  // The next capture cannot be predicted from any before it.
+  // The next captures have another size, which takes a shared key.
   void resize_screen();
+  // They fail the source's check of their pixels.
+  void spoil_next_frames(int count);
   // Each frame takes that much longer to encode.
   void slow_encoder(std::size_t index, Duration each);
   void slow_join_keys(Duration each);

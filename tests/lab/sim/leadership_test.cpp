@@ -18,6 +18,49 @@ std::size_t live_after(const SimulatedRun& run, TrueTime from) {
   return live.size();
 }
 
+SimulatedRun run_played(const std::string& name) {
+  const Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/played/open/" + name + ".json");
+  return SimulatedRun(scenario, scenario.seeds.front());
+}
+
+std::size_t join_keys_after(const SimulatedRun& run, TrueTime from) {
+  return static_cast<std::size_t>(std::ranges::count_if(run.events(EventKind::kMade), [&](const auto& each) {
+    return each.at > from && each.event.frame_kind == FrameKind::kJoinKey;
+  }));
+}
+
+TEST(Leadership, ALeaderThatWasAwayGoesOnFromItsLostSuccessorsPicture) {
+  EXPECT_EQ(join_keys_after(run_played("stale-leader"), 10s), 0);
+}
+
+TEST(Leadership, HalfOfTheRelaysElectNobodyWhileTheLeaderFeedsThem) {
+  EXPECT_EQ(run_played("heal").events(EventKind::kLed).size(), 1);
+}
+
+TEST(Leadership, SendsNoKeyThatANewTermMakesUseless) {
+  const SimulatedRun run = run_played("wasted-key");
+  EXPECT_EQ(join_keys_after(run, 26s), 1);
+  EXPECT_EQ(run.report.violations(Check::kReturn), 0) << run.failures();
+}
+
+TEST(Leadership, ALoneEncoderNeedsNoMajority) {
+  EXPECT_LT(run_played("lone-vote").events(EventKind::kLed).back().at, 14600ms);
+}
+
+TEST(Leadership, StaysWhereItIsWhenEveryLinkIsEquallyBad) {
+  EXPECT_LE(run_played("equally-bad-links").events(EventKind::kLed).size(), 2);
+}
+
+TEST(Leadership, OfTwoStandbysThatAreElectedTogetherOnlyOneLeads) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 12, "events": [
+        {"at_s": 7, "kind": "kill", "who": {"role": "encoder"}, "for_s": 1.5},
+        {"at_s": 7, "kind": "kill", "who": {"relay_ids": [0, 1, 2]}, "for_s": 1.5}]})"),
+                           seed);
+    EXPECT_EQ(run.events(EventKind::kLed).size(), 2) << seed;
+  }
+}
+
 TEST(Leadership, ViewersOfATermThatEveryServerHasForgottenAreLiveAgain) {
   const SimulatedRun run = run_case("lost-term");
   EXPECT_EQ(run.failures(), "");

@@ -130,6 +130,31 @@ TEST_F(Resuming, NeedsAFollowedPictureOfTheCapturedSize) {
   EXPECT_FALSE(station.capture(picture).needs_key);
 }
 
+TEST(NewSize, IsCodedAtTheOldOneUntilItsKey) {
+  Station station;
+  Dav1dDecoder viewer;
+  const auto send = [&](const EncodeRequest& request) {
+    station.encode(monotonic_now(), request);
+    return viewer.decode(station.result().payload).value();
+  };
+  Picture white(PictureSize{64, 128});
+  std::fill_n(white.row(0, 0), white.bytes().size(), 235);
+  const SharedPicture upright = std::make_shared<Picture>(white);
+  const FrameId key = station.capture(noise({128, 64}, 1, 50)).id;
+  send({.id = key, .kind = FrameKind::kSharedKey});
+
+  const Capture capture = station.capture(upright);
+  EXPECT_TRUE(capture.needs_key && capture.can_wait);
+  const Picture fitted = send(
+      {.id = capture.id, .kind = FrameKind::kSpine, .reference = key, .read_slot = 0, .refresh_slot = 1});
+  ASSERT_EQ(fitted.size(), (PictureSize{128, 64}));
+  for (const int x : {4, 44, 52, 76, 84, 124})
+    EXPECT_NEAR(fitted.row(0, 32)[x], x > 48 && x < 80 ? 235 : 16, 12) << x;
+
+  EXPECT_EQ(send({.id = station.capture(upright).id, .kind = FrameKind::kSharedKey}).size(), upright->size());
+  EXPECT_FALSE(station.capture(upright).needs_key);
+}
+
 TEST_F(Resuming, IsRefusedAfterADamagedFrameUntilTheNextKey) {
   station.capture(picture);
   const Bytes key = key_of(picture);

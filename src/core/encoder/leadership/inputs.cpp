@@ -68,6 +68,11 @@ wire::Input Inputs::standing(Instant now) const {
   return state() == SourceState::kEnded && now - moving_at_ < kEndIsKnown ? wire::Input::kMoving : own();
 }
 
+bool Inputs::is_rival_candidate(Instant now) const {
+  const wire::VoteRequest* peer = fence_.peer(now);
+  return peer != nullptr && peer->run == Run{} && peer->input >= own();
+}
+
 bool Inputs::may_be_outdone() const {
   return own() == wire::Input::kNone && state() != SourceState::kEnded &&
          (rivals_ == wire::Input::kMoving || misses_voter_);

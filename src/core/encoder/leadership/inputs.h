@@ -32,6 +32,8 @@ class Inputs {
   // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to
   // its relays.
   [[nodiscard]] bool must_give_way() const { return lately_ > own(); }
+  // The other encoder is a standby too, and has as much to show.
+  [[nodiscard]] bool is_rival_candidate(Instant now) const;
   // It has no source, and other relays than its own may have the lecture.
   [[nodiscard]] bool may_be_outdone() const;
 

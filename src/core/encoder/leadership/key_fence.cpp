@@ -91,11 +91,13 @@ void KeyFence::poll(Instant now, const Run& led, wire::Input input, bool has_mor
 
 bool KeyFence::seek_votes(Instant now) {
   if (!config_.peer) return true;
-  // One that hears nobody could not use the votes, and would keep them from its successor.
+  // One that hears too few could not use the votes, and would keep them from the other encoder.
   const auto is_heard = [&](const auto& child) { return child->is_responsive(now); };
   if (now >= next_vote_request_at_) {
     next_vote_request_at_ = now + kVoteRequestInterval;
-    if (std::ranges::none_of(children_.list(), is_heard) || !own_vote_.consent(now, life_)) return false;
+    if (std::ranges::none_of(children_.list(), is_heard) || !is_quorum(votes_within_reach(now)) ||
+        !own_vote_.consent(now, life_))
+      return false;
     send_vote_request(now, *config_.peer, true);
     for (const auto& child : children_.list()) {
       const auto has_child = [&](const auto& each) {

@@ -27,7 +27,10 @@ bool is_needless(Instant now, const Children& children, const Run& own, wire::In
   bool hears_any = false;
   for (const auto& child : children.list()) {
     if (!child->is_heard(now)) continue;
-    if (!is_served_by_rival(*child->progress(), own, input)) return false;
+    const wire::Progress& relay = *child->progress();
+    // A new term would go on from a picture that none of its viewers holds.
+    const bool is_on_later_line = relay.run.epoch == own.epoch && term_of(relay.newest_spine) > own.term;
+    if (!is_served_by_rival(relay, own, input) && !is_on_later_line) return false;
     hears_any = true;
   }
   return hears_any;

@@ -19,6 +19,15 @@ constexpr Duration kLongestCatchUp = kKeySpacing - Producer::kKeyLead - 2 * kRev
 constexpr Duration kDeference = 400ms;
 constexpr Duration kStalledFetch = 150ms;
 constexpr Duration kFailureMemory = 5s;
+// By then the relays that the leader cannot hear are counted through others, if they can be.
+constexpr Duration kFleetMemory = 2s;
+// More than two steps of the spine.
+constexpr Duration kFarBehind = 1s;
+// By then relays tell of an encoder that was elected at the same moment.
+constexpr Duration kTieBreak = 150ms;
+// The most that a path reports.
+constexpr double kBadLoss = 0.15;
+constexpr Duration kSilenceOnBadLink = 300ms;
 // A screen with no sound sends nothing while it rests. By then SRT has told that from a sender who is cut
 // off.
 constexpr Duration kLongestDoubt = 6s;
@@ -67,6 +76,12 @@ void Standby::on_beacon(Instant now, const wire::Beacon& beacon) {
 std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool is_source_idle) {
   std::erase_if(failed_at_, [&](const auto& each) { return now - each.second > kFailureMemory; });
   take_survey(now, inputs.own());
+  if (survey_.fleet >= recent_fleet_ || now - recent_fleet_at_ > kFleetMemory) {
+    recent_fleet_ = survey_.fleet;
+    recent_fleet_at_ = now;
+  }
+  const bool has_won = is_elected() && 2 * survey_.votes() > survey_.witnesses;
+  won_at_ = has_won ? std::min(won_at_, now) : kNever;
   if (survey_.witnesses > 0 || !config_.peer) {
     const bool is_leaderless = survey_.witnesses == 0 || 2 * survey_.leaderless > survey_.witnesses;
     leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
@@ -76,7 +91,7 @@ std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool
   polled_at_ = now;
   const bool may_lead =
       is_source_idle && !inputs.must_give_way() && !may_have_lost_source(now, inputs.heard_until());
-  if (may_lead && should_lead(now)) {
+  if (may_lead && should_lead(now, inputs.is_rival_candidate(now))) {
     if (feed_) feed_->close(now);
     return inheritance(now);
   }
@@ -116,9 +131,15 @@ void Standby::take_survey(Instant now, wire::Input input) {
     if (is_witness(now, *child)) {
       survey_.witnesses += its.relays;
       if (needs_leader(its, input)) survey_.leaderless += its.relays;
-      if (is_starved(its))
+      if (is_starved(its)) {
+        survey_.starved += its.relays;
         survey_.starved_from = std::max(survey_.starved_from, child->progress_at() - its.silence);
-      if (wants_better_leader(its, input)) survey_.underfed += its.relays;
+      }
+      // Behind a link that is bad from here too, a relay would do no better under this encoder.
+      const bool may_blame_link =
+          child->path().loss() >= kBadLoss && its.silence < kSilenceOnBadLink && input <= its.standing.input;
+      if (needs_leader(its, input) && !may_blame_link) survey_.deserted += its.relays;
+      if (wants_better_leader(its, input) && !may_blame_link) survey_.underfed += its.relays;
     }
     survey_.fleet = std::max<std::uint64_t>(survey_.fleet, its.fleet_relays);
     survey_.recent_audience = std::max(survey_.recent_audience, its.recent_audience);
@@ -212,13 +233,22 @@ bool Standby::is_ready() const {
   return replica_.picture() && 2 * survey_.ahead < survey_.heard;
 }
 
-// A lone encoder has no rival that the other half could elect.
-bool Standby::is_most_of_fleet(std::uint64_t relays) const {
-  return 2 * relays + (config_.peer ? 0 : 1) > survey_.fleet;
+// Most relays may have been cut off for seconds, and the viewers are then all at the few that were not.
+bool Standby::is_up_to_date() const {
+  return is_ready() && (survey_.newest.spine_captured - replica_.picture()->captured <= kFarBehind ||
+                        survey_.donor == nullptr || !leads_on(*survey_.donor));
 }
 
+// A lone encoder has no rival that the other half could elect.
+bool Standby::is_most_of(std::uint64_t fleet, std::uint64_t relays) const {
+  return 2 * relays + (config_.peer ? 0 : 1) > fleet;
+}
+
+// A leader stops counting a relay just as that relay finds itself cut off. So those that still get its frames
+// are told of a fleet without them, and a minority of them would pass for most of it.
 bool Standby::is_elected() const {
-  return is_most_of_fleet(survey_.votes()) && is_ready();
+  const std::uint64_t fleet = 2 * survey_.starved > survey_.votes() ? survey_.fleet : recent_fleet_;
+  return is_most_of(fleet, survey_.votes()) && is_up_to_date();
 }
 
 // A split that has taken the leader and some relays may have taken the source too. Viewers that are sent even
@@ -228,13 +258,14 @@ bool Standby::may_have_lost_source(Instant now, Instant heard_until) const {
          heard_until < survey_.starved_from + kBeaconInterval && now - survey_.starved_from < kLongestDoubt;
 }
 
-bool Standby::should_lead(Instant now) const {
-  if (is_elected() && 2 * survey_.votes() > survey_.witnesses) return true;
+bool Standby::should_lead(Instant now, bool is_rival_candidate) const {
+  if (won_at_ <= now - (is_rival_candidate ? config_.index * kTieBreak : Duration{})) return true;
   if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
   const Duration waited = now - leaderless_since_ - config_.index * kDeference;
-  const bool is_first =
-      survey_.heard > 0 && survey_.newest.newest_spine == FrameId{} && waited >= kPresenceCheck;
-  return is_first || waited >= kLongestCatchUp;
+  const bool is_first = survey_.heard > 0 && survey_.newest.newest_spine == FrameId{};
+  // A lone encoder has nobody to defer to, however few relays reach it.
+  const bool is_unopposed = is_first || (!config_.peer && is_up_to_date());
+  return waited >= (is_unopposed ? kPresenceCheck : kLongestCatchUp);
 }
 
 Inheritance Standby::inheritance(Instant now) const {

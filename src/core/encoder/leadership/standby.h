@@ -45,7 +45,7 @@ class Standby {
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
   // It is not ready while each new spine frame is fetched and decoded, which is no news to an operator.
   [[nodiscard]] bool was_ready_lately(Instant now) const { return now - ready_at_ < 500ms; }
-  [[nodiscard]] bool hears_enough_to_be_elected() const { return is_most_of_fleet(survey_.heard); }
+  [[nodiscard]] bool hears_enough_to_be_elected() const { return is_most_of(survey_.fleet, survey_.heard); }
 
  private:
   // The counts are of relays, with each child standing for its subtree.
@@ -53,6 +53,8 @@ class Standby {
     std::uint64_t heard = 0;
     std::uint64_t witnesses = 0;  // heard for long enough to tell whether there is a leader
     std::uint64_t leaderless = 0;
+    std::uint64_t deserted = 0;  // leaderless, and not just for a bad link
+    std::uint64_t starved = 0;
     std::uint64_t underfed = 0;
     std::uint64_t ahead = 0;  // of this encoder's picture
     std::uint64_t fleet = 0;
@@ -63,7 +65,7 @@ class Standby {
     const Child* donor = nullptr;  // the best to fetch from; valid during poll()
 
     // Not their sum, since on a lossy link some relay is always starved for a moment.
-    [[nodiscard]] std::uint64_t votes() const { return std::max(leaderless, underfed); }
+    [[nodiscard]] std::uint64_t votes() const { return std::max(deserted, underfed); }
   };
 
   void on_beacon(Instant now, const wire::Beacon& beacon);
@@ -77,10 +79,11 @@ class Standby {
   void drop_feed(Instant now);
   [[nodiscard]] bool is_replay_too_slow(Instant now) const;
   [[nodiscard]] bool is_ready() const;
-  [[nodiscard]] bool is_most_of_fleet(std::uint64_t relays) const;
+  [[nodiscard]] bool is_up_to_date() const;
+  [[nodiscard]] bool is_most_of(std::uint64_t fleet, std::uint64_t relays) const;
   [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool may_have_lost_source(Instant now, Instant heard_until) const;
-  [[nodiscard]] bool should_lead(Instant now) const;
+  [[nodiscard]] bool should_lead(Instant now, bool is_rival_candidate) const;
   [[nodiscard]] Inheritance inheritance(Instant now) const;
 
   const EncoderConfig& config_;
@@ -98,6 +101,9 @@ class Standby {
   bool knows_way_round_ = false;
   Survey survey_;
   std::optional<RecordingPlace> leaders_place_;
+  std::uint64_t recent_fleet_ = 0;  // the most relays that a leader has counted lately
+  Instant recent_fleet_at_ = kLongAgo;
+  Instant won_at_ = kNever;  // since when it has had the votes
   Instant leaderless_since_ = kNever;
   Instant polled_at_ = kLongAgo;
   Instant began_at_;

@@ -51,7 +51,7 @@ void Producer::poll(Instant now) {
   if (is_key_unaccepted_) escort_key(now);
   while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
     if (encoded->is_wrong) ++counts_.wrong_pictures;
-    if (encoded->is_wrong || (encoded->is_join_key && is_join_key_outdated())) {
+    if (encoded->is_wrong || (encoded->is_join_key && is_join_key_outdated(now))) {
       discard(*encoded);
     } else if (encoded->is_join_key || (encoding_ && is_key(encoding_->kind))) {
       held_key_ = std::move(encoded);
@@ -105,8 +105,8 @@ bool Producer::wind_down(Instant now) {
 
 // A still image follows whatever the last leader showed.
 SourceTime Producer::live_since(Instant now) const {
-  if (source_.is_still_image()) return inheritance_.source_now.value_or(SourceTime{});
-  return source_time(std::min(source_.live_since(), now));
+  const SourceTime since = source_time(std::min(source_.live_since(), now));
+  return source_.is_still_image() ? std::max(since, inheritance_.source_now.value_or(SourceTime{})) : since;
 }
 
 Duration Producer::spine_period() const {
@@ -144,9 +144,13 @@ void Producer::take_captures(Instant now) {
   std::optional<Capture> newest = next_capture(now);
   if (!newest || encoding_) return;
   if (!has_begun_) begin_term(now, *newest);
+  if (mending_ == Mending::kDue) {
+    if (replica_.is_busy()) return;
+    mend(now);
+  }
   if (needs_shared_key_) {
     if (held_key_ || now + kKeyLead < fence_.opens_at()) return;
-    needs_shared_key_ = false;
+    needs_shared_key_ = has_new_size_ = false;
     newest_shared_key_ = newest->id;
     key_begun_at_ = now;
     start_frame(now, *newest, planner_.plan_shared_key(*newest));
@@ -172,13 +176,25 @@ void Producer::begin_term(Instant now, Capture& capture) {
   capture.needs_key = false;
   source_.renumber(capture.id);
   note_capture(now, capture);
-  if (!picture || picture->codec != source_.format().codec) return;
-  const std::uint8_t slot = slot_of(*picture);
-  if (!source_.resume(now, picture->id, slot)) return;
+  if (!picture || !resume(now, *picture, inheritance_.picture_checksum)) return;
   needs_shared_key_ = false;
   serial_ = picture->serial + (number - capture_of(picture->id) - 1);
-  slot_checksums_.keep_only(slot, inheritance_.picture_checksum);
-  planner_.resume(picture->id, slot);
+}
+
+bool Producer::resume(Instant now, const FrameHeader& picture, std::uint64_t checksum) {
+  const std::uint8_t slot = slot_of(picture);
+  if (picture.codec != source_.format().codec || !source_.resume(now, picture.id, slot)) return false;
+  slot_checksums_.keep_only(slot, checksum);
+  planner_.resume(picture.id, slot);
+  return true;
+}
+
+// After a wrong frame the source trusts none of its slots, but the replica has the viewers' picture.
+void Producer::mend(Instant now) {
+  mending_ = Mending::kTried;
+  const std::optional<FrameHeader> picture = replica_.picture();
+  needs_shared_key_ = needs_shared_key_ || !picture || picture->id != cache_.newest_spine() ||
+                      !resume(now, *picture, replica_.checksum());
 }
 
 bool Producer::is_term_too_low(Instant now) const {
@@ -193,6 +209,10 @@ bool Producer::may_renew_term(Instant now) const {
            child->progress()->run.term > term_;
   };
   return now >= next_renewal_at_ || std::ranges::any_of(children_.list(), has_later_run);
+}
+
+bool Producer::is_new_term_due(Instant now) const {
+  return is_term_too_low(now) && may_renew_term(now);
 }
 
 // Like any other run, the new one goes on only from a picture that it has decoded.
@@ -225,7 +245,12 @@ void Producer::note_capture(Instant now, const Capture& capture) {
                     .bytes = capture.chain_bytes,
                     .count = static_cast<std::uint32_t>((now - capture.at).count())});
   planner_.on_capture(capture);
-  needs_shared_key_ = needs_shared_key_ || capture.needs_key;
+  has_new_size_ = capture.needs_key;
+  // Nothing else goes out once that key is begun, so it is begun only when it need not wait.
+  const auto is_key_due = [&] {
+    return !fence_.is_blocked(now) && now + std::min(key_takes_, kKeyLead) >= fence_.likely_opens_at(now);
+  };
+  needs_shared_key_ = needs_shared_key_ || (has_new_size_ && (!capture.can_wait || is_key_due()));
   if (newest_made_ != FrameId{}) ++counts_.skipped_captures;
   newest_capture_ = capture_of(capture.id);
   // No other encoder would send these either.
@@ -251,14 +276,15 @@ void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan
 
 // Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
 void Producer::start_join_key(Instant now) {
-  if (needs_shared_key_ || newest_made_ == FrameId{} || is_making_key() ||
-      (encoding_ && encoding_->on_spine()) || inputs_.state() != SourceState::kLive) {
+  if (needs_shared_key_ || has_new_size_ || newest_made_ == FrameId{} || is_making_key() ||
+      mending_ != Mending::kNone || (encoding_ && encoding_->on_spine()) ||
+      inputs_.state() != SourceState::kLive) {
     return;
   }
   const FrameHeader& spine = cache_.spine().back()->header();
   if (spine.captured < live_since(now)) return;
   // A new term waits for the key in hand, and then makes it useless to whoever asked.
-  if (term_of(spine.id) != term_ || (is_term_too_low(now) && may_renew_term(now))) return;
+  if (term_of(spine.id) != term_ || is_new_term_due(now)) return;
   keying_ = {.epoch = spine.epoch,
              .id = spine.id,
              .serial = spine.serial,
@@ -271,16 +297,17 @@ void Producer::start_join_key(Instant now) {
   source_.encode_join_key(now, spine.id);
 }
 
-// A shared key takes its place, and would have to wait 2 s behind it.
-bool Producer::is_join_key_outdated() const {
-  return needs_shared_key_ || keying_->id < newest_shared_key_;
+// A shared key or a key of a new term takes its place, and would have to wait 2 s behind it.
+bool Producer::is_join_key_outdated(Instant now) const {
+  return needs_shared_key_ || has_new_size_ || keying_->id < newest_shared_key_ || is_new_term_due(now);
 }
 
 void Producer::release_key(Instant now) {
   // After a long wait it must not hold up a newer one. The time that it took to make does not count, since
   // the next would take as long.
   const Duration held = now - held_since_;
-  if (held_key_->is_join_key ? held > kLongestJoinKeyHold || is_join_key_outdated() : held > kLongestHold) {
+  if (held_key_->is_join_key ? held > kLongestJoinKeyHold || is_join_key_outdated(now)
+                             : held > kLongestHold) {
     discard(*std::exchange(held_key_, {}));
   } else if (now >= fence_.limiter().opens_at() && fence_.seek_votes(now)) {
     publish(now, *std::exchange(held_key_, {}));
@@ -302,8 +329,13 @@ void Producer::escort_key(Instant now) {
 }
 
 void Producer::discard(const Encoded& encoded) {
-  take_header(encoded);
-  needs_shared_key_ = needs_shared_key_ || !encoded.is_join_key;
+  const FrameKind kind = take_header(encoded).kind;
+  if (encoded.is_join_key) return;
+  if (is_key(kind) || mending_ == Mending::kTried) {
+    needs_shared_key_ = true;
+  } else {
+    mending_ = Mending::kDue;
+  }
 }
 
 FrameHeader Producer::take_header(const Encoded& encoded) {
@@ -341,6 +373,7 @@ void Producer::account(Instant now, const Frame& frame) {
   source_.keep(frame);
   const FrameHeader& header = frame.header();
   newest_made_ = header.id;
+  mending_ = Mending::kNone;
   slot_checksums_.store(header.kind, header.refresh_slot, frame.picture_checksum());
   if (header.on_spine()) {
     planner_.on_spine_made(frame.payload().size());

@@ -61,17 +61,23 @@ class Producer {
   [[nodiscard]] SourceTime live_since(Instant now) const;
 
  private:
+  // Of the stream, after a frame that the source found wrong. If the next is wrong too, it takes a key.
+  enum class Mending : std::uint8_t { kNone, kDue, kTried };
+
   std::optional<Capture> next_capture(Instant now);
   void take_captures(Instant now);
   void begin_term(Instant now, Capture& capture);
+  bool resume(Instant now, const FrameHeader& picture, std::uint64_t checksum);
+  void mend(Instant now);
   [[nodiscard]] bool is_term_too_low(Instant now) const;
   [[nodiscard]] bool may_renew_term(Instant now) const;
+  [[nodiscard]] bool is_new_term_due(Instant now) const;
   void renew_term(Instant now, Capture& capture);
   [[nodiscard]] Duration time_led(Instant now) const;
   void note_capture(Instant now, const Capture& capture);
   void start_frame(Instant now, const Capture& capture, const Plan& plan);
   void start_join_key(Instant now);
-  [[nodiscard]] bool is_join_key_outdated() const;
+  [[nodiscard]] bool is_join_key_outdated(Instant now) const;
   void release_key(Instant now);
   void escort_key(Instant now);
   void discard(const Encoded& encoded);
@@ -109,6 +115,8 @@ class Producer {
   std::uint32_t excused_ = 0;
   double anchor_debt_ = 0;
   bool needs_shared_key_ = true;
+  bool has_new_size_ = false;  // frames go on at the old one until a shared key can go out
+  Mending mending_{};
   bool holdings_changed_ = false;
   std::optional<FrameHeader> encoding_;
   std::optional<FrameHeader> keying_;

@@ -1,0 +1,61 @@
+#include "media/av1/fit_picture.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace holdfast::inline media {
+namespace {
+
+constexpr int kWhole = 256;
+constexpr std::uint8_t kBlack = 16;
+constexpr std::uint8_t kNoColour = 128;
+
+// A place between two samples.
+struct Tap {
+  int first = 0;
+  int second = 0;
+  int weight = 0;  // of the second, out of kWhole
+
+  [[nodiscard]] int blend(int one, int other) const { return (one * (kWhole - weight)) + (other * weight); }
+};
+
+std::vector<Tap> taps_of(int from, int to) {
+  std::vector<Tap> taps;
+  for (int index = 0; index < to; ++index) {
+    const auto place = static_cast<int>(std::max(((index + 0.5) * from / to) - 0.5, 0.0) * kWhole);
+    taps.push_back({place / kWhole, std::min((place / kWhole) + 1, from - 1), place % kWhole});
+  }
+  return taps;
+}
+
+}  // namespace
+
+SharedPicture fit_picture(const Picture& from, PictureSize size) {
+  const auto fitted = std::make_shared<Picture>(size);
+  const double scale = std::min(static_cast<double>(size.width) / from.size().width,
+                                static_cast<double>(size.height) / from.size().height);
+  // In samples of colour, so that all planes have the same edges.
+  const int width = std::clamp(static_cast<int>(std::lround(from.width(1) * scale)), 1, fitted->width(1));
+  const int height = std::clamp(static_cast<int>(std::lround(from.height(1) * scale)), 1, fitted->height(1));
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    const int step = plane == 0 ? 2 : 1;
+    std::fill_n(fitted->row(plane, 0), fitted->width(plane) * fitted->height(plane),
+                plane == 0 ? kBlack : kNoColour);
+    const std::vector<Tap> columns = taps_of(from.width(plane), width * step);
+    const int left = (fitted->width(1) - width) / 2 * step;
+    int y = (fitted->height(1) - height) / 2 * step;
+    for (const Tap& row : taps_of(from.height(plane), height * step)) {
+      const std::uint8_t* upper = from.row(plane, row.first);
+      const std::uint8_t* lower = from.row(plane, row.second);
+      std::ranges::transform(columns, fitted->row(plane, y++) + left, [=](const Tap& column) {
+        return static_cast<std::uint8_t>(row.blend(column.blend(upper[column.first], upper[column.second]),
+                                                   column.blend(lower[column.first], lower[column.second])) /
+                                         (kWhole * kWhole));
+      });
+    }
+  }
+  return fitted;
+}
+
+}  // namespace holdfast::inline media
