@@ -11,3 +11,5 @@ Until it wakes, the two look the same to every other node. Check 7 demands that 
 **What was tried.** Having the woken leader tell the other of its key mends only the keys *after* the pause, and is in place. Refusing joiners until the leader is back would refuse them for good after a kill.
 
 **Test.** `Leadership.KeepsKeysApartFromTheEndOfAPauseThatBeganWithAKeyOnItsWay`, marked `key-at-the-end-of-a-pause`.
+
+A second reader [tried to refute this](../conflicts.md), and could not.

@@ -10,3 +10,5 @@
 Taking turns by the clock would need turns of over 2 s each, always, and so would break check 7 in a healthy fleet. The same holds for voters that are changed behind a split: no server keeps the old list on disk, so each side has a majority of all that it knows.
 
 **Test.** `KeyFence.KeepsKeysApartAfterAnEncoderThatIsCutOffWasDeclaredDead`, marked `keys-after-a-false-death`.
+
+A second reader [tried to refute this](../conflicts.md), and could not.

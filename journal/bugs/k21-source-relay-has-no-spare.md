@@ -17,3 +17,5 @@ OBS adds its own wait before it calls again.
 The same 5 s are why a leader's death costs 7 s where the sender calls the encoders directly.
 
 **Test.** `test_the_lecture_outlasts_the_relay_that_copies_it` in `tests/operations/standby_input_test.py`, marked `source-relay-has-no-spare`.
+
+A second reader [refuted this in part](../conflicts.md#the-relay-that-copies-the-source): a relay that restarts could end the old call at once.

@@ -1,0 +1,67 @@
+# Where the promises are said to conflict
+
+A second reader, who wrote none of these arguments, tried to refute each. Only the one on SRT was tried on real programs. The rest is reasoning.
+
+| claim | verdict |
+|---|---|
+| [a key at the end of a pause](bugs/k05-key-at-the-end-of-a-pause.md) | stands |
+| [keys after a false death](bugs/k06-keys-after-a-false-death.md) | stands, with a gap in its proof filled |
+| [the relay that copies the source](bugs/k21-source-relay-has-no-spare.md) | **refuted for a relay that restarts**; stands for a dead host |
+| no route | stands |
+| a restart during a join | **refuted for one restart**; stands for several |
+| a relay that is lost as it begins to count a viewer | stands, for one round trip |
+| no quorum | stands, with the same gap filled |
+
+## A key at the end of a pause
+
+Check 9 counts only keys that a relay accepts, so a second message could confirm each key first. That only moves the window: some message is the last, and the leader can stop while it travels.
+The standby could serve joiners from the key that was accepted, and make none. But a pause can be of any length, and after some tens of seconds no replay meets check 8.
+
+## No quorum, and a false death
+
+**The claim.** An encoder that hears neither its peer nor most voters cannot know whether the other side makes keys. Check 9 forbids its key if so, and checks 7 and 11 demand one if not.
+
+**The gap.** Both proofs assume that a joiner needs a new key within 2.5 s. It does not: a key of 4 s ago and a replay will do. So two encoders that cannot hear each other could make keys unasked, in turns of a little over 2 s.
+
+**Why it stands all the same.** Turns need a common clock. Wall clocks are stepped, steady ones drift by up to 200 ppm each, which uses up a guard of 250 ms in ten minutes, and a restart loses the phase.
+Unasked keys also break `key_free_s` whenever a standby is lost inside it. With keys only on request, a joiner waits over 4 s for its side's turn.
+
+A change of voters behind a split is not beyond cure where disks are kept: each side could store the old list, and demand most of both. That would also take away the operator's way to replace voters that are lost for good.
+
+## The relay that copies the source
+
+The proof says that only the sender's own 5 s of silence can end its call. SRT has a shutdown packet, which is not authenticated, and needs only the caller's address and socket id.
+FFmpeg called a listener with a passphrase through a small UDP forwarder, and both were then killed. It gave up after 5.16 s. With one such packet from the same port 0.2 s after the kill, it gave up after 0.27 s.
+
+So a relay that stored those two values could end the old call as it restarts. That would save about 4 s of the 6. It would be no spare: the sender still has to call again, and a host that is dead sends nothing.
+
+## No route
+
+**The claim.** After 4 s, a cut for good and a cut of 6 s look the same. Check 6 demands a refusal in the first, and `refusals: none` forbids one in the second.
+
+It stands, and more is true. With `none`, the first run alone cannot be passed, since no picture can be made. And a viewer that reaches no relay can be refused by none.
+Holding one frame back, to show it at 3.9 s, would end the gap in the records and help no student.
+
+## A restart during a join
+
+**The claim.** A process that has just started must wait 2 s before its first key, so a joiner that has already waited is late.
+
+That assumes the first wait. But a joiner waits for the fence only when a key is under 2 s old, and then that key and its short replay could be sent at once. Otherwise a new key can be made at once.
+The worst restart then comes as that key's last piece travels. The joiner has spent its three round trips and one key's time, and needs 2.03 s, one trip and the key's time again. J leaves 470 ms for the last two, or 140 ms if voters restarted too.
+At 15 Mbit/s a key of 240 kB takes 128 ms. So one restart is no conflict, except on the thinnest and longest covered links with restarted voters. What it takes is never to keep a joiner waiting while its relay has a recent key.
+A start with no fault is none either, since 2.36 s is less than J.
+
+It stands for two restarts under 2 s apart, if nobody who saw the first is left to say that no key went out. It also stands for check 5, when every server restarts within the time that a frame takes to reach the screen.
+A player that stopped showing its queued frames would then pass, by freezing sooner.
+
+## A relay that is lost as it begins to count a viewer
+
+**The claim.** The viewer cannot know whether it was counted. Check 4 demands a key if so, and check 5 forbids one if not.
+
+Asking the viewer first only moves the doubt to its answer. One way out is left by the letter: a key is allowed in a gap that a kill touches, so the viewer could stay frozen until its key begins. That breaks check 12, and is worse for the student.
+
+So it stands, but only for the round trip in which a relay's word on counting is under way. It does not cover a pause of just under 1,500 ms. From 1,500 to 1,750 ms a key is allowed and not demanded, so a limit in the middle of that band would pass both checks, at the cost of half of check 4's allowance.
+
+## A drain with nowhere to go
+
+A drain that times out in a fleet with no other seat drops its viewers, and `search --wide` reports that. No system can pass it. The checker still does not take that stop for a kill, since that would also excuse every drain that times out by a bug.
