@@ -46,7 +46,8 @@ Report check_records(const Records& records, const CheckOptions& options) {
   check::require_every_log(world, logs);
   const check::Fleet fleet(world, stream, logs, options.clock_error, findings);
   const check::Evidence evidence{world, stream, numbering, fleet, options.clock_error};
-  const std::set<TrueTime> standbys_keys = check::judge_encoders(stream, options.clock_error, findings);
+  const std::set<TrueTime> standbys_keys =
+      check::judge_encoders(world, stream, options.clock_error, findings);
   check::judge_servers(evidence, findings);
   check::describe_servers(evidence, report);
 

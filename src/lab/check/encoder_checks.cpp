@@ -38,7 +38,8 @@ class EncoderJudge {
     }
   }
 
-  [[nodiscard]] bool is_behind(TrueTime at) const { return !leads_ && at - newest_captured_ > kKeySpacing; }
+  [[nodiscard]] bool is_behind(TrueTime at) const { return !leads_ && at > behind_since(); }
+  [[nodiscard]] TrueTime behind_since() const { return newest_captured_ + kKeySpacing; }
 
  private:
   void take_verified(TrueTime at, const Event& event) {
@@ -130,17 +131,29 @@ class EncoderJudge {
 
 // A time for which an encoder that does not lead is far behind.
 struct Spell {
-  TimeSpan span;
+  TimeSpan span;     // from its first event to its last
+  TrueTime began{};  // which can be long before any event
   std::set<FrameIndex> keys_taken;
 };
 
-// A spell explains the first key that follows its start, and those that it took meanwhile.
+TrueTime restarted_at(const World& world, const StoredLog& log, TrueTime running_at) {
+  TrueTime restarted = -kForever;
+  for (const FaultNote* fault : world.faults_of(encoder_id(log.owner.encoder))) {
+    if (fault->kind == FaultKind::kKill && fault->until <= running_at) {
+      restarted = std::max(restarted, fault->until);
+    }
+  }
+  return restarted;
+}
+
+// A spell explains the first key that follows its start, and those that were made and taken while it lasted.
 void add_owed_keys(const Stream& stream, const Spell& spell, Duration clock_error, std::set<TrueTime>& owed) {
   bool is_first = true;
   for (const Key& key : stream.keys) {
     const bool follows =
         key.made >= spell.span.from - clock_error && key.made <= spell.span.until + kKeyCauseLasts;
-    if ((follows && std::exchange(is_first, false)) || spell.keys_taken.contains(key.frame)) {
+    const bool is_taken = key.made >= spell.began - clock_error && spell.keys_taken.contains(key.frame);
+    if ((follows && std::exchange(is_first, false)) || is_taken) {
       owed.insert(key.made);
     }
   }
@@ -148,7 +161,8 @@ void add_owed_keys(const Stream& stream, const Spell& spell, Duration clock_erro
 
 }  // namespace
 
-std::set<TrueTime> judge_encoders(const Stream& stream, Duration clock_error, Findings& findings) {
+std::set<TrueTime> judge_encoders(const World& world, const Stream& stream, Duration clock_error,
+                                  Findings& findings) {
   std::vector<Spell> spells;
   for (const StoredLog* log : stream.logs) {
     EncoderJudge judge(stream, *log, clock_error, findings);
@@ -158,7 +172,10 @@ std::set<TrueTime> judge_encoders(const Stream& stream, Duration clock_error, Fi
       const auto& [at, event] = stamped;
       const bool was_behind = std::exchange(is_behind, stream.logs.size() > 1 && judge.is_behind(at));
       if (is_behind) {
-        Spell& spell = was_behind ? spells.back() : spells.emplace_back(Spell{.span = {at, at}});
+        if (!was_behind) {
+          spells.push_back({{at, at}, std::max(judge.behind_since(), restarted_at(world, *log, at))});
+        }
+        Spell& spell = spells.back();
         spell.span.until = at;
         if (event.kind == EventKind::kVerified && is_key(event.frame_kind)) {
           spell.keys_taken.insert(stream.find(event));

@@ -130,6 +130,13 @@ TEST_F(ThePlayout, WhileHiddenDecodesWhatLaterFramesNeedAndShowsNothing) {
   EXPECT_TRUE(displayed.empty());
 }
 
+TEST_F(ThePlayout, ShowsWhatComesThroughAJammedLink) {
+  wait(2500ms);
+  accept(spine);
+  wait(200ms);
+  EXPECT_EQ(displayed, ids(1, 5));
+}
+
 TEST_F(ThePlayout, WithdrawsRatherThanQueueWithoutEndForAStuckDecoder) {
   is_ready = false;
   for (std::uint64_t id = 2; id < 200; ++id) accept(predicted(id, FrameKind::kInner, key));

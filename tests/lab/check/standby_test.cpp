@@ -179,6 +179,16 @@ TEST_F(Standby, ExplainsOneKeyAndThoseThatItTakes) {
   EXPECT_EQ(judge().violations(Rule::kKeyCaused), 0U);
 }
 
+TEST_F(Standby, ExplainsNoKeyThatWasMadeBeforeItStarted) {
+  make_join_key(193);
+  erase(is(kVerified, {}, 1, 185));
+  edit(is(kVerified, {}, 193), [](Line& line) { line.event.frame_kind = FrameKind::kJoinKey; });
+  fault(FaultKind::kKill, FaultTarget::kEncoder, 1, 0s, 6436ms);
+  EXPECT_EQ(judge().violations(Rule::kKeyCaused), 0U);
+  faults[0].until += 1ms;
+  EXPECT_EQ(judge().violations(Rule::kKeyCaused), 1U);
+}
+
 TEST_F(Standby, CapturesAreCountedAcrossTerms) {
   const auto predict_from = [&](std::uint64_t reference) {
     Script copy = *this;

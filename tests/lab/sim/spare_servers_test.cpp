@@ -112,7 +112,7 @@ TEST(Fence, KeepsKeysApartWhenBothEncodersLead) {
                                                 cut(standby, most), cut(most, rest)));
   ASSERT_GE(run.events(EventKind::kLed).size(), 2);
   EXPECT_LT(run.events(EventKind::kLed)[1].at, 11s);
-  EXPECT_EQ(describe_failures(run.report, true), "");
+  EXPECT_EQ(run.failures(), "");
   std::set<ViewerId> watching;
   for (const auto& [at, event] : run.events(EventKind::kDisplayed)) {
     if (at > 29s) watching.insert(event.viewer);
@@ -198,8 +198,7 @@ TEST(Standby, AsksForAJoinKeyWhenNoCacheReachesBackToTheNewest) {
       "stream": {"key_bytes": 400000, "max_mbps": 30, "kinds": {"steady": {"change_bytes": 20000, "carry": 1}}},
       "links": {"plain": {"down": {"mbps": 200}}})",
                                     kLateRestarts);
-  EXPECT_EQ(run.report.violations(Check::kMasked), 0) << run.failures();
-  EXPECT_EQ(describe_failures(run.report, true), "");
+  EXPECT_EQ(run.failures(), "");
   EXPECT_GT(run.events(EventKind::kKeyAccepted).back().at, 131s);
   EXPECT_EQ(keys_confirmed(run), 10);
 }

@@ -29,9 +29,10 @@ constexpr Duration kPatience = 60s;
 void expect_safe(const Report& report) {
   std::ostringstream table;
   print_report(report, table);
-  for (const Check check : {Check::kReferences, Check::kChecksums, Check::kKeyFrames}) {
+  for (const Check check : {Check::kReferences, Check::kChecksums, Check::kKeyFrames, Check::kMerging}) {
     EXPECT_EQ(report.violations(check), 0) << table.str();
   }
+  EXPECT_EQ(report.violations(Check::kCommon), report.violations(Rule::kCommonAge)) << table.str();
 }
 
 // The lives that displayed a frame in the run's last three seconds.

@@ -118,9 +118,10 @@ TEST(RollingRestart, EveryRelayDrainsAndNoAnswerIsWrong) {
     const std::string log = "relay-" + std::to_string(raw(relay.id)) + ".log";
     EXPECT_THAT(read_text(records.path() / log), testing::HasSubstr(R"("event":"drained")")) << log;
   }
-  for (const Check check : {Check::kReferences, Check::kChecksums, Check::kKeyFrames}) {
+  for (const Check check : {Check::kReferences, Check::kChecksums, Check::kKeyFrames, Check::kMerging}) {
     EXPECT_EQ(result.report.violations(check), 0) << kCheckNames.at(raw(check));
   }
+  EXPECT_EQ(result.report.violations(Check::kCommon), result.report.violations(Rule::kCommonAge));
   EXPECT_EQ(result.report.viewers.admitted, world.viewers().size());
   EXPECT_EQ(result.report.viewers.refused, 0);
 }
