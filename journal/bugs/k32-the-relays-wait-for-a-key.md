@@ -6,6 +6,8 @@
 
 **Fix.** It goes by the encoder's `next_key_at`, and sends the old key at once when the new one would be too late. [K28](k28-needless-keys.md) has the rule, and a sooner one that we dropped.
 
+That at first sent an old key as soon as a relay had it, before the rest of the cache showed that the spine did not reach back to it. The picture then stood for 2.2 s (`old_key_with_no_spine`). A key now stands in only once the cache has the newest spine frame.
+
 **Still open** (`late-join`, `first-key-waits-for-votes`, `slow-join-key`). Of 16 of those seeds that we looked at, most restart the encoders and most relays during the join, or start them together, so the relay that seats the joiner may have no key to give.
 An old key is of use only while the cache has the spine from it, so none that is over 20 s old stands in. The tests of the last two issues both have an older one.
 The wait also begins again at each seat, since a Hello does not say how long the viewer has waited.

@@ -10,6 +10,10 @@ std::string failures_of(const std::string& name) {
   return SimulatedRun(scenario, scenario.seeds.front()).failures();
 }
 
+TEST(OldKey, DoesNotStandInBeforeTheSpineFromItHasCome) {
+  EXPECT_EQ(failures_of("../tests/lab/sim/found/old_key_with_no_spine"), "");
+}
+
 class Repeated : public testing::TestWithParam<const char*> {};
 
 TEST_P(Repeated, BreaksNoPromise) {

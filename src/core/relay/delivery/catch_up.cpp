@@ -124,9 +124,11 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
       .cached_key = cached,
       .behind = can_replay ? std::optional(behind) : std::nullopt,
       .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.stream_status.common)};
+  // A cache that is still being filled does not show yet whether the spine from its key has a hole.
+  const bool is_cache_filled = cache.newest_spine() >= view.stream.stream_status.newest_spine;
   const bool is_next_key_late =
-      is_cached_key_of_use && blank_since_ < view.now + key_wait - longest_key_wait(view, known) &&
-      cached.age < kOldestStandInKey &&
+      is_cache_filled && is_cached_key_of_use &&
+      blank_since_ < view.now + key_wait - longest_key_wait(view, known) && cached.age < kOldestStandInKey &&
       key->header().id >= std::max(view.stream.stream_status.newest_key, cache.chain_from());
   known.may_use_cached_key =
       may_use_key && (cached.age < kOldestKey || is_next_key_late) && is_cached_key_of_use;
