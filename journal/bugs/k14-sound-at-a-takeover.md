@@ -10,6 +10,7 @@
 
 **Test.** `Sound.GoesOnFromTheSamePacketWhenOneEncoderIsMuchFartherThanTheOther`, which slipped by 40 ms.
 
-**Open: `sound-slips-at-a-second-takeover`.** A relay's clock keeps the nearer leader's quicker way for up to 10 s, and the standby's keeps that for 10 more. So a takeover within 20 s of the last can still slip. Letting a relay's clock step back would cure it, but that once put two runs in the wrong order.
+**A second takeover within 20 s still slipped.** A relay's clock keeps the nearer leader's quicker way for up to 10 s, and the standby added the new leader's longer way to that. Letting a relay's clock step back
+once put two runs in the wrong order. So the standby now goes by the leader's own `beat`, and by how long the relay has held it. `Sound.GoesOnFromTheSamePacketWhenSuchEncodersSoonChangePlacesAgain` shows it.
 
 **Open: `sound-ahead-on-a-long-link`.** Sound plays at most 600 ms behind the source, and at a round trip of 600 ms the picture is seconds behind. Nothing was tried. Such a link is beyond the timing promises.

@@ -230,6 +230,7 @@ struct Place {
   Address bridge;          // from an encoder: a relay that has a better stream than the child has
   Address top_relay;       // one of those that the encoder counts, drawn anew each time
   Duration from_root{};    // the child's round trip to the encoder
+  Duration beat_age{};     // since the parent heard the leader's newest `beat`
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.depth);
@@ -241,6 +242,7 @@ struct Place {
     address_fields(io, self.bridge);
     address_fields(io, self.top_relay);
     io.duration(self.from_root);
+    io.duration(self.beat_age);
   }
 };
 

@@ -72,7 +72,6 @@ TEST(Sound, GoesOnFromTheSamePacketWhenOneEncoderIsMuchFartherThanTheOther) {
 }
 
 TEST(Sound, GoesOnFromTheSamePacketWhenSuchEncodersSoonChangePlacesAgain) {
-  const KnownIssue issue("sound-slips-at-a-second-takeover", "slip_between");
   EXPECT_LT(slip_between_unequal_encoders(5), 1ms);
 }
 

@@ -66,8 +66,9 @@ void Standby::on_beacon(Instant now, const wire::Beacon& beacon) {
   const wire::StreamStatus& news = beacon.stream_status;
   if (!feed_->on_beacon(now, beacon) || beacon.place.starved || news.run.epoch != cache_.epoch()) return;
   // The reading has come from the leader through that relay, and `from_root` is that way there and back.
+  // The relay's own clock may still go by the shorter way from the last leader.
   if (!std::exchange(knows_way_round_, true)) clock_ = {};
-  clock_.observe(now, news.source_now + beacon.place.from_root / 2);
+  clock_.observe(now, news.beat + beacon.place.beat_age + beacon.place.from_root / 2);
   // One that waited in a queue, as while this process stood still, tells of the past.
   if (news.recording == RecordingMarks{} || feed_->stamp(now) - beacon.echo > kCutOffAfter) return;
   leaders_place_ = {.recording = news.recording, .played = news.played + (news.source_now - news.beat)};

@@ -105,6 +105,7 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
     return;
   }
   if (news.beat <= stream_status.beat) return;
+  beat_heard_at_ = now;
   const wire::StreamStatus before = std::exchange(stream_status, news);
   stream_status.common = std::max(stream_status.common, before.common);
   if (now < settling_until_ && news.fleet.relays < before.fleet.relays) stream_status.fleet = before.fleet;
@@ -438,7 +439,8 @@ wire::Place Uplink::place(Instant now) const {
           .unheard = std::min<Duration>(now - counted_at_, kChildLease),
           .spare = place_.sibling,
           .top_relay = place_.top_relay,
-          .from_root = place_.from_root};
+          .from_root = place_.from_root,
+          .beat_age = std::min<Duration>(now - beat_heard_at_, kChildLease)};
 }
 
 wire::Progress Uplink::progress(Instant now) const {

@@ -136,6 +136,7 @@ class Uplink {
   Instant attached_at_ = kLongAgo;
   Instant counted_at_ = kLongAgo;   // when the root was last known to hear it, through any parents
   Instant reported_at_ = kLongAgo;  // when the newest report that a parent has heard was sent
+  Instant beat_heard_at_ = kLongAgo;
   Instant settling_until_ = kLongAgo;
   FrameId awaited_spine_{};
   Instant awaited_since_ = kLongAgo;
