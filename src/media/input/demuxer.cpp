@@ -253,6 +253,10 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
       av_packet_unref(packet.get());
       continue;
     }
+    if (result >= 0 && held_picture_ &&
+        context_->streams[packet->stream_index]->codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
+      held_picture_->restore_stamp(*packet);
+    }
     if (result >= 0) return packet;
     if (result == AVERROR(EAGAIN) || flushes_) {
       std::this_thread::sleep_for(2ms);

@@ -30,6 +30,7 @@ class Demuxer {
                                                                   std::stop_token stop,
                                                                   std::function<void()> on_waiting = {},
                                                                   std::unique_ptr<ByteFeed> call = {});
+  [[nodiscard]] auto open_again() const { return open(place_, stop_); }
   void on_waiting(std::function<void()> on_waiting) { on_waiting_ = std::move(on_waiting); }
 
   // It is replaced, and its streams with it, when the input brings new tables. Then generation() rises.

@@ -41,6 +41,12 @@ bool names_only_files(const std::string& value) {
   return true;
 }
 
+// FFmpeg takes a format's name in any case.
+bool is_network_format(const std::string& name) {
+  const AVInputFormat* format = av_find_input_format(name.c_str());
+  return format != nullptr && std::ranges::count(kNetworkFormats, format->name) > 0;
+}
+
 // What a file names in its turn, FFmpeg keeps to files unless it is given other protocols.
 bool keeps_to_files(const std::string& options) {
   for (const char* rest = options.c_str(); *rest != '\0'; rest += *rest == ':' ? 1 : 0) {
@@ -50,7 +56,7 @@ bool keeps_to_files(const std::string& options) {
     const std::string name = take_text(key);
     const std::string value = take_text(allocated);
     if (name == "s" || name == "streams") continue;  // such as v:0, which is no URL
-    if (!names_only_files(value) || std::ranges::count(kNetworkFormats, value) > 0 ||
+    if (!names_only_files(value) || is_network_format(value) ||
         value.find("protocol_whitelist") != std::string::npos) {
       return false;
     }

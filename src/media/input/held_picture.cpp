@@ -26,10 +26,16 @@ void HeldPicture::look(const AVFormatContext& input, Duration waited_since_last_
   if (parser == nullptr) {
     parsed_bytes_ = last_fragment_ = 0;
   } else if (parser->cur_offset != parsed_bytes_) {
+    if (parsed_bytes_ == 0) first_stamp_ = parser->cur_frame_pts[parser->cur_frame_start_index];
     last_fragment_ = parser->cur_offset - std::exchange(parsed_bytes_, parser->cur_offset);
     if (last_fragment_ <= kMostFullBytes) full_fragment_ = std::max(full_fragment_, last_fragment_);
     waited_ = {};
   }
+}
+
+void HeldPicture::restore_stamp(AVPacket& picture) {
+  const std::int64_t stamp = std::exchange(first_stamp_, AV_NOPTS_VALUE);
+  if (picture.pts == AV_NOPTS_VALUE) picture.pts = stamp;
 }
 
 // A sender that stalls in the middle of a picture must not have it cut short. Only a last fragment is not

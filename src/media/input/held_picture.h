@@ -14,11 +14,14 @@ class HeldPicture {
   // Between any two RTP packets, and while none comes.
   void look(const AVFormatContext& input, Duration waited_since_last_look);
   [[nodiscard]] bool is_still() const;
+  // A parser that starts afresh loses its first picture's timestamp.
+  void restore_stamp(AVPacket& picture);
 
  private:
   std::int64_t parsed_bytes_ = 0;
   std::int64_t last_fragment_ = 0;
   std::int64_t full_fragment_ = 0;
+  std::int64_t first_stamp_ = AV_NOPTS_VALUE;
   Duration waited_{};
 };
 

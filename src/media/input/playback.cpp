@@ -20,6 +20,8 @@ constexpr Duration kRecordingSilence = 30s;
 constexpr Duration kLongestStill = 24h;
 // So much sound with no picture is a screen that stands still.
 constexpr Duration kShortestStill = 500ms;
+// With fewer pictures, the delay would fall again between them.
+constexpr Duration kLongestFramePeriod = 1500ms;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
@@ -195,6 +197,8 @@ void Playback::notice_silence(Duration waited) {
   if (!wanted_.pictures || (!never_pauses && demuxer_->tells_of_leaving())) return;
   if (waited < (never_pauses ? kDisconnectedSilence : kLiveSilence)) return;
   if (timeline_.in_hand(monotonic_now()) > 0s) return;
+  // Each segment is waited for, however well all goes.
+  if (demuxer_->is_live_playlist() && timeline_.dry_for(monotonic_now()) < kDisconnectedSilence) return;
   is_silent_ = true;
   joints_at_silence_ = joints();
   output_.disconnect();
@@ -250,28 +254,39 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     packet.pts = packet.dts = now.time_since_epoch().count();
   }
   const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
-  // The parser that starts afresh after a still screen loses its first picture's timestamp.
   const bool has_lost_stamp = is_video && packet.pts == AV_NOPTS_VALUE && demuxer_->is("rtsp");
   const bool is_playlists_key =
       marker_ && is_video && demuxer_->is("hls") && (packet.flags & AV_PKT_FLAG_KEY) != 0;
   const std::uint32_t key = is_playlists_key ? static_cast<std::uint32_t>(hash_of(packet)) | 1U : 0;
   if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
   read_at_ = now;
+  const Duration period = is_video ? slow_frame_period(Duration{packet.dts}) : Duration{};
   route.newest_stamp = Duration{packet.dts};
-  const bool has_waited = is_video && has_waited_out_a_still(Duration{packet.dts});
+  const bool has_waited = is_video && has_waited_out_a_still(Duration{packet.dts}, period);
   timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
-                    demuxer_->was_held() || has_waited || has_lost_stamp);
+                    (demuxer_->was_held() && period == 0s) || has_waited || has_lost_stamp);
   if (is_video) end_.on_picture(packet);
   if (marker_) marker_->on_read(timeline_.length());
   if (key != 0) output_.step().add_key(key, timeline_.length(Duration{packet.pts}));
 }
 
+// The time between the pictures of a live sender that has always had few, or else zero. Each of those is held
+// for a moment, and one that is late tells of all the rest.
+Duration Playback::slow_frame_period(Duration picture) {
+  const auto before = static_cast<std::int64_t>(pictures_.track->packets());
+  if (before == 0) first_picture_ = picture;
+  if (place_.kind != InputKind::kNetwork || before < 2) return {};
+  const Duration mean = (picture - first_picture_) / before;
+  const bool is_even = std::chrono::abs(picture - pictures_.newest_stamp - mean) < mean / 4;
+  return is_even && mean > kStillTime && mean <= kLongestFramePeriod ? mean : Duration{};
+}
+
 // A sender or a demuxer may keep its last pictures until the screen moves again. To delay the input until
 // those are in time would cost as much sound.
-bool Playback::has_waited_out_a_still(Duration picture) {
+bool Playback::has_waited_out_a_still(Duration picture, Duration period) {
   if (place_.kind != InputKind::kNetwork) return false;
   const Duration sound = sound_.newest_stamp;
-  if (sound - std::exchange(sound_at_last_picture_, sound) > kShortestStill) still_until_ = sound;
+  if (sound - std::exchange(sound_at_last_picture_, sound) > period + kShortestStill) still_until_ = sound;
   return picture < still_until_;
 }
 

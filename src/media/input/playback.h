@@ -58,7 +58,8 @@ class Playback {
   tl::expected<Owned<AVPacket>, std::string> read(const std::stop_token& stop);
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
   void place_in_time(AVPacket& packet, Route& route);
-  bool has_waited_out_a_still(Duration picture);
+  Duration slow_frame_period(Duration picture);
+  bool has_waited_out_a_still(Duration picture, Duration period);
   void play_out(const std::stop_token& stop);
   bool is_supplied(AVMediaType type);
   [[nodiscard]] bool has_shown_a_picture() const;
@@ -83,6 +84,7 @@ class Playback {
   bool is_silent_ = false;
   int new_senders_ = 0;                   // up to the last packet
   std::optional<int> joints_at_silence_;  // until the next picture is read
+  Duration first_picture_{};
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();
   std::optional<GrowingFile> file_;

@@ -14,6 +14,8 @@ constexpr std::size_t kRememberedPackets = 16384;
 constexpr Duration kLeastPatience = 3s;
 constexpr Duration kMostPatience = 30s;
 constexpr Duration kGrace = 1s;
+// In segments from the end. To go on from further back would leave the class too far behind.
+constexpr const char* kFurtherBack = "-7";
 // FFmpeg unwraps MPEG-TS timestamps by where it began to read.
 constexpr std::size_t kStampMask = (std::size_t{1} << 33) - 1;
 
@@ -40,6 +42,11 @@ Duration PlaylistBookmark::patience(Duration in_hand) const {
   return std::max(in_hand + kGrace, std::clamp(2 * longest_wait_, kLeastPatience, kMostPatience));
 }
 
+InputPlace PlaylistBookmark::adjusted(InputPlace place) const {
+  if (first_new_) place.options.emplace_back("live_start_index", kFurtherBack);
+  return place;
+}
+
 bool PlaylistBookmark::was_played(const AVPacket& packet) const {
   return std::ranges::find(played_, hash_of(packet)) != played_.end();
 }
@@ -49,7 +56,9 @@ tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_p
   if (played_.empty() || !demuxer.is("hls")) return Found::kMore;
   leave_other_renditions(demuxer, place);
   // A closed list may begin long before anything that is remembered.
-  bool is_searching = !demuxer.is_live_playlist();
+  const std::optional<std::size_t> first_new = std::exchange(first_new_, {});
+  bool is_searching = !demuxer.is_live_playlist() || first_new;
+  bool may_have_skipped = !is_searching;
   // Less the old, since the last key. A presenter who starts afresh may show the same slide.
   int new_sound = 0;
   while (true) {
@@ -61,15 +70,18 @@ tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_p
     if (stream.codecpar->codec_type != leading_) {
       if (!is_searching) new_sound += was_played(**packet) ? -1 : 1;
     } else if (std::exchange(new_sound, 0) <= 0 && was_played(**packet)) {
-      is_searching = false;
-    } else if (!is_searching) {
+      is_searching = may_have_skipped = false;
+    } else if (may_have_skipped) {
+      first_new_ = hash_of(**packet);
+      return Found::kOpenAgain;
+    } else if (!is_searching || (demuxer.is_live_playlist() && hash_of(**packet) == first_new)) {
       demuxer.put_back(std::move(*packet));
       return Found::kMore;
     }
   }
   if (!is_searching) return Found::kEnd;
   played_.clear();
-  return Found::kAnotherList;
+  return Found::kOpenAgain;
 }
 
 }  // namespace holdfast::inline media

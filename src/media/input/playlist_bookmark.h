@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
 
@@ -19,9 +20,9 @@ std::size_t hash_of(const AVPacket& packet);
 class PlaylistBookmark {
  public:
   enum class Found : std::uint8_t {
-    kMore,         // the demuxer's next packet is the first to play
-    kEnd,          // all of it has been played
-    kAnotherList,  // none of it has, so it is to be opened again
+    kMore,       // the demuxer's next packet is the first to play
+    kEnd,        // all of it has been played
+    kOpenAgain,  // none of it has been, so it is another list, or it began too far on
   };
 
   // It resumes at a key of the `leading` track.
@@ -33,6 +34,8 @@ class PlaylistBookmark {
   // FFmpeg waits for its old numbers if the presenter starts afresh. After this time the list is opened
   // again, which is soon enough for the presenter's first segment to be among the last three.
   [[nodiscard]] Duration patience(Duration in_hand = {}) const;
+  // With the options for its next opening.
+  [[nodiscard]] InputPlace adjusted(InputPlace place) const;
   tl::expected<Found, std::string> pass_over_played(Demuxer& demuxer, const InputPlace& place);
 
  private:
@@ -40,7 +43,8 @@ class PlaylistBookmark {
 
   const AVMediaType leading_;
   Duration longest_wait_{};
-  std::deque<std::size_t> played_;  // hashes of the latest key frames and sound
+  std::optional<std::size_t> first_new_;  // where to begin, unless what was played is found further back
+  std::deque<std::size_t> played_;        // hashes of the latest key frames and sound
 };
 
 }  // namespace holdfast::inline media

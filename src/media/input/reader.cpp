@@ -38,7 +38,7 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::open(const std::stop
   if (place_.srt_listener) return answer_srt(stop);
   auto demuxer = device_thread_ ? device_thread_->call(
                                       stop, [place = place_, stop] { return Demuxer::open(place, stop); })
-                                : Demuxer::open(place_, stop, [this] {
+                                : Demuxer::open(bookmark_.adjusted(place_), stop, [this] {
                                     if (place_.listens) report_opened({});
                                   });
   if (!demuxer || place_.kind == InputKind::kNetwork) return demuxer;
@@ -85,7 +85,7 @@ void Reader::run(const std::stop_token& stop) {
     const bool is_live_playlist = (*demuxer)->is_live_playlist();
     const auto found = bookmark_.pass_over_played(**demuxer, place_);
     if (stop.stop_requested()) return;
-    if (found == PlaylistBookmark::Found::kAnotherList || (!found && is_live_playlist)) continue;
+    if (found == PlaylistBookmark::Found::kOpenAgain || (!found && is_live_playlist)) continue;
     if (found != PlaylistBookmark::Found::kMore) {
       tell("has ended" + (found ? "" : ": " + found.error()));
       return end(stop);

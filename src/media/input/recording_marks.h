@@ -7,7 +7,7 @@
 
 namespace holdfast::inline media {
 
-// Of its length and size, or zero if those are not known.
+// Of its length and its size or content, or zero if those are not known.
 std::uint32_t mark_of_whole(const Demuxer& demuxer, const InputPlace& place);
 
 // Tells `step` which recording it plays, by marks that two copies share even if a file is not all there.

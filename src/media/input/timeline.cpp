@@ -20,6 +20,9 @@ constexpr Duration kJitter = 40ms;
 // A shorter fall, as from a clock that runs fast, is made in steps so small that the resampler takes them up.
 constexpr Duration kLeastFall = 200ms;
 constexpr Duration kGlide = 6ms;
+// A broadcast that has run dry stands so much longer, since its segments do not come evenly.
+constexpr Duration kRefill = 2s;
+constexpr Duration kShortestSegment = 500ms;
 // A damaged timestamp cannot hold a live frame longer than this past the newest packet.
 constexpr Duration kMaxReordering = 1s;
 
@@ -28,6 +31,8 @@ constexpr Duration kMaxReordering = 1s;
 void Timeline::on_read(Duration decoded, Duration shown, Instant now, bool was_held) {
   const std::scoped_lock lock(mutex_);
   const Instant just_in_time = now - decoded;
+  if (recording_ == Recording::kBroadcast && origin_ && first_stamp_ && now > *origin_ + newest_stamp_)
+    ran_dry_ = true;
   first_stamp_ = std::min(first_stamp_.value_or(Duration::max()), std::max(shown, decoded));
   newest_stamp_ = std::max(newest_stamp_, decoded);
   if (is_live_ && !origin_) origin_ = just_in_time;
@@ -57,10 +62,15 @@ void Timeline::close_window(Instant now) {
   needed_ = kLongAgo;
 }
 
-// The stall is over once a segment comes half as long before its old time as any did.
+// The stall is over once a segment comes half as long before its old time as any did, and with most of
+// another to spare. A list that began with one segment has no old time that is worth going back to.
 void Timeline::undo_pauses(Instant just_in_time, Instant now) {
   earliest_ = std::min(earliest_, just_in_time);
-  if (unpaused_origin_ == kNever || just_in_time > earliest_ + ((unpaused_origin_ - earliest_) / 2)) return;
+  const Duration waited = now - std::exchange(read_at_, now);
+  if (waited > kShortestSegment) segment_ = std::min(segment_, waited);
+  if (unpaused_origin_ == kNever) return;
+  if (unpaused_origin_ - just_in_time < std::max((unpaused_origin_ - earliest_) / 2, segment_ * 7 / 4))
+    return;
   origin_ = std::exchange(unpaused_origin_, kNever);
   fell_at_ = now;
 }
@@ -110,6 +120,11 @@ Duration Timeline::in_hand(Instant now, std::optional<Duration> stamp) {
   return std::max(stamp.value_or(newest_stamp_) - played, Duration{});
 }
 
+Duration Timeline::dry_for(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  return origin_ && first_stamp_ ? now - (*origin_ + newest_stamp_) : Duration{};
+}
+
 Instant Timeline::awaited_since(Duration stamp) {
   const std::scoped_lock lock(mutex_);
   return origin_ ? std::max(*origin_ + stamp, fell_at_) : kNever;
@@ -120,9 +135,10 @@ Instant Timeline::due(Duration stamp, Instant now) {
   if (!origin_) return now;
   if (kind_ != InputKind::kRecording) return *origin_ + std::min(stamp, newest_stamp_ + kMaxReordering);
   const bool hurries = is_live_ || keeps_step_ || now < fell_at_ + kLongestHurry;
-  if (!hurries && now - (*origin_ + stamp) > kMaxLateness) {
+  const bool refills = std::exchange(ran_dry_, false);
+  if (!hurries && now - (*origin_ + stamp) > (refills ? 0ms : kMaxLateness)) {
     unpaused_origin_ = std::min(unpaused_origin_, *origin_);
-    origin_ = now - stamp;
+    origin_ = now - stamp + (refills ? kRefill : 0s);
   }
   return *origin_ + stamp;
 }

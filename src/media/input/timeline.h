@@ -44,6 +44,8 @@ class Timeline {
   Duration length(std::optional<Duration> stamp = {});
   // How much is still to be played, up to `stamp` or else to the newest packet.
   Duration in_hand(Instant now, std::optional<Duration> stamp = {});
+  // How long ago all that was read had been played.
+  Duration dry_for(Instant now);
   // From when a live packet has been waiting for its decoder, and not for its time.
   Instant awaited_since(Duration stamp);
   // When to pass on a decoded frame, which is also its capture time.
@@ -73,6 +75,9 @@ class Timeline {
   SenderPace pace_;
   Instant fell_at_ = kLongAgo;
   // Of a broadcast.
+  bool ran_dry_ = false;
+  Instant read_at_ = kLongAgo;
+  Duration segment_ = 1min;  // its length, by the shortest wait for one
   Instant earliest_ = kNever;
   Instant unpaused_origin_ = kNever;
   // Of the latest run of windows that had time to spare.

@@ -39,8 +39,9 @@ TEST(InputSpelling, NoFilterOfAGraphUsesANetwork) {
   for (const std::string graph :
        {R"(movie='udp\://127.0.0.1\:9000')", R"(color[out0]; [a] amovie=udp\\:127.0.0.1\\:9000 [out1])",
         R"(color[a];'mo'vie@talk=loop=0:filename='https\://localhost/talk')", "movie=x:f=sap",
-        R"(movie='concat\:a.ts|udp\://127.0.0.1\:9000')", R"(color,subtitles='rtsp\://127.0.0.1/a')",
-        "movie=a.sdp:format_opts=protocol_whitelist=udp", "color,zmq"}) {
+        "movie=x:f=LAVFI", R"(movie='concat\:a.ts|udp\://127.0.0.1\:9000')",
+        R"(color,subtitles='rtsp\://127.0.0.1/a')", "movie=a.sdp:format_opts=protocol_whitelist=udp",
+        "color,zmq"}) {
     const auto place = parse_input("lavfi:" + graph, "");
     EXPECT_THAT(place ? "it is let in" : place.error(), HasSubstr("keep strangers out")) << graph;
   }

@@ -87,6 +87,33 @@ TEST_F(TwoLectures, WithOneIntroAndOneLengthDoNotMatch) {
   }
 }
 
+TEST_F(TwoLectures, InPlaylistsOfOneLengthAndWithOneIntroDoNotMatch) {
+  const auto record = [&](const std::string& name, const std::string& second) {
+    return make(name, "-f lavfi -i \"testsrc=s=64x64:d=8,negate=enable='gt(t," + second +
+                          ")'\" -g 25 -hls_list_size 0");
+  };
+  const std::string first = record("a.m3u8", "3");
+  EXPECT_TRUE(match(first, first));
+  EXPECT_FALSE(match(first, record("b.m3u8", "9")));
+}
+
+using NoLength = InputTest;
+
+TEST_F(NoLength, TwoDownloadsMatch) {
+  make("talk.mkv", "-f lavfi -i testsrc=s=64x64:d=2 -live 1");
+  const WebServer server(path(""));
+  EXPECT_TRUE(match(server.url + "talk.mkv", server.url + "talk.mkv"));
+}
+
+TEST_F(NoLength, TwoListsOfFilesMatch) {
+  const KnownIssue issue("no-step-in-a-list", "is another recording");
+  make("talk.mp4", "-f lavfi -i testsrc=s=64x64:d=2");
+  std::ofstream(path("list.txt")) << "ffconcat version 1.0\nfile talk.mp4\n";
+  for (const std::string& input : {path("list.txt"), "lavfi:movie=" + path("talk.mp4")}) {
+    EXPECT_TRUE(match(input, input)) << "its twin is another recording";
+  }
+}
+
 TEST_P(Marks, MatchForTwoDownloads) {
   record("talk", 1);
   const WebServer server(path(""));

@@ -133,5 +133,20 @@ TEST(Timeline, ALivePlaylistKeepsItsSegmentsInHandAndShedsAStall) {
   EXPECT_EQ(stalled.last_delay, steady.last_delay);
 }
 
+TEST(Timeline, ALivePlaylistThatBeginsWithOneSegmentPausesOnce) {
+  const auto segment = [](Duration stamp) { return (in_bunches(stamp, 2s) - 2s) * 21 / 20; };
+  const Heard heard = play(InputKind::kRecording, 30s, segment, Timeline::Recording::kBroadcast);
+  EXPECT_EQ(heard.holes, 1);
+}
+
+TEST(Timeline, ALivePlaylistThatRanDryHasSomethingInHandAgain) {
+  // The presenter is away for 8 s, and each later segment comes a little later than the last.
+  const auto segment = [](Duration stamp) {
+    const Duration made = in_bunches(stamp, 2s);
+    return stamp < 10s ? std::max<Duration>(made - 6s, 0s) : made + 2s + (made / 20);
+  };
+  EXPECT_EQ(play(InputKind::kRecording, 40s, segment, Timeline::Recording::kBroadcast).holes, 1);
+}
+
 }  // namespace
 }  // namespace holdfast

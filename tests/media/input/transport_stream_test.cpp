@@ -106,6 +106,25 @@ TEST_P(Live, TheDelayFallsBackAfterAStall) {
   EXPECT_THAT((flashes.back() - start - 13s) / 1ms, AllOf(Gt(-200), Lt(700)));
 }
 
+class LateSlides : public TransportStream {};
+INSTANTIATE_TEST_SUITE_P(By, LateSlides, testing::Values("tcp"), kName);
+
+// One picture a second, which is white and black in turn, and leaves 0.8 s after its sound.
+TEST_P(LateSlides, AreWaitedForByTheirSound) {
+  play(make("talk.ts",
+            "-f lavfi -i \"color=s=64x64:r=1,drawbox=c=white:t=fill:enable='mod(n,2)'[out0];"
+            "aevalsrc='0.5*sin(3000*t)*gte(mod(t,2),1)'[out1]\" -t 7 -audio_preload 800000 " +
+                kLive));
+  const std::vector<float> peaks = peaks_of(driver.audio);
+  const auto is_loud = [](float peak) { return peak > 0.1; };
+  const auto before_last_beep =
+      std::find_if_not(std::find_if(peaks.rbegin(), peaks.rend(), is_loud), peaks.rend(), is_loud);
+  ASSERT_NE(before_last_beep, peaks.rend());
+  ASSERT_THAT(flash_times(), SizeIs(3));
+  const Instant beep = driver.audio[static_cast<std::size_t>(peaks.rend() - before_last_beep)].at;
+  EXPECT_LT((flash_times().back() - beep) / 1ms, 400) << "the slide is late";
+}
+
 class Recording : public InputTest {};
 
 TEST_F(Recording, ThatIsPipedInFasterThanItPlaysLosesNothing) {

@@ -124,6 +124,15 @@ TEST_F(DroppedPlaylist, GoesOnAfterWhatWasPlayed) {
   EXPECT_EQ(seconds_until_the_end(), 2);
 }
 
+TEST_F(DroppedPlaylist, SkipsNothingThatCameMeanwhile) {
+  const std::vector<std::string> all{"all1.ts", "all2.ts", "all3.ts", "all4.ts",
+                                     "all5.ts", "all0.ts", "all1.ts"};
+  list(all, "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  list(all);
+  EXPECT_EQ(seconds_until_the_end(), 4);
+}
+
 TEST_F(DroppedPlaylist, PlaysOnlyItsRestIfItWasClosedMeanwhile) {
   list({"all0.ts", "all1.ts", "all2.ts", "all3.ts", "all4.ts", "all5.ts"});
   EXPECT_EQ(seconds_until_the_end(), 2);
