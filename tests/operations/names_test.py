@@ -14,10 +14,11 @@ import threading
 import unittest
 
 from known_issue import known_issue
-from rig import HOLDFAST, ProcessTest, free_port, until, write_small_scenario
+from rig import HOLDFAST, PATIENCE_S, SWARM_SIZE, ProcessTest, free_port, until, write_small_scenario
 
 A, AAAA = 1, 28
 SERVFAIL = 2
+QUIC_LONG_HEADER = 0x80
 NAME = "host.example.edu"
 ADDRESSES = {A: "192.0.2.1", AAAA: "2001:db8::1"}
 
@@ -129,10 +130,22 @@ class NamesTest(ProcessTest):
 
         self.drop_certificate()
         self.serve("encoder")
-        self.serve("relay", "--id", 1)
+        relay = self.serve("relay", "--id", 1)
         self.start(*swarm, f"{NAME}:443,{NAME}:443")
         status = (HOLDFAST, "status", "--config", self.config, "--json")
         until("members", lambda: json.loads(self.start(*status).communicate()[0])["fleet"]["members"])
+
+        # A viewer that believed in its WebSocket would stop after three handshakes that nobody answers.
+        relay.kill()
+        relay.wait()
+        silent = self.enterContext(socket.socket(socket.AF_INET6, socket.SOCK_DGRAM))
+        silent.bind(("::", 443))
+        silent.settimeout(PATIENCE_S)
+        handshakes = set()
+        while len(handshakes) <= 3 * SWARM_SIZE:
+            packet, sender = silent.recvfrom(2048)
+            if packet[0] & QUIC_LONG_HEADER:
+                handshakes.add(sender)
 
     def test_doctor_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone(self):
         heard = self.eavesdrop(80)

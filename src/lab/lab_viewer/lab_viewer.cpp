@@ -91,6 +91,7 @@ void LabViewer::begin_life() {
                       .contacts = contacts(),
                       .retry_min = plan_.retry_min,
                       .retry_max = plan_.retry_max};
+  config.has_websocket = has_websocket();
   if (!kept_contact_.empty()) config.contacts.insert(config.contacts.begin(), kept_contact_);
   ++lives_;
   on_born(config.id);

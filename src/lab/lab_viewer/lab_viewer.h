@@ -42,6 +42,7 @@ class LabViewer : public ViewerHost {
   // What the join endpoint would give it now.
   virtual std::vector<std::string> contacts() = 0;
   [[nodiscard]] virtual std::string stream_name() const { return ViewerConfig().stream; }
+  [[nodiscard]] virtual bool has_websocket() const { return true; }
   virtual void on_born(ViewerId id) = 0;
   // Its connections end without a word.
   virtual void on_vanished() = 0;

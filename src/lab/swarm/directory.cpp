@@ -49,6 +49,7 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, st
     WebTarget join = parse_relay(relay, "/join");
     if (!would_expose_ticket(join)) {
       join.path += query_;
+      has_websocket_ = true;
     } else if (std::ranges::any_of(world.viewers(), &ViewerPlan::udp_blocked)) {
       throw std::runtime_error(
           fmt::format("relay {}: viewers with no UDP would send the ticket in the clear; give it a "

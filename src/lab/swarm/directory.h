@@ -39,6 +39,8 @@ class SwarmDirectory {
   [[nodiscard]] std::optional<Destination> find(std::string_view contact) const;
   // The name that the relays give their stream.
   [[nodiscard]] const std::string& stream() const { return stream_; }
+  // At any relay.
+  [[nodiscard]] bool has_websocket() const { return has_websocket_; }
   [[nodiscard]] const std::string& ca_file() const { return ca_file_; }
 
  private:
@@ -61,6 +63,7 @@ class SwarmDirectory {
   std::string query_;
   std::string ca_file_;
   std::string stream_;
+  bool has_websocket_ = false;
   mutable std::mutex mutex_;  // guards each entry's contact and watch
   std::vector<Entry> entries_;
   std::size_t next_asked_ = 0;

@@ -43,6 +43,7 @@ class SimulatedViewer final : LabViewer {
   void hang_up(ConnectionId id) override;
   std::vector<std::string> contacts() override;
   [[nodiscard]] std::string stream_name() const override { return device_.thread.swarm.directory.stream(); }
+  [[nodiscard]] bool has_websocket() const override { return device_.thread.swarm.directory.has_websocket(); }
   void on_born(ViewerId id) override;
   void on_vanished() override;
   void on_new_address() override;
