@@ -39,6 +39,8 @@ inline constexpr Duration kFeedingPause = 250ms;
 
 inline constexpr Duration kSameMoment = 100ms;
 
+// Servers may have run, and served another swarm, long before a run. That is no part of it.
+inline constexpr Duration kRunUp = 3s;
 inline constexpr Duration kKeyCauseLasts = 4s;
 inline constexpr Duration kGroundsLast = 10s;
 inline constexpr Duration kShortestRatedWatch = 1s;

@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <unordered_set>
 
+#include "lab/check/bounds.h"
 #include "service/records/block_recorder.h"
 
 namespace holdfast::inline lab::check {
@@ -66,9 +67,12 @@ void require_both_ends(const World& world, const std::vector<ScannedLog>& logs) 
       if (event.kind == EventKind::kSessionGranted) granted.insert(event.session);
     }
   }
+  const auto is_in_run = [&](TrueTime from, TrueTime until) {
+    return from <= world.run.until && until >= world.run.from - kRunUp;
+  };
   for (const ScannedLog& log : logs) {
     for (const ParentEvent& event : log.as_parent) {
-      if (event.kind == EventKind::kReportHeard && event.at <= world.run.until &&
+      if (event.kind == EventKind::kReportHeard && is_in_run(event.at, event.at) &&
           granted.contains(event.session) && !attached.contains(event.session)) {
         throw std::runtime_error(
             fmt::format("a relay's log is missing: {} heard reports in session {:016x}, which no log has",
@@ -76,7 +80,8 @@ void require_both_ends(const World& world, const std::vector<ScannedLog>& logs) 
       }
     }
     for (const auto& [id, session] : log.sessions) {
-      if (!granted.empty() && session.attached <= world.run.until && !granted.contains(id)) {
+      if (!granted.empty() && !granted.contains(id) &&
+          is_in_run(session.attached, std::min(session.ended, log.written.until))) {
         throw std::runtime_error(
             fmt::format("a parent's log is missing: {} attached in session {:016x}, which no log grants",
                         owner_name(log.owner), raw(id)));

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "lab/check/bounds.h"
 #include "lab/check/report.h"
 #include "service/records/lab_notes.h"
 
@@ -30,7 +31,7 @@ class Findings {
 
   template <typename... Args>
   void add(Rule rule, TrueTime at, fmt::format_string<Args...> what, Args&&... args) {
-    if (at <= run_.until && count(rule, at)) {
+    if (at >= run_.from - kRunUp && at <= run_.until && count(rule, at)) {
       keep({to_seconds(at - run_.from), fmt::format(what, std::forward<Args>(args)...), rule});
     }
   }

@@ -25,7 +25,9 @@ class LogScan {
   }
 
   void take(TrueTime at, const Event& event) {
-    if (out_.owner.role == NodeRole::kRelay) {
+    if (out_.owner.role == NodeRole::kRelay && is_of_an_earlier_swarm(at, event)) {
+      count_seats(event);
+    } else if (out_.owner.role == NodeRole::kRelay) {
       take_from_relay(at, event);
     } else if (out_.owner.role == NodeRole::kEncoder) {
       take_from_parent(at, event);
@@ -37,6 +39,16 @@ class LogScan {
   }
 
  private:
+  // Every swarm gives its viewers the same ids.
+  [[nodiscard]] bool is_of_an_earlier_swarm(TrueTime at, const Event& event) const {
+    return at < context_.world.run.from - kRunUp && context_.world.numbers.contains(event.viewer);
+  }
+
+  void count_seats(const Event& event) {
+    seats_taken_ += event.kind == EventKind::kAdmitted ? 1 : 0;
+    seats_taken_ -= event.kind == EventKind::kReleased ? 1 : 0;
+  }
+
   void take_from_viewer(TrueTime at, const Event& event) {
     Step step{.at = at, .kind = event.kind, .frame_kind = event.frame_kind};
     if (event.kind != EventKind::kConfirmed) {
@@ -183,7 +195,7 @@ class LogScan {
 
   void take_seat_change(TrueTime at, const Event& event) {
     add_step(trace_of(event), {.at = at, .seats_taken = seats_taken_, .kind = event.kind});
-    seats_taken_ += event.kind == EventKind::kAdmitted ? 1 : -1;
+    count_seats(event);
     if (event.kind == EventKind::kAdmitted) {
       out_.admitted.emplace_back(event.viewer, at);
     }
