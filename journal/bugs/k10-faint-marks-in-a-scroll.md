@@ -19,3 +19,16 @@
 
 **Open: `faint-mark-in-a-scroll`.** A faint mark that touches a stroke is still halved in its first frame of a scroll. The presenter's codec leaves just such changes, so no filter can tell the two apart.
 Removing the denoiser cures it, and was tried: the last column shows that every clip is then further from the real screen.
+
+A second attempt left alone any pixel that had changed N times as much as its block's mean. Single pixels of 30 levels were put on prose that scrolled at 1280x720 through x264, at 1, 2 and 5 Mbit/s.
+The gain is that of `ViewersSeeSharperTextThanTheInputHad`, which demands 0.5 dB.
+
+| N | marks that lost 8 levels or more, % | gain, dB |
+|---|---|---|
+| no such rule | 39, 39, 33 | over 0.5 |
+| 48 | 17, 9, 8 | 0.54 |
+| 24 | 12, 5, 4 | 0.35 |
+| 12 | 9, 3, 1 | -0.33 |
+
+Only 48 keeps the gain, and it cannot see a mark of over 5 pixels. It would have passed the marked test and helped no real mark, so it was dropped. A screen with a mark and one without it
+can leave the presenter's codec as the same pixels, so any filter that lessens the smudge in one lessens the mark in the other.

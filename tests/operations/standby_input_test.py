@@ -2,6 +2,7 @@
 
 import json
 import re
+import resource
 import signal
 import sys
 import time
@@ -123,6 +124,13 @@ class StandbyInputTest(ProcessTest):
         until("the takeover", lambda: self.frames_of(3 - leader) > frames)
         self.assertLess(time.monotonic() - since, latency_s - 0.5)
 
+    def test_a_limit_on_the_saved_streams_size_does_not_stop_the_lecture(self):
+        saved = self.folder / "saved.ivf"
+        encoder = self.serve("encoder", 1, "--input", "lavfi:testsrc2=s=320x180", "--save-stream", saved)
+        resource.prlimit(encoder.pid, resource.RLIMIT_FSIZE, (20_000, 20_000))
+        until("the limit", lambda: encoder.poll() is not None or "too large" in encoder.log.read_text())
+        self.assertIsNone(encoder.poll())
+
     def record(self, name, seconds, *flags):
         talk = self.folder / name
         self.run_to_end("ffmpeg", "-v", "error", "-f", "lavfi", "-i", f"testsrc=s=160x90:r={FPS}", "-f", "lavfi",
@@ -150,6 +158,16 @@ class StandbyInputTest(ProcessTest):
         cut.write_bytes(talk.read_bytes()[:talk.stat().st_size * 3 // 5])
         self.play_beside_a_standby(cut, talk)
         self.assertGreater(self.frames(), 7.5 * FPS, "part of the whole copy was lost")
+
+    def test_a_whole_copy_goes_on_at_once_when_the_leaders_download_stalls(self):
+        talk = self.record("talk.mp4", 8, "-movflags", "+faststart")
+        server = self.start(sys.executable, Path(__file__).parents[1] / "media/input/web_server.py", self.folder)
+        url = f"{server.stdout.readline().strip()}talk.mp4?whole&cut={talk.stat().st_size * 3 // 4}&stall=99"
+        self.serve("encoder", 1, "--input", url)
+        until("the lecture", lambda: self.frames_of(1) > 0)
+        self.serve("encoder", 2, "--input", talk)
+        until("the end", lambda: self.status(2)["source"] == "ended")
+        self.assertGreater(self.frames_of(2), 0, "the rest was never shown")
 
     def test_a_standby_whose_download_stalls_plays_nothing_after_the_end(self):
         talk = self.record("talk.mp4", 8, "-movflags", "+faststart")

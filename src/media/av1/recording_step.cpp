@@ -22,7 +22,7 @@ void RecordingStep::set_recording(RecordingMarks recording) {
   recording_ = recording;
   stretches_.clear();
   keys_.clear();
-  is_read_out_ = is_off_ = false;
+  is_off_ = false;
   start_.reset();
   heard_at_ = kLongAgo;
 }
@@ -55,7 +55,6 @@ void RecordingStep::on_read(Duration length, std::uint32_t stretches) {
 void RecordingStep::on_read_out(Duration length) {
   const std::scoped_lock lock(mutex_);
   length_read_ = std::max(length_read_, length);
-  is_read_out_ = true;
 }
 
 void RecordingStep::on_picture(Instant now, Duration played) {
@@ -129,7 +128,8 @@ Remainder RecordingStep::remainder(Instant now) const {
   const std::scoped_lock lock(mutex_);
   if (!start_ || is_off_) return Remainder::kUnknown;
   const Duration left = length_read_ - (now - *start_);
-  if (is_read_out_ && left < kAboutToEnd) return Remainder::kNone;
+  // Whether it has come to its end or its download has stalled.
+  if (left < kAboutToEnd) return Remainder::kNone;
   return now - heard_at_ < kLeaderSilence && left > kWorthATakeover ? Remainder::kMore : Remainder::kUnknown;
 }
 

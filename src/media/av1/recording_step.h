@@ -51,7 +51,6 @@ class RecordingStep {
   std::deque<Key> keys_;
   Duration before_start_{};  // of a closed playlist, at most
   Duration length_read_{};
-  bool is_read_out_ = false;
   std::optional<Instant> start_;
   Instant leaders_start_ = kLongAgo;
   Instant heard_at_ = kLongAgo;

@@ -22,6 +22,8 @@ constexpr Duration kLongFailure = 5s;
 // longer.
 constexpr Duration kSendersAbsence = 5s;
 constexpr Duration kServersAbsence = 30s;
+constexpr Duration kPartPause = 1s;
+constexpr Duration kTimeForNextPart = 5s;
 constexpr int kBufferBytes = 32 << 10;
 
 // FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
@@ -76,12 +78,28 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
     av_dict_set(given, "reconnect_on_http_error", "5xx", 0);
     av_dict_set_int(given, "reconnect_on_network_error", self.is_opening_ ? 0 : 1, 0);
   }
-  const int result = open_plainly(input, opened, url, flags, given);
+  AVDictionary* asked = nullptr;
+  av_dict_copy(&asked, *given, 0);
+  int result = open_plainly(input, opened, url, flags, given);
+  while (result < 0 && self.wait_to_try_part_again()) {
+    av_dict_copy(given, asked, 0);
+    result = open_plainly(input, opened, url, flags, given);
+  }
+  av_dict_free(&asked);
   av_dict_set(given, "tls_verify", nullptr, 0);  // left over, unless there was TLS
   av_dict_free(&own);
   self.last_opening_ = result;
   if (result < 0 && result != AVERROR_EXIT) self.lost_part_ = self.explain(result);
   return result;
+}
+
+// FFmpeg passes over a part that fails, so in a bad moment of the server's it would pass over all of them.
+bool Demuxer::wait_to_try_part_again() {
+  if (is_opening_ || !is("hls") || is_live_playlist() || waited() + kTimeForNextPart > in_hand_) return false;
+  for (const Duration until = waited() + kPartPause; waited() < until; std::this_thread::sleep_for(50ms)) {
+    if (must_give_up(this) != 0) return false;
+  }
+  return true;
 }
 
 tl::expected<void, std::string> Demuxer::connect() {
@@ -140,7 +158,7 @@ int Demuxer::await_rtp(const AVDictionary* options) {
 }
 
 int Demuxer::adjust(const OpenedSockets& sockets) {
-  if (is_endless_download_) {
+  if (is_endless_download() && !is_web_camera()) {
     is_kept_alive_ = sockets.keep_alive(kServersAbsence);
   } else if (is_web_camera() || (place_.kind == InputKind::kNetwork && place_.protocols.ends_with("tcp"))) {
     is_kept_alive_ = sockets.keep_alive(kSendersAbsence);
@@ -166,13 +184,15 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   is_opening_ = true;
   int result = avformat_open_input(&context, place_.url.c_str(), format, options);
   context_.reset(context);
-  if (result >= 0 && !feed_) connection_ = context->pb;
+  if (result >= 0 && !feed_) {
+    connection_ = context->pb;
+    has_no_size_ = place_.url.starts_with("http") && avio_size(connection_) <= 0;
+  }
   if (result >= 0 && !feed_ && is_transport_stream()) {
     // The header's reader has gone back to the first byte, so the same connection can start again, through
     // the gate.
     context->flags |= AVFMT_FLAG_CUSTOM_IO;
-    is_endless_download_ = place_.url.starts_with("http") && avio_size(connection_) <= 0;
-    feed_ = is_endless_download_
+    feed_ = has_no_size_
                 ? adopt_feed_on_thread(std::exchange(connection_, nullptr))
                 : adopt_feed(connection_, place_.kind == InputKind::kNetwork ? &interrupts_at_ : nullptr);
     return open_context(context->iformat, nullptr);
@@ -180,7 +200,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   if (result >= 0 && !is_transport_stream()) gate_.open_wide();
   // On a live input this would hold back the first seconds, and the decoders find out all that it does.
   if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream()) &&
-      !is_endless_download_ && !is_web_camera()) {
+      !(has_no_size_ && is_transport_stream()) && !is_web_camera()) {
     result = avformat_find_stream_info(context, nullptr);
   }
   if (result >= 0 && is_web_camera())
@@ -236,7 +256,8 @@ bool Demuxer::is_out_of_patience() const {
   return stop_.stop_requested() || waited() > patience_.load();
 }
 
-tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience) {
+tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Duration in_hand) {
+  in_hand_ = in_hand;
   first_complaint.clear();
   start_waiting(patience);
   if (put_back_) return std::move(put_back_);

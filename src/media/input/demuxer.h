@@ -41,6 +41,10 @@ class Demuxer {
   // One that serves JPEGs over HTTP, with no timestamps and no end.
   [[nodiscard]] bool is_web_camera() const;
   [[nodiscard]] bool is_live_playlist() const { return is("hls") && context_->duration <= 0; }
+  // It comes over HTTP, and states neither its size nor its length.
+  [[nodiscard]] bool is_endless_download() const {
+    return has_no_size_ && context_->duration <= 0 && !is("hls");
+  }
   // Whether its next packets may not exist yet.
   [[nodiscard]] bool may_be_live() const;
   // Whether a sender that is silent is still there.
@@ -50,8 +54,8 @@ class Demuxer {
   // What FFmpeg opened itself, if anything, unless another thread reads it.
   [[nodiscard]] AVIOContext* connection() const { return connection_; }
 
-  // Null at the end.
-  tl::expected<Owned<AVPacket>, std::string> read(Duration patience);
+  // Null at the end. A closed playlist's part is tried again while the reader has something `in_hand`.
+  tl::expected<Owned<AVPacket>, std::string> read(Duration patience, Duration in_hand = {});
   // The next read gives it again.
   void put_back(Owned<AVPacket> packet) { put_back_ = std::move(packet); }
   // Why a part of a playlist was left out, if one was since the last call.
@@ -74,6 +78,7 @@ class Demuxer {
   int open_context(const AVInputFormat* format, AVDictionary** options);
   static int open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
                        AVDictionary** options);
+  bool wait_to_try_part_again();
   void start_waiting(Duration patience);
   static int read_feed(void* demuxer, std::uint8_t* into, int size);
   static int must_give_up(void* demuxer);
@@ -90,7 +95,8 @@ class Demuxer {
   int generation_ = 0;
   int new_senders_ = 0;
   bool is_opening_ = false;
-  bool is_endless_download_ = false;  // of MPEG-TS
+  bool has_no_size_ = false;
+  Duration in_hand_{};  // as the present read began
   bool is_kept_alive_ = false;
   int last_opening_ = 0;  // of a part, as an AVERROR
   std::string lost_part_;

@@ -46,7 +46,8 @@ Duration longest_pause_of(const Demuxer& device) {
 
 Timeline::Recording kind_of_recording(const Demuxer& demuxer, const InputPlace& place) {
   if (demuxer.is_live_playlist()) return Timeline::Recording::kBroadcast;
-  const bool may_be_live = place.is_pipe || (!place.is_file && demuxer.is_transport_stream());
+  const bool may_be_live =
+      place.is_pipe || demuxer.is_endless_download() || (!place.is_file && demuxer.is_transport_stream());
   return may_be_live ? Timeline::Recording::kMayBeLive : Timeline::Recording::kWhole;
 }
 
@@ -140,7 +141,7 @@ tl::expected<Owned<AVPacket>, std::string> Playback::read(const std::stop_token&
                             is_supplied(AVMEDIA_TYPE_VIDEO) && is_supplied(AVMEDIA_TYPE_AUDIO)) &&
          sleep_until(stop, monotonic_now() + kFilePollPeriod)) {
   }
-  if (device_thread_ == nullptr) return demuxer_->read(patience());
+  if (device_thread_ == nullptr) return demuxer_->read(patience(), timeline_.in_hand(monotonic_now()));
   return device_thread_->call(
       stop,
       [device = demuxer_, display = display_]() -> tl::expected<Owned<AVPacket>, std::string> {
@@ -179,6 +180,10 @@ bool Playback::was_an_image() const {
   const AVFormatContext& input = demuxer_->context();
   return is_animation(*demuxer_) ||
          pictures_.track->packets() <= (is_run_of_images(input) ? kMaxPartsOfImage : 1);
+}
+
+bool Playback::was_a_live_download() {
+  return demuxer_->is_endless_download() && timeline_.is_live();
 }
 
 Duration Playback::patience() {

@@ -44,6 +44,8 @@ class Playback {
 
   // After run(): its last picture is to stay up.
   [[nodiscard]] bool was_an_image() const;
+  // And: it had no end, and came in real time, as from a capture box.
+  bool was_a_live_download();
 
  private:
   // A track, and the stream that feeds it now.

@@ -74,6 +74,7 @@ void Reader::end(const std::stop_token& stop) {
 }
 
 void Reader::run(const std::stop_token& stop) {
+  bool is_live_download = false;
   do {
     auto demuxer = open(stop);
     if (!demuxer) {
@@ -98,7 +99,9 @@ void Reader::run(const std::stop_token& stop) {
     Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
                       [this](const std::string& news) { tell(news); });
     const auto played = playback.run(stop);
-    const bool is_recording = place.kind == InputKind::kRecording && (played || !is_live_playlist);
+    is_live_download = is_live_download || playback.was_a_live_download();
+    const bool is_recording =
+        place.kind == InputKind::kRecording && (played || !(is_live_playlist || is_live_download));
     if (stop.stop_requested()) return;
     if (is_recording && playback.was_an_image()) {
       output_.hold_still();

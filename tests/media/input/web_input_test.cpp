@@ -182,6 +182,22 @@ TEST_F(WebInput, ALiveStreamsPictureDoesNotWaitForLaterOnes) {
   EXPECT_TRUE(driver.run_until([&] { return !flash_times().empty() && brightness.back() < 128; }, 25s));
 }
 
+TEST_F(WebInput, ALiveStreamThatIsResetIsOpenedAgain) {
+  make("live.ts", flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
+  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
+  ASSERT_TRUE(driver.run_until([&] { return driver.notices().find(" has ") != std::string::npos; }));
+  EXPECT_THAT(driver.notices(), HasSubstr("has dropped"));
+}
+
+TEST_F(WebInput, ARecordedPlaylistsSegmentIsTriedAgainWhileSomethingIsInHand) {
+  make("all.m3u8", flashes_and_beeps("64x64", 20) + "-c:v libx264 -g 30 -c:a aac -hls_list_size 0");
+  std::ofstream(path("all8.ts.refuse")) << 404;
+  const auto demuxer = Demuxer::open(parse_input(server.url + "all.m3u8", "").value(), {}).value();
+  int pictures = 0;
+  while (const auto packet = demuxer->read(60s, 30s).value()) pictures += packet->stream_index == 0 ? 1 : 0;
+  EXPECT_EQ(pictures, 600);
+}
+
 // FFmpeg would play these 1,500 pictures at 25 a second.
 TEST_F(WebInput, ACamerasPicturesAreShownAsTheyCome) {
   make("camera.mjpg",

@@ -4,10 +4,13 @@ With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`
 With `?stall=S` beside `cut`, the rest follows after S seconds.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
 With `?endless`, the answer has no length, and the connection stays open.
+With `?live=S`, it has no length, is spread over S seconds, and ends in a reset.
 """
 import http.server
 import os
+import socket
 import ssl
+import struct
 import sys
 import time
 from pathlib import Path
@@ -29,6 +32,14 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + data)
             self.rfile.read()
             return None
+        if "live" in options:
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n")
+            began = time.monotonic()
+            for start in range(0, len(data), 1880):
+                time.sleep(max(0, began + float(options["live"][0]) * start / len(data) - time.monotonic()))
+                self.wfile.write(data[start:start + 1880])
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            return self.connection.close()
         start = 0 if "whole" in options else int(self.headers.get("Range", "bytes=0-")[6:].split("-")[0])
         self.send_response(200 if "whole" in options else 206)
         if "whole" not in options:
