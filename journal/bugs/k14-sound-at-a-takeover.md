@@ -13,4 +13,7 @@
 **A second takeover within 20 s still slipped.** A relay's clock keeps the nearer leader's quicker way for up to 10 s, and the standby added the new leader's longer way to that. Letting a relay's clock step back
 once put two runs in the wrong order. So the standby now goes by the leader's own `beat`, and by how long the relay has held it. `Sound.GoesOnFromTheSamePacketWhenSuchEncodersSoonChangePlacesAgain` shows it.
 
-**Open: `sound-ahead-on-a-long-link`.** Sound plays at most 600 ms behind the source, and at a round trip of 600 ms the picture is seconds behind. Nothing was tried. Such a link is beyond the timing promises.
+**Fixed in part: `sound-ahead-on-a-long-link`.** Sound played at most 600 ms behind the source, since no more packets can wait behind a missing one. Only the wait for a missing packet now has that limit.
+At a round trip of 250 ms, the skew's 90th percentile fell from 133 to 48 ms (`Sound.StaysWithAPictureThatIsOver600MillisecondsBehind`).
+From about 350 ms, a round trip at the gate is as long as a spine step. The picture then loses ground until a key brings it forward, and at 600 ms it is 3 to 6 s behind, at 2 frames a second.
+Sound could follow that only by stopping and skipping for a third of the time, so it stays live. Such a link is beyond the timing promises.

@@ -1,10 +1,14 @@
-# K18: a search piles up connections (open)
+# K18: a search piled up connections
 
 **Found by** a trial of `scenarios/small-fleet.json`, which ended with "Too many open files" at a limit of 20,000.
 
-**Cause.** A viewer with no frames dials every relay that it knows, since any may be on the side of a split that has the stream. It holds up to ten connections, and closes the extra ones only when frames come again.
-So while the encoder is down every viewer holds ten, where three are usual.
+**Cause.** A viewer with no frames dials every relay that it knows, since any may be on the side of a split that has the stream. It held up to ten connections, where three are usual.
+In a larger fleet it then replaced one every 800 ms, for as long as the encoder was down.
 
-**Why it is open.** Each open connection tells at once when its relay has frames again, so fewer of them would slow the recovery from splits. There was no time to try that against the fault search.
+**Fix.** It holds five. One is closed only when another has opened, so a dial to a dead relay costs no live link. While its own relay is heard, the wait between dials is a sixteenth of the search's age, from 0.4 to 8 s.
 
-**Test.** `Searches.HoldFewConnectionsWhileTheEncoderIsDown`, marked `searches-pile-up`.
+**What failed.** The old order closed a link that only waited before a request that nobody answered. With five places, dead requests then filled the table. Silent links now go first.
+
+**Cost.** In a fleet of six to ten relays, a viewer no longer hears at once from every relay. After two minutes with no stream, it takes up to 8 s for each further relay that it tries.
+
+**Tests.** `Searches.HoldFewConnectionsWhileTheEncoderIsDown` and `Searches.ThinOutWhileTheEncoderStaysDownAndEndWhenItIsBack`.

@@ -1,11 +1,24 @@
-# K19: a change of leader fills the spares (open)
+# K19: a change of leader filled the spares
 
 **Found by** [the runs of 100,000 viewers](../hundred-thousand.md#misses).
 
-**How it shows.** With 30 viewers 120 ms from their relays, 28 take a second seat when the leader dies at the worst moment. At 20 and 60 ms, with small frames, none did in six runs.
+**How it showed.** With 30 viewers 120 ms from their relays, 28 took a second seat when the leader died at the worst moment.
 
-**Cause.** The new leader's first frames are old, and a viewer waits a round trip at the gate behind them. Its spare sees only that frames are overdue.
+**Cause.** A viewer whose relay is starved asks a spare, which has nothing either. When frames came again, the viewer kept that request open for a round trip, to hear the answer. It also went on repeating it, still marked as stalled.
+The spare judges each repeat afresh, and by then the viewer was waiting at the gate behind the new leader's first frames. So it granted a seat that nobody needed.
 
-**Why it is open.** Spares that refuse for longer would slow the rescue when a relay and the leader fail together. No other cure was tried, for lack of time.
+**The wrong guess** was that the spare had to refuse for longer, which would slow the rescue when a relay and the leader fail together.
 
-**Test.** `Seats.AChangeOfLeaderSeatsFewViewersAtTheirSpares`, marked `surge-at-a-takeover`.
+**Fix.** A request that is no longer needed is heard out, but not repeated.
+
+These are `sim` runs of `open-day.json`'s audience and sites, with two encoders. All join from 4 to 9 s, the leader is killed at 12.2 s, and the run ends at 15 s.
+
+| viewers | seats taken in the second of the takeover | in the seconds before and after | checks |
+|---|---|---|---|
+| 5,000, before the fix | 263 | 11, 11 | all hold |
+| 5,000 | 22 | 10, 17 | all hold |
+| 100,000, on 1,000 relays | 356 | 234, 249 | all hold, with a worst raw gap of 185 ms |
+
+The last took 27 GB and 31 minutes of CPU. It was not repeated on real hosts, and the simulator's network has no shared bottleneck between relays and viewers.
+
+**Test.** `Seats.AChangeOfLeaderSeatsFewViewersAtTheirSpares`.

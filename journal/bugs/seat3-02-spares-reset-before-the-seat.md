@@ -10,4 +10,4 @@
 
 **Test.** `Carriers.CostNoKeyWhenTheSparesAreResetJustBeforeTheSeat`: 6 keys in six rounds before, and 1 now. In Chromium, two runs of nine resets each cost no key.
 
-**Cost.** At most one more dial for each reset. It is made once, so if that dial is lost too, the viewer can still be sent a key.
+**Cost.** At most one more dial for each reset. [It is repeated](core4-05-reset-that-lasts.md) if it fails.

@@ -147,6 +147,7 @@ void start(double now, std::uint64_t id, std::uint64_t holder, std::uint64_t pro
 
 FOR_HOST(addContacts) void add_contacts() {
   module().viewer().add_contacts(module().config.contacts);
+  module().viewer().on_network_proven();
   module().config.contacts.clear();
 }
 

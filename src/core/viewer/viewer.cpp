@@ -101,6 +101,7 @@ class Viewer::Core {
       links_.on_woken(now, expected_at_);
       playout_.on_woken(now);
     }
+    playout_.set_asked_at(links_.asked_at());
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
       told_withdrawals_ = playout_.withdrawals();
@@ -323,6 +324,10 @@ void Viewer::set_visible(bool visible) {
 void Viewer::add_contacts(const std::vector<std::string>& contacts) {
   std::for_each(contacts.rbegin(), contacts.rend(),
                 [&](const auto& contact) { core_->links().add_contact(contact); });
+}
+
+void Viewer::on_network_proven() {
+  core_->links().on_network_proven();
 }
 
 void Viewer::leave(Instant /*now*/, bool may_return) {

@@ -77,6 +77,8 @@ class Viewer {
   void set_visible(bool visible);
   // More relays to try, from a fresh call of the join endpoint.
   void add_contacts(const std::vector<std::string>& contacts);
+  // A relay has just answered the page, so the viewer's own network works, though no dial may have.
+  void on_network_proven();
   // Gives up its seat and closes everything. If it may return, the seat is held for a few seconds.
   void leave(Instant now, bool may_return = false);
 

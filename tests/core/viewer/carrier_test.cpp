@@ -42,13 +42,41 @@ TEST_F(Carriers, TryWebTransportRarelyWhereUdpStaysBlocked) {
   EXPECT_LE(dials(kWebTransport), 8U);
 }
 
-TEST_F(Carriers, KeepOneWebTransportHandshakeOpenWhileUdpIsDown) {
+TEST_F(Carriers, BeginNoWebTransportHandshakeWhileTheOldConnectionMayComeBack) {
   start(3);
   suffer(largest_datagram, std::size_t{0}, 8s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(dials(kWebTransport), 0U);
+  fleet.run(5s);
+  EXPECT_EQ(status().carrier, kWebTransport);
+}
+
+TEST_F(Carriers, KeepOneWebTransportHandshakeOpenWhileUdpIsDown) {
+  start(3);
+  suffer(largest_datagram, std::size_t{0}, 18s);
   EXPECT_EQ(status().carrier, kWebSocket);
   EXPECT_EQ(dials(kWebTransport), 1U);
   fleet.run(5s);
   EXPECT_EQ(status().carrier, kWebTransport);
+}
+
+TEST_F(Carriers, ChangeWithin500MillisecondsWhenUdpStopsAtEveryRelay) {
+  start(3);
+  suffer(largest_datagram, std::size_t{0}, 3s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_LE(status().longest_gap, 500ms);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(Carriers, AreWebTransportAgainAfterAnOutageWhereWebSocketIsBlocked) {
+  fleet.answers = [this](const MiniFleet::Dial& dial) {
+    return !is_offline && dial.carrier == kWebTransport;
+  };
+  start(3);
+  suffer(is_offline, true, 20s);
+  fleet.viewer(0).on_network_proven();
+  fleet.run(5s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
 }
 
 TEST_F(Carriers, RaceAJoinsSlowWebTransportHandshake) {
@@ -121,6 +149,49 @@ TEST_F(Carriers, CostNoKeyWhenTheSparesAreResetJustBeforeTheSeat) {
   }
   EXPECT_EQ(status().state, ViewerState::kLive);
   EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(Carriers, CostNoKeyWhenEveryDialIsResetForAMoment) {
+  largest_datagram = 0;
+  start(8);
+  for (int round = 0; round < 6; ++round) {
+    const std::size_t seat = relay();
+    unreachable = {seat};
+    for (int step = 0; step < 90; ++step) {
+      for (const MiniFleet::Dial& dial : fleet.dials) {
+        if (dial.carrier != kWebSocket || dial.relay != seat) continue;
+        fleet.close(0, dial.connection);
+        fleet.viewer(0).on_closed(fleet.now(), dial.connection);
+      }
+      fleet.run(10ms);
+    }
+    unreachable = {};
+    fleet.run(10s);
+  }
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST_F(Carriers, ThatAreResetInAFullFleetBringNoRefusal) {
+  largest_datagram = 0;
+  start(2, {.max_viewers = 2});
+  fleet.add_viewer(2);
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  fleet.add_viewer(1);
+  fleet.run(3s);
+  settled_at = fleet.now();
+  const auto answers = std::exchange(fleet.answers, [](const MiniFleet::Dial& /*dial*/) { return false; });
+  for (const MiniFleet::Dial& dial : fleet.dials) {
+    if (dial.viewer == 0 && dial.carrier == kWebSocket && dial.relay == 1) fleet.close(0, dial.connection);
+  }
+  // The spare's answer comes before the new connection.
+  fleet.run(100ms);
+  fleet.answers = answers;
+  fleet.run(5s);
+  EXPECT_EQ(count(EventKind::kRefused), 0U);
+  EXPECT_LE(status().longest_gap, 500ms);
   EXPECT_EQ(status().keys, 1U);
 }
 

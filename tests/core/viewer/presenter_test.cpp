@@ -34,6 +34,7 @@ class ThePresenter : public testing::Test, protected ViewerHost {
       arrivals.emplace(arrival(id), frame);
     }
     Playout playout(ViewerId{}, *this, recorder, decode_time);
+    playout.set_asked_at(asked_at);
     for (now = captured_at(1); now < captured_at(frames) + 100ms; now += 1ms) {
       if (now >= asleep.first && now < asleep.second) continue;
       if (now - asleep.second < 1ms && now >= asleep.second) playout.on_woken(now);
@@ -72,6 +73,7 @@ class ThePresenter : public testing::Test, protected ViewerHost {
 
   Duration budget = 240ms;
   Duration round_trip = 20ms;
+  Instant asked_at = kLongAgo;
   Duration decode_time{};
   std::pair<Instant, Instant> asleep{kLongAgo, kLongAgo};
   std::vector<Shown> shown;
@@ -88,6 +90,12 @@ class ThePresenter : public testing::Test, protected ViewerHost {
     if (order.display) shown.push_back({order.show_at, now, raw(order.frame)});
   }
 };
+
+TEST_F(ThePresenter, HoldsNoFirstPicturePastThePromiseThoughTheSeatIsNew) {
+  asked_at = captured_at(1) - 2450ms;
+  play(30, [](std::uint64_t id) { return captured_at(id) + (id == 1 ? kUsualLateness : 500ms); });
+  EXPECT_LE(shown.front().at, asked_at + 2500ms + 3 * round_trip);
+}
 
 TEST_F(ThePresenter, ShowsEachFrameTheBudgetAfterItsCapture) {
   for (const Duration each : {64ms, 240ms, 500ms}) {

@@ -1,5 +1,4 @@
 // A search for a spare or for frames comes to an end.
-#include "kits/known_kit/known_issue.h"
 #include "spare_fixture.h"
 
 namespace holdfast {
@@ -52,8 +51,21 @@ TEST_F(Searches, HoldFewConnectionsWhileTheEncoderIsDown) {
   std::size_t held_connections = 0;
   for (std::size_t relay = 1; relay <= 16; ++relay)
     held_connections += fleet.relay(relay).status(fleet.now()).connections;
-  const KnownIssue issue("searches-pile-up", "held_connections");
   EXPECT_LE(held_connections, 6U);
+}
+
+TEST_F(Searches, ThinOutWhileTheEncoderStaysDownAndEndWhenItIsBack) {
+  start(16);
+  fleet.run(30s);
+  cut_off = {0};
+  fleet.run(130s);
+  settled_at = fleet.now();
+  fleet.run(40s);
+  EXPECT_GE(dials(), 1U);
+  EXPECT_LE(dials(), 5U);
+  cut_off = {};
+  fleet.run(4s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
 }
 
 }  // namespace

@@ -45,7 +45,8 @@ TEST_F(Spare, ThatIsFullIsNamedUntilAFailingRelayGivesALivePicture) {
   };
   fleet.run(9s);
   EXPECT_EQ(status().state, ViewerState::kStranded);
-  EXPECT_EQ(count(EventKind::kRefused), 1U);
+  EXPECT_TRUE(status().seated);
+  EXPECT_EQ(count(EventKind::kRefused), 0U);
   is_slow = false;
   fleet.run(5s);
   EXPECT_EQ(status().state, ViewerState::kLive);
@@ -232,7 +233,7 @@ TEST_F(Spare, ThatAreBothLostWithTheFeederAreFollowedByAFourth) {
   unreachable = {1, fleet.dials[1].relay, fleet.dials[2].relay};
   fleet.run(6s);
   EXPECT_FALSE(unreachable.contains(relay()));
-  EXPECT_LT(status().longest_gap, 2s);
+  EXPECT_LE(status().longest_gap, 500ms);
 }
 
 TEST_F(Spare, GivesNoCredentialToASeatThatTheViewerLeft) {
@@ -274,15 +275,32 @@ TEST_F(Spare, ThatFeedsTakesTheCountWithOneKeyWhenTheCounterIsLost) {
 
 using OwnOutage = Watching;
 
-TEST_F(OwnOutage, Of1300MillisecondsCostsNoDialAndNoKey) {
-  start(3);
+// A viewer cannot tell this from the loss of all its relays, so it dials. That must load no relay.
+TEST_F(OwnOutage, Of1300MillisecondsCostsACrowdNoHandshakeAndNoKey) {
+  constexpr std::size_t kCrowd = 30;
+  start(5);
+  for (std::size_t count = 1; count < kCrowd; ++count) fleet.add_viewer(1);
+  fleet.run(8s);
+  settled_at = fleet.now();
+  std::size_t handshakes = 0;
+  fleet.answers = [&](const MiniFleet::Dial& /*dial*/) {
+    handshakes += is_offline ? 0 : 1;
+    return !is_offline;
+  };
   for (int outage = 0; outage < 3; ++outage) {
     suffer(is_offline, true, 1300ms);
-    fleet.run(3s);
+    fleet.run(500ms);
+    EXPECT_EQ(count(EventKind::kAdmitted), count(EventKind::kReleased)) << "nobody keeps a second seat";
+    fleet.run(2500ms);
   }
-  EXPECT_EQ(dials(), 0U);
-  EXPECT_EQ(relay(), 1U);
-  EXPECT_EQ(status().keys, 1U);
+  EXPECT_EQ(handshakes, 0U);
+  EXPECT_EQ(dials(Carrier::kWebTransport), 0U) << "a browser punishes those for five minutes";
+  EXPECT_LE(dials(), kCrowd * 9) << "and delays a WebSocket by twice as long for each that has failed";
+  for (std::size_t viewer = 0; viewer < kCrowd; ++viewer) {
+    EXPECT_EQ(status(viewer).relay, RelayId{1});
+    EXPECT_EQ(status(viewer).carrier, Carrier::kWebTransport);
+    EXPECT_EQ(status(viewer).keys, 1U);
+  }
 }
 
 TEST_F(OwnOutage, CostsNoWebTransportHandshakeAtALoneRelay) {
@@ -340,6 +358,7 @@ TEST_F(FullFleet, DoesNotRefuseAViewerAgainWhileItCatchesUp) {
   fleet.run(1s);
   ASSERT_TRUE(status().seated);
   const std::size_t refusals = count(EventKind::kRefused);
+  ASSERT_GT(refusals, 0U);
   fleet.run(2500ms);
   EXPECT_EQ(count(EventKind::kRefused), refusals);
   EXPECT_NE(status().state, ViewerState::kStranded);

@@ -30,7 +30,6 @@ TEST(ADrain, HandsOverAViewerWithAVeryLongRoundTrip) {
     "events": [{"at_s": 18, "kind": "drain", "who": {"relay_ids": [0]}}]})"));
   const auto is_late = [](const StampedEvent& each) { return each.at > 18s; };
   const auto seats_taken = std::ranges::count_if(run.events(EventKind::kAdmitted), is_late);
-  const KnownIssue issue("far-viewer-in-a-drain", "seats_taken");
   EXPECT_EQ(seats_taken, 4) << "each takes one seat at another relay, and keeps it";
 }
 
@@ -38,7 +37,6 @@ TEST(ADrain, RefusesNoFarViewerWhileThereIsRoom) {
   const Scenario scenario =
       load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/open/far_viewer_is_refused_in_a_drain.json");
   const SimulatedRun run(scenario, scenario.seeds.front());
-  const KnownIssue issue("far-viewer-in-a-drain", "join.refusals", KnownIssue::kSometimes);
   run.expect_all_checks();
 }
 

@@ -44,7 +44,6 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"watchers_wait_for_a_restarted_encoder", Check::kSeats},
         Finding{"request_to_a_paused_relay_is_closed", Check::kSeats},
         Finding{"tidying_beside_a_cut_site", Check::kMembership},
-        Finding{"replayed_notice_of_an_old_epoch", Check::kRecovery},
         Finding{"stall_on_a_stand_in", Check::kRecovery},
         Finding{"encoder_pause_on_a_stand_in", Check::kRecovery},
         Finding{"relay_dies_under_a_joiner", Check::kJoin}, Finding{"short_pauses_in_a_row", Check::kJoin},
@@ -105,6 +104,12 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"carried_over_and_read_late", Check::kMembership},
         Finding{"cut_off_relay_dies_in_its_drain", Check::kMembership}));
 
+// A far joiner is sent a key that is 8 s old, just before a new one is made.
+TEST(FoundAgain, AReplayedNoticeOfAnOldEpochCostsNoGap) {
+  const KnownIssue issue("needless-key", "\n  0\n  recovery.key_sent [^\n]*\n$", KnownIssue::kSometimes);
+  expect_fixed({"replayed_notice_of_an_old_epoch", Check::kRecovery});
+}
+
 TEST(FoundAgain, AFarViewerOnTcpIsSentNoKey) {
   const KnownIssue issue("needless-key", "\n  0\n  recovery.key_sent [^\n]*\n$", KnownIssue::kSometimes);
   expect_fixed({"far_viewer_is_left_on_tcp", Check::kRecovery});
@@ -143,6 +148,11 @@ INSTANTIATE_TEST_SUITE_P(
 
 // The viewer keeps a seat at a relay that fails again and again, and is told that there is no room.
 class Stranded : public OnceStuck {};
+
+TEST_P(Stranded, IsNotEvicted) {
+  const Scenario scenario = load_found(GetParam());
+  EXPECT_EQ(SimulatedRun(scenario, scenario.seeds.front()).report.violations(Rule::kEvicted), 0);
+}
 
 TEST_P(Stranded, GetsAPictureOrARefusal) {
   const KnownIssue issue("stuck", "Expected: doesn't contain", KnownIssue::kSometimes);

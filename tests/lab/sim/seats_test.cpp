@@ -67,8 +67,6 @@ TEST(Seats, ThatViewersOnlyBorrowAreRefusedToNoNewcomer) {
   EXPECT_GT(std::ranges::count_if(run.events(EventKind::kAdmitted),
                                   [](const StampedEvent& each) { return each.at > 8s; }),
             40);
-  EXPECT_LE(run.report.violations(Rule::kRefusals), 20) << "only the newcomers";
-  const KnownIssue issue("false-full", "join.refusals");
   run.expect_all_checks();
 }
 
@@ -175,7 +173,6 @@ TEST(Seats, AChangeOfLeaderSeatsFewViewersAtTheirSpares) {
     const auto is_late = [](const StampedEvent& admitted) { return admitted.at > 12s; };
     second_seats = std::max(second_seats, std::ranges::count_if(run.events(EventKind::kAdmitted), is_late));
   }
-  const KnownIssue issue("surge-at-a-takeover", "second_seats", KnownIssue::kSometimes);
   EXPECT_LE(second_seats, 3);
 }
 

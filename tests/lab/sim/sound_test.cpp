@@ -75,6 +75,13 @@ TEST(Sound, GoesOnFromTheSamePacketWhenSuchEncodersSoonChangePlacesAgain) {
   EXPECT_LT(slip_between_unequal_encoders(5), 1ms);
 }
 
+TEST(Sound, StaysWithAPictureThatIsOver600MillisecondsBehind) {
+  const SimulatedRun run = run_with_sound(R"("links": {"plain": {"covered": false, "rtt_ms": 250}})");
+  EXPECT_GT(run.report.all.delay_ms.p50, 750);
+  EXPECT_LT(run.report.all.sound.skew_ms.p90.value(), 80);
+  EXPECT_EQ(run.report.all.sound.holes_per_min, 0);
+}
+
 TEST(Sound, StaysWithThePictureOnAVeryLongLink) {
   const KnownIssue issue("sound-ahead-on-a-long-link", "skew_ms");
   const SimulatedRun run = run_with_sound(R"("links": {"plain": {"covered": false, "rtt_ms": 600}})");

@@ -15,6 +15,7 @@ class DialBudget {
   // A dial is blind if nothing shows that the viewer's own network works.
   [[nodiscard]] Instant next_dial_at(Instant now, bool is_blind) const {
     const auto count = std::ranges::count_if(unanswered_, [&](const Dial& dial) { return dial.counts(now); });
+    is_blind = is_blind && !is_network_proven_;
     if (count < (is_blind ? kBlindDials : kFreeDials)) return kLongAgo;
     if (is_blind) return unanswered_[unanswered_.size() - kBlindDials].at + kMemory;
     return unanswered_.back().at + 2s * (1 << 2 * std::min<std::ptrdiff_t>(count - kFreeDials, 3));
@@ -23,7 +24,11 @@ class DialBudget {
   void on_dialed(Instant now, ConnectionId id) {
     std::erase_if(unanswered_, [&](const Dial& dial) { return !dial.counts(now); });
     unanswered_.push_back({id, now});
+    is_network_proven_ = false;
   }
+
+  // The next dial is not blind.
+  void on_network_proven() { is_network_proven_ = true; }
 
   void on_opened(ConnectionId id) {
     std::erase_if(unanswered_, [&](const Dial& dial) { return dial.id == id; });
@@ -42,6 +47,7 @@ class DialBudget {
   };
 
   std::vector<Dial> unanswered_;
+  bool is_network_proven_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -10,8 +10,12 @@ using State = Link::State;
 constexpr Duration kRace = 200ms;
 // An offer or a dial tells how things are for about this long.
 constexpr Duration kRecent = 1s;
-constexpr Duration kLongestSpareWait = 8s;
-constexpr std::ptrdiff_t kMaxLinks = 10;
+constexpr Duration kLongestWait = 8s;
+constexpr std::ptrdiff_t kMaxLinks = 5;
+// Chromium doubles the delay of a new WebSocket for each that has failed in this time. These keep it under 80
+// ms.
+constexpr Duration kSocketMemory = 240s;
+constexpr std::size_t kMostBlindProbes = 6;
 
 // A connection that does not answer may be to a process that has since restarted.
 bool is_live(Instant now, const Link& link) {
@@ -48,10 +52,11 @@ void Dialer::search(Instant now) {
     if (redials_feeder && is_its_turn && !is_linked(now, feeder->contact, carrier))
       dial(now, feeder->contact, carrier);
   }
-  // When a whole fleet is starved, more dials only add to the trouble. Each open link tells when that is
-  // over.
+  // When a whole fleet is starved, more dials only add to the trouble, so they thin out. Each open link tells
+  // when that is over.
   const bool is_heard = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
-  search_.step(now, is_heard ? 2 * kRace : kRace, (is_heard && !is_full() ? 2 : 4) * kRace);
+  const Duration starved_wait = std::clamp<Duration>((now - searches_from_) / 16, 2 * kRace, kLongestWait);
+  search_.step(now, is_heard ? starved_wait : kRace, is_heard ? starved_wait : 4 * kRace);
   alarm_.set(search_.at);
 }
 
@@ -65,20 +70,56 @@ void Dialer::race_first_handshake(Instant now) {
     dial_other(now, kWebTransport);
 }
 
-void Dialer::redial_feeder(Instant now) {
+// The relay may have restarted, or UDP may have stopped. If the spares are silent too, they may have shared
+// its fate. A break of the viewer's own link looks the same, but then the old connection is back before a new
+// one.
+void Dialer::probe_silence(Instant now) {
   const Link& feeder = *links_.feeder();
+  const Instant doubted_at = feeder.heard_at + 2 * Link::kStall;
   if (redial_.at < feeder.heard_at) redial_ = {};
-  if (!config_.has_websocket || !alarm_.reached(now, redial_.at)) return;
-  redial_.step(now, kRace / 2, 4 * kRace);
+  // Later it has no more to offer than any other relay, and takes its turn with them.
+  if (!config_.has_websocket || now >= doubted_at + Link::kPatience ||
+      !alarm_.reached(now, std::max(doubted_at, redial_.at)))
+    return;
+  const bool is_any_heard = links_.any(
+      [&](const Link& link) { return is_open(link) && link.heard_at > feeder.heard_at + Link::kStall; });
+  const bool is_blind = !is_any_heard && links_.any([&](const Link& link) {
+    return is_open(link) && !links_.is_at_feeder(link);
+  });
+  std::erase_if(blind_probes_, [&](Instant at) { return now - at > kSocketMemory; });
+  // On a full link all of TCP's connections pause for this long, and a relay that restarts would reset its
+  // own.
+  if (is_blind && (feeder.carrier == kWebSocket || blind_probes_.size() >= kMostBlindProbes)) return;
+  if (is_blind) blind_probes_.push_back(now);
   const bool is_dialed = links_.any(
       [&](const Link& link) { return &link != &feeder && links_.is_at_feeder(link) && link.answers(now); });
   if (!is_dialed) dial(now, feeder.contact, kWebSocket);
+  // A spare is heard and has no seat, so UDP works, and saves a round trip on the only way back.
+  const bool is_turned_away = links_.any([&](const Link& link) { return link.refused_at > feeder.heard_at; });
+  if (!is_dialed && is_turned_away && redial_.count == 1 && works(now, kWebTransport) &&
+      may_use_webtransport(now, true))
+    dial(now, feeder.contact, kWebTransport);
+  // Once the search has begun, it dials the others.
+  if (!is_any_heard && search_.count == 0 && redial_.count % 2 == 1) dial_other(now, kWebSocket);
+  redial_.step(now, kRace / 2, 4 * kRace);
+  alarm_.set(redial_.at);
 }
 
-void Dialer::redial(Instant now, const std::string& contact) {
-  const bool is_reached =
-      links_.any([&](const Link& link) { return is_same_relay(link.contact, contact) && link.answers(now); });
-  if (!is_reached) dial(now, contact, kWebSocket);
+// A proxy that restarts resets new connections too, so this goes on for as long as the relay counts the
+// viewer.
+void Dialer::redial_counter(Instant now) {
+  // Until some relay answers, the search does the dialing. It ends at the first seat, wherever that is.
+  if (reset_.contact.empty() || !links_.any([&](const Link& link) { return link.answers(now); })) return;
+  reset_.until = std::min(reset_.until, now + Link::kPatience);
+  const bool is_reached = links_.any(
+      [&](const Link& link) { return is_same_relay(link.contact, reset_.contact) && link.answers(now); });
+  if (is_reached || now >= reset_.until) {
+    reset_ = {};
+  } else if (alarm_.reached(now, reset_.next_at)) {
+    dial(now, reset_.contact, kWebSocket);
+    reset_.next_at = now + kRace;
+    alarm_.set(reset_.next_at);
+  }
 }
 
 // Only a relay that was offered just now is known to be running.
@@ -98,13 +139,13 @@ void Dialer::find_spare(Instant now, const SpareChoice& choose) {
   const std::string contact = choose(offered, carrier);
   if (contact.empty()) return;
   dial(now, contact, carrier);
-  if (now - spare_.at > kLongestSpareWait) spare_.count = 0;
-  spare_.step(now, kRace, kLongestSpareWait);
+  if (now - spare_.at > kLongestWait) spare_.count = 0;
+  spare_.step(now, kRace, kLongestWait);
   alarm_.set(spare_.at);
 }
 
 bool Dialer::has_long_sought_spare() const {
-  return kRace * (1 << std::min(spare_.count, 16)) > kLongestSpareWait;
+  return kRace * (1 << std::min(spare_.count, 16)) > kLongestWait;
 }
 
 void Dialer::try_webtransport(Instant now, const std::string& contact) {
@@ -173,18 +214,17 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
   return true;
 }
 
-bool Dialer::is_full() const {
-  return std::ranges::count_if(links_.all(), is_open) >= kMaxLinks;
+void Dialer::make_room(Instant now) {
+  if (std::ranges::count_if(links_.all(), is_open) < kMaxLinks) return;
+  // Browsers punish a handshake that is abandoned, and a paused relay may have the viewer's seat on a
+  // request.
+  links_.close(*std::ranges::min_element(links_.all(), {}, [&](const Link& link) {
+    return std::tuple(!is_open(link), link.state == State::kSeated, link.counts_viewer, link.answers(now),
+                      link.state, link.since);
+  }));
 }
 
 void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
-  if (is_full()) {
-    // Browsers punish a handshake that is abandoned, and a paused relay may have the viewer's seat on a
-    // request.
-    links_.close(*std::ranges::min_element(links_.all(), {}, [&](const Link& link) {
-      return std::tuple(!is_open(link), link.state, link.answers(now), link.since);
-    }));
-  }
   const ContactBook::Entry known = contacts_.renewed(contact);
   links_.dial(now, known.contact, carrier).site = known.site;
   if (carrier == kWebTransport) budget_.on_dialed(now, links_.all().back().id);

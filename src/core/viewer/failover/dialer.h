@@ -15,15 +15,25 @@ class Dialer {
       : config_(config), links_(links), alarm_(alarm), contacts_(config.contacts) {}
 
   [[nodiscard]] ContactBook& contacts() { return contacts_; }
-  void on_opened(const Link& link) { budget_.on_opened(link.id); }
+  void on_opened(const Link& link) {
+    budget_.on_opened(link.id);
+    if (link.carrier == Carrier::kWebSocket) blind_probes_.clear();
+  }
+  void on_network_proven() { budget_.on_network_proven(); }
+  // For a connection that has just opened. If there would be too many, it closes the one of least use.
+  void make_room(Instant now);
 
   // Frames or a seat are needed, and no open connection has given them. It dials from `from` on.
-  void begin_search(Instant from) { search_ = {.at = from}; }
+  void begin_search(Instant from) {
+    search_ = {.at = from};
+    searches_from_ = from;
+  }
   void spare_feeder_until(Instant until) { redial_feeder_at_ = until; }
   void search(Instant now);
-  // By WebSocket, which costs nothing if it fails.
-  void redial_feeder(Instant now);
-  void redial(Instant now, const std::string& contact);
+  // These two dial by WebSocket, which costs little if it fails.
+  void probe_silence(Instant now);
+  void redial_counter(Instant now);
+  void on_counter_reset(const std::string& contact) { reset_ = {contact}; }
   // These two are in no hurry, and back off.
   // `choose` names one of the relays that could be dialed by that carrier, or none.
   using SpareChoice = std::function<std::string(const std::vector<ContactBook::Entry>&, Carrier)>;
@@ -49,11 +59,16 @@ class Dialer {
     int count = 0;
   };
 
+  struct Reset {
+    std::string contact;  // empty if there is none
+    Instant next_at = kLongAgo;
+    Instant until = kNever;
+  };
+
   void race_first_handshake(Instant now);
   [[nodiscard]] bool works(Instant now, Carrier carrier) const;
   bool may_use_webtransport(Instant now, bool is_blind);
   [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
-  [[nodiscard]] bool is_full() const;
   bool dial_other(Instant now, Carrier carrier);
   void dial(Instant now, const std::string& contact, Carrier carrier);
 
@@ -63,8 +78,11 @@ class Dialer {
   ContactBook contacts_;
   DialBudget budget_;
   Instant redial_feeder_at_ = kLongAgo;
+  Instant searches_from_ = kLongAgo;
   Backoff search_;
   Backoff redial_;
+  Reset reset_;
+  std::vector<Instant> blind_probes_;  // since a WebSocket last opened
   Backoff spare_;
   Backoff upgrade_;
   bool has_udp_worked_ = false;

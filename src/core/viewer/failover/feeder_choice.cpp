@@ -27,7 +27,8 @@ void FeederChoice::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack
   const bool is_nearer = feeder != nullptr && !set_.is_at_feeder(link) && link.carrier <= feeder->carrier &&
                          (ping + kMuchNearer < feeder->round_trip ||
                           (counter_.is_at(link) && link.round_trip < feeder->round_trip + kMuchNearer / 2));
-  if (!is_nearer || !ack.ready || ack.starved || ack.cut_off || !link.answers(now))
+  const bool is_guess = ping < set_.long_round_trip();
+  if (!is_nearer || is_guess || !ack.ready || ack.starved || ack.cut_off || !link.answers(now))
     link.no_better_at = std::max(link.no_better_at, now);
 }
 
@@ -47,6 +48,8 @@ void FeederChoice::poll(Instant now) {
     put_off(now, *feeder);
     put_off(now, link);
     link.seat.led_at = kLongAgo;
+    // So far the other relay has been first with each frame.
+    if (!is_stalled(now, *feeder)) link.seat.fed_at = now;
     set_.feed_from(link);
   }
   for (Link& link : set_.all()) {
@@ -57,7 +60,12 @@ void FeederChoice::poll(Instant now) {
 
 bool FeederChoice::is_better(Instant now, const Link& link, const Link& feeder) {
   // A welcome may have waited long in a jammed uplink, so only an echo shows that the relay hears the viewer.
-  if (is_stalled(now, link) || link.seat.arrivals.answered_at() < link.since - wire::kEchoTick) return false;
+  if (link.seat.arrivals.answered_at() < link.since - wire::kEchoTick) return false;
+  // A relay that has the stream may be waiting for a key, and is better than one that has long been silent.
+  if (alarm_.reached(now, feeder.heard_at + Link::kPatience + Link::kSilence) && link.answers(now) &&
+      !link.seat.notice.starved && !link.is_giving_up())
+    return true;
+  if (is_stalled(now, link)) return false;
   // After a break of the viewer's own link, the feeder needs a moment to show that it is back too.
   const bool is_idle =
       feeder.seat.noticed_at == feeder.heard_at || is_silent(now, feeder) || feeder.seat.notice.starved;
@@ -96,9 +104,16 @@ void FeederChoice::give_up_seat(Instant now, Link& link) {
 // A request is heard out, since a feeder that trickles may end each stall before the answer comes.
 void FeederChoice::ask_preferred(Instant now) {
   for (Link& link : set_.all()) {
-    // One that asks where the viewer has a seat may have taken that seat over already.
-    if (link.state == State::kAsking && !set_.is_at_seat(link) &&
-        alarm_.reached(now, link.since + link.round_trip + Link::kStall / 2))
+    if (link.state != State::kAsking) continue;
+    // One that asks where the viewer has a seat may have taken that seat over already, unless the seat has
+    // answered a later message.
+    const auto has_outlived_it = [&](const Link& other) {
+      return other.state == State::kSeated && is_same_relay(other.contact, link.contact) &&
+             other.carrier <= link.carrier &&
+             other.seat.arrivals.answered_at() > link.hello_at + wire::kEchoTick;
+    };
+    if (set_.is_at_seat(link) ? set_.any(has_outlived_it)
+                              : alarm_.reached(now, link.since + link.round_trip + Link::kStall / 2))
       give_up_seat(now, link);
   }
   const bool is_settled =
@@ -111,12 +126,13 @@ void FeederChoice::ask_preferred(Instant now) {
 
 // The new connection takes the seat over once it has carried a message of full size. It is in most need of
 // that when it stalls, since TCP is slow to mend a loss.
-// Not only the feeder's seat is moved, since a key from the counter is as slow on TCP as frames are.
+// Not only the feeder's seat is moved, since a key from the counter is as slow on TCP as frames are, and so
+// are those of a relay that stands in for a silent feeder.
 void FeederChoice::keep_webtransport(Instant now) {
   if (set_.feeder() == nullptr) return;
   const auto on_tcp = std::ranges::find_if(set_.all(), [&](const Link& each) {
     return each.state == State::kSeated && each.carrier != Carrier::kWebTransport &&
-           (&each == set_.feeder() || counter_.is_at(each));
+           (&each == set_.feeder() || counter_.is_at(each) || is_silent(now, *set_.feeder()));
   });
   if (on_tcp == set_.all().end()) {
     if (set_.feeder()->answers(now)) dialer_.on_webtransport_seated();

@@ -58,6 +58,8 @@ struct Link {
   static constexpr Duration kSilence = 300ms;
   // A relay that is back within this time has kept its session, and a viewer that waited needs no key.
   static constexpr Duration kPatience = 1500ms;
+  // A relay that has turned the viewer away would say the same for this long.
+  static constexpr Duration kRefusalMemory = 750ms;
   // The wait for the encoder's limiter, and the time to make a key and pass it on.
   static constexpr Duration kLongestKeyWait = 2300ms;
 

@@ -29,6 +29,10 @@ Link* LinkSet::find(ConnectionId id) {
   return found == links_.end() ? nullptr : &*found;
 }
 
+Duration LinkSet::long_round_trip() const {
+  return quickest_ > Link::kSilence ? quickest_ : Duration{};
+}
+
 Link& LinkSet::dial(Instant now, const std::string& contact, Carrier carrier) {
   Link& link = links_.emplace_back(now, ConnectionId{++dialed_}, contact, carrier);
   host_.connect(link.id, link.contact, carrier);

@@ -21,6 +21,11 @@ class LinkSet {
   [[nodiscard]] bool is_at_seat(const Link& link) const;
   Link* find(ConnectionId id);
 
+  // No round trip of this viewer's can be shorter than the least of these.
+  void note_round_trip(Duration at_most) { quickest_ = std::min(quickest_, at_most); }
+  // Zero, unless all that were noted are so long that no lost packet or queue is likely to explain them.
+  [[nodiscard]] Duration long_round_trip() const;
+
   Link& dial(Instant now, const std::string& contact, Carrier carrier);
   void wait(Instant now, Link& link);
   void ask(Instant now, Link& link);
@@ -48,6 +53,8 @@ class LinkSet {
   }
 
  private:
+  static constexpr Duration kLongestRoundTrip = 1s;
+
   void enter(Instant now, Link& link, Link::State state);
   void unseat(const Link& link);
 
@@ -57,6 +64,7 @@ class LinkSet {
   std::list<Link> links_;
   Link* feeder_ = nullptr;
   std::uint64_t dialed_ = 0;
+  Duration quickest_ = kLongestRoundTrip;
 };
 
 }  // namespace holdfast::inline core

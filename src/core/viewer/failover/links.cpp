@@ -10,8 +10,6 @@ using State = Link::State;
 
 constexpr Duration kPing = 1s;
 constexpr Duration kCounterPing = 75ms;
-// A relay that has turned the viewer away would say the same for this long.
-constexpr Duration kRefusalMemory = 750ms;
 // By then a relay has freed the seat, and a browser has given up the handshake.
 constexpr Duration kGiveUp = 10s;
 
@@ -38,11 +36,13 @@ void Links::on_opened(Instant now, Link& link) {
     set_.close(link);
     return;
   }
+  dialer_.make_room(now);
   const Link* feeder = set_.feeder();
   const Duration guess = (now - link.since) / (link.carrier == Carrier::kWebTransport ? 2 : 3);
   // A slow handshake is distance, unless the feeder shows that the viewer's own uplink is jammed.
   const bool is_jammed =
       feeder != nullptr && now - feeder->heard_at < Link::kSilence && !feeder->is_prompt(now);
+  set_.note_round_trip(guess);
   link.round_trip = std::min({guess, Link::kSilence, is_jammed ? feeder->round_trip : guess});
   link.heard_at = now;
   set_.wait(now, link);
@@ -51,7 +51,7 @@ void Links::on_opened(Instant now, Link& link) {
 void Links::on_closed(Instant now, Link& link) {
   // A proxy may have reset it. The relay then still counts the viewer, and another would have to send a key.
   if (link.carrier == Carrier::kWebSocket && link.counts_viewer && counter_.is_at(link))
-    reset_counter_ = link.contact;
+    dialer_.on_counter_reset(link.contact);
   set_.forget(link);
   alarm_.set(now);
 }
@@ -64,6 +64,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   if (ack.hello == link.hello) {
     const bool is_own_link_clear = feeder != nullptr && feeder->is_prompt(now);
     const Duration rise = is_own_link_clear && !std::exchange(link.is_timed, true) ? Link::kSilence : 20ms;
+    set_.note_round_trip(ping);
     link.round_trip = std::min({ping, link.round_trip + rise, Link::kSilence});
   }
   if (link.unanswered_since == kNever) return;
@@ -88,7 +89,9 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   pass_ = notice.pass;
   link.seat.noticed_at = now;
   link.unanswered_since = kNever;
-  link.round_trip = notice.round_trip;
+  // Until a relay has measured it, it believes in no longer round trip than this.
+  if (notice.round_trip < Link::kSilence) set_.note_round_trip(notice.round_trip);
+  link.round_trip = std::max(notice.round_trip, std::min(link.round_trip, set_.long_round_trip()));
   // A relay that hears no leader does not know whether there is a lecture.
   const bool is_idle =
       notice.starved ? notice.source == SourceState::kEnded : notice.source != SourceState::kLive;
@@ -110,8 +113,10 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
       choice_.give_up_seat(now, other);
       other.refused_at = now;
     }
+    // The time that it spent asking shows nothing in its favour.
+    if (need_ != Need::kNothing) link.no_better_at = std::max(link.no_better_at, now);
     set_.seat(now, link);
-    refusals_.on_seated();
+    refusals_.on_seated(now);
   }
   alarm_.set(now);
 }
@@ -143,10 +148,11 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   });
   set_.wait(now, link);
   link.refused_at = now;
-  link.next_hello_at = now + (counter_.needs(link) ? kCounterPing : kPing);
+  // The relay reserves a seat for it, until it hears that none is needed.
+  if (need_ != Need::kNothing) link.next_hello_at = now + (counter_.needs(link) ? kCounterPing : kPing);
   alarm_.set(now);
   refusals_.on_refusal(now, refusal, need_ == Need::kFrames);
-  dialer_.begin_search(refusal.offers.empty() ? now + kRefusalMemory + kPing : now);
+  dialer_.begin_search(refusal.offers.empty() ? now + Link::kRefusalMemory + kPing : now);
 }
 
 // Another relay may be on the side of a split that can make keys.
@@ -194,9 +200,7 @@ void Links::poll(Instant now) {
   if (now < alarm_.at() && need_ == Need::kNothing) return;
   alarm_.clear();
   if (left_) return;
-  // Until some relay answers, the search does the dialing. It ends at the first seat, wherever that is.
-  if (!reset_counter_.empty() && set_.any([&](const Link& link) { return link.answers(now); }))
-    dialer_.redial(now, std::exchange(reset_counter_, {}));
+  dialer_.redial_counter(now);
   choice_.poll(now);
   if (const Link* feeder = set_.feeder()) kbps_ = feeder->seat.notice.kbps;
   counter_.poll(now, reports_ + 1);
@@ -222,7 +226,7 @@ void Links::poll(Instant now) {
       begin_search(now);
     ask_next(now);
     dialer_.search(now);
-    if (need_ == Need::kFrames && may_have_restarted(now, *set_.feeder())) dialer_.redial_feeder(now);
+    if (need_ == Need::kFrames) dialer_.probe_silence(now);
   } else if (pass_ != SeatPass{} && !set_.any([&](const Link& link) { return link.answers(now); })) {
     // A connection that answers is its place in the queue.
     dialer_.search(now);
@@ -230,8 +234,7 @@ void Links::poll(Instant now) {
   if (set_.feeder() != nullptr && set_.feeder()->answers(now)) spares_.fill(now, home_site_);
   choice_.keep_webtransport(now);
   for (Link& link : set_.all()) {
-    const bool speaks = link.state == State::kWaiting || link.state == State::kAsking;
-    if (speaks && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
+    if (speaks(now, link) && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
   }
 }
 
@@ -265,7 +268,7 @@ void Links::begin_search(Instant now) {
 void Links::ask_next(Instant now) {
   std::vector<Link*> waiting;
   for (Link& link : set_.all()) {
-    if (link.state == State::kWaiting && alarm_.reached(now, link.refused_at + kRefusalMemory))
+    if (link.state == State::kWaiting && alarm_.reached(now, link.refused_at + Link::kRefusalMemory))
       waiting.push_back(&link);
   }
   if (set_.feeder() != nullptr) {
@@ -290,8 +293,23 @@ void Links::ask_next(Instant now) {
       if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
       return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
     };
-    if (!set_.any(is_in_the_way)) set_.ask(now, link);
+    if (set_.any(is_in_the_way)) continue;
+    set_.ask(now, link);
+    // From very far a spare is of no help in a stall, but a viewer that must move has to wait for its
+    // answers.
+    if (need_ == Need::kMove) link.round_trip = std::max(link.round_trip, set_.long_round_trip());
   }
+}
+
+// A relay judges each repeat of a request afresh, and would grant one that the viewer no longer needs.
+bool Links::speaks(Instant now, const Link& link) {
+  if (link.state != State::kAsking) return link.state == State::kWaiting;
+  if (!set_.is_at_seat(link)) return need_ != Need::kNothing || FeederChoice::is_preferred(link);
+  // It would take the seat from a connection that is as good.
+  return !set_.any([&](const Link& other) {
+    return other.state == State::kSeated && is_same_relay(other.contact, link.contact) &&
+           other.carrier <= link.carrier && !choice_.is_silent(now, other) && !other.drops_large_packets();
+  });
 }
 
 void Links::say_hello(Instant now, Link& link) {
@@ -341,19 +359,6 @@ wire::ViewerReport Links::next_report(Instant now, const Link& link) {
   report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
   report.least_term_epoch = wire::epoch_tag(link.seat.notice.epoch);
   return report;
-}
-
-// Its silence is not shared by a spare, as it would be in a break of the viewer's own link.
-bool Links::may_have_restarted(Instant now, const Link& feeder) {
-  const Instant doubted_at = feeder.heard_at + 2 * Link::kStall;
-  const auto is_other = [&](const Link& link) {
-    return link.state != State::kDialing && !set_.is_at_feeder(link);
-  };
-  // Later it has no more to offer than any other relay, and takes its turn with them.
-  return alarm_.reached(now, doubted_at) && now < doubted_at + Link::kPatience &&
-         (!choice_.has_picture_of(feeder) || !set_.any(is_other) || set_.any([&](const Link& link) {
-           return is_other(link) && link.heard_at > feeder.heard_at + Link::kStall;
-         }));
 }
 
 }  // namespace holdfast::inline core

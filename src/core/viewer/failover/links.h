@@ -26,6 +26,7 @@ class Links {
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
   void on_woken(Instant now, Instant slept_from);
   void add_contact(const std::string& contact) { dialer_.contacts().add(kLongAgo, contact); }
+  void on_network_proven() { dialer_.on_network_proven(); }
   void leave(bool may_return);
 
   void poll(Instant now);
@@ -39,6 +40,7 @@ class Links {
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return refusals_.answer(); }
   [[nodiscard]] bool is_stranded() const { return refusals_.is_stranded(); }
   [[nodiscard]] SeatPass pass() const { return pass_; }
+  [[nodiscard]] Instant asked_at() const { return refusals_.asked_at(); }
   [[nodiscard]] Instant retry_at() const { return refusals_.retry_at(); }
 
  private:
@@ -53,8 +55,8 @@ class Links {
   Need find_need(Instant now);
   void begin_search(Instant now);
   void ask_next(Instant now);
+  bool speaks(Instant now, const Link& link);
   void say_hello(Instant now, Link& link);
-  bool may_have_restarted(Instant now, const Link& feeder);
 
   const ViewerConfig& config_;
   const Playout& playout_;
@@ -70,7 +72,6 @@ class Links {
   Need need_ = Need::kNothing;
   std::uint64_t reports_ = 0;
   std::uint64_t verified_at_search_ = 0;
-  std::string reset_counter_;  // its contact, until it is dialed again
   SeatPass pass_;
   std::uint16_t home_site_ = 0;
   std::uint32_t kbps_ = 0;

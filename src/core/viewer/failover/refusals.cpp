@@ -16,6 +16,10 @@ constexpr Duration kLongestSearch = 5s;
 constexpr Duration kLongestRedirectChain = 3s;
 constexpr std::uint32_t kFewSeats = 8;
 
+bool is_lack_of_room(RefusalReason reason) {
+  return reason == RefusalReason::kSeats || reason == RefusalReason::kEgress || reason == RefusalReason::kCpu;
+}
+
 }  // namespace
 
 void Refusals::on_search(Instant now) {
@@ -23,7 +27,7 @@ void Refusals::on_search(Instant now) {
     contacts_.start_from_home(now);
     for (Link& link : set_.all()) link.refused_at = kLongAgo;
   }
-  record_asking();
+  record_asking(now);
   redirects_ = 0;
   redirects_end_at_ = now + kLongestRedirectChain;
 }
@@ -34,8 +38,12 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
   const bool is_final = refusal.offers.empty();
   note_no_room(now, refusal);
   const Instant first_at = refused_ ? refused_->at : now;
+  // After a hiccup, those who watch hold second seats for a moment. So a first request is made once more.
+  const bool asks_again =
+      !answer_ && is_lack_of_room(refusal.reason) && now < asked_at_ + Link::kRefusalMemory;
+  const Instant final_at = asks_again ? now + Link::kRefusalMemory + Link::kStall : now;
   if (is_final || redirects_ > 0)
-    refused_ = {refusal.reason, first_at, is_final ? now : redirects_end_at_, refusal.retry_after};
+    refused_ = {refusal.reason, first_at, is_final ? final_at : redirects_end_at_, refusal.retry_after};
   if (is_final) return;
   // Relays with a last seat or two may go on offering each other, so a second try goes where there is room.
   std::vector<wire::Offer> offers = refusal.offers;
@@ -61,28 +69,31 @@ void Refusals::note_no_room(Instant now, const wire::Refusal& refusal) {
   if (no_room_since_ < std::max(playout_.counts().live_at, now - 2 * kLongestSearch)) no_room_since_ = now;
   if (now < no_room_since_ + kLongestSearch) return;
   no_room_since_ = stranded_at_ = now;
-  recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(refusal.reason)});
 }
 
 void Refusals::on_no_key(Instant now) {
   if (no_key_since_ <= std::max(playout_.last_displayed_at(), retry_at_)) no_key_since_ = now;
-  refused_ = {RefusalReason::kNoKey, no_key_since_, no_key_since_ + Link::kPatience, 3s};
+  Instant final_at = no_key_since_ + Link::kPatience;
+  // No key that is made after this would give it a picture in time.
+  const Instant due_at = asked_at_ + kAnswerDue - Link::kStall;
+  if (playout_.last_displayed_at() < asked_at_ && no_key_since_ < due_at)
+    final_at = std::min(final_at, due_at);
+  refused_ = {RefusalReason::kNoKey, no_key_since_, final_at, 3s};
 }
 
-void Refusals::on_seated() {
+void Refusals::on_seated(Instant now) {
   refused_.reset();
   answer_.reset();
-  record_asking();
+  record_asking(now);
   retry_at_ = kLongAgo;
 }
 
-// A viewer with a seat takes a refusal as its answer only when it has long been frozen. It goes on asking the
-// relay that had it, which gives the seat back if it wakes.
+// A viewer that was watching takes a refusal as its answer only when it has long been frozen. It goes on
+// asking the relay that had it, which gives the seat back if it wakes.
 void Refusals::hold(Instant now) {
-  Instant final_at = refused_->final_at;
+  Instant final_at = std::max(refused_->final_at, playout_.last_displayed_at() + kFreezeBeforeRefusal);
   if (const Link* feeder = set_.feeder()) {
-    const Instant served_at =
-        std::max({playout_.last_displayed_at(), feeder->since, feeder->seat.finished_key_at});
+    const Instant served_at = std::max(feeder->since, feeder->seat.finished_key_at);
     final_at = std::max({final_at, served_at + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence});
   }
   // Later requests are not waited for, since a chain of redirects always has one under way.
@@ -109,9 +120,10 @@ void Refusals::hold(Instant now) {
   recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(*answer_)});
 }
 
-void Refusals::record_asking() {
-  if (std::exchange(must_record_asking_, false))
-    recorder_.record({.kind = EventKind::kAsked, .viewer = config_.id});
+void Refusals::record_asking(Instant now) {
+  if (!std::exchange(must_record_asking_, false)) return;
+  asked_at_ = now;
+  recorder_.record({.kind = EventKind::kAsked, .viewer = config_.id});
 }
 
 }  // namespace holdfast::inline core

@@ -26,7 +26,7 @@ class Refusals {
   // `is_stalled` if the viewer has seats, and none of them brings frames.
   void on_refusal(Instant now, const wire::Refusal& refusal, bool is_stalled);
   void on_no_key(Instant now);
-  void on_seated();
+  void on_seated(Instant now);
 
   // A refusal has come, and is not yet the answer.
   [[nodiscard]] bool is_pending() const { return refused_.has_value(); }
@@ -37,6 +37,8 @@ class Refusals {
   // It has long been turned away by all but a failing relay, and keeps what that one gives until it is live.
   [[nodiscard]] bool is_stranded() const { return stranded_at_ > playout_.counts().live_at; }
   [[nodiscard]] Instant retry_at() const { return retry_at_; }
+  // A picture or an answer is promised from then, whichever relays it goes through.
+  [[nodiscard]] Instant asked_at() const { return asked_at_; }
   // Its next search is its first, or the first since an answer.
   [[nodiscard]] bool is_asking_anew() const { return must_record_asking_; }
 
@@ -49,7 +51,7 @@ class Refusals {
   };
 
   void note_no_room(Instant now, const wire::Refusal& refusal);
-  void record_asking();
+  void record_asking(Instant now);
 
   const ViewerConfig& config_;
   const Playout& playout_;
@@ -63,6 +65,7 @@ class Refusals {
   std::uint32_t redirects_ = 0;
   std::optional<Refused> refused_;
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
+  Instant asked_at_ = kLongAgo;
   Instant retry_at_ = kLongAgo;
   Instant no_key_since_ = kLongAgo;   // it outlasts the seats that lead to no picture
   Instant no_room_since_ = kLongAgo;  // and this those that lead to no live one

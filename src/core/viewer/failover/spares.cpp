@@ -132,7 +132,8 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
   if (second == nullptr) declined_.clear();
   const auto is_unwanted = [&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
-    if (link.state == State::kDialing) return is_websocket && (is_full() || links_.is_at_seat(link));
+    if (link.state == State::kDialing)
+      return is_websocket && (links_.is_at_seat(link) || (is_full() && !counter_.is_at(link)));
     if (link.state != State::kWaiting || std::ranges::count(kept, &link, &Candidate::link) > 0) return false;
     // It may be the way back from WebSocket.
     if (links_.is_at_seat(link)) return is_websocket || feeder.carrier == link.carrier;

@@ -37,6 +37,7 @@ class Playout {
   bool on_sound(Instant now, const wire::Sound& sound) { return sound_.add(now, sound_point(now), sound); }
   void on_spine_piece(double still_to_come) { presenter_.on_spine_piece(still_to_come); }
   void withdraw() { store_.withdraw(); }
+  void set_asked_at(Instant at) { presenter_.set_asked_at(at); }
   void set_visible(bool visible) { presenter_.set_visible(visible); }
   void on_woken(Instant now) { presenter_.on_woken(now); }
 

@@ -83,7 +83,10 @@ Instant Presenter::due_at(Instant now) const {
 std::optional<Instant> Presenter::restart_at() const {
   if (store_.queue().size() > 1) return std::nullopt;
   const Duration round_trip = delay_.round_trip();
-  const Instant promised_at = std::min(welcomed_at_, resumed_at_) + kFirstPictureDue;
+  Instant promised_at = std::min(welcomed_at_, resumed_at_) + kFirstPictureDue;
+  // Once that time has passed, either a fault has put it off or haste cannot keep the promise.
+  const Instant due_at = asked_at_ + kAnswerDue + 2 * round_trip;
+  if (resumed_at_ < due_at + kBreak) promised_at = std::min(promised_at, due_at - kRefreshInterval);
   if (displayed_ == FrameId{}) return std::min(resumed_at_ + round_trip + kBreak, promised_at);
   if (first().on_spine() && resumed_at_ - displayed_at_ > kLongestGap) return resumed_at_ + round_trip / 4;
   return std::nullopt;

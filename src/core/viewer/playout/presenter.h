@@ -9,6 +9,9 @@
 
 namespace holdfast::inline core {
 
+// From asking to a picture or a refusal. The promise adds three round trips and the time of a key.
+inline constexpr Duration kAnswerDue = 2500ms;
+
 // When each frame is shown, and which are not. It only reads the store, so no mistake here can give a wrong
 // picture.
 //
@@ -28,6 +31,7 @@ class Presenter {
   void on_spine_piece(double still_to_come) { still_to_come_ = still_to_come; }
   // Returns the gap that this ends, unless the page was hidden or asleep in it.
   std::optional<Duration> on_displayed(Instant at, const FrameHeader& header);
+  void set_asked_at(Instant at) { asked_at_ = at; }
   void set_visible(bool visible);
   void on_woken(Instant now);
 
@@ -59,6 +63,7 @@ class Presenter {
   PlayoutDelay delay_;
   SourceTime newest_captured_{};
   Instant resumed_at_ = kLongAgo;  // when a frame last came with none in hand
+  Instant asked_at_ = kLongAgo;
   Instant welcomed_at_ = kNever;
   Instant woken_at_ = kLongAgo;
   FrameId displayed_{};

@@ -11,8 +11,8 @@ constexpr Duration kBehindPicture = 50ms;
 constexpr Duration kNotice = 15ms;
 // However live the picture is asked to be, sound gets this much room after its quickest packets.
 constexpr Duration kLeastRoom = 60ms;
-// The track holds no more, so a packet that waited longer would be pushed out.
-constexpr Duration kLongestDelay = (wire::SoundHeld::kSpan - 2) * kAudioPacketTime;
+// For a missing packet. The track holds no more, so those behind it would be pushed out.
+constexpr Duration kLongestWait = (wire::SoundHeld::kSpan - 2) * kAudioPacketTime;
 // A smaller change of the picture's delay is followed by stretching, and a larger one by a wait or a skip.
 constexpr Duration kLargestDrift = 50ms;
 // Concealment has faded to silence by then.
@@ -41,8 +41,9 @@ void SoundBuffer::poll(Instant now, const Point& point) {
   follow(point.epoch);
   if (lateness_.empty()) return;
   const Duration least = lateness_.value() + kNotice + kLeastRoom;
-  const Instant wanted_origin =
-      now - point.source_now + std::min(std::max(point.delay + kBehindPicture, least), kLongestDelay);
+  const Duration delay = std::max(point.delay + kBehindPicture, std::min(least, kLongestWait));
+  const Instant wanted_origin = now - point.source_now + delay;
+  const Duration notice = kNotice + std::max(delay - kLongestWait, Duration{});
   if (concealments_left_ == 0 || std::chrono::abs(wanted_origin - origin_) > kLargestDrift)
     origin_ = wanted_origin;
 
@@ -53,12 +54,12 @@ void SoundBuffer::poll(Instant now, const Point& point) {
     deadline_ = kNever;
     if (entry == nullptr && !conceals) break;
     const SourceTime captured = conceals ? next_ : entry->packet.captured;
-    deadline_ = origin_ + captured - kNotice;
+    deadline_ = origin_ + captured - notice;
     if (!is_next && now < deadline_) break;
     hand_over(now, captured, conceals ? ByteView{} : entry->packet.opus, wanted_origin);
     concealments_left_ = conceals ? concealments_left_ - 1 : kMostConcealed;
   }
-  held_ = track_.describe(now + kNotice - origin_);
+  held_ = track_.describe(now + notice - origin_);
 }
 
 void SoundBuffer::hand_over(Instant now, SourceTime captured, ByteView opus, Instant wanted_origin) {

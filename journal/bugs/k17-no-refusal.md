@@ -1,0 +1,17 @@
+# K17: nobody is refused when the last encoder is lost for good (no fix is possible)
+
+**Found by** the fault search, in 19 of 2,000 seeds.
+
+**The conflict.** Take one scenario with `refusals: none`, and cut its only encoder off at time T. In run A the cut never ends. In run B it ends at T + 6 s.
+
+1. Until T + 6 s, every server and viewer has the same inputs in both runs, so it does the same.
+2. In A, check 6 demands a picture or a refusal by T + J + 1.5 s, which is about T + 4.1 s on a near link. No frame is made after T, and the frames before it have been shown. So it demands a refusal.
+3. In B, check 7 forbids any refusal.
+
+So one of the two runs fails, whatever the system does. It could pass both only by knowing the scenario's `refusals`, which is no input of a real fleet.
+
+**The choice.** The viewer keeps its seat and is not refused, so that it has a picture as soon as there is one. A prototype that refused after 3.3 s cured 18 of those 19 seeds, and raised the failures in 1,000 fresh seeds from 91 to 227.
+
+**What the student sees.** The page does not wait for a refusal. Its relay says that nothing comes from the encoder, and the page says that the broadcast has stopped on the lecture's side.
+
+**Test.** `played.no-route`, marked `no-refusal`.
