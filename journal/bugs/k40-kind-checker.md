@@ -19,3 +19,15 @@
 - A refusal with no grounds breaks no promise by itself, so it has no rule. It ends no wait, and since the student is shown it, it still counts as an eviction.
 - The cut from a counting relay still earns one key. Check 5 grants it when that relay "was blocked for 1,500 ms", and the second checker reads it so too.
 - A relay does not record telling a viewer that no key can be made. That refusal is believed if a relay seated or released the viewer in the 10 s before.
+- The first form let a standby explain any key that it took. A restarted one then excused a cached key from before its start (seed 7400492). `Standby.ExplainsNoKeyThatWasMadeBeforeItStarted` shows that.
+
+**What it showed.** These are the 2,000 seeds from 7,400,000 with the cores of 0d73cb9, and how many break each rule. "After" is that first form, so it lacks the one `recovery.key_caused`. The other rules have the same counts.
+
+| | seeds that fail | `recovery.key_sent` | `membership.left_out` | `join.late` |
+|---|---|---|---|---|
+| before | 219 | 63 | 16 | 74 |
+| after | 287 | 145 | 23 | 75 |
+
+Eight cases of `tests/lab/sim` then failed, and were marked: four as `stuck`, three as `needless-key` and one as `left-out`.
+
+**A still image.** Commit f4e18a7 stopped noting a still image as a block. That is right by the letter, and stricter: the encoder goes on making frames, so nothing acts on the stream.

@@ -18,3 +18,15 @@ The assertions that had been dropped are back beside the weaker ones, and marked
 At first it had no counts. A second reader pointed out that one gap and 10,000 then pass alike, so each marked assertion has a ceiling.
 
 **Cost.** About 2,000 CPU seconds in CI. These tests do not run under the sanitizers.
+
+**A second reading** found the 41 scenarios equal to those of 0.3.0, and all played. It added what was still missing.
+
+| now tested | by |
+|---|---|
+| a spare parent that does not answer; a hub's choice of a spare | `Uplink.AsksAnotherSpareParentWhenTheFirstDoesNotAnswer`, `Root.OffersAHubAnySibling…` |
+| a hub on a slow link | `AHubsSlowLink.SendsItsViewersElsewhereAndAdmitsNone`, which passes, although bytes sent to children still count as arrived |
+| a picture that comes through a jam | `ThePlayout.ShowsWhatComesThroughAJammedLink` |
+| check 10, and check 3 but for the age, on real processes | `RealProcesses.*`, `RollingRestart.*` |
+| all twelve checks in four tests of leaders and standbys | `tests/lab/sim` |
+
+Still without a test are the [five rules](../stored-states.md#what-stayed) that can be taken out unnoticed, and the order of the swarm's packets. Seeds 8607482, 8705628 and 9404325 pass today, and the last two are not saved as scenarios.

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "core/fleet/placement.h"
 #include "core/fleet/timing.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/frames.h"
@@ -62,6 +65,25 @@ TEST_F(Root, IntersectsItsChildrensReportsAndCitesThem) {
   report(attach(3), 1, {});
   EXPECT_EQ(tally().holdings.frames, ids(41, 49));
   EXPECT_EQ(tally().cited.size(), 3U);
+}
+
+// Spares would otherwise gather on the first hubs, which have room for only so many.
+TEST_F(Root, OffersAHubAnySiblingAsItsSpareAndALeafAnEarlierOne) {
+  for (const std::uint16_t id : {1, 2, 3, 4}) {
+    const wire::Attach attach{.nonce = id, .stream = "lecture", .relay = RelayId{id}};
+    children.on_message(now, {.port = id}, {.message = bytes_of(attach)});
+    const wire::Report report{.number = 1, .load = {.relays = id == 2 ? 5U : 1U}, .takes_children = true};
+    children.on_message(now, {.port = id}, {children.list().back()->session(), bytes_of(report)});
+  }
+  const auto offered_to = [&](std::size_t id) {
+    Random random(1);
+    std::set<int> ports;
+    for (int draw = 0; draw < 50; ++draw)
+      ports.insert(pick_sibling(now, children.list(), *children.list()[id - 1], false, random).port);
+    return ports;
+  };
+  EXPECT_EQ(offered_to(2), (std::set{1, 3, 4}));
+  EXPECT_EQ(offered_to(3), (std::set{1, 2}));
 }
 
 TEST_F(Root, IgnoresAReportThatIsNotTheNewest) {

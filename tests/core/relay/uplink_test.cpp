@@ -37,6 +37,22 @@ TEST(Uplink, FindsAFedRelayWhenTheEncoderAndItsSpareAreBehindOneBrokenLink) {
   EXPECT_EQ(fleet.relay(2).status(fleet.now()).parent, kRoot);
 }
 
+// A parent with no room for another spare child gives no answer.
+TEST(Uplink, AsksAnotherSpareParentWhenTheFirstDoesNotAnswer) {
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(3s);
+  const std::size_t newcomer = fleet.add_relay();
+  std::size_t full = 0;
+  fleet.tamper = [&](Packet& packet) {
+    if (full == 0 && packet.from == newcomer) full = packet.to;
+    return full == 0 || !is_between(packet, newcomer, full);
+  };
+  fleet.run(1400ms);
+  ASSERT_NE(full, 0U);
+  EXPECT_TRUE(fleet.relay(newcomer).status(fleet.now()).has_spare_parent);
+}
+
 TEST(Uplink, ThatCannotReachTheEncoderLeavesARelayThatDrainsForAnother) {
   MiniFleet fleet(steady_screen(4000));
   for (int count = 0; count < 3; ++count) fleet.add_relay();

@@ -74,6 +74,21 @@ TEST_P(ARelaysSlowLink, SendsItsViewersElsewhereAndAdmitsNone) {
 // Those viewers take about 65 Mbit/s.
 INSTANTIATE_TEST_SUITE_P(Mbps, ARelaysSlowLink, testing::Values(5, 25, 55));
 
+// What it sends to the relays below it shares that link, and is lost there too.
+TEST(AHubsSlowLink, SendsItsViewersElsewhereAndAdmitsNone) {
+  Scenario scenario = with_slow_relay(25, 20, 30);
+  scenario.sites.resize(1);
+  scenario.sites.front().relays = {0, 99};
+  const SimulatedRun run(scenario);
+  ASSERT_GE(std::ranges::count_if(run.events(EventKind::kAttached),
+                                  [](const StampedEvent& each) { return each.event.relay == RelayId{0}; }),
+            3)
+      << "it is no hub";
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_GE(least_fps(run, 12, 29), 28);
+  EXPECT_EQ(admitted_at_relay_0(run, 11s, 30s), 0);
+}
+
 TEST(ALoneRelaysSlowLink, KeepsItsViewersAndRefusesNewcomers) {
   Scenario scenario = with_slow_relay(40, 20, 30);
   scenario.sites.resize(1);

@@ -110,7 +110,7 @@ TEST(Leadership, JoinersAreToldWhyWhenMostVotersAreLostWithTheLeader) {
 TEST(Leadership, MakesKeysWithVotersThatAreFarAway) {
   const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 25, "encoder_link": {"rtt_ms": 230},
       "cohorts": [{"name": "class", "link": "plain", "count": 10, "relays": [0, 3], "zipf": 0, "joins": [{"from_s": 12, "to_s": 13, "count": 10}]}]})"));
-  EXPECT_EQ(describe_failures(run.report, true), "");
+  EXPECT_EQ(run.failures(), "");
   EXPECT_EQ(live_after(run, 24s), 10);
 }
 
@@ -140,7 +140,7 @@ TEST(Leadership, ARestartedStandbyIsReadyInFiveSecondsLateInALecture) {
       small_scenario(R"({"encoders": 2, "duration_s": 410, "checks": {"masked": true}, "events": [
       {"at_s": 400, "kind": "kill", "who": {"role": "standby"}, "for_s": 1, "state": "wiped"},
       {"at_s": 406, "kind": "kill", "who": {"role": "encoder"}, "for_s": null}]})"));
-  EXPECT_EQ(run.report.violations(Check::kMasked), 0) << run.failures();
+  EXPECT_EQ(run.failures(), "");
   EXPECT_LT(*run.report.all.raw_gap_ms.max, 250);
 }
 
