@@ -56,4 +56,6 @@ A default of 400 ms was rejected, since it adds 280 ms to every lecture, and so 
 ## What would close the rest
 
 - `far-still-screen`: librist knows whether its peer is there, but FFmpeg does not pass that on. It would need a reader of our own on librist.
-- `hls-new-codec`: fetch the segments ourselves, and pass them through `TsGate`.
+- `hls-new-codec`: fetch the segments ourselves, and pass them through `TsGate`. Three shorter ways were read through in FFmpeg 5.1, and none was built. `seg_format_options` reaches the inner demuxer, but
+  no option makes it look at a known PID again. A hook on a segment's reads, which could give each new codec a PID of its own, cannot go with persistent connections, whose code needs FFmpeg's own reader.
+  Looking at each segment as it is opened needs those off too. That would cost every playlist a handshake for each request, and a closed one a slow start for each segment.

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "media/input/jpeg_feed.h"
 #include "media/input/rtp_feed.h"
 #include "transport/net/clock.h"
 
@@ -54,7 +55,7 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPla
 }
 
 bool Demuxer::is_web_camera() const {
-  return is("mpjpeg") && place_.url.starts_with("http") && avio_size(connection_) <= 0;
+  return is("mpjpeg") && has_no_size_;
 }
 
 bool Demuxer::may_be_live() const {
@@ -198,6 +199,12 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
     return open_context(context->iformat, nullptr);
   }
   if (result >= 0 && !is_transport_stream()) gate_.open_wide();
+  if (result >= 0 && !feed_ && is_web_camera() &&
+      parts_state_no_length({connection_->buf_ptr, connection_->buf_end})) {
+    context->flags |= AVFMT_FLAG_CUSTOM_IO;
+    feed_ = measure_jpegs(adopt_feed(connection_, nullptr));
+    return open_context(context->iformat, nullptr);
+  }
   // On a live input this would hold back the first seconds, and the decoders find out all that it does.
   if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream()) &&
       !(has_no_size_ && is_transport_stream()) && !is_web_camera()) {

@@ -207,6 +207,19 @@ TEST_F(WebInput, ACamerasPicturesAreShownAsTheyCome) {
   EXPECT_NE(driver.state(), SourceState::kEnded);
 }
 
+TEST_F(WebInput, ACamerasLastPictureIsShownThoughItsPartStatesNoLength) {
+  std::ofstream parts(path("camera.mjpg"));
+  for (const std::string shade : {"black", "white"}) {
+    parts << "--frame\r\nContent-Type: image/jpeg\r\n\r\n"
+          << std::ifstream(make(shade + ".jpg", "-f lavfi -i color=" + shade + ",noise=c0s=12 -frames:v 1"))
+                 .rdbuf()
+          << "\r\n"
+          << std::flush;
+  }
+  ASSERT_EQ(driver.open({.url = server.url + "camera.mjpg?endless"}), "");
+  EXPECT_TRUE(driver.run_until([&] { return !flash_times().empty(); }, 20s));
+}
+
 TEST_F(WebInput, ACameraWithFewPicturesStaysLive) {
   make("camera.mjpg", "-f lavfi -i testsrc=s=320x180 -frames:v 3 -f mpjpeg");
   ASSERT_EQ(driver.open({.url = server.url + "camera.mjpg?endless"}), "");
