@@ -137,10 +137,14 @@ class StandbyInputTest(ProcessTest):
                         "-i", "sine", "-t", seconds, "-g", FPS // 2, "-pix_fmt", "yuv420p", *flags, talk)
         return talk
 
-    def test_a_whole_copy_goes_on_when_the_leaders_download_is_cut_short(self):
+    def offer_part(self, share, options=""):
+        """Gives a recording, and a URL whose answer stops after that share of it."""
         talk = self.record("talk.mp4", 8, "-movflags", "+faststart")
         server = self.start(sys.executable, Path(__file__).parents[1] / "media/input/web_server.py", self.folder)
-        url = f"{server.stdout.readline().strip()}talk.mp4?whole&cut={talk.stat().st_size // 2}"
+        return talk, f"{server.stdout.readline().strip()}talk.mp4?whole&cut={int(talk.stat().st_size * share)}{options}"
+
+    def test_a_whole_copy_goes_on_when_the_leaders_download_is_cut_short(self):
+        talk, url = self.offer_part(0.5)
         self.serve("encoder", 1, "--input", url)
         until("the lecture", lambda: self.frames_of(1) > 0)
         self.serve("encoder", 2, "--input", talk)
@@ -160,9 +164,7 @@ class StandbyInputTest(ProcessTest):
         self.assertGreater(self.frames(), 7.5 * FPS, "part of the whole copy was lost")
 
     def test_a_whole_copy_goes_on_at_once_when_the_leaders_download_stalls(self):
-        talk = self.record("talk.mp4", 8, "-movflags", "+faststart")
-        server = self.start(sys.executable, Path(__file__).parents[1] / "media/input/web_server.py", self.folder)
-        url = f"{server.stdout.readline().strip()}talk.mp4?whole&cut={talk.stat().st_size * 3 // 4}&stall=99"
+        talk, url = self.offer_part(0.75, "&stall=99")
         self.serve("encoder", 1, "--input", url)
         until("the lecture", lambda: self.frames_of(1) > 0)
         self.serve("encoder", 2, "--input", talk)
@@ -170,9 +172,7 @@ class StandbyInputTest(ProcessTest):
         self.assertGreater(self.frames_of(2), 0, "the rest was never shown")
 
     def test_a_standby_whose_download_stalls_plays_nothing_after_the_end(self):
-        talk = self.record("talk.mp4", 8, "-movflags", "+faststart")
-        server = self.start(sys.executable, Path(__file__).parents[1] / "media/input/web_server.py", self.folder)
-        url = f"{server.stdout.readline().strip()}talk.mp4?whole&cut={talk.stat().st_size * 3 // 4}&stall=11"
+        talk, url = self.offer_part(0.75, "&stall=11")
         self.play_beside_a_standby(talk, url)
         self.assertEqual(self.frames_of(2), 0, "the standby played it again")
 
@@ -202,8 +202,8 @@ class StandbyInputTest(ProcessTest):
         playlist = self.list_segments(range(3))
         encoders = {1: self.serve("encoder", 1, "--input", playlist)}
         until("the lecture", lambda: self.frames_of(1) > 2 * FPS)
-        encoders[2] = self.serve("encoder", 2, "--input", playlist)
         self.list_segments(range(5), "#EXT-X-ENDLIST\n")
+        encoders[2] = self.serve("encoder", 2, "--input", playlist)
         for _ in range(2):
             until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
             self.assertEqual(self.frames_of(2), 0, "the standby played it again")

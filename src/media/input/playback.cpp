@@ -183,7 +183,7 @@ bool Playback::was_an_image() const {
 }
 
 bool Playback::was_a_live_download() {
-  return demuxer_->is_endless_download() && timeline_.is_live();
+  return demuxer_->is_endless_download() && timeline_.has_been_live();
 }
 
 Duration Playback::patience() {

@@ -48,6 +48,7 @@ void Timeline::close_window(Instant now) {
   const Window window = std::exchange(window_, {.ends = now + kWindow});
   if (recording_ == Recording::kMayBeLive)
     is_live_ = pace_.keeps_to_real_time(window.earliest, window.was_blocked) && origin_;
+  has_been_live_ = has_been_live_ || is_live_;
   const Duration spare = is_live_ ? *origin_ - window.latest : Duration{};
   if (spare > kLeastFall) {
     spared_ += spare;
@@ -90,9 +91,9 @@ bool Timeline::has_started() {
   return origin_.has_value();
 }
 
-bool Timeline::is_live() {
+bool Timeline::has_been_live() {
   const std::scoped_lock lock(mutex_);
-  return is_live_;
+  return has_been_live_;
 }
 
 Instant Timeline::started_at() {

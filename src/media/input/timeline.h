@@ -34,7 +34,8 @@ class Timeline {
   // A recording plays from the first call of start().
   void start(Instant now);
   bool has_started();
-  bool is_live();
+  // A recording has kept to real time for a while, if not now.
+  bool has_been_live();
   // When a recording was at its beginning, had it never paused.
   Instant started_at();
   // Moves that to the leader's. While there is one, a recording that is late hurries, and does not pause.
@@ -68,6 +69,7 @@ class Timeline {
   const Recording recording_;
   std::mutex mutex_;
   bool is_live_;
+  bool has_been_live_ = false;
   bool keeps_step_ = false;
   std::optional<Instant> origin_;  // the instant of timestamp 0
   std::optional<Duration> first_stamp_;
