@@ -19,3 +19,5 @@ Moving each relay by its own lookup was our first plan. That leaves two streams 
 **Cost.** A joiner may wait 2.5 s for a key just after a move.
 
 **What cannot be cured.** A relay that starts after the name has changed, and before any running relay has seen that, attaches to the new encoder. Neither can know that the old one runs, so there are two streams until the first running relay's record expires.
+
+This mechanism was later [replaced](core4-01-two-hosts-in-a-move.md). The tests are in `tests/core/relay/move_test.cpp`.

@@ -17,3 +17,5 @@
 **Tests.** `MovedEncoder.ThatIsLostGivesTheFleetBack…` fails without the fix. `ThatIsBrieflyCutOffKeepsTheFleet` and `ThatMostNamesMeanKeepsTheFleetThroughALongCut` guard the other side.
 
 **Cost.** The two cases freeze for 6 and 8 s, where 0.4.0 took 1 and 4.
+
+This mechanism was later [replaced](core4-01-two-hosts-in-a-move.md). The tests are in `tests/core/relay/move_test.cpp`.

@@ -13,3 +13,5 @@
 **Limit.** If the two encoders cannot reach each other and each has relays, there are two streams until the records agree, as in 0.4.0.
 
 **Cost.** One more message between servers. The probes go on until the old encoder restarts or a name moves back to it.
+
+This mechanism was later [replaced](core4-01-two-hosts-in-a-move.md). The tests are in `tests/core/relay/move_test.cpp`.

@@ -14,7 +14,7 @@ import threading
 import unittest
 
 from known_issue import known_issue
-from rig import HOLDFAST, PATIENCE_S, SWARM_SIZE, ProcessTest, free_port, until, write_small_scenario
+from rig import HOLDFAST, PATIENCE_S, SWARM_SIZE, ProcessTest, free_port, get, until, write_small_scenario
 
 A, AAAA = 1, 28
 SERVFAIL = 2
@@ -80,6 +80,35 @@ class NamesTest(ProcessTest):
         self.names.records[A] = "192.0.2.2"
         until("both to follow", lambda: all(self.found(relay) for relay in relays))
         self.assertEqual([self.found(relay) for relay in relays], [["192.0.2.2:7400"]] * 2)
+
+    def test_the_presenters_stream_follows_a_moved_encoder_while_the_old_host_runs(self):
+        self.names.records = {A: "127.0.0.2", AAAA: None}
+        ports = {name: free_port() for name in ("fleet", "input", "presenter", "admin")}
+        self.config.write_text(f"""
+            fleet.encoder = "{NAME}:{ports["fleet"]}"
+            fleet.secret = "{"f00d" * 16}"
+            encoder.input = "srt://127.0.0.2:{ports["input"]}?mode=listener"
+            encoder.input_passphrase = "four-random-words-here"
+            relays.1.listen = "127.0.0.1:0"
+            relays.1.max_viewers = 0
+            relays.1.input = "srt://127.0.0.1:{ports["presenter"]}?mode=listener"
+            """)
+        admin_ports = {host: free_port() for host in ("127.0.0.2", "127.0.0.3")}
+        for host, port in admin_ports.items():
+            self.serve("encoder", "--listen", f"{host}:{ports['fleet']}", "--admin-listen", f"127.0.0.1:{port}",
+                       "--input", f"srt://{host}:{ports['input']}?mode=listener")
+        self.serve("relay", "--id", 1)
+        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=size=320x180:rate=30",
+                   "-c:v", "libx264", "-tune", "zerolatency", "-g", 30, "-pix_fmt", "yuv420p", "-f", "mpegts",
+                   f"srt://127.0.0.1:{ports['presenter']}?passphrase=four-random-words-here")
+
+        def says(host, words):
+            return words in get(admin_ports[host], "/status")[1]
+
+        until("the old host to be live", lambda: says("127.0.0.2", "Live, at"))
+        self.names.records[A] = "127.0.0.3"
+        until("the new host to be live", lambda: says("127.0.0.3", "Live, at"))
+        until("the old host to say so", lambda: says("127.0.0.2", "has been moved to 127.0.0.3"))
 
     def test_a_relay_serves_webtransport_at_every_address_of_its_name_and_doctor_tries_each(self):
         self.serve("encoder")

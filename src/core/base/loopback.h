@@ -13,4 +13,9 @@ inline bool is_loopback(const Address& address) {
   return std::equal(kV4Prefix.begin(), kV4Prefix.end(), address.ip.begin()) || address.ip == kV6.ip;
 }
 
+// A server that names a loopback address means its own host.
+inline Address as_named_by(const Address& server, const Address& named) {
+  return is_loopback(named) && !is_loopback(server) ? Address{server.ip, named.port} : named;
+}
+
 }  // namespace holdfast::inline core

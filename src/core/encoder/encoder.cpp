@@ -7,6 +7,7 @@
 #include "core/encoder/production/producer.h"
 #include "core/encoder/production/sound_feed.h"
 #include "core/fleet/recent_audience.h"
+#include "core/fleet/succession.h"
 #include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
@@ -38,7 +39,9 @@ class Encoder::Core {
 
   void on_server_message(Instant now, const Address& from, ByteView message) {
     const std::optional<Envelope> envelope = Envelope::open(message);
-    if (!envelope || (standby_ && standby_->on_message(now, from, *envelope))) return;
+    if (!envelope || takes_part_in_move(now, from, *envelope) ||
+        (standby_ && standby_->on_message(now, from, *envelope)))
+      return;
     fence_.on_message(now, from, envelope->message);
     if (children_.on_message(now, from, *envelope)) {
       ++counts_.reports;
@@ -52,7 +55,7 @@ class Encoder::Core {
 
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
-    if (children_.take_news_of_predecessor())
+    if (succession_.take_doubt(now, !children_.list().empty()))
       fence_.limiter().on_others_wait(now, kRetirementTakes + kKeySpacing);
     inputs_.poll(now, run());
     if (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), inputs_.own())) {
@@ -90,6 +93,7 @@ class Encoder::Core {
     status.keys_blocked = fence_.is_blocked(now);
     status.voters_differ = fence_.do_voters_differ();
     status.peer_declared_dead = fence_.is_peer_declared_dead();
+    if (succession_.is_retired()) status.successor = succession_.answer().move.to;
     status.term = standby_ ? term_of(cache_.newest()) : producer_->term();
     status.epoch = cache_.epoch();
     status.source = inputs_.state();
@@ -113,6 +117,27 @@ class Encoder::Core {
 
  private:
   [[nodiscard]] Run run() const { return standby_ ? Run{} : Run{cache_.epoch(), producer_->term()}; }
+
+  // False if the message is for the rest of it. Once it is retired none is, so it neither serves nor votes.
+  bool takes_part_in_move(Instant now, const Address& from, const Envelope& envelope) {
+    const bool is_news = wire::dispatch<wire::MoveNews>(envelope.message, [&](const wire::MoveNews& news) {
+      const std::uint64_t relays =
+          std::max<std::uint64_t>(children_.load(now).relays, children_.list().size());
+      if (news.stream != config_.stream) return;
+      if (const auto answer = succession_.hear(now, from, news, relays))
+        send_message(port_, from, {}, *answer);
+    });
+    if (!succession_.is_retired()) return is_news;
+    for (const Address& relay : children_.relay_addresses())
+      send_message(port_, relay, {}, succession_.answer());
+    children_.hand_over_all();
+    const auto send_on = [&] { send_message(port_, from, {}, succession_.answer()); };
+    wire::dispatch<wire::Receipt>(envelope.message, [&](const auto& /*receipt*/) { send_on(); });
+    wire::dispatch<wire::Attach>(envelope.message, [&](const wire::Attach& attach) {
+      if (attach.stream == config_.stream) send_on();
+    });
+    return true;
+  }
 
   void acknowledge_wait(Instant now) {
     standby_.emplace(now, config_, Random(random_.next()), children_, cache_, replica_, port_);
@@ -183,6 +208,7 @@ class Encoder::Core {
   FrameCache cache_;
   Directory directory_;
   Children children_;
+  Succession succession_{config_.index};
   KeyFence fence_;
   Inputs inputs_;
   Replica replica_;

@@ -43,6 +43,7 @@ struct EncoderStatus {
       false;  // it leads, and hears neither the other encoder nor most voters, so joiners are refused
   bool voters_differ = false;  // the other encoder names other voters
   bool peer_declared_dead = false;
+  std::optional<Address> successor;  // it has been moved to that host, and serves nobody
   Term term{};
   Epoch epoch{};
   SourceState source{};

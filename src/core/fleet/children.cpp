@@ -36,8 +36,6 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
     return false;
   }
   wire::dispatch<wire::Attach>(message, [&](const wire::Attach& attach) { on_attach(now, from, attach); });
-  wire::dispatch<wire::SuccessorProbe>(message,
-                                       [&](const auto& probe) { on_successor_probe(now, from, probe); });
 
   const auto found = std::find_if(children_.begin(), children_.end(),
                                   [&](const auto& child) { return child->session() == envelope.session; });
@@ -48,9 +46,6 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   }
   Child& child = **found;
   if (wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal /*dismissal*/) { dismiss(child); }))
-    return false;
-  if (wire::dispatch<wire::Retirement>(message,
-                                       [&](const auto& retirement) { on_retirement(now, retirement); }))
     return false;
   bool is_new_report = false;
   wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
@@ -71,30 +66,6 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   return is_new_report;
 }
 
-// Two encoders of one name know nothing of each other's keys. So the whole fleet follows the first relay that
-// moves, however long the others' DNS records last.
-void Children::on_retirement(Instant now, const wire::Retirement& retirement) {
-  if (self_ != kRoot || std::ranges::count(children_, retirement.session, &Child::session) > 0) return;
-  retire(now, retirement.successor);
-}
-
-void Children::retire(Instant now, const Address& successor) {
-  retired_.emplace(successor, load(now).relays);
-  lost_successor_.reset();
-  while (!children_.empty()) dismiss(*children_.back());
-}
-
-// A successor that was only away makes no key while the other serves, and gets the whole fleet again.
-void Children::on_successor_probe(Instant now, const Address& from, const wire::SuccessorProbe& probe) {
-  if (self_ != kRoot) return;
-  if (!probe.is_answer) {
-    has_news_of_predecessor_ = true;
-    if (counts_any()) send_message(port_, from, {}, wire::SuccessorProbe{.is_answer = true});
-  } else if (lost_successor_) {
-    retire(now, Address(*lost_successor_));
-  }
-}
-
 bool Children::counts_any() const {
   return std::ranges::any_of(children_, &Child::is_counted);
 }
@@ -110,7 +81,7 @@ std::vector<Address> Children::relay_addresses() const {
 // The session may be one that this server had just before it restarted, and then its members need not be
 // lost.
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
-  const wire::Dismissal dismissal{.handover = retired_ || now - began_at_ < kSessionSilence};
+  const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
   const auto answer = [&](const auto& /*message*/) {
     send_message(port_, from, envelope.session, dismissal);
   };
@@ -142,20 +113,6 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
   const auto refer = [&](const Address& to) {
     send_message(port_, from, {}, wire::Referral{.nonce = attach.nonce, .to = to});
   };
-  if (attach.follows_move && !attach.is_referred) {
-    retired_.reset();
-    lost_successor_.reset();
-    if (attach.fed_by != Run{} && attach.fed_by != welcome_.own_run) has_news_of_predecessor_ = true;
-  }
-  if (retired_ && retired_->is_in_vain(now, attach)) {
-    lost_successor_ = retired_->successor();
-    retired_.reset();
-    has_news_of_predecessor_ = true;
-  }
-  if (retired_) {
-    refer(retired_->successor());
-    return;
-  }
   if (attach.role == wire::ChildRole::kCounted && welcome_.leader) {
     refer(attach.is_stranded && welcome_.bridge.port != 0 ? welcome_.bridge : *welcome_.leader);
     return;
@@ -249,10 +206,6 @@ void Children::poll(Instant now, const wire::StreamStatus& stream_status, const 
     next_tidy_at_ = now + 20ms;
     if (Child* misplaced = misplaced_child(now, children_, voters_)) misplaced->ask_to_move();
   }
-  if (lost_successor_ && now >= next_probe_at_) {
-    next_probe_at_ = now + kBeaconInterval;
-    send_message(port_, *lost_successor_, {}, wire::SuccessorProbe{});
-  }
   for (std::size_t at = children_.size(); at-- > 0;) {
     if (children_[at]->lease_end() <= now) dismiss(*children_[at]);
   }
@@ -288,10 +241,10 @@ Instant Children::deadline_of(const Child& child) const {
   return std::min(child.deadline(), std::max(child.pieces_due(), pace_.ready_at()));
 }
 
-void Children::dismiss(const Child& child) {
+void Children::dismiss(const Child& child, bool handover) {
   recorder_.record(
       {.kind = EventKind::kSessionEnded, .relay = child.attach().relay, .session = child.session()});
-  send_message(port_, child.address(), child.session(), wire::Dismissal{.handover = retired_.has_value()});
+  send_message(port_, child.address(), child.session(), wire::Dismissal{handover});
   std::erase_if(children_, [&](const auto& each) { return each.get() == &child; });
 }
 
@@ -311,6 +264,10 @@ void Children::dismiss_counted() {
   for (std::size_t at = children_.size(); at-- > 0;) {
     if (children_[at]->is_counted()) dismiss(*children_[at]);
   }
+}
+
+void Children::hand_over_all() {
+  while (!children_.empty()) dismiss(*children_.back(), true);
 }
 
 Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const {

@@ -7,7 +7,6 @@
 #include "core/base/event.h"
 #include "core/base/token_bucket.h"
 #include "core/fleet/egress_pace.h"
-#include "core/fleet/retirement.h"
 
 namespace holdfast::inline core {
 
@@ -54,6 +53,8 @@ class Children {
   void ask_relays_to_move();
   void ask_counted_to_move();
   void dismiss_counted();
+  // They take their members to another server.
+  void hand_over_all();
 
   // Merges `own` with every report that, like its slowest member, is no more than `lag_limit` behind.
   [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const;
@@ -66,8 +67,6 @@ class Children {
   wire::Offer pick_capacity_offer(Instant now, wire::Offer own);
   [[nodiscard]] const ChildList& list() const { return children_; }
   [[nodiscard]] bool counts_any() const;
-  // True, once, after a relay has come from an encoder that still runs, and whose place this one is to take.
-  bool take_news_of_predecessor() { return std::exchange(has_news_of_predecessor_, false); }
   // Of the relays among them.
   [[nodiscard]] std::vector<Address> relay_addresses() const;
   // Bytes sent since the last call.
@@ -75,11 +74,8 @@ class Children {
 
  private:
   void on_attach(Instant now, const Address& from, const wire::Attach& attach);
-  void on_retirement(Instant now, const wire::Retirement& retirement);
-  void retire(Instant now, const Address& successor);
-  void on_successor_probe(Instant now, const Address& from, const wire::SuccessorProbe& probe);
   void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
-  void dismiss(const Child& child);
+  void dismiss(const Child& child, bool handover = false);
   [[nodiscard]] Address next_top_relay(Instant now, const Child& child);
   void on_stranger(Instant now, const Address& from, const Envelope& envelope);
   void send_beacon(Instant now, Child& child, const wire::StreamStatus& stream_status, wire::Place place);
@@ -100,10 +96,6 @@ class Children {
   EgressPace pace_;
   Welcome welcome_;
   wire::Footing footing_;
-  std::optional<RetiredFor> retired_;
-  std::optional<Address> lost_successor_;
-  Instant next_probe_at_ = kLongAgo;
-  bool has_news_of_predecessor_ = false;
   Random names_;  // draws the relays that beacons name
   std::vector<RelayId> voters_;
   TokenBucket follower_grants_{3, 1};  // they count as messages to an encoder

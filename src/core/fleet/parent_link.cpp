@@ -12,11 +12,6 @@ constexpr int kAttachesPerReferral = 6;
 // What is left of a receipt's 256 bytes holds this many.
 constexpr std::size_t kMaxRuns = 24;
 
-// A server that names a loopback address means its own host.
-Address as_named_by(const Address& server, const Address& named) {
-  return is_loopback(named) && !is_loopback(server) ? Address{server.ip, named.port} : named;
-}
-
 }  // namespace
 
 ParentLink::ParentLink(Instant now, std::vector<Address> servers, wire::Attach attach, Upward& upward)

@@ -7,6 +7,7 @@
 #include "core/fleet/timing.h"
 #include "core/relay/uplink/uplink.h"
 #include "core/relay/uplink/voter.h"
+#include "core/relay/uplink/whereabouts.h"
 #include "core/relay/viewer_connections.h"
 
 namespace holdfast::inline core {
@@ -41,6 +42,10 @@ class Relay::Core final : private Uplink::Listener {
                   host, recorder),
         uplink_(config_, stream_, directory_, *this, upward_, host, recorder),
         voter_(now, config_.id) {
+    for (const Address& encoder : config_.encoders) {
+      whereabouts_.emplace_back(config_.stream, config_.id, static_cast<std::uint8_t>(whereabouts_.size()),
+                                encoder);
+    }
     update_welcome(now);
   }
 
@@ -58,6 +63,11 @@ class Relay::Core final : private Uplink::Listener {
       const std::optional<wire::KeyConsent> consent =
           voter_.on_vote_request(now, vote_request, stream_.stream_status.run);
       if (consent && now >= upward_.ready_at(from, Upward::kUrgent)) upward_.send(now, from, {}, *consent);
+    });
+    wire::dispatch<wire::MoveAnswer>(envelope->message, [&](const wire::MoveAnswer& answer) {
+      if (answer.move.index < whereabouts_.size())
+        whereabouts_[answer.move.index].on_answer(now, from, answer);
+      follow_moves();
     });
     children_.set_footing(uplink_.footing());
     children_.on_message(now, from, *envelope);
@@ -86,15 +96,24 @@ class Relay::Core final : private Uplink::Listener {
     if (std::exchange(requests_changed_, false) || viewers_.requests().key) {
       uplink_.set_requests(now, children_.requests(now, viewers_.requests()));
     }
+    Instant moves_due = kNever;
+    for (Whereabouts& each : whereabouts_) {
+      if (now >= each.deadline()) each.poll(now, uplink_.parent_relays(), upward_);
+      moves_due = std::min(moves_due, each.deadline());
+    }
     uplink_.poll(now);
     if (now >= next_review_at_) review(now);  // it has just moved to another parent
-    return std::min({next_review_at_, children_.deadline(), viewers_.deadline(), uplink_.deadline()});
+    return std::min(
+        {next_review_at_, children_.deadline(), viewers_.deadline(), uplink_.deadline(), moves_due});
   }
 
   void set_cpu_budget(CpuBudget budget) { admission_.set_cpu_budget(budget); }
-  void set_encoders(std::vector<Address> encoders) {
-    uplink_.on_encoders_moved(std::exchange(config_.encoders, std::move(encoders)));
+  void set_encoders(const std::vector<Address>& named) {
+    for (std::size_t index = 0; index < named.size(); ++index)
+      whereabouts_.at(index).on_name_changed(named[index], config_.unix_time());
+    follow_moves();
   }
+  [[nodiscard]] const std::vector<Address>& encoders() const { return config_.encoders; }
   void set_contact(std::string contact) { config_.contact = std::move(contact); }
 
   void drain(Instant now) {
@@ -118,7 +137,6 @@ class Relay::Core final : private Uplink::Listener {
         .rejection = uplink_.rejection(),
         .parent = uplink_.parent(),
         .parent_address = uplink_.parent_address(),
-        .is_at_old_address = uplink_.is_at_old_address(),
         .source = stream_.stream_status.source,
         .common_age = stream_.common_age(now),
         .capacity = admission_.capacity(),
@@ -149,6 +167,12 @@ class Relay::Core final : private Uplink::Listener {
   }
 
  private:
+  void follow_moves() {
+    const std::vector<Address> before = config_.encoders;
+    std::ranges::transform(whereabouts_, config_.encoders.begin(), &Whereabouts::address);
+    uplink_.on_encoders_moved(before);
+  }
+
   void on_attached(Instant now) override {
     update_welcome(now);
     next_review_at_ = std::max(now, last_report_at_ + kReportInterval);
@@ -283,6 +307,7 @@ class Relay::Core final : private Uplink::Listener {
   Children children_;
   Uplink uplink_;
   Voter voter_;
+  std::vector<Whereabouts> whereabouts_;  // of each encoder
   Instant next_review_at_ = kLongAgo;
   Instant last_report_at_ = kLongAgo;
   Instant next_capacity_offer_at_ = kLongAgo;
@@ -320,8 +345,12 @@ void Relay::set_cpu_budget(CpuBudget budget) {
   core_->set_cpu_budget(budget);
 }
 
-void Relay::set_encoders(std::vector<Address> encoders) {
-  core_->set_encoders(std::move(encoders));
+void Relay::set_encoders(const std::vector<Address>& named) {
+  core_->set_encoders(named);
+}
+
+const std::vector<Address>& Relay::encoders() const {
+  return core_->encoders();
 }
 
 void Relay::set_contact(std::string contact) {

@@ -50,7 +50,6 @@ struct RelayStatus {
   std::optional<RefusalReason> rejection;  // why the root will not have it
   RelayId parent = kRoot;
   Address parent_address;
-  bool is_at_old_address = false;  // the encoder that counts it is no longer the one that its name means
   SourceState source{};
   Duration common_age{};
   Capacity capacity;
@@ -88,7 +87,9 @@ class Relay {
   // What the CPU can carry, by the driver's measure. Lowering it evicts nobody.
   void set_cpu_budget(CpuBudget budget);
   // After their names have been resolved again.
-  void set_encoders(std::vector<Address> encoders);
+  void set_encoders(const std::vector<Address>& named);
+  // Where the fleet has them, which in a move need not be what their names mean here.
+  [[nodiscard]] const std::vector<Address>& encoders() const;
   // After a certificate rotates.
   void set_contact(std::string contact);
   // Admits nobody more, and hands viewers and child relays over. status() says when that is done.

@@ -102,27 +102,6 @@ struct Dismissal {
   static void fields(auto& io, auto& self) { io.flags(self.handover); }
 };
 
-// From a child to an encoder whose name now means another address: the encoder there has taken its place.
-struct Retirement {
-  static constexpr std::uint8_t kType = 27;
-  Address successor;
-  SessionId session{};  // the child's there, by which an encoder knows if that is itself
-
-  static void fields(auto& io, auto& self) {
-    address_fields(io, self.successor);
-    io.fixed(self.session);
-  }
-};
-
-// From an encoder that has taken its relays back, to the successor that seemed lost. That one sends it back
-// as soon as it has a relay.
-struct SuccessorProbe {
-  static constexpr std::uint8_t kType = 28;
-  bool is_answer = false;
-
-  static void fields(auto& io, auto& self) { io.flags(self.is_answer); }
-};
-
 void load_fields(auto& io, auto& load) {
   io.number(load.relays);
   io.number(load.members);

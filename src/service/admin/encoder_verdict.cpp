@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "transport/net/addresses.h"
+
 namespace holdfast::inline service {
 namespace {
 
@@ -229,6 +231,14 @@ void judge_link(const FleetWatch& watch, std::vector<RelayVerdict>& relays, Find
 EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>& relays) {
   EncoderVerdict verdict{.finding = {"encoder"}};
   Finding& finding = verdict.finding;
+  if (const std::optional<Address>& successor = watch.status().successor) {
+    add(finding, kBad,
+        fmt::format(
+            "This encoder has been moved to {}, and serves nobody. Stop it. Or, if that host is gone for "
+            "good, point the name back here and restart this encoder and the relays.",
+            format_address(*successor)));
+    return verdict;
+  }
   if (watch.peer()) verdict.can_fail_over = judge_pair(watch, finding);
   judge_keys(watch, finding);
   judge_stops(watch, finding);

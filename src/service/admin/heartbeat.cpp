@@ -99,15 +99,13 @@ void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<
 
 void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
   watch_uplink(now, status);
-  // These go to the new address, whose encoder must not take the relay for its own.
-  const bool is_attached = status.attached && !status.is_at_old_address;
   // A relay that gets nothing goes on saying what the source was last.
   if (status.source == SourceState::kLive && status.attached && !status.starved)
     heartbeat_.is_in_lecture = true;
   if (status.source == SourceState::kEnded || status.connections + status.census.viewers == 0)
     heartbeat_.is_in_lecture = false;
   // A relay that drains may stop at any turn.
-  const bool is_news = status.draining || is_attached != heartbeat_.attached;
+  const bool is_news = status.draining || status.attached != heartbeat_.attached;
   if (now < due_at_ && !is_news) return;
 
   heartbeat_.interval =
@@ -115,7 +113,7 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
   due_at_ = now + heartbeat_.interval - kRollTick / 2;
   heartbeat_.stamp.uptime = now - began_at_;
   heartbeat_.parent = status.parent;
-  heartbeat_.attached = is_attached;
+  heartbeat_.attached = status.attached;
   heartbeat_.rejected = status.rejection.has_value() && !status.attached;
   heartbeat_.has_spare_parent = status.has_spare_parent;
   heartbeat_.draining = status.draining;

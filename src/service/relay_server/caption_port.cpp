@@ -5,13 +5,8 @@
 namespace holdfast::inline service {
 
 CaptionPort::CaptionPort(const ServerClock& clock, std::string_view stream, CaptionDesk& desk,
-                         const AddressBook& encoders, std::optional<Relay>& relay, RelayHost& host)
-    : clock_(clock),
-      desk_(desk),
-      encoders_(encoders),
-      relay_(relay),
-      host_(host),
-      captions_(draw_seed(), stream, *this) {}
+                         std::optional<Relay>& relay, RelayHost& host)
+    : clock_(clock), desk_(desk), relay_(relay), host_(host), captions_(draw_seed(), stream, *this) {}
 
 Instant CaptionPort::poll(Instant machine_now) {
   const Instant now = clock_.from_machine(machine_now);

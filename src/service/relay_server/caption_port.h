@@ -4,7 +4,6 @@
 #include "core/relay/relay.h"
 #include "service/admin/admin.h"
 #include "service/caption_desk/caption_desk.h"
-#include "service/server/address_book.h"
 #include "transport/net/server_clock.h"
 
 namespace holdfast::inline service {
@@ -14,7 +13,7 @@ class CaptionPort final : private RelayCaptions::Host {
  public:
   // `relay` and `host` are first used once the loop runs.
   CaptionPort(const ServerClock& clock, std::string_view stream, CaptionDesk& desk,
-              const AddressBook& encoders, std::optional<Relay>& relay, RelayHost& host);
+              std::optional<Relay>& relay, RelayHost& host);
 
   [[nodiscard]] RelayCaptions& captions() { return captions_; }
   // Returns when to call it again, on the server's clock.
@@ -31,13 +30,12 @@ class CaptionPort final : private RelayCaptions::Host {
   void send_to_viewer(ConnectionId connection, ByteView message) override {
     host_.send_to_viewer(connection, message, {});
   }
-  std::vector<Address> encoders() override { return encoders_.addresses(); }
+  std::vector<Address> encoders() override { return relay_->encoders(); }
   std::vector<Address> children() override { return relay_->children(); }
   std::vector<ConnectionId> seats() override { return relay_->seats(); }
 
   const ServerClock& clock_;
   CaptionDesk& desk_;
-  const AddressBook& encoders_;
   std::optional<Relay>& relay_;
   RelayHost& host_;
   RelayCaptions captions_;

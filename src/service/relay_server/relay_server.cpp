@@ -78,10 +78,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),
       router_(settings, basics_.clock(), [this] { basics_.loop().wake(); }),
       encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
-                [this] {
-                  relay_->set_encoders(encoders_.addresses());
-                  if (splitter_) splitter_->set_hosts(encoders_.addresses());
-                }),
+                [this] { relay_->set_encoders(encoders_.addresses()); }),
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
                const Instant now = basics_.clock().now();
@@ -89,7 +86,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                    !caption_port_.captions().on_server_message(now, from, message))
                  relay_->on_server_message(now, from, message);
              }),
-      caption_port_(basics_.clock(), settings.server.stream, router_.desk(), encoders_, relay_, *this),
+      caption_port_(basics_.clock(), settings.server.stream, router_.desk(), relay_, *this),
       ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), router_, relay_,
              caption_port_.captions()),
       advertised_(advertised_place(settings, viewer_port())),
@@ -278,7 +275,7 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
 
 void RelayServer::tell_of_holders(Instant now) {
   const auto list = holders_.next_list(now, id_, router_.verifier().limit(), ports_.personal_seats());
-  for (const Address& encoder : encoders_.addresses()) {
+  for (const Address& encoder : relay_->encoders()) {
     if (list && encoder != Address{}) relay_->send_upward(now, encoder, wire::write(*list).view());
   }
   router_.verifier().bar(holders_.barred(now));
@@ -300,7 +297,8 @@ void RelayServer::keep_house(Instant now) {
   measure_cpu(now, status);
   certificate_.advance(basics_.clock().wall());
   log_.observe(now, status);
-  heartbeats_->on_turn(monotonic_now(), status, encoders_.addresses());
+  heartbeats_->on_turn(monotonic_now(), status, relay_->encoders());
+  if (splitter_) splitter_->set_hosts(relay_->encoders());
   stop_if_drained(now, status);
   publish(std::move(status));
 }

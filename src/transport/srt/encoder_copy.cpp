@@ -45,9 +45,9 @@ bool EncoderCopy::await_bytes(const std::stop_token& stop) {
   return changed_.wait(lock, stop, [this] { return !waiting_.empty(); });
 }
 
-tl::expected<std::unique_ptr<SrtSocket>, EncoderCopy::Failure> EncoderCopy::dial(
-    const std::stop_token& stop, const std::string& name) const {
-  Address address = find_host_();
+tl::expected<std::unique_ptr<SrtSocket>, EncoderCopy::Failure> EncoderCopy::dial(const std::stop_token& stop,
+                                                                                 const std::string& name,
+                                                                                 Address address) const {
   if (address == Address{}) return tl::unexpected(Failure::kNoAddress);
   address.port = url_.place.port;
   auto call = std::make_unique<SrtSocket>(SRT_EPOLL_OUT);
@@ -65,8 +65,10 @@ tl::expected<std::unique_ptr<SrtSocket>, EncoderCopy::Failure> EncoderCopy::dial
                                                                              : Failure::kNoAnswer);
 }
 
-void EncoderCopy::send_until_it_ends(const std::stop_token& stop, const SrtSocket& call) {
-  while (!stop.stop_requested() && call.is_connected()) {
+// The host that an encoder has been moved from may go on answering.
+void EncoderCopy::send_until_it_ends(const std::stop_token& stop, const SrtSocket& call,
+                                     const Address& host) {
+  while (!stop.stop_requested() && call.is_connected() && find_host_() == host) {
     const std::optional<Bytes> bytes = take(stop);
     if (bytes && srt_send(call.id(), reinterpret_cast<const char*>(bytes->data()),
                           static_cast<int>(bytes->size())) == SRT_ERROR) {
@@ -85,11 +87,12 @@ void EncoderCopy::run(const std::stop_token& stop) {
   };
   const std::string trouble = "cannot be copied to " + url_.label + ": ";
   while (await_bytes(stop)) {
-    const auto call = dial(stop, name);
+    const Address host = find_host_();
+    const auto call = dial(stop, name, host);
     if (call) {
       tell("is copied to " + url_.label);
       state_ = State::kTaken;
-      send_until_it_ends(stop, **call);
+      send_until_it_ends(stop, **call, host);
       state_ = State::kAway;
     } else if (call.error() == Failure::kOtherPresenter) {
       tell(trouble + "it has another presenter");

@@ -31,8 +31,9 @@ class EncoderCopy {
   std::optional<Bytes> take(const std::stop_token& stop);
   [[nodiscard]] bool await_bytes(const std::stop_token& stop);
   [[nodiscard]] tl::expected<std::unique_ptr<SrtSocket>, Failure> dial(const std::stop_token& stop,
-                                                                       const std::string& name) const;
-  void send_until_it_ends(const std::stop_token& stop, const SrtSocket& call);
+                                                                       const std::string& name,
+                                                                       Address address) const;
+  void send_until_it_ends(const std::stop_token& stop, const SrtSocket& call, const Address& host);
   void run(const std::stop_token& stop);
 
   const SrtUrl& url_;

@@ -13,16 +13,12 @@ namespace {
 
 constexpr unsigned kViewerShift = 32;
 
-Address address_of(std::size_t server) {
-  return {.port = static_cast<std::uint16_t>(server)};
-}
-
 ConnectionId relays_name_for(std::size_t viewer, ConnectionId connection) {
   return ConnectionId{viewer << kViewerShift | raw(connection)};
 }
 
 Packet server_packet(std::size_t from, const Address& to) {
-  const bool is_encoder = to.port == 0 || to.port == MiniFleet::kSecondEncoder;
+  const bool is_encoder = to.port % MiniFleet::kSecondEncoder == 0;
   return {.hop = is_encoder ? Hop::kToEncoder : Hop::kServerToRelay, .from = from, .to = to.port};
 }
 
@@ -92,10 +88,15 @@ class AdjustableSource final : public Source {
 
 }  // namespace
 
+// An address of all zeros would mean a name that has not been found.
+Address MiniFleet::address_of(std::size_t server) {
+  return {.ip = {static_cast<std::uint8_t>(server == 0 ? 1 : 0)}, .port = static_cast<std::uint16_t>(server)};
+}
+
 struct MiniFleet::EncoderNode final : ServerPort {
-  EncoderNode(MiniFleet& owner, const ScreenModel& screen, const EncoderConfig& config)
+  EncoderNode(MiniFleet& owner, const ScreenModel& screen, const EncoderConfig& config, std::size_t index)
       : fleet(owner),
-        number(owner.encoders_.size() * kSecondEncoder),
+        number(index * kSecondEncoder),
         source(screen, owner.now_),
         core(owner.now_, config, source, *this, owner) {}
 
@@ -181,7 +182,7 @@ MiniFleet::MiniFleet(const ScreenModel& screen, const std::vector<std::vector<Re
   for (std::uint32_t index = 0; index < voters.size(); ++index) {
     EncoderConfig config{.seed = 1 + index, .index = index, .voters = voters[index]};
     if (voters.size() > 1) config.peer = address_of((1 - index) * kSecondEncoder);
-    encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, config));
+    encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, config, index));
   }
 }
 
@@ -203,8 +204,13 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
   return number;
 }
 
-void MiniFleet::add_encoder_on_new_host(const ScreenModel& screen) {
-  encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, EncoderConfig{.seed = 2}));
+void MiniFleet::add_encoder_on_new_host(const ScreenModel& screen, const EncoderConfig& config) {
+  encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, config, encoders_.size()));
+}
+
+void MiniFleet::restart_lone_encoder(const ScreenModel& screen, std::size_t index) {
+  const auto seed = static_cast<std::uint64_t>(now_.time_since_epoch().count());
+  encoders_.at(index) = std::make_unique<EncoderNode>(*this, screen, EncoderConfig{.seed = seed}, index);
 }
 
 void MiniFleet::set_decode_time(std::size_t viewer, Duration each) {

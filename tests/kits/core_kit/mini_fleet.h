@@ -51,8 +51,10 @@ class MiniFleet final : private Recorder {
   std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100});
   std::size_t add_viewer(std::size_t relay);
 
-  // Starts a lone encoder once more, as number kSecondEncoder and at index 1, beside the one that runs.
-  void add_encoder_on_new_host(const ScreenModel& screen);
+  // Starts an encoder once more, at the next index and the next multiple of kSecondEncoder.
+  void add_encoder_on_new_host(const ScreenModel& screen, const EncoderConfig& config = {.seed = 2});
+  void restart_lone_encoder(const ScreenModel& screen, std::size_t index);
+  static Address address_of(std::size_t server);
 
   // A new core with the same seat pass takes its place.
   void reload_viewer(std::size_t number, std::size_t relay);

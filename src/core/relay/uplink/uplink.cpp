@@ -3,7 +3,6 @@
 #include <tuple>
 #include <utility>
 
-#include "core/base/loopback.h"
 #include "core/fleet/leadership.h"
 #include "core/fleet/timing.h"
 
@@ -217,8 +216,6 @@ void Uplink::poll(Instant now) {
   if (now < deadline_) return;
   check_lease(now);
   if (now >= attached_at_ + kTwoReportsUp) close(now, left_);
-  if (left_ && retirement_ && now >= upward_.ready_at(left_->address()))
-    upward_.send(now, left_->address(), left_->session(), *retirement_);
   for (Slot* slot : slots()) {
     if (slot != &counted_ && *slot && now >= (*slot)->lease_end()) close(now, *slot);
   }
@@ -287,7 +284,7 @@ void Uplink::find_successor(Instant now) {
   std::ranges::copy(last_relays_, std::back_inserter(servers));
   if (borrows) {
     servers = {relay};
-  } else if (is_at_old_address()) {
+  } else if (counted_ && moved_encoder_) {
     servers = {config_.encoders[*moved_encoder_]};
   } else if (!counted_ || (is_dismissed_ && parent_ != kRoot)) {
     servers = known_relays_.between_rounds_of(servers);
@@ -342,6 +339,13 @@ void Uplink::keep_spare_parent(Instant now) {
   }
 }
 
+std::vector<Address> Uplink::parent_relays() const {
+  std::vector<Address> relays;
+  if (counted_ && parent_ != kRoot) relays.push_back(counted_->address());
+  if (has_spare()) relays.push_back(spare_->address());
+  return relays;
+}
+
 void Uplink::on_encoders_moved(const std::vector<Address>& before) {
   for (std::size_t index = 0; index < before.size(); ++index) {
     if (before[index] == config_.encoders[index]) continue;
@@ -359,10 +363,6 @@ void Uplink::count_through(Instant now, Slot& slot) {
   const bool is_move = counted_.has_value();
   if (is_failing(now)) ++failed_parents_;
   const SessionId left = stream_.session;
-  // A loopback address would mean nothing to the other relays.
-  const bool replaces = is_at_old_address() && slot->address() == config_.encoders[*moved_encoder_] &&
-                        (!is_loopback(slot->address()) || is_loopback(counted_->address()));
-  retirement_ = replaces ? std::optional(wire::Retirement{slot->address(), slot->session()}) : std::nullopt;
   moved_encoder_.reset();
   const auto rank = static_cast<std::uint8_t>(std::min(slot->footing().rank + 1, UINT8_MAX));
   rank_ = listener_.counts_children() ? std::min(rank_, rank) : rank;
@@ -400,8 +400,7 @@ void Uplink::count_through(Instant now, Slot& slot) {
 
 void Uplink::detach(Instant now) {
   recorder_.record({.kind = EventKind::kDetached, .session = stream_.session});
-  if (parent_ != kRoot) last_relays_.push_back(counted_->address());
-  if (has_spare()) last_relays_.push_back(spare_->address());
+  std::ranges::copy(parent_relays(), std::back_inserter(last_relays_));
   close(now, counted_);
   if (successor_ && !successor_->is_granted()) successor_.reset();
   stream_.session = {};

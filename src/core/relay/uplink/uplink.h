@@ -67,8 +67,8 @@ class Uplink {
   [[nodiscard]] bool has_spare() const { return spare_ && spare_->beacon(); }
   [[nodiscard]] RelayId parent() const { return parent_; }
   [[nodiscard]] Address parent_address() const { return counted_ ? counted_->address() : Address{}; }
+  [[nodiscard]] std::vector<Address> parent_relays() const;
   [[nodiscard]] wire::Footing footing() const { return {rank_, counted_ && parent_ == kRoot && !successor_}; }
-  [[nodiscard]] bool is_at_old_address() const { return counted_ && moved_encoder_; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
   [[nodiscard]] double loss() const { return counted_ ? counted_->loss() : 0; }
   [[nodiscard]] Duration upward_queue() const { return counted_ ? counted_->upward_queue() : Duration{}; }
@@ -127,9 +127,7 @@ class Uplink {
       last_relays_;  // its parents when it was detached, which may reach the root when it cannot
   KnownRelays known_relays_;
   std::uint8_t rank_ = 0;
-  std::optional<std::size_t>
-      moved_encoder_;  // its name has changed its meaning, and it has not been reached yet
-  std::optional<wire::Retirement> retirement_;  // for the parent that was left
+  std::optional<std::size_t> moved_encoder_;  // it has not been reached at its new host yet
   bool must_move_ = false;
   bool is_dismissed_ = false;  // its parent has asked it to
   bool borrows_ = false;       // the successor is a relay that stands in for the root

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/wire/moves.h"
+
+namespace holdfast::inline core {
+
+// For so long after an old host has fallen silent, relays go on telling it of the move.
+inline constexpr Duration kMoveMemory = 10min;
+
+// An encoder's part in a move. Two hosts with one index know nothing of each other's keys and frames, so only
+// the one that the latest move was to may serve. The other serves again only when most of its relays still
+// have its name, and have all lost the new one.
+class Succession {
+ public:
+  explicit Succession(std::uint32_t index) : move_{.index = static_cast<std::uint8_t>(index)} {}
+
+  // `relays` are those that it serves now. Nothing is said to news of the other encoder.
+  std::optional<wire::MoveAnswer> hear(Instant now, const Address& from, const wire::MoveNews& news,
+                                       std::uint64_t relays);
+  [[nodiscard]] bool is_retired() const { return office_ == wire::Office::kRetired; }
+  [[nodiscard]] wire::MoveAnswer answer() const { return {move_, office_}; }
+  // Whether another host may have served in its place since the last call.
+  bool take_doubt(Instant now, bool has_relays);
+
+ private:
+  struct Waiting {
+    Instant first;
+    Instant last;
+  };
+
+  bool do_most_wait(Instant now, RelayId relay);
+
+  wire::Move move_;
+  wire::Office office_ = wire::Office::kStandsIn;
+  std::uint64_t relays_ = 0;  // when it retired
+  std::map<RelayId, Waiting> waiting_;
+  Instant told_at_ = kLongAgo;
+  bool has_doubt_ = false;
+};
+
+}  // namespace holdfast::inline core
