@@ -5,7 +5,7 @@
 | when | cause | test |
 |---|---|---|
 | over four seats are reserved | Each relay rounds its share up, so five claims hold nine seats. | `SeatPasses.HoldOneSeatEachThoughThereAreOverFour` |
-| for a minute after a jam of under a second | A relay admits nobody until its link has been calm that long. | `AJamOfAMoment.CostsALoneRelayNoSeatsOnceItIsOver` |
+| for a minute after a jam of under a second | A relay admitted nobody until its link had been calm that long. [Fixed](k35-unseen-slow-link.md). | `AJamOfAMoment.CostsALoneRelayNoSeatsOnceItIsOver` |
 | a far viewer has not yet found the relay that holds its seat | It follows offers among other relays until its time is up. The test has the one seed in 120 that loses a seat; that run was not traced. | `Seats.AreFoundByAFarViewerForWhomOneIsHeld` |
 
 ## Fixed: every relay was silent for 100 ms

@@ -14,3 +14,4 @@
 But a policer of 24 Mbit/s that dropped 31% of the packets to 12 viewers dropped 2 of the relay's 506 small ones, which fit in what the large ones leave. `fq_codel` lets them pass by design.
 A probe would have to be as large as a viewer's packet, and a relay's upward messages are limited to 240 bytes. From every server this looks just like one room's bad Wi-Fi, so the card
 still blames the students' links. It now names the relay that they share, and says to check that link too.
+The relay [now notices](k35-unseen-slow-link.md) such a link after about 4 s, and from then on the page names both causes.

@@ -94,6 +94,7 @@ class ThinLinksTest(ProcessTest):
               limit rate over 1000 kbytes/second drop; }}; }}""")
         blamed = until("a verdict", lambda: [each["area"] for each in self.status()["findings"]
                                              if each["level"] != "good" and each["area"] in ("links", "relays")])
+        until("the relay to notice", lambda: "Relay 1 (congested): Its own link" in json.dumps(self.status()))
         self.assertEqual(blamed[0], "relays")
 
     def test_the_encoders_link(self):

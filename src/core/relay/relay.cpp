@@ -141,6 +141,7 @@ class Relay::Core final : private Uplink::Listener {
         .common_age = stream_.common_age(now),
         .capacity = admission_.capacity(),
         .slow_link_mbps = admission_.slow_link_mbps(),
+        .may_be_viewers_link = admission_.may_be_viewers_link(),
         .own = own_load(now),
         .fleet = stream_.stream_status.fleet,
         .census = census_.take(now, viewers_.seats()),
@@ -237,9 +238,8 @@ class Relay::Core final : private Uplink::Listener {
 
   void review(Instant now) {
     next_review_at_ = now + kReportInterval;
-    admission_.measure_link(now, sample_link());
+    admission_.measure_link(now, sample_link(now));
     admission_.review(now, viewers_.seats().size(), own_load(now).lossy, children_.list().size());
-    stream_.deepest_level = admission_.deepest_level();
     update_welcome(now);
     uplink_.set_subtree(children_.load(now).relays + 1);
     if (!uplink_.is_attached()) return;
@@ -273,13 +273,18 @@ class Relay::Core final : private Uplink::Listener {
     return !tally.cited.empty() || std::ranges::any_of(viewers_.attendees(), &Attendee::is_member);
   }
 
-  LinkGauge::Sample sample_link() {
+  LinkGauge::Sample sample_link(Instant now) {
     LinkGauge::Sample sample{.upward_queue = uplink_.upward_queue()};
     sample.arrived_bytes = std::exchange(sent_to_children_, 0);
     for (Seat* seat : viewers_.seats()) {
       const std::size_t bytes = seat->take_arrived_bytes();
       sample.arrived_bytes += bytes;
-      if (bytes > 0) sample.viewer_queues.push_back(seat->path().queue());
+      if (bytes == 0) continue;
+      sample.viewer_queues.push_back(seat->path().queue());
+      if (sample.whole_viewers > 0) continue;
+      const Seat::Ration ration = seat->ration(now);
+      sample.short_viewers += ration == Seat::Ration::kShort ? 1 : 0;
+      sample.whole_viewers += ration == Seat::Ration::kWhole ? 1 : 0;
     }
     return sample;
   }

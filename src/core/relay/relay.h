@@ -36,8 +36,10 @@ struct RelayConfig {
 };
 
 struct CpuBudget {
-  std::uint32_t seats = UINT32_MAX;            // with the stream at its cap
-  std::uint8_t deepest_level = kDeepestLevel;  // of the frames that there is time to send now
+  std::uint32_t seats = UINT32_MAX;  // with the stream at its cap
+  // Of the frames that there is time to send now: to the viewers beyond its seats, and to the rest.
+  std::uint8_t deepest_level = kDeepestLevel;
+  std::uint8_t deepest_level_in_seats = kDeepestLevel;
   double busy = 0;  // the share of its time that the relay's thread works or waits for a core
 };
 
@@ -54,6 +56,7 @@ struct RelayStatus {
   Duration common_age{};
   Capacity capacity;
   std::optional<double> slow_link_mbps;  // what its link carries, if that is less than it was told
+  bool may_be_viewers_link = false;      // that figure may be of a link that all its viewers share
   Load own;
   Load fleet;
   Census census;

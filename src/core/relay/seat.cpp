@@ -1,6 +1,7 @@
 #include "core/relay/seat.h"
 
 #include <cmath>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -23,6 +24,12 @@ constexpr Duration kOffersInterval = 4s;
 // After 100 ms of silence a viewer turns to its spare, which one lost packet must not cause.
 constexpr Duration kKeepAlive = 40ms;
 constexpr Duration kSoundPatience = 110ms;  // an idle viewer's pause between reports, after a bundle's wait
+// A viewer is judged by the frames between these two ages, beyond its round trip.
+constexpr Duration kConfirmedWithin = 500ms;
+constexpr Duration kRationSpan = 1500ms;
+constexpr double kShortShare = 0.85;
+constexpr Duration kLongQueue = 40ms;
+constexpr double kCleanLoss = 0.02;
 constexpr double kBytesPerKbit = 1000.0 / 8;
 
 // A viewer turns to its spare also when its own link is full, and then more frames only lengthen the queue.
@@ -132,6 +139,29 @@ void Seat::serve(Instant now) {
 
 Instant Seat::deadline() const {
   return std::min({next_notice_at_, sender_.last_sent_at() + kKeepAlive, sender_.deadline()});
+}
+
+Seat::Ration Seat::ration(Instant now) const {
+  const Stream& stream = context_.stream;
+  const wire::ViewerReport& report = gate().report();
+  if (!report.settled || report.catching_up || report.decode_fps != 0 || now - admitted_at_ < kRationSpan)
+    return Ration::kUnclear;
+  double made = 0;
+  double held = 0;
+  for (const SharedFrame& frame : std::views::reverse(stream.cache.inner())) {
+    const FrameHeader& header = frame->header();
+    const Duration age = stream.clock.at(now) - header.captured - path().least_round_trip();
+    if (age > kRationSpan) break;
+    if (age < kConfirmedWithin || header.level > feed_.deepest_level()) continue;
+    ++made;
+    if (gate().holds(header.epoch, header.id)) ++held;
+  }
+  // A thin link of its own would hold it up in a queue.
+  if (held < kShortShare * made)
+    return path().round_trip() - path().least_round_trip() < kLongQueue ? Ration::kShort : Ration::kUnclear;
+  // TCP hides its losses.
+  const bool is_clean = carrier_ == Carrier::kWebTransport && path().whole_loss() < kCleanLoss;
+  return is_clean && held == made ? Ration::kWhole : Ration::kUnclear;
 }
 
 Term Seat::claim_term(Instant now) {

@@ -57,12 +57,16 @@ class Seat final : private PieceSink {
   [[nodiscard]] const Path& path() const { return sender_.path(); }
   [[nodiscard]] double bytes_per_second() const { return sender_.bytes_per_second(); }
   std::size_t take_arrived_bytes() { return sender_.take_outcomes().arrived_bytes; }
+  // What its link has lately brought it of the stream.
+  enum class Ration : std::uint8_t { kShort, kUnclear, kWhole };
+  [[nodiscard]] Ration ration(Instant now) const;
   [[nodiscard]] Carrier carrier() const { return carrier_; }
   // When its viewer last spoke to this relay as to its own, and last told of a freeze.
   [[nodiscard]] Instant watched_at() const { return watched_at_; }
   [[nodiscard]] Instant froze_at() const { return froze_at_; }
   void renew(SeatPass pass) { pass_ = pass; }
   void forget_key() { feed_.forget_key(); }
+  void thin_to(std::uint8_t level) { feed_.thin_to(level); }
   // The viewer takes its frames from another relay as soon as one seats it.
   void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;

@@ -80,11 +80,12 @@ struct RelayHeartbeat {
   bool rejected = false;
   bool draining = false;
   bool overloaded = false;
-  bool slow_link = false;      // it carries less than the relay was told
-  bool is_listed = false;      // by its own config file
-  bool is_in_lecture = false;  // it has students who have seen the source live, and it has not ended
-  Episode pause;               // the process stood still
-  Episode starved;             // no parent fed it, or none counted it
+  bool slow_link = false;            // it carries less than the relay was told
+  bool may_be_viewers_link = false;  // or one that all its viewers share does
+  bool is_listed = false;            // by its own config file
+  bool is_in_lecture = false;        // it has students who have seen the source live, and it has not ended
+  Episode pause;                     // the process stood still
+  Episode starved;                   // no parent fed it, or none counted it
   std::uint8_t uplink_loss_percent = 0;
   Census census;
   Capacity capacity;
@@ -102,7 +103,7 @@ struct RelayHeartbeat {
     io.text(self.address, kMaxAddressBytes);
     io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
              self.to_second, self.slow_link);
-    io.flags(self.is_listed, self.is_in_lecture, self.is_detoured);
+    io.flags(self.is_listed, self.is_in_lecture, self.is_detoured, self.may_be_viewers_link);
     Episode::fields(io, self.pause);
     Episode::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);

@@ -124,6 +124,7 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
   heartbeat_.census = status.census;
   heartbeat_.capacity = status.capacity;
   heartbeat_.slow_link = status.slow_link_mbps.has_value();
+  heartbeat_.may_be_viewers_link = status.may_be_viewers_link;
   heartbeat_.free_seats = status.own.free_seats;
   heartbeat_.freezes = status.own.freezes;
   heartbeat_.refusals = status.own.refusals;

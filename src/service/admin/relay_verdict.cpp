@@ -111,10 +111,13 @@ std::optional<RelayVerdict> judge_jam(const FleetWatch& watch, const WatchedRela
 // A relay takes minutes to trust its link again. That costs nobody a seat once the class has gone.
 RelayVerdict judge_slow_link(const FleetWatch& watch, const WatchedRelay& relay) {
   const wire::RelayHeartbeat& heartbeat = relay.heartbeat;
-  RelayVerdict verdict =
-      fault("congested", heartbeat.census.do_most_suffer() ? kBad : kWarning, relay.slow_link.since(),
-            describe_full_link(watch, relay,
-                               "was full, so it keeps to " + count_of(heartbeat.capacity.seats, "seat")));
+  const std::string how = "was full, so it keeps to " + count_of(heartbeat.capacity.seats, "seat");
+  RelayVerdict verdict = fault(
+      "congested", heartbeat.census.do_most_suffer() ? kBad : kWarning, relay.slow_link.since(),
+      heartbeat.may_be_viewers_link ? fmt::format("Its own link, or one that all its viewers share, {}. If "
+                                                  "it is its own, set relay.egress_mbps to what it carries.",
+                                                  how)
+                                    : describe_full_link(watch, relay, how));
   verdict.is_over = watch.census().viewers == 0;
   return verdict;
 }

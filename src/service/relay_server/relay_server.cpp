@@ -262,8 +262,10 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   // The player's files need no ticket, so they get half of what the stream leaves of the link.
   const double spare_mbps = egress_mbps_ - gauge_.sent_mbps() * kWirePerMessageByte;
   ports_.limit_downloads(std::max({spare_mbps / 2, egress_mbps_ * kLeastDownloadShare, kLeastDownloadMbps}));
-  relay_->set_cpu_budget(
-      {.seats = gauge_.seats(), .deepest_level = dropper_.deepest_level(), .busy = gauge_.busy()});
+  relay_->set_cpu_budget({.seats = gauge_.seats(),
+                          .deepest_level = dropper_.deepest_level(),
+                          .deepest_level_in_seats = dropper_.deepest_level_in_seats(),
+                          .busy = gauge_.busy()});
   log_event(LogLevel::kDebug, "cpu",
             {{"seats", gauge_.seats()},
              {"viewers", sample.viewers},

@@ -3,7 +3,6 @@
 
 #include "core/base/token_bucket.h"
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -17,33 +16,60 @@ class OverloadedRelay : public testing::Test {
     fleet.run(8s);
   }
 
-  double frame_rate() {
-    const std::uint64_t before = fleet.viewer(0).status(fleet.now()).frames_displayed;
+  // At 8 Mbit/s.
+  void police(const std::function<bool(const Packet&)>& passes_it) {
+    fleet.tamper = [this, passes_it, policer = TokenBucket(1e6, 5000)](Packet& packet) mutable {
+      return !passes_it(packet) || policer.try_spend(fleet.now(), static_cast<double>(packet.bytes.size()));
+    };
+  }
+
+  double frame_rate(std::size_t viewer = 0) {
+    const std::uint64_t before = fleet.viewer(viewer).status(fleet.now()).frames_displayed;
     fleet.run(5s);
-    return static_cast<double>(fleet.viewer(0).status(fleet.now()).frames_displayed - before) / 5;
+    return static_cast<double>(fleet.viewer(viewer).status(fleet.now()).frames_displayed - before) / 5;
   }
 
   MiniFleet fleet{steady_screen(8000)};
 };
 
 TEST_F(OverloadedRelay, BehindAPolicerAdmitsNobody) {
-  TokenBucket policer(1e6, 5000);
-  fleet.tamper = [&](Packet& packet) {
-    return packet.from != 1 || packet.hop == Hop::kViewerToRelay ||
-           policer.try_spend(fleet.now(), static_cast<double>(packet.bytes.size()));
-  };
+  police([](const Packet& packet) { return packet.from == 1 && packet.hop != Hop::kViewerToRelay; });
   fleet.run(5s);
   ASSERT_LT(frame_rate(), 20);
   const std::uint32_t free_seats = fleet.relay(1).status(fleet.now()).own.free_seats;
-  const KnownIssue issue("unseen-slow-link", "free_seats");
   EXPECT_EQ(free_seats, 0U);
+}
+
+TEST_F(OverloadedRelay, BehindAPolicerSendsItsViewersToOneWithRoom) {
+  fleet.add_relay();
+  fleet.run(3s);
+  police([](const Packet& packet) { return packet.from == 1 && packet.hop != Hop::kViewerToRelay; });
+  fleet.run(8s);
+  EXPECT_GE(frame_rate(), 29);
+  EXPECT_GE(frame_rate(11), 29);
+}
+
+TEST_F(OverloadedRelay, KeepsItsSeatsIfOneViewerIsOutsideThePolicedBuilding) {
+  police([](const Packet& packet) { return packet.hop == Hop::kToViewer && packet.viewer != 11; });
+  fleet.run(10s);
+  ASSERT_LT(frame_rate(), 20);
+  EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 88U);
+}
+
+TEST_F(OverloadedRelay, HasItsSeatsBackAsSoonAsThePolicerIsGone) {
+  police([](const Packet& packet) { return packet.hop == Hop::kToViewer; });
+  fleet.run(10s);
+  ASSERT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 0U);
+  police([](const Packet& /*packet*/) { return false; });
+  fleet.run(4s);
+  EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 88U);
 }
 
 TEST_F(OverloadedRelay, ThatIsShortOfCpuKeepsTheFrameRateOfThoseItHasSeatsFor) {
   fleet.relay(1).set_cpu_budget({.seats = 6, .deepest_level = kDeepestLevel - 2, .busy = 1});
   const double first_viewers_fps = frame_rate();
-  const KnownIssue issue("short-of-cpu", "first_viewers_fps");
-  EXPECT_GE(first_viewers_fps, 20);
+  EXPECT_GE(first_viewers_fps, 29);
+  EXPECT_NEAR(frame_rate(11), 15, 1);
 }
 
 }  // namespace

@@ -114,7 +114,6 @@ TEST(AJamOfAMoment, CostsALoneRelayNoSeatsOnceItIsOver) {
   scenario.sites.resize(1);
   scenario.sites.front().relays = {0, 0};
   const SimulatedRun run(scenario);
-  const KnownIssue issue("false-full", "admitted_at_relay_0");
   EXPECT_GE(admitted_at_relay_0(run, 12s, 24s), 4);
 }
 

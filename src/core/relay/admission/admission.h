@@ -47,19 +47,21 @@ class Admission {
 
   [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
+  [[nodiscard]] bool may_be_viewers_link() const { return link_.may_be_viewers(); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.
   [[nodiscard]] double mbps_for_children(std::size_t seated) const;
   // How many of the seated should be moving to other relays.
   [[nodiscard]] std::size_t to_move(std::size_t seated) const;
-  [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
+  [[nodiscard]] const CpuBudget& cpu_budget() const { return cpu_; }
   // The relay's own, less what only its seats know.
   [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
   [[nodiscard]] std::uint64_t sign(const std::string& text) const;
   [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
+  [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
   [[nodiscard]] double stream_cap_mbps() const;
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;

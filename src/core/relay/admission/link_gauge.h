@@ -8,8 +8,10 @@
 
 namespace holdfast::inline core {
 
-// What a relay's own link carries, which shows only while that link is full. From the seats a crowd of poor
-// links looks the same, but only the relay's own queue also delays what it sends to its parent.
+// What a relay's own link carries, which shows only while that link is full. A queue that also delays what
+// the relay sends to its parent proves that at once. A link may drop packets with no such queue, so it is
+// also taken to be full when most viewers have gone short for some seconds, and none has had the whole
+// stream.
 class LinkGauge {
  public:
   // What has been heard since the last one.
@@ -17,6 +19,8 @@ class LinkGauge {
     Duration upward_queue{};
     std::vector<Duration> viewer_queues;  // of those that answered
     std::size_t arrived_bytes = 0;        // at viewers and at the relays that it feeds
+    std::size_t short_viewers = 0;        // of those that answered
+    std::size_t whole_viewers = 0;        // they have had every frame, and lost next to nothing
   };
 
   explicit LinkGauge(double told_mbps);
@@ -25,6 +29,8 @@ class LinkGauge {
   // Nothing while it has no reason to doubt what it was told.
   [[nodiscard]] std::optional<double> mbps(Instant now) const;
   [[nodiscard]] bool was_full_lately(Instant now) const { return now < believed_until_; }
+  // No queue has shown that the figure is of its own link, and not of one that all its viewers share.
+  [[nodiscard]] bool may_be_viewers() const { return may_be_viewers_; }
 
  private:
   struct Reading {
@@ -32,9 +38,16 @@ class LinkGauge {
     double arrived_bytes;
   };
 
+  [[nodiscard]] double arrived_mbps(std::size_t samples, std::size_t but_newest = 0) const;
+
   double told_mbps_;
-  boost::circular_buffer<Reading> jam_;  // the newest samples, as far back as all met a queue
+  boost::circular_buffer<Reading> readings_;
+  // Samples in a row.
+  std::size_t queued_ = 0;
+  std::size_t short_ = 0;
+  std::size_t calm_ = 0;
   double carried_mbps_ = 0;
+  bool may_be_viewers_ = false;
   Instant believed_until_ = kLongAgo;
 };
 
