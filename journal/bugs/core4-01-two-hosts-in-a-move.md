@@ -1,6 +1,6 @@
 # Two hosts served as one encoder during a move
 
-**Found by** an independent test of the core on real processes, as core4/01, 02, 03, 06, 07 and 08. The last row is from reading the code for this fix.
+**Found by** an independent test of the core on real processes, as core4/01, 02, 03, 06 to 10 and 12.
 
 | id | how it showed |
 |---|---|
@@ -10,13 +10,15 @@
 | 06 | A move that was undone left no standby. |
 | 07 | After a failed move, the old encoder gave its class to whatever later ran on the new host. |
 | 08 | A moved standby still voted, so both sides of a split made keys. |
-| | The copy of `relay.input` stayed with the old host for as long as that answered. |
+| 09 | The copy of `relay.input` stayed with the old host for as long as that answered. |
+| 10 | A retired encoder went on coding a line that nobody got, so moving back cost a key and 2.7 s. |
+| 12 | The new host sent a key that it had made while it waited, 0.3 s after the old host's last. |
 
-01, 06 and 07 were caused by [the first fix of moves](encoders-04-moved-encoder.md) and its two repairs, and were never released.
+01, 06, 07, 09 and 10 were caused by [the first fix of moves](encoders-04-moved-encoder.md) and its two repairs, and were never released.
 
 **Cause.** The move was an event: one message on one session, sent only by a relay that the old host counted at that instant, and remembered only by the old host. Each fault that lost it had got a rule of its own.
 
-**Fix.** The move is now a state that relays hold and repeat: which host has an index, with an order. Everyone follows the highest order, for a standby as for a leader. A retired host neither serves nor votes.
+**Fix.** The move is now a state that relays hold and repeat: which host has an index, with an order. Everyone follows the highest order, for a standby as for a leader. A retired host neither leads, serves nor votes, and the new one does not lead before it has a relay.
 The Retirement, the probes between the hosts and their rules are deleted. Heartbeats, captions and the presenter's copy go where the fleet has the encoder, and not where the relay's own record points.
 
 **What failed.** With the first form, a relay that could not reach the old host followed the move alone, and was then refused by the new one as a rival's. It now tells its parents.

@@ -55,11 +55,13 @@ class Encoder::Core {
 
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
-    if (succession_.take_doubt(now, !children_.list().empty()))
+    const bool stands_aside = succession_.must_stand_aside(now, !children_.list().empty());
+    if (succession_.take_doubt() || stands_aside)
       fence_.limiter().on_others_wait(now, kRetirementTakes + kKeySpacing);
     inputs_.poll(now, run());
-    if (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), inputs_.own())) {
-      producer_->record_term(EventKind::kSteppedDown);
+    if (stands_aside ||
+        (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), inputs_.own()))) {
+      if (!standby_) producer_->record_term(EventKind::kSteppedDown);
       acknowledge_wait(now);
     }
     if (standby_) poll_standby(now);

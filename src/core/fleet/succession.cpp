@@ -50,8 +50,8 @@ bool Succession::do_most_wait(Instant now, RelayId relay) {
 }
 
 // While it has no relay, nobody would tell it that the old host has taken them back.
-bool Succession::take_doubt(Instant now, bool has_relays) {
-  return std::exchange(has_doubt_, false) || (!has_relays && now - told_at_ < kMoveMemory);
+bool Succession::must_stand_aside(Instant now, bool has_relays) const {
+  return is_retired() || (!has_relays && now - told_at_ < kMoveMemory);
 }
 
 }  // namespace holdfast::inline core

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "core/wire/moves.h"
 
@@ -22,8 +23,10 @@ class Succession {
                                        std::uint64_t relays);
   [[nodiscard]] bool is_retired() const { return office_ == wire::Office::kRetired; }
   [[nodiscard]] wire::MoveAnswer answer() const { return {move_, office_}; }
-  // Whether another host may have served in its place since the last call.
-  bool take_doubt(Instant now, bool has_relays);
+  // Another host may be serving in its place, so whatever it made now would be of no use, or too soon.
+  [[nodiscard]] bool must_stand_aside(Instant now, bool has_relays) const;
+  // Whether one may have done so since the last call.
+  bool take_doubt() { return std::exchange(has_doubt_, false); }
 
  private:
   struct Waiting {

@@ -72,6 +72,26 @@ TEST_F(MovedEncoder, CanMoveBack) {
   point_name_at(0);
   fleet.run(8s);
   expect_all_at(0);
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).keys, 1U);
+}
+
+TEST_F(MovedEncoder, NeedsNoKeyThoughTheLastIsOld) {
+  fleet.run(90s);
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(8s);
+  expect_all_at(1);
+  const KnownIssue issue("key-at-a-move", "keys");
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).keys, 1U);
+}
+
+TEST_F(MovedEncoder, SendsNoKeyThatItMadeWhileItWaited) {
+  fleet.suspend_encoder(1h, 0);
+  fleet.run(2s);
+  const Instant from = fleet.now();
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(8s);
+  for (const auto& [at, accepted] : fleet.events(EventKind::kKeyAccepted, from)) EXPECT_GE(at - from, 2s);
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
 }
 
 TEST_F(MovedEncoder, ThatIsLostGivesTheFleetBackToTheOneThatMostNamesMean) {
