@@ -94,7 +94,9 @@ bool KeyFence::seek_votes(Instant now) {
   // One that hears too few could not use the votes, and would keep them from the other encoder.
   const auto is_heard = [&](const auto& child) { return child->is_responsive(now); };
   if (now >= next_vote_request_at_) {
-    next_vote_request_at_ = now + kVoteRequestInterval;
+    // It asks again at the very moment when enough voters are free.
+    const Instant free_at = likely_opens_at(now);
+    next_vote_request_at_ = std::min(now + kVoteRequestInterval, free_at > now ? free_at : kNever);
     if (std::ranges::none_of(children_.list(), is_heard) || !is_quorum(votes_within_reach(now)) ||
         !own_vote_.consent(now, life_))
       return false;
