@@ -10,5 +10,5 @@
 
 **Test.** `test_it_does_not_wait_out_the_latency_when_a_relay_goes_with_the_leader` in `tests/operations/standby_input_test.py`.
 
-**Open: `srt-caller-takes-over-late`.** An encoder that calls its SRT sender does so through FFmpeg, which does not give that count. It still waits for the latency.
-Without the wait it would send its buffer in a split, and strand its viewers as in encoders/08. The cure is to make that call with libsrt, as the listener does.
+**An encoder that called its sender still waited,** since FFmpeg made that call and does not give the count. It now calls with libsrt, and shares the listener's reader, so it also tells of loss.
+`test_nor_does_one_that_calls_its_sender` shows it. Of a caller's options it takes the listener's, and `streamid`, `peerlatency`, `connect_timeout` and `enforced_encryption`. A rendezvous is still FFmpeg's, and still waits.

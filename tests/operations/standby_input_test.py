@@ -102,7 +102,6 @@ class StandbyInputTest(ProcessTest):
     def test_it_does_not_wait_out_the_latency_when_a_relay_goes_with_the_leader(self):
         self.lose_a_relay_with_the_leader("listener", "caller")
 
-    @known_issue("srt-caller-takes-over-late", "not less than")
     def test_nor_does_one_that_calls_its_sender(self):
         self.lose_a_relay_with_the_leader("caller", "listener")
 

@@ -131,7 +131,8 @@ tl::expected<InputPlace, std::string> srt_place(const std::string& text, const s
                    .tells_of_leaving = true,
                    .label = url->label};
   if (url->listens) place.srt_listener = *url;
-  if (calls && !url->listens) place.srt_callee = *url;
+  // A transfer of a file has no latency, and is left to FFmpeg.
+  if (calls && !url->listens && url->option("transtype") != "file") place.srt_callee = *url;
   if (!passphrase.empty()) place.options.emplace_back("passphrase", passphrase);
   return place;
 }

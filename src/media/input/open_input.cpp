@@ -24,7 +24,7 @@ using Outcome = tl::expected<void, std::string>;
 InputPlace with_fitting_latency(InputPlace place) {
   if (!place.srt_callee || sets_latency(*place.srt_callee)) return place;
   if (const std::optional<Duration> round_trip = measure_round_trip(*place.srt_callee)) {
-    place.options.emplace_back("rcvlatency", std::to_string(fitting_latency(*round_trip) / 1us));
+    place.srt_callee->options.emplace("rcvlatency", std::to_string(fitting_latency(*round_trip) / 1us));
   }
   return place;
 }

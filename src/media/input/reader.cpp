@@ -36,6 +36,11 @@ void Reader::tell(const std::string& news) {
 
 tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::open(const std::stop_token& stop) {
   if (place_.srt_listener) return answer_srt(stop);
+  if (place_.srt_callee) {
+    auto call = SrtCall::dial(*place_.srt_callee, [this](const std::string& news) { tell(news); }, stop);
+    if (!call) return tl::unexpected(call.error());
+    return Demuxer::open(place_, stop, {}, adopt_feed(*std::move(call)));
+  }
   auto demuxer = device_thread_ ? device_thread_->call(
                                       stop, [place = place_, stop] { return Demuxer::open(place, stop); })
                                 : Demuxer::open(bookmark_.adjusted(place_), stop, [this] {

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "transport/net/clock.h"
-#include "transport/net/socket_address.h"
 #include "transport/net/wait.h"
 #include "transport/srt/copy_name.h"
 #include "transport/srt/srt_socket.h"
@@ -51,16 +50,11 @@ tl::expected<std::unique_ptr<SrtSocket>, EncoderCopy::Failure> EncoderCopy::dial
   if (address == Address{}) return tl::unexpected(Failure::kNoAddress);
   address.port = url_.place.port;
   auto call = std::make_unique<SrtSocket>(SRT_EPOLL_OUT);
-  const int family = is_ipv4(address) ? AF_INET : AF_INET6;
-  const SocketAddress peer = to_socket_address(address, family);
   if (!call->set(SRTO_PAYLOADSIZE, SRT_LIVE_MAX_PLSIZE) || !call->set(SRTO_STREAMID, name) ||
-      !call->set(SRTO_PASSPHRASE, url_.option("passphrase").value_or("")) ||
-      srt_connect(call->id(), &peer.any, static_cast<int>(socket_address_size(family))) == SRT_ERROR) {
+      !call->set(SRTO_PASSPHRASE, url_.option("passphrase").value_or(""))) {
     return tl::unexpected(Failure::kNoAnswer);
   }
-  while (!stop.stop_requested() && !call->is_ready_within(kSrtWaitMs)) {
-  }
-  if (call->is_connected()) return call;
+  if (call->connect(address, stop)) return call;
   return tl::unexpected(srt_getrejectreason(call->id()) == SRT_REJX_CONFLICT ? Failure::kOtherPresenter
                                                                              : Failure::kNoAnswer);
 }

@@ -6,12 +6,10 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <system_error>
 #include <utility>
 
 #include "transport/net/addresses.h"
-#include "transport/net/clock.h"
 #include "transport/net/socket_address.h"
 #include "transport/srt/copy_name.h"
 #include "transport/srt/srt_latency.h"
@@ -21,42 +19,7 @@
 namespace holdfast::inline transport {
 namespace {
 
-constexpr Duration kLossPeriod = 2s;
-constexpr double kNotableLossPercent = 0.5;
-constexpr double kRoundTripsToComplain = 3;
 constexpr std::size_t kRememberedCopies = 64;
-
-// The options of FFmpeg's srt:// URLs that matter to a receiver. FFmpeg gives latencies in microseconds.
-// `tlpktdrop` is not among them, since with it off libsrt 1.5.1 can hang at a lost packet.
-struct NumberOption {
-  const char* name;
-  SRT_SOCKOPT option;
-  int divisor = 1;
-};
-constexpr std::array<NumberOption, 9> kNumberOptions{{{"latency", SRTO_LATENCY, 1000},
-                                                      {"tsbpddelay", SRTO_LATENCY, 1000},
-                                                      {"rcvlatency", SRTO_RCVLATENCY, 1000},
-                                                      {"nakreport", SRTO_NAKREPORT},
-                                                      {"lossmaxttl", SRTO_LOSSMAXTTL},
-                                                      {"pbkeylen", SRTO_PBKEYLEN},
-                                                      {"mss", SRTO_MSS},
-                                                      {"ffs", SRTO_FC},
-                                                      {"rcvbuf", SRTO_RCVBUF}}};
-
-// Returns the name of an option that is refused.
-std::optional<std::string> configure(const SrtSocket& socket, const SrtUrl& url) {
-  for (const auto& [name, option, divisor] : kNumberOptions) {
-    const std::optional<std::string> text = url.option(name);
-    if (!text) continue;
-    int value = 0;
-    const char* end = text->data() + text->size();
-    if (std::from_chars(text->data(), end, value).ptr != end || !socket.set(option, value / divisor)) {
-      return name;
-    }
-  }
-  if (!socket.set(SRTO_PASSPHRASE, url.option("passphrase").value_or(""))) return "passphrase";
-  return std::nullopt;
-}
 
 void fit_latency(SRTSOCKET call) {
   const auto latency = static_cast<int>(fitting_latency(srt_handshake_time()).count());
@@ -89,7 +52,9 @@ std::string stream_id_of(SRTSOCKET id) {
 class SrtListener::Call final : public SrtCall {
  public:
   Call(SrtListener& listener, Caller caller)
-      : listener_(listener), socket_(std::move(caller.socket)), peer_(caller.peer), label_(caller.label) {}
+      : SrtCall(std::move(caller.socket), caller.peer, listener.tell_),
+        listener_(listener),
+        label_(caller.label) {}
 
   std::optional<std::size_t> read(std::span<std::uint8_t> into) override {
     if (listener_.socket_->is_ready_within(0)) {
@@ -98,61 +63,17 @@ class SrtListener::Call final : public SrtCall {
     }
     // What is read may be older than the rival's call by SRT's latency, so it does not show who is there now.
     if (listener_.caller_ && packets_received() > received_before_rival_) listener_.turn_away_caller(label_);
-    note_arrivals();
-    if (monotonic_now() >= next_loss_check_) check_loss();
-    if (!socket_->is_ready_within(kSrtWaitMs)) return 0;
-    const int bytes =
-        srt_recv(socket_->id(), reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()));
-    if (bytes < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV) return 0;
-    if (bytes < 0) return std::nullopt;
-    return static_cast<std::size_t>(bytes);
+    return SrtCall::read(into);
   }
 
-  [[nodiscard]] Instant heard_until() const override { return heard_until_; }
-  [[nodiscard]] Address peer() const override { return peer_; }
   [[nodiscard]] bool is_another_waiting() const override {
     return listener_.caller_ && listener_.caller_->socket->is_connected();
   }
 
  private:
-  // Zero once the call is broken.
-  [[nodiscard]] std::int64_t packets_received() const {
-    SRT_TRACEBSTATS link{};
-    return srt_bstats(socket_->id(), &link, /*clear=*/0) == 0 ? link.pktRecvTotal : 0;
-  }
-
-  void note_arrivals() {
-    const Instant last_counted_at = std::exchange(counted_at_, monotonic_now());
-    const std::int64_t received = packets_received();
-    if (received > std::exchange(received_, received)) heard_until_ = last_counted_at;
-  }
-
-  void check_loss() {
-    next_loss_check_ = monotonic_now() + kLossPeriod;
-    SRT_TRACEBSTATS link{};
-    if (srt_bstats(socket_->id(), &link, /*clear=*/1) != 0 || link.pktRecv == 0) return;
-    const double percent = 100.0 * link.pktRcvLoss / static_cast<double>(link.pktRecv);
-    const auto fitting_ms = static_cast<int>(fitting_latency(from_seconds(link.msRTT / 1000)).count());
-    const bool is_too_short =
-        percent >= kNotableLossPercent && link.msRcvTsbPdDelay < kRoundTripsToComplain * link.msRTT;
-    if (link.pktRcvDrop == 0 && !is_too_short) return;
-    listener_.tell_(fmt::format(
-        "has {:.1f}% packet loss at a round trip of {:.0f} ms, too much for SRT's latency of {} ms, so "
-        "pictures "
-        "may be damaged: add &latency={}000 to the presenter's URL, or lower the bit rate",
-        percent, link.msRTT, link.msRcvTsbPdDelay, std::max(fitting_ms, 2 * link.msRcvTsbPdDelay)));
-    next_loss_check_ = kNever;  // the latency is fixed for the whole call
-  }
-
   SrtListener& listener_;
-  std::shared_ptr<SrtSocket> socket_;
-  Address peer_;
   std::string label_;
   std::int64_t received_before_rival_ = 0;
-  std::int64_t received_ = 0;
-  Instant counted_at_ = kLongAgo;
-  Instant heard_until_ = kLongAgo;
-  Instant next_loss_check_ = monotonic_now() + kLossPeriod;
 };
 
 tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell) {
@@ -161,7 +82,8 @@ tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const 
   time_srt_handshakes();
   std::unique_ptr<SrtListener> listener(new SrtListener(std::move(tell), !sets_latency(url)));
   const auto socket = listener->socket_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
-  if (const auto refused = configure(*socket, url)) return tl::unexpected("bad value for " + *refused);
+  if (const auto refused = configure_receiver(*socket, url))
+    return tl::unexpected("bad value for " + *refused);
 
   const int family = is_ipv4(*address) ? AF_INET : AF_INET6;
   if (family == AF_INET6) socket->set(SRTO_IPV6ONLY, 0);

@@ -1,40 +1,22 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <span>
 #include <stop_token>
 #include <string>
 #include <tl/expected.hpp>
 
-#include "core/base/time.h"
-#include "transport/srt/srt_url.h"
+#include "transport/srt/srt_call.h"
 
 namespace holdfast::inline transport {
-
-class SrtSocket;
-
-// One presenter's bytes.
-class SrtCall {
- public:
-  virtual ~SrtCall() = default;
-
-  // Returns how many bytes it read, which is 0 if none came in 50 ms, or nothing once the call is over.
-  virtual std::optional<std::size_t> read(std::span<std::uint8_t> into) = 0;
-  // A packet has arrived since this time, though SRT's latency may keep it from being read yet.
-  [[nodiscard]] virtual Instant heard_until() const = 0;
-  [[nodiscard]] virtual Address peer() const = 0;
-  [[nodiscard]] virtual bool is_another_waiting() const = 0;
-};
 
 // Takes one presenter's call at a time. FFmpeg's own listener closes once it has a caller, so it can tell of
 // no second one, and it does not tell of loss.
 class SrtListener {
  public:
-  using Tell = std::function<void(const std::string&)>;
+  using Tell = SrtCall::Tell;
 
   static tl::expected<std::unique_ptr<SrtListener>, std::string> open(const SrtUrl& url, Tell tell);
 

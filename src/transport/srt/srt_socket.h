@@ -2,14 +2,18 @@
 
 #include <srt/srt.h>
 
+#include <stop_token>
 #include <string>
+
+#include "transport/net/addresses.h"
+#include "transport/net/socket_address.h"
 
 namespace holdfast::inline transport {
 
 // The longest that a thread waits on a socket before it looks whether it should stop.
 inline constexpr int kSrtWaitMs = 50;
 
-// No call on it blocks.
+// No call on it blocks, but for connect().
 class SrtSocket {
  public:
   // It is ready on `event`, which is SRT_EPOLL_IN or SRT_EPOLL_OUT, or on an error.
@@ -32,6 +36,21 @@ class SrtSocket {
   }
   bool set(SRT_SOCKOPT option, const std::string& text) const {
     return srt_setsockflag(id_, option, text.data(), static_cast<int>(text.size())) == 0;
+  }
+
+  void be_ready_on(int event) const {
+    const int events = event | SRT_EPOLL_ERR;
+    srt_epoll_update_usock(poll_, id_, &events);
+  }
+
+  // Waits for the answer. It must be ready on SRT_EPOLL_OUT.
+  [[nodiscard]] bool connect(const Address& address, const std::stop_token& stop) const {
+    const int family = is_ipv4(address) ? AF_INET : AF_INET6;
+    const SocketAddress peer = to_socket_address(address, family);
+    if (srt_connect(id_, &peer.any, static_cast<int>(socket_address_size(family))) == SRT_ERROR) return false;
+    while (!stop.stop_requested() && !is_ready_within(kSrtWaitMs)) {
+    }
+    return is_connected();
   }
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }

@@ -60,6 +60,22 @@ TEST_F(Srt, StaysUpWhileThePresenterComesLeavesHangsAndReturnsAtAnotherSize) {
   EXPECT_THAT(driver.notices() + testing::internal::GetCapturedStderr(), Not(HasSubstr(kPassphrase)));
 }
 
+TEST_F(Srt, CallsASenderThatListensAndCallsItAgainWhenItIsBack) {
+  const std::string listens = std::string(kPassphrase) + "&mode=listener";
+  const std::string calls = url + "?streamid=#!::r=talk&connect_timeout=60000&passphrase=" + kPassphrase;
+  {
+    const ToolCommand first(presenter("320x180", listens));
+    ASSERT_EQ(driver.open({.url = calls}), "");
+    ASSERT_TRUE(run_until_size({320, 180}));
+  }
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  const ToolCommand second(presenter("640x360", listens));
+  EXPECT_TRUE(run_until_size({640, 360}));
+  driver.close();
+  EXPECT_THAT(driver.open({.url = url + "?connect_timeout=300&passphrase=some-other-words"}),
+              HasSubstr("no answer, or a wrong passphrase"));
+}
+
 TEST_F(Srt, TurnsAwayAWrongPassphraseAndKeepsSoundInStepForTheRightOne) {
   ASSERT_EQ(driver.open({.url = url + "?mode=listener", .passphrase = kPassphrase}), "");
   EXPECT_FALSE(ToolCommand(presenter("320x180", "some-other-words")).succeeds());

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "core/base/time.h"
+#include "transport/srt/srt_url.h"
+
+namespace holdfast::inline transport {
+
+class SrtSocket;
+
+// Sets the options of the URL. Returns the name of one that is refused.
+std::optional<std::string> configure_receiver(const SrtSocket& socket, const SrtUrl& url);
+
+// One presenter's bytes. FFmpeg's own SRT tells neither of loss nor of what has arrived.
+class SrtCall {
+ public:
+  using Tell = std::function<void(const std::string&)>;
+
+  // Calls a sender that listens.
+  static tl::expected<std::unique_ptr<SrtCall>, std::string> dial(const SrtUrl& url, Tell tell,
+                                                                  const std::stop_token& stop);
+
+  SrtCall(std::shared_ptr<SrtSocket> socket, const Address& peer, Tell tell);
+  virtual ~SrtCall() = default;
+
+  // Returns how many bytes it read, which is 0 if none came in 50 ms, or nothing once the call is over.
+  virtual std::optional<std::size_t> read(std::span<std::uint8_t> into);
+  // A packet has arrived since this time, though SRT's latency may keep it from being read yet.
+  [[nodiscard]] Instant heard_until() const { return heard_until_; }
+  [[nodiscard]] Address peer() const { return peer_; }
+  [[nodiscard]] virtual bool is_another_waiting() const { return false; }
+
+ protected:
+  // Zero once the call is broken.
+  [[nodiscard]] std::int64_t packets_received() const;
+
+ private:
+  void note_arrivals();
+  void check_loss();
+
+  std::shared_ptr<SrtSocket> socket_;
+  Address peer_;
+  Tell tell_;
+  std::int64_t received_ = 0;
+  Instant counted_at_ = kLongAgo;
+  Instant heard_until_ = kLongAgo;
+  Instant next_loss_check_;
+};
+
+}  // namespace holdfast::inline transport
