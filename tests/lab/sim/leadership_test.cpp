@@ -61,6 +61,24 @@ TEST(Leadership, OfTwoStandbysThatAreElectedTogetherOnlyOneLeads) {
   }
 }
 
+TEST(Leadership, NorWhenTheFirstIsReadyJustAsTheSecondHasWaitedForIt) {
+  const Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/elected_together.json");
+  const std::vector<StampedEvent> leads =
+      SimulatedRun(scenario, scenario.seeds.front()).events(EventKind::kLed);
+  EXPECT_EQ(std::ranges::count_if(leads, [](const auto& each) { return each.at > 10s && each.at < 12400ms; }),
+            1);
+}
+
+TEST(Leadership, ASessionThatARelayHasLeftDoesNotVote) {
+  for (int later_ms = 100; later_ms <= 220; later_ms += 20) {
+    const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 11, "events": [
+        {"at_s": 7, "kind": "kill", "who": {"role": "standby"}, "for_s": 1},
+        {"at_s": 7, "kind": "kill", "who": {"role": "encoder"}, "for_s": 1.)" +
+                                          std::to_string(later_ms) + "}]}"));
+    EXPECT_EQ(run.events(EventKind::kLed).size(), 2) << later_ms;
+  }
+}
+
 TEST(Leadership, ViewersOfATermThatEveryServerHasForgottenAreLiveAgain) {
   const SimulatedRun run = run_case("lost-term");
   EXPECT_EQ(run.failures(), "");

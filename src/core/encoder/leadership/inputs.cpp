@@ -11,13 +11,18 @@ namespace {
 constexpr Duration kLongestAbsence = 3s;
 // By then a standby's copy of the recording is over too, so it does not take over to play the last of it.
 constexpr Duration kEndIsKnown = 1s;
+// Until then, relays may still tell of the time before it led.
+constexpr Duration kNewLeaderIsKnown = 150ms;
 
 }  // namespace
 
 void Inputs::poll(Instant now, const Run& led) {
   if (!config_.peer) return;
+  is_rival_new_ = false;
   if (const wire::VoteRequest* peer = fence_.peer(now)) {
     has_heard_peer_ = true;
+    if (peer->run == Run{}) peer_stood_by_at_ = now;
+    is_rival_new_ = peer->run != Run{} && now - peer_stood_by_at_ < kNewLeaderIsKnown;
     is_withheld_ = config_.has_only_test_picture && !peer->has_only_test_picture;
   } else if (config_.has_only_test_picture && !has_heard_peer_ && last_known_ && !cache_.spine().empty()) {
     is_withheld_ = cache_.spine().back()->header().codec != source_.format().codec;

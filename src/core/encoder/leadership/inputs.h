@@ -30,8 +30,8 @@ class Inputs {
   // As it tells the relays while it leads.
   [[nodiscard]] wire::Input standing(Instant now) const;
   // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to
-  // its relays.
-  [[nodiscard]] bool must_give_way() const { return lately_ > own(); }
+  // its relays. Or the other encoder has only just begun to.
+  [[nodiscard]] bool must_give_way() const { return lately_ > own() || is_rival_new_; }
   // The other encoder is a standby too, and has as much to show.
   [[nodiscard]] bool is_rival_candidate(Instant now) const;
   // It has no source, and other relays than its own may have the lecture.
@@ -61,6 +61,8 @@ class Inputs {
   std::map<RelayId, Subtree> heard_;
   // And the other encoder too. That is the only sign of a split for servers that all started behind it.
   bool misses_voter_ = false;
+  Instant peer_stood_by_at_ = kLongAgo;
+  bool is_rival_new_ = false;
   bool has_heard_peer_ = false;
   bool is_withheld_ = false;
 };

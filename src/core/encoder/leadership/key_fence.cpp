@@ -78,7 +78,11 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
 void KeyFence::poll(Instant now, const Run& led, wire::Input input, bool has_more) {
   input_ = input;
   has_more_ = has_more;
-  if (std::exchange(led_, led) == Run{}) had_quorum_at_ = now;
+  if (std::exchange(led_, led) == Run{}) {
+    had_quorum_at_ = now;
+    // The other encoder may be about to lead too.
+    if (led != Run{}) next_hello_at_ = std::min(next_hello_at_, now);
+  }
   if (now < next_hello_at_) return;
   // While this process stood still it could hear nobody, which says nothing of the voters.
   had_quorum_at_ = std::min(now, had_quorum_at_ + (now - next_hello_at_));

@@ -36,6 +36,20 @@ constexpr Duration kReadyWithin = 4500ms;
 // By then the pace of a replay is known, and there is still time to get a key instead.
 constexpr Duration kReplayTrial = 1500ms;
 
+// A relay that has changed its parent may have left a session behind, which must not vote for it.
+std::vector<const Child*> newest_of_each_relay(Instant now, const Children& children) {
+  std::vector<const Child*> newest;
+  for (const auto& child : children.list()) {  // in the order of their ids
+    if (!child->is_heard(now)) continue;
+    if (newest.empty() || newest.back()->attach().relay != child->attach().relay) {
+      newest.push_back(child.get());
+    } else if (child->progress_at() > newest.back()->progress_at()) {
+      newest.back() = child.get();
+    }
+  }
+  return newest;
+}
+
 }  // namespace
 
 Standby::Standby(Instant now, const EncoderConfig& config, Random random, const Children& children,
@@ -125,8 +139,7 @@ void Standby::choose_run(Instant now) {
 
 void Standby::take_survey(Instant now, wire::Input input) {
   choose_run(now);
-  for (const auto& child : children_.list()) {
-    if (!child->is_heard(now)) continue;
+  for (const Child* child : newest_of_each_relay(now, children_)) {
     const wire::Progress& its = *child->progress();
     survey_.heard += its.relays;
     if (is_witness(now, *child)) {
@@ -157,8 +170,7 @@ void Standby::take_survey(Instant now, wire::Input input) {
         child->path().is_measured() && !knows_way_round_ ? child->path().least_round_trip() : Duration{};
     clock_.observe(child->progress_at(), its.source_now + way_round);
     if (its.newest_spine > replica_.position()) survey_.ahead += its.relays;
-    if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor))
-      survey_.donor = child.get();
+    if (survey_.donor == nullptr || donor_rank(*child) > donor_rank(*survey_.donor)) survey_.donor = child;
   }
 }
 
