@@ -69,6 +69,7 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
   static const auto open_plainly = Owned<AVFormatContext>(avformat_alloc_context())->io_open;
   auto& self = *static_cast<Demuxer*>(input->interrupt_callback.opaque);
   const bool is_first = self.is_opening_ && url == self.place_.url;
+  if (self.segments_ && self.segments_->passes_over(url)) return AVERROR_EOF;
   AVDictionary* own = nullptr;
   AVDictionary** given = options == nullptr ? &own : options;
   av_dict_set(given, "tls_verify", "1", 0);  // left alone, FFmpeg trusts any certificate
@@ -91,6 +92,10 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
   av_dict_free(&own);
   self.last_opening_ = result;
   if (result < 0 && result != AVERROR_EXIT) self.lost_part_ = self.explain(result);
+  if (result >= 0 && self.segments_ && !self.segments_->takes(url, **opened)) {
+    avio_closep(opened);
+    return AVERROR_EOF;
+  }
   return result;
 }
 
@@ -121,6 +126,10 @@ tl::expected<void, std::string> Demuxer::connect() {
   int opened = place_.url.starts_with("rtp:") ? await_rtp(options) : 0;
   const bool is_unpacked = feed_ && place_.takes_any_sender;
   if (opened >= 0) opened = open_context(is_unpacked ? av_find_input_format("mpegts") : device, &options);
+  if (opened >= 0 && is("hls") && connection_ != nullptr && has_discontinuity(*connection_)) {
+    segments_.emplace();
+    opened = open_watched_playlist();
+  }
   if (opened >= 0) opened = adjust(sockets);
   const AVDictionaryEntry* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX);
   // Only a device's options are the user's own words.
@@ -158,6 +167,17 @@ int Demuxer::await_rtp(const AVDictionary* options) {
   return AVERROR_EXIT;
 }
 
+// A request on a connection that is kept would not pass open_part().
+int Demuxer::open_watched_playlist() {
+  AVDictionary* options = nullptr;
+  for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
+  av_dict_set(&options, "http_persistent", "0", 0);
+  av_dict_set(&options, "max_reload", "100000", 0);  // each segment that is passed over counts as one
+  const int opened = open_context(nullptr, &options);
+  av_dict_free(&options);
+  return opened;
+}
+
 int Demuxer::adjust(const OpenedSockets& sockets) {
   if (is_endless_download() && !is_web_camera()) {
     is_kept_alive_ = sockets.keep_alive(kServersAbsence);
@@ -170,7 +190,6 @@ int Demuxer::adjust(const OpenedSockets& sockets) {
 }
 
 int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
-  context_.reset();
   ++generation_;
   AVFormatContext* context = avformat_alloc_context();
   context->interrupt_callback = {must_give_up, this};
@@ -184,7 +203,8 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   if (!place_.formats.empty()) av_opt_set(context, "format_whitelist", place_.formats.c_str(), 0);
   is_opening_ = true;
   int result = avformat_open_input(&context, place_.url.c_str(), format, options);
-  context_.reset(context);
+  // The old one stays until then, since it is looked at during the wait and after a failure.
+  if (result >= 0) context_.reset(context);
   if (result >= 0 && !feed_) {
     connection_ = context->pb;
     has_no_size_ = place_.url.starts_with("http") && avio_size(connection_) <= 0;
@@ -293,6 +313,15 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
     if (result != AVERROR_EOF) return tl::unexpected(explain(result));
     // To a playlist's demuxer, any failure is the end.
     if (is_out_of_patience()) break;
+    if (segments_ && segments_->has_halted()) {
+      const bool was_live = is_live_playlist();
+      segments_->start_again();
+      if (const int opened = open_watched_playlist(); opened < 0) return tl::unexpected(explain(opened));
+      // A closed list begins at its first segment, and only the reader's bookmark knows where to go on.
+      if (was_live && !is_live_playlist())
+        return tl::unexpected<std::string>("it was closed as its codec changed");
+      continue;
+    }
     if (last_opening_ < 0 && is("hls")) return tl::unexpected(explain(last_opening_));
     const TsGate::Stop stop = gate_.stop();
     if (stop == TsGate::Stop::kNone) return nullptr;

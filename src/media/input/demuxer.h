@@ -16,6 +16,7 @@
 #include "media/input/held_picture.h"
 #include "media/input/input_place.h"
 #include "media/input/opened_sockets.h"
+#include "media/input/segment_watch.h"
 #include "media/input/ts_gate.h"
 
 namespace holdfast::inline media {
@@ -78,6 +79,7 @@ class Demuxer {
   int open_context(const AVInputFormat* format, AVDictionary** options);
   static int open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
                        AVDictionary** options);
+  int open_watched_playlist();
   bool wait_to_try_part_again();
   void start_waiting(Duration patience);
   static int read_feed(void* demuxer, std::uint8_t* into, int size);
@@ -101,6 +103,8 @@ class Demuxer {
   int last_opening_ = 0;  // of a part, as an AVERROR
   std::string lost_part_;
   Owned<AVPacket> put_back_;
+
+  std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
 
   // Only for RTP. An interrupted read makes FFmpeg flush its parsers.
   std::optional<HeldPicture> held_picture_;

@@ -66,6 +66,10 @@ TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOnesTimestampsRunOn) {
   expect_only_the_next_sender(" -output_ts_offset 5");
 }
 
+TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOneHasOtherPids) {
+  expect_only_the_next_sender(" -mpegts_start_pid 0x200");
+}
+
 class Rtsp : public InputTest, public testing::WithParamInterface<std::string> {};
 INSTANTIATE_TEST_SUITE_P(Over, Rtsp, testing::Values("tcp 0", "tcp 1", "udp 0", "udp 1"));
 

@@ -164,13 +164,40 @@ TEST_F(WebInput, APlaylistGoesOnWhenItsSegmentsHaveOtherPids) {
 }
 
 TEST_F(WebInput, APlaylistGoesOnWhenItsSegmentsHaveOtherCodecs) {
-  const KnownIssue issue("hls-new-codec", "the first codec's picture stays");
   make_segment("a.ts", "64x64");
   make_segment("b.ts", "96x64", "-c:v mpeg2video");
   list({"a.ts", "b.ts"});
   play();
   ASSERT_NE(shown().size(), (PictureSize{64, 64})) << "the first codec's picture stays";
   EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+}
+
+TEST_F(WebInput, APlaylistIsPlayedWholeWhenItsCodecsChangeAndChangeBack) {
+  make_segment("a.ts", "64x64");
+  make_segment("b.ts", "96x64", "-c:v mpeg2video -c:a mp2");
+  list({"a.ts", "a.ts", "b.ts", "a.ts"});
+  play();
+  EXPECT_THAT(flash_times(), testing::SizeIs(4));
+  EXPECT_NEAR(static_cast<double>(driver.audio.size()), 200, 15);
+}
+
+TEST_F(WebInput, ALivePlaylistGoesOnWhenItsSegmentsHaveOtherCodecs) {
+  make("a.ts", flashes_and_beeps("64x64", 8) + "-c:v libx264 -c:a aac");
+  make_segment("b.ts", "96x64", "-c:v mpeg2video");
+  list({"a.ts"}, "");
+  ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
+  list({"a.ts", "b.ts"}, "");
+  EXPECT_TRUE(driver.run_until([&] { return shown().size() == PictureSize{96, 64}; }, 25s));
+}
+
+TEST_F(WebInput, ARenditionGoesOnWhenItsSegmentsHaveOtherCodecs) {
+  const KnownIssue issue("hls-new-codec", "the first codec's picture stays");
+  make_segment("a.ts", "64x64");
+  make_segment("b.ts", "96x64", "-c:v mpeg2video");
+  list({"a.ts", "b.ts"});
+  std::ofstream(path("all.m3u8")) << "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nlist.m3u8\n";
+  play("all.m3u8");
+  EXPECT_NE(shown().size(), (PictureSize{64, 64})) << "the first codec's picture stays";
 }
 
 // Frame threads would keep the last three pictures of a sender that has no more for now.
