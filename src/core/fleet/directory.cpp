@@ -66,7 +66,13 @@ std::vector<wire::Offer> Directory::pick_blindly(std::size_t count, RelayId exce
   }
   if (others.empty()) return pick(count, except);
   std::vector<wire::Offer> picked;
-  while (picked.size() < count && !others.empty()) picked.push_back(draw(others, random_));
+  while (picked.size() < count && !others.empty()) {
+    wire::Offer& offer = picked.emplace_back(draw(others, random_));
+    // Only its own word has its pins.
+    for (const Entry& entry : entries_) {
+      if (entry.offer.relay == offer.relay) offer.contact = entry.offer.contact;
+    }
+  }
   return picked;
 }
 

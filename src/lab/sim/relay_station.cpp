@@ -105,7 +105,9 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
   }
   for (const RelayPlan& each : setting().world.relays())
     config.listed.push_back({each.id, setting().world.scenario().sites[each.site].name, contact_of(each.id)});
-  if (makes_certificate) config.listed.clear();
+  if (makes_certificate) {
+    for (ListedContact& each : config.listed) each.contact.erase(each.contact.find('#'));
+  }
   core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);
 }
 

@@ -43,6 +43,7 @@ std::string contact_of(RelayId relay, std::uint8_t certificate) {
 }
 
 std::uint8_t certificate_at(std::string_view contact) {
+  if (contact.find('#') == std::string_view::npos) return UINT8_MAX;  // no pin, which suits no relay's own
   return static_cast<std::uint8_t>(contact.back() - 'h');
 }
 

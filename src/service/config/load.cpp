@@ -289,8 +289,8 @@ Settings load_settings(const Sources& sources) {
   for (const RelaySettings& relay : relays) {
     if (relay.id == settings.relay.id) settings.relay.is_listed = true;
     settings.encoder.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
-    // A relay's own certificate is trusted only by its pins, which no file has.
-    if (relay.advertise.empty() || relay.certificate.empty() || relay.max_viewers == 0) continue;
+    // No file has the pins of a relay's own certificate, but WebSocket needs none.
+    if (relay.advertise.empty() || relay.max_viewers == 0) continue;
     const HostPort place =
         parse_advertised(relay.advertise, parse_host_port(relay.listen).value().port).value();
     settings.relay.reachable.push_back({relay.id.value_or(0), relay.site, format_host_port(place)});

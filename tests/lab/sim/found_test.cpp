@@ -165,7 +165,6 @@ INSTANTIATE_TEST_SUITE_P(Search, Stranded,
                                          "redirected_back_to_a_flapping_relay"));
 
 TEST(OwnCertificates, LeaveNoJoinerStuckWhoKnowsOnlyRestartedRelays) {
-  const KnownIssue issue("own-certificates", "return.stuck", KnownIssue::kSometimes);
   Scenario scenario = load_found("joiner_knows_only_restarted_relays");
   scenario.own_certificates = true;
   EXPECT_THAT(SimulatedRun(scenario, scenario.seeds.front()).failures(),

@@ -96,13 +96,14 @@ TEST_F(ConfigTest, EncodersThatCouldNotAgreeAreRefused) {
   EXPECT_THAT(refusal("[fleet]\nencoder = ['127.0.0.1:1', '127.0.0.1:2']"), HasSubstr("[relays.N]"));
 }
 
-TEST_F(ConfigTest, ARelayKnowsTheListedOnesThatNeedNoPins) {
+TEST_F(ConfigTest, ARelayKnowsTheListedOnesThatHaveAnAddress) {
   const std::string relays =
       "[relays]\n1 = {advertise = 'a.example', listen = '0.0.0.0:443', certificate = 'a', private_key = "
       "'a'}\n"
       "2 = {advertise = 'b.example:444'}\n3 = {certificate = 'c', private_key = 'c'}\n";
   EXPECT_THAT(load(relays).relay.reachable,
-              ElementsAre(testing::Field(&ListedRelay::advertise, "a.example:443")));
+              ElementsAre(testing::Field(&ListedRelay::advertise, "a.example:443"),
+                          testing::Field(&ListedRelay::advertise, "b.example:444")));
 }
 
 TEST_F(ConfigTest, VotersAreListedRelaysAndByDefaultComeFromEachSite) {

@@ -14,6 +14,10 @@ std::string_view address_of(std::string_view contact) {
   return contact.substr(0, contact.find('#'));
 }
 
+bool is_pinned(std::string_view contact) {
+  return address_of(contact) != contact;
+}
+
 std::string_view host_of(std::string_view contact) {
   return contact.substr(0, address_of(contact).rfind(':'));
 }
@@ -61,6 +65,14 @@ ContactBook::Entry ContactBook::renewed(const std::string& contact) const {
   const auto known =
       std::ranges::find_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
   return known == entries_.end() ? Entry{contact} : *known;
+}
+
+std::string ContactBook::with_pins(const std::string& contact) const {
+  return is_pinned(contact) ? contact : renewed(contact).contact;
+}
+
+bool ContactBook::may_lack_pins(const Entry& entry) const {
+  return is_pinned(home_) && !is_pinned(entry.contact);
 }
 
 Instant ContactBook::site_dialed_at(std::uint16_t site) const {

@@ -31,6 +31,10 @@ class ContactBook {
   void start_from_home(Instant now);
   // The same relay, with the newest pins that are known.
   [[nodiscard]] Entry renewed(const std::string& contact) const;
+  // A relay that is cut off may name others from its file, which has no pins. WebTransport cannot reach one
+  // that needs them.
+  [[nodiscard]] std::string with_pins(const std::string& contact) const;
+  [[nodiscard]] bool may_lack_pins(const Entry& entry) const;
   [[nodiscard]] Instant site_dialed_at(std::uint16_t site) const;
   // When its site was last tried, and when it was.
   using Turn = std::pair<Instant, Instant>;

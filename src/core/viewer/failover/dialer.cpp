@@ -190,6 +190,8 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
   const bool spares_budget = carrier == kWebTransport && config_.has_websocket && works(now, kWebTransport);
   const auto turn = [&](const ContactBook::Entry& entry) -> std::optional<ContactBook::Turn> {
     if (is_linked(now, entry.contact, carrier)) return std::nullopt;
+    if (carrier == kWebTransport && config_.has_websocket && contacts_.may_lack_pins(entry))
+      return std::nullopt;
     // Once both carriers have failed, the relay is more likely at fault than either.
     Instant tried_at =
         search_.count > 1 ? std::ranges::max(entry.dialed_at) : entry.dialed_at.at(raw(carrier));

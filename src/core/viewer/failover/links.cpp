@@ -127,8 +127,9 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   FeederChoice::put_off(now, link);
   // It has nothing to give just now, which may change at any moment.
   if (refusal.reason == RefusalReason::kUnavailable) {
+    ContactBook& contacts = dialer_.contacts();
     for (const wire::Offer& offer : refusal.offers)
-      dialer_.contacts().add(now, offer.contact, offer.location.site);
+      contacts.add(now, contacts.with_pins(offer.contact), offer.location.site);
     if (set_.feeder() != nullptr) return;
     // Relays with nothing take turns, since any of them may be the first to have the stream again.
     for (Link& other : set_.all()) {

@@ -52,7 +52,7 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
                                   [](const wire::Offer& offer) { return offer.free_seats >= kFewSeats; });
   }
   for (const wire::Offer& offer : std::views::reverse(offers))
-    contacts_.put_first(now, offer.contact, offer.location.site);
+    contacts_.put_first(now, contacts_.with_pins(offer.contact), offer.location.site);
   if (redirects_++ == 0 && !is_stalled) redirects_end_at_ = now + Link::kPatience;
 }
 
