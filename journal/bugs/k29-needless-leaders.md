@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 |---|---|---|
-| A leader came back after its successor had died, and everyone needed a key. | It took a new term from its own picture, which no viewer held. | If every relay that it hears holds a later run's picture, it steps down and fetches that. |
+| A leader came back after its successor had died, and everyone needed a key. | It took a new term from its own picture, which no viewer held. | If every relay that it hears holds a later run's picture, it steps down and fetches that. At first it then had to be elected again, which took 2.3 s when half of the relays were lost too. Now it leads as soon as it has the picture. |
 | Two relays of four elected the standby while the leader fed them all. | The leader stops counting a relay just as that relay begins to vote, so the voters were told of a fleet without themselves. | Relays that are still fed vote as part of the largest fleet of the last 2 s. |
 | Both encoders led within 14 ms, and outbid each other's term seven times in 0.5 s. | Only the slow path had a tie-break. | The second encoder waits 150 ms if the first is a standby too, and has as good an input. That only moved the tie, so a new leader also tells the other at once, which then stands back for 150 ms. |
 | After both encoders had restarted, the second deposed the first within 0.2 s. | Relays that had moved to the new leader left sessions behind at the other, whose last word was that they starved. A relay could so even vote twice. | Only the newest word of each relay counts. |
@@ -13,7 +13,7 @@
 | After a heal the first key took 2.4 s. | The side with too few voters kept asking, which bound those and its own vote. | An encoder asks for votes only while it hears enough of those who give them. |
 | A lone encoder that reached one relay of four waited 1.6 s. | It waited to be elected, with no rival. | It leads once it is ready and 300 ms have passed. No encoder is elected with a picture over 1 s behind one that it can fetch. |
 
-**Tests.** The first eight of `tests/lab/sim/leadership_test.cpp`, and `KeyFence.TheSideOfASplitThatCanGetNoMajorityBindsNoVote`. Each failed without its fix.
+**Tests.** The first nine of `tests/lab/sim/leadership_test.cpp`, and `KeyFence.TheSideOfASplitThatCanGetNoMajorityBindsNoVote`. Each failed without its fix.
 
 The wider search then met an older fault in seed 8,400,108: a still image that had been lost and was back could be keyed from the frame before. `Producer::live_since` now takes the later of the two times for it.
 

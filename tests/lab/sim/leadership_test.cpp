@@ -33,6 +33,14 @@ TEST(Leadership, ALeaderThatWasAwayGoesOnFromItsLostSuccessorsPicture) {
   EXPECT_EQ(join_keys_after(run_played("stale-leader"), 10s), 0);
 }
 
+TEST(Leadership, AndNeedsNoMajorityToLeadAgain) {
+  const SimulatedRun run(
+      load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/free_seats_are_owed_to_others.json"), 8601241);
+  const std::vector<StampedEvent> step_downs = run.events(EventKind::kSteppedDown);
+  ASSERT_FALSE(step_downs.empty());
+  EXPECT_LT(run.events(EventKind::kLed).back().at - step_downs.back().at, 500ms);
+}
+
 TEST(Leadership, HalfOfTheRelaysElectNobodyWhileTheLeaderFeedsThem) {
   EXPECT_EQ(run_played("heal").events(EventKind::kLed).size(), 1);
 }

@@ -62,7 +62,9 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
       upward_(port, unrecorded_),
       began_at_(now),
       progressed_at_(now),
-      replaying_since_(now) {}
+      replaying_since_(now),
+      only_fetches_(std::ranges::any_of(newest_of_each_relay(now, children),
+                                        [](const Child* child) { return is_starved(*child->progress()); })) {}
 
 bool Standby::on_message(Instant now, const Address& from, const Envelope& envelope) {
   if (!feed_) return false;
@@ -100,6 +102,7 @@ std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool
   if (survey_.witnesses > 0 || !config_.peer) {
     const bool is_leaderless = survey_.witnesses == 0 || 2 * survey_.leaderless > survey_.witnesses;
     leaderless_since_ = is_leaderless ? std::min(leaderless_since_, now) : kNever;
+    only_fetches_ = only_fetches_ && is_leaderless;
   } else if (leaderless_since_ != kNever) {
     leaderless_since_ += now - polled_at_;  // with no witness, the wait stands still
   }
@@ -274,6 +277,7 @@ bool Standby::may_have_lost_source(Instant now, Instant heard_until) const {
 bool Standby::should_lead(Instant now, bool is_rival_candidate) const {
   if (won_at_ <= now - (is_rival_candidate ? config_.index * kTieBreak : Duration{})) return true;
   if (leaderless_since_ == kNever || (config_.peer && survey_.witnesses == 0)) return false;
+  if (only_fetches_ && is_up_to_date()) return true;
   const Duration waited = now - leaderless_since_ - config_.index * kDeference;
   const bool is_first = survey_.heard > 0 && survey_.newest.newest_spine == FrameId{};
   // A lone encoder has nobody to defer to, however few relays reach it.

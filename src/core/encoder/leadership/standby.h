@@ -110,6 +110,7 @@ class Standby {
   Instant progressed_at_;
   Instant ready_at_ = kLongAgo;
   Instant replaying_since_;
+  bool only_fetches_;  // it has stepped down for a later picture, and not for a living rival
 };
 
 }  // namespace holdfast::inline core
