@@ -15,6 +15,36 @@ sudo ./pixels.sh                        # real AV1 in Chromium and Firefox
   --start-at $start --records /dev/shm/run --results results
 ```
 
+## Both checkers on one machine, in the round of fixes
+
+The twelve scenarios ran once in `sim` with the cores of 0d73cb9, and once by `round.py` in six network namespaces at e2da086, on four cores of a busy machine. Checks 1 to 3, 9 and 10 held in every run.
+The table has the checks that fail by `holdfast check`, and then by `judge.py`.
+
+| scenario | `sim` | namespaces | what fails |
+|---|---|---|---|
+| `clean-splits`, `one-way-splits` | 4, 5; 4, 5 | 4, 5; 4, 5 | the heal of a split |
+| `empty-voters` | 5; 5 | 5, 7; 4, 5, 8 | three relays restart within 300 ms |
+| `restless-class` | 4, 5; 4, 5 | not played | a key after pictures are back |
+| `dark-site` | none | 4; 4 | viewers that are fed well are members nowhere |
+| `lost-site` | none | 4; 4 | a viewer that moved waits 5.1 s for its key, after a voter's restart |
+| `lone-encoder` | none | 7; 7 | two joins are 26 and 108 ms late |
+| `tall-tree` | none | void | its relays overloaded the four cores |
+| the other four | none | none | |
+
+`round.py` cannot play `restless-class` any more: some of its viewers have no UDP, and the swarm now refuses to send their ticket to a relay with no certificate. In `trial` it fails check 5 by both.
+A first run of `empty-voters` found [a fault of the swarm](bugs/swarm-without-websocket.md). Where the checkers disagreed:
+
+| case | who is right by the promises |
+|---|---|
+| `lost-site` passed check 4 here, and failed it there. | `judge.py`. [This checker is mended](bugs/k40-kind-checker.md), and the table has its new verdict. |
+| 27 viewers of `empty-voters` are sent an old key after a kill, and then a new one. `judge.py` allows any number until one is confirmed. | This one: check 5 allows one. |
+| Three keys go to viewers of `one-way-splits` and `restless-class` whose relay had demoted them for trailing. `judge.py` passes them. | This one: check 4 demands no key of them. |
+| `judge.py` lets a block excuse an eviction for 1 s after its end. | This one: no block touches that gap. |
+| In `shaky-podium` a relay is killed while it sends a joiner's key, and the joiner has a second seat that sends nothing. `judge.py` calls three joins late. | This one: the first relay carries the stream. |
+| `judge.py` joins faults for check 11 without the 5 s, and so judges some that this one skips as one fault of over 30 s. | The text allows both. |
+
+Two small differences in `empty-voters`, under checks 4 and 8, were not traced. `judge.py` is left as its author wrote it.
+
 ## Release 0.4.0, after its last fixes
 
 The third round ran at 26ec04c, with [the method](#method), scenarios, seeds and limits of the first two. Each scenario ran once, and no start was repeated. **In 48 million events there was no wrong picture,

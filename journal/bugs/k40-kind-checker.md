@@ -9,6 +9,7 @@
 | After a severe block, one key was allowed although pictures were back. | It is gone. | `Excuses.NoKeyIsSentOncePicturesAreBackAfterALongBlock` |
 | A `refused` in the viewer's own record ended a wait, even with a seat in hand. | It ends one only if the viewer has no seat, and a relay recorded refusing or redirecting it in the 10 s before. | `Excuses.ARefusal*` |
 | A cut between a viewer and its counting relay started the 5 s of check 4 again. | Only a loss to the encoder does. | `Excuses.ACutFromTheRelay...` |
+| After a kill of the counting relay, the 5 s began up to 1.5 s late. | They begin at the kill. The figures below lack this. | `Excuses.TheFiveSecondsStart...` |
 | A standby that was behind explained every key. | Each such spell explains the next key, and those that the standby verified. | `Standby.ExplainsOneKeyAndThoseThatItTakes` |
 | A loss for good undid a miss of check 11 just before it, and a shortage lasted to the end. | Cases are judged up to the loss, and again once enough viewers have left. | `Seats.AreJudged*` |
 | Check 12 excused any key in the 4 s after a return. | Only one that was sent before the return. | `Masked.NoPictureGoesOnFromAKey...` |

@@ -43,6 +43,8 @@ std::vector<TimeSpan> losses_of(const Watch& watch, RelayId relay, Duration roun
 std::vector<TimeSpan> counting_losses(const Watch& watch, LostTo whom) {
   std::map<std::pair<RelayId, Duration>, std::vector<TimeSpan>> known;
   std::map<RelayId, std::vector<TimeSpan>> by_relay;
+  // The membership is lost at once, but the viewer may take a lease to learn that it needs a key.
+  const Duration unnoticed = whom == LostTo::kEncoder ? Duration{} : kLease;
   for (const Membership* membership : watch.memberships) {
     const Session& session = *membership->session;
     const Duration round_trip = watch.evidence.world.round_trip(session.parent, session.relay);
@@ -55,7 +57,7 @@ std::vector<TimeSpan> counting_losses(const Watch& watch, LostTo whom) {
         // A key from before this membership cannot be the one that its loss demands.
         const TrueTime from = std::max(loss.from, membership->span.from);
         by_relay[session.relay].push_back(
-            {from, std::max(from + 1us, std::min(loss.until, membership->span.until + kLease))});
+            {from, std::max(from + 1us, std::min(loss.until, membership->span.until + unnoticed))});
       }
     }
   }

@@ -67,5 +67,12 @@ TEST_F(Excuses, ACutFromTheRelayThatCountsAViewerDoesNotStartItsFiveSecondsAgain
   EXPECT_EQ(judge().violations(Rule::kLeftOut), 0U);
 }
 
+TEST_F(Excuses, TheFiveSecondsStartAtTheKillOfTheRelayThatCountedIt) {
+  move(200, 14500ms);
+  add(kRelay0, 9s, {.kind = kDemoted, .viewer = kAnn, .session = kSession0, .view = 270});
+  fault(FaultKind::kKill, FaultTarget::kRelay, 0, 9s, 12s);
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 1U);
+}
+
 }  // namespace
 }  // namespace holdfast
