@@ -27,4 +27,5 @@ With the first version of the fix 18 did, and six of those fail in 0.4.0 with no
 **Cost.** A still image appears 3 s after the presenter is missed, or 4.2 s after the leader dies. If relays are lost with the leader, it does not appear until `declare-dead`, since that looks just like a split.
 
 **Open: `first-key-waits-for-votes`.** An encoder that has just started may have voted for the other's key, so with a standby its first key waits 2.36 s, against 2.03 s alone. A live standby hides that by taking over.
-With any other, a joiner can be up to 0.33 s late for check 7. Only a shorter wait of the fence would cure it.
+With any other, a joiner can be up to 0.33 s late for check 7. Only a shorter wait of the fence would cure it on every link.
+The encoder now asks for its votes at the moment when they are free, and not every 60 ms. That took the test's joiners from 77 ms late to 47. The rest is the way of a key of 720 kB: 130 ms to the relay, and 260 to the screen.

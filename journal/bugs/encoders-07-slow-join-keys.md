@@ -12,3 +12,5 @@
 
 **Open: `slow-join-key`.** The joiner waits for as long as the key takes to make and to send, which on such a host is longer than check 7 allows. In the report's own case, on a busy machine, the first key was sent
 and the wait was 5.1 to 5.6 s, against that script's 5 s: 2.6 s to make 4.7 MB, and the rest to send and decode it. A refusal in time would meet the check, and only send the student away just before the picture.
+
+The leader now tells the relays when its next key can come, going by how long the last one took. That cannot foresee the first slow key, which is what the marked test has.

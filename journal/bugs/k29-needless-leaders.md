@@ -20,6 +20,9 @@ The wider search then met an older fault in seed 8,400,108: a still image that h
 **Result.** Of the search's 1,000 seeds from 7,400,000, 127 failed before and 117 after: 20 are cured and 10 fail anew. Six of those were traced. In four the leaders are the same as before, and only the timing has moved.
 One is a lone encoder that now leads between its four kills, and in one a deaf leader is replaced 0.8 s later.
 
+Those figures are from before the last three cures: the newest word, the new leader's hello and leading again at once. With the first two, 600 seeds of `--split` and 500 of `--wide` broke no rule of safety but `membership.left_out`.
+The third cured none of 300 seeds with splits, and one failed anew, in which the other side wins the heal.
+
 **Cost.** That later replacement, when a relay was lost in the 2 s before. A takeover takes 300 ms in place of 110 while most relays' links to the standby lose 15%, and for up to a minute after.
 A leader that delivers too little is not replaced by a standby with such links. No wait of the fence is shorter.
 
