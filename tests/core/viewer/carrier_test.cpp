@@ -42,20 +42,17 @@ TEST_F(Carriers, TryWebTransportRarelyWhereUdpStaysBlocked) {
   EXPECT_LE(dials(kWebTransport), 8U);
 }
 
-TEST_F(Carriers, BeginNoWebTransportHandshakeWhileTheOldConnectionMayComeBack) {
-  start(3);
-  suffer(largest_datagram, std::size_t{0}, 8s);
-  EXPECT_EQ(status().carrier, kWebSocket);
-  EXPECT_EQ(dials(kWebTransport), 0U);
-  fleet.run(5s);
-  EXPECT_EQ(status().carrier, kWebTransport);
-}
+// For that long, and with that many handshakes. The old connection is the way back for the first 10 s.
+class UdpIsDown : public Watching, public testing::WithParamInterface<std::pair<int, std::size_t>> {};
 
-TEST_F(Carriers, KeepOneWebTransportHandshakeOpenWhileUdpIsDown) {
+INSTANTIATE_TEST_SUITE_P(Seconds, UdpIsDown, testing::Values(std::pair(8, 0), std::pair(18, 1)));
+
+TEST_P(UdpIsDown, AndOneWebTransportHandshakeIsKeptOpenAtMost) {
+  const auto [seconds, handshakes] = GetParam();
   start(3);
-  suffer(largest_datagram, std::size_t{0}, 18s);
+  suffer(largest_datagram, std::size_t{0}, seconds * 1s);
   EXPECT_EQ(status().carrier, kWebSocket);
-  EXPECT_EQ(dials(kWebTransport), 1U);
+  EXPECT_EQ(dials(kWebTransport), handshakes);
   fleet.run(5s);
   EXPECT_EQ(status().carrier, kWebTransport);
 }
