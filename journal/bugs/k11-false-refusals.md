@@ -13,3 +13,5 @@
 Viewers took the free seats at their spares, and those that were turned away had seats reserved. A newcomer took the first refusal as its answer. It now asks once more, 750 ms later, so a truly full fleet says "Full" that much later.
 That alone let in only 4 of 20. A refusal that came after the viewer's frames were back put its next hello off by a second, and the reservation lasted as long. That hello now goes at once.
 The test is `Seats.ThatViewersOnlyBorrowAreRefusedToNoNewcomer`.
+At first, a second answer that was a redirect left the first refusal to fall due in the middle of the dial. It now gives the viewer the usual 1.5 s (`FullFleet.SendsAJoinerThatAsksAgainToASeatThatHasComeFree`).
+A joiner that gets in at its second try has less of its time left for the key, and can be late.

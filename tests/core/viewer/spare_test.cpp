@@ -391,6 +391,24 @@ TEST_F(FullFleet, HearsFromARefusedWatcherEvenIfTheRelayThatRefusedItIsLost) {
       fleet.dials, [&](const MiniFleet::Dial& dial) { return dial.viewer == 0 && dial.at > settled_at; }));
 }
 
+TEST_F(FullFleet, SendsAJoinerThatAsksAgainToASeatThatHasComeFree) {
+  start(2, {.max_viewers = 1});
+  const std::size_t leaver = fleet.add_viewer(2);
+  fleet.run(3s);
+  settled_at = fleet.now();
+  unreachable = {2};
+  const std::size_t joiner = fleet.add_viewer(1);
+  fleet.run(60ms);
+  ASSERT_EQ(count(EventKind::kTurnedAway), 1U);
+  unreachable = {};
+  fleet.viewer(leaver).leave(fleet.now());
+  // Its first handshake there is lost.
+  fleet.answers = [&](const MiniFleet::Dial& dial) { return dial.at > settled_at + 900ms; };
+  fleet.run(3s);
+  EXPECT_EQ(count(EventKind::kRefused), 0U);
+  EXPECT_EQ(status(joiner).state, ViewerState::kLive);
+}
+
 TEST_F(FullFleet, HoldsTheSeatOfAPageThatReloads) {
   start(1, {.max_viewers = 1});
   fleet.viewer(0).leave(fleet.now(), true);

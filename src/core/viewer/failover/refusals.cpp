@@ -53,7 +53,10 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
   }
   for (const wire::Offer& offer : std::views::reverse(offers))
     contacts_.put_first(now, contacts_.with_pins(offer.contact), offer.location.site);
-  if (redirects_++ == 0 && !is_stalled) redirects_end_at_ = now + Link::kPatience;
+  if (redirects_++ > 0 || is_stalled) return;
+  redirects_end_at_ = now + Link::kPatience;
+  // The fleet was full a moment ago, and this offer is newer.
+  if (refused_ && is_lack_of_room(refused_->reason)) refused_->final_at = redirects_end_at_;
 }
 
 // A relay that fails again and again ends each search with a few old pictures, and those are no answer.
