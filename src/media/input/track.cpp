@@ -150,6 +150,7 @@ bool Track::is_too_late(const AVPacket& packet, Instant read) {
 }
 
 void Track::drop_held_pictures() {
+  shown_stamp_.reset();
   held_.reset();
   avcodec_flush_buffers(decoder_->codec.get());
 }
@@ -183,6 +184,7 @@ void Track::cue(const std::stop_token& stop, const AVFrame& first) {
   output_.wait_until_streaming(stop, monotonic_now() + kMaxStartWait);
   timeline_.keep_step(output_.step().leaders_start(monotonic_now()));
   timeline_.start(monotonic_now());
+  shown_stamp_.reset();
 }
 
 // Converting pictures that no capture would take could slow the whole input down, and break up its sound.
@@ -199,25 +201,46 @@ void Track::hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Inst
   if (kind_ == InputKind::kDevice) show_held_picture(stop);
 }
 
-// A live input's delay may fall while a slide waits, and its sound would go on without it.
+// While a slide waits, a live input's delay may fall, and a recording may pause or move to the leader's
+// place.
 bool Track::wait_for_held_picture(const std::stop_token& stop) {
-  while (kind_ == InputKind::kNetwork && held_at_ > monotonic_now() + kMaxHurry) {
+  while (kind_ != InputKind::kDevice && held_at_ > monotonic_now() + kMaxHurry) {
     if (!sleep_until(stop, monotonic_now() + kMaxHurry)) return false;
-    held_at_ = std::min(held_at_, timeline_.due(held_stamp_, monotonic_now()));
+    if (kind_ == InputKind::kRecording) {
+      follow_recording();
+    } else {
+      held_at_ = std::min(held_at_, timeline_.due(held_stamp_, monotonic_now()));
+    }
   }
   return sleep_until(stop, held_at_);
+}
+
+// The place is told between slides too, as long as the slide that is shown is the right one for it.
+void Track::follow_recording() {
+  const Instant now = monotonic_now();
+  RecordingStep& step = output_.step();
+  timeline_.keep_step(step.leaders_start(now));
+  held_at_ = timeline_.due(held_stamp_, now);
+  held_start_ = timeline_.started_at();
+  if (!shown_stamp_ || held_at_ - (held_stamp_ - *shown_stamp_) > now) return;
+  const bool was_off = step.is_off();
+  step.on_picture(now, now - *held_start_);
+  if (was_off) show_again();
 }
 
 void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   const Owned<AVFrame> frame = std::move(held_);
   SharedPicture picture = frame && decoder_->corrector.correct(*frame) ? converter_.convert(*frame) : nullptr;
+  const Instant planned_at = held_at_;
   if (!picture || !wait_for_held_picture(stop)) return;
+  if (next_at != kNever) next_at += held_at_ - planned_at;
   const std::scoped_lock lock(mutex_);
   const Instant now = monotonic_now();
   if (held_start_) output_.step().on_picture(now, std::min(now, next_at) - *held_start_);
   shown_ = picture;
   output_.show(std::move(picture), held_at_);
   shown_at_ = held_at_;
+  shown_stamp_ = held_stamp_;
   shown_really_ = now;
   has_shown_ = true;
 }

@@ -65,6 +65,7 @@ class Track {
   void cue(const std::stop_token& stop, const AVFrame& first);
   void hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at);
   bool wait_for_held_picture(const std::stop_token& stop);
+  void follow_recording();
   // It is the right one until `next_at`.
   void show_held_picture(const std::stop_token& stop, Instant next_at = kNever);
   void play(const std::stop_token& stop, const AVFrame& frame, Instant at);
@@ -88,8 +89,9 @@ class Track {
   Owned<AVFrame> held_;  // until the next picture tells whether this one would be seen
   Duration held_stamp_{};
   Instant held_at_;
-  std::optional<Instant> held_start_;  // of the recording, by which that was reckoned
-  Instant shown_at_ = kLongAgo;        // when the last one was due
+  std::optional<Instant> held_start_;    // of the recording, by which that was reckoned
+  Instant shown_at_ = kLongAgo;          // when the last one was due
+  std::optional<Duration> shown_stamp_;  // unless those after it were dropped
   Instant shown_really_ = kLongAgo;
   std::atomic<bool> has_shown_ = false;
   PictureConverter converter_;

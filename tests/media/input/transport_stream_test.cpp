@@ -136,6 +136,19 @@ TEST_F(Recording, ThatIsPipedInFasterThanItPlaysLosesNothing) {
   EXPECT_GE(driver.audio.size(), 595);
 }
 
+TEST_F(Recording, OfSlidesShowsTheNextOneWithItsSoundAfterAPauseOfTheEncoder) {
+  const std::string file = make("slides.mkv",
+                                "-f lavfi -i \"color=s=64x64:r=1,drawbox=c=white:t=fill:enable='gte(t,5)',"
+                                "select='not(mod(n,5))'[out0];aevalsrc='0.5*sin(3000*t)*gte(t,5)'[out1]\" "
+                                "-t 11 -fps_mode passthrough -c:a aac");
+  ASSERT_EQ(driver.open({.url = file}), "");
+  ASSERT_TRUE(driver.run_until([&] { return driver.audio.size() > 10; }));
+  const std::string self = std::to_string(getpid());
+  ASSERT_TRUE(ToolCommand("sh -c 'kill -STOP " + self + "; sleep 1.5; kill -CONT " + self + "'").succeeds());
+  ASSERT_TRUE(driver.run_until([&] { return driver.audio.size() > 300; }));
+  EXPECT_THAT(beep_delays(), testing::ElementsAre(AllOf(Gt(-300ms), Lt(300ms))));
+}
+
 TEST_F(Recording, OfAStillScreenWithBFramesShowsEachSlideInTime) {
   const std::string file =
       make("slides.mkv", flashes_and_beeps("320x180", 31) +
