@@ -63,6 +63,14 @@ class PurgeTest(ProcessTest):
                                 self.install("holdfast-relay", "9"), "echo files: /etc/holdfast/*")
         self.assertIn(f"files: {CONFIG}\n", output)
 
+    def test_the_hosts_own_larger_buffers_stay(self):
+        apply = "sysctl -q -e --system -r net.core.rmem_max; echo has $(head -1 /proc/sys/net/core/rmem_max)"
+        output = self.on_a_host("mount -t tmpfs tmpfs /proc/sys; mkdir -p /proc/sys/net/core /etc/sysctl.d",
+                                f"cp {SOURCE}/packaging/*-holdfast.conf /lib/sysctl.d",
+                                "touch /proc/sys/net/core/rmem_max; rm -f /etc/sysctl.d/*", apply,
+                                "echo 'net.core.rmem_max = 26214400' >/etc/sysctl.d/10-network.conf", apply)
+        self.assertIn("has 4194304\nhas 26214400\n", output)
+
 
 if __name__ == "__main__":
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
