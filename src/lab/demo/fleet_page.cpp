@@ -47,7 +47,11 @@ HttpResponse DemoFleetPage::handle(const HttpRequest& request) {
   }
   if (!request.path().starts_with('/')) return {.status = 404, .body = "no such page\n"};
   const auto reply = fetch({.url = stage_.leaders_admin_url().append(request.path())});
-  if (!reply) return {.status = 502, .body = "no encoder is running\n"};
+  if (!reply) {
+    return {.status = 502,
+            .content_type = "text/html; charset=utf-8",
+            .body = R"(<!doctype html><meta http-equiv="refresh" content="1">No encoder is running.)"};
+  }
   return {.status = static_cast<int>(reply->status),
           .content_type = reply->content_type,
           .body = request.path() == "/status" ? with_buttons(reply->body) : reply->body};

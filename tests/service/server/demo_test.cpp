@@ -117,5 +117,14 @@ TEST_F(Demo, ItsPageAndItsViewersOutliveEachEncoderInTurn) {
   EXPECT_THAT(press("kill-standby"), testing::HasSubstr("Encoder 2"));
 }
 
+TEST_F(Demo, APageThatIsOpenedWithNoEncoderAsksAgain) {
+  ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
+  EXPECT_TRUE(eventually([&] {
+    std::ignore = press("kill-standby");
+    std::ignore = press("kill-encoder");
+    return fetch({.url = fleet_page}).value().body.find(R"(http-equiv="refresh")") != std::string::npos;
+  }));
+}
+
 }  // namespace
 }  // namespace holdfast
