@@ -35,15 +35,14 @@ class DeliveryShare {
   explicit DeliveryShare(double least = kLeast) : least_(least) {}
 
   [[nodiscard]] bool falls_short() const { return share() < least_; }
+  // The best of the last spans, since one pause or slide flip can spoil two.
+  [[nodiscard]] double share() const { return std::ranges::max(spans_); }
 
  private:
   static constexpr double kLeast = 0.9;
   static constexpr Duration kInTime = 180ms;
   static constexpr std::uint32_t kSpan = 18;     // captures
   static constexpr std::uint32_t kGrudge = 100;  // good spans in a row, which is a minute
-
-  // The best of the last spans, since one pause or slide flip can spoil two.
-  [[nodiscard]] double share() const { return std::ranges::max(spans_); }
 
   void restart_span(std::uint32_t owed) {
     counted_from_ = owed;

@@ -75,7 +75,7 @@ class Relay::Core final : private Uplink::Listener {
   }
 
   Instant poll(Instant now) {
-    census_.on_running(now);
+    if (!stream_.is_cut_off(now)) census_.on_running(now);
     uplink_.check_lease(now);
     if (now >= children_.deadline()) {
       wire::StreamStatus stream_status = stream_.stream_status;
@@ -146,6 +146,7 @@ class Relay::Core final : private Uplink::Listener {
         .fleet = stream_.stream_status.fleet,
         .census = census_.take(now, viewers_.seats()),
         .uplink_loss = uplink_.loss(),
+        .delivery = uplink_.delivery(),
         .failed_parents = uplink_.failed_parents(),
         .children = static_cast<std::uint32_t>(std::ranges::count_if(
             children_.list(),

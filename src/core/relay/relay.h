@@ -61,6 +61,7 @@ struct RelayStatus {
   Load fleet;
   Census census;
   double uplink_loss = 0;            // of packets from its parent
+  double delivery = 1;               // the share of the frames that its leader owes which come in time
   std::uint32_t failed_parents = 0;  // times that it left a parent which had stopped counting it
   std::uint32_t children = 0;
   std::uint32_t connections = 0;

@@ -29,6 +29,8 @@ struct HeartbeatStamp {
   std::uint64_t life = 0;
   Duration uptime{};
 
+  friend bool operator==(const HeartbeatStamp&, const HeartbeatStamp&) = default;
+
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
     io.duration(self.uptime);
@@ -65,7 +67,7 @@ struct ReplyEcho {
 
 struct RelayHeartbeat {
   static constexpr std::uint8_t kType = 40;
-  static constexpr std::size_t kMaxAddressBytes = 64;
+  static constexpr std::size_t kMaxAddressBytes = 63;
   HeartbeatStamp stamp;  // the low half of its life is the stream's tag
   ReplyEcho echo;
   bool to_second = false;    // of the two encoders
@@ -84,9 +86,11 @@ struct RelayHeartbeat {
   bool may_be_viewers_link = false;  // or one that all its viewers share does
   bool is_listed = false;            // by its own config file
   bool is_in_lecture = false;        // it has students who have seen the source live, and it has not ended
+  bool hears_other = false;          // the other of the two encoders answers it
   Episode pause;                     // the process stood still
   Episode starved;                   // no parent fed it, or none counted it
   std::uint8_t uplink_loss_percent = 0;
+  std::uint8_t delivery_percent = 100;  // of the frames that its leader owes
   Census census;
   Capacity capacity;
   std::uint32_t free_seats = 0;
@@ -103,10 +107,12 @@ struct RelayHeartbeat {
     io.text(self.address, kMaxAddressBytes);
     io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
              self.to_second, self.slow_link);
-    io.flags(self.is_listed, self.is_in_lecture, self.is_detoured, self.may_be_viewers_link);
+    io.flags(self.is_listed, self.is_in_lecture, self.is_detoured, self.may_be_viewers_link,
+             self.hears_other);
     Episode::fields(io, self.pause);
     Episode::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);
+    io.fixed(self.delivery_percent);
     io.number(self.census.viewers);
     io.number(self.census.members);
     io.number(self.census.on_websocket);
@@ -146,6 +152,7 @@ struct EncoderHeartbeat {
   bool ready = false;
   bool lacks_relays = false;
   bool lacks_voters = false;
+  bool lacks_link = false;   // as a standby, it has not shown that its link carries the stream
   bool is_followed = false;  // by any relay
   bool keys_blocked = false;
   bool voters_differ = false;
@@ -161,7 +168,7 @@ struct EncoderHeartbeat {
     HeartbeatStamp::fields(io, self.stamp);
     ReplyEcho::fields(io, self.echo);
     io.flags(self.leads, self.ready, self.lacks_relays, self.lacks_voters, self.is_followed,
-             self.keys_blocked, self.voters_differ);
+             self.keys_blocked, self.voters_differ, self.lacks_link);
     io.number(self.source, SourceState::kEnded);
     io.number(self.sound, SoundState::kAbsent);
     Episode::fields(io, self.pause);
@@ -170,6 +177,29 @@ struct EncoderHeartbeat {
     MadeCounts::fields(io, self.made);
     io.text(self.admin, kMaxAdminBytes);
   }
+};
+
+// One of a train of full datagrams, by which a standby shows the other encoder what its link carries.
+struct LinkTrial {
+  static constexpr std::uint8_t kType = 43;
+  static constexpr std::size_t kFillerBytes = 1154;
+  HeartbeatStamp train;
+  std::uint32_t needed_kbps = 0;
+  std::string filler;
+
+  static void fields(auto& io, auto& self) {
+    HeartbeatStamp::fields(io, self.train);
+    io.number(self.needed_kbps);
+    io.text(self.filler, kFillerBytes);
+  }
+};
+
+// That train came fast enough.
+struct LinkPass {
+  static constexpr std::uint8_t kType = 44;
+  HeartbeatStamp train;
+
+  static void fields(auto& io, auto& self) { HeartbeatStamp::fields(io, self.train); }
 };
 
 }  // namespace holdfast::inline core::wire

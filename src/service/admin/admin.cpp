@@ -1,5 +1,6 @@
 #include "service/admin/admin.h"
 
+#include <algorithm>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -65,7 +66,10 @@ class EncoderAdmin {
     if (watch_.now() - std::max(watch_.own().started_at, watch_.own().pause.ended_at) < kSettling ||
         watch_.is_hung())
       return plain(409, "this encoder has not yet listened for the other for 5 s; try again");
-    if (watch_.peer()->is_present() || !hooks_.declare_peer_dead()) {
+    const bool do_relays_hear_it = std::ranges::any_of(watch_.relays(), [](const auto& entry) {
+      return entry.second.is_present() && entry.second.heartbeat.hears_other;
+    });
+    if (watch_.peer()->is_present() || do_relays_hear_it || !hooks_.declare_peer_dead()) {
       return plain(409,
                    "encoder " + std::to_string(watch_.peer_id()) + " is still heard, or was a moment ago");
     }

@@ -148,7 +148,8 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   // Viewers tell of a freeze before the relay that caused it is known to be down.
   const std::uint32_t frozen = lasting(watch, &Census::frozen, kLastingSamples + 1);
   const bool has_sick_relay = std::ranges::any_of(relays, [&](const RelayVerdict& verdict) {
-    return (verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded") &&
+    return (verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded" ||
+            verdict.state == "underfed") &&
            (!verdict.is_over || watch.now() - verdict.since < Census::kLately + kSettling);
   });
   if (frozen == 0 || has_sick_relay || are_freezes_explained(watch)) return finding;

@@ -85,6 +85,8 @@ bool judge_standby(const FleetWatch& watch, Finding& finding) {
                  "is not ready: it does not hear most relays. Check that their UDP reaches it") ||
       fall_short(troubles.standby_without_voters,
                  "is not ready: it does not hear most voters, so nobody could join after a takeover") ||
+      fall_short(troubles.standby_without_link,
+                 "is not ready: its own link has not been seen to carry the stream") ||
       fall_short(troubles.standby_unready, "is not ready to take over")) {
     return false;
   }
@@ -109,9 +111,17 @@ bool judge_pair(const FleetWatch& watch, Finding& finding) {
       watch.leader_id() && now - changed_at < kFaultMemory) {
     add(finding, kGood, fmt::format("It took over {} ago.", in_words(now - changed_at)));
   }
+  if (watch.own().hears_itself) {
+    add(finding, kBad,
+        fmt::format(
+            "This host is encoder {} in fleet.encoder, but runs as encoder {}. Start it with --id {}.",
+            watch.peer_id(), watch.own().id, watch.peer_id()));
+    return false;
+  }
   if (!peer.is_present()) {
     add(finding, now - watch.own().started_at >= kSettling ? kWarning : kGood,
-        peer.heard_at ? fmt::format("Encoder {} has been down or out of reach for {}.", watch.peer_id(),
+        peer.heard_at ? fmt::format("Encoder {} has been {}out of reach for {}.", watch.peer_id(),
+                                    watch.leader_id() == watch.peer_id() ? "" : "down or ",
                                     in_words(now - *peer.heard_at))
                       : fmt::format("Encoder {} has not been heard. Check that it runs, and on this version.",
                                     watch.peer_id()));
@@ -183,6 +193,10 @@ void judge_stops(const FleetWatch& watch, Finding& finding) {
   if (watch.peer()) recall_peer(watch, *watch.peer(), finding);
   recall(watch, finding, watch.troubles().no_single_leader, "No single encoder led");
   recall(watch, finding, watch.own().unheard, "Suspect the leader or its link: most relays were cut off");
+  if (watch.troubles().underfeeding.is_fault(watch.now()) && !watch.leaders_jam().goes_on(watch.now())) {
+    add(finding, kBad,
+        "Next to none of the leader's frames reach any relay in time. Check its link, and its MTU.");
+  }
   if (const Jam& jam = watch.leaders_jam(); jam.goes_on(watch.now())) {
     add(finding, jam.episode().length > kSettling ? kBad : kWarning,
         fmt::format(

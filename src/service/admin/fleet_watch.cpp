@@ -18,6 +18,9 @@ constexpr Duration kCauseSlack = 2s;
 constexpr Duration kFullLeadersLink = 20ms;
 constexpr Duration kFullRelaysLink = 10ms;
 constexpr Duration kOldCommonFrame = 4s;
+// Percentages of the frames that a leader owes.
+constexpr int kFairDelivery = 50;
+constexpr int kNextToNoDelivery = 10;
 
 Duration silence_limit(const wire::RelayHeartbeat& heartbeat) {
   return 4 * heartbeat.interval + kRollTick;
@@ -133,6 +136,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) 
   if (now - own_.started_at >= kSettling) sample.knows_viewers = !is_hung();
   remember(sample, since_last);
   observe_stream(sample);
+  observe_delivery();
 }
 
 // Relays choose the leader. One that they have left cannot know it, and goes on saying that it leads.
@@ -196,6 +200,23 @@ void FleetWatch::observe_stream(const FleetSample& sample) {
       now_, knows_frame_rate() && made > 0 && census_.viewers > 0 && sample.common_age > kOldCommonFrame);
 }
 
+// What a relay says of its share is old unless frames are being made. And all fall short of a leader that
+// skips.
+void FleetWatch::observe_delivery() {
+  const bool do_frames_flow = knows_frame_rate() && !troubles_.no_frames.holds();
+  std::optional<int> best;
+  for (const auto& [id, relay] : relays_) {
+    if (relay.is_present() && relay.heartbeat.attached)
+      best = std::max<int>(best.value_or(0), relay.heartbeat.delivery_percent);
+  }
+  for (auto& [id, relay] : relays_) {
+    relay.underfed.note(now_, do_frames_flow && relay.is_present() && best >= kFairDelivery &&
+                                  2 * relay.heartbeat.delivery_percent < best);
+  }
+  troubles_.underfeeding.note(now_, do_frames_flow && best && *best < kNextToNoDelivery &&
+                                        recent(&FleetSample::skipped, kLastingSamples) == 0);
+}
+
 // An encoder that stood still made no frames and skipped captures, whatever its source did.
 bool FleetWatch::knows_frame_rate() const {
   const auto lately = history_.end() - std::min<std::ptrdiff_t>(kLastingSamples, std::ssize(history_));
@@ -206,6 +227,8 @@ bool FleetWatch::knows_frame_rate() const {
 void FleetWatch::observe_own(const HeartbeatNews& news) {
   own_.awake_at = news.awake_at;
   own_.sound = news.sound;
+  own_.lacks_link = news.lacks_link;
+  own_.hears_itself = silence(news.heard_itself_at) < kPeerSilence;
   for (const Outage& pause : news.pauses) own_.pause = own_.pauses.emplace_back(pause);
   const auto is_old = [&](const Outage& stop) { return now_ - stop.ended_at > kFaultMemory; };
   std::erase_if(own_.pauses, is_old);
@@ -231,8 +254,15 @@ void FleetWatch::observe_encoders(const EncoderStatus& status, const HeartbeatNe
   has_had_leader_ = has_had_leader_ || status.leads || peer_->heartbeat.leads;
   if (peer_->heard_at && silence(*peer_->heard_at) > kPeerSilence) peer_->is_silent = true;
   troubles_.peer_silent.note(now_, peer_->is_silent);
-  troubles_.no_single_leader.note(now_, status.leads == (peer_->is_present() && peer_->heartbeat.leads));
+  troubles_.no_single_leader.note(now_, status.leads == does_peer_lead(status));
   observe_standby(status);
+}
+
+// If it is out of reach, the relays show it: those that are counted, and not here, are counted there.
+bool FleetWatch::does_peer_lead(const EncoderStatus& status) const {
+  if (!peer_) return false;
+  if (peer_->is_present()) return peer_->heartbeat.leads;
+  return !status.leads && status.fleet.relays == 0 && attached_relays_ > 0;
 }
 
 void FleetWatch::observe_standby(const EncoderStatus& status) {
@@ -246,16 +276,18 @@ void FleetWatch::observe_standby(const EncoderStatus& status) {
     troubles_.standby_without_relays.note(now_, is_in_doubt && standby.lacks_relays);
     troubles_.standby_without_voters.note(now_, is_in_doubt && standby.lacks_voters);
   };
+  troubles_.standby_without_link.note(
+      now_, is_pair && (status.leads ? peer_->heartbeat.lacks_link : own_.lacks_link));
   status.leads ? note(status, peer_->heartbeat) : note(peer_->heartbeat, status);
 }
 
 std::optional<SourceState> FleetWatch::source() const {
   if (status_.leads || !peer_) return status_.source;
-  return leader_id() ? std::optional(peer_->heartbeat.source) : std::nullopt;
+  return leader_id() && peer_->is_present() ? std::optional(peer_->heartbeat.source) : std::nullopt;
 }
 
 std::optional<std::uint32_t> FleetWatch::leader_id() const {
-  const bool peer_leads = peer_ && peer_->is_present() && peer_->heartbeat.leads;
+  const bool peer_leads = does_peer_lead(status_);
   if (status_.leads == peer_leads) return std::nullopt;
   return peer_leads ? peer_id() : own_.id;
 }
@@ -292,6 +324,7 @@ void FleetWatch::hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sam
   } else {
     relay.dropped = before.draining ? before.census.viewers : 0;
     if (before.draining && relay.dropped == 0) relay.restart = {};
+    if (!before.draining && relay.restart.ended_at == heard.at) relay.restarts.note(relay.restart);
   }
   relay.queues = heard.queues;
   relay.doubled_at = heard.doubled_at;
@@ -336,7 +369,7 @@ void FleetWatch::review(WatchedRelay& relay) {
   if (heartbeat.uplink_loss_percent > 0 && !leaders_jam_.was_just_seen(now_))
     relay.inward_jam.note(now_, relay.queues.inward, kFullLeadersLink);
   if (heartbeat.attached) ++attached_relays_;
-  free_seats_ += heartbeat.free_seats;
+  if (!relay.underfed.is_fault(now_)) free_seats_ += heartbeat.free_seats;
   // Its viewers may be counted elsewhere before it is known to be down.
   if (silence(*relay.heard_at) < 3 * heartbeat.interval) census_ += heartbeat.census;
 }
@@ -365,6 +398,7 @@ void FleetWatch::judge_starvations() {
         relays_, [&](const auto& entry) { return overlap(entry.second.told_starved, starved); });
     const bool is_general = alike > 1 && alike * 2 > attached_relays_;
     (is_general ? own_.unheard : relay.starved) = starved;
+    if (!is_general) relay.starvations.note(starved);
   }
 }
 

@@ -53,9 +53,12 @@ struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
   Outage told_starved;
   std::optional<Outage> unjudged;  // a starvation that news of another server may yet explain
   Outage starved;                  // one that nothing explained
+  Recurrence restarts;             // with no drain
+  Recurrence starvations;
   Streak draining;
   Streak unattached{kSettling};
   Streak detoured{kSettling};  // it is heard only through other relays
+  Streak underfed{kSettling};  // it gets far fewer frames in time than another relay does
   Streak lossy;
   Streak overloaded;
   Streak slow_link;
@@ -113,6 +116,8 @@ class FleetWatch {
     Outage unheard;               // most relays were starved at once, and no server had stopped
     Instant changed_role_at = kLongAgo;
     Instant takeover_at = kLongAgo;  // the last such change that replaced a leader
+    bool lacks_link = false;
+    bool hears_itself = false;  // in place of the other encoder
     SoundReading sound;
   };
   [[nodiscard]] const Own& own() const { return own_; }
@@ -129,6 +134,10 @@ class FleetWatch {
   [[nodiscard]] std::uint32_t peer_id() const { return 3 - own_.id; }
   // Nothing unless exactly one is known to lead.
   [[nodiscard]] std::optional<std::uint32_t> leader_id() const;
+  // The leader's, or zero if no leader is heard.
+  [[nodiscard]] Duration common_age() const {
+    return history_.empty() ? Duration{} : history_.back().common_age;
+  }
   // The leader's, or nothing if no leader is heard.
   [[nodiscard]] std::optional<SourceState> source() const;
   // There is a standby that is ready, and has a live source.
@@ -149,6 +158,7 @@ class FleetWatch {
     Streak no_frames{0s};  // in kLasting, from a live source
     Streak skipping{0s};   // over a third of the captures in kLasting
     Streak old_common_frame{kSettling};
+    Streak underfeeding{kSettling};  // no relay gets more than a few of the frames in time
     Streak shared_loss;
     Streak keys_blocked;
     Streak no_single_leader{kSettling};
@@ -156,6 +166,7 @@ class FleetWatch {
     Streak standby_without_source{kSettling};
     Streak standby_without_relays{kSettling};
     Streak standby_without_voters{kSettling};
+    Streak standby_without_link{kSettling};
     Streak standby_unready{kSettling};
   };
   [[nodiscard]] const Troubles& troubles() const { return troubles_; }
@@ -172,6 +183,8 @@ class FleetWatch {
   void settle_claims(Instant now, EncoderStatus& status, HeartbeatNews& news);
   void observe_own(const HeartbeatNews& news);
   void observe_encoders(const EncoderStatus& status, const HeartbeatNews& news);
+  [[nodiscard]] bool does_peer_lead(const EncoderStatus& status) const;
+  void observe_delivery();
   void observe_standby(const EncoderStatus& status);
   void observe_stream(const FleetSample& sample);
   void hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample);

@@ -121,6 +121,7 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
   heartbeat_.pause = pauses_.last_pause().as_told(now);
   heartbeat_.starved = starved_.as_told(now);
   heartbeat_.uplink_loss_percent = static_cast<std::uint8_t>(std::lround(100 * status.uplink_loss));
+  heartbeat_.delivery_percent = static_cast<std::uint8_t>(std::lround(100 * std::min(status.delivery, 1.0)));
   heartbeat_.census = status.census;
   heartbeat_.capacity = status.capacity;
   heartbeat_.slow_link = status.slow_link_mbps.has_value();
@@ -133,6 +134,9 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
     Route& route = routes_.at(place);
     heartbeat_.echo = route.reply.echo();
     heartbeat_.to_second = place == 1;
+    const wire::ReplyEcho& others = routes_.at(1 - place).reply.echo();
+    heartbeat_.hears_other = others.encoder != wire::HeartbeatStamp{} &&
+                             heartbeat_.stamp.uptime - others.heard_at < 2 * heartbeat_.interval + kRollTick;
     ++route.unanswered;
     if (route.is_broken() && has_relay_as_parent(status)) route.detour.hold(now, {}, heartbeat_);
     const wire::Writer message = wire::write(heartbeat_);
@@ -212,18 +216,32 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
                 {.to_second = heartbeat.to_second, .is_detoured = heartbeat.is_detoured}))
       return;
     if (is_ours) sender.address = heartbeat.address;
+    sender.is_at_top = heartbeat.attached && heartbeat.parent == kRoot;
     const std::scoped_lock lock(mutex_);
     news_.relays.insert_or_assign(
         heartbeat.relay,
         Heard<wire::RelayHeartbeat>{heartbeat, now, sender.gauge.queues(), sender.doubled_at});
   };
   const auto on_peer = [&](const wire::EncoderHeartbeat& heartbeat) {
+    if (heartbeat.stamp.life == life_) {
+      const std::scoped_lock lock(mutex_);
+      news_.heard_itself_at = now;
+      return;
+    }
+    const bool is_same_life = heartbeat.stamp.life == peer_.newest.life;
     if (!answer(now, from, peer_, heartbeat, {})) return;
+    const std::uint64_t before = std::exchange(peers_bytes_, heartbeat.made.bytes);
+    if (is_same_life) peers_bytes_seen_ += peers_bytes_ - before;
     const std::scoped_lock lock(mutex_);
     news_.peer = {heartbeat, now};
   };
   const auto on_reply = [&](const wire::HeartbeatReply& reply) { peers_reply_.take(reply, stamp(now)); };
+  const auto on_trial = [&](const wire::LinkTrial& trial) {
+    if (trial.train.life != life_) judge_.on_trial(now, from, trial);
+  };
   return wire::dispatch<wire::RelayHeartbeat>(*message, on_relay) ||
+         wire::dispatch<wire::LinkTrial>(*message, on_trial) ||
+         wire::dispatch<wire::LinkPass>(*message, [&](const auto& pass) { prover_.on_pass(pass); }) ||
          wire::dispatch<wire::EncoderHeartbeat>(*message, on_peer) ||
          wire::dispatch<wire::HeartbeatReply>(*message, on_reply);
 }
@@ -254,10 +272,19 @@ Duration HeartbeatCollector::link_queue(Instant now) const {
   return *median;
 }
 
+void HeartbeatCollector::try_link(Instant now, const EncoderStatus& status, const Address& peer) {
+  const auto copies = std::ranges::count_if(relays_, [&](const auto& entry) {
+    return entry.second.is_at_top && entry.second.heard_at > now - 2 * kLongestInterval;
+  });
+  prover_.note_need(now, status.frame_bytes + peers_bytes_seen_, static_cast<std::uint32_t>(copies));
+  prover_.on_turn(stamp(now), status.leads, peer, port_);
+}
+
 void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
                                  const SoundReading& sound) {
   if (status.ready) ready_at_ = now;
-  const bool ready = !status.leads && now - ready_at_ < kReadyFor;
+  const bool lacks_link = peer && !status.leads && prover_.is_in_doubt();
+  const bool ready = !status.leads && !lacks_link && now - ready_at_ < kReadyFor;
   const Duration queue = link_queue(now);
   if (peer) {
     const wire::EncoderHeartbeat heartbeat{.stamp = stamp(now),
@@ -266,6 +293,7 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .ready = ready,
                                            .lacks_relays = status.lacks_relays,
                                            .lacks_voters = status.lacks_voters,
+                                           .lacks_link = lacks_link,
                                            .is_followed = status.fleet.relays > 0,
                                            .keys_blocked = status.keys_blocked,
                                            .voters_differ = status.voters_differ,
@@ -277,11 +305,14 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .made = made_by(status),
                                            .admin = admin_address_};
     send_message(port_, *peer, SessionId{}, heartbeat);
+    try_link(now, status, *peer);
   }
+  judge_.on_turn(now, port_);
   const std::scoped_lock lock(mutex_);
   if (pauses_.last_pause().ended_at > news_.awake_at) news_.pauses.push_back(pauses_.last_pause());
   news_.awake_at = now;
   news_.ready = ready;
+  news_.lacks_link = lacks_link;
   news_.link_queue = queue;
   news_.sound = sound;
 }

@@ -11,6 +11,7 @@
 #include "core/relay/relay.h"
 #include "core/wire/heartbeat.h"
 #include "service/admin/heartbeat_detour.h"
+#include "service/admin/link_trial.h"
 #include "service/admin/queue_gauge.h"
 
 namespace holdfast::inline service {
@@ -114,8 +115,10 @@ struct HeartbeatNews {
   Instant awake_at;
   std::vector<Outage> pauses;
   bool has_peer = false;
-  bool ready = false;     // as a standby, at some turn lately
-  Duration link_queue{};  // what it sends waits this long on the way to most relays
+  bool ready = false;  // as a standby, at some turn lately
+  bool lacks_link = false;
+  Instant heard_itself_at = kLongAgo;  // at the address that it has for the other encoder
+  Duration link_queue{};               // what it sends waits this long on the way to most relays
   SoundReading sound;
   std::map<Address, OtherVersion> other_versions;
   std::optional<Heard<wire::EncoderHeartbeat>> peer;
@@ -144,6 +147,7 @@ class HeartbeatCollector {
     Instant doubled_at = kLongAgo;
     std::optional<Instant> heard_at;
     QueueGauge gauge;
+    bool is_at_top = false;
     std::optional<std::string> address;  // of the last relay of this stream that had the number
   };
 
@@ -152,6 +156,7 @@ class HeartbeatCollector {
               wire::HeartbeatReply reply);
   void note_other_version(Instant now, const Address& from, ByteView message);
   [[nodiscard]] Duration link_queue(Instant now) const;
+  void try_link(Instant now, const EncoderStatus& status, const Address& peer);
   [[nodiscard]] wire::HeartbeatStamp stamp(Instant now) const { return {life_, now - began_at_}; }
 
   ServerPort& port_;
@@ -161,6 +166,10 @@ class HeartbeatCollector {
   std::string admin_address_;
   PauseGauge pauses_;
   Instant ready_at_ = kLongAgo;
+  LinkProver prover_;
+  LinkJudge judge_;
+  std::uint64_t peers_bytes_ = 0;       // of the frames that its process has made
+  std::uint64_t peers_bytes_seen_ = 0;  // of those that all its processes were seen to make
   ReplyMemory peers_reply_;
   Sender peer_;
   std::map<RelayId, Sender> relays_;

@@ -119,7 +119,7 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
   const EncoderStatus& status = watch.status();
   Sheet sheet("encoder", stream, hooks.figures);
   sheet.add("source_live", "1 while the source gives pictures", status.source == SourceState::kLive);
-  sheet.add("common_frame_age_seconds", "The age of the newest common frame", to_seconds(status.common_age));
+  sheet.add("common_frame_age_seconds", "The age of the newest common frame", to_seconds(watch.common_age()));
   sheet.add("frames_total", "Frames made", status.frames);
   sheet.add("frame_bytes_total", "Bytes of frames made", status.frame_bytes);
   sheet.add("skipped_captures_total", "Captures that were not encoded", status.skipped_captures);

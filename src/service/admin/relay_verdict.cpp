@@ -166,6 +166,18 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
   return std::nullopt;
 }
 
+std::optional<RelayVerdict> judge_recurring_fault(const FleetWatch& watch, const WatchedRelay& relay) {
+  if (const std::size_t times = relay.restarts.times(watch.now()); times > 0) {
+    return fault("unstable", kBad, relay.restart.ended_at,
+                 fmt::format("It keeps restarting with no drain: {} times in a minute. See its log.", times));
+  }
+  if (const std::size_t times = relay.starvations.times(watch.now()); times > 0) {
+    return fault("interrupted", kWarning, relay.starved.ended_at,
+                 fmt::format("It was cut off from its parent {} times in a minute.", times));
+  }
+  return std::nullopt;
+}
+
 std::optional<RelayVerdict> judge_past_fault(const FleetWatch& watch, const WatchedRelay& relay) {
   const Outage* newest = std::max({&relay.restart, &relay.pause, &relay.starved},
                                   [](auto* one, auto* other) { return one->ended_at < other->ended_at; });
@@ -212,8 +224,8 @@ std::optional<RelayVerdict> judge_by_viewers(const FleetWatch& watch, const Watc
 
 RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) {
   if (!relay.is_present()) return judge_absence(watch, relay);
-  for (const auto judge :
-       {judge_present_fault, judge_past_fault, judge_jam, judge_by_viewers, judge_past_strain}) {
+  for (const auto judge : {judge_present_fault, judge_recurring_fault, judge_past_fault, judge_jam,
+                           judge_by_viewers, judge_past_strain}) {
     if (std::optional<RelayVerdict> verdict = judge(watch, relay)) return std::move(*verdict);
   }
   if (const Census& own = relay.heartbeat.census; own.on_poor_links * 2 > own.viewers)
@@ -226,6 +238,14 @@ RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) 
 
 RelayVerdict judge_relay(const FleetWatch& watch, const WatchedRelay& relay) {
   RelayVerdict verdict = choose_verdict(watch, relay);
+  // Milder signs of its cause come and go, and must not hide it.
+  if (relay.underfed.is_fault(watch.now()) && !relay.heartbeat.draining && verdict.finding.level != kBad) {
+    const bool names_cause = !verdict.is_over && verdict.finding.level == kWarning;
+    verdict = fault("underfed", kBad, relay.underfed.since(),
+                    fmt::format("It gets {}% of the frames in time. {}", relay.heartbeat.delivery_percent,
+                                names_cause ? verdict.finding.text
+                                            : "Check its CPU, and that full-sized UDP packets reach it."));
+  }
   verdict.relay = &relay;
   return verdict;
 }

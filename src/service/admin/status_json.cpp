@@ -75,13 +75,15 @@ json describe(const RelayVerdict& verdict) {
 json describe_other(const FleetWatch& watch, const std::string& peer_host) {
   const auto& peer = *watch.peer();
   const bool is_present = peer.is_present();
-  json other{{"id", watch.peer_id()},
-             {"host", peer_host},
-             {"present", is_present},
-             {"leads", is_present && peer.heartbeat.leads},
-             {"ready", is_present && peer.heartbeat.ready},
-             {"admin", nullptr},
-             {"page", nullptr}};
+  json other{
+      {"id", watch.peer_id()},
+      {"host", peer_host},
+      {"present", is_present},
+      {"leads", is_present && peer.heartbeat.leads},
+      {"ready", is_present && peer.heartbeat.ready},
+      {"lacks_relays", watch.status().leads && watch.troubles().standby_without_relays.is_fault(watch.now())},
+      {"admin", nullptr},
+      {"page", nullptr}};
   auto admin = parse_host_port(peer.heartbeat.admin);
   if (!admin) return other;
   if (is_wildcard(*admin)) admin->host = peer_host;
@@ -99,6 +101,8 @@ json describe_encoders(const FleetWatch& watch, const EncoderHooks& hooks) {
           {"ready", status.ready},
           {"lacks_relays", status.lacks_relays},
           {"lacks_voters", status.lacks_voters},
+          {"lacks_link", watch.own().lacks_link},
+          {"hears_itself", watch.own().hears_itself},
           {"term", raw(status.term)},
           {"voters", watch.peer() ? json(hooks.voters) : json::array()},
           {"voters_differ", watch.do_voters_differ()},
@@ -167,7 +171,7 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
            {"controls", json::array()}};
   for (const Finding& finding : diagnosis.findings) all["findings"].push_back(describe(finding));
   for (const RelayVerdict& verdict : diagnosis.relays) all["relays"].push_back(describe(verdict));
-  return finish(std::move(all), stream, status.source, status.common_age);
+  return finish(std::move(all), stream, status.source, watch.common_age());
 }
 
 std::string_view why_unready(const RelayHooks& relay) {
@@ -190,6 +194,7 @@ std::string relay_status_json(const std::string& stream, const RelayHooks& relay
                  {"why_unready", why_unready(relay)},
                  {"attached", status.attached},
                  {"draining", status.draining},
+                 {"drained", status.drained},
                  {"drain_left_s", to_tenths(to_seconds(relay.drain_left()))},
                  {"children", status.children},
                  {"only_counted", status.only_counted},

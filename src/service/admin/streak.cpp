@@ -10,6 +10,19 @@ void Streak::note(Instant now, bool holds) {
   noted_at_ = now;
 }
 
+void Recurrence::note(const Outage& outage) {
+  if (!ends_.empty() && outage.ended_at - outage.length + kRollTick < ends_.back()) ends_.pop_back();
+  ends_.push_back(outage.ended_at);
+  std::erase_if(ends_, [&](Instant end) { return outage.ended_at - end > kFaultMemory; });
+}
+
+std::size_t Recurrence::times(Instant now) const {
+  constexpr std::size_t kFewest = 3;
+  if (ends_.size() < kFewest) return 0;
+  const Duration mean_gap = (ends_.back() - ends_.front()) / (std::ssize(ends_) - 1);
+  return now - ends_.back() < 2 * mean_gap + kSettling ? ends_.size() : 0;
+}
+
 void Jam::note(Instant now, Duration queue, Duration limit, std::size_t sightings) {
   if (queue < limit) return;
   if (!was_just_seen(now)) {

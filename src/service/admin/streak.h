@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "service/admin/finding.h"
 #include "service/admin/heartbeat.h"
 
@@ -28,6 +30,18 @@ class Streak {
   Instant since_ = kNever;
   Instant noted_at_ = kLongAgo;
   Outage past_;
+};
+
+// A fault that keeps coming back is not over, though each time is.
+class Recurrence {
+ public:
+  // A time of trouble, which may be told again as it goes on.
+  void note(const Outage& outage);
+  // How often it has come in a minute, or zero if it came seldom or has now stayed away.
+  [[nodiscard]] std::size_t times(Instant now) const;
+
+ private:
+  std::deque<Instant> ends_;
 };
 
 // A queue that stood on a server's link. Senders back off from it, so it is seen again and again, and not at

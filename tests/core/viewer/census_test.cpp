@@ -35,5 +35,16 @@ TEST_F(Counted, ViewersWhoCannotReachTheirRelayAreNotCountedThere) {
   EXPECT_EQ(census().viewers, 0U);
 }
 
+TEST_F(Counted, ALoneViewerWhoLeftDuringACutIsNotCountedThereAfterIt) {
+  start(2);
+  unreachable = {1};
+  suffer(cut_off, {1}, 4s);
+  ASSERT_EQ(relay(), 2U);
+  for (int step = 0; step < 30; ++step) {
+    fleet.run(100ms);
+    ASSERT_EQ(census().viewers, 0U) << step;
+  }
+}
+
 }  // namespace
 }  // namespace holdfast

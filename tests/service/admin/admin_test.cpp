@@ -3,12 +3,15 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "service/access/secrets.h"
 #include "service/admin/guard.h"
 #include "service/admin/metrics.h"
 #include "service/admin/status_json.h"
+#include "transport/net/clock.h"
 
 namespace holdfast {
 namespace {
@@ -110,6 +113,32 @@ TEST_F(AdminTest, ASitesNameStaysText) {
   EXPECT_THAT(encoder_metrics("lecture", watch, {}), HasSubstr("site=\"a\\\"} 1\\n\\\\\uFFFD\"} 0\n"));
   EXPECT_EQ(nlohmann::json::parse(encoder_status_json("lecture", watch, {}, ""))["relays"][0]["site"],
             "a\"} 1\n\\\uFFFD");
+}
+
+TEST_F(AdminTest, AnEncoderThatARelayHearsCannotBeDeclaredDead) {
+  std::atomic<bool> is_heard = true;
+  const auto news = [&] {
+    const Instant now = monotonic_now();
+    return HeartbeatNews{.awake_at = now,
+                         .has_peer = true,
+                         .relays = {{RelayId{1}, {{.interval = 500ms, .hears_other = is_heard}, now}}}};
+  };
+  const HttpHandler encoder = encoder_admin(
+      settings,
+      {.status = [] { return EncoderStatus(); }, .news = news, .declare_peer_dead = [] { return true; }});
+  const auto first_answer_without = [&](const std::string& words) {
+    for (;; std::this_thread::sleep_for(100ms)) {
+      const std::string challenge =
+          nlohmann::json::parse(ask(encoder, "GET", "/status").body).at("challenge");
+      headers["x-holdfast-command"] = death_proof(settings.fleet_secret, challenge);
+      if (std::string body = ask(encoder, "POST", "/declare-dead").body;
+          body.find(words) == std::string::npos)
+        return body;
+    }
+  };
+  EXPECT_THAT(first_answer_without("has not yet listened"), HasSubstr("is still heard"));
+  is_heard = false;
+  EXPECT_EQ(first_answer_without("is still heard"), "declared dead\n");
 }
 
 }  // namespace

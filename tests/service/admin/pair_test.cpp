@@ -235,5 +235,57 @@ TEST_F(PairTest, SaysHowOldTheOldestHeartbeatIsThatItsVerdictRestsOn) {
   EXPECT_EQ(status_json()["oldest_news_ms"], 1000);
 }
 
+TEST_F(PairTest, AnEncoderThatHasLedIsReadyOnlyOnceItsLinkCarriesTheStream) {
+  swap_roles();
+  for (int second = 0; second < 10; ++second) {
+    peer_status.frame_bytes += 250'000;
+    pass(1s);
+  }
+  peers_packet_time = 5ms;
+  swap_roles();
+  for (int second = 0; second < 90; ++second) {
+    status.frame_bytes += 250'000;
+    pass(1s);
+    ASSERT_FALSE(watch->can_take_over()) << second;
+  }
+  EXPECT_THAT(blamed(), only("encoder 2, is not ready: its own link has not been seen to carry the stream"));
+  EXPECT_FALSE(is_well());
+  peers_packet_time = 500us;
+  pass(3s);
+  EXPECT_TRUE(watch->can_take_over());
+  EXPECT_TRUE(is_well());
+}
+
+TEST_F(PairTest, AStandbyThatIsCutOffFromTheLeaderAloneKnowsOfItThroughTheRelays) {
+  swap_roles();
+  pass(5s);
+  peer.reset();
+  pass(20s);
+  EXPECT_THAT(ever_blamed, always("encoder warning: Encoder 2 leads."));
+  EXPECT_FALSE(is_well());
+  for_all([](RelayStatus& relay) { relay.attached = false; });
+  pass(8s);
+  EXPECT_THAT(blamed(),
+              testing::Contains(AllOf(HasSubstr("encoder bad"), HasSubstr("No encoder is known to lead"))));
+}
+
+TEST_F(PairTest, AStandbyGivesTheLeadersCommonAge) {
+  swap_roles();
+  peer_status.common_age = 250ms;
+  pass(3s);
+  EXPECT_EQ(status_json()["common_age_ms"], 250);
+  EXPECT_THAT(metrics(), HasSubstr("\nholdfast_common_frame_age_seconds 0.25\n"));
+}
+
+TEST_F(PairTest, AnEncoderThatHearsItselfSaysThatItsIdIsWrong) {
+  peer.reset();
+  for (int second = 0; second < 8; ++second) {
+    keeper->on_turn(now, status, Address{.port = kEncoder});
+    pass(1s);
+  }
+  EXPECT_THAT(blamed(), only("encoder bad: Encoder 1 leads. This host is encoder 2 in fleet.encoder"));
+  EXPECT_EQ(status_json()["encoder"]["other"]["present"], false);
+}
+
 }  // namespace
 }  // namespace holdfast

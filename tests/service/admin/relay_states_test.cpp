@@ -280,5 +280,65 @@ TEST_F(DetourTest, ThirtyRelaysBehindOneAreHeardInFourMessagesASecond) {
   }
 }
 
+TEST_F(DiagnosisTest, ARelayThatGetsFewFramesIsAFaultForAsLongAsThatLasts) {
+  relays[2].status.delivery = 0.05;
+  pass(8s);
+  for (int second = 0; second < 40; ++second) {
+    relays[2].status.uplink_loss = second % 10 < 6 ? 0.1 : 0;
+    pass(1s);
+    ASSERT_THAT(blamed(),
+                only("relays bad: 4 relays attached. Relay 2 (underfed): It gets 5% of the frames"));
+    ASSERT_FALSE(is_well());
+  }
+  EXPECT_EQ(watch->free_seats(), 150);
+  relays[2].status.delivery = 1;
+  pass(2s);
+  EXPECT_TRUE(is_well());
+}
+
+TEST_F(DiagnosisTest, ARelaysLastShareSaysNothingOnceTheLectureHasEnded) {
+  relays[2].status.delivery = 0;
+  status.source = SourceState::kEnded;
+  fps = 0;
+  pass(20s);
+  EXPECT_THAT(ever_blamed, always("The source has ended"));
+}
+
+TEST_F(DiagnosisTest, FramesThatReachNoRelayAreTheEncodersFault) {
+  for_all([](RelayStatus& relay) { relay.delivery = 0.4; });
+  relays[1].status.delivery = 0.6;
+  pass(20s);
+  EXPECT_THAT(ever_blamed, IsEmpty());
+  for_all([](RelayStatus& relay) { relay.delivery = 0; });
+  pass(20s);
+  EXPECT_THAT(ever_blamed, always("encoder bad: Next to none of the leader's frames"));
+}
+
+TEST_F(DiagnosisTest, ARelayThatKeepsCrashingIsAFaultUntilItStaysUp) {
+  for (int crash = 1; crash <= 6; ++crash) {
+    start_relay(1);
+    pass(4s);
+    EXPECT_EQ(is_well(), crash < 3) << crash;
+  }
+  EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. Relay 1 (unstable): It keeps restarting"));
+  pass(10s);
+  EXPECT_TRUE(is_well());
+}
+
+TEST_F(DiagnosisTest, ARelayThatIsCutOffAgainAndAgainIsNotWellInBetween) {
+  relays[1].status.starved = true;
+  pass(20s);
+  relays[1].status.starved = false;
+  pass(5s);
+  EXPECT_TRUE(is_well()) << "one long cut is one fault";
+  for (int cut = 0; cut < 3; ++cut) {
+    ++relays[1].status.failed_parents;
+    pass(8s);
+  }
+  EXPECT_FALSE(is_well());
+  pass(30s);
+  EXPECT_TRUE(is_well());
+}
+
 }  // namespace
 }  // namespace holdfast

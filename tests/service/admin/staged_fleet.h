@@ -149,6 +149,7 @@ class DiagnosisTest : public testing::Test {
   std::uint64_t fps = 32;
   bool encoder_runs = true;
   bool has_peer = false;
+  Duration peers_packet_time{};  // how long its link takes to send a full datagram
   EncoderStatus peer_status{.leads = false, .ready = true, .source = SourceState::kLive};
   std::unique_ptr<HeartbeatCollector> peer;
   std::unique_ptr<HeartbeatCollector> keeper;
@@ -174,7 +175,10 @@ class DiagnosisTest : public testing::Test {
     if (to == kEncoder) {
       if (from < relays.size() && !relays[from].reaches_encoder) return;
       heartbeats.emplace_back(datagram.begin(), datagram.end());
-      if (encoder_runs) keeper->on_datagram(now + queues.outward, {.port = from}, datagram);
+      Instant at = now + queues.outward;
+      if (from == kPeer && datagram.size() > 1000)
+        at = peers_link_free_at_ = std::max(peers_link_free_at_, now) + peers_packet_time;
+      if (encoder_runs) keeper->on_datagram(at, {.port = from}, datagram);
     } else if (to == kPeer) {
       peer->on_datagram(now, {.port = from}, datagram);
     } else if (to < relays.size()) {
@@ -182,6 +186,7 @@ class DiagnosisTest : public testing::Test {
     }
   }
 
+  Instant peers_link_free_at_;
   std::map<std::uint16_t, StagedPort> ports_;
 };
 

@@ -33,12 +33,13 @@ void CensusTaker::on_running(Instant now) {
 Census CensusTaker::take(Instant now, std::span<Seat* const> seats) const {
   Census census;
   std::uint32_t silent = 0;
+  const Instant woke_at = now - ran_at_ > kAbsence ? now : woke_at_;
   for (const Seat* seat : seats) {
     // The last heartbeat of the relay that it has just left may still include it.
     if (!seat->attendee().asks_to_count() && now - seat->admitted_at() < kHeartbeatLife) continue;
     if (now - seat->watched_at() > kAbsence) {
       // What a relay reads as it wakes was sent long before.
-      if (seat->gate().report().settled && seat->watched_at() > woke_at_ + kAbsence) ++silent;
+      if (seat->gate().report().settled && seat->watched_at() > woke_at + kAbsence) ++silent;
       continue;
     }
     ++census.viewers;

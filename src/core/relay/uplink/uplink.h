@@ -71,6 +71,7 @@ class Uplink {
   [[nodiscard]] wire::Footing footing() const { return {rank_, counted_ && parent_ == kRoot && !successor_}; }
   [[nodiscard]] std::optional<RefusalReason> rejection() const { return rejection_; }
   [[nodiscard]] double loss() const { return counted_ ? counted_->loss() : 0; }
+  [[nodiscard]] double delivery() const { return delivery_.share(); }
   [[nodiscard]] Duration upward_queue() const { return counted_ ? counted_->upward_queue() : Duration{}; }
   [[nodiscard]] std::uint32_t failed_parents() const { return failed_parents_; }
   // This relay's place, as its children need to know it.
