@@ -37,6 +37,16 @@ class StopTest(SecuredFleetTest):
         lines = map(json.loads, relay.log.read_text().splitlines())
         self.assertEqual(len({line["support_code"] for line in lines if line.get("end") == "stopped"}), SWARM_SIZE)
 
+    def test_a_drain_with_no_encoder_is_no_crash(self):
+        self.watch()
+        self.relays[1].kill()
+        relay = self.relays[0]
+        until("all on one relay", lambda: json.loads(self.admin(relay, "/status"))["load"]["members"] == SWARM_SIZE)
+        self.encoder.kill()
+        admin = f"127.0.0.1:{relay.ports['admin_port']}"
+        self.assertIn("viewers lost nothing", self.holdfast("drain", "--admin", admin))
+        self.assertEqual(relay.wait(), 0)
+
 
 class WaitTest(SecuredFleetTest):
     def holdfast(self, *arguments, **options):
@@ -69,13 +79,32 @@ class BridgeAtItsTimeout(BaseHTTPRequestHandler):
         pass
 
 
+class HangsOnceEmpty(BridgeAtItsTimeout):
+    def do_GET(self):
+        self.server.calls += 1
+        if self.server.calls >= 6:
+            self.rfile.read()  # until the caller gives up
+            return
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps({"role": "relay", "id": 1, "life": "a", "load": {}}).encode())
+
+    do_POST = do_GET
+
+
 class ExitCodeTest(ProcessTest):
-    def test_a_drain_that_leaves_a_child_relay_has_failed(self):
-        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", free_port()), BridgeAtItsTimeout))
+    def failed_drain(self, relay):
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", free_port()), relay))
         server.calls = 0
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
-        told = self.run_to_end(HOLDFAST, "drain", "--admin", f"127.0.0.1:{server.server_port}", code=1)
+        return self.run_to_end(HOLDFAST, "drain", "--admin", f"127.0.0.1:{server.server_port}", code=1)
+
+    def test_a_relay_that_hangs_once_it_is_empty_has_not_stopped(self):
+        self.assertIn("may not have stopped", self.failed_drain(HangsOnceEmpty))
+
+    def test_a_drain_that_leaves_a_child_relay_has_failed(self):
+        told = self.failed_drain(BridgeAtItsTimeout)
         self.assertIn("Time ran out with 0 viewers and 1 child relays left", told)
 
     def test_lost_output_is_an_error(self):

@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from rig import HOLDFAST, ProcessTest, free_port
+from rig import HOLDFAST, OVERLAY, ProcessTest, free_port
 
 
 class DoctorTest(ProcessTest):
@@ -18,7 +18,8 @@ class DoctorTest(ProcessTest):
         super().setUp()
         self.config, self.port = self.folder / "fleet.toml", free_port()
         self.token, self.ca = secrets.token_hex(32), self.folder / "ca.pem"
-        encoder = f"127.0.0.1:{free_port()}"
+        encoder = self.encoder = f"127.0.0.1:{free_port()}"
+        self.admin = f"127.0.0.1:{free_port()}"
         self.text = f"""
             fleet = {{url = "https://lecture.example.edu:{self.port}", encoder = "{encoder}", \
                       secret = "{secrets.token_hex(32)}", admin_token = "{self.token}"}}
@@ -36,7 +37,7 @@ class DoctorTest(ProcessTest):
                 private_key = "{number}.key"
             """
         self.config.write_text(self.text)
-        self.start(HOLDFAST, "encoder", "--config", self.config)
+        self.start(HOLDFAST, "encoder", "--config", self.config, "--admin-listen", self.admin)
         self.relays = {number: self.serve(number) for number in (1, 2)}
 
     def certify(self, number, *names, days=90):
@@ -91,6 +92,30 @@ class DoctorTest(ProcessTest):
         self.assertRegex(self.doctor("--id", 2), r"FAIL +relay 2 +fleet .*401")
         self.config.write_text(self.text + f'[relays.99]\nmax_viewers = 0\nadmin_listen = "127.0.0.1:{free_port()}"')
         self.assertRegex(self.doctor("--id", 99), r"FAIL +relay 99 +fleet .*does not answer")
+
+    def test_an_encoder_that_still_runs_with_the_old_stream(self):
+        self.assertRegex(self.doctor(HOLDFAST_FLEET_STREAM="physics", HOLDFAST_ENCODER_ADMIN_LISTEN=self.admin),
+                         r'FAIL +encoder +fleet .*carries the stream "lecture"')
+
+    def test_a_standby_that_the_running_encoder_does_not_know(self):
+        self.config.write_text(self.text.replace(f'encoder = "{self.encoder}"',
+                                                 f'encoder = ["{self.encoder}", "127.0.0.1:{free_port()}"]'))
+        report = self.doctor(HOLDFAST_ENCODER_ADMIN_LISTEN=self.admin)
+        self.assertRegex(report, r"FAIL +encoder 1 +standby .*lone encoder")
+        self.assertNotIn("fleet.voters = []", report)
+        told = self.run_to_end(HOLDFAST, "status", "--config", self.config, "--admin", self.admin, code=1)
+        self.assertIn("names two encoders", told)
+
+    def test_an_installed_file_that_the_servers_user_cannot_read(self):
+        (self.folder / "disk").mkdir()
+        script = f"""{OVERLAY}
+            printf 'root:x:0:0:::\\nholdfast:x:987:987:::\\n' >/etc/passwd
+            rm -rf /etc/holdfast; install -d -m 750 -g 987 /etc/holdfast; cd /etc/holdfast
+            install -m 640 {self.config} holdfast.toml
+            look() {{ echo "$1: $({HOLDFAST} doctor --config holdfast.toml --ca-file {self.ca} | grep ' file ')"; }}
+            look root; chgrp 987 holdfast.toml; look group; chmod 700 .; look folder"""
+        report = self.run_to_end("unshare", "--mount", "sh", "-c", script, "sh", self.folder / "disk")
+        self.assertRegex(report, r"root: FAIL.*cannot read it.*/etc/holdfast.*\ngroup: ok.*\nfolder: FAIL")
 
     def test_settings_that_a_restart_would_meet(self):
         self.assertRegex(self.doctor(HOLDFAST_ENCODER_INPUT="srt://0.0.0.0:9000"), r"FAIL.*encoder.input.*passphrase")

@@ -44,7 +44,7 @@ nlohmann::json AdminClient::status() const {
   if (!status.contains("role")) throw ServerError(address_ + " is not a Holdfast admin listener");
   // Every host has the same loopback address, so on the wrong host another server answers.
   if (knows_stream_ && status["stream"] != server_.stream) {
-    throw ServerError(
+    throw OtherStream(
         fmt::format("{} carries the stream {}, and not \"{}\"; check the host and --config, or give --stream",
                     address_, status["stream"].dump(), server_.stream));
   }

@@ -5,8 +5,15 @@
 
 #include "core/base/time.h"
 #include "service/console/console.h"
+#include "transport/net/server_error.h"
 
 namespace holdfast::inline service {
+
+// The server that answered carries another stream than the settings name.
+class OtherStream : public ServerError {
+ public:
+  using ServerError::ServerError;
+};
 
 // Talks to one server's admin listener.
 class AdminClient {
@@ -18,7 +25,8 @@ class AdminClient {
   AdminClient(const Sources& sources, const Settings& settings, const std::string& address);
 
   [[nodiscard]] const std::string& address() const { return address_; }
-  // Throws ServerError if another than the selected relay answers, or a server of another lecture.
+  // Throws ServerError if another than the selected relay answers, and OtherStream for another lecture's
+  // server.
   [[nodiscard]] nlohmann::json status() const;
   void start_drain() const;
   void declare_peer_dead(const std::string& challenge) const;

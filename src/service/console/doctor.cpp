@@ -16,6 +16,7 @@
 #include "service/console/layout.h"
 #include "service/console/local_network.h"
 #include "service/console/relay_checks.h"
+#include "service/console/servers_user.h"
 #include "transport/net/file_limit.h"
 #include "transport/net/places.h"
 #include "transport/srt/srt_url.h"
@@ -32,19 +33,27 @@ constexpr Duration kCheckSpacing = 5ms;
 
 void check_pair(Checkup& checkup, const json& status) {
   const json& own = status.at("encoder");
-  const bool hears_other = own.at("other").is_object() && own["other"]["present"] == true;
+  if (own.value("hears_itself", false)) {
+    return checkup.fail("standby",
+                        fmt::format("it runs on the other encoder's host; start it with --id {} there",
+                                    own.at("other").at("id").dump()));
+  }
+  const bool hears_other = own.at("other").at("present") == true;
   checkup.judge(
       hears_other, "standby",
       hears_other
           ? "it hears the other encoder"
           : "it does not hear the other encoder; check that it runs, and that UDP passes between the two");
+  if (own["other"].value("lacks_relays", false))
+    checkup.fail("standby", "the other encoder does not hear most relays; run `holdfast doctor` on its host");
   if (own.at("leads") == true) return checkup.ok("standby", "it leads");
   if (status["source"] != "live")
     return checkup.warn("standby", "it stands by, and cannot take over until a source reaches it");
   if (own["ready"] == true) return checkup.ok("standby", "it stands by, and is ready to take over");
-  checkup.fail("standby", own.value("lacks_relays", false) ? "it stands by, but does not hear most relays"
-                          : own.value("lacks_voters", false)
-                              ? "it stands by, but does not hear most voters"
+  checkup.fail("standby", own.value("lacks_relays", false)   ? "it stands by, but does not hear most relays"
+                          : own.value("lacks_voters", false) ? "it stands by, but does not hear most voters"
+                          : own.value("lacks_link", false)
+                              ? "it stands by, but its own link has not been seen to carry the stream"
                               : "it stands by, but does not have the newest picture");
 }
 
@@ -81,7 +90,9 @@ void check_roster(Checkup& checkup, const Sources& sources, const Settings& sett
   if (status.at("encoder").at("id") != settings.encoder.index() + 1) {
     return checkup.skip("fleet", "needs its admin listener; run `holdfast doctor` on its host too");
   }
-  if (settings.encoder.encoders.size() == 2) {
+  if (settings.encoder.encoders.size() == 2 && status["encoder"].at("other").is_null()) {
+    checkup.fail("standby", "it was started as a lone encoder; restart it with this file and its --id");
+  } else if (settings.encoder.encoders.size() == 2) {
     check_pair(checkup, status);
     check_voters(checkup, status["encoder"], settings.encoder.voters);
   }
@@ -89,9 +100,10 @@ void check_roster(Checkup& checkup, const Sources& sources, const Settings& sett
     if (!relay.id) continue;
     const json& all = status.at("relays");
     const auto seen = std::ranges::find_if(all, [&](const json& each) { return each["id"] == *relay.id; });
-    if (seen != all.end() && seen->at("state") == "rejected") {
-      checkup.fail("fleet",
-                   fmt::format("relay {} is rejected. {}", *relay.id, seen->at("finding").value("text", "")));
+    const std::string state = seen == all.end() ? "" : seen->value("state", "");
+    if (state == "rejected" || state == "underfed" || state == "unstable") {
+      checkup.fail("fleet", fmt::format("relay {} is {}. {}", *relay.id, state,
+                                        seen->at("finding").value("text", "")));
     } else if (seen == all.end() || seen->at("present") != true) {
       checkup.fail(
           "fleet",
@@ -130,6 +142,8 @@ Checkup check_encoder(const Sources& sources, Settings settings, const EncoderSe
     check_roster(checkup, sources, settings, relays);
   } catch (const json::exception&) {
     checkup.fail("fleet", "its status cannot be read by this version; use its own `holdfast doctor`");
+  } catch (const OtherStream& error) {
+    checkup.fail("fleet", fmt::format("{}; if fleet.stream has changed, restart the encoder", error.what()));
   } catch (const std::exception& error) {
     checkup.skip("fleet", fmt::format("needs the encoder's admin listener: {}", error.what()));
   }
@@ -141,6 +155,11 @@ Checkup check_file(const Sources& sources, const Settings& settings) {
   Checkup checkup("config");
   if (sources.file.empty()) {
     checkup.skip("file", "there is none, so this checks the defaults");
+  } else if (is_hidden_from_servers(sources.file)) {
+    checkup.fail(
+        "file",
+        fmt::format("the servers' user cannot read it; run `chgrp holdfast {0} {1}; chmod g+rX {0} {1}`",
+                    std::filesystem::path(kInstalledConfig).parent_path().string(), kInstalledConfig));
   } else if (!settings.relay.server.fleet_secret.empty() &&
              (std::filesystem::status(sources.file).permissions() & perms::others_read) != perms::none) {
     checkup.warn("file", "every user of this machine can read the secrets in " + sources.file.string());

@@ -15,14 +15,21 @@ using nlohmann::json;
 // The most by which a relay's last answer may come before its end: a poll, and the age of its status.
 constexpr Duration kLastMoment = 700ms;
 constexpr Duration kLongestExit = 10s;
+constexpr Duration kLongestRefusal = 4s;
 
 // Nothing once it has exited, even if it has started again.
-std::optional<json> status_in_same_life(const AdminClient& relay, const json& before) try {
-  json status = relay.status();
-  if (status.at("life") != before.at("life")) return std::nullopt;
-  return std::optional<json>(std::in_place, std::move(status));
-} catch (const ServerError&) {
-  return std::nullopt;
+std::optional<json> status_in_same_life(const AdminClient& relay, const json& before) {
+  const Instant asked_at = monotonic_now();
+  try {
+    json status = relay.status();
+    if (status.at("life") != before.at("life")) return std::nullopt;
+    return std::optional<json>(std::in_place, std::move(status));
+  } catch (const ServerError&) {
+    // A process that has exited refuses a call at once.
+    if (monotonic_now() - asked_at < kLongestRefusal) return std::nullopt;
+    throw ServerError(relay.address() +
+                      " hangs or is out of reach, so it may not have stopped. See its log.");
+  }
 }
 
 int viewers(const json& status) {
@@ -58,6 +65,11 @@ bool drain_relay(const Sources& sources, const std::string& admin, std::ostream&
   const int children = last.value("children", 0);
   if (viewers(last) + children == 0) {
     out << "It has stopped.\n";
+    return true;
+  }
+  if (last.value("drained", false)) {
+    out << fmt::format("It has stopped. No stream reached it, so its {} viewers lost nothing.\n",
+                       viewers(last));
     return true;
   }
   const std::string left = fmt::format("{} viewers{} left, who must fail over", viewers(last),

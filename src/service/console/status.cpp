@@ -123,9 +123,20 @@ json ask_leader(const std::vector<AdminClient>& servers) {
   return *std::ranges::max_element(answers, {}, rank);
 }
 
-// An encoder knows only the relays that its file listed when it started, and those that it has heard.
-json miss_unknown_relays(json status, const std::vector<RelaySettings>& listed) {
+void add_fault(json& status, const std::string& area, const std::string& sentence) {
+  status["well"] = false;
+  for (json& finding : status.at("findings")) {
+    if (finding.at("area") != area) continue;
+    if (finding.at("level") == "good") finding["level"] = "warning";
+    finding["text"] = text(finding.at("text")) + ' ' + sentence;
+  }
+}
+
+// An encoder knows only the servers that its file listed when it started, and the relays that it has heard.
+json miss_unknown_servers(json status, const std::vector<RelaySettings>& listed, bool lists_standby) {
   if (status.value("protocol", 0) != kFleetProtocolVersion || status.at("role") != "encoder") return status;
+  if (lists_standby && status.at("encoder").at("other").is_null())
+    add_fault(status, "encoder", "This file names two encoders, so restart this one with it and its --id.");
   std::vector<std::uint32_t> unknown;
   for (const RelaySettings& relay : listed) {
     const auto is_known = [&](const json& row) {
@@ -134,14 +145,9 @@ json miss_unknown_relays(json status, const std::vector<RelaySettings>& listed) 
     if (std::ranges::none_of(status.at("relays"), is_known)) unknown.push_back(relay.id.value_or(0));
   }
   if (unknown.empty()) return status;
-  status["well"] = false;
-  for (json& finding : status.at("findings")) {
-    if (finding.at("area") != "relays") continue;
-    if (finding.at("level") == "good") finding["level"] = "warning";
-    finding["text"] =
-        fmt::format("{} In this file, but not in the fleet: relay{} {}.", text(finding.at("text")),
-                    unknown.size() == 1 ? "" : "s", fmt::join(unknown, ", "));
-  }
+  add_fault(status, "relays",
+            fmt::format("In this file, but not in the fleet: relay{} {}.", unknown.size() == 1 ? "" : "s",
+                        fmt::join(unknown, ", ")));
   return status;
 }
 
@@ -167,8 +173,10 @@ json await_status(const std::function<json()>& ask, Duration patience) {
 bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out) {
   const std::vector<AdminClient> servers = choose_servers(sources, options.admin);
   const std::vector<RelaySettings> listed = load_listed_relays(sources);
-  const json status = await_status([&] { return miss_unknown_relays(ask_leader(servers), listed); },
-                                   from_seconds(options.wait_s));
+  const bool lists_standby = load_settings(sources).encoder.encoders.size() == 2;
+  const json status =
+      await_status([&] { return miss_unknown_servers(ask_leader(servers), listed, lists_standby); },
+                   from_seconds(options.wait_s));
   if (options.as_json) {
     out << status << '\n';
   } else if (status.value("protocol", 0) != kFleetProtocolVersion) {
