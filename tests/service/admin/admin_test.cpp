@@ -136,7 +136,7 @@ TEST_F(AdminTest, AnEncoderThatARelayHearsCannotBeDeclaredDead) {
         return body;
     }
   };
-  EXPECT_THAT(first_answer_without("has not yet listened"), HasSubstr("is still heard"));
+  ASSERT_THAT(first_answer_without("has not yet listened"), HasSubstr("is still heard"));
   is_heard = false;
   EXPECT_EQ(first_answer_without("is still heard"), "declared dead\n");
 }
