@@ -31,7 +31,10 @@ class Findings {
 
   template <typename... Args>
   void add(Rule rule, TrueTime at, fmt::format_string<Args...> what, Args&&... args) {
-    if (at >= run_.from - kRunUp && at <= run_.until && count(rule, at)) {
+    // The other checks compare logs, which before the run may be one-sided or of other viewers.
+    const Check check = kRules.at(raw(rule)).check;
+    const bool is_timeless = check == Check::kKeyFrames || check == Check::kMerging;
+    if ((is_timeless || at >= run_.from - kRunUp) && at <= run_.until && count(rule, at)) {
       keep({to_seconds(at - run_.from), fmt::format(what, std::forward<Args>(args)...), rule});
     }
   }

@@ -34,6 +34,11 @@ TEST_F(BeforeTheRun, ARelayMayHaveKeptNoRecords) {
   EXPECT_THROW(std::ignore = judge(), std::runtime_error);
 }
 
+TEST_F(BeforeTheRun, TheLimitOnMessagesHoldsToo) {
+  add(kRelay1, 10s, {.kind = kSentUpward, .bytes = 257});
+  EXPECT_THAT(failing(), fails("merging"));
+}
+
 TEST_F(BeforeTheRun, AParentMayHaveKeptNoRecords) {
   add(kRelay0, 10s, {.kind = kAttached, .relay = kRoot, .session = kOld});
   add(kRelay0, 56s, {.kind = kDetached, .session = kOld});
