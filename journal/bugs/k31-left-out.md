@@ -8,7 +8,7 @@
 | A hub merges a report that is nearly too old, and the root then skips the whole hub. | `grafting` | fixed |
 | A relay is cut from its viewers for 1.3 s while spares feed them. It took their silence for trailing, and demoted them for 630 ms. | `double-trouble` | fixed |
 | A relay that is fed through another asks the encoders for a place. A standby that had just started gave it one, since it learned that it had no run only once it had a child. | `joiner_makes_do_with_an_old_key` | fixed |
-| A drain in a fleet with no free seat ends by its timeout, with viewers on the relay. | 29 of the 35 | no system can pass |
+| A drain in a fleet with no free seat ends by its timeout, with viewers on the relay. | 29 of the 35 | the records were wrong |
 | The cut from the viewers lasts 1.35 to 1.5 s, or comes again before they are heard. | `left-out`, `search-10034407` | open |
 | The counter of a guest is killed. The viewer waits 1.5 s for it, then 1.65 s before its next tenure, and then for its key. | `restless-class` | open |
 
@@ -22,3 +22,7 @@ An encoder with no run counts no relay that the other one feeds.
 **Cost.** In those faults the common frame stands still for longer: up to 1 s behind a hub, and about 0.3 s behind silent viewers.
 
 **Why the longer cut stays.** A viewer speaks every 75 to 150 ms, so a cut of 1.4 s can be a silence of 1.6 s. The relay sees the same when its viewers have stalled for that long, and must then have removed them. Only check 4's allowance could pay for both.
+
+**The drain that times out.** The relay exits with viewers for whom the fleet has no seat. They are dropped with it, and check 4 demands a key of each, which the system sends. But the records named no fault, so the checker saw viewers that nothing had touched.
+`sim` now notes that exit as a `kill` of 50 ms, so the key is demanded and check 11 applies. It does so only if the fleet had no free seat: a drain that is merely slow still excuses nothing, nor does any in `trial`.
+The test is `ADrain.ThatTimesOutWithNoSeatElsewhereIsJudgedAsAKill`. Its viewers still have a gap of 0.6 s, since the relay is back within the playout delay (`long-gap`).

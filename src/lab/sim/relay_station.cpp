@@ -182,8 +182,13 @@ bool RelayStation::wind_up() {
     drain_ends_at_ = now() + kDrainTimeout;
     core_->drain(own_now());
   }
-  drained_at_ = core_->status(own_now()).drained ? std::min(drained_at_, now()) : kForever;
+  const RelayStatus status = core_->status(own_now());
+  drained_at_ = status.drained ? std::min(drained_at_, now()) : kForever;
   if (now() < drain_ends_at_ && now() - kFarewell < drained_at_) return false;
+  if (!status.drained && status.fleet.free_seats == 0) {
+    forced_stops_.push_back(
+        {.kind = Disruption::kKill, .target = self(), .from = now(), .until = now() + kRestartTakes});
+  }
   for (const auto& connection : connections_) {
     if (connection) close_viewer(ConnectionId{connection->id});
   }

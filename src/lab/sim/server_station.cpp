@@ -5,11 +5,6 @@
 #include "core/base/terms.h"
 
 namespace holdfast::inline lab::sim {
-namespace {
-
-constexpr Duration kRestartTakes = 50ms;
-
-}  // namespace
 
 ServerStation::ServerStation(const Setting& setting, Party self)
     : setting_(setting), self_(self), link_(setting.world, self) {

@@ -26,6 +26,8 @@ class ServerStation : public Station {
   [[nodiscard]] const ServerTraffic& traffic() const { return traffic_; }
 
  protected:
+  static constexpr Duration kRestartTakes = 50ms;
+
   virtual void start(std::uint64_t seed, Recorder& log) = 0;
   virtual void stop() = 0;
   virtual void handle(const Packet& packet) = 0;

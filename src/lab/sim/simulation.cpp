@@ -163,7 +163,10 @@ class Simulation final : Observer {
 
   void note_outcome() {
     std::vector<std::uint64_t> sent(viewers_.size());
-    for (const RelayStation* relay : relays_) relay->add_sent_bytes(sent);
+    for (const RelayStation* relay : relays_) {
+      relay->add_sent_bytes(sent);
+      for (const Fault& stop : relay->forced_stops()) note_fault(world_, stop, {}, setting_.store);
+    }
     for (std::uint32_t viewer = 0; viewer < viewers_.size(); ++viewer) {
       for (const LifeNote& life : viewers_[viewer]->node(viewer).lives()) setting_.store.note(life);
       setting_.store.note(ViewerBytesNote{viewer, sent[viewer]});

@@ -33,6 +33,18 @@ TEST(ADrain, HandsOverAViewerWithAVeryLongRoundTrip) {
   EXPECT_EQ(seats_taken, 4) << "each takes one seat at another relay, and keeps it";
 }
 
+TEST(ADrain, ThatTimesOutWithNoSeatElsewhereIsJudgedAsAKill) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 40,
+    "sites": [{"name": "near", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 3, "egress_mbps": 2000}],
+    "cohorts": [{"name": "class", "link": "plain", "count": 6, "relays": [0, 1],
+                 "joins": [{"from_s": 3, "to_s": 4, "count": 6}]}],
+    "events": [{"at_s": 7, "kind": "drain", "who": {"relay_ids": [0]}}]})"));
+  EXPECT_EQ(run.report.violations(Check::kMembership), 0) << run.failures();
+  EXPECT_EQ(run.report.violations(Check::kSeats), 0) << run.failures();
+  const auto is_late = [](const StampedEvent& each) { return each.at > 27s; };
+  EXPECT_EQ(std::ranges::count_if(run.events(EventKind::kPromoted), is_late), 3);
+}
+
 TEST(ADrain, RefusesNoFarViewerWhileThereIsRoom) {
   const Scenario scenario =
       load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/open/far_viewer_is_refused_in_a_drain.json");
