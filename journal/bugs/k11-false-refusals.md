@@ -4,7 +4,6 @@
 
 | when | cause | test |
 |---|---|---|
-| over four seats are reserved | Each relay rounds its share up, so five claims hold nine seats. | `SeatPasses.HoldOneSeatEachThoughThereAreOverFour` |
 | for a minute after a jam of under a second | A relay admitted nobody until its link had been calm that long. [Fixed](k35-unseen-slow-link.md). | `AJamOfAMoment.CostsALoneRelayNoSeatsOnceItIsOver` |
 | a far viewer has not yet found the relay that holds its seat | It follows offers among other relays until its time is up. The test has the one seed in 120 that loses a seat; that run was not traced. | `Seats.AreFoundByAFarViewerForWhomOneIsHeld` |
 
@@ -15,3 +14,9 @@ That alone let in only 4 of 20. A refusal that came after the viewer's frames we
 The test is `Seats.ThatViewersOnlyBorrowAreRefusedToNoNewcomer`.
 At first, a second answer that was a redirect left the first refusal to fall due in the middle of the dial. It now gives the viewer the usual 1.5 s (`FullFleet.SendsAJoinerThatAsksAgainToASeatThatHasComeFree`).
 A joiner that gets in at its second try has less of its time left for the key, and can be late.
+
+## Fixed: shares that were rounded up
+
+Each relay rounded its share of the reserved seats up, so five claims held nine seats, and three held four. If the fleet's sum lists as many relays with room as there are claims, the first of them now hold one seat each.
+Otherwise the first relay with room rounds down. The shares still add up to the claims, and that relay has a seat for a newcomer whenever the fleet has. When few seats are open, redirects name it first.
+The last few seats so open one relay after another. The tests are `SeatPasses.HoldOneSeatEachThoughThereAreOverFour` and `HoldNoMoreThanTheirNumberAtRelaysThatRoundUp`.

@@ -10,5 +10,10 @@ A connection that showed a valid pass keeps its place for as long as it stays op
 
 **Cost.** A student who has had no seat for 15 to 30 minutes is a newcomer, and so is the holder of a pass of 0.4.0. Relays whose clocks differ by over 15 minutes may not honour each other's passes.
 
-**The liar (open, `liar-draws-more`).** A viewer that claims loss and hides its rate draws 23 Mbit/s in `BadViewers.ThatHideTheirRateDrawNoMoreThanASeatReserves`, where its seat reserves 11.6.
-The rate controller believes it up to 64 Mbit/s. A budget for each seat over some seconds would cure that, but must leave room for an honest viewer's key and catch-up. It was not tried, for lack of time to test it.
+**The liar (fixed).** A viewer that claims loss and hides its rate drew 23 Mbit/s in `BadViewers.ThatHideTheirRateDrawNoMoreThanASeatReserves`, where its seat reserves 11.6. The rate controller believed it up to 64 Mbit/s.
+Each seat now has an allowance. A frame that is new to it earns 1.4 times its bytes, so an honest replay pays for itself. All else comes from a reserve of 12 MB, which refills at 0.35 times the cap and follows the seat to a new connection.
+At the cap that is 1.75 times the cap, which is what a lossy viewer's seat reserves.
+
+**What failed.** At first a frame was new only if its id was the highest yet. Inner frames are begun after later spine frames, so they earned nothing, and honest viewers at the cap fell to 23 frames a second (`Seats.AFullLinkServesTheStreamsCapAsWellAsARoomyOne`).
+
+**Cost.** A viewer that loses over about 35% for long, with the stream at its cap, is sent fewer frames. Each new seat has a new reserve, so a player that leaves and joins without end is bounded only as a crowd of joiners is.

@@ -31,6 +31,8 @@ constexpr double kShortShare = 0.85;
 constexpr Duration kLongQueue = 40ms;
 constexpr double kCleanLoss = 0.02;
 constexpr double kBytesPerKbit = 1000.0 / 8;
+// With what its frames earn, this comes to the seat of a lossy viewer.
+constexpr double kExtraToCap = 0.35;
 
 // A viewer turns to its spare also when its own link is full, and then more frames only lengthen the queue.
 std::size_t first_window(const wire::Hello& hello, SourceTime now) {
@@ -39,7 +41,7 @@ std::size_t first_window(const wire::Hello& hello, SourceTime now) {
   return is_late ? 0 : 24'000;
 }
 
-LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime now) {
+LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime now, double cap_mbps) {
   // On TCP no loss shows that a link is full, so it goes by what the viewer last got.
   const bool is_known = carrier == Carrier::kWebSocket && hello.kbps != 0;
   const double kbps = is_known ? std::clamp<double>(hello.kbps, 100, 20'000) : 20'000;
@@ -50,7 +52,8 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
           .reliable = carrier == Carrier::kWebSocket,
           .sequence_base = hello.sequence_base,
           .first_rate = hello.kbps == 0 ? HUGE_VAL : std::max<double>(hello.kbps, 100) * kBytesPerKbit,
-          .first_window = first_window(hello, now)};
+          .first_window = first_window(hello, now),
+          .extra_rate = kExtraToCap * cap_mbps * 1000 * kBytesPerKbit};
 }
 
 auto standing(const wire::Notice& notice) {
@@ -71,7 +74,8 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       home_site_(hello.home_site),
       is_borrowed_(hello.borrows),
       attendee_(attendee),
-      sender_(viewer_link(carrier, hello, context_.stream.clock.at(now))) {
+      sender_(
+          viewer_link(carrier, hello, context_.stream.clock.at(now), context_.admission->stream_cap_mbps())) {
   gate().record_all();
   attendee_.hear(hello.report);
   welcome(now);
@@ -81,7 +85,9 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
   connection_ = connection;
   carrier_ = carrier;
   feed_.put_off_key(sender_);
-  sender_ = Sender(viewer_link(carrier, hello, context_.stream.clock.at(now)));
+  sender_ = Sender(
+      viewer_link(carrier, hello, context_.stream.clock.at(now), context_.admission->stream_cap_mbps()),
+      sender_);
   freezes_before_ = std::min(freezes_before_, hello.report.freezes);
   hear(now, hello.report);
   welcome(now);

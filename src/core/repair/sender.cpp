@@ -45,12 +45,14 @@ Sender::Sender(const LinkProfile& profile)
       path_(profile.round_trip),
       rate_(profile.rate, profile.first_rate),
       pacer_(rate_.pace(), burst_bytes(rate_)),
-      key_pacer_(profile.rate.ceiling, kMaxBurstPieces * kPacketBytes) {}
+      key_pacer_(profile.rate.ceiling, kMaxBurstPieces * kPacketBytes),
+      allowance_(profile.extra_rate) {}
 
 void Sender::start(const Clearance& clearance, const Transfer* earlier) {
   const auto later = std::find_if(transfers_.begin(), transfers_.end(), [&](const Transfer& each) {
     return urgency(each.frame().header()) > urgency(clearance.frame()->header());
   });
+  allowance_.on_frame(*clearance.frame());
   const Path path = profile_.reliable ? Path({}) : path_;
   Transfer& transfer = *transfers_.emplace(later, ++transfers_started_, clearance.frame(), path);
   if (earlier != nullptr) transfer.go_on_from(*earlier, path);
@@ -201,6 +203,7 @@ void Sender::emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink
   sink.on_burst(frame, pieces * frame.layout().piece_bytes(), transfer.is_repairing());
   const auto bytes = static_cast<double>(pieces * packet_bytes(transfer));
   pacer_.spend(now, bytes);
+  allowance_.spend(now, bytes);
   if (is_join_key(transfer)) key_pacer_.spend(now, bytes);
   if (awaits_answer(transfer)) unanswered_since_ = std::min(unanswered_since_, now);
   for (std::size_t count = 0; count < pieces; ++count) {
@@ -228,7 +231,8 @@ Instant Sender::burst_due() const {
   if (!path_.is_measured() && bytes_in_flight_ >= profile_.first_window) return kNever;
   if (is_unanswered(last_sent_at_)) return kNever;
   const auto bytes = static_cast<double>(burst_pieces(*next) * packet_bytes(*next));
-  return std::max(pacer_.ready_at(bytes), is_join_key(*next) ? key_pacer_.ready_at(bytes) : kLongAgo);
+  return std::max({pacer_.ready_at(bytes), allowance_.ready_at(bytes),
+                   is_join_key(*next) ? key_pacer_.ready_at(bytes) : kLongAgo});
 }
 
 // When answers are overdue, useful pieces keep flowing. A long link gets more, so that a frame is whole soon
@@ -241,9 +245,9 @@ Instant Sender::probe_due() const {
     return kNever;
   }
   const Duration patience = profile_.feedback_delay + path_.variation();
-  const Instant due =
-      std::max({unanswered_since_ + path_.round_trip() + patience, last_progress_at_ + patience,
-                last_sent_at_ + probe_spacing(), pacer_.ready_at(kPacketBytes)});
+  const Instant due = std::max({unanswered_since_ + path_.round_trip() + patience,
+                                last_progress_at_ + patience, last_sent_at_ + probe_spacing(),
+                                pacer_.ready_at(kPacketBytes), allowance_.ready_at(kPacketBytes)});
   return is_unanswered(due) ? kNever : due;
 }
 

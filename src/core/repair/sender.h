@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "core/base/token_bucket.h"
+#include "core/repair/allowance.h"
 #include "core/repair/clearance.h"
 #include "core/repair/rate_controller.h"
 #include "core/repair/transfer.h"
@@ -29,6 +31,9 @@ struct LinkProfile {
   std::uint64_t sequence_base = 0;  // added to each sequence number as it is sent, and not to the arrivals
   double first_rate = rate.usual;   // less if the link is known to be slow just now
   std::size_t first_window = SIZE_MAX;  // the bytes that may go out before the first answer
+  // For a receiver whose word is not trusted: the bytes a second that it may draw beyond what new frames
+  // earn.
+  std::optional<double> extra_rate;
 };
 
 // The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
@@ -40,6 +45,10 @@ class Sender {
   };
 
   explicit Sender(const LinkProfile& profile);
+  // For the same receiver on another link.
+  Sender(const LinkProfile& profile, const Sender& former) : Sender(profile) {
+    allowance_ = former.allowance_;
+  }
 
   // With `earlier`, it leaves out the pieces that that transfer of the frame had delivered.
   void start(const Clearance& clearance, const Transfer* earlier = nullptr);
@@ -106,6 +115,7 @@ class Sender {
   RateController rate_;
   TokenBucket pacer_;
   TokenBucket key_pacer_;
+  Allowance allowance_;
   std::vector<Transfer> transfers_;  // the most urgent first
   std::uint32_t transfers_started_ = 0;
   std::deque<Sent> log_;

@@ -2,7 +2,6 @@
 
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -214,7 +213,6 @@ TEST(BadViewers, ThatHideTheirRateDrawNoMoreThanASeatReserves) {
   const std::uint64_t before = fleet.bytes_sent_to(0);
   fleet.run(kSpell);
   const double drawn_mbps = static_cast<double>(fleet.bytes_sent_to(0) - before) * 8e-6 / to_seconds(kSpell);
-  const KnownIssue issue("liar-draws-more", "drawn_mbps");
   EXPECT_LE(drawn_mbps, kDefaultMaxMbps * kSeatToCap);
 }
 

@@ -3,7 +3,6 @@
 
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -149,8 +148,19 @@ TEST_F(SeatPasses, HoldOneSeatEachThoughThereAreOverFour) {
   ASSERT_EQ(held(), 5U);
   for (const std::size_t relay : relays) fleet.add_viewer(relay);
   fleet.run(3s);
-  const KnownIssue issue("false-full", "free_seats");
   EXPECT_EQ(status().fleet.free_seats, 5U);
+}
+
+TEST_F(SeatPasses, HoldNoMoreThanTheirNumberAtRelaysThatRoundUp) {
+  const std::vector<SeatPass> passes = collect_passes();
+  const std::size_t other = fleet.add_relay(0, {.max_viewers = 2});
+  fleet.relay(kRoomy).set_cpu_budget({.seats = 2});
+  fleet.run(8s);
+  for (std::size_t at = 0; at < 3; ++at) say(connect(kFull), passes[at], true);
+  ASSERT_EQ(held(), 3U);
+  for (const std::size_t relay : {other, other, kRoomy}) fleet.add_viewer(relay);
+  fleet.run(3s);
+  EXPECT_EQ(status().fleet.free_seats, 3U);
 }
 
 TEST_F(SeatPasses, ExpireUnlessTheirHolderGoesOnWatching) {
@@ -189,6 +199,23 @@ TEST_F(SeatPasses, OfOneWhoHasASeatBorrowNoneThatIsOwedToAnother) {
   fleet.close(0, waiting);
   fleet.run(500ms);
   EXPECT_FALSE(fleet.events(EventKind::kAdmitted, began).empty());
+}
+
+TEST_F(SeatPasses, OfOneWhoseRelayHasRestartedComeNoLaterThanThoseWhoWait) {
+  const std::vector<SeatPass> passes = collect_passes();
+  fleet.relay(kRoomy).set_cpu_budget({.seats = 1});
+  say(connect(kFull), passes[0], true);
+  ASSERT_EQ(held(), 1U);
+  const Instant began = fleet.now();
+  const wire::Hello hello{.stream = "lecture",
+                          .viewer = ViewerId{++numbers},
+                          .pass = passes[1],
+                          .has_seat = true,
+                          .stalled = true,
+                          .report = {.number = 1, .settled = true}};
+  fleet.send({.hop = Hop::kViewerToRelay, .connection = connect(kRoomy), .bytes = bytes_of(hello)});
+  fleet.run(kCounted);
+  EXPECT_EQ(fleet.events(EventKind::kAdmitted, began).size(), 1U);
 }
 
 TEST_F(SeatPasses, OfOneWhoHasASeatReserveNoSecond) {

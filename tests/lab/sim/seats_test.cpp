@@ -148,6 +148,20 @@ TEST(Seats, ARestartedRelayHoldsOnlyThoseThatItOwes) {
   EXPECT_EQ(run.failures(), "");
 }
 
+// The class moves to relay 1 for a moment, and others take its seats at relay 0, which still counts it.
+TEST(Seats, ThatAreGoneLeaveNoViewerCountedAtItsFormerRelay) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 26,
+    "sites": [{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 4, "egress_mbps": 2000},
+              {"name": "next", "relays": [1, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 20, "egress_mbps": 2000}],
+    "cohorts": [{"name": "class", "link": "plain", "count": 4, "relays": [0, 0], "joins": [{"from_s": 3, "to_s": 4, "count": 4}]},
+                {"name": "late", "link": "plain", "count": 4, "relays": [0, 0], "joins": [{"from_s": 10, "to_s": 10.2, "count": 4}]}],
+    "events": [{"at_s": 8, "kind": "partition", "who": {"relay_ids": [0]}, "peer": {"role": "its_viewers"},
+                "direction": "out", "effect": "drop", "for_s": 1},
+               {"at_s": 18, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 3, "state": "wiped"}]})"));
+  EXPECT_GE(run.events(EventKind::kHandedOver).size(), 4U);
+  EXPECT_EQ(run.failures(), "");
+}
+
 // Frames are old when they come after a pause, as at a takeover, which once sent a whole audience to its
 // spares.
 TEST(Seats, APauseOfTheWholeStreamSeatsFewViewersAtTheirSpares) {

@@ -2,6 +2,7 @@
 
 #include <gnutls/crypto.h>
 
+#include <cmath>
 #include <cstring>
 #include <utility>
 
@@ -12,6 +13,7 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kRetryAfter = 3s;
+constexpr std::size_t kOffers = 3;
 // A pass is good in the period in which it was signed, and in the next.
 constexpr Duration kPassPeriod = 15min;
 // The fleet's sums are up to this many reviews old.
@@ -97,7 +99,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   reservations_.on_viewer_heard(now);
   const bool is_watcher = pass != SeatPass{};
-  const bool is_owed_to_others = hello.has_seat && are_all_owed(seated);
+  const bool is_owed_to_others = has_seat_elsewhere(hello) && are_all_owed(seated);
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
   Room its_room = room(seated);
   if (is_watcher)
@@ -106,14 +108,13 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (decision != Decision::kAdmit && hello.by_choice) return wire::Refusal{RefusalReason::kUnavailable};
   // Before it has heard of any encoder, it cannot know that the others are full too.
   if (decision != Decision::kAdmit && stream_.stream_status.fleet.relays == 0)
-    return wire::Refusal{capacity().limit, kRetryAfter, directory_.pick_blindly(3, config_.id)};
-  if (decision != Decision::kAdmit) {
-    return wire::Refusal{capacity().limit, kRetryAfter,
-                         directory_.pick(decision == Decision::kRedirect ? 3 : 0, config_.id)};
-  }
+    return wire::Refusal{capacity().limit, kRetryAfter, directory_.pick_blindly(kOffers, config_.id)};
+  if (decision == Decision::kRefuse) return wire::Refusal{capacity().limit, kRetryAfter};
+  if (decision == Decision::kRedirect)
+    return wire::Refusal{capacity().limit, kRetryAfter, offers_past(is_watcher ? 0 : its_room.held_in_fleet)};
   if (!is_watcher && must_newcomers_wait(now)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
-  if (hello.has_seat && is_watcher) {
+  if (has_seat_elsewhere(hello) && is_watcher) {
     reservations_.remove(pass.holder);
   } else {
     reservations_.on_admitted(now, pass.holder, is_watcher);
@@ -159,9 +160,12 @@ Capacity Admission::capacity_with(std::size_t children) const {
                       .children = children});
 }
 
+bool Admission::is_overloaded() const {
+  return deepest_level() < kDeepestLevel || link_.was_full_lately(reviewed_at_);
+}
+
 std::uint32_t Admission::free_seats(std::size_t seated) const {
-  const bool is_overloaded = deepest_level() < kDeepestLevel || link_.was_full_lately(reviewed_at_);
-  return is_overloaded ? 0 : minus_or_zero(capacity().seats, seated);
+  return is_overloaded() ? 0 : minus_or_zero(capacity().seats, seated);
 }
 
 bool Admission::has_room_for_child(std::size_t seated) const {
@@ -181,18 +185,19 @@ std::size_t Admission::to_move(std::size_t seated) const {
 
 // The fleet's sums are a moment old, so a relay's share of what is owed follows the most seats that it has
 // had free since then. Newcomers could otherwise take them all before the next count.
-std::uint32_t Admission::share_of(std::uint64_t owed, std::size_t seated) const {
+double Admission::share_of(std::uint64_t owed, std::size_t seated) const {
   std::uint32_t most = free_seats(seated);
   for (const std::uint32_t free_then : recent_free_seats_) most = std::max(most, free_then);
-  const std::uint64_t whole = std::max({stream_.stream_status.fleet.free_seats, most, 1U});
-  return static_cast<std::uint32_t>((owed * most + whole - 1) / whole);
+  const double whole = std::max({stream_.stream_status.fleet.free_seats, most, 1U});
+  return static_cast<double>(owed * most) / whole;
 }
 
 // Every relay that returns misses the same viewers. It holds seats for them all unless the fleet has twice as
 // many free.
 std::uint32_t Admission::awaited(std::size_t seated) const {
   const std::uint32_t missing = reservations_.missing(stream_.stream_status.fleet, seated);
-  return std::min({missing, share_of(std::uint64_t{2} * missing, seated), free_seats(seated)});
+  const auto share = static_cast<std::uint32_t>(std::ceil(share_of(std::uint64_t{2} * missing, seated)));
+  return std::min({missing, share, free_seats(seated)});
 }
 
 // From newcomers only. Losses waver, and one who was watching must find the seat that it had.
@@ -201,11 +206,29 @@ std::uint32_t Admission::kept_empty(std::size_t seated) const {
   return std::min(capacity().seats - with_losses.seats, free_seats(seated));
 }
 
-// Shares are rounded up, so each relay before this one holds a seat. If those suffice, it takes no share.
+// If enough relays are listed, the first hold a seat each. Otherwise all round their shares up but the first.
+// That still leaves enough, and it has a seat for a newcomer whenever the fleet has.
 std::uint32_t Admission::held_for(std::uint32_t owed, std::size_t seated) const {
-  const auto before = std::ranges::count_if(stream_.stream_status.fleet.first_with_room,
-                                            [&](RelayId id) { return id < config_.id; });
-  return std::cmp_less(before, owed) ? share_of(owed, seated) : 0;
+  const std::vector<RelayId>& listed = stream_.stream_status.fleet.first_with_room;
+  const auto before = std::ranges::count_if(listed, [&](RelayId id) { return id < config_.id; });
+  if (owed <= listed.size()) return std::cmp_less(before, owed) ? 1 : 0;
+  const double share = share_of(owed, seated);
+  const bool is_first = listed.size() > 1 && listed.front() == config_.id;
+  return static_cast<std::uint32_t>(is_first ? std::floor(share) : std::ceil(share));
+}
+
+// For one who may take none of the seats that are `owed`. When few others are free, only the first relay with
+// room is sure to have one of them.
+std::vector<wire::Offer> Admission::offers_past(std::uint32_t owed) {
+  const Load& fleet = stream_.stream_status.fleet;
+  if (owed <= fleet.first_with_room.size() || fleet.first_with_room.empty() ||
+      fleet.free_seats >= owed + fleet.relays)
+    return directory_.pick(kOffers, config_.id);
+  std::vector<wire::Offer> offers = directory_.pick(SIZE_MAX, config_.id);
+  std::ranges::stable_partition(
+      offers, [&](const wire::Offer& each) { return each.relay == fleet.first_with_room.front(); });
+  offers.resize(std::min(offers.size(), kOffers));
+  return offers;
 }
 
 // It has free seats, and holds them all for viewers who have none.

@@ -15,6 +15,11 @@
 
 namespace holdfast::inline core {
 
+// Until a viewer has heard that its relay restarted, it tells that relay that it has a seat.
+inline bool has_seat_elsewhere(const wire::Hello& hello) {
+  return hello.has_seat && !hello.report.settled;
+}
+
 // Gathers what capacity_of() and decide() need to know, and words their answers.
 class Admission {
  public:
@@ -45,10 +50,16 @@ class Admission {
   void close() { closed_ = true; }
   [[nodiscard]] bool is_closed() const { return closed_; }
 
+  [[nodiscard]] double stream_cap_mbps() const;
   [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
   [[nodiscard]] bool may_be_viewers_link() const { return link_.may_be_viewers(); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
+  // Its link or its CPU does not do what it should, which may pass.
+  [[nodiscard]] bool is_strained() const { return is_overloaded() || slow_link_mbps().has_value(); }
+  [[nodiscard]] bool has_room_for_newcomer(std::size_t seated) const {
+    return decide(room(seated), false) == Decision::kAdmit;
+  }
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.
   [[nodiscard]] double mbps_for_children(std::size_t seated) const;
@@ -62,13 +73,14 @@ class Admission {
   [[nodiscard]] std::uint64_t sign(const std::string& text) const;
   [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
   [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
-  [[nodiscard]] double stream_cap_mbps() const;
+  [[nodiscard]] bool is_overloaded() const;
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
-  [[nodiscard]] std::uint32_t share_of(std::uint64_t owed, std::size_t seated) const;
+  [[nodiscard]] double share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;
   [[nodiscard]] bool are_all_owed(std::size_t seated) const;
   [[nodiscard]] std::uint32_t awaited(std::size_t seated) const;
   [[nodiscard]] std::uint32_t kept_empty(std::size_t seated) const;
+  [[nodiscard]] std::vector<wire::Offer> offers_past(std::uint32_t owed);
   [[nodiscard]] Room room(std::size_t seated) const;
   [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
   [[nodiscard]] bool must_newcomers_wait(Instant now) const;
