@@ -4,7 +4,7 @@
 
 **Cause.** A relay knew its own full link from a building's only by the wait of its messages to its parent. Behind a policer, a short queue or `fq_codel` they do not wait.
 
-**Fix.** It now also goes by what its viewers have confirmed. The link is full when for 3.5 s half of them lack over 15% of the frames, and none has had them all on a clean link.
+**Fix.** It now also goes by what its viewers have confirmed. The link is full when for 3.5 s half of them lack over 15% of the frames, and none has had them all with a usual loss.
 To judge by viewers [had been rejected](../slow-relay-link.md), since one building's full uplink would close every relay. One whole viewer outside that building now clears the relay, and a figure is forgotten as soon as the link calmly carries half as much again.
 That last rule also cures the minute of false refusals after a short jam ([K11](k11-false-refusals.md)).
 
@@ -17,6 +17,10 @@ That last rule also cures the minute of false refusals after a short jam ([K11](
 Four viewers on thin links of their own would have closed a relay. A least number of eight left five viewers behind a policer for good, so a viewer that waits in a long queue is no evidence instead.
 
 `fq_codel` itself was not tried, since the test machine's kernel lacks it.
+
+An independent test then closed healthy relays in three ways (move5/04). Viewers on WebSocket or with 2% loss were no witnesses, and a figure outlived its dip if the lecturer only typed.
+Any whole viewer with under 10% loss now clears the relay, and a guess is dropped once the viewers who stayed are whole. With no limit on the loss, one lucky viewer hid a real policer.
+So a lone relay behind a policer admits again while the screen is calm.
 
 **Tests.** The `OverloadedRelay` cases, `AJamOfAMoment`, and the policer of `operations.thin_links`. `BehindAPolicerAdmitsNobody` and `AJamOfAMoment` were expected failures before.
 

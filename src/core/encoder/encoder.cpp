@@ -157,7 +157,8 @@ class Encoder::Core {
     if (inheritance) lead(now, *inheritance);
   }
 
-  void lead(Instant now, const Inheritance& inheritance) {
+  void lead(Instant now, Inheritance inheritance) {
+    inheritance.term = succession_.own_term(now, inheritance.term);
     standby_.reset();
     if (!inheritance.source_now) cache_ = FrameCache(Epoch{random_.next() | 1U});
 

@@ -10,6 +10,9 @@ namespace {
 
 // Longer than the new host takes to restart.
 constexpr Duration kPatience = 2s;
+// In ticks of a term.
+constexpr std::uint64_t kLeastHeadStart = 5;
+constexpr std::uint64_t kHeadStarts = 32;
 
 }  // namespace
 
@@ -19,8 +22,10 @@ std::optional<wire::MoveAnswer> Succession::hear(Instant now, const Address& fro
   if (news.move.index != move_.index) return std::nullopt;
   told_at_ = now;
   const bool is_latest = news.move.order >= move_.order;
+  if (news.is_your_name) note_naming(now, news);
   if (news.is_to_you) {
-    if (is_latest) {
+    // One resolver's old answer must not take the class back.
+    if (is_latest && (!is_retired() || do_most_name_it(now, {}))) {
       has_doubt_ = has_doubt_ || office_ != kHeld || news.old_one_may_serve;
       move_ = news.move;
       office_ = kHeld;
@@ -29,10 +34,11 @@ std::optional<wire::MoveAnswer> Succession::hear(Instant now, const Address& fro
     // One host may have two addresses, and be told of a move from itself to itself.
     if (office_ == kHeld ? news.move.order > move_.order : is_latest) {
       if (std::exchange(office_, kRetired) != kRetired) relays_ = relays;
+      relays_ = std::max<std::uint64_t>(relays_, news.fleet_relays);
       move_ = {move_.index, news.move.order, as_named_by(from, news.move.to)};
-      waiting_.clear();
+      for (auto& [relay, naming] : namings_) naming.lost_since = now;
     }
-  } else if (is_retired() && news.is_your_name && do_most_wait(now, news.relay)) {
+  } else if (is_retired() && news.is_your_name && do_most_name_it(now, kPatience)) {
     office_ = kStandsIn;
     has_doubt_ = true;
   }
@@ -42,11 +48,20 @@ std::optional<wire::MoveAnswer> Succession::hear(Instant now, const Address& fro
   return answer;
 }
 
-bool Succession::do_most_wait(Instant now, RelayId relay) {
-  std::erase_if(waiting_, [&](const auto& each) { return now - each.second.last > kPatience; });
-  waiting_.try_emplace(relay, Waiting{now, now}).first->second.last = now;
-  const auto has_waited = [](const auto& each) { return each.second.last - each.second.first >= kPatience; };
-  return 2 * static_cast<std::uint64_t>(std::ranges::count_if(waiting_, has_waited)) > relays_;
+void Succession::note_naming(Instant now, const wire::MoveNews& news) {
+  std::erase_if(namings_, [&](const auto& each) { return now - each.second.heard_at > kPatience; });
+  namings_.try_emplace(news.relay, Naming{now, now}).first->second.heard_at = now;
+}
+
+bool Succession::do_most_name_it(Instant now, Duration lost_for) const {
+  const auto counts = [&](const auto& each) { return now - each.second.lost_since >= lost_for; };
+  return 2 * static_cast<std::uint64_t>(std::ranges::count_if(namings_, counts)) > relays_;
+}
+
+// Two hosts that lose one leader would otherwise begin the same term, and give one id to two pictures.
+Term Succession::own_term(Instant now, Term usual) const {
+  if (office_ != wire::Office::kHeld || now - told_at_ > kMoveMemory) return usual;
+  return Term{raw(usual) + 2 * static_cast<std::uint32_t>(kLeastHeadStart + move_.order % kHeadStarts)};
 }
 
 // While it has no relay, nobody would tell it that the old host has taken them back.

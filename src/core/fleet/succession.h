@@ -23,23 +23,26 @@ class Succession {
                                        std::uint64_t relays);
   [[nodiscard]] bool is_retired() const { return office_ == wire::Office::kRetired; }
   [[nodiscard]] wire::MoveAnswer answer() const { return {move_, office_}; }
+  [[nodiscard]] Term own_term(Instant now, Term usual) const;
   // Another host may be serving in its place, so whatever it made now would be of no use, or too soon.
   [[nodiscard]] bool must_stand_aside(Instant now, bool has_relays) const;
   // Whether one may have done so since the last call.
   bool take_doubt() { return std::exchange(has_doubt_, false); }
 
  private:
-  struct Waiting {
-    Instant first;
-    Instant last;
+  // Of a relay whose record means this host.
+  struct Naming {
+    Instant lost_since;  // no relay has heard the new host since
+    Instant heard_at;
   };
 
-  bool do_most_wait(Instant now, RelayId relay);
+  void note_naming(Instant now, const wire::MoveNews& news);
+  [[nodiscard]] bool do_most_name_it(Instant now, Duration lost_for) const;
 
   wire::Move move_;
   wire::Office office_ = wire::Office::kStandsIn;
-  std::uint64_t relays_ = 0;  // when it retired
-  std::map<RelayId, Waiting> waiting_;
+  std::uint64_t relays_ = 0;  // the most that the fleet has had since it retired
+  std::map<RelayId, Naming> namings_;
   Instant told_at_ = kLongAgo;
   bool has_doubt_ = false;
 };

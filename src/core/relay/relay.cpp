@@ -98,7 +98,8 @@ class Relay::Core final : private Uplink::Listener {
     }
     Instant moves_due = kNever;
     for (Whereabouts& each : whereabouts_) {
-      if (now >= each.deadline()) each.poll(now, uplink_.parent_relays(), upward_);
+      if (now >= each.deadline())
+        each.poll(now, uplink_.parent_relays(), stream_.stream_status.fleet.relays, upward_);
       moves_due = std::min(moves_due, each.deadline());
     }
     uplink_.poll(now);

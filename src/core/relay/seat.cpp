@@ -28,8 +28,9 @@ constexpr Duration kSoundPatience = 110ms;  // an idle viewer's pause between re
 constexpr Duration kConfirmedWithin = 500ms;
 constexpr Duration kRationSpan = 1500ms;
 constexpr double kShortShare = 0.85;
+// Links are promised up to 8%. One that is full loses more, since senders push until it does.
+constexpr double kOwnLoss = 0.1;
 constexpr Duration kLongQueue = 40ms;
-constexpr double kCleanLoss = 0.02;
 constexpr double kBytesPerKbit = 1000.0 / 8;
 // With what its frames earn, this comes to the seat of a lossy viewer.
 constexpr double kExtraToCap = 0.35;
@@ -165,9 +166,7 @@ Seat::Ration Seat::ration(Instant now) const {
   // A thin link of its own would hold it up in a queue.
   if (held < kShortShare * made)
     return path().round_trip() - path().least_round_trip() < kLongQueue ? Ration::kShort : Ration::kUnclear;
-  // TCP hides its losses.
-  const bool is_clean = carrier_ == Carrier::kWebTransport && path().whole_loss() < kCleanLoss;
-  return is_clean && held == made ? Ration::kWhole : Ration::kUnclear;
+  return held == made && path().whole_loss() < kOwnLoss ? Ration::kWhole : Ration::kUnclear;
 }
 
 Term Seat::claim_term(Instant now) {

@@ -22,6 +22,7 @@ struct MoveNews {
   static constexpr std::uint8_t kType = 27;
   std::string stream;
   RelayId relay{};
+  std::uint32_t fleet_relays = 0;
   Move move;
   bool is_to_you = false;
   bool is_your_name = false;     // by the sender's own DNS record
@@ -31,6 +32,7 @@ struct MoveNews {
   static void fields(auto& io, auto& self) {
     io.text(self.stream, kMaxNameBytes);
     io.number(self.relay);
+    io.number(self.fleet_relays);
     Move::fields(io, self.move);
     io.flags(self.is_to_you, self.is_your_name, self.new_one_answers, self.old_one_may_serve);
   }

@@ -69,6 +69,19 @@ TEST_F(ALinkGauge, HoldsItsFigureForAMinuteAndThenReturnsToWhatItWasTold) {
   EXPECT_FALSE(gauge.mbps(now));
 }
 
+TEST_F(ALinkGauge, ForgetsAShortageOnceTheSameViewersAreWholeThoughTheScreenIsCalm) {
+  sample.upward_queue = {};
+  sample.short_viewers = 4;
+  hear(40);
+  ASSERT_TRUE(gauge.was_full_lately(now));
+  sample = {.viewer_queues = {1ms}, .arrived_bytes = 1000};
+  hear(20);
+  EXPECT_TRUE(gauge.was_full_lately(now)) << "the others have left";
+  sample.viewer_queues.resize(4);
+  hear(20);
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
 TEST(ANewLinkGauge, HasNoDoubtBeforeItsFirstSample) {
   EXPECT_EQ(LinkGauge(1000).mbps(kLongAgo), std::nullopt);
 }

@@ -214,6 +214,79 @@ TEST(AMovedStandby, IsTheOnlyOneToLeadWhenTheLeaderDies) {
     EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).freezes, 0U);
 }
 
+TEST(AMovedStandby, SharesNoTermWithAnOldHostThatCannotBeTold) {
+  const ScreenModel screen = steady_screen(4000);
+  const std::vector voters{RelayId{1}, RelayId{2}, RelayId{3}};
+  MiniFleet fleet(screen, {voters, voters});
+  for (int count = 0; count < 4; ++count) fleet.add_viewer(fleet.add_relay());
+  fleet.run(5s);
+  constexpr std::size_t kNewHost = 2 * MiniFleet::kSecondEncoder;
+  fleet.add_encoder_on_new_host(screen,
+                                {.seed = 3, .index = 1, .peer = MiniFleet::address_of(0), .voters = voters});
+  fleet.tamper = [](Packet& packet) {
+    const auto is_north = [](std::size_t server) { return server == 1 || server == 2 || server == kNewHost; };
+    return packet.hop == Hop::kToViewer || packet.hop == Hop::kViewerToRelay || packet.from == 0 ||
+           packet.to == 0 || is_north(packet.from) == is_north(packet.to);
+  };
+  for (const std::size_t relay : {1, 2})
+    fleet.relay(relay).set_encoders({MiniFleet::address_of(0), MiniFleet::address_of(kNewHost)});
+  fleet.run(5s);
+  fleet.suspend_encoder(1h, 0);
+  fleet.run(4s);
+  ASSERT_TRUE(fleet.encoder(1).status(fleet.now()).leads);
+  EXPECT_GT(fleet.encoder(2).status(fleet.now()).term, fleet.encoder(1).status(fleet.now()).term);
+}
+
+TEST_F(MovedEncoder, IsNotTakenBackByOneOldAnswer) {
+  for (const std::size_t relay : {1, 2, 3})
+    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
+  fleet.run(5s);
+  point_name_at(0);
+  fleet.run(5s);
+  expect_all_at(1);
+}
+
+TEST_F(MovedEncoder, KeepsAnOldHostThatRestartedFromServingAFew) {
+  for (const std::size_t relay : {1, 2})
+    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
+  fleet.run(5s);
+  fleet.restart_lone_encoder(screen, 0);
+  fleet.run(5s);
+  fleet.tamper = [](Packet& packet) {
+    const auto is_cut_off = [](std::size_t server) { return server == 0 || server == 3; };
+    return is_cut_off(packet.from) == is_cut_off(packet.to);
+  };
+  fleet.run(10s);
+  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.relays, 0U);
+}
+
+TEST_F(MovedEncoder, IsReachedByEachRelayAtTheAddressOfItsOwnRecord) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5ms);
+  fleet.wall_clock_ahead = 1s;
+  Address outside = MiniFleet::address_of(MiniFleet::kSecondEncoder);
+  outside.ip[1] = 1;
+  fleet.relay(2).set_encoders({outside});
+  fleet.run(5s);
+  EXPECT_EQ(fleet.relay(1).encoders().front(), MiniFleet::address_of(MiniFleet::kSecondEncoder));
+  EXPECT_EQ(fleet.relay(2).encoders().front(), outside);
+  expect_all_at(1);
+}
+
+TEST_F(MovedEncoder, RetiresTheOldHostThoughAFailedMoveWasDatedLater) {
+  fleet.wall_clock_ahead = 2min;
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5s);
+  fleet.suspend_encoder(1h, 1);
+  fleet.run(10s);
+  fleet.wall_clock_ahead = 1min;
+  fleet.add_encoder_on_new_host(screen, {.seed = 3});
+  fleet.relay(2).set_encoders({MiniFleet::address_of(2 * MiniFleet::kSecondEncoder)});
+  fleet.run(10s);
+  EXPECT_TRUE(fleet.encoder(0).status(fleet.now()).successor);
+  EXPECT_EQ(fleet.encoder(2).status(fleet.now()).fleet.members, 3U);
+}
+
 TEST_F(MovedEncoder, ThatIsLostLeavesNoLoneRelayDark) {
   point_name_at(MiniFleet::kSecondEncoder);
   fleet.run(5s);

@@ -56,6 +56,15 @@ TEST_F(OverloadedRelay, KeepsItsSeatsIfOneViewerIsOutsideThePolicedBuilding) {
   EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 88U);
 }
 
+TEST_F(OverloadedRelay, KeepsItsSeatsIfThatViewerHasALossyLink) {
+  police([](const Packet& packet) { return packet.hop == Hop::kToViewer && packet.viewer != 11; });
+  fleet.tamper = [policed = fleet.tamper, count = 0](Packet& packet) mutable {
+    return packet.hop == Hop::kToViewer && packet.viewer == 11 ? ++count % 16 != 0 : policed(packet);
+  };
+  fleet.run(10s);
+  EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 88U);
+}
+
 TEST_F(OverloadedRelay, HasItsSeatsBackAsSoonAsThePolicerIsGone) {
   police([](const Packet& packet) { return packet.hop == Hop::kToViewer; });
   fleet.run(10s);

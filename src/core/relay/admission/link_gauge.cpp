@@ -54,11 +54,19 @@ void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy) {
         queued_ >= kJamSamples ? arrived_mbps(kJamSamples) : arrived_mbps(kShortSamples, kShortageLag);
     if (carried >= kNearlyAsTold * told_mbps_) return;
     may_be_viewers_ = queued_ < kJamSamples && (may_be_viewers_ || !was_full_lately(now));
+    viewers_in_jam_ = std::max(was_full_lately(now) ? viewers_in_jam_ : 0, sample.viewer_queues.size());
     carried_mbps_ = carried;
     believed_until_ = now + kBelieved;
-  } else if (calm_ >= kCalmSamples && arrived_mbps(kCalmSamples) > kDisproof * mbps(now).value_or(HUGE_VAL)) {
+  } else if (calm_ >= kCalmSamples && has_recovered(now, sample)) {
     believed_until_ = kLongAgo;
   }
+}
+
+// A calm screen proves no rate. But a guess must not turn students away once those who were short are whole.
+bool LinkGauge::has_recovered(Instant now, const Sample& sample) const {
+  const bool have_most_stayed = 4 * sample.viewer_queues.size() >= 3 * viewers_in_jam_;
+  return (may_be_viewers_ && sample.short_viewers == 0 && have_most_stayed) ||
+         arrived_mbps(kCalmSamples) > kDisproof * mbps(now).value_or(HUGE_VAL);
 }
 
 double LinkGauge::arrived_mbps(std::size_t samples, std::size_t but_newest) const {

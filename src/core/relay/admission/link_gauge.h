@@ -20,7 +20,7 @@ class LinkGauge {
     std::vector<Duration> viewer_queues;  // of those that answered
     std::size_t arrived_bytes = 0;        // at viewers and at the relays that it feeds
     std::size_t short_viewers = 0;        // of those that answered
-    std::size_t whole_viewers = 0;        // they have had every frame, and lost next to nothing
+    std::size_t whole_viewers = 0;        // they have had every frame, with no more than a usual loss
   };
 
   explicit LinkGauge(double told_mbps);
@@ -38,6 +38,7 @@ class LinkGauge {
     double arrived_bytes;
   };
 
+  [[nodiscard]] bool has_recovered(Instant now, const Sample& sample) const;
   [[nodiscard]] double arrived_mbps(std::size_t samples, std::size_t but_newest = 0) const;
 
   double told_mbps_;
@@ -48,6 +49,7 @@ class LinkGauge {
   std::size_t calm_ = 0;
   double carried_mbps_ = 0;
   bool may_be_viewers_ = false;
+  std::size_t viewers_in_jam_ = 0;
   Instant believed_until_ = kLongAgo;
 };
 

@@ -38,6 +38,15 @@ void Whereabouts::on_answer(Instant now, const Address& from, const wire::MoveAn
     new_one_heard_at_ = now;
   }
   if (answer.was_to_it || answer.office == kHearsay) return;
+  // One host may have another address at each site.
+  if (answer.office == kHeld && answer.was_its_name && answer.move.order == move_.order) {
+    move_.to = named_;
+    if (old_ == named_) old_ = {};
+    return;
+  }
+  // A move that has failed must not outrank this one, whatever the clocks said.
+  if (answer.office == kStandsIn && answer.move.order > move_.order && does_new_one_answer(now))
+    move_.order = answer.move.order + 1;
   old_one_heard_at_ = now;
   doubts_left_ = answer.office == kStandsIn ? kDoubts : 0;
   if (answer.office == kStandsIn && answer.was_its_name && !does_new_one_answer(now))
@@ -57,12 +66,13 @@ bool Whereabouts::does_new_one_answer(Instant now) const {
   return now - new_one_heard_at_ < kSilence;
 }
 
-void Whereabouts::poll(Instant now, const std::vector<Address>& parents, Upward& upward) {
+void Whereabouts::poll(Instant now, const std::vector<Address>& parents, std::uint32_t fleet_relays,
+                       Upward& upward) {
   const bool answers = does_new_one_answer(now);
   const auto tell = [&](const Address& host, const wire::Move& move) {
-    upward.send(
-        now, host, {},
-        wire::MoveNews{stream_, self_, move, host == move.to, host == named_, answers, doubts_left_ > 0});
+    upward.send(now, host, {},
+                wire::MoveNews{stream_, self_, fleet_relays, move, host == move.to, host == named_, answers,
+                               doubts_left_ > 0});
   };
   if (proposal_ != 0) tell(named_, {move_.index, std::max(proposal_, move_.order + 1), named_});
   if (now - old_one_heard_at_ > kMoveMemory) old_ = {};

@@ -18,7 +18,7 @@ class Whereabouts {
   void on_name_changed(const Address& named, Duration unix_time);
   void on_answer(Instant now, const Address& from, const wire::MoveAnswer& answer);
   // At the deadline. `parents` are the relays that feed this one.
-  void poll(Instant now, const std::vector<Address>& parents, Upward& upward);
+  void poll(Instant now, const std::vector<Address>& parents, std::uint32_t fleet_relays, Upward& upward);
   [[nodiscard]] Instant deadline() const { return due_at_; }
 
  private:
