@@ -62,10 +62,40 @@ TEST_F(Searches, ThinOutWhileTheEncoderStaysDownAndEndWhenItIsBack) {
   settled_at = fleet.now();
   fleet.run(40s);
   EXPECT_GE(dials(), 1U);
-  EXPECT_LE(dials(), 5U);
+  EXPECT_LE(dials(), 50U);
   cut_off = {};
   fleet.run(4s);
   EXPECT_EQ(status().state, ViewerState::kLive);
+}
+
+TEST_F(Searches, FindTheOneRelayWithTheStreamHoweverLongTheEncoderWasDown) {
+  start(10);
+  fleet.run(30s);
+  cut_off = {0};
+  fleet.run(130s);
+  for (std::size_t relay = 1; relay <= 10; ++relay) {
+    if (fleet.relay(relay).status(fleet.now()).connections > 0) cut_off.insert(relay);
+  }
+  // All but one of the others are on the wrong side too.
+  for (std::size_t relay = 1; cut_off.size() < 10; ++relay) cut_off.insert(relay);
+  cut_off.erase(0);
+  fleet.run(8s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+}
+
+TEST_F(Searches, FindRelaysThatRestartHoweverLongTheEncoderWasDown) {
+  start(3);
+  cut_off = {0};
+  fleet.run(130s);
+  for (int round = 0; round < 4; ++round) {
+    unreachable = {1, 2, 3};
+    fleet.run(1s);
+    settled_at = fleet.now();
+    fleet.run(1s);
+    EXPECT_GE(dials(), 1U) << round;
+    unreachable = {};
+    fleet.run(1s);
+  }
 }
 
 }  // namespace

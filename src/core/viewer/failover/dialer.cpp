@@ -52,10 +52,10 @@ void Dialer::search(Instant now) {
     if (redials_feeder && is_its_turn && !is_linked(now, feeder->contact, carrier))
       dial(now, feeder->contact, carrier);
   }
-  // When a whole fleet is starved, more dials only add to the trouble, so they thin out. Each open link tells
-  // when that is over.
+  // When a whole fleet is starved, more dials only add to the trouble, so they thin out. But not far, since
+  // only a dial finds a relay on the other side of a split, or one that has restarted.
   const bool is_heard = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
-  const Duration starved_wait = std::clamp<Duration>((now - searches_from_) / 16, 2 * kRace, kLongestWait);
+  const Duration starved_wait = std::clamp<Duration>((now - searches_from_) / 16, 2 * kRace, 4 * kRace);
   search_.step(now, is_heard ? starved_wait : kRace, is_heard ? starved_wait : 4 * kRace);
   alarm_.set(search_.at);
 }
