@@ -13,7 +13,7 @@
 | The counter of a guest is killed. The viewer waits 1.5 s for it, then 1.65 s before its next tenure, and then for its key. | `restless-class` | open |
 
 **Fixes.** The root declares nothing while a report with members is too old, at any depth, for up to 1 s past the limit. It did so only for a child's own report.
-When most of a relay's members fall silent together, each stays for 1.5 s from its last word, and the relay reports no frames meanwhile. So no declaration counts a viewer that may trail.
+When most of a relay's members fall silent together, each stays for 1.5 s from its last progress, and the relay reports no frames meanwhile. So no declaration counts a viewer that may trail.
 We did not do that for a single silent viewer: in a large class some viewer is always silent, and no frame would ever be common.
 An encoder with no run counts no relay that the other one feeds.
 

@@ -150,6 +150,27 @@ TEST_F(SilentMembers, HoldNobodyBackWhenTheyAreFew) {
   EXPECT_FALSE(seats[0]->is_member());
 }
 
+TEST_F(SilentMembers, ThatHadStalledBeforeStayNoLongerThanOthers) {
+  for (int count = 0; count < 2; ++count) seat(ids(1, 9)).note_heard(now);
+  review();
+  const Instant stalled_at = now;
+  now += 900ms;
+  for (Attendee* viewer : seats) viewer->note_heard(now);
+  now = stalled_at + 1500ms;
+  review();
+  EXPECT_TRUE(std::ranges::none_of(seats, &Attendee::is_member));
+}
+
+TEST_F(SilentMembers, ThatTrailedAtTheirLastProgressStayNoLongerForIt) {
+  for (int count = 0; count < 2; ++count) seat(ids(1, 9));
+  review();
+  now += 700ms;
+  for (Attendee* viewer : seats) viewer->note_heard(now);
+  now += 800ms;
+  review();
+  EXPECT_TRUE(std::ranges::none_of(seats, &Attendee::is_member));
+}
+
 TEST_F(Members, OnlyThoseThatTheRootMayBeCountingLoseTheirKeysWithTheSession) {
   const Attendee& former = seat(ids(1, 9, 17, 25));
   const Attendee& let_go_unheard = seat(ids(1, 9, 17, 25));

@@ -45,6 +45,16 @@ TEST(ADrain, ThatTimesOutWithNoSeatElsewhereIsJudgedAsAKill) {
   EXPECT_EQ(std::ranges::count_if(run.events(EventKind::kPromoted), is_late), 3);
 }
 
+TEST(ADrain, CountsNobodyByAKeyFromBeforeTheOldRelayWasKilled) {
+  Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/key_on_probation.json");
+  // The old relay is cut from its viewers during their probation, and just after it.
+  for (const double cut_s : {8.3, 8.4}) {
+    scenario.events[1].at_s = {cut_s, cut_s};
+    const SimulatedRun run(scenario);
+    EXPECT_EQ(run.report.violations(Check::kMembership), 0) << run.failures();
+  }
+}
+
 TEST(ADrain, RefusesNoFarViewerWhileThereIsRoom) {
   const Scenario scenario =
       load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/open/far_viewer_is_refused_in_a_drain.json");

@@ -34,8 +34,10 @@ void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& s
   const Transfer* transfer = sender.find(key_->tag());
   const bool is_current = key_->header().epoch == epoch;
   const bool is_delivered = transfer != nullptr && transfer->is_delivered();
-  // Another relay may have brought some of its pieces.
-  if (is_current && gate.report().keys_verified != verified_before_) attendee.set_keyed(true);
+  // Another relay may have brought some of its pieces. A key ends no probation, since the old relay may be
+  // lost after it.
+  if (is_current && !attendee.is_keyed() && gate.report().keys_verified != verified_before_)
+    attendee.set_keyed(true);
   const bool is_passed = gate.position(epoch) >= key_->header().id;
   const bool is_needless = is_passed ? !attendee.needs_key() : purpose_ == Purpose::kMembership;
   if (is_delivered || !is_current || is_needless) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "core/relay/delivery/gate.h"
 
 namespace holdfast::inline core {
@@ -26,7 +28,14 @@ class Attendee {
     return gate_.hear(report);
   }
 
-  void note_heard(Instant now) { heard_at_ = now; }
+  void note_earlier_seat() { was_seated_elsewhere_ = true; }
+  [[nodiscard]] bool was_seated_elsewhere() const { return was_seated_elsewhere_; }
+  void note_heard(Instant now) {
+    heard_at_ = now;
+    const FrameId newest = gate_.report().confirmed.newest;
+    if (std::exchange(newest_heard_, newest) != newest) progressed_at_ = now;
+  }
+  [[nodiscard]] Instant progressed_at() const { return progressed_at_; }
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
 
   [[nodiscard]] ViewerId viewer() const { return viewer_; }
@@ -38,6 +47,7 @@ class Attendee {
   void set_keyed(bool keyed) {
     standing_ = keyed && asks_to_count() ? std::max(standing_, Standing::kKeyed) : Standing::kUnkeyed;
     vouched_at_ = kNever;
+    passed_at_ = kLongAgo;
   }
   void hand_over(Voucher voucher) {
     set_keyed(true);
@@ -50,6 +60,11 @@ class Attendee {
   void hear_again(Voucher voucher) {
     const bool has_passed = !voucher.is_counted || (member_ && voucher.at > promoted_at_);
     vouched_at_ = has_passed ? kNever : std::max(vouched_at_, voucher.at);
+    if (has_passed && voucher.is_counted) passed_at_ = voucher.at;
+  }
+  // The old relay may not have heard that the viewer has left, and may now be the only one to count it.
+  void resume_probation_if_let_go(Instant now) {
+    if (!member_ && now - kHandoverLife < passed_at_) vouched_at_ = std::exchange(passed_at_, kLongAgo);
   }
   void note_promotion(Instant now) { promoted_at_ = now; }
   // What the viewer is told, since it then leaves its old relay.
@@ -80,8 +95,12 @@ class Attendee {
   Gate gate_;
   Standing standing_ = Standing::kUnkeyed;
   bool member_ = false;
+  bool was_seated_elsewhere_ = false;
   Instant heard_at_ = kNever;
+  FrameId newest_heard_{};
+  Instant progressed_at_ = kLongAgo;
   Instant vouched_at_ = kNever;
+  Instant passed_at_ = kLongAgo;  // its probation, while the old relay still counted it
   Instant promoted_at_ = kLongAgo;
   Instant reviewed_as_member_at_ = kLongAgo;
 };

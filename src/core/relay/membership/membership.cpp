@@ -14,6 +14,8 @@ constexpr Duration kOldestCommonForMembers = 3700ms;
 constexpr Duration kOldestCommonForJoining = 3s;
 // A viewer speaks to the relay that counts it several times as often.
 constexpr Duration kSilent = 300ms;
+// A frame's way to a far viewer, and its confirmation's way back.
+constexpr Duration kLiveTrail = 200ms;
 
 bool are_most_members_silent(Instant now, std::span<Attendee* const> viewers) {
   std::size_t members = 0;
@@ -23,6 +25,11 @@ bool are_most_members_silent(Instant now, std::span<Attendee* const> viewers) {
     silent += viewer->is_member() && viewer->heard_at() < now - kSilent ? 1 : 0;
   }
   return silent > std::max<std::size_t>(members / 2, 1);
+}
+
+bool fails_probation(Instant now, Attendee& viewer) {
+  viewer.resume_probation_if_let_go(now);
+  return viewer.is_on_probation() && now - viewer.vouched_at() > kHandoverLife;
 }
 
 }  // namespace
@@ -48,7 +55,7 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   }
   bool is_in_doubt = false;
   for (Attendee* viewer : viewers) {
-    if (viewer->is_on_probation() && now - viewer->vouched_at() > kHandoverLife) drop_all({&viewer, 1});
+    if (fails_probation(now, *viewer)) drop_all({&viewer, 1});
     const bool trails = !keeps_up(*viewer, live, source_now);
     if (trails && may_be_unheard(now, *viewer)) {
       viewer->note_review(now);
@@ -141,10 +148,12 @@ bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime 
 }
 
 // When most fall silent together it is this relay that is cut off, and another may be feeding them. They stay
-// for as long as a viewer may stall.
+// for as long as a viewer may stall, from their last progress, if they were live then.
 bool Membership::may_be_unheard(Instant now, const Attendee& viewer) const {
+  const Duration trail = stream_.cache.trail(viewer.gate().report().confirmed.newest, stream_.clock.at(now));
   return viewer.is_member() && deaf_at_ >= now - 2 * kReportInterval && viewer.heard_at() < now - kSilent &&
-         viewer.heard_at() > now - kRootLagLimit && common_age_ <= kOldestCommonForJoining;
+         viewer.progressed_at() > now - kRootLagLimit && trail < kRootLagLimit + kLiveTrail &&
+         common_age_ <= kOldestCommonForJoining;
 }
 
 bool Membership::holds_all_in_use(const Attendee& viewer, const Spine& live) const {
