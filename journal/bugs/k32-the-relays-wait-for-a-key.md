@@ -10,7 +10,8 @@ That at first sent an old key as soon as a relay had it, before the rest of the 
 
 **Still open** (`late-join`, `first-key-waits-for-votes`, `slow-join-key`). Of 16 of those seeds that we looked at, most restart the encoders and most relays during the join, or start them together, so the relay that seats the joiner may have no key to give.
 An old key is of use only while the cache has the spine from it, so none that is over 20 s old stands in. The tests of the last two issues both have an older one.
-The wait also begins again at each seat, since a Hello does not say how long the viewer has waited. `played.key-wait` shows that.
 
-**Tried and dropped.** At a later seat, which a pass shows, the wait was 1 s if the replay was quick. That cured `key-wait`, but a joiner of `shaky-podium` was then sent a needless key after relay 0 was killed.
+**A later seat.** A Hello does not say how long the viewer has waited, so the wait began again at each seat. At a later one, which a pass shows, it is now 1 s if the replay is quick (`OldKey.StandsInSoonerForAJoinerWhoseFirstRelayWasLost`).
+We dropped that once, since a joiner of `shaky-podium` was then sent a needless key after relay 0 was killed.
 In the like case that we traced, two relays sent one key and the first died. By the code, the viewer then hands its tenure to that silent feeder.
+After the fixes to the viewer's search `shaky-podium` has no such key, and the same 20 of 300 seeds fail with it and without.

@@ -16,9 +16,11 @@
 Only state on disk, or an audience's size in each pass, would tell the runs apart.
 For 70990, every relay could hold seats for the missing whenever the fleet loses a relay, as one that restarts does. We did not build that: it holds twice as many seats as are missing, so a nearly full fleet would refuse joiners at each loss.
 
-## A viewer stayed counted at a relay that had filled up
+## A viewer stayed counted at a relay that had filled up (open)
 
 **Found by** `small-fleet.json`, seed 2 (`membership.left_out`). A viewer moved to a spare at 77 s, and never went back to its nearly full relay, which went on counting it. That relay was cut from its viewers at 82 s, and the viewer was no member for 2.9 s.
 
-**Fix.** A relay that has no seat to give back after 2 s hands the viewer over, as in a drain. The test is `Seats.ThatAreGoneLeaveNoViewerCountedAtItsFormerRelay`.
-At first a relay with a slow link did so too, and its viewers then never came back (`ARelaysLinkThatIsQuickAgain`). A relay that is strained now keeps counting them.
+The test is `Seats.ThatAreGoneLeaveNoViewerCountedAtItsFormerRelay`, marked `left-out`.
+
+**Tried and undone.** A relay that had no seat to give back after 2 s handed the viewer over, as in a drain. A small test passed, but `small-fleet` then had 10 or 11 viewers left out and 16 to 41 needless keys on each of its three seeds.
+Most came about 5 s after a relay's short fault, when a viewer asks to go back. We suspect that it went back in the middle of its probation, and did not trace it. The handovers also kept viewers from returning to a link that was quick again.

@@ -1,4 +1,4 @@
-# K36: a relay that is short of CPU degrades those who watch (open)
+# K36: a relay that is short of CPU degrades those who watch
 
 **Found by** `bench/overload/overload.py --viewers 1600 --max-mbps 3.2`.
 
@@ -6,7 +6,10 @@
 
 **Fixed in part.** The viewers beyond its seats, who are the newest, now lose frames first, and the others only if that is not enough. It costs the newest more: they fall to 7.5 frames a second where all might have had 15.
 
-**Why it is open.** A rush can still take too many seats. The cure is to admit it by steps, which delays joins, and was not tried.
+**The rush.** Between two samples of the gauge, newcomers now get at most half of the seats that are left, or 32. The rest are told to wait, and not refused. So the gauge has seen a load before the last seats go.
+It can delay a join by up to about a second, at a relay that a rush fills to over half of its CPU's seats. Those who were watching never wait.
 
-**Tests.** `OverloadedRelay.ThatIsShortOfCpuKeepsTheFrameRateOfThoseItHasSeatsFor` failed before. `CpuGauge.SeatsNoMoreOfARushThanItsCoreCarries` is marked `short-of-cpu`.
-Both use models of the host. None shows the slide flip that overloads a real relay at a low cap, and the benchmark was not run again.
+**Still open** (`short-of-cpu`). A host that is over 2.5 times as slow as the first estimate is overfilled by the first step (`CpuGauge.SeatsNoMoreOfARushThanAVerySlowCoreCarries`). Smaller steps would make joiners late on every host.
+
+**Tests.** `OverloadedRelay.ThatIsShortOfCpuKeepsTheFrameRateOfThoseItHasSeatsFor`, `ThatHasYetToMeasureARushHasNewcomersWaitAndRefusesNone` and `CpuGauge.SeatsNoMoreOfARushThanItsCoreCarries`.
+All use models of the host. None shows the slide flip that overloads a real relay at a low cap, and the benchmark was not run again.

@@ -41,6 +41,7 @@ struct CpuBudget {
   std::uint8_t deepest_level = kDeepestLevel;
   std::uint8_t deepest_level_in_seats = kDeepestLevel;
   double busy = 0;  // the share of its time that the relay's thread works or waits for a core
+  std::uint32_t seats_for_now = UINT32_MAX;  // newcomers beyond these wait for the next measurement
 };
 
 struct RelayStatus {

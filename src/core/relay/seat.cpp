@@ -79,6 +79,7 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
           viewer_link(carrier, hello, context_.stream.clock.at(now), context_.admission->stream_cap_mbps())) {
   gate().record_all();
   attendee_.hear(hello.report);
+  if (hello.pass != SeatPass{}) attendee_.note_earlier_seat();
   welcome(now);
 }
 

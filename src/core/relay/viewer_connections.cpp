@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kSeatSilence = 10s;
 // For a viewer on its way out, whose goodbye may have been lost.
 constexpr Duration kPassingSeatSilence = 2s;
-// A viewer that a spare has helped out does not ask to come back sooner.
-constexpr Duration kBriefAbsence = 2s;
 constexpr Duration kPresenceCheck = 1s;
 constexpr Duration kWaitingSilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
@@ -142,9 +140,9 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
 void ViewerConnections::hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report) {
   const auto found = unseated_.find(viewer);
   if (found == unseated_.end()) return;
-  Attendee& attendee = found->second.attendee;
+  auto& [attendee, heard_at] = found->second;
   const std::uint32_t withdrawals = attendee.gate().report().confirmed.withdrawals;
-  if (attendee.hear(report) && attendee.has_counted()) found->second.heard_at = now;
+  if (attendee.hear(report) && attendee.has_counted()) heard_at = now;
   review_member(now, attendee, withdrawals);
   if (!attendee.is_keyed()) unseated_.erase(found);
 }
@@ -258,7 +256,7 @@ wire::WaitAck ViewerConnections::standing(Instant now, const wire::Hello& hello)
                     .member = attendee != nullptr && attendee->is_full_member()};
   // One that left before it counted here takes its key with it. For the others, a relay that may be about to
   // lose its members cannot vouch.
-  const bool may_vouch = passes_on(now, hello.viewer) && !ack.cut_off && !stream.is_carrying_members;
+  const bool may_vouch = admission_.is_closed() && !ack.cut_off && !stream.is_carrying_members;
   if (ack.keyed && unseated_.contains(hello.viewer) && !attendee->is_on_probation() &&
       (may_vouch || !attendee->has_counted())) {
     const Instant heard_at = unseated_.at(hello.viewer).heard_at;
@@ -269,18 +267,6 @@ wire::WaitAck ViewerConnections::standing(Instant now, const wire::Hello& hello)
     context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = hello.viewer});
   }
   return ack;
-}
-
-// One that stayed counted here for good would lose its membership with a relay that does not even feed it.
-// A strained relay expects to have seats again.
-bool ViewerConnections::passes_on(Instant now, ViewerId viewer) {
-  const auto found = unseated_.find(viewer);
-  if (found == unseated_.end()) return false;
-  Unseated& counted = found->second;
-  if (now - counted.left_at > kBriefAbsence && !admission_.is_strained() &&
-      (is_overbooked() || !admission_.has_room_for_newcomer(seats_.size())))
-    counted.is_passed_on = true;
-  return counted.is_passed_on || admission_.is_closed();
 }
 
 // It could not seat twice its share of one lost relay's viewers, and most relays could do far better. Those
@@ -468,7 +454,7 @@ void ViewerConnections::renew_passes() {
 }
 
 void ViewerConnections::keep_counting(Instant now, Connection& connection, VisitEnd end) {
-  unseated_.emplace(connection.seat->viewer(), Unseated{connection.seat->attendee(), now, now});
+  unseated_.emplace(connection.seat->viewer(), Unseated{connection.seat->attendee(), now});
   unseat(now, connection, end);
 }
 

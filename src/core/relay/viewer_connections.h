@@ -62,8 +62,6 @@ class ViewerConnections {
   struct Unseated {
     Attendee attendee;
     Instant heard_at;  // not renewed if it has never counted here, so that its key is not good for ever
-    Instant left_at;
-    bool is_passed_on = false;  // to its feeder, since it cannot come back
   };
   using Turn = std::pair<Instant, ConnectionId>;
 
@@ -77,7 +75,6 @@ class ViewerConnections {
   void end_former_life(Instant now, Connection& connection);
   void acknowledge_wait(Instant now, Connection& connection, const wire::Hello& hello);
   wire::WaitAck standing(Instant now, const wire::Hello& hello);
-  bool passes_on(Instant now, ViewerId viewer);
   [[nodiscard]] bool is_overbooked() const;
   void take_over(Instant now, Connection& connection, Connection& former, const wire::Hello& hello);
   [[nodiscard]] bool is_of_use(Instant now, const wire::Hello& hello) const;

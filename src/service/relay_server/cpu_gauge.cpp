@@ -25,6 +25,7 @@ constexpr double kSaturated = 0.95;
 constexpr double kRecoverySeconds = 40;
 // A longer sample spans a pause of the whole process, which says nothing of costs.
 constexpr double kLongestSampleSeconds = 2;
+constexpr std::uint32_t kLeastStep = 32;
 
 }  // namespace
 
@@ -76,6 +77,10 @@ double CpuGauge::work(double viewers, double bytes_per_s, double handshakes_per_
 std::uint32_t CpuGauge::seats() const {
   const double cap_mbps = last_.stream_cap_mbps > 0 ? last_.stream_cap_mbps : kDefaultMaxMbps;
   return cpu_seats(threads_, cap_mbps, slowness_);
+}
+
+std::uint32_t CpuGauge::seats_for_now() const {
+  return std::max((last_.viewers + seats()) / 2, last_.viewers + kLeastStep);
 }
 
 }  // namespace holdfast::inline service

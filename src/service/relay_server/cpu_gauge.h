@@ -28,6 +28,9 @@ class CpuGauge {
   void add(const CpuSample& sample);
 
   [[nodiscard]] std::uint32_t seats() const;
+  // How many may be seated before the next sample. Only a load shows what a viewer costs, so a rush comes in
+  // by steps.
+  [[nodiscard]] std::uint32_t seats_for_now() const;
   // Over the last sample: the share of time that the thread spent working or waiting for a core.
   [[nodiscard]] double busy() const { return busy_; }
   [[nodiscard]] double sent_mbps() const { return sent_mbps_; }

@@ -123,7 +123,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       },
       basics_.recorder());
   heartbeats_->set_listed(settings.is_listed);
-  relay_->set_cpu_budget({.seats = gauge_.seats()});
+  relay_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
   publish(relay_->status(now));
   encoders_.follow(fleet_.local_address());
 }
@@ -265,7 +265,8 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   relay_->set_cpu_budget({.seats = gauge_.seats(),
                           .deepest_level = dropper_.deepest_level(),
                           .deepest_level_in_seats = dropper_.deepest_level_in_seats(),
-                          .busy = gauge_.busy()});
+                          .busy = gauge_.busy(),
+                          .seats_for_now = gauge_.seats_for_now()});
   log_event(LogLevel::kDebug, "cpu",
             {{"seats", gauge_.seats()},
              {"viewers", sample.viewers},

@@ -32,6 +32,18 @@ class OverloadedRelay : public testing::Test {
   MiniFleet fleet{steady_screen(8000)};
 };
 
+TEST_F(OverloadedRelay, ThatHasYetToMeasureARushHasNewcomersWaitAndRefusesNone) {
+  const Instant began = fleet.now();
+  fleet.relay(1).set_cpu_budget({.seats_for_now = 13});
+  for (int count = 0; count < 3; ++count) fleet.add_viewer(1);
+  fleet.run(750ms);
+  EXPECT_EQ(fleet.events(EventKind::kAdmitted, began).size(), 1U);
+  fleet.relay(1).set_cpu_budget({.seats_for_now = 15});
+  fleet.run(250ms);
+  EXPECT_EQ(fleet.events(EventKind::kAdmitted, began).size(), 3U);
+  EXPECT_TRUE(fleet.events(EventKind::kRefused, began).empty());
+}
+
 TEST_F(OverloadedRelay, BehindAPolicerAdmitsNobody) {
   police([](const Packet& packet) { return packet.from == 1 && packet.hop != Hop::kViewerToRelay; });
   fleet.run(5s);

@@ -14,6 +14,10 @@ TEST(OldKey, DoesNotStandInBeforeTheSpineFromItHasCome) {
   EXPECT_EQ(failures_of("../tests/lab/sim/found/old_key_with_no_spine"), "");
 }
 
+TEST(OldKey, StandsInSoonerForAJoinerWhoseFirstRelayWasLost) {
+  EXPECT_EQ(failures_of("../tests/lab/played/open/key-wait"), "");
+}
+
 class Repeated : public testing::TestWithParam<const char*> {};
 
 TEST_P(Repeated, BreaksNoPromise) {

@@ -140,7 +140,19 @@ TEST_P(CpuGaugeWithWaste, ManyThreadsOnPartOfOneCoreAdmitNoMoreThanItCarries) {
 TEST(CpuGauge, SeatsNoMoreOfARushThanItsCoreCarries) {
   Machine machine{.waste = 0.02};
   machine.run(20s);
-  machine.sample.viewers = machine.gauge.seats();
+  for (int quarter = 0; quarter < 8; ++quarter) {
+    const std::uint32_t open = std::min(machine.gauge.seats(), machine.gauge.seats_for_now());
+    machine.sample.viewers = std::max(machine.sample.viewers, open);
+    machine.run(250ms);
+    EXPECT_LT(machine.demand(kCap), 1) << quarter;
+  }
+  EXPECT_GE(machine.gauge.seats_for_now(), machine.gauge.seats()) << "nobody still waits for a free seat";
+}
+
+TEST(CpuGauge, SeatsNoMoreOfARushThanAVerySlowCoreCarries) {
+  Machine machine{.waste = 0.02, .viewer_cost = 2e-3, .byte_cost = 4.8e-9};
+  machine.run(20s);
+  machine.sample.viewers = machine.gauge.seats_for_now();
   const KnownIssue issue("short-of-cpu", "machine.demand");
   EXPECT_LT(machine.demand(kCap), 1);
 }

@@ -112,7 +112,8 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (decision == Decision::kRefuse) return wire::Refusal{capacity().limit, kRetryAfter};
   if (decision == Decision::kRedirect)
     return wire::Refusal{capacity().limit, kRetryAfter, offers_past(is_watcher ? 0 : its_room.held_in_fleet)};
-  if (!is_watcher && must_newcomers_wait(now)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
+  if (!is_watcher && (must_newcomers_wait(now) || seated >= cpu_.seats_for_now))
+    return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
   if (has_seat_elsewhere(hello) && is_watcher) {
     reservations_.remove(pass.holder);
@@ -160,12 +161,9 @@ Capacity Admission::capacity_with(std::size_t children) const {
                       .children = children});
 }
 
-bool Admission::is_overloaded() const {
-  return deepest_level() < kDeepestLevel || link_.was_full_lately(reviewed_at_);
-}
-
 std::uint32_t Admission::free_seats(std::size_t seated) const {
-  return is_overloaded() ? 0 : minus_or_zero(capacity().seats, seated);
+  const bool is_overloaded = deepest_level() < kDeepestLevel || link_.was_full_lately(reviewed_at_);
+  return is_overloaded ? 0 : minus_or_zero(capacity().seats, seated);
 }
 
 bool Admission::has_room_for_child(std::size_t seated) const {

@@ -55,11 +55,6 @@ class Admission {
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
   [[nodiscard]] bool may_be_viewers_link() const { return link_.may_be_viewers(); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
-  // Its link or its CPU does not do what it should, which may pass.
-  [[nodiscard]] bool is_strained() const { return is_overloaded() || slow_link_mbps().has_value(); }
-  [[nodiscard]] bool has_room_for_newcomer(std::size_t seated) const {
-    return decide(room(seated), false) == Decision::kAdmit;
-  }
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.
   [[nodiscard]] double mbps_for_children(std::size_t seated) const;
@@ -73,7 +68,6 @@ class Admission {
   [[nodiscard]] std::uint64_t sign(const std::string& text) const;
   [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
   [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
-  [[nodiscard]] bool is_overloaded() const;
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] double share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;
