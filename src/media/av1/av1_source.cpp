@@ -150,7 +150,7 @@ void Av1Source::renumber(FrameId id) {
 
 bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
   const SharedPicture followed = follower_.picture();
-  if (!followed || !taken_.picture || followed->size() != taken_.picture->size()) return false;
+  if (!followed || !taken_.picture) return false;
   coded_size_ = followed->size();
   slots_.keep_only(reference, slot);
   has_reference_ = true;

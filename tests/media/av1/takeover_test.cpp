@@ -120,14 +120,33 @@ class Resuming : public testing::Test {
   Station station;
 };
 
-TEST_F(Resuming, NeedsAFollowedPictureOfTheCapturedSize) {
+TEST_F(Resuming, NeedsAFollowedPicture) {
   EXPECT_TRUE(station.capture(picture).needs_key);
-  EXPECT_FALSE(resume());
-  station.see(FrameKind::kSharedKey, key_of(noise({64, 32}, 1, 50)));
   EXPECT_FALSE(resume());
   station.see(FrameKind::kSharedKey, key_of(picture));
   EXPECT_TRUE(resume());
   EXPECT_FALSE(station.capture(picture).needs_key);
+}
+
+TEST_F(Resuming, GoesOnAtTheFollowedSizeUntilTheKeyOfAnother) {
+  const Bytes key = key_of(noise({64, 32}, 1, 50));
+  Dav1dDecoder viewer;
+  ASSERT_TRUE(viewer.decode(key));
+  station.see(FrameKind::kSharedKey, key);
+  station.capture(picture);
+  station.renumber(FrameId{2});
+  ASSERT_TRUE(resume());
+  station.encode(monotonic_now(), {.id = FrameId{2},
+                                   .kind = FrameKind::kSpine,
+                                   .reference = FrameId{1},
+                                   .read_slot = 0,
+                                   .refresh_slot = 1});
+  EXPECT_EQ(viewer.decode(station.result().payload).value().size(), (PictureSize{64, 32}));
+
+  const Capture next = station.capture(picture);
+  EXPECT_TRUE(next.needs_key && next.can_wait);
+  station.encode(monotonic_now(), {.id = next.id, .kind = FrameKind::kSharedKey});
+  EXPECT_EQ(viewer.decode(station.result().payload).value().size(), picture->size());
 }
 
 TEST(NewSize, IsCodedAtTheOldOneUntilItsKey) {
