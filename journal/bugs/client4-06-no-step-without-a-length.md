@@ -6,9 +6,13 @@
 
 **Cause.** None of them had a mark.
 
-**Fix.** A download of any format is known by its size, as MPEG-TS was.
+**Fix.** A download of any format is known by its size, as MPEG-TS was. A list or a graph is known by the size, start and middle of each file that it names, and by the rest of its text.
+Its text alone will not do: that stays the same when its files are replaced by the next lecture, which would then never play. The standby reaches the leader's place by reading, as in any file.
 
-**Test.** `NoLength.TwoDownloadsMatch`.
+**Tests.** `NoLength.*`.
 
-**Open** as `no-step-in-a-list`, for the list and the graph, with `NoLength.TwoListsOfFilesMatch`. Their text will not do for a mark: it stays the same when its files are replaced by the next lecture, which would
-then never play, and a graph may be endless. Marking the files that they name is left to try.
+**Cost.** Opening reads 64 KiB of each named file. A graph decodes all that it passes over, so its standby is not ready until it has caught up.
+
+**Left unmarked on purpose.** A graph that names no film, loops for ever or paces itself, since a standby might never catch up with it.
+
+**Open: `no-step-in-a-list`.** A list with no lengths, or a graph, that names another list has no mark either. Its parts would have to be followed in turn, which was not built.

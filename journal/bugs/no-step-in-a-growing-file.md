@@ -13,5 +13,12 @@ and the standby looks it up among its own. Two lectures with one intro so match 
 
 **Cost.** Opening a file reads up to 32 KiB of each stretch, which is about 10 MB of a file of 4 GB. Two files that differ only in their last 3% count as one.
 
-**Open: `no-step-in-a-growing-file`.** A standby whose own copy is shorter than what the leader has read cannot look the mark up, and plays on by itself until the copy has caught up.
-To take it for the same meanwhile would hold back a next lecture that is still being recorded. The cure is for the standby to send its own last mark, and the leader to answer.
+## A standby with the shorter copy
+
+A standby whose own copy was shorter than what the leader had read could not look the mark up, and played on by itself.
+To take any such file for the same would hold back a next lecture that is still being recorded. So the standby's hello gives the mark of all that it has, and the leader's gives its own mark of as much.
+If they agree, the standby keeps step, and has no source until its copy reaches the leader's place. It lets go as soon as a later pair differs. An answer about less than all of its file does not bind it, since that may be meant for the process before it.
+
+**Tests.** `test_a_standby_whose_copy_ends_before_the_leaders_place_plays_none_of_it`, and `TwoLectures.WithOneIntroAndOneLengthDoNotMatch` for letting go.
+
+**Cost.** Six bytes in a hello. A next lecture whose file so far holds only an intro that is, byte for byte, the leader's cannot be told from a copy of the leader's. That intro is passed over, and if the leader stops meanwhile, the standby goes on from the leader's place.

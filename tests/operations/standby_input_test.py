@@ -175,6 +175,17 @@ class StandbyInputTest(ProcessTest):
         self.play_beside_a_standby(talk, url)
         self.assertEqual(self.frames_of(2), 0, "the standby played it again")
 
+    def test_a_standby_whose_copy_ends_before_the_leaders_place_plays_none_of_it(self):
+        talk, cut = self.record("talk.ts", 8, "-muxrate", "3M"), self.folder / "cut.ts"
+        cut.write_bytes(talk.read_bytes()[:talk.stat().st_size // 2])
+        leader = self.serve("encoder", 1, "--input", talk)
+        until("most of it", lambda: self.frames_of(1) > 6 * FPS or self.status(1)["source"] == "ended")
+        self.serve("encoder", 2, "--input", cut)
+        until("the standby to have nothing", lambda: self.status(2)["source"] in ("disconnected", "ended"))
+        leader.kill()
+        until("the end", lambda: self.status(2)["source"] == "ended")
+        self.assertEqual(self.frames_of(2), 0, "the standby played it again")
+
     def test_restarting_one_and_then_the_other_plays_no_ended_recording_again(self):
         talk = self.record("talk.mp4", 2)
         encoders = {number: self.serve("encoder", number, "--input", talk) for number in (1, 2)}

@@ -15,4 +15,10 @@ struct RecordingMarks {
   friend bool operator==(const RecordingMarks&, const RecordingMarks&) = default;
 };
 
+// Of a file's first stretches, whether or not they have been read.
+struct CopyMark {
+  std::uint32_t stretches = 0;
+  std::uint32_t mark = 0;
+};
+
 }  // namespace holdfast::inline core

@@ -65,7 +65,7 @@ class Encoder::Core {
       acknowledge_wait(now);
     }
     if (standby_) poll_standby(now);
-    fence_.poll(now, run(), inputs_.own(), inputs_.has_more());
+    fence_.poll(now, run(), inputs_.own(), inputs_.has_more(), inputs_.copy_mark(now, !standby_));
     if (!standby_) {
       inputs_.is_withheld() ? sound_.acknowledge_wait(now) : sound_.lead(now, producer_->source_time(now));
       producer_->poll(now);
@@ -151,8 +151,10 @@ class Encoder::Core {
     while (!producer_ && source_.take_capture(now - kCapturesKept)) continue;
     sound_.acknowledge_wait(now);
     replica_.poll(now);
-    if (const std::optional<RecordingPlace> place = standby_->take_leaders_place())
+    if (std::optional<RecordingPlace> place = standby_->take_leaders_place()) {
+      place->copy = inputs_.leaders_copy_mark(now);
       source_.keep_step(now, *place);
+    }
     const std::optional<Inheritance> inheritance = standby_->poll(now, inputs_, !producer_);
     if (inheritance) lead(now, *inheritance);
   }

@@ -59,6 +59,7 @@ struct AudioPacket {
 struct RecordingPlace {
   RecordingMarks recording;  // none for any other input, or before it has begun
   Duration played{};         // it runs on past the end
+  CopyMark copy;             // in the leader's word to a standby: of as much as the standby's file has
 };
 
 // What is left of a recording.
@@ -90,6 +91,8 @@ class Source {
   [[nodiscard]] virtual Instant heard_until() const { return kNever; }
   [[nodiscard]] virtual RecordingPlace place(Instant /*now*/) const { return {}; }
   [[nodiscard]] virtual Remainder remainder() const { return Remainder::kUnknown; }
+  // Of its file, or of the beginning if that has more stretches than `at_most`.
+  [[nodiscard]] virtual CopyMark copy_mark(std::uint32_t /*at_most*/) const { return {}; }
   // The leader is at that place. A source with the same recording is not live unless it is there too.
   virtual void keep_step(Instant /*now*/, const RecordingPlace& /*leaders*/) {}
 
@@ -109,8 +112,8 @@ class Source {
   // The capture taken last is from now on called `id`, and later ones count on from it.
   virtual void renumber(FrameId id) = 0;
   // Makes the picture followed last the only reference, and the newest spine frame. No encode() may be
-  // unfinished. Fails unless following() is idle and that picture can predict the capture taken last.
-  // Success overrules the `needs_key` of the captures taken so far.
+  // unfinished. Fails unless following() is idle and frames can be predicted from that picture.
+  // After success, the key that a capture needs can wait, even if it was taken before.
   virtual bool resume(Instant now, FrameId reference, std::uint8_t slot) = 0;
 
   // Each frame of the stream as this encoder publishes or follows it, but for the join keys that it

@@ -371,6 +371,7 @@ struct VoteRequest {
   bool has_only_test_picture = false;  // it was given no input
   bool has_more = false;               // it is in step with the leader's recording, and its copy goes on
   Voters voters;
+  CopyMark copy;  // a standby's is of all its file, and a leader's of no more than the standby's
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -381,8 +382,12 @@ struct VoteRequest {
     Run::fields(io, self.run);
     io.duration(self.key_wait);
     io.number(self.input, Input::kMoving);
-    io.flags(self.wants_vote, self.has_only_test_picture, self.has_more);
+    bool has_copy = self.copy.stretches > 0;
+    io.flags(self.wants_vote, self.has_only_test_picture, self.has_more, has_copy);
     voter_list(io, self.voters);
+    if (!has_copy) return;
+    io.number(self.copy.stretches);
+    io.fixed(self.copy.mark);
   }
 };
 

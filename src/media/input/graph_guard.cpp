@@ -6,10 +6,7 @@
 #include <string_view>
 
 #include "media/input/ffmpeg.h"
-
-extern "C" {
-#include <libavutil/avstring.h>
-}
+#include "media/input/ffmpeg_text.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -19,12 +16,6 @@ constexpr auto kOpeners = std::to_array<std::string_view>(
     {"movie", "amovie", "subtitles", "removelogo", "find_rect", "cover_rect"});
 // These do not take their input for a file's name.
 constexpr auto kNetworkFormats = std::to_array<std::string_view>({"rtsp", "rtp", "sap", "lavfi"});
-
-std::string take_text(char* allocated) {
-  std::string text = allocated == nullptr ? "" : allocated;
-  av_free(allocated);
-  return text;
-}
 
 bool is_file(const std::string& name) {
   const char* protocol = avio_find_protocol_name(name.c_str());
@@ -48,39 +39,19 @@ bool is_network_format(const std::string& name) {
 }
 
 // What a file names in its turn, FFmpeg keeps to files unless it is given other protocols.
-bool keeps_to_files(const std::string& options) {
-  for (const char* rest = options.c_str(); *rest != '\0'; rest += *rest == ':' ? 1 : 0) {
-    char* allocated = nullptr;
-    char* key = nullptr;
-    if (av_opt_get_key_value(&rest, "=", ":", AV_OPT_FLAG_IMPLICIT_KEY, &key, &allocated) < 0) return false;
-    const std::string name = take_text(key);
-    const std::string value = take_text(allocated);
-    if (name == "s" || name == "streams") continue;  // such as v:0, which is no URL
-    if (!names_only_files(value) || is_network_format(value) ||
-        value.find("protocol_whitelist") != std::string::npos) {
-      return false;
-    }
-  }
-  return true;
+bool keeps_to_files(const GraphFilter::Option& option) {
+  if (option.name == "s" || option.name == "streams") return true;  // such as v:0, which is no URL
+  return names_only_files(option.value) && !is_network_format(option.value) &&
+         option.value.find("protocol_whitelist") == std::string::npos;
 }
 
 }  // namespace
 
-// A graph is filters, NAME[@ID][=OPTIONS], among [LABELS], commas and semicolons.
 std::optional<std::string> filter_beyond_files(const std::string& graph) {
-  for (const char* rest = graph.c_str(); *rest != '\0'; rest += *rest == '\0' ? 0 : 1) {
-    const bool is_label = *rest == '[';
-    const std::string word = take_text(av_get_token(&rest, is_label ? "]" : "=,;["));
-    if (is_label) continue;
-    std::string options;
-    if (*rest == '=') {
-      ++rest;
-      options = take_text(av_get_token(&rest, "[],;"));
-    }
-    std::string name = word.substr(0, word.find('@'));
+  for (const auto& [name, options] : filters_of(graph)) {
     if (std::ranges::count(kListeners, name) > 0) return name;
-    if (std::ranges::count(kOpeners, name) > 0 && !keeps_to_files(options)) return name;
-    if (*rest == '[') --rest;  // the next turn reads the label
+    if (std::ranges::count(kOpeners, name) > 0 && !(options && std::ranges::all_of(*options, keeps_to_files)))
+      return name;
   }
   return std::nullopt;
 }

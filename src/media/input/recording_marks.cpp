@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "media/input/named_files.h"
+
 extern "C" {
 #include <libavutil/crc.h>
 }
@@ -58,6 +60,8 @@ std::uint32_t mark_of_middle(const Demuxer& list) {
 std::uint32_t mark_of_whole(const Demuxer& demuxer, const InputPlace& place) {
   const std::int64_t length = std::max<std::int64_t>(demuxer.context().duration, 0);
   const bool has_length = Duration{length} >= 1s;
+  if (demuxer.is("lavfi")) return mark_of_graphs_films(place);
+  if (demuxer.is("concat") && !has_length) return mark_of_listed_files(place);
   if (demuxer.is("hls") || demuxer.is("dash") || demuxer.is("concat")) {
     const std::uint32_t middle = has_length ? mark_of_middle(demuxer) : 0;
     return middle == 0 ? 0 : (static_cast<std::uint32_t>(length) ^ middle) | 1U;

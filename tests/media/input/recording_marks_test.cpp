@@ -20,7 +20,9 @@ struct Opened {
     return step.place(Instant{});
   }
 
-  bool follows(const RecordingPlace& leaders) {
+  bool follows(Opened& leader) {
+    RecordingPlace leaders = leader.play();
+    leaders.copy = leader.step.copy_mark(step.copy_mark(UINT32_MAX).stretches);
     step.on_leader(Instant{}, leaders);
     return step.leaders_start(Instant{}).has_value();
   }
@@ -32,7 +34,13 @@ struct Opened {
 };
 
 bool match(const std::string& leaders, const std::string& standbys) {
-  return Opened(standbys).follows(Opened(leaders).play());
+  Opened leader(leaders);
+  return Opened(standbys).follows(leader);
+}
+
+void grow(const std::string& part, const std::string& whole) {
+  const auto size = static_cast<std::streamoff>(std::filesystem::file_size(part));
+  std::ofstream(part, std::ios::app) << std::ifstream(whole).seekg(size).rdbuf();
 }
 
 class Marks : public InputTest, public testing::WithParamInterface<std::string> {
@@ -54,18 +62,11 @@ TEST_P(Marks, MatchForAFileThatIsStillBeingCopiedAndForNoOther) {
   EXPECT_TRUE(match(half, file));
 
   Opened standby(half);
-  const RecordingPlace leaders = Opened(file).play();
-  const auto size = static_cast<std::streamoff>(std::filesystem::file_size(half));
-  const auto expect_match = [&] { EXPECT_TRUE(standby.follows(leaders)) << "the half is another recording"; };
-  if (GetParam() == "ts") {
-    const KnownIssue issue("no-step-in-a-growing-file", "the half is another recording");
-    expect_match();
-  } else {
-    expect_match();
-  }
-  std::ofstream(half, std::ios::app) << std::ifstream(file).seekg(size).rdbuf();
+  Opened leader(file);
+  EXPECT_TRUE(standby.follows(leader)) << "the half is another recording";
+  grow(half, file);
   standby.marker.on_read({});
-  expect_match();
+  EXPECT_TRUE(standby.follows(leader));
 }
 
 using TwoLectures = InputTest;
@@ -84,6 +85,17 @@ TEST_F(TwoLectures, WithOneIntroAndOneLengthDoNotMatch) {
     const std::string second = record("65");
     EXPECT_FALSE(match(first, second)) << format;
     EXPECT_FALSE(match(second, first)) << format;
+
+    const std::string begun = second + "begun";
+    std::filesystem::copy_file(second, begun);
+    std::filesystem::resize_file(begun, std::filesystem::file_size(second) / 2);
+    Opened leader(first);
+    Opened standby(begun);
+    EXPECT_TRUE(standby.follows(leader)) << format << " has only the intro so far";
+    grow(begun, second);
+    standby.marker.on_read({});
+    EXPECT_FALSE(standby.follows(leader)) << format;
+    EXPECT_FALSE(standby.step.is_off()) << format;
   }
 }
 
@@ -106,11 +118,48 @@ TEST_F(NoLength, TwoDownloadsMatch) {
 }
 
 TEST_F(NoLength, TwoListsOfFilesMatch) {
-  const KnownIssue issue("no-step-in-a-list", "is another recording");
   make("talk.mp4", "-f lavfi -i testsrc=s=64x64:d=2");
   std::ofstream(path("list.txt")) << "ffconcat version 1.0\nfile talk.mp4\n";
   for (const std::string& input : {path("list.txt"), "lavfi:movie=" + path("talk.mp4")}) {
     EXPECT_TRUE(match(input, input)) << "its twin is another recording";
+  }
+}
+
+TEST_F(NoLength, AListIsKnownByWhatItsFilesHold) {
+  const auto record = [&](const std::string& source) {
+    std::filesystem::rename(make("new.mp4", "-f lavfi -i " + source + "=s=64x64:d=2"), path("talk.mp4"));
+  };
+  make("intro.mp4", "-f lavfi -i testsrc=s=64x64:d=2");
+  std::ofstream(path("list.txt")) << "ffconcat version 1.0\r\nfile intro.mp4\r\n  file 'talk.mp4'\r\n";
+  std::ofstream(path("outer.txt")) << "ffconcat version 1.0\nfile list.txt\n";
+  const WebServer server(path(""));
+  const std::string graph =
+      "lavfi:movie=" + path("intro.mp4") + "[a];movie=filename=" + path("talk.mp4") + "[b];[a][b]concat";
+  for (const std::string& input : {path("list.txt"), server.url + "list.txt", graph, path("outer.txt")}) {
+    record("testsrc");
+    Opened leader(input);
+    EXPECT_TRUE(input == path("outer.txt") || Opened(input).follows(leader)) << input;
+    record("testsrc2");
+    EXPECT_FALSE(Opened(input).follows(leader)) << input;
+  }
+}
+
+TEST_F(NoLength, TwoListsOfListsMatch) {
+  const KnownIssue issue("no-step-in-a-list", "is another recording");
+  make("talk.mp4", "-f lavfi -i testsrc=s=64x64:d=2");
+  std::ofstream(path("list.txt")) << "ffconcat version 1.0\nfile talk.mp4\n";
+  std::ofstream(path("outer.txt")) << "ffconcat version 1.0\nfile list.txt\n";
+  EXPECT_TRUE(match(path("outer.txt"), path("outer.txt"))) << "its twin is another recording";
+}
+
+TEST_F(NoLength, AGraphIsMarkedOnlyIfItPlaysAFilmOnce) {
+  const std::string film = "lavfi:movie=" + make("talk.mp4", "-f lavfi -i testsrc=s=64x64:d=2");
+  const std::string logo = "lavfi:movie=" + make("logo.png", "-f lavfi -i testsrc=s=64x64 -frames:v 1");
+  EXPECT_FALSE(match(film + ",trim=0:1", film + ",trim=1:2"));
+  for (const std::string& input :
+       {film + ":loop=0", film + ",realtime", logo + "[a];testsrc[b];[b][a]overlay"}) {
+    const Opened opened(input);
+    EXPECT_EQ(mark_of_whole(*opened.demuxer, opened.place), 0) << input;
   }
 }
 

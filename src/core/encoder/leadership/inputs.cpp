@@ -1,5 +1,6 @@
 #include "core/encoder/leadership/inputs.h"
 
+#include <limits>
 #include <utility>
 
 #include "core/fleet/leadership.h"
@@ -64,6 +65,17 @@ wire::Input Inputs::judge_rival(Instant now, const Run& led) {
 wire::Input Inputs::own() const {
   if (state() != SourceState::kLive) return wire::Input::kNone;
   return source_.is_still_image() ? wire::Input::kStillImage : wire::Input::kMoving;
+}
+
+CopyMark Inputs::copy_mark(Instant now, bool leads) const {
+  if (!leads) return source_.copy_mark(std::numeric_limits<std::uint32_t>::max());
+  const wire::VoteRequest* peer = fence_.peer(now);
+  return peer == nullptr ? CopyMark{} : source_.copy_mark(peer->copy.stretches);
+}
+
+CopyMark Inputs::leaders_copy_mark(Instant now) const {
+  const wire::VoteRequest* peer = fence_.peer(now);
+  return peer == nullptr || peer->run == Run{} ? CopyMark{} : peer->copy;
 }
 
 // A copy that is cut short may look whole. So only the other encoder knows that it is not the lecture's end.

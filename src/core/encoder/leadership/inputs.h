@@ -27,6 +27,10 @@ class Inputs {
   [[nodiscard]] wire::Input own() const;
   [[nodiscard]] Instant heard_until() const { return source_.heard_until(); }
   [[nodiscard]] bool has_more() const { return source_.remainder() == Remainder::kMore; }
+  // A standby cannot look up the mark of what lies beyond its file, so it asks for that of its own end.
+  [[nodiscard]] CopyMark copy_mark(Instant now, bool leads) const;
+  // The answer, if there is one.
+  [[nodiscard]] CopyMark leaders_copy_mark(Instant now) const;
   // As it tells the relays while it leads.
   [[nodiscard]] wire::Input standing(Instant now) const;
   // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to

@@ -75,9 +75,10 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   }
 }
 
-void KeyFence::poll(Instant now, const Run& led, wire::Input input, bool has_more) {
+void KeyFence::poll(Instant now, const Run& led, wire::Input input, bool has_more, CopyMark copy) {
   input_ = input;
   has_more_ = has_more;
+  copy_ = copy;
   if (std::exchange(led_, led) == Run{}) {
     had_quorum_at_ = now;
     // The other encoder may be about to lead too.
@@ -131,7 +132,8 @@ void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote
                                        .wants_vote = wants_vote,
                                        .has_only_test_picture = config_.has_only_test_picture,
                                        .has_more = has_more_,
-                                       .voters = config_.voters};
+                                       .voters = config_.voters,
+                                       .copy = copy_};
   send_message(port_, to, {}, vote_request);
 }
 

@@ -19,8 +19,8 @@ class KeyFence {
 
   void on_message(Instant now, const Address& from, ByteView message);
   // `led` is the run that it leads, or none. While it leads, it keeps its vote for itself. Its hellos
-  // name its `input`, and whether it `has_more` of the leader's recording.
-  void poll(Instant now, const Run& led, wire::Input input, bool has_more);
+  // name its `input`, whether it `has_more` of the leader's recording, and the mark of its `copy`.
+  void poll(Instant now, const Run& led, wire::Input input, bool has_more, CopyMark copy);
   [[nodiscard]] Instant deadline() const { return next_hello_at_; }
 
   // Whether it has the votes. Call it by next_vote_request_at() from when a key is ready until a relay has
@@ -65,6 +65,7 @@ class KeyFence {
   Run led_;
   wire::Input input_{};
   bool has_more_ = false;
+  CopyMark copy_;
   std::map<wire::Voters, Instant>
       electorates_;                      // its own voters and the other's, with when each set was last named
   std::map<RelayId, Instant> consents_;  // when the vote request that each answered was sent
