@@ -13,9 +13,10 @@ OBS adds its own wait before it calls again.
 
 **What is cured.** The loss of that relay together with the leader no longer lets a standby with no source keep the viewers ([encoders/08](encoders-08-split-with-no-source.md)). The manual no longer calls that relay's restart safe at any time.
 
-**Why the rest cannot be.** OBS sends each packet once, to one address. While the host at that address is dead, no server has the picture, and only the sender can call another. It does so after its own SRT library's 5 s of silence, which no server sets.
+**Why a dead host cannot be cured.** OBS sends each packet once, to one address. While the host at that address is dead, no server has the picture, and only the sender can call another. It does so after its own SRT library's 5 s of silence, which a dead host cannot shorten.
 The same 5 s are why a leader's death costs 7 s where the sender calls the encoders directly.
 
-**Test.** `test_the_lecture_outlasts_the_relay_that_copies_it` in `tests/operations/standby_input_test.py`, marked `source-relay-has-no-spare`.
+**Not done: a relay that restarts.** It [could end the old call at once](../conflicts.md#the-relay-that-copies-the-source), which would save about 4 s of the 6.
+That takes the caller's address and socket id from a file that outlives the process, and a packet made by hand. A relay keeps no such file, and libsrt's interface gives neither that id nor a way to send the packet.
 
-A second reader [refuted this in part](../conflicts.md#the-relay-that-copies-the-source): a relay that restarts could end the old call at once.
+**Test.** `test_the_lecture_outlasts_the_relay_that_copies_it` in `tests/operations/standby_input_test.py`, marked `source-relay-has-no-spare`.

@@ -16,11 +16,21 @@ constexpr Duration kMostPatience = 30s;
 constexpr Duration kGrace = 1s;
 // In segments from the end. To go on from further back would leave the class too far behind.
 constexpr const char* kFurtherBack = "-7";
+// By their timestamps, a segment follows the last packet of the one before it so closely.
+constexpr Duration kJoint = 500ms;
+// A list moves on by less than this between two openings.
+constexpr Duration kMostProgress = 1min;
 // FFmpeg unwraps MPEG-TS timestamps by where it began to read.
 constexpr std::size_t kStampMask = (std::size_t{1} << 33) - 1;
 
 bool is_key(const AVPacket& packet) {
   return (packet.flags & AV_PKT_FLAG_KEY) != 0;
+}
+
+Duration stamp_of(const AVPacket& packet, const Demuxer& demuxer) {
+  if (packet.pts == AV_NOPTS_VALUE) return {};
+  const AVRational unit = demuxer.context().streams[packet.stream_index]->time_base;
+  return Duration{av_rescale_q(packet.pts, unit, {1, AV_TIME_BASE})};
 }
 
 }  // namespace
@@ -31,8 +41,9 @@ std::size_t hash_of(const AVPacket& packet) {
   return std::hash<std::string_view>{}(bytes) ^ (static_cast<std::size_t>(packet.pts) & kStampMask);
 }
 
-void PlaylistBookmark::on_played(const AVPacket& packet, Duration waited) {
-  longest_wait_ = std::max(longest_wait_, waited);
+void PlaylistBookmark::on_played(const AVPacket& packet, const Demuxer& demuxer) {
+  longest_wait_ = std::max(longest_wait_, demuxer.waited());
+  last_played_ = stamp_of(packet, demuxer);
   if (!is_key(packet)) return;
   played_.push_back(hash_of(packet));
   if (played_.size() > kRememberedPackets) played_.pop_front();
@@ -56,15 +67,23 @@ tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_p
   if (played_.empty() || !demuxer.is("hls")) return Found::kMore;
   leave_other_renditions(demuxer, place);
   // A closed list may begin long before anything that is remembered.
-  const std::optional<std::size_t> first_new = std::exchange(first_new_, {});
+  const std::optional<Duration> first_new = std::exchange(first_new_, {});
   bool is_searching = !demuxer.is_live_playlist() || first_new;
   bool may_have_skipped = !is_searching;
   // Less the old, since the last key. A presenter who starts afresh may show the same slide.
   int new_sound = 0;
+  Duration waited{};
+  // Neither what was played nor that first key need still be listed, and a live list has no end to stop at.
+  const auto ends_search = [&](Duration key) {
+    return first_new && demuxer.is_live_playlist() &&
+           (std::chrono::abs(key - last_played_) < kJoint || waited > kLeastPatience ||
+            (key >= *first_new && key < *first_new + kMostProgress));
+  };
   while (true) {
     auto packet = demuxer.read(demuxer.is_live_playlist() ? patience() : kMostPatience);
     if (!packet) return tl::unexpected(packet.error());
     if (*packet == nullptr) break;
+    waited += demuxer.waited();
     const AVStream& stream = *demuxer.context().streams[(*packet)->stream_index];
     if (!is_key(**packet) || stream.discard == AVDISCARD_ALL) continue;
     if (stream.codecpar->codec_type != leading_) {
@@ -72,9 +91,9 @@ tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_p
     } else if (std::exchange(new_sound, 0) <= 0 && was_played(**packet)) {
       is_searching = may_have_skipped = false;
     } else if (may_have_skipped) {
-      first_new_ = hash_of(**packet);
+      first_new_ = stamp_of(**packet, demuxer);
       return Found::kOpenAgain;
-    } else if (!is_searching || (demuxer.is_live_playlist() && hash_of(**packet) == first_new)) {
+    } else if (!is_searching || ends_search(stamp_of(**packet, demuxer))) {
       demuxer.put_back(std::move(*packet));
       return Found::kMore;
     }

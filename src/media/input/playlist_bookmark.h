@@ -28,8 +28,8 @@ class PlaylistBookmark {
   // It resumes at a key of the `leading` track.
   explicit PlaylistBookmark(AVMediaType leading) : leading_(leading) {}
 
-  // It was `waited` for.
-  void on_played(const AVPacket& packet, Duration waited);
+  // It is the one that the demuxer has just given.
+  void on_played(const AVPacket& packet, const Demuxer& demuxer);
   [[nodiscard]] bool is_set() const { return !played_.empty(); }
   // FFmpeg waits for its old numbers if the presenter starts afresh. After this time the list is opened
   // again, which is soon enough for the presenter's first segment to be among the last three.
@@ -43,8 +43,9 @@ class PlaylistBookmark {
 
   const AVMediaType leading_;
   Duration longest_wait_{};
-  std::optional<std::size_t> first_new_;  // where to begin, unless what was played is found further back
-  std::deque<std::size_t> played_;        // hashes of the latest key frames and sound
+  Duration last_played_{};
+  std::optional<Duration> first_new_;  // where to begin, unless the place to go on is found further back
+  std::deque<std::size_t> played_;     // hashes of the latest key frames and sound
 };
 
 }  // namespace holdfast::inline media

@@ -11,6 +11,20 @@ namespace {
 constexpr Duration kReopenPause = 200ms;
 // Time for the last picture to be captured and encoded.
 constexpr Duration kLastPictureTime = 300ms;
+constexpr Duration kFirstPacketPatience = 30s;
+
+// The next read gives the packet that was compared.
+tl::expected<bool, std::string> begins_with(std::size_t mark, Demuxer& demuxer, WantedTracks wanted) {
+  while (true) {
+    auto packet = demuxer.read(kFirstPacketPatience);
+    if (!packet) return tl::unexpected(packet.error());
+    if (*packet == nullptr) return false;
+    const std::optional<std::size_t> own = mark_if_leading(**packet, demuxer, wanted);
+    if (!own) continue;
+    demuxer.put_back(std::move(*packet));
+    return own == mark;
+  }
+}
 
 }  // namespace
 
@@ -20,7 +34,7 @@ Reader::Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
       wanted_(wanted),
       output_(output),
       notice_(std::move(notice)),
-      bookmark_(wanted.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO),
+      bookmark_(wanted.leading()),
       device_thread_(place_.kind == InputKind::kDevice ? std::make_unique<DeviceThread>() : nullptr),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -47,8 +61,7 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::open(const std::stop
                                     if (place_.listens) report_opened({});
                                   });
   if (!demuxer || place_.kind == InputKind::kNetwork) return demuxer;
-  const AVStream* stream =
-      preferred_stream(**demuxer, place_, wanted_.pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO);
+  const AVStream* stream = preferred_stream(**demuxer, place_, wanted_.leading());
   if (stream == nullptr)
     return tl::unexpected<std::string>(wanted_.pictures ? "it has no video" : "it has no sound");
   const auto decoder = Track::open_decoder(*stream, (*demuxer)->may_be_live());
@@ -79,7 +92,7 @@ void Reader::end(const std::stop_token& stop) {
 }
 
 void Reader::run(const std::stop_token& stop) {
-  bool is_live_download = false;
+  std::optional<std::size_t> live_download;  // the mark of its last beginning
   do {
     auto demuxer = open(stop);
     if (!demuxer) {
@@ -96,6 +109,13 @@ void Reader::run(const std::stop_token& stop) {
       tell("has ended" + (found ? "" : ": " + found.error()));
       return end(stop);
     }
+    // A server may send a recording in real time too, and shows that only by beginning it again.
+    const auto repeats = live_download ? begins_with(*live_download, **demuxer, wanted_) : false;
+    if (!repeats) continue;
+    if (*repeats) {
+      tell("has ended: it is a recording, which its server begins again");
+      return end(stop);
+    }
     tell("is connected");
 
     // Only now is it known what an HTTP server sends.
@@ -104,9 +124,10 @@ void Reader::run(const std::stop_token& stop) {
     Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
                       [this](const std::string& news) { tell(news); });
     const auto played = playback.run(stop);
-    is_live_download = is_live_download || playback.was_a_live_download();
+    if (playback.beginning() && (live_download || playback.was_a_live_download()))
+      live_download = playback.beginning();
     const bool is_recording =
-        place.kind == InputKind::kRecording && (played || !(is_live_playlist || is_live_download));
+        place.kind == InputKind::kRecording && (played || !(is_live_playlist || live_download));
     if (stop.stop_requested()) return;
     if (is_recording && playback.was_an_image()) {
       output_.hold_still();

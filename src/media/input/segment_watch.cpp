@@ -1,10 +1,24 @@
 #include "media/input/segment_watch.h"
 
+#include <algorithm>
 #include <array>
 
 #include "media/input/ts_packet.h"
 
 namespace holdfast::inline media {
+namespace {
+
+// Its tables, and the first timestamp.
+constexpr std::size_t kStartBytes = 7 * kTsPacketBytes;
+
+std::size_t hash_of_start(AVIOContext& part) {
+  std::string start(kStartBytes, '\0');
+  avio_read(&part, reinterpret_cast<unsigned char*>(start.data()), kStartBytes);
+  avio_seek(&part, 0, SEEK_SET);
+  return std::hash<std::string>{}(start);
+}
+
+}  // namespace
 
 bool has_discontinuity(AVIOContext& playlist) {
   if (avio_seek(&playlist, 0, SEEK_SET) != 0) return false;
@@ -16,23 +30,32 @@ bool has_discontinuity(AVIOContext& playlist) {
   return text.find("#EXT-X-DISCONTINUITY") != std::string::npos;
 }
 
+bool SegmentWatch::strike_off(const auto& value, auto member) {
+  const auto found = std::ranges::find(to_pass_over_, value, member);
+  if (found == to_pass_over_.end()) return false;
+  to_pass_over_.erase(found);
+  return true;
+}
+
 bool SegmentWatch::passes_over(const std::string& url) {
-  return has_halted_ || !to_pass_over_.extract(url).empty();
+  return has_halted_ || strike_off(url, &Segment::url);
 }
 
 // A segment begins with its tables, so what has come with its first byte is enough.
 bool SegmentWatch::takes(const std::string& url, AVIOContext& part) {
   const int first = avio_r8(&part);
   if (avio_feof(&part) != 0 || avio_skip(&part, -1) < 0 || first != kTsSync) return true;
-  for (ByteView rest(part.buf_ptr, part.buf_end); rest.size() >= kTsPacketBytes;
-       rest = rest.subspan(kTsPacketBytes)) {
+  const Bytes come(part.buf_ptr, part.buf_end);
+  const std::size_t hash = hash_of_start(part);
+  if (strike_off(hash, &Segment::hash)) return false;
+  for (ByteView rest(come); rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
     const auto table = TsTable::of(TsPacket(rest.first(kTsPacketBytes)));
     if (!table) continue;
     for (const auto [pid, type] : table->streams())
       has_halted_ |= types_.try_emplace(pid, type).first->second != type;
   }
   if (has_halted_) return false;
-  taken_.insert(url);
+  taken_.push_back({url, hash});
   to_pass_over_.clear();
   return true;
 }

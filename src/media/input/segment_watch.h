@@ -1,8 +1,8 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
+#include <vector>
 
 #include "media/input/ffmpeg.h"
 
@@ -23,9 +23,16 @@ class SegmentWatch {
   void start_again();
 
  private:
+  struct Segment {
+    std::string url;
+    std::size_t hash;  // of its start, since a server may sign its URLs anew for each opening
+  };
+
+  bool strike_off(const auto& value, auto member);
+
   std::map<int, int> types_;  // by PID
-  std::multiset<std::string> taken_;
-  std::multiset<std::string> to_pass_over_;
+  std::vector<Segment> taken_;
+  std::vector<Segment> to_pass_over_;
   bool has_halted_ = false;
 };
 

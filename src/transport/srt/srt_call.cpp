@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <thread>
 #include <utility>
 
 #include "transport/net/clock.h"
@@ -15,6 +16,8 @@
 namespace holdfast::inline transport {
 namespace {
 
+constexpr Duration kTailPollPeriod = 5ms;
+constexpr Duration kTailSlack = 100ms;
 constexpr Duration kLossPeriod = 2s;
 constexpr double kNotableLossPercent = 0.5;
 constexpr double kRoundTripsToComplain = 3;
@@ -85,8 +88,14 @@ std::optional<std::size_t> SrtCall::read(std::span<std::uint8_t> into) {
   const int bytes =
       srt_recv(socket_->id(), reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()));
   if (bytes < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV) return 0;
-  if (bytes < 0) return std::nullopt;
-  return static_cast<std::size_t>(bytes);
+  if (bytes >= 0) return static_cast<std::size_t>(bytes);
+  // What came before the call's end is still held for its time. A lost packet would hold the rest for ever.
+  over_at_ = std::min(over_at_, monotonic_now());
+  const std::chrono::milliseconds latency(socket_->get(SRTO_RCVLATENCY));
+  if (socket_->get(SRTO_RCVDATA) == 0 || monotonic_now() > over_at_ + latency + kTailSlack)
+    return std::nullopt;
+  std::this_thread::sleep_for(kTailPollPeriod);
+  return 0;
 }
 
 std::int64_t SrtCall::packets_received() const {

@@ -51,6 +51,7 @@ class SrtCall {
   std::int64_t received_ = 0;
   Instant counted_at_ = kLongAgo;
   Instant heard_until_ = kLongAgo;
+  Instant over_at_ = kNever;
   Instant next_loss_check_;
 };
 

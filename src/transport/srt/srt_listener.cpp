@@ -26,13 +26,6 @@ void fit_latency(SRTSOCKET call) {
   srt_setsockflag(call, SRTO_RCVLATENCY, &latency, sizeof latency);
 }
 
-int latency_ms_of(SRTSOCKET id) {
-  int latency = 0;
-  int size = sizeof latency;
-  srt_getsockflag(id, SRTO_RCVLATENCY, &latency, &size);
-  return latency;
-}
-
 std::string last_error() {
   int system_error = 0;
   srt_getlasterror(&system_error);
@@ -90,7 +83,8 @@ tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const 
   const SocketAddress bound = to_socket_address(*address, family);
   const auto screen = [](void* self, SRTSOCKET call, int, const sockaddr*, const char* stream_id) {
     auto& called = *static_cast<SrtListener*>(self);
-    if (called.fits_latency_) fit_latency(call);
+    // A relay's copies must reach both encoders at the same time.
+    if (called.fits_latency_ && !presenter_of_copy(stream_id)) fit_latency(call);
     if (!called.has_turned_away(stream_id)) return 0;
     srt_setrejectreason(call, SRT_REJX_CONFLICT);
     return -1;
@@ -117,7 +111,8 @@ void SrtListener::accept_caller() {
     caller.label = fmt::format("{} through {}", format_ip(*presenter), caller.label);
     caller.copy_name = stream_id;
   }
-  tell_(fmt::format("is called from {}, with a latency of {} ms", caller.label, latency_ms_of(id)));
+  tell_(fmt::format("is called from {}, with a latency of {} ms", caller.label,
+                    caller.socket->get(SRTO_RCVLATENCY)));
   caller_ = std::move(caller);
 }
 

@@ -17,7 +17,8 @@ namespace {
 constexpr double kLinesPerSecond = 2;
 constexpr double kLinesAtOnce = 20;
 constexpr std::size_t kMaxHandshakes = 1024;
-// A caller repeats its request every 250 ms.
+// A caller repeats a request that has had no answer.
+constexpr Duration kRequestPeriod = 250ms;
 constexpr Duration kAbandonedHandshake = 1s;
 
 struct Route {
@@ -41,9 +42,11 @@ void note_request(const char* note) {
   const Instant now = monotonic_now();
   if (handshakes.size() == kMaxHandshakes) handshakes.clear();
   Handshake& handshake = handshakes.try_emplace(note, now, now).first->second;
-  if (now - handshake.last > kAbandonedHandshake) handshake.began = now;
+  if (now - handshake.last > kAbandonedHandshake) handshake = {now, now};
+  // A far caller would have been heard again meanwhile, so a whole period of silence was a lost request.
+  const Duration lost = (now - handshake.last) / kRequestPeriod * kRequestPeriod;
   handshake.last = now;
-  latest_handshake = now - handshake.began;
+  latest_handshake = now - handshake.began - lost;
 }
 
 void pass_on(void* opaque, int level, const char* /*file*/, int /*line*/, const char* /*area*/,

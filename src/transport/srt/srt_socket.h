@@ -38,6 +38,14 @@ class SrtSocket {
     return srt_setsockflag(id_, option, text.data(), static_cast<int>(text.size())) == 0;
   }
 
+  // Zero once libsrt has forgotten the socket.
+  [[nodiscard]] int get(SRT_SOCKOPT option) const {
+    int value = 0;
+    int size = sizeof value;
+    srt_getsockflag(id_, option, &value, &size);
+    return value;
+  }
+
   void be_ready_on(int event) const {
     const int events = event | SRT_EPOLL_ERR;
     srt_epoll_update_usock(poll_, id_, &events);

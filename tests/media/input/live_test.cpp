@@ -4,10 +4,13 @@
 #include <cstring>
 #include <fstream>
 
+#include "kits/known_kit/known_issue.h"
 #include "media/input/input_place.h"
 #include "tools.h"
 #include "transport/net/socket_address.h"
+#include "transport/srt/copy_name.h"
 #include "transport/srt/srt_latency.h"
+#include "transport/srt/srt_listener.h"
 #include "transport/srt/srt_socket.h"
 #include "ts_sender.h"
 
@@ -175,10 +178,44 @@ TEST_F(FarSrt, AnEncoderThatCallsAsksForALatencyThatFits) {
   const std::jthread caller([&] { driver.open({.url = "srt://" + far}); });
   ASSERT_TRUE(listener.is_ready_within(30'000));
   const SrtSocket call(SRT_EPOLL_OUT, srt_accept(listener.id(), nullptr, nullptr));
-  int latency_ms = 0;
-  int size = sizeof latency_ms;
-  srt_getsockflag(call.id(), SRTO_PEERLATENCY, &latency_ms, &size);
-  EXPECT_GE(latency_ms, 500);
+  EXPECT_GE(call.get(SRTO_PEERLATENCY), 500);
+}
+
+TEST_F(Srt, PlaysWhatItStillHoldsWhenThePresenterStops) {
+  const std::string file = make("talk.ts", flashes_and_beeps("64x64", 3) + "-c:v libx264 -c:a aac");
+  ASSERT_EQ(driver.open({.url = url + "?mode=listener&latency=2000000"}), "");
+  const std::jthread sender = send_transport_stream({file, url});
+  EXPECT_TRUE(driver.run_until([&] { return driver.audio.size() >= 125; })) << driver.audio.size();
+}
+
+class SrtLatencies : public Srt {
+ protected:
+  // What a listener with no setting gives a caller that is so far away.
+  static int latency_ms_at(int round_trip_ms, const std::string& stream_id = "") {
+    const std::string near = HeldPort().address;
+    const auto listener =
+        SrtListener::open(parse_srt_url("srt://" + near + "?mode=listener", "").value(), [](const auto&) {
+        }).value();
+    const std::string far = HeldPort().address;
+    ToolCommand link(HOLDFAST_PROGRAM " lossy-link --loss-pct 0 --rtt-ms " + std::to_string(round_trip_ms) +
+                     " --listen " + far + " --to " + near);
+    EXPECT_TRUE(link.read_line(60s).has_value());
+    const SrtSocket call(SRT_EPOLL_OUT);
+    call.set(SRTO_STREAMID, stream_id);
+    call.set(SRTO_CONNTIMEO, 60'000);
+    EXPECT_TRUE(call.connect(parse_address(far).value(), {}));
+    return call.get(SRTO_PEERLATENCY);
+  }
+};
+
+TEST_F(SrtLatencies, AreTheSameForARelaysCopiesToANearAndAFarEncoder) {
+  const std::string name = draw_copy_name(parse_address("127.0.0.1:1").value());
+  EXPECT_EQ(latency_ms_at(2, name), latency_ms_at(100, name));
+}
+
+TEST_F(SrtLatencies, AreTheSameForAPresenterWhoCallsANearAndAFarEncoder) {
+  const KnownIssue issue("srt-latencies-differ", "apart");
+  EXPECT_EQ(latency_ms_at(2), latency_ms_at(150)) << "the encoders play apart";
 }
 
 TEST(SrtLatency, IsTheDefaultForANearPresenterAndBoundedForAnyOther) {

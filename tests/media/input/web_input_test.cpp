@@ -7,6 +7,7 @@
 
 #include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
+#include "media/input/playlist_bookmark.h"
 #include "tools.h"
 
 namespace holdfast {
@@ -133,6 +134,32 @@ TEST_F(DroppedPlaylist, SkipsNothingThatCameMeanwhile) {
   EXPECT_EQ(seconds_until_the_end(), 4);
 }
 
+TEST_F(DroppedPlaylist, SkipsNothingIfWhatWasPlayedIsNoLongerListed) {
+  const std::vector<std::string> all{"all4.ts", "all5.ts", "all0.ts", "all1.ts"};
+  list(all, "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  list(all);
+  EXPECT_EQ(seconds_until_the_end(), 4);
+}
+
+TEST_F(WebInput, APlaylistThatMovesOnBetweenTwoOpeningsIsPlayedFromItsStart) {
+  make("all.m3u8", flashes_and_beeps("64x64", 7) + "-c:v libx264 -g 30 -sc_threshold 0 -c:a aac -hls_time 1");
+  const InputPlace place = parse_input(server.url + "list.m3u8", "").value();
+  PlaylistBookmark bookmark(AVMEDIA_TYPE_VIDEO);
+  const auto open = [&](const std::vector<std::string>& segments) {
+    list(segments, "");
+    return Demuxer::open(bookmark.adjusted(place), {}).value();
+  };
+  const auto first = open({"all0.ts", "all1.ts"});
+  bookmark.on_played(*first->read(10s).value(), *first);
+  EXPECT_EQ(bookmark.pass_over_played(*open({"all3.ts", "all4.ts", "all5.ts"}), place),
+            PlaylistBookmark::Found::kOpenAgain);
+  const auto moved = open({"all4.ts", "all5.ts", "all6.ts"});
+  ASSERT_EQ(bookmark.pass_over_played(*moved, place), PlaylistBookmark::Found::kMore);
+  EXPECT_NEAR(static_cast<double>(moved->read(10s).value()->pts) / 90'000,
+              static_cast<double>(moved->context().start_time) / AV_TIME_BASE, 0.5);
+}
+
 TEST_F(DroppedPlaylist, PlaysOnlyItsRestIfItWasClosedMeanwhile) {
   list({"all0.ts", "all1.ts", "all2.ts", "all3.ts", "all4.ts", "all5.ts"});
   EXPECT_EQ(seconds_until_the_end(), 2);
@@ -181,6 +208,14 @@ TEST_F(WebInput, APlaylistIsPlayedWholeWhenItsCodecsChangeAndChangeBack) {
   EXPECT_NEAR(static_cast<double>(driver.audio.size()), 200, 15);
 }
 
+TEST_F(WebInput, APlaylistWhoseUrlsAreSignedAnewIsPlayedOnceWhenItsCodecChanges) {
+  make_segment("a.ts", "64x64");
+  make_segment("b.ts", "96x64", "-c:v mpeg2video");
+  list({"a.ts?key=TOKEN", "a.ts?key=TOKEN", "b.ts?key=TOKEN"});
+  play();
+  EXPECT_THAT(flash_times(), testing::SizeIs(3));
+}
+
 TEST_F(WebInput, ALivePlaylistGoesOnWhenItsSegmentsHaveOtherCodecs) {
   make("a.ts", flashes_and_beeps("64x64", 8) + "-c:v libx264 -c:a aac");
   make_segment("b.ts", "96x64", "-c:v mpeg2video");
@@ -214,6 +249,15 @@ TEST_F(WebInput, ALiveStreamThatIsResetIsOpenedAgain) {
   ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
   ASSERT_TRUE(driver.run_until([&] { return driver.notices().find(" has ") != std::string::npos; }));
   EXPECT_THAT(driver.notices(), HasSubstr("has dropped"));
+}
+
+TEST_F(WebInput, ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain) {
+  make("live.ts", flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
+  make("later.ts", flashes_and_beeps("96x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
+  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
+  std::filesystem::rename(path("later.ts"), path("live.ts"));
+  ASSERT_TRUE(run_until_size({96, 64})) << driver.notices();
+  EXPECT_TRUE(driver.run_until(SourceState::kEnded)) << driver.notices();
 }
 
 TEST_F(WebInput, ARecordedPlaylistsSegmentIsTriedAgainWhileSomethingIsInHand) {

@@ -3,6 +3,7 @@
 With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`, ranges are not served.
 With `?stall=S` beside `cut`, the rest follows after S seconds.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
+TOKEN in a playlist is replaced by another number at each request.
 With `?endless`, the answer has no length, and the connection stays open.
 With `?live=S`, it has no length, is spread over S seconds, and ends in a reset.
 """
@@ -28,6 +29,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if not Path(url.path[1:]).exists():
             return self.send_error(404)
         data = Path(url.path[1:]).read_bytes()
+        if url.path.endswith(".m3u8"):
+            data = data.replace(b"TOKEN", b"%d" % time.monotonic_ns())
         if "endless" in options:
             self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + data)
             self.rfile.read()
