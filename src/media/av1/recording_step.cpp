@@ -27,6 +27,11 @@ void RecordingStep::set_recording(RecordingMarks recording) {
   heard_at_ = kLongAgo;
 }
 
+void RecordingStep::forget_whole() {
+  const std::scoped_lock lock(mutex_);
+  recording_.whole = 0;
+}
+
 void RecordingStep::add_key(std::uint32_t mark, Duration at) {
   const std::scoped_lock lock(mutex_);
   keys_.push_back({mark, at});

@@ -13,6 +13,8 @@ namespace holdfast::inline media {
 class RecordingStep {
  public:
   void set_recording(RecordingMarks recording);
+  // What looked like all of it has grown.
+  void forget_whole();
   // The mark of its file up to the end of one more stretch, which may not have been read yet.
   void add_stretch(std::uint32_t mark);
   // A playlist has a key picture of that mark so far into it. Two encoders may have begun at different ones.

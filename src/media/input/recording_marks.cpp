@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "media/input/named_files.h"
 
@@ -81,6 +82,9 @@ RecordingMarker::RecordingMarker(const Demuxer& demuxer, const InputPlace& place
   // Two lectures may open with the same title, so only such a header stands for all of a file.
   if (file_.is_open() && header_tells_of_all(demuxer.context()))
     marks.beginning = add_to_mark(static_cast<std::uint32_t>(demuxer.context().duration), 0, kHeaderBytes);
+  const std::int64_t size = file_.is_open() ? avio_size(demuxer.connection()) : 0;
+  is_marked_by_bytes_ = demuxer.is_transport_stream() && size > 0 && size < end_of_stretch(marked_until_);
+  if (is_marked_by_bytes_) marks.whole = add_to_mark(0, 0, size);
   step.set_recording(marks);
   on_read({});
 }
@@ -102,6 +106,7 @@ void RecordingMarker::mark_new_stretches() {
     const std::uint32_t mark = add_to_mark(mark_, marked_until_, std::min(end - marked_until_, kSampleBytes));
     if (mark == 0) return;
     mark_ = mark;
+    if (std::exchange(is_marked_by_bytes_, false)) step_.forget_whole();
     step_.add_stretch(mark);
   }
 }

@@ -31,6 +31,7 @@ class RecordingMarker {
   std::uint32_t mark_ = 0;
   std::int64_t read_until_;
   std::uint32_t stretches_read_ = 0;
+  bool is_marked_by_bytes_ = false;  // since it is too short for one stretch
 };
 
 }  // namespace holdfast::inline media

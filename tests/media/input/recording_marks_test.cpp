@@ -109,6 +109,23 @@ TEST_F(TwoLectures, InPlaylistsOfOneLengthAndWithOneIntroDoNotMatch) {
   EXPECT_FALSE(match(first, record("b.m3u8", "9")));
 }
 
+TEST_F(TwoLectures, InTinyFilesOfMpegTsMatchOnlyWhileTheyAreTheSame) {
+  const auto record = [&](const std::string& colour) {
+    return make(colour + ".ts", "-f lavfi -i color=" + colour + ":s=64x64:r=1:d=5 -c:v libx264");
+  };
+  const std::string first = record("red");
+  ASSERT_LT(std::filesystem::file_size(first), 8000);
+  EXPECT_TRUE(match(first, first));
+  EXPECT_FALSE(match(first, record("blue")));
+
+  std::filesystem::copy_file(first, path("next.ts"));
+  Opened leader(first);
+  Opened standby(path("next.ts"));
+  std::filesystem::resize_file(path("next.ts"), 20'000);
+  standby.marker.on_read({});
+  EXPECT_FALSE(standby.follows(leader));
+}
+
 using NoLength = InputTest;
 
 TEST_F(NoLength, TwoDownloadsMatch) {
