@@ -24,3 +24,8 @@ The test is `Seats.ThatAreGoneLeaveNoViewerCountedAtItsFormerRelay`, marked `lef
 
 **Tried and undone.** A relay that had no seat to give back after 2 s handed the viewer over, as in a drain. A small test passed, but `small-fleet` then had 10 or 11 viewers left out and 16 to 41 needless keys on each of its three seeds.
 Most came about 5 s after a relay's short fault, when a viewer asks to go back. We suspect that it went back in the middle of its probation, and did not trace it. The handovers also kept viewers from returning to a link that was quick again.
+
+## `small-fleet` in `sim`
+
+Nobody is refused or loses a seat, and check 12 holds, on seeds 1 to 3. Seed 1 holds all twelve checks. Seed 2 leaves one viewer out at 83.5 s, as above.
+Seeds 2 and 3 send one and two needless keys about 3.5 s after relay 5 is killed among joiners. Those were not traced.

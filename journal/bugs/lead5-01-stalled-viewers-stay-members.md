@@ -6,4 +6,6 @@
 
 **Fix.** The time runs from the last word that confirmed a newer frame, and ends sooner for one that trailed by over 200 ms then. No declaration counts them meanwhile, as before.
 
+**Cost.** On a real relay they are now let go after 1.51 to 1.56 s. Viewers that a cut of about 1.3 s only hides from their relay have a little less slack.
+
 **Tests.** `SilentMembers.ThatHadStalledBeforeStayNoLongerThanOthers` and `ThatTrailedAtTheirLastProgressStayNoLongerForIt`.
