@@ -10,6 +10,8 @@
 | 05 | After a failed move by a relay with a fast clock, the next move never retired the old host, and no key was made. | The old host kept the failed move's order, and the relays had forgotten it. | They raise their move above it. |
 | 06 | One stale DNS answer took the class back to a host with no source. | Any change of a record was a later move. | A retired host takes the fleet back only when most records name it. |
 
-**Tests.** Five cases in `tests/core/relay/move_test.cpp`, from `SharesNoTermWithAnOldHostThatCannotBeTold` on. Each failed without its fix.
+The cure of 06 at first counted relays that were off, so with half of them off a move could not be undone. The next test found that (ops5/03). It now goes by the fleet as the proposing relay last heard of it.
+
+**Tests.** Six cases in `tests/core/relay/move_test.cpp`, from `SharesNoTermWithAnOldHostThatCannotBeTold` on. Each failed without its fix.
 
 **Cost and limits.** Undoing a move waits for most relays' records. If two moves within 10 minutes leave two such hosts, one time in 32 they have the same head start.

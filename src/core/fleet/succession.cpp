@@ -25,7 +25,7 @@ std::optional<wire::MoveAnswer> Succession::hear(Instant now, const Address& fro
   if (news.is_your_name) note_naming(now, news);
   if (news.is_to_you) {
     // One resolver's old answer must not take the class back.
-    if (is_latest && (!is_retired() || do_most_name_it(now, {}))) {
+    if (is_latest && (!is_retired() || do_most_name_it(now, {}, news.fleet_relays))) {
       has_doubt_ = has_doubt_ || office_ != kHeld || news.old_one_may_serve;
       move_ = news.move;
       office_ = kHeld;
@@ -38,7 +38,7 @@ std::optional<wire::MoveAnswer> Succession::hear(Instant now, const Address& fro
       move_ = {move_.index, news.move.order, as_named_by(from, news.move.to)};
       for (auto& [relay, naming] : namings_) naming.lost_since = now;
     }
-  } else if (is_retired() && news.is_your_name && do_most_name_it(now, kPatience)) {
+  } else if (is_retired() && news.is_your_name && do_most_name_it(now, kPatience, relays_)) {
     office_ = kStandsIn;
     has_doubt_ = true;
   }
@@ -53,9 +53,9 @@ void Succession::note_naming(Instant now, const wire::MoveNews& news) {
   namings_.try_emplace(news.relay, Naming{now, now}).first->second.heard_at = now;
 }
 
-bool Succession::do_most_name_it(Instant now, Duration lost_for) const {
+bool Succession::do_most_name_it(Instant now, Duration lost_for, std::uint64_t relays) const {
   const auto counts = [&](const auto& each) { return now - each.second.lost_since >= lost_for; };
-  return 2 * static_cast<std::uint64_t>(std::ranges::count_if(namings_, counts)) > relays_;
+  return 2 * static_cast<std::uint64_t>(std::ranges::count_if(namings_, counts)) > relays;
 }
 
 // Two hosts that lose one leader would otherwise begin the same term, and give one id to two pictures.

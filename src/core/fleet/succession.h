@@ -37,7 +37,7 @@ class Succession {
   };
 
   void note_naming(Instant now, const wire::MoveNews& news);
-  [[nodiscard]] bool do_most_name_it(Instant now, Duration lost_for) const;
+  [[nodiscard]] bool do_most_name_it(Instant now, Duration lost_for, std::uint64_t relays) const;
 
   wire::Move move_;
   wire::Office office_ = wire::Office::kStandsIn;

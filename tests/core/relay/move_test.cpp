@@ -246,6 +246,16 @@ TEST_F(MovedEncoder, IsNotTakenBackByOneOldAnswer) {
   expect_all_at(1);
 }
 
+TEST_F(MovedEncoder, CanMoveBackThoughMostRelaysAreOff) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5s);
+  fleet.tamper = [](Packet& packet) { return packet.from != 2 && packet.from != 3; };
+  fleet.run(5s);
+  point_name_at(0);
+  fleet.run(5s);
+  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.members, 1U);
+}
+
 TEST_F(MovedEncoder, KeepsAnOldHostThatRestartedFromServingAFew) {
   for (const std::size_t relay : {1, 2})
     fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
