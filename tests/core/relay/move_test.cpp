@@ -253,7 +253,7 @@ TEST_F(MovedEncoder, CanMoveBackThoughMostRelaysAreOff) {
   fleet.run(5s);
   point_name_at(0);
   fleet.run(5s);
-  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.members, 1U);
+  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.relays, 1U);
 }
 
 TEST_F(MovedEncoder, KeepsAnOldHostThatRestartedFromServingAFew) {
