@@ -110,6 +110,7 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
     if (lacks_key) admission_.on_turned_away();
     keep_counting(now, connection, lacks_key ? VisitEnd::kNoKey : VisitEnd::kLeft);
   }
+  if (hello.waits && !hello.report.settled) leave_silent_seat(now, hello);
   hear_unseated(now, hello.viewer, hello.report);
   const bool is_repeat = connection.answered_request == hello.sequence_base;
   if (hello.waits || is_repeat) hear_withdrawal(now, hello.viewer, hello.report);
@@ -135,6 +136,16 @@ void ViewerConnections::on_hello(Instant now, Connection& connection, const wire
     if (connection.pass != SeatPass{}) admission_.reservations().on_returning(now);
     refuse(now, connection, hello, {RefusalReason::kUnavailable});
   }
+}
+
+// The viewer is fed elsewhere, and could not say so on the connection that has its seat.
+void ViewerConnections::leave_silent_seat(Instant now, const wire::Hello& hello) {
+  const auto found = by_viewer_.find(hello.viewer);
+  if (found == by_viewer_.end()) return;
+  Connection& seated = *found->second;
+  if (now - seated.heard_at > kPassingSeatSilence &&
+      hello.report.number > seated.seat->gate().report().number)
+    keep_counting(now, seated, VisitEnd::kLeft);
 }
 
 void ViewerConnections::hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report) {

@@ -66,6 +66,7 @@ class ViewerConnections {
   using Turn = std::pair<Instant, ConnectionId>;
 
   void on_hello(Instant now, Connection& connection, const wire::Hello& hello);
+  void leave_silent_seat(Instant now, const wire::Hello& hello);
   void hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report);
   void hear_withdrawal(Instant now, ViewerId viewer, const wire::ViewerReport& report);
   void forget_unseated(ViewerId viewer);

@@ -1,4 +1,5 @@
 #include "core/viewer/failover/contact_book.h"
+#include "kits/known_kit/known_issue.h"
 #include "spare_fixture.h"
 
 namespace holdfast {
@@ -65,6 +66,23 @@ TEST_F(Carriers, ChangeWithin500MillisecondsWhenUdpStopsAtEveryRelay) {
   EXPECT_EQ(status().keys, 1U);
 }
 
+TEST_F(Carriers, ChangeWithin500MillisecondsWhenUdpStopsAfterTwoOutages) {
+  const KnownIssue issue("silent-links", "longest_pause");
+  start(3);
+  for (int round = 0; round < 2; ++round) {
+    suffer(is_offline, true, 1s);
+    fleet.run(5s);
+  }
+  settled_at = fleet.now();
+  suffer(largest_datagram, std::size_t{0}, 3s);
+  Duration longest_pause{};
+  Instant shown_at = settled_at;
+  for (const auto& event : fleet.events(EventKind::kDisplayed, settled_at))
+    longest_pause = std::max(longest_pause, event.at - std::exchange(shown_at, event.at));
+  EXPECT_LE(longest_pause, 500ms);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+}
+
 TEST_F(Carriers, AreWebTransportAgainAfterAnOutageWhereWebSocketIsBlocked) {
   fleet.answers = [this](const MiniFleet::Dial& dial) {
     return !is_offline && dial.carrier == kWebTransport;
@@ -74,6 +92,18 @@ TEST_F(Carriers, AreWebTransportAgainAfterAnOutageWhereWebSocketIsBlocked) {
   fleet.viewer(0).on_network_proven();
   fleet.run(5s);
   EXPECT_EQ(status().state, ViewerState::kLive);
+}
+
+TEST_F(Carriers, CostNoKeyWhenTheCountersConnectionStaysShutAfterAnOutage) {
+  start(3);
+  fleet.answers = [this](const MiniFleet::Dial& /*dial*/) { return deaf.empty(); };
+  const ConnectionId shut = fleet.dials.front().connection;
+  edit = [&](Packet& packet) { return packet.hop != Hop::kViewerToRelay || packet.connection != shut; };
+  suffer(deaf, {1, 2, 3}, 2500ms);
+  fleet.run(6s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
 }
 
 TEST_F(Carriers, RaceAJoinsSlowWebTransportHandshake) {

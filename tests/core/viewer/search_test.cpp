@@ -98,5 +98,22 @@ TEST_F(Searches, FindRelaysThatRestartHoweverLongTheEncoderWasDown) {
   }
 }
 
+// Chromium doubles a new WebSocket's delay for each that has failed, divided by those that have opened.
+TEST_F(Searches, ForARelayThatIsDownLeaveLaterWebSocketsQuick) {
+  largest_datagram = 0;
+  start(3);
+  unreachable = {3};
+  cut_off = {0};
+  fleet.run(60s);
+  const auto failed = std::ranges::count_if(fleet.dials, [&](const MiniFleet::Dial& dial) {
+    return dial.at >= settled_at && dial.carrier == Carrier::kWebSocket && dial.relay == 3;
+  });
+  const std::size_t opened = dials(Carrier::kWebSocket) - failed;
+  EXPECT_GE(failed, 20);
+  EXPECT_LE(failed / (opened + 1), 8U);
+  EXPECT_EQ(fleet.relay(1).status(fleet.now()).connections + fleet.relay(2).status(fleet.now()).connections,
+            2U);
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -16,6 +16,8 @@ constexpr std::ptrdiff_t kMaxLinks = 5;
 // ms.
 constexpr Duration kSocketMemory = 240s;
 constexpr std::size_t kMostBlindProbes = 6;
+// A counter that falls silent by itself is left sooner than this.
+constexpr Duration kOwnOutage = 2500ms;
 
 // A connection that does not answer may be to a process that has since restarted.
 bool is_live(Instant now, const Link& link) {
@@ -44,6 +46,7 @@ void Dialer::search(Instant now) {
   for (const Carrier carrier : {kWebTransport, kWebSocket}) {
     if (!(carrier == kWebTransport ? by_udp : by_tcp && config_.has_websocket)) continue;
     const bool has_other = dial_other(now, carrier);
+    if (has_other && carrier == kWebSocket) offset_failed_sockets(now);
     by_tcp = by_tcp || (udp_works && !has_other);
     // After that it takes its turn with the others, since browsers also hold back sockets when many have
     // failed.
@@ -58,6 +61,17 @@ void Dialer::search(Instant now) {
   const Duration starved_wait = std::clamp<Duration>((now - searches_from_) / 16, 2 * kRace, 4 * kRace);
   search_.step(now, is_heard ? starved_wait : kRace, is_heard ? starved_wait : 4 * kRace);
   alarm_.set(search_.at);
+}
+
+// A relay that is down must be tried again and again, and Chromium delays every later WebSocket by the ratio
+// of those that failed to those that opened. So now and then one goes to a relay that is up.
+void Dialer::offset_failed_sockets(Instant now) {
+  const auto heard = std::ranges::find_if(
+      links_.all(), [&](const Link& link) { return is_open(link) && now - link.heard_at < Link::kSilence; });
+  if (heard == links_.all().end() || ++unopened_sockets_ < kMostBlindProbes) return;
+  unopened_sockets_ = 0;
+  dial(now, std::string(heard->contact), kWebSocket);
+  sure_socket_ = links_.all().back().id;
 }
 
 // At 8% loss, one handshake in four loses a packet. A second costs nothing if the first was only far, since
@@ -120,6 +134,18 @@ void Dialer::redial_counter(Instant now) {
     reset_.next_at = now + kRace;
     alarm_.set(reset_.next_at);
   }
+}
+
+// After a long outage, a browser may send nothing on an old connection for seconds more. The viewer would
+// then leave a counter that is well, and need a key at the next.
+void Dialer::replace_if_shut(Instant now, Link& counter) {
+  const Instant answered_at = std::max(counter.replied_at, counter.seat.arrivals.answered_at());
+  if (!config_.has_websocket || counter.carrier != kWebTransport || counter.state != State::kWaiting ||
+      counter.is_replaced || links_.is_at_seat(counter) || !alarm_.reached(now, answered_at + kOwnOutage))
+    return;
+  counter.is_replaced = true;
+  const std::string contact = counter.contact;
+  if (!is_linked(now, contact, kWebSocket)) dial(now, contact, kWebSocket);
 }
 
 // Only a relay that was offered just now is known to be running.

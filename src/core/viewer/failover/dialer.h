@@ -17,8 +17,12 @@ class Dialer {
   [[nodiscard]] ContactBook& contacts() { return contacts_; }
   void on_opened(const Link& link) {
     budget_.on_opened(link.id);
-    if (link.carrier == Carrier::kWebSocket) blind_probes_.clear();
+    if (link.carrier != Carrier::kWebSocket) return;
+    blind_probes_.clear();
+    unopened_sockets_ = 0;
   }
+  // It was dialed only so that it would open.
+  [[nodiscard]] bool is_spent(const Link& link) const { return link.id == sure_socket_; }
   void on_network_proven() { budget_.on_network_proven(); }
   // For a connection that has just opened. If there would be too many, it closes the one of least use.
   void make_room(Instant now);
@@ -30,9 +34,10 @@ class Dialer {
   }
   void spare_feeder_until(Instant until) { redial_feeder_at_ = until; }
   void search(Instant now);
-  // These two dial by WebSocket, which costs little if it fails.
+  // These three dial by WebSocket, which costs little if it fails.
   void probe_silence(Instant now);
   void redial_counter(Instant now);
+  void replace_if_shut(Instant now, Link& counter);
   void on_counter_reset(const std::string& contact) { reset_ = {contact}; }
   // These two are in no hurry, and back off.
   // `choose` names one of the relays that could be dialed by that carrier, or none.
@@ -66,6 +71,7 @@ class Dialer {
   };
 
   void race_first_handshake(Instant now);
+  void offset_failed_sockets(Instant now);
   [[nodiscard]] bool works(Instant now, Carrier carrier) const;
   bool may_use_webtransport(Instant now, bool is_blind);
   [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
@@ -83,6 +89,8 @@ class Dialer {
   Backoff redial_;
   Reset reset_;
   std::vector<Instant> blind_probes_;  // since a WebSocket last opened
+  std::size_t unopened_sockets_ = 0;   // dialed by a search since then, while a relay was heard
+  std::optional<ConnectionId> sure_socket_;
   Backoff spare_;
   Backoff upgrade_;
   bool has_udp_worked_ = false;

@@ -92,8 +92,9 @@ struct Link {
   [[nodiscard]] bool answers(Instant now) const { return state != State::kDialing && now < silent_from(); }
 
   void on_answer(Instant now) {
-    heard_at = now;
+    heard_at = replied_at = now;
     unanswered_since = kNever;
+    is_replaced = false;
   }
 
   // Frames pause by themselves for a round trip at the gate, but only a relay that answers is given that
@@ -137,11 +138,13 @@ struct Link {
   Instant hello_at = kLongAgo;
   Instant unanswered_since = kNever;
   Instant next_hello_at = kLongAgo;
+  Instant replied_at = kLongAgo;
   Instant refused_at = kLongAgo;
   bool is_ready = true;        // by the relay's word, until it says otherwise
   bool counts_viewer = false;  // by the same
   bool is_probed = false;      // a message of full size has come
   bool is_timed = false;       // its round trip is no longer a guess
+  bool is_replaced = false;    // another connection has been dialed in this silence
 
   Seating seat;
 };

@@ -32,7 +32,7 @@ void Links::on_opened(Instant now, Link& link) {
     return is_same_relay(other.contact, link.contact) && other.carrier == link.carrier &&
            other.state != State::kDialing && other.heard_at > link.since && other.answers(now);
   };
-  if (set_.any(has_won_the_race)) {
+  if (dialer_.is_spent(link) || set_.any(has_won_the_race)) {
     set_.close(link);
     return;
   }
@@ -232,7 +232,12 @@ void Links::poll(Instant now) {
     // A connection that answers is its place in the queue.
     dialer_.search(now);
   }
-  if (set_.feeder() != nullptr && set_.feeder()->answers(now)) spares_.fill(now, home_site_);
+  if (set_.feeder() != nullptr && set_.feeder()->answers(now)) {
+    spares_.fill(now, home_site_);
+    const auto counter =
+        std::ranges::find_if(set_.all(), [&](const Link& link) { return counter_.is_at(link); });
+    if (counter != set_.all().end()) dialer_.replace_if_shut(now, *counter);
+  }
   choice_.keep_webtransport(now);
   for (Link& link : set_.all()) {
     if (speaks(now, link) && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);

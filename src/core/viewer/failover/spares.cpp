@@ -63,9 +63,11 @@ bool Spares::is_surpassed(Instant now, const Link& link) const {
   const auto rank = [&](const Link& each) {
     return std::tuple(each.answers(now), each.carrier == links_.feeder()->carrier, each.id);
   };
+  // It may still have the seat, and the relay would take its close for the viewer's leaving.
+  if (link.is_replaced) return false;
   return links_.any([&](const Link& other) {
-    return other.state != State::kDialing && is_same_relay(other.contact, link.contact) &&
-           rank(other) > rank(link);
+    return other.state != State::kDialing && !other.is_replaced &&
+           is_same_relay(other.contact, link.contact) && rank(other) > rank(link);
   });
 }
 
