@@ -10,6 +10,8 @@
 
 So one of the two runs fails, whatever the system does. It could pass both only by knowing the scenario's `refusals`, which is no input of a real fleet.
 
+A second reader could not refute this for viewers that were watching. It does not cover the `join.late` failures of those who ask after the loss. And `no-route.json` allows refusals, so that file is not itself run A.
+
 **The choice.** The viewer keeps its seat and is not refused, so that it has a picture as soon as there is one. A prototype that refused after 3.3 s cured 18 of those 19 seeds, and raised the failures in 1,000 fresh seeds from 91 to 227.
 
 **What the student sees.** The page does not wait for a refusal. Its relay says that nothing comes from the encoder, and the page says that the broadcast has stopped on the lecture's side.

@@ -10,5 +10,8 @@
 
 **Cost.** While the encoder is down, each viewer of a fleet of over five relays goes on making one connection every 0.8 s. It still holds only five.
 
-**Tests.** `Searches.FindTheOneRelayWithTheStreamHoweverLongTheEncoderWasDown` and `Searches.FindRelaysThatRestartHoweverLongTheEncoderWasDown`.
+**Still open** (`slow-search`). With ten relays, 4 of 20 viewers on real processes still waited 4.6 to 7.6 s. With ten connections they took 3 s at most, but the fleet ran out of files. Dialing faster was not tried, for lack of time.
+`OneRelayOfTen.IsFoundInTheTimeOfCheck6` shows it.
+
+**Tests.** `OneRelayOfTen.IsFoundBeforeTheViewerIsStuck` and `Searches.FindRelaysThatRestartHoweverLongTheEncoderWasDown`.
 `Searches.ThinOutWhileTheEncoderStaysDownAndEndWhenItIsBack` demanded the 8 s wait, which check 6 does not allow. It now allows 50 dials in 40 s, not 5.

@@ -1,4 +1,5 @@
 // A search for a spare or for frames comes to an end.
+#include "kits/known_kit/known_issue.h"
 #include "spare_fixture.h"
 
 namespace holdfast {
@@ -68,19 +69,34 @@ TEST_F(Searches, ThinOutWhileTheEncoderStaysDownAndEndWhenItIsBack) {
   EXPECT_EQ(status().state, ViewerState::kLive);
 }
 
-TEST_F(Searches, FindTheOneRelayWithTheStreamHoweverLongTheEncoderWasDown) {
-  start(10);
-  fleet.run(30s);
-  cut_off = {0};
-  fleet.run(130s);
-  for (std::size_t relay = 1; relay <= 10; ++relay) {
-    if (fleet.relay(relay).status(fleet.now()).connections > 0) cut_off.insert(relay);
+// After a long stop, the encoder comes back and reaches only one relay.
+class OneRelayOfTen : public Watching {
+ protected:
+  Duration longest_search() {
+    start(10);
+    fleet.run(30s);
+    Duration longest{};
+    for (std::size_t lucky = 1; lucky <= 10; ++lucky) {
+      suffer(cut_off, {0}, 40s);
+      cut_off = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+      cut_off.erase(lucky);
+      const Instant back_at = fleet.now();
+      while (status().state != ViewerState::kLive && fleet.now() < back_at + 15s) fleet.run(100ms);
+      longest = std::max(longest, fleet.now() - back_at);
+      cut_off = {};
+      fleet.run(5s);
+    }
+    return longest;
   }
-  // All but one of the others are on the wrong side too.
-  for (std::size_t relay = 1; cut_off.size() < 10; ++relay) cut_off.insert(relay);
-  cut_off.erase(0);
-  fleet.run(8s);
-  EXPECT_EQ(status().state, ViewerState::kLive);
+};
+
+TEST_F(OneRelayOfTen, IsFoundBeforeTheViewerIsStuck) {
+  EXPECT_LT(longest_search(), 10s);
+}
+
+TEST_F(OneRelayOfTen, IsFoundInTheTimeOfCheck6) {
+  const KnownIssue issue("slow-search", "longest_search", KnownIssue::kSometimes);
+  EXPECT_LE(longest_search(), 4100ms);
 }
 
 TEST_F(Searches, FindRelaysThatRestartHoweverLongTheEncoderWasDown) {

@@ -289,7 +289,13 @@ TEST_F(OwnOutage, Of1300MillisecondsCostsACrowdNoHandshakeAndNoKey) {
   };
   for (int outage = 0; outage < 3; ++outage) {
     suffer(is_offline, true, 1300ms);
-    fleet.run(500ms);
+    fleet.run(200ms);
+    // TCP resends its first packet, so any dial that is still pending would reach a relay.
+    EXPECT_EQ(std::ranges::count_if(
+                  fleet.dials,
+                  [&](const MiniFleet::Dial& dial) { return dial.at >= settled_at && !dial.is_closed; }),
+              0);
+    fleet.run(300ms);
     EXPECT_EQ(count(EventKind::kAdmitted), count(EventKind::kReleased)) << "nobody keeps a second seat";
     fleet.run(2500ms);
   }

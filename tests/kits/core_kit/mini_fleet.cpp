@@ -152,7 +152,10 @@ struct MiniFleet::ViewerNode final : ViewerHost {
   void send(ConnectionId connection, ByteView message) override {
     fleet.post({.hop = Hop::kViewerToRelay, .viewer = number, .connection = connection}, message, {});
   }
-  void close(ConnectionId connection) override { fleet.close(number, connection); }
+  void close(ConnectionId connection) override {
+    for (Dial& dial : fleet.dials) dial.is_closed |= dial.viewer == number && dial.connection == connection;
+    fleet.close(number, connection);
+  }
   bool decoder_ready() override { return fleet.now_ >= decoder_free_at; }
   void decode(const DecodeOrder& order) override {
     decoder_free_at = fleet.now_ + decode_time;

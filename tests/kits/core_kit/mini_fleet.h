@@ -39,6 +39,7 @@ class MiniFleet final : private Recorder {
     ConnectionId connection{};
     std::size_t relay = 0;
     Carrier carrier{};
+    bool is_closed = false;  // by the viewer
   };
 
   // Between two encoders, relays 1 and 2 are the voters.
