@@ -286,7 +286,8 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
   const bool lacks_link = peer && !status.leads && prover_.is_in_doubt();
   const bool ready = !status.leads && !lacks_link && now - ready_at_ < kReadyFor;
   const Duration queue = link_queue(now);
-  if (peer) {
+  // After a move, the new host speaks for this encoder.
+  if (peer && !status.successor) {
     const wire::EncoderHeartbeat heartbeat{.stamp = stamp(now),
                                            .echo = peers_reply_.echo(),
                                            .leads = status.leads,

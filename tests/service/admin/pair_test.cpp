@@ -1,4 +1,5 @@
 // Two encoders: what each says of the other, and of the standby.
+#include "kits/known_kit/known_issue.h"
 #include "staged_fleet.h"
 
 namespace holdfast {
@@ -254,6 +255,24 @@ TEST_F(PairTest, AnEncoderThatHasLedIsReadyOnlyOnceItsLinkCarriesTheStream) {
   pass(3s);
   EXPECT_TRUE(watch->can_take_over());
   EXPECT_TRUE(is_well());
+}
+
+TEST_F(PairTest, AStandbyThatStartsOnAThinLinkIsNotReady) {
+  peers_packet_time = 5ms;
+  start_peer();
+  for (int second = 0; second < 30; ++second) {
+    status.frame_bytes += second < 3 ? 0 : 250'000;
+    pass(1s);
+  }
+  const KnownIssue issue("standby-link-trial", "can_take_over");
+  EXPECT_FALSE(watch->can_take_over());
+}
+
+TEST_F(PairTest, AHostThatWasMovedAwayDoesNotSpeakForTheStandby) {
+  pass(5s);
+  peer_status.successor = Address{.port = 1};
+  pass(10s);
+  EXPECT_FALSE(watch->peer()->is_present());
 }
 
 TEST_F(PairTest, AStandbyThatIsCutOffFromTheLeaderAloneKnowsOfItThroughTheRelays) {
