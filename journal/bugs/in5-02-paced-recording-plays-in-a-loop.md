@@ -11,3 +11,5 @@
 **Test.** `WebInput.ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain`.
 
 **Cost.** The class is told "disconnected" for a moment before "ended". A live server that begins each answer at the same timestamp ends the lecture too, if its screen is exactly as it was at the last opening. A server that codes its recording differently each time is still taken for live.
+
+**Undone, and open as `paced-recording-loops`.** The fix [ended live lectures](in6-01-live-stream-ends-at-a-reset.md), which is worse. The test's last check is expected to fail.

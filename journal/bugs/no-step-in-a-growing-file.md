@@ -22,3 +22,6 @@ If they agree, the standby keeps step, and has no source until its copy reaches 
 **Tests.** `test_a_standby_whose_copy_ends_before_the_leaders_place_plays_none_of_it`, and `TwoLectures.WithOneIntroAndOneLengthDoNotMatch` for letting go.
 
 **Cost.** Six bytes in a hello. A next lecture whose file so far holds only an intro that is, byte for byte, the leader's cannot be told from a copy of the leader's. That intro is passed over, and if the leader stops meanwhile, the standby goes on from the leader's place.
+
+**Undone, so `no-step-in-a-growing-file` is open.** Keeping step by the beginning [skipped a next lecture](in6-02-next-lecture-is-skipped.md) and [ended a standby for good](in6-04-arriving-copy-ends-for-good.md), which is worse than a replay.
+The first test above and `Marks.MatchForAFileThatIsStillBeingCopiedAndForNoOther` are expected to fail. The hello's field remains, and no source fills it.

@@ -175,6 +175,7 @@ class StandbyInputTest(ProcessTest):
         self.play_beside_a_standby(talk, url)
         self.assertEqual(self.frames_of(2), 0, "the standby played it again")
 
+    @known_issue("no-step-in-a-growing-file", "the standby played it again")
     def test_a_standby_whose_copy_ends_before_the_leaders_place_plays_none_of_it(self):
         talk, cut = self.record("talk.ts", 8, "-muxrate", "3M"), self.folder / "cut.ts"
         cut.write_bytes(talk.read_bytes()[:talk.stat().st_size // 2])

@@ -22,7 +22,7 @@ void RecordingStep::set_recording(RecordingMarks recording) {
   recording_ = recording;
   stretches_.clear();
   keys_.clear();
-  is_off_ = goes_by_beginning_ = false;
+  is_off_ = false;
   start_.reset();
   heard_at_ = kLongAgo;
 }
@@ -70,14 +70,9 @@ void RecordingStep::on_picture(Instant now, Duration played) {
 
 void RecordingStep::on_leader(Instant now, const RecordingPlace& leaders) {
   const std::scoped_lock lock(mutex_);
-  if (const bool is_same = is_same_as(leaders.recording); is_same || is_beginning_of(leaders.copy)) {
+  if (is_same_as(leaders.recording)) {
     leaders_start_ = now - leaders.played;
     goes_by_keys_ = false;
-    goes_by_beginning_ = !is_same;
-  } else if (goes_by_beginning_ && differs_from(leaders.copy)) {
-    is_off_ = goes_by_beginning_ = false;
-    heard_at_ = kLongAgo;
-    return;
   } else {
     const auto key = std::find_if(keys_.rbegin(), keys_.rend(),
                                   [&](const Key& own) { return own.mark == leaders.recording.read; });
@@ -96,22 +91,6 @@ bool RecordingStep::is_same_as(const RecordingMarks& other) const {
          (other.beginning != 0 && other.beginning == recording_.beginning) ||
          (other.stretches > 0 && other.stretches <= stretches_.size() &&
           other.read == stretches_[other.stretches - 1]);
-}
-
-// An answer about less than all of this file may be to an earlier process, which had another.
-bool RecordingStep::is_beginning_of(CopyMark other) const {
-  return !stretches_.empty() && other.stretches == stretches_.size() && !differs_from(other);
-}
-
-bool RecordingStep::differs_from(CopyMark other) const {
-  return other.stretches > 0 && other.stretches <= stretches_.size() &&
-         other.mark != stretches_[other.stretches - 1];
-}
-
-CopyMark RecordingStep::copy_mark(std::uint32_t at_most) const {
-  const std::scoped_lock lock(mutex_);
-  const std::uint32_t count = std::min(at_most, static_cast<std::uint32_t>(stretches_.size()));
-  return {.stretches = count, .mark = count == 0 ? 0 : stretches_[count - 1]};
 }
 
 // A live playlist cannot be hurried beyond its end, so it might never catch up with a leader that has gone.

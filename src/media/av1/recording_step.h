@@ -36,7 +36,6 @@ class RecordingStep {
   [[nodiscard]] std::optional<Instant> leaders_start(Instant now) const;
   [[nodiscard]] RecordingPlace place(Instant now) const;
   [[nodiscard]] Remainder remainder(Instant now) const;
-  [[nodiscard]] CopyMark copy_mark(std::uint32_t at_most) const;
 
  private:
   struct Key {
@@ -45,8 +44,6 @@ class RecordingStep {
   };
 
   [[nodiscard]] bool is_same_as(const RecordingMarks& other) const;
-  [[nodiscard]] bool is_beginning_of(CopyMark other) const;
-  [[nodiscard]] bool differs_from(CopyMark other) const;
   [[nodiscard]] bool is_bound(Instant now) const;
   void compare(Instant now);
 
@@ -61,7 +58,6 @@ class RecordingStep {
   Instant heard_at_ = kLongAgo;
   bool is_off_ = false;
   bool goes_by_keys_ = false;
-  bool goes_by_beginning_ = false;  // it may yet grow into another lecture with the same intro
 };
 
 }  // namespace holdfast::inline media

@@ -63,12 +63,6 @@ Duration latency_of(const InputPlace& place) {
 
 }  // namespace
 
-std::optional<std::size_t> mark_if_leading(const AVPacket& packet, const Demuxer& demuxer,
-                                           WantedTracks wanted) {
-  const AVMediaType type = demuxer.context().streams[packet.stream_index]->codecpar->codec_type;
-  return type == wanted.leading() ? std::optional(hash_of(packet)) : std::nullopt;
-}
-
 Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
                    WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark, Tell tell)
     : demuxer_(std::move(demuxer)),
@@ -131,7 +125,6 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     }
     if (file_) file_->on_packet(**packet);
     if (demuxer_->is_live_playlist()) bookmark_.on_played(**packet, *demuxer_);
-    if (!beginning_) beginning_ = mark_if_leading(**packet, *demuxer_, wanted_);
     undelivered.push_back(std::move(*packet));
     may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
     if (may_be_one_image && pictures_.track) continue;

@@ -29,10 +29,6 @@ struct WantedTracks {
   [[nodiscard]] AVMediaType leading() const { return pictures ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO; }
 };
 
-// Nothing for a packet of any other track than the leading one.
-std::optional<std::size_t> mark_if_leading(const AVPacket& packet, const Demuxer& demuxer,
-                                           WantedTracks wanted);
-
 // Plays one opening of an input.
 class Playback {
  public:
@@ -52,8 +48,6 @@ class Playback {
   [[nodiscard]] bool was_an_image() const;
   // And: it had no end, and came in real time, as from a capture box.
   bool was_a_live_download();
-  // The mark of its first leading packet.
-  [[nodiscard]] std::optional<std::size_t> beginning() const { return beginning_; }
 
  private:
   // A track, and the stream that feeds it now.
@@ -94,7 +88,6 @@ class Playback {
   bool is_silent_ = false;
   int new_senders_ = 0;                   // up to the last packet
   std::optional<int> joints_at_silence_;  // until the next picture is read
-  std::optional<std::size_t> beginning_;
   Duration first_picture_{};
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();

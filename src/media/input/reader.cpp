@@ -11,20 +11,6 @@ namespace {
 constexpr Duration kReopenPause = 200ms;
 // Time for the last picture to be captured and encoded.
 constexpr Duration kLastPictureTime = 300ms;
-constexpr Duration kFirstPacketPatience = 30s;
-
-// The next read gives the packet that was compared.
-tl::expected<bool, std::string> begins_with(std::size_t mark, Demuxer& demuxer, WantedTracks wanted) {
-  while (true) {
-    auto packet = demuxer.read(kFirstPacketPatience);
-    if (!packet) return tl::unexpected(packet.error());
-    if (*packet == nullptr) return false;
-    const std::optional<std::size_t> own = mark_if_leading(**packet, demuxer, wanted);
-    if (!own) continue;
-    demuxer.put_back(std::move(*packet));
-    return own == mark;
-  }
-}
 
 }  // namespace
 
@@ -92,7 +78,7 @@ void Reader::end(const std::stop_token& stop) {
 }
 
 void Reader::run(const std::stop_token& stop) {
-  std::optional<std::size_t> live_download;  // the mark of its last beginning
+  bool is_live_download = false;
   do {
     auto demuxer = open(stop);
     if (!demuxer) {
@@ -109,13 +95,6 @@ void Reader::run(const std::stop_token& stop) {
       tell("has ended" + (found ? "" : ": " + found.error()));
       return end(stop);
     }
-    // A server may send a recording in real time too, and shows that only by beginning it again.
-    const auto repeats = live_download ? begins_with(*live_download, **demuxer, wanted_) : false;
-    if (!repeats) continue;
-    if (*repeats) {
-      tell("has ended: it is a recording, which its server begins again");
-      return end(stop);
-    }
     tell("is connected");
 
     // Only now is it known what an HTTP server sends.
@@ -124,10 +103,9 @@ void Reader::run(const std::stop_token& stop) {
     Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
                       [this](const std::string& news) { tell(news); });
     const auto played = playback.run(stop);
-    if (playback.beginning() && (live_download || playback.was_a_live_download()))
-      live_download = playback.beginning();
+    is_live_download = is_live_download || playback.was_a_live_download();
     const bool is_recording =
-        place.kind == InputKind::kRecording && (played || !(is_live_playlist || live_download));
+        place.kind == InputKind::kRecording && (played || !(is_live_playlist || is_live_download));
     if (stop.stop_requested()) return;
     if (is_recording && playback.was_an_image()) {
       output_.hold_still();

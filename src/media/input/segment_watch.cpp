@@ -11,11 +11,16 @@ namespace {
 // Its tables, and the first timestamp.
 constexpr std::size_t kStartBytes = 7 * kTsPacketBytes;
 
+// It adds to the buffer, since a seek back from beyond that would ask for the file's start, not the range's.
 std::size_t hash_of_start(AVIOContext& part) {
-  std::string start(kStartBytes, '\0');
-  avio_read(&part, reinterpret_cast<unsigned char*>(start.data()), kStartBytes);
-  avio_seek(&part, 0, SEEK_SET);
-  return std::hash<std::string>{}(start);
+  while (part.buf_end < part.buf_ptr + kStartBytes) {
+    const auto missing = static_cast<int>(part.buf_ptr + kStartBytes - part.buf_end);
+    const int got = part.read_packet(part.opaque, part.buf_end, missing);
+    if (got <= 0) break;
+    part.buf_end += got;
+    part.pos += got;
+  }
+  return std::hash<std::string>{}({part.buf_ptr, std::min(part.buf_end, part.buf_ptr + kStartBytes)});
 }
 
 }  // namespace

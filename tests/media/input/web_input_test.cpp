@@ -33,6 +33,13 @@ class WebInput : public InputTest {
     ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   }
 
+  SourceState state_after_a_drop() {
+    EXPECT_TRUE(driver.run_until([&] { return driver.state() != SourceState::kLive; }));
+    EXPECT_TRUE(driver.run_until(
+        [&] { return driver.state() == SourceState::kLive || driver.state() == SourceState::kEnded; }));
+    return driver.state();
+  }
+
   WebServer server{path("")};
 };
 
@@ -251,13 +258,42 @@ TEST_F(WebInput, ALiveStreamThatIsResetIsOpenedAgain) {
   EXPECT_THAT(driver.notices(), HasSubstr("has dropped"));
 }
 
+TEST_F(WebInput, ALiveStreamGoesOnIfItBeginsAgainWithTheSameSlide) {
+  const std::string slide = "-f lavfi -i smptebars=s=64x64:r=30:d=12 -f lavfi -i anoisesrc=d=12:seed=";
+  const std::string coding = " -c:v libx264 -tune zerolatency -c:a aac -muxrate 400k";
+  make("live.ts", slide + "1" + coding);
+  make("later.ts", slide + "2" + coding);
+  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
+  std::filesystem::rename(path("later.ts"), path("live.ts"));
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_EQ(state_after_a_drop(), SourceState::kLive) << driver.notices();
+}
+
 TEST_F(WebInput, ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain) {
   make("live.ts", flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
   make("later.ts", flashes_and_beeps("96x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
   ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
   std::filesystem::rename(path("later.ts"), path("live.ts"));
   ASSERT_TRUE(run_until_size({96, 64})) << driver.notices();
-  EXPECT_TRUE(driver.run_until(SourceState::kEnded)) << driver.notices();
+  const SourceState state = state_after_a_drop();
+  const KnownIssue issue("paced-recording-loops", "it is played again");
+  EXPECT_EQ(state, SourceState::kEnded) << "it is played again";
+}
+
+TEST_F(WebInput, ByteRangesAreEachPlayedWhenTheirFirstBytesComeAlone) {
+  std::ofstream all(path("all.ts"));
+  std::ofstream text(path("list.m3u8"));
+  text << "#EXTM3U\n#EXT-X-TARGETDURATION:1\n";
+  for (const char* size : {"64x64", "96x64"}) {
+    make_segment(std::string(size) + ".ts", size);
+    const std::string part = path(std::string(size) + ".ts");
+    text << "#EXT-X-DISCONTINUITY\n#EXTINF:1,\n#EXT-X-BYTERANGE:" << std::filesystem::file_size(part) << '@'
+         << all.tellp() << "\nall.ts?split\n";
+    all << std::ifstream(part).rdbuf() << std::flush;
+  }
+  text << "#EXT-X-ENDLIST\n" << std::flush;
+  play();
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
 }
 
 TEST_F(WebInput, ARecordedPlaylistsSegmentIsTriedAgainWhileSomethingIsInHand) {

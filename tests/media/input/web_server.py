@@ -2,6 +2,7 @@
 
 With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`, ranges are not served.
 With `?stall=S` beside `cut`, the rest follows after S seconds.
+With `?split`, the first 1000 bytes of each answer come ahead of the rest.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
 TOKEN in a playlist is replaced by another number at each request.
 With `?endless`, the answer has no length, and the connection stays open.
@@ -49,6 +50,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.send_header("Content-Range", f"bytes {start}-{len(data) - 1}/{len(data)}")
         self.send_header("Content-Length", str(len(data) - start))
         self.end_headers()
+        if "split" in options:
+            self.wfile.write(data[start:start + 1000])
+            time.sleep(0.1)
+            start += 1000
         self.wfile.write(data[:int(options["cut"][0])] if "cut" in options and start == 0 else data[start:])
         if "stall" in options and start == 0:
             time.sleep(float(options["stall"][0]))
