@@ -12,7 +12,7 @@ namespace holdfast {
 namespace {
 
 // The sanitizer has an allocator of its own, which is slow to use memory again.
-#ifndef __SANITIZE_ADDRESS__
+#ifndef HOLDFAST_SANITIZED
 
 std::int64_t resident_bytes() {
   std::int64_t pages = 0;
