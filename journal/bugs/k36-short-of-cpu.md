@@ -13,3 +13,15 @@ It can delay a join by up to about a second, at a relay that a rush fills to ove
 
 **Tests.** `OverloadedRelay.ThatIsShortOfCpuKeepsTheFrameRateOfThoseItHasSeatsFor`, `ThatHasYetToMeasureARushHasNewcomersWaitAndRefusesNone` and `CpuGauge.SeatsNoMoreOfARushThanItsCoreCarries`.
 All use models of the host. None shows the slide flip that overloads a real relay at a low cap, and the benchmark was not run again.
+
+**Thinning the newest first may have made things worse.** In [the manual's runs](../../docs/capacity.md#under-overload), check 8 failed more often than at 0d73cb9, which ran alternately with them. The cause was not traced, and the change was not yet undone.
+
+| case | failures of check 8 before | after |
+|---|---|---|
+| too many ask | 0, 11, 59 | 63, 96, 417 |
+| heavier content | 0, 0, 12 | 0, 1, 81 |
+| a neighbour, and a second relay | 325, 269, 371 | 135, 362, 413 |
+| a neighbour, and no room | 73, 11, 432 | 166, 221, 209 |
+| a low cap | 0, 0, 0 | 0, 0, 232 |
+
+The likely reason is that the newest stay at 7.5 frames a second for long, where a short spell at 15 kept everyone's mean over 20.
