@@ -77,6 +77,16 @@ TEST_F(OverloadedRelay, KeepsItsSeatsIfThatViewerHasALossyLink) {
   EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 88U);
 }
 
+TEST_F(OverloadedRelay, DoesNotBlameItsLinkForFramesThatItGotLate) {
+  fleet.tamper = [&](Packet& packet) {
+    const bool is_piece = packet.hop == Hop::kServerToRelay && packet.bytes.size() > 500;
+    if (is_piece) fleet.send(packet, 900ms);
+    return !is_piece;
+  };
+  fleet.run(10s);
+  EXPECT_FALSE(fleet.relay(1).status(fleet.now()).slow_link_mbps);
+}
+
 TEST_F(OverloadedRelay, HasItsSeatsBackAsSoonAsThePolicerIsGone) {
   police([](const Packet& packet) { return packet.hop == Hop::kToViewer; });
   fleet.run(10s);
