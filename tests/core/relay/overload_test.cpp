@@ -80,7 +80,7 @@ TEST_F(OverloadedRelay, KeepsItsSeatsIfThatViewerHasALossyLink) {
 TEST_F(OverloadedRelay, DoesNotBlameItsLinkForFramesThatItGotLate) {
   fleet.tamper = [&](Packet& packet) {
     const bool is_piece = packet.hop == Hop::kServerToRelay && packet.bytes.size() > 500;
-    if (is_piece) fleet.send(packet, 900ms);
+    if (is_piece) fleet.send(packet, 700ms);
     return !is_piece;
   };
   fleet.run(10s);
