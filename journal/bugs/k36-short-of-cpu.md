@@ -4,17 +4,16 @@
 
 **Cause.** An idle relay cannot measure what a viewer costs on its host, so a rush takes the seats of its first estimate. Once it is over its capacity it evicts nobody, and lowered everyone's frame rate alike.
 
-**Fixed in part.** The viewers beyond its seats, who are the newest, now lose frames first, and the others only if that is not enough. It costs the newest more: they fall to 7.5 frames a second where all might have had 15.
-
-**The rush.** Between two samples of the gauge, newcomers now get at most half of the seats that are left, or 32. The rest are told to wait, and not refused. So the gauge has seen a load before the last seats go.
+**Fixed in part.** Between two samples of the gauge, newcomers now get at most half of the seats that are left, or 32. The rest are told to wait, and not refused. So the gauge has seen a load before the last seats go.
 It can delay a join by up to about a second, at a relay that a rush fills to over half of its CPU's seats. Those who were watching never wait.
 
 **Still open** (`short-of-cpu`). A host that is over 2.5 times as slow as the first estimate is overfilled by the first step (`CpuGauge.SeatsNoMoreOfARushThanAVerySlowCoreCarries`). Smaller steps would make joiners late on every host.
+A relay that loses part of its core lowers everyone's frame rate (`OverloadedRelay.ThatIsShortOfCpuKeepsTheFrameRateOfThoseItHasSeatsFor`).
 
-**Tests.** `OverloadedRelay.ThatIsShortOfCpuKeepsTheFrameRateOfThoseItHasSeatsFor`, `ThatHasYetToMeasureARushHasNewcomersWaitAndRefusesNone` and `CpuGauge.SeatsNoMoreOfARushThanItsCoreCarries`.
-All use models of the host. None shows the slide flip that overloads a real relay at a low cap, and the benchmark was not run again.
+**Tests.** `OverloadedRelay.ThatHasYetToMeasureARushHasNewcomersWaitAndRefusesNone` and `CpuGauge.SeatsNoMoreOfARushThanItsCoreCarries`.
+Both use models of the host. Neither shows the slide flip that overloads a real relay at a low cap.
 
-**Thinning the newest first may have made things worse.** In [the manual's runs](../../docs/capacity.md#under-overload), check 8 failed more often than at 0d73cb9, which ran alternately with them. The cause was not traced, and the change was not yet undone.
+**Tried and undone: thinning the newest first.** The viewers beyond the seats fell to 15 and then 7.5 frames a second before the others lost any. Check 8 then failed more often than at 0d73cb9, which ran alternately with it.
 
 | case | failures of check 8 before | after |
 |---|---|---|

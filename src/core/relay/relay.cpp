@@ -243,6 +243,7 @@ class Relay::Core final : private Uplink::Listener {
     next_review_at_ = now + kReportInterval;
     admission_.measure_link(now, sample_link(now));
     admission_.review(now, viewers_.seats().size(), own_load(now).lossy, children_.list().size());
+    stream_.deepest_level = admission_.deepest_level();
     update_welcome(now);
     uplink_.set_subtree(children_.load(now).relays + 1);
     if (!uplink_.is_attached()) return;

@@ -36,10 +36,8 @@ struct RelayConfig {
 };
 
 struct CpuBudget {
-  std::uint32_t seats = UINT32_MAX;  // with the stream at its cap
-  // Of the frames that there is time to send now: to the viewers beyond its seats, and to the rest.
-  std::uint8_t deepest_level = kDeepestLevel;
-  std::uint8_t deepest_level_in_seats = kDeepestLevel;
+  std::uint32_t seats = UINT32_MAX;            // with the stream at its cap
+  std::uint8_t deepest_level = kDeepestLevel;  // of the frames that there is time to send now
   double busy = 0;  // the share of its time that the relay's thread works or waits for a core
   std::uint32_t seats_for_now = UINT32_MAX;  // newcomers beyond these wait for the next measurement
 };

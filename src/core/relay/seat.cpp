@@ -160,7 +160,7 @@ Seat::Ration Seat::ration(Instant now) const {
     const FrameHeader& header = frame->header();
     const Duration age = stream.clock.at(now) - header.captured - path().least_round_trip();
     if (age > kRationSpan) break;
-    if (age < kConfirmedWithin || header.level > feed_.deepest_level()) continue;
+    if (age < kConfirmedWithin || header.level > stream.deepest_level) continue;
     ++made;
     if (gate().holds(header.epoch, header.id)) ++held;
   }

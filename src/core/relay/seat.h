@@ -66,7 +66,6 @@ class Seat final : private PieceSink {
   [[nodiscard]] Instant froze_at() const { return froze_at_; }
   void renew(SeatPass pass) { pass_ = pass; }
   void forget_key() { feed_.forget_key(); }
-  void thin_to(std::uint8_t level) { feed_.thin_to(level); }
   // The viewer takes its frames from another relay as soon as one seats it.
   void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;

@@ -22,6 +22,7 @@ struct Stream {
   bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
   std::uint64_t received_bytes = 0;
+  std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
 
   // Nothing of the leading encoder reaches this relay.
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }

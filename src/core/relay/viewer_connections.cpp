@@ -372,14 +372,11 @@ void ViewerConnections::on_feedback(Instant now, Connection& connection, const w
 
 void ViewerConnections::replan(Instant now) {
   requests_ = {};
-  // The newest are the first to be asked to move, and to get fewer frames.
-  const std::size_t seats = admission_.capacity().seats;
-  const CpuBudget& cpu = admission_.cpu_budget();
+  // The newest are the first to be asked to move.
   const std::size_t staying = seats_.size() - admission_.to_move(seats_.size());
   for (std::size_t at = 0; at < seated_.size(); ++at) {
     if (at + 2 < seated_.size()) prefetch_bytes(seated_[at + 2], sizeof(Connection));
     seated_[at]->seat->ask_to_leave(at >= staying);
-    seated_[at]->seat->thin_to(at < seats ? cpu.deepest_level_in_seats : cpu.deepest_level);
     seated_[at]->seat->replan(now);
     after_plan(now, *seated_[at]);
   }

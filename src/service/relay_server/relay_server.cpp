@@ -264,7 +264,6 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   ports_.limit_downloads(std::max({spare_mbps / 2, egress_mbps_ * kLeastDownloadShare, kLeastDownloadMbps}));
   relay_->set_cpu_budget({.seats = gauge_.seats(),
                           .deepest_level = dropper_.deepest_level(),
-                          .deepest_level_in_seats = dropper_.deepest_level_in_seats(),
                           .busy = gauge_.busy(),
                           .seats_for_now = gauge_.seats_for_now()});
   log_event(LogLevel::kDebug, "cpu",

@@ -98,7 +98,7 @@ TEST(ARelayThatLosesCapacity, KeepsItsViewersLiveAtALowerRateAndRefusesNewcomers
     return true;
   };
   run.fleet.run(1s);
-  run.fleet.relay(1).set_cpu_budget({.seats = 4, .deepest_level = 1, .deepest_level_in_seats = 1});
+  run.fleet.relay(1).set_cpu_budget({.seats = 4, .deepest_level = 1});
   const std::uint64_t shown = run.fleet.viewer(0).status(run.fleet.now()).frames_displayed;
   run.fleet.run(1s);
   const std::size_t newcomer = run.fleet.add_viewer(1);

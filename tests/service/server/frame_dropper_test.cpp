@@ -34,15 +34,6 @@ TEST(FrameDropper, NeverSendsOnlyTheSpine) {
   EXPECT_EQ((Crowded{.work = {2, 3, 4, 5, 6}}.level_after(60s)), 1);
 }
 
-TEST(FrameDropper, TakesFromThoseInItsSeatsOnlyWhenTheOthersHaveNoMoreToGive) {
-  Crowded enough{.work = {0.4, 0.85, 1.3, 1.3, 1.3}};
-  EXPECT_EQ(enough.level_after(60s), 1);
-  EXPECT_EQ(enough.dropper.deepest_level_in_seats(), kDeepestLevel);
-  Crowded too_little{.work = {2, 3, 4, 5, 6}};
-  too_little.level_after(3s);
-  EXPECT_EQ(too_little.dropper.deepest_level_in_seats(), 1);
-}
-
 TEST(FrameDropper, LetsABurstPass) {
   Crowded within{.work = {1, 1, 1, 1, 1}, .is_over_capacity = false};
   EXPECT_EQ(within.level_after(10s), kDeepestLevel);

@@ -60,14 +60,13 @@ class Admission {
   [[nodiscard]] double mbps_for_children(std::size_t seated) const;
   // How many of the seated should be moving to other relays.
   [[nodiscard]] std::size_t to_move(std::size_t seated) const;
-  [[nodiscard]] const CpuBudget& cpu_budget() const { return cpu_; }
+  [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
   // The relay's own, less what only its seats know.
   [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
   [[nodiscard]] std::uint64_t sign(const std::string& text) const;
   [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
-  [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
   [[nodiscard]] Capacity capacity_with(std::size_t children) const;
   [[nodiscard]] double share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;

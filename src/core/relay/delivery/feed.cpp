@@ -116,7 +116,7 @@ bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) const {
   return age <= (step.id < view.stream.cache.chain_from() ? CatchUp::kAlwaysReplayed : kFarthestReplay);
 }
 
-void Feed::add_inner_frames(const FeedView& view) const {
+void Feed::add_inner_frames(const FeedView& view) {
   const auto& inner = view.stream.cache.inner();
 
   for (const SharedFrame& frame : std::views::reverse(inner)) {
@@ -124,7 +124,7 @@ void Feed::add_inner_frames(const FeedView& view) const {
     if (header.id <= view.gate.report().decoded || view.position == FrameId{}) break;
     if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) continue;
     const std::optional<Clearance> clearance = view.gate.clear(frame);
-    if (clearance && header.level <= deepest_level_ && can_decode(view.gate.report(), header) &&
+    if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&
         !is_expired(view, header) && has_time_for(view, *frame))
       view.sender.start(*clearance);
   }

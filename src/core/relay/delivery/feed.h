@@ -17,10 +17,6 @@ class Feed {
   void forget_key() { catch_up_.forget_key(); }
   void put_off_key(const Sender& sender) { catch_up_.put_off_key(sender); }
 
-  // An overloaded relay sends no deeper frame.
-  void thin_to(std::uint8_t level) { deepest_level_ = level; }
-
-  [[nodiscard]] std::uint8_t deepest_level() const { return deepest_level_; }
   [[nodiscard]] bool sends_key() const { return catch_up_.keys().is_sending(); }
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }
   [[nodiscard]] bool wants_anchor() const { return catch_up_.wants().anchor; }
@@ -32,7 +28,7 @@ class Feed {
   bool continue_spine(const FeedView& view) const;
   static double need_for(const FeedView& view, const CutFrame& spine);
   [[nodiscard]] bool leads_to_live(const FeedView& view, const FrameHeader& step) const;
-  void add_inner_frames(const FeedView& view) const;
+  static void add_inner_frames(const FeedView& view);
   static bool has_time_for(const FeedView& view, const CutFrame& inner);
   static bool is_out_of_touch(const FeedView& view);
   static Duration inner_life(const FeedView& view);
@@ -40,7 +36,6 @@ class Feed {
 
   CatchUp catch_up_;
   Instant spine_held_until_ = kLongAgo;
-  std::uint8_t deepest_level_ = kDeepestLevel;
 };
 
 }  // namespace holdfast::inline core
