@@ -64,4 +64,4 @@ So it stands, but only for the round trip in which a relay's word on counting is
 
 ## A drain with nowhere to go
 
-A drain that times out in a fleet with no other seat drops its viewers, and `search --wide` reports that. No system can pass it. The checker still does not take that stop for a kill, since that would also excuse every drain that times out by a bug.
+A drain that times out in a fleet with no other seat drops its viewers. No system can pass it. `sim` [notes that stop as a kill](bugs/k31-left-out.md) only if the fleet had no free seat, since otherwise it would also excuse every drain that times out by a bug.

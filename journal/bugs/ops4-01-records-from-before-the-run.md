@@ -6,8 +6,8 @@
 
 **Cause.** The checker's run had an end and no beginning. A server that records talks for a while to one that does not yet. And every swarm gives its viewers the same ids, so the first swarm's frames were held against the second one's records.
 
-**Fix.** Only checks 9 and 10 are judged, and no log is demanded, from more than 3 s before the run's start. What a relay recorded by then about a viewer of this run is about another viewer, and is passed over. Frames from before are still known, since the run's chains go back to them.
+**Fix.** No log is demanded from more than 3 s before the run's start. Only checks 9 and 10 are judged there, until 3 s after the last server began to record and the last earlier swarm left. What a relay recorded by then about a viewer of this run is about another viewer, and is passed over. Frames from before are still known, since the run's chains go back to them.
 
 **Test.** `BeforeTheRun.*`, which also shows that a missing log or a false declaration is still caught from 3 s before.
 
-**Cost.** At first those two were left out too, which a second reader caught. A violation of another check in a fleet's start, more than 3 s before any viewer, is no longer reported. A simulation has no such time.
+**Cost.** The first fix left out all that came before the run, whole logs too, which a second reader caught. A rule that is broken several times before the run counts once. A simulation has no such time.

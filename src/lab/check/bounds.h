@@ -39,7 +39,7 @@ inline constexpr Duration kFeedingPause = 250ms;
 
 inline constexpr Duration kSameMoment = 100ms;
 
-// Servers may have run, and served another swarm, long before a run. That is no part of it.
+// Servers may have run, and served another swarm, long before a run. Their logs agree so soon after that.
 inline constexpr Duration kRunUp = 3s;
 inline constexpr Duration kKeyCauseLasts = 4s;
 inline constexpr Duration kGroundsLast = 10s;

@@ -66,6 +66,7 @@ Report check_records(const Records& records, const CheckOptions& options) {
   }
   audiences.front().excuse_keys(standbys_keys);
   audiences.front().conclude(findings, report);
+  findings.add_early_ones(check::whole_from(logs));
   findings.write_to(report);
   return report;
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <stdexcept>
 #include <unordered_set>
@@ -120,6 +121,19 @@ void require_viewers(const World& world, const std::vector<ScannedLog>& logs) {
 }
 
 }  // namespace
+
+TrueTime whole_from(const std::vector<ScannedLog>& logs) {
+  std::map<std::string, TrueTime> first_records;
+  TrueTime latest{};
+  for (const ScannedLog& log : logs) {
+    if (log.owner.role == NodeRole::kViewers || log.events == 0) continue;
+    TrueTime& first = first_records.try_emplace(owner_name(log.owner), kForever).first->second;
+    first = std::min(first, log.written.from);
+    latest = std::max(latest, log.earlier_swarm_until);
+  }
+  for (const auto& [server, first] : first_records) latest = std::max(latest, first);
+  return latest + kRunUp;
+}
 
 void require_every_log(const World& world, const std::vector<ScannedLog>& logs) {
   require_encoders(world, logs);

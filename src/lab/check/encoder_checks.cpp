@@ -136,14 +136,15 @@ struct Spell {
   std::set<FrameIndex> keys_taken;
 };
 
-TrueTime restarted_at(const World& world, const StoredLog& log, TrueTime running_at) {
-  TrueTime restarted = -kForever;
+// An encoder that is dead or paused asks for no key.
+TrueTime running_since(const World& world, const StoredLog& log, TrueTime running_at) {
+  TrueTime since = -kForever;
   for (const FaultNote* fault : world.faults_of(encoder_id(log.owner.encoder))) {
-    if (fault->kind == FaultKind::kKill && fault->until <= running_at) {
-      restarted = std::max(restarted, fault->until);
+    if ((fault->kind == FaultKind::kKill || fault->kind == FaultKind::kPause) && fault->until <= running_at) {
+      since = std::max(since, fault->until);
     }
   }
-  return restarted;
+  return since;
 }
 
 // A spell explains the first key that follows its start, and those that were made and taken while it lasted.
@@ -173,7 +174,7 @@ std::set<TrueTime> judge_encoders(const World& world, const Stream& stream, Dura
       const bool was_behind = std::exchange(is_behind, stream.logs.size() > 1 && judge.is_behind(at));
       if (is_behind) {
         if (!was_behind) {
-          spells.push_back({{at, at}, std::max(judge.behind_since(), restarted_at(world, *log, at))});
+          spells.push_back({{at, at}, std::max(judge.behind_since(), running_since(world, *log, at))});
         }
         Spell& spell = spells.back();
         spell.span.until = at;

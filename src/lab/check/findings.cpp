@@ -24,7 +24,23 @@ void Findings::keep(Violation violation) {
   first.resize(std::min(first.size(), kWorded));
 }
 
+void Findings::keep_early(Violation violation) {
+  Violation& last = last_early_.try_emplace(violation.rule, violation).first->second;
+  if (std::tie(violation.at_s, violation.what) > std::tie(last.at_s, last.what)) last = std::move(violation);
+}
+
+void Findings::add_early_ones(TrueTime whole_from) {
+  for (const auto& [rule, last] : last_early_) {
+    if (last.at_s < to_seconds(whole_from - run_.from)) continue;
+    ++verdicts_.at(raw(rule)).violations;
+    keep(last);
+  }
+}
+
 void Findings::merge(const Findings& other) {
+  for (const auto& [rule, last] : other.last_early_) {
+    keep_early(last);
+  }
   for (std::size_t index = 0; index < kRuleCount; ++index) {
     verdicts_.at(index).violations += other.verdicts_.at(index).violations;
     for (const Violation& violation : other.verdicts_.at(index).first) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
 
 #include "lab/check/bounds.h"
 #include "lab/check/report.h"
@@ -31,13 +32,20 @@ class Findings {
 
   template <typename... Args>
   void add(Rule rule, TrueTime at, fmt::format_string<Args...> what, Args&&... args) {
+    const auto worded = [&] {
+      return Violation{to_seconds(at - run_.from), fmt::format(what, std::forward<Args>(args)...), rule};
+    };
     // The other checks compare logs, which before the run may be one-sided or of other viewers.
     const Check check = kRules.at(raw(rule)).check;
-    const bool is_timeless = check == Check::kKeyFrames || check == Check::kMerging;
-    if ((is_timeless || at >= run_.from - kRunUp) && at <= run_.until && count(rule, at)) {
-      keep({to_seconds(at - run_.from), fmt::format(what, std::forward<Args>(args)...), rule});
+    if (at < run_.from - kRunUp && check != Check::kKeyFrames && check != Check::kMerging) {
+      keep_early(worded());
+    } else if (at <= run_.until && count(rule, at)) {
+      keep(worded());
     }
   }
+
+  // Counts each rule's last violation before the run, unless it came before `whole_from`.
+  void add_early_ones(TrueTime whole_from);
 
   void looked_at(Check check, std::uint64_t cases = 1) { judged_.at(raw(check)) += cases; }
   void merge(const Findings& other);
@@ -47,9 +55,11 @@ class Findings {
   // Returns whether it is early enough to be worded.
   bool count(Rule rule, TrueTime at);
   void keep(Violation violation);
+  void keep_early(Violation violation);
 
   TimeSpan run_;
   std::array<Verdict, kRuleCount> verdicts_;
+  std::map<Rule, Violation> last_early_;
   std::array<std::uint64_t, kCheckCount> judged_{};
 };
 

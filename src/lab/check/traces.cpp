@@ -26,6 +26,7 @@ class LogScan {
 
   void take(TrueTime at, const Event& event) {
     if (out_.owner.role == NodeRole::kRelay && is_of_an_earlier_swarm(at, event)) {
+      out_.earlier_swarm_until = at;
       count_seats(event);
     } else if (out_.owner.role == NodeRole::kRelay) {
       take_from_relay(at, event);

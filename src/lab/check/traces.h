@@ -137,6 +137,7 @@ struct RunUse {
 struct ScannedLog {
   LogOwner owner;
   TimeSpan written{kForever, TrueTime{}};
+  TrueTime earlier_swarm_until{};
   std::uint64_t events = 0;
   Duration clock_step{};  // the largest
   std::unordered_map<ViewerId, Trace> traces;

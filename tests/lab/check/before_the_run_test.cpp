@@ -34,6 +34,17 @@ TEST_F(BeforeTheRun, ARelayMayHaveKeptNoRecords) {
   EXPECT_THROW(std::ignore = judge(), std::runtime_error);
 }
 
+TEST_F(BeforeTheRun, AllIsJudgedOnceEveryServerKeepsRecordsAndNoOtherSwarmWatches) {
+  add(kEncoder, 30s, about(kCommonDeclared, {}, 1000));
+  add(kRelay0, 10s, {.kind = kSentUpward});
+  add(kRelay1, 27s, {.kind = kSentUpward});
+  add(kEncoder, 10s, {.kind = kSessionGranted, .session = kOld});
+  EXPECT_THAT(failing(), fails("common"));
+  add(kRelay1, 28s, {.kind = kAdmitted, .viewer = kAnn});
+  add(kRelay1, 28s, {.kind = kReleased, .viewer = kAnn});
+  EXPECT_THAT(failing(), fails());
+}
+
 TEST_F(BeforeTheRun, TheLimitOnMessagesHoldsToo) {
   add(kRelay1, 10s, {.kind = kSentUpward, .bytes = 257});
   EXPECT_THAT(failing(), fails("merging"));

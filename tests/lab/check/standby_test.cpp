@@ -187,6 +187,8 @@ TEST_F(Standby, ExplainsNoKeyThatWasMadeBeforeItStarted) {
   EXPECT_EQ(judge().violations(Rule::kKeyCaused), 0U);
   faults[0].until += 1ms;
   EXPECT_EQ(judge().violations(Rule::kKeyCaused), 1U);
+  faults[0].kind = FaultKind::kPause;
+  EXPECT_EQ(judge().violations(Rule::kKeyCaused), 1U) << "nor while it was paused";
 }
 
 TEST_F(Standby, CapturesAreCountedAcrossTerms) {
