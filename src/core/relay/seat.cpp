@@ -59,7 +59,7 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
 
 auto standing(const wire::Notice& notice) {
   return std::tuple(notice.keyed, notice.epoch, notice.source, notice.starved, notice.cut_off, notice.leave,
-                    notice.too_slow, notice.member, notice.no_key);
+                    notice.too_slow, notice.member, notice.no_key, notice.too_soon);
 }
 
 }  // namespace
@@ -152,7 +152,11 @@ Instant Seat::deadline() const {
 Seat::Ration Seat::ration(Instant now) const {
   const Stream& stream = context_.stream;
   const wire::ViewerReport& report = gate().report();
-  if (!report.settled || report.catching_up || report.decode_fps != 0 || now - admitted_at_ < kRationSpan)
+  // One that a short link keeps from ever counting is judged in the end.
+  const bool is_replaying =
+      report.catching_up &&
+      stream.cache.trail(report.confirmed.newest, stream.clock.at(now)) > (now - admitted_at_) / 5;
+  if (!report.settled || is_replaying || report.decode_fps != 0 || now - admitted_at_ < kRationSpan)
     return Ration::kUnclear;
   double made = 0;
   double held = 0;
@@ -192,22 +196,24 @@ Term Seat::claim_term(Instant now) {
 
 void Seat::notify(Instant now) {
   const Stream& stream = context_.stream;
-  wire::Notice notice{.relay = context_.relay,
-                      .site = context_.directory.here().site,
-                      .epoch = stream.cache.epoch(),
-                      .source = stream.stream_status.source,
-                      .source_now = stream.clock.at(now),
-                      .playout = stream.stream_status.playout,
-                      .round_trip = path().round_trip(),
-                      .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
-                      .pass = pass_,
-                      .starved = stream.may_lack_lecture(now),
-                      .cut_off = stream.is_cut_off(now),
-                      .leave = context_.admission->is_closed() || is_asked_to_leave_,
-                      .too_slow = feed_.is_too_slow(),
-                      .keyed = attendee_.is_keyed(),
-                      .member = attendee_.is_full_member(),
-                      .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now)};
+  wire::Notice notice{
+      .relay = context_.relay,
+      .site = context_.directory.here().site,
+      .epoch = stream.cache.epoch(),
+      .source = stream.stream_status.source,
+      .source_now = stream.clock.at(now),
+      .playout = stream.stream_status.playout,
+      .round_trip = path().round_trip(),
+      .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
+      .pass = pass_,
+      .starved = stream.may_lack_lecture(now),
+      .cut_off = stream.is_cut_off(now),
+      .leave = context_.admission->is_closed() || is_asked_to_leave_,
+      .too_slow = feed_.is_too_slow(),
+      .keyed = attendee_.is_keyed(),
+      .member = attendee_.is_full_member(),
+      .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now),
+      .too_soon = !attendee_.is_invited() && (gate().report().catching_up || !attendee_.asks_to_count())};
   // It goes along with the key, since this relay may die before it hears that the key has arrived.
   const bool vouches = !attendee_.has_counted() && !attendee_.is_on_probation() &&
                        (attendee_.is_keyed() ? gate().report().catching_up : feed_.sends_key());

@@ -367,6 +367,7 @@ void ViewerConnections::on_feedback(Instant now, Connection& connection, const w
   const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
   seat.on_feedback(now, feedback);
   review_member(now, seat.attendee(), withdrawals);
+  membership_.promote_if_invited(now, seat.attendee());
   after_plan(now, connection);
 }
 

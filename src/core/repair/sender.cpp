@@ -15,6 +15,8 @@ constexpr Duration kQueueAllowance = 120ms;
 constexpr Duration kLongestFirstRoundTrip = 400ms;
 // Past this the receiver is gone, or its answers are stuck in a queue that would make every frame stale.
 constexpr Duration kOldestAnswer = 2200ms;
+// Of TCP on a lossy link. A viewer that can has moved to WebTransport by then.
+constexpr int kSlowStartRoundTrips = 10;
 
 double burst_bytes(const RateController& rate) {
   // Viewers behind one short queue all begin a frame at once, and the same ones would always find it full.
@@ -168,7 +170,7 @@ std::uint64_t Sender::log(Instant now, std::uint32_t transfer, std::size_t bytes
     log_.pop_front();
     ++first_logged_;
   }
-  if (reached_at_ == kLongAgo) reached_at_ = last_progress_at_ = now;
+  if (reached_at_ == kLongAgo) reached_at_ = last_progress_at_ = first_sent_at_ = now;
   log_.push_back({now, transfer, static_cast<std::uint16_t>(bytes), place, Fate::kInFlight});
   bytes_in_flight_ += bytes;
   last_sent_at_ = now;
@@ -259,6 +261,10 @@ Duration Sender::probe_spacing() const {
 
 bool Sender::is_in_outage() const {
   return !profile_.answers_leaves && last_sent_at_ > last_progress_at_ + kOutage;
+}
+
+bool Sender::is_starting_slowly(Instant now) const {
+  return profile_.reliable && now - kSlowStartRoundTrips * path_.least_round_trip() < first_sent_at_;
 }
 
 bool Sender::is_unanswered(Instant at) const {

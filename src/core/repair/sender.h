@@ -83,6 +83,8 @@ class Sender {
   // When the newest packet known to have arrived was sent. An answer that waited in a queue does not renew
   // it.
   [[nodiscard]] Instant reached_at() const { return reached_at_; }
+  // Its carrier is a young TCP connection, whose window a key would fill, with the frames behind it.
+  [[nodiscard]] bool is_starting_slowly(Instant now) const;
   // No piece goes out while this holds.
   [[nodiscard]] bool is_unanswered(Instant at) const;
 
@@ -127,6 +129,7 @@ class Sender {
   std::size_t burst_arrived_bytes_ = 0;
   Outcomes outcomes_;
   wire::Echo echo_{};
+  Instant first_sent_at_ = kNever;
   Instant last_sent_at_ = kLongAgo;
   Instant last_progress_at_ = kLongAgo;
   Instant unanswered_since_ = kNever;  // when the oldest piece that may still matter left

@@ -156,7 +156,8 @@ struct Notice {
   bool too_slow = false;
   bool keyed = false;  // the viewer has earned membership here
   bool member = false;
-  bool no_key = false;  // the viewer needs a key, and none can be made
+  bool no_key = false;    // the viewer needs a key, and none can be made
+  bool too_soon = false;  // it would not be counted yet, so it may as well keep its handover
   std::vector<Offer> offers;
 
   static void fields(auto& io, auto& self) {
@@ -172,7 +173,8 @@ struct Notice {
     io.number(self.kbps);
     pass_fields(io, self.pass);
     Handover::fields(io, self.handover);
-    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key);
+    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key,
+             self.too_soon);
     offer_list(io, self.offers);
   }
 };

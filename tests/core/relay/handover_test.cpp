@@ -79,6 +79,65 @@ TEST(JoinersHandover, SavesAKeyThatItsRelayNeverHeardOf) {
   EXPECT_EQ(status.keys, 1U);
 }
 
+struct Outcome {
+  bool was_counted = false;  // by the relay that was lost
+  std::uint32_t keys = 0;
+};
+
+// Relay 1 dies that long after a joiner has verified its key.
+Outcome lose_joiners_relay(Duration after) {
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(4s);
+  fleet.add_viewer(1);
+  const auto status = [&] { return fleet.viewer(0).status(fleet.now()); };
+  while (status().keys == 0) fleet.run(1ms);
+  fleet.run(after);
+  const bool was_counted = !fleet.events(EventKind::kPromoted).empty();
+  fleet.tamper = [](Packet& packet) { return packet.hop == Hop::kViewerToRelay || packet.from != 1; };
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay != 1; };
+  fleet.run(6s);
+  EXPECT_TRUE(status().member);
+  return {was_counted, status().keys};
+}
+
+TEST(JoinersHandover, LastsUntilOneRoundTripBeforeItCounts) {
+  constexpr Duration kStep = MiniFleet::kOneWay;
+  Duration in_doubt{};
+  Outcome outcome;
+  for (Duration after{}; !outcome.was_counted && after < 2s; after += kStep) {
+    outcome = lose_joiners_relay(after);
+    if (!outcome.was_counted && outcome.keys > 1) in_doubt += kStep;
+  }
+  EXPECT_TRUE(outcome.was_counted);
+  EXPECT_EQ(outcome.keys, 2U);
+  EXPECT_LE(in_doubt, 2 * MiniFleet::kOneWay);
+}
+
+TEST(JoinersHandover, OutlastsASecondRelayThatIsLostAsItTakesIt) {
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(4s);
+  fleet.add_viewer(1);
+  const auto status = [&] { return fleet.viewer(0).status(fleet.now()); };
+  std::set<std::size_t> dead;
+  fleet.answers = [&](const MiniFleet::Dial& dial) { return !dead.contains(dial.relay); };
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop != Hop::kViewerToRelay) return !dead.contains(packet.from);
+    const std::size_t relay =
+        std::ranges::find(fleet.dials, packet.connection, &MiniFleet::Dial::connection)->relay;
+    wire::dispatch<wire::Feedback>(packet.bytes, [&](const wire::Feedback& feedback) {
+      const bool is_next = dead.empty() ? status().keys > 0 : feedback.report.handover.proof != 0;
+      if (is_next && dead.size() < 2) dead.insert(relay);
+    });
+    return !dead.contains(relay);
+  };
+  fleet.run(10s);
+  ASSERT_EQ(dead.size(), 2U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
 // Its relay is cut off until it is dropped. It is then kept from every key, and shows `handover` in each of
 // many new tenures.
 class FalseHandover : public Handover {

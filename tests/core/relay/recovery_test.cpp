@@ -104,5 +104,42 @@ TEST(Key, GoesOnWhereItWasWhenTheViewerChangesItsConnection) {
   EXPECT_LT(pieces, needed * 3 / 2);
 }
 
+TEST(Key, EarnsMembershipThoughWordOfItComesOnlyAfterAnOutage) {
+  MiniFleet fleet(steady_screen(20'000));
+  fleet.add_relay();
+  fleet.run(4s);
+  fleet.add_viewer(1);
+  const auto status = [&] { return fleet.viewer(0).status(fleet.now()); };
+  Instant down_from = kNever;
+  fleet.tamper = [&](Packet& packet) {
+    if (status().keys > 0) down_from = std::min(down_from, fleet.now());
+    return packet.hop != Hop::kViewerToRelay || down_from == kNever || fleet.now() > down_from + 2600ms;
+  };
+  fleet.run(12s);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+TEST(Key, ForMembershipWaitsForAYoungWebSocketsWindowToOpen) {
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 2; ++count) fleet.add_relay();
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.carrier == Carrier::kWebSocket; };
+  fleet.run(1s);
+  fleet.add_viewer(1);
+  fleet.run(4s);
+  // It loses its members, and then the viewer's connection.
+  fleet.tamper = [](Packet& packet) { return packet.hop != Hop::kToEncoder; };
+  fleet.run(2s);
+  fleet.tamper = [](Packet& /*packet*/) { return true; };
+  for (const MiniFleet::Dial& dial : std::vector(fleet.dials)) fleet.close(0, dial.connection);
+  const Instant closed_at = fleet.now();
+  fleet.run(4s);
+  ASSERT_TRUE(fleet.viewer(0).status(fleet.now()).member);
+  const auto sent = fleet.events(EventKind::kSent, closed_at);
+  const auto key = std::ranges::find_if(sent, [](const auto& each) { return is_key(each.event.frame_kind); });
+  ASSERT_NE(key, sent.end());
+  EXPECT_GE(key->at - fleet.events(EventKind::kAdmitted, closed_at).at(0).at, 20 * MiniFleet::kOneWay);
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -41,7 +41,7 @@ void CatchUp::plan(const FeedView& view, bool can_replay) {
 
 void CatchUp::give_up() {
   wants_ = {};
-  keys_.forget();
+  keys_.abandon();
 }
 
 void CatchUp::recover(const FeedView& view, bool can_replay) {
@@ -157,6 +157,7 @@ void CatchUp::earn_membership(const FeedView& view) {
   if (view.sender.reached_at() <= view.stream.cut_off_at) return;
   // It would only slow the replay, which must end first in any case.
   if (cache.spine_trail(view.position, view.source_now) > kRootLagLimit) return;
+  if (view.sender.is_starting_slowly(view.now)) return;
   if (!cache.newest_key()) {
     wants_.new_key = true;
   } else if (keys_.may_start(view.now, KeyDelivery::Purpose::kMembership)) {

@@ -1,5 +1,7 @@
 #include "core/relay/delivery/key_delivery.h"
 
+#include <utility>
+
 namespace holdfast::inline core {
 namespace {
 
@@ -29,15 +31,19 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
 }
 
 void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender) {
-  if (!key_) return;
   const Gate& gate = attendee.gate();
+  const bool is_verified = gate.report().keys_verified != verified_before_;
+  // Word of it may come only after an outage. Within one tenure, no other relay has counted the viewer since.
+  if (!key_ && is_verified && std::exchange(tenure_, 0) == gate.report().tenure && attendee.needs_key())
+    attendee.set_keyed(true);
+  if (!key_) return;
   const Transfer* transfer = sender.find(key_->tag());
   const bool is_current = key_->header().epoch == epoch;
   const bool is_delivered = transfer != nullptr && transfer->is_delivered();
   // Another relay may have brought some of its pieces. A key ends no probation, since the old relay may be
   // lost after it.
-  if (is_current && !attendee.is_keyed() && gate.report().keys_verified != verified_before_)
-    attendee.set_keyed(true);
+  if (is_current && !attendee.is_keyed() && is_verified) attendee.set_keyed(true);
+  tenure_ = attendee.needs_key() && !is_verified ? gate.report().tenure : 0;
   const bool is_passed = gate.position(epoch) >= key_->header().id;
   const bool is_needless = is_passed ? !attendee.needs_key() : purpose_ == Purpose::kMembership;
   if (is_delivered || !is_current || is_needless) {
@@ -57,9 +63,14 @@ void KeyDelivery::give_up() {
   put_off_.reset();
 }
 
-void KeyDelivery::forget() {
+void KeyDelivery::abandon() {
   if (key_) started_at_ = kLongAgo;
   give_up();
+}
+
+void KeyDelivery::forget() {
+  abandon();
+  tenure_ = 0;
 }
 
 bool KeyDelivery::may_start(Instant now, Purpose purpose) const {

@@ -20,7 +20,9 @@ class KeyDelivery {
   // Before its transfer is cancelled for a moment, so that it need not begin again.
   void put_off(const Sender& sender);
   void give_up();
-  // Another may start at once.
+  // Another may start at once. This one still earns membership, if it turns out to have arrived.
+  void abandon();
+  // Likewise, and it earns nothing.
   void forget();
 
   [[nodiscard]] bool is_sending() const { return key_ != nullptr; }
@@ -33,6 +35,7 @@ class KeyDelivery {
   std::optional<Transfer> put_off_;
   Purpose purpose_{};
   std::uint32_t verified_before_ = 0;
+  std::uint64_t tenure_ = 0;  // that the last key was to earn membership in, and has not
   Instant started_at_ = kLongAgo;
 };
 

@@ -48,7 +48,11 @@ class Attendee {
     standing_ = keyed && asks_to_count() ? std::max(standing_, Standing::kKeyed) : Standing::kUnkeyed;
     vouched_at_ = kNever;
     passed_at_ = kLongAgo;
+    is_invited_ = is_invited_ && keyed;
   }
+  // At the last review, nothing but its key and its own word was lacking for it to count.
+  [[nodiscard]] bool is_invited() const { return is_invited_; }
+  void set_invited(bool invited) { is_invited_ = invited; }
   void hand_over(Voucher voucher) {
     set_keyed(true);
     if (voucher.is_counted && is_keyed()) vouched_at_ = voucher.at;
@@ -95,6 +99,7 @@ class Attendee {
   Gate gate_;
   Standing standing_ = Standing::kUnkeyed;
   bool member_ = false;
+  bool is_invited_ = false;
   bool was_seated_elsewhere_ = false;
   Instant heard_at_ = kNever;
   FrameId newest_heard_{};

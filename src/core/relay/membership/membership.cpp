@@ -32,18 +32,16 @@ bool fails_probation(Instant now, Attendee& viewer) {
   return viewer.is_on_probation() && now - viewer.vouched_at() > kHandoverLife;
 }
 
+bool has_accepted(const Attendee& viewer) {
+  return viewer.is_invited() && viewer.is_keyed() && !viewer.gate().report().catching_up;
+}
+
 }  // namespace
 
 wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewers) {
   const Epoch epoch = stream_.cache.epoch();
   const SourceTime source_now = stream_.clock.at(now);
-  Spine live = stream_.cache.live_spine(stream_.stream_status.common);
-  const FrameId common = stream_.stream_status.common;
-  measure_common_age(live, source_now);
-  // A relay that has just started may lack the common frame, and so not know how old it is.
-  const bool is_common_young = !live.empty() && common_age_ <= kOldestCommonForJoining &&
-                               (live.front()->id == common || live.front()->kind == FrameKind::kSharedKey);
-  forget_old_frames(live);
+  const Spine live = survey_spine(source_now);
   std::erase_if(lagged_at_, [&](const auto& each) { return now - each.second >= kRestAfterLag; });
   if (are_most_members_silent(now, viewers)) deaf_at_ = now;
 
@@ -57,6 +55,7 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   for (Attendee* viewer : viewers) {
     if (fails_probation(now, *viewer)) drop_all({&viewer, 1});
     const bool trails = !keeps_up(*viewer, live, source_now);
+    viewer->set_invited(!trails && may_count(now, *viewer, live));
     if (trails && may_be_unheard(now, *viewer)) {
       viewer->note_review(now);
       holdings.abstains = false;
@@ -69,17 +68,7 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
       demote(*viewer);
       continue;
     }
-    // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at
-    // once.
-    const bool may_join = is_common_young && !viewer->gate().report().catching_up && !viewer->is_member() &&
-                          viewer->is_keyed() && !stream_.is_cut_off(now) &&
-                          !lagged_at_.contains(viewer->viewer()) &&
-                          stream_.cache.trail(viewer->gate().report().confirmed.newest, source_now) <=
-                              stream_.lag_limit - kPromotionMargin;
-    if (may_join && holds_all_in_use(*viewer, live)) {
-      change(*viewer, true);
-      viewer->note_promotion(now);
-    }
+    if (has_accepted(*viewer)) promote(now, *viewer);
     viewer->note_review(now);
     is_in_doubt = is_in_doubt || (viewer->is_member() && viewer->is_on_probation());
     holdings.abstains = false;
@@ -104,6 +93,41 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   // No declaration may count a member on probation, or one that may trail.
   if (!is_in_doubt) holdings.frames = reported_;
   return holdings;
+}
+
+void Membership::promote_if_invited(Instant now, Attendee& viewer) {
+  if (!has_accepted(viewer)) return;
+  const SourceTime source_now = stream_.clock.at(now);
+  const Spine live = survey_spine(source_now);
+  if (keeps_up(viewer, live, source_now) && may_count(now, viewer, live)) promote(now, viewer);
+  viewer.set_invited(false);
+}
+
+// A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at once.
+bool Membership::may_count(Instant now, const Attendee& viewer, const Spine& live) const {
+  return is_common_young_ && !viewer.is_member() && viewer.asks_to_count() && !stream_.is_cut_off(now) &&
+         !lagged_at_.contains(viewer.viewer()) &&
+         stream_.cache.trail(viewer.gate().report().confirmed.newest, stream_.clock.at(now)) <=
+             stream_.lag_limit - kPromotionMargin &&
+         holds_all_in_use(viewer, live);
+}
+
+void Membership::promote(Instant now, Attendee& viewer) {
+  change(viewer, true);
+  viewer.set_invited(false);
+  viewer.note_promotion(now);
+  viewer.note_review(now);
+}
+
+Membership::Spine Membership::survey_spine(SourceTime source_now) {
+  const FrameId common = stream_.stream_status.common;
+  Spine live = stream_.cache.live_spine(common);
+  measure_common_age(live, source_now);
+  // A relay that has just started may lack the common frame, and so not know how old it is.
+  is_common_young_ = !live.empty() && common_age_ <= kOldestCommonForJoining &&
+                     (live.front()->id == common || live.front()->kind == FrameKind::kSharedKey);
+  forget_old_frames(live);
+  return live;
 }
 
 void Membership::measure_common_age(const Spine& live, SourceTime source_now) {

@@ -27,9 +27,11 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
   if (!has_witness || is_at(*feeder)) return;
   const bool is_draining = current_.standing.handover.proof != 0 && (is_keyed() || current_.has_key);
   // One that has not begun to send a key has nothing to lose.
-  const bool is_unearned = !is_keyed() && drained_.number == 0 && !links_.any([&](const Link& link) {
-    return is_at(link) && link.seat.key_piece_at != kLongAgo;
-  });
+  // Nor has one that cannot have counted the viewer, and went by an earlier relay's handover.
+  const bool keeps_handover = !is_draining && drained_.number != 0 && current_.is_catching_up;
+  const bool is_unearned =
+      (keeps_handover || (!is_keyed() && drained_.number == 0)) &&
+      !links_.any([&](const Link& link) { return is_at(link) && link.seat.key_piece_at != kLongAgo; });
   const bool is_over = is_draining || is_unearned || alarm_.reached(now, able_at_ + Link::kPatience);
   if (current_.number != 0 && (!is_over || feeder->is_giving_up())) return;
   // A key that came before that relay's loss would not be the one that the loss demands. So the next tenure
@@ -40,9 +42,9 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
     left_counts_until_ = now + Link::kPatience + kReportTakes;
   }
   if (left_.number != 0 && !left_.is_at(*feeder) && !alarm_.reached(now, left_counts_until_)) return;
-  const Tenure former = current_;
+  const Tenure former = keeps_handover ? drained_ : current_;
   move_to(now, *feeder, next_report);
-  if (!is_draining) return;
+  if (!is_draining && !keeps_handover) return;
   // It may go on counting the viewer, and must not begin to, since the new counter could be lost meanwhile.
   drained_ = former;
   drained_.is_catching_up = true;
@@ -67,7 +69,8 @@ void Counter::on_key_piece(Instant now, const Link& link, std::uint64_t next_rep
 }
 
 void Counter::on_live() {
-  if (current_.number != 0 && std::exchange(current_.is_catching_up, false)) current_.standing.handover = {};
+  const bool has_earned_it = current_.number != 0 && (current_.has_key || is_keyed());
+  if (has_earned_it && std::exchange(current_.is_catching_up, false)) current_.standing.handover = {};
 }
 
 void Counter::on_notice(const Link& link, const wire::Notice& notice) {

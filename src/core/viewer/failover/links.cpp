@@ -170,7 +170,9 @@ void Links::on_frame(Instant now, Link& link, const FrameHeader& frame) {
   if (is_key(frame.kind)) counter_.on_key();
   // Behind a slow encoder no frame is ever young, so the viewer asks for less as time goes on.
   const Duration live_age = std::max(Link::kSilence, (now - link.since) / 5);
-  if (counter_.is_at(link) && link.seat.source_now(now) - frame.captured < live_age) counter_.on_live();
+  const bool is_live = link.seat.source_now(now) - frame.captured < live_age;
+  // Until the relay has heard of it, its loss costs a needless key. Only a leaf is not confirmed at once.
+  if (counter_.is_at(link) && is_live && !link.seat.notice.too_soon && !frame.is_leaf()) counter_.on_live();
   choice_.on_frame(now, link, frame);
 }
 
