@@ -12,4 +12,11 @@
 
 **Cost.** A far encoder on a lossy link from the relay needs a latency in both encoders' `input`, as in 0.4.0. A lost answer to the first request still gives over a second, since a far caller looks the same.
 
-**Open: `srt-latencies-differ`.** A presenter who calls each encoder directly is still fitted twice. The encoders would have to agree before either answers, which was not built. To fit nothing beside a standby would damage the picture of every far presenter, which is worse.
+## A presenter who calls each encoder directly
+
+Such a presenter was still fitted twice. The encoders cannot compare their links before either answers, and to fit nothing would damage a far presenter's picture.
+So an encoder that is one of two takes a fixed 500 ms, as a listener and as a caller. That fits a round trip of 100 ms, and the log names a larger value if the link needs it.
+
+**Tests.** `SrtLatencies.*`, and `test_two_encoders_give_a_presenter_one_latency_however_far_they_are` in `tests/operations/standby_input_test.py`.
+
+**Cost.** A near presenter who calls a pair directly is 380 ms later than in 0.4.0, unless both `input`s set a latency. The encoders still differ by the difference of the two one-way trips.

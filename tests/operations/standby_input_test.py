@@ -99,6 +99,19 @@ class StandbyInputTest(ProcessTest):
         self.serve("encoder", 1)
         until("the test picture", lambda: self.frames_of(1) > 0)
 
+    def test_two_encoders_give_a_presenter_one_latency_however_far_they_are(self):
+        latencies = set()
+        for number, round_trip_ms in ((1, 2), (2, 150)):
+            near, far = (f"127.0.0.1:{free_port()}" for _ in range(2))
+            encoder = self.serve("encoder", number, "--input", f"srt://{near}?mode=listener")
+            link = self.start(HOLDFAST, "lossy-link", "--loss-pct", 0, "--rtt-ms", round_trip_ms, "--listen", far,
+                              "--to", near)
+            self.assertTrue(link.stdout.readline())
+            self.present(f"srt://{far}?connect_timeout={PATIENCE_S}000")
+            until("the call", lambda: "with a latency" in encoder.log.read_text())
+            latencies.update(re.findall(r"with a latency of (\d+)", encoder.log.read_text()))
+        self.assertEqual(len(latencies), 1, latencies)
+
     def test_it_does_not_wait_out_the_latency_when_a_relay_goes_with_the_leader(self):
         self.lose_a_relay_with_the_leader("listener", "caller")
 

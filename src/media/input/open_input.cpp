@@ -21,9 +21,12 @@ namespace {
 using Outcome = tl::expected<void, std::string>;
 
 // A caller must name its latency before SRT has measured the link.
-InputPlace with_fitting_latency(InputPlace place) {
+InputPlace with_fitting_latency(InputPlace place, bool is_one_of_a_pair) {
+  if (place.srt_listener) place.srt_listener->is_one_of_a_pair = is_one_of_a_pair;
   if (!place.srt_callee || sets_latency(*place.srt_callee)) return place;
-  if (const std::optional<Duration> round_trip = measure_round_trip(*place.srt_callee)) {
+  if (is_one_of_a_pair) {
+    place.srt_callee->options.emplace("rcvlatency", std::to_string(kLatencyOfAPair / 1us));
+  } else if (const std::optional<Duration> round_trip = measure_round_trip(*place.srt_callee)) {
     place.srt_callee->options.emplace("rcvlatency", std::to_string(fitting_latency(*round_trip) / 1us));
   }
   return place;
@@ -36,7 +39,8 @@ class InputSource final : public Av1Source {
       : Av1Source(options.max_mbps, options.wake),
         notice_(options.notice),
         on_sound_(options.on_sound),
-        shown_for_(options.shown_for) {}
+        shown_for_(options.shown_for),
+        is_one_of_a_pair_(options.is_one_of_a_pair) {}
 
   Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {
     if (url == kDemoInput) {
@@ -46,7 +50,7 @@ class InputSource final : public Av1Source {
       return {};
     }
     return parse_input(url, passphrase)
-        .map(with_fitting_latency)
+        .map([&](const InputPlace& place) { return with_fitting_latency(place, is_one_of_a_pair_); })
         .and_then([&](const InputPlace& place) {
           return readers_.emplace_back(place, wanted, *this, notice_).wait_until_open();
         })
@@ -76,6 +80,7 @@ class InputSource final : public Av1Source {
   std::function<void(const std::string&)> notice_;
   std::function<void(ByteView)> on_sound_;
   Duration shown_for_;
+  bool is_one_of_a_pair_;
   std::optional<StreamSaver> saver_;
   std::list<Reader> readers_;
   std::vector<std::jthread> demo_;

@@ -32,6 +32,7 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .save_stream = settings.save_stream,
        .max_mbps = settings.max_mbps,
        .shown_for = shown_for(settings),
+       .is_one_of_a_pair = settings.encoders.size() > 1,
        .wake = [&loop] { loop.wake(); },
        .notice = log_input,
        .warn =

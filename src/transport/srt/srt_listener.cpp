@@ -21,8 +21,9 @@ namespace {
 
 constexpr std::size_t kRememberedCopies = 64;
 
-void fit_latency(SRTSOCKET call) {
-  const auto latency = static_cast<int>(fitting_latency(srt_handshake_time()).count());
+void fit_latency(SRTSOCKET call, bool is_one_of_a_pair) {
+  const auto latency =
+      static_cast<int>((is_one_of_a_pair ? kLatencyOfAPair : fitting_latency(srt_handshake_time())).count());
   srt_setsockflag(call, SRTO_RCVLATENCY, &latency, sizeof latency);
 }
 
@@ -73,7 +74,8 @@ tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const 
   const auto address = resolve_address(url.place);
   if (!address) return tl::unexpected(address.error());
   time_srt_handshakes();
-  std::unique_ptr<SrtListener> listener(new SrtListener(std::move(tell), !sets_latency(url)));
+  std::unique_ptr<SrtListener> listener(
+      new SrtListener(std::move(tell), !sets_latency(url), url.is_one_of_a_pair));
   const auto socket = listener->socket_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
   if (const auto refused = configure_receiver(*socket, url))
     return tl::unexpected("bad value for " + *refused);
@@ -84,7 +86,7 @@ tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const 
   const auto screen = [](void* self, SRTSOCKET call, int, const sockaddr*, const char* stream_id) {
     auto& called = *static_cast<SrtListener*>(self);
     // A relay's copies must reach both encoders at the same time.
-    if (called.fits_latency_ && !presenter_of_copy(stream_id)) fit_latency(call);
+    if (called.fits_latency_ && !presenter_of_copy(stream_id)) fit_latency(call, called.is_one_of_a_pair_);
     if (!called.has_turned_away(stream_id)) return 0;
     srt_setrejectreason(call, SRT_REJX_CONFLICT);
     return -1;

@@ -33,14 +33,16 @@ class SrtListener {
     std::string copy_name;  // empty unless it is a relay
   };
 
-  SrtListener(Tell tell, bool fits_latency) : tell_(std::move(tell)), fits_latency_(fits_latency) {}
+  SrtListener(Tell tell, bool fits_latency, bool is_one_of_a_pair)
+      : tell_(std::move(tell)), fits_latency_(fits_latency), is_one_of_a_pair_(is_one_of_a_pair) {}
 
   void accept_caller();
   void turn_away_caller(const std::string& present);
   [[nodiscard]] bool has_turned_away(const char* copy_name);
 
   Tell tell_;
-  const bool fits_latency_;  // to each caller's round trip, since the URL sets none
+  const bool fits_latency_;  // since the URL sets none
+  const bool is_one_of_a_pair_;
   // libsrt's thread reads these, until `socket_` is closed.
   std::mutex mutex_;
   std::deque<std::string> turned_away_;

@@ -16,7 +16,8 @@ struct SrtUrl {
   HostPort place;
   bool listens = false;
   std::map<std::string, std::string> options;
-  std::string label;  // names it with no passphrase
+  std::string label;              // names it with no passphrase
+  bool is_one_of_a_pair = false;  // of encoders
 
   [[nodiscard]] std::optional<std::string> option(const char* name) const;
 };

@@ -190,12 +190,11 @@ TEST_F(Srt, PlaysWhatItStillHoldsWhenThePresenterStops) {
 
 class SrtLatencies : public Srt {
  protected:
-  // What a listener with no setting gives a caller that is so far away.
+  // What one of two encoders, with no setting, gives a caller that is so far away.
   static int latency_ms_at(int round_trip_ms, const std::string& stream_id = "") {
     const std::string near = HeldPort().address;
-    const auto listener =
-        SrtListener::open(parse_srt_url("srt://" + near + "?mode=listener", "").value(), [](const auto&) {
-        }).value();
+    SourceDriver encoder;
+    EXPECT_EQ(encoder.open({.url = "srt://" + near + "?mode=listener", .is_one_of_a_pair = true}), "");
     const std::string far = HeldPort().address;
     ToolCommand link(HOLDFAST_PROGRAM " lossy-link --loss-pct 0 --rtt-ms " + std::to_string(round_trip_ms) +
                      " --listen " + far + " --to " + near);
@@ -214,8 +213,20 @@ TEST_F(SrtLatencies, AreTheSameForARelaysCopiesToANearAndAFarEncoder) {
 }
 
 TEST_F(SrtLatencies, AreTheSameForAPresenterWhoCallsANearAndAFarEncoder) {
-  const KnownIssue issue("srt-latencies-differ", "apart");
   EXPECT_EQ(latency_ms_at(2), latency_ms_at(150)) << "the encoders play apart";
+  EXPECT_GE(latency_ms_at(100), 500) << "a far presenter's lost packets come too late";
+}
+
+TEST_F(SrtLatencies, AreTheSameForAnEncoderThatCallsAndOneThatListens) {
+  const SrtSocket listener(SRT_EPOLL_IN);
+  const auto address = resolve_address(parse_srt_url(url, "").value().place).value();
+  const SocketAddress bound = to_socket_address(address, AF_INET);
+  ASSERT_EQ(srt_bind(listener.id(), &bound.any, sizeof bound.v4), 0);
+  ASSERT_EQ(srt_listen(listener.id(), 1), 0);
+  const std::jthread caller([&] { driver.open({.url = url, .is_one_of_a_pair = true}); });
+  ASSERT_TRUE(listener.is_ready_within(30'000));
+  const SrtSocket call(SRT_EPOLL_OUT, srt_accept(listener.id(), nullptr, nullptr));
+  EXPECT_EQ(call.get(SRTO_PEERLATENCY), latency_ms_at(150));
 }
 
 TEST(SrtLatency, IsTheDefaultForANearPresenterAndBoundedForAnyOther) {
