@@ -6,10 +6,13 @@
 
 **Cause.** FFmpeg gives an error for the orderly close of such an answer, and [a download in real time is opened again](client4-12-live-stream-over-http-ends-at-a-reset.md) after an error.
 
-**Fix.** If the new answer begins with the same picture as the last, by its bytes and its timestamp, it is a recording, and the lecture ends. To end at every orderly close would be simpler, but would still replay after a reset, and would end the lecture when a capture box restarts.
+**What failed.** To end the lecture when a new answer began with the same picture [ended live lectures](in6-01-live-stream-ends-at-a-reset.md). No beginning proves a recording, however long.
 
-**Test.** `WebInput.ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain`.
+**Fix.** Nothing is decided by the beginning. `DownloadBookmark` remembers a hash of every packet, and passes over a new answer for as long as it repeats them. Play goes on at the first packet that differs or lies beyond them,
+so a recording that was reset half way goes on from there. The class is told "ended" after 5 s of repeats that follow an orderly close, or after a whole repeat, and that is taken back if anything new comes. After two whole repeats the input is given up.
 
-**Cost.** The class is told "disconnected" for a moment before "ended". A live server that begins each answer at the same timestamp ends the lecture too, if its screen is exactly as it was at the last opening. A server that codes its recording differently each time is still taken for live.
+**Tests.** `WebInput.ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain` and `Of/PacedDownload.*`.
 
-**Undone, and open as `paced-recording-loops`.** The fix [ended live lectures](in6-01-live-stream-ends-at-a-reset.md), which is worse. The test's last check is expected to fail.
+**Cost.** The class is told "disconnected" for 5 s before "ended", or for the recording's length if its server ends with a reset. The recording is downloaded three times.
+A live box that starts its timestamps again, on the very slide and in the very silence that its last answer began with, counts as disconnected until something changes, or as ended if it had closed in order.
+A server that codes its recording differently each time is still taken for live.

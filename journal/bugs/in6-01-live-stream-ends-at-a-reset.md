@@ -10,4 +10,4 @@
 
 **Test.** `WebInput.ALiveStreamGoesOnIfItBeginsAgainWithTheSameSlide`.
 
-**Cost.** `paced-recording-loops` is open. Comparing a longer beginning, with its sound, and trying again after a match would narrow it, and was not built.
+**Cost.** The recording looped again, until [a cure that decides nothing by the beginning](in5-02-paced-recording-plays-in-a-loop.md).

@@ -54,8 +54,16 @@ void Av1Source::disconnect() {
 
 void Av1Source::end() {
   capturer_.stop();
-  state_ = SourceState::kEnded;
-  wake_();
+  end_for_now();
+}
+
+void Av1Source::end_for_now() {
+  if (state_.exchange(SourceState::kEnded) != SourceState::kEnded) wake_();
+}
+
+void Av1Source::take_back_end() {
+  SourceState ended = SourceState::kEnded;
+  if (state_.compare_exchange_strong(ended, SourceState::kDisconnected)) wake_();
 }
 
 void Av1Source::hold_still() {

@@ -29,6 +29,9 @@ class Av1Source : public Source {
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
   void disconnect();
   void end();
+  // For an input that may yet turn out to go on. It is then disconnected until its next picture.
+  void end_for_now();
+  void take_back_end();
   // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   // No picture will follow the one shown.

@@ -287,7 +287,11 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
   in_hand_ = in_hand;
   first_complaint.clear();
   start_waiting(patience);
-  if (put_back_) return std::move(put_back_);
+  if (!put_back_.empty()) {
+    Owned<AVPacket> again = std::move(put_back_.back());
+    put_back_.pop_back();
+    return again;
+  }
   Owned<AVPacket> packet(av_packet_alloc());
   for (must_give_up(this); !is_out_of_patience(); must_give_up(this)) {
     flushes_ = held_picture_ && held_picture_->is_still();

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <tl/expected.hpp>
 #include <utility>
+#include <vector>
 
 #include "core/base/time.h"
 #include "media/input/byte_feed.h"
@@ -58,7 +59,11 @@ class Demuxer {
   // Null at the end. A closed playlist's part is tried again while the reader has something `in_hand`.
   tl::expected<Owned<AVPacket>, std::string> read(Duration patience, Duration in_hand = {});
   // The next read gives it again.
-  void put_back(Owned<AVPacket> packet) { put_back_ = std::move(packet); }
+  void put_back(Owned<AVPacket> packet) { put_back_.push_back(std::move(packet)); }
+  // Its bytes have ended in an error, though some packets may still be left.
+  [[nodiscard]] bool has_broken_off() const { return context_->pb != nullptr && context_->pb->error < 0; }
+  // That is how FFmpeg reports the orderly close of an answer with no length.
+  [[nodiscard]] bool was_closed() const { return has_broken_off() && context_->pb->error == AVERROR(EIO); }
   // Why a part of a playlist was left out, if one was since the last call.
   std::string take_lost_part() { return std::exchange(lost_part_, {}); }
   // How long the input has kept the present read waiting. Time that this process was paused does not count.
@@ -102,7 +107,7 @@ class Demuxer {
   bool is_kept_alive_ = false;
   int last_opening_ = 0;  // of a part, as an AVERROR
   std::string lost_part_;
-  Owned<AVPacket> put_back_;
+  std::vector<Owned<AVPacket>> put_back_;
 
   std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
 

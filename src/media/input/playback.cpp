@@ -64,13 +64,15 @@ Duration latency_of(const InputPlace& place) {
 }  // namespace
 
 Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-                   WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark, Tell tell)
+                   WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark,
+                   DownloadBookmark& download, Tell tell)
     : demuxer_(std::move(demuxer)),
       device_thread_(device_thread),
       place_(place),
       wanted_(wanted),
       output_(output),
       bookmark_(bookmark),
+      download_(download),
       latency_(latency_of(place)),
       tell_(std::move(tell)),
       display_(place.device == "x11grab" ? std::make_shared<DisplayWatch>(place) : nullptr),
@@ -125,6 +127,8 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     }
     if (file_) file_->on_packet(**packet);
     if (demuxer_->is_live_playlist()) bookmark_.on_played(**packet, *demuxer_);
+    if (place_.kind == InputKind::kRecording && demuxer_->is_endless_download())
+      download_.on_played(**packet, *demuxer_);
     undelivered.push_back(std::move(*packet));
     may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
     if (may_be_one_image && pictures_.track) continue;

@@ -11,6 +11,7 @@
 #include "media/input/demuxer.h"
 #include "media/input/device_thread.h"
 #include "media/input/display_watch.h"
+#include "media/input/download_bookmark.h"
 #include "media/input/growing_file.h"
 #include "media/input/playlist_bookmark.h"
 #include "media/input/recording_end.h"
@@ -36,7 +37,8 @@ class Playback {
 
   // A device is read on `device_thread`, which is null for other inputs.
   Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-           WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark, Tell tell);
+           WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark, DownloadBookmark& download,
+           Tell tell);
   Playback(const Playback&) = delete;
   Playback& operator=(const Playback&) = delete;
   ~Playback();
@@ -48,6 +50,7 @@ class Playback {
   [[nodiscard]] bool was_an_image() const;
   // And: it had no end, and came in real time, as from a capture box.
   bool was_a_live_download();
+  [[nodiscard]] bool was_closed() const { return demuxer_->was_closed(); }
 
  private:
   // A track, and the stream that feeds it now.
@@ -78,6 +81,7 @@ class Playback {
   WantedTracks wanted_;
   Av1Source& output_;
   PlaylistBookmark& bookmark_;
+  DownloadBookmark& download_;
   const Duration latency_;
   Tell tell_;
   std::shared_ptr<DisplayWatch> display_;

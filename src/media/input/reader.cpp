@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReopenPause = 200ms;
 // Time for the last picture to be captured and encoded.
 constexpr Duration kLastPictureTime = 300ms;
+// A download is given up once it has had nothing but what was played so many times in a row.
+constexpr int kWholeRepeats = 2;
 
 }  // namespace
 
@@ -67,6 +69,23 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::answer_srt(const std
   return Demuxer::open(place_, stop, {}, std::move(call));
 }
 
+// The end is told long before it is certain, and taken back at the first packet that is new. A screen with
+// its sound elsewhere repeats itself too easily for that.
+DownloadBookmark::Found Reader::pass_over_repeat(const std::stop_token& stop, Demuxer& demuxer,
+                                                 bool was_closed) {
+  const auto end_for_now = [&] {
+    tell("has ended: its server sends the same again");
+    if (wanted_.pictures) output_.end_for_now();
+  };
+  const auto found = download_.pass_over_played(demuxer, [&] {
+    if (was_closed && wanted_.sound) end_for_now();
+  });
+  if (stop.stop_requested()) return DownloadBookmark::Found::kPartOfIt;
+  if (found == DownloadBookmark::Found::kAllOfIt) end_for_now();
+  if (found == DownloadBookmark::Found::kMore && wanted_.pictures) output_.take_back_end();
+  return found;
+}
+
 void Reader::end(const std::stop_token& stop) {
   if (!wanted_.pictures || !sleep_until(stop, monotonic_now() + kLastPictureTime)) return;
   output_.end();
@@ -79,6 +98,8 @@ void Reader::end(const std::stop_token& stop) {
 
 void Reader::run(const std::stop_token& stop) {
   bool is_live_download = false;
+  bool was_closed = false;
+  int whole_repeats = 0;
   do {
     auto demuxer = open(stop);
     if (!demuxer) {
@@ -95,15 +116,22 @@ void Reader::run(const std::stop_token& stop) {
       tell("has ended" + (found ? "" : ": " + found.error()));
       return end(stop);
     }
+    if (is_live_download) {
+      const auto repeat = pass_over_repeat(stop, **demuxer, was_closed);
+      if (repeat == DownloadBookmark::Found::kAllOfIt && ++whole_repeats == kWholeRepeats) return end(stop);
+      if (repeat != DownloadBookmark::Found::kMore) continue;
+      whole_repeats = 0;
+    }
     tell("is connected");
 
     // Only now is it known what an HTTP server sends.
     InputPlace place = place_;
     if ((*demuxer)->is_web_camera()) place.kind = InputKind::kNetwork;
     Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
-                      [this](const std::string& news) { tell(news); });
+                      download_, [this](const std::string& news) { tell(news); });
     const auto played = playback.run(stop);
     is_live_download = is_live_download || playback.was_a_live_download();
+    was_closed = is_live_download && playback.was_closed();
     const bool is_recording =
         place.kind == InputKind::kRecording && (played || !(is_live_playlist || is_live_download));
     if (stop.stop_requested()) return;

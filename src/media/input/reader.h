@@ -28,6 +28,7 @@ class Reader {
   void run(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> open(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> answer_srt(const std::stop_token& stop);
+  DownloadBookmark::Found pass_over_repeat(const std::stop_token& stop, Demuxer& demuxer, bool was_closed);
   void end(const std::stop_token& stop);
   // Returns false if the first opening was reported before.
   bool report_opened(const tl::expected<void, std::string>& result);
@@ -38,6 +39,7 @@ class Reader {
   Av1Source& output_;
   std::function<void(const std::string&)> notice_;
   PlaylistBookmark bookmark_;
+  DownloadBookmark download_;
   std::string last_news_;
   std::atomic<bool> reported_ = false;
   std::promise<tl::expected<void, std::string>> opened_;

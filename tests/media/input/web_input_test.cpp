@@ -9,6 +9,7 @@
 #include "media/input/demuxer.h"
 #include "media/input/playlist_bookmark.h"
 #include "tools.h"
+#include "transport/net/clock.h"
 
 namespace holdfast {
 namespace {
@@ -275,9 +276,48 @@ TEST_F(WebInput, ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain) {
   ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
   std::filesystem::rename(path("later.ts"), path("live.ts"));
   ASSERT_TRUE(run_until_size({96, 64})) << driver.notices();
-  const SourceState state = state_after_a_drop();
-  const KnownIssue issue("paced-recording-loops", "it is played again");
-  EXPECT_EQ(state, SourceState::kEnded) << "it is played again";
+  EXPECT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
+}
+
+class PacedDownload : public WebInput, public testing::WithParamInterface<std::string> {
+ protected:
+  // Its first 12 seconds are the same bytes whatever its length, and its pictures turn white after 13.
+  void SetUp() override {
+    const std::string whole = make(
+        "whole." + GetParam(),
+        "-f lavfi -i "
+        "\"color=s=64x64:r=30:d=16,noise=alls=20:allf=t,drawbox=c=white:t=fill:enable='gt(t,13)'\" "
+        "-f lavfi -i sine=d=16 -c:v libx264 -tune zerolatency -g 999 -sc_threshold 0 -b:v 200k -minrate 200k "
+        "-maxrate 200k -bufsize 20k -nal-hrd cbr -c:a pcm_alaw -ar 8000 " +
+            std::string(GetParam() == "ts" ? "-c:a aac -ar 48000 -muxrate 400k"
+                                           : "-flvflags no_duration_filesize"));
+    std::filesystem::copy_file(whole, path(name_));
+    std::filesystem::resize_file(path(name_), std::filesystem::file_size(whole) * 3 / 4);
+    ASSERT_EQ(driver.open({.url = server.url + name_ + "?live=12&close"}), "");
+    ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  }
+
+  const std::string name_ = "live." + GetParam();
+};
+INSTANTIATE_TEST_SUITE_P(Of, PacedDownload, testing::Values("ts", "flv"));
+
+TEST_P(PacedDownload, IsPlayedOnceAndEndsBeforeItHasComeAgain) {
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected)) << driver.notices();
+  const Instant dropped = monotonic_now();
+  ASSERT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
+  EXPECT_LT(monotonic_now() - dropped, 11s);
+  EXPECT_FALSE(driver.run_until([&] { return driver.state() != SourceState::kEnded; }, 10s))
+      << driver.notices();
+}
+
+TEST_P(PacedDownload, GoesOnWithWhatIsNewEvenAfterItSeemedToHaveEnded) {
+  std::filesystem::rename(path("whole." + GetParam()), path(name_));
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded)) << driver.notices();
+  const std::size_t heard = driver.audio.size();
+  ASSERT_TRUE(driver.run_until(SourceState::kLive)) << driver.notices();
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  EXPECT_NEAR(static_cast<double>(driver.audio.size() - heard), 200, 40);
+  EXPECT_THAT(flash_times(), testing::SizeIs(1)) << "the pictures after the last key were not decoded";
 }
 
 TEST_F(WebInput, ByteRangesAreEachPlayedWhenTheirFirstBytesComeAlone) {

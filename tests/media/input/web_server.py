@@ -6,7 +6,7 @@ With `?split`, the first 1000 bytes of each answer come ahead of the rest.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
 TOKEN in a playlist is replaced by another number at each request.
 With `?endless`, the answer has no length, and the connection stays open.
-With `?live=S`, it has no length, is spread over S seconds, and ends in a reset.
+With `?live=S`, it has no length, is spread over S seconds, and ends in a reset, or with `close` in order.
 """
 import http.server
 import os
@@ -42,6 +42,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
             for start in range(0, len(data), 1880):
                 time.sleep(max(0, began + float(options["live"][0]) * start / len(data) - time.monotonic()))
                 self.wfile.write(data[start:start + 1880])
+            if "close" in options:
+                return None
             self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             return self.connection.close()
         start = 0 if "whole" in options else int(self.headers.get("Range", "bytes=0-")[6:].split("-")[0])
