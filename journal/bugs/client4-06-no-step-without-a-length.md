@@ -15,4 +15,4 @@ Its text alone will not do: that stays the same when its files are replaced by t
 
 **Left unmarked on purpose.** A graph that names no film, loops for ever or paces itself, since a standby might never catch up with it.
 
-**Open: `no-step-in-a-list`.** A list with no lengths, or a graph, that names another list has no mark either. Its parts would have to be followed in turn, which was not built.
+**A list in a list or a graph** had no mark at first. Its parts are now followed in turn, eight lists deep, and a closed playlist among them is marked [as it is alone](client4-05-playlists-of-one-length.md). A list that names itself loops for ever, and stays unmarked.

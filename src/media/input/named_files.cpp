@@ -19,6 +19,10 @@ namespace {
 
 constexpr int kSampleBytes = 32 << 10;
 constexpr int kMaxListBytes = 1 << 20;
+constexpr int kSamplePackets = 100;
+constexpr Duration kSamplePatience = 5s;
+// A list that names itself plays for ever.
+constexpr int kDeepestList = 8;
 constexpr const char* kPatienceMicroseconds = "5000000";
 
 struct Sample {
@@ -63,6 +67,26 @@ std::string_view format_of(const std::string& name, std::string start) {
   return format == nullptr ? "" : format->name;
 }
 
+// A list's size says nothing of what it lists, and two lectures may open alike. Zero if it cannot be read.
+std::uint32_t mark_of_middle(const Demuxer& list) {
+  const auto twin = list.open_again();
+  if (!twin) return 0;
+  AVFormatContext& input = (*twin)->context();
+  if (av_seek_frame(&input, -1, std::max<std::int64_t>(input.start_time, 0) + (input.duration / 2),
+                    AVSEEK_FLAG_BACKWARD) < 0) {
+    return 0;
+  }
+  std::uint32_t mark = 0;
+  for (int count = 0; count < kSamplePackets; ++count) {
+    const auto packet = (*twin)->read(kSamplePatience);
+    if (!packet) return 0;
+    if (*packet == nullptr) break;
+    mark = av_crc(av_crc_get_table(AV_CRC_32_IEEE), mark, (*packet)->data,
+                  static_cast<std::size_t>((*packet)->size));
+  }
+  return mark | 1U;
+}
+
 class Mark {
  public:
   void add(std::string_view bytes) {
@@ -70,11 +94,37 @@ class Mark {
                   bytes.size());
   }
 
-  void add_file(const std::string& url, const std::string& protocols) {
+  // FFmpeg takes only names that are relative to the list.
+  // NOLINTNEXTLINE(misc-no-recursion)
+  void add_list(const std::string& url, const std::string& protocols, int depth = 0) {
+    const std::optional<Sample> text =
+        depth < kDeepestList ? sample(url, protocols, kMaxListBytes) : std::nullopt;
+    is_void_ = !text;
+    if (is_void_) return;
+    const std::string path = url.find("://") == std::string::npos ? url : url.substr(0, url.find('?'));
+    const std::string folder =
+        path.substr(0, path.find_last_of(path.find('/') == std::string::npos ? ':' : '/') + 1);
+    constexpr const char* kSpace = " \t\r";
+    std::istringstream lines(text->start);
+    for (std::string line; std::getline(lines, line);) {
+      const char* rest = line.c_str();
+      const std::string keyword = take_word(rest, kSpace);
+      if (keyword == "file") {
+        add_file(folder + take_word(rest, kSpace), protocols, depth + 1);
+      } else if (!keyword.starts_with('#')) {
+        add(keyword + take_word(rest, ""));
+      }
+    }
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion)
+  void add_file(const std::string& url, const std::string& protocols, int depth = 0) {
     const std::optional<Sample> file = is_void_ ? std::nullopt : sample(url, protocols, kSampleBytes);
     const std::string_view format = file ? format_of(url, file->start) : "";
-    is_void_ = !file || format == "concat" || format == "hls" || format == "dash";
+    is_void_ = !file;
     if (is_void_) return;
+    if (format == "concat") return add_list(url, protocols, depth);
+    if (format == "hls" || format == "dash") return add_playlist(url, protocols);
     has_film_ = has_film_ || !(format.ends_with("_pipe") || format == "image2");
     add(file->start + file->rest);
   }
@@ -83,6 +133,14 @@ class Mark {
   [[nodiscard]] std::uint32_t value() const { return is_void_ ? 0 : crc_ | 1U; }
 
  private:
+  void add_playlist(const std::string& url, const std::string& protocols) {
+    const auto list = Demuxer::open({.kind = InputKind::kRecording, .url = url, .protocols = protocols}, {});
+    const std::uint32_t mark = list ? mark_of_timed_list(**list) : 0;
+    is_void_ = mark == 0;
+    has_film_ = true;
+    add(std::to_string(mark));
+  }
+
   std::uint32_t crc_ = 0;
   bool is_void_ = false;
   bool has_film_ = false;
@@ -90,25 +148,15 @@ class Mark {
 
 }  // namespace
 
-// FFmpeg takes only names that are relative to the list.
+std::uint32_t mark_of_timed_list(const Demuxer& list) {
+  const std::int64_t length = list.context().duration;
+  const std::uint32_t middle = Duration{length} >= 1s ? mark_of_middle(list) : 0;
+  return middle == 0 ? 0 : (static_cast<std::uint32_t>(length) ^ middle) | 1U;
+}
+
 std::uint32_t mark_of_listed_files(const InputPlace& list) {
-  const std::optional<Sample> text = sample(list.url, list.protocols, kMaxListBytes);
-  if (!text) return 0;
-  const std::string path = list.is_file ? list.url : list.url.substr(0, list.url.find('?'));
-  const std::string folder =
-      path.substr(0, path.find_last_of(path.find('/') == std::string::npos ? ':' : '/') + 1);
-  constexpr const char* kSpace = " \t\r";
   Mark mark;
-  std::istringstream lines(text->start);
-  for (std::string line; std::getline(lines, line);) {
-    const char* rest = line.c_str();
-    const std::string keyword = take_word(rest, kSpace);
-    if (keyword == "file") {
-      mark.add_file(folder + take_word(rest, kSpace), list.protocols);
-    } else if (!keyword.starts_with('#')) {
-      mark.add(keyword + take_word(rest, ""));
-    }
-  }
+  mark.add_list(list.url, list.protocols);
   return mark.value();
 }
 

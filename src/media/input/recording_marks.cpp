@@ -19,8 +19,6 @@ constexpr std::int64_t kHeaderBytes = 64 << 10;
 constexpr std::int64_t kRewrittenBytes = 8 << 10;
 constexpr std::int64_t kLeastStretchBytes = 1 << 10;
 constexpr std::int64_t kSampleBytes = 32 << 10;
-constexpr int kSamplePackets = 100;
-constexpr Duration kSamplePatience = 5s;
 
 // Whether the file opens with a header that was filled in once all of it had been recorded.
 bool header_tells_of_all(const AVFormatContext& context) {
@@ -35,26 +33,6 @@ std::int64_t end_of_stretch(std::int64_t from) {
   return from + std::max(kLeastStretchBytes, from / 32);
 }
 
-// A list's size says nothing of what it lists, and two lectures may open alike. Zero if it cannot be read.
-std::uint32_t mark_of_middle(const Demuxer& list) {
-  const auto twin = list.open_again();
-  if (!twin) return 0;
-  AVFormatContext& input = (*twin)->context();
-  if (av_seek_frame(&input, -1, std::max<std::int64_t>(input.start_time, 0) + (input.duration / 2),
-                    AVSEEK_FLAG_BACKWARD) < 0) {
-    return 0;
-  }
-  std::uint32_t mark = 0;
-  for (int count = 0; count < kSamplePackets; ++count) {
-    const auto packet = (*twin)->read(kSamplePatience);
-    if (!packet) return 0;
-    if (*packet == nullptr) break;
-    mark = av_crc(av_crc_get_table(AV_CRC_32_IEEE), mark, (*packet)->data,
-                  static_cast<std::size_t>((*packet)->size));
-  }
-  return mark | 1U;
-}
-
 }  // namespace
 
 // A file may still grow, so only a download is known by its size alone.
@@ -63,10 +41,7 @@ std::uint32_t mark_of_whole(const Demuxer& demuxer, const InputPlace& place) {
   const bool has_length = Duration{length} >= 1s;
   if (demuxer.is("lavfi")) return mark_of_graphs_films(place);
   if (demuxer.is("concat") && !has_length) return mark_of_listed_files(place);
-  if (demuxer.is("hls") || demuxer.is("dash") || demuxer.is("concat")) {
-    const std::uint32_t middle = has_length ? mark_of_middle(demuxer) : 0;
-    return middle == 0 ? 0 : (static_cast<std::uint32_t>(length) ^ middle) | 1U;
-  }
+  if (demuxer.is("hls") || demuxer.is("dash") || demuxer.is("concat")) return mark_of_timed_list(demuxer);
   const std::int64_t bytes = demuxer.connection() == nullptr ? 0 : avio_size(demuxer.connection());
   return has_length || (!place.is_file && bytes > 0) ? static_cast<std::uint32_t>(length ^ bytes) | 1U : 0;
 }

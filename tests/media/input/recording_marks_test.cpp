@@ -1,6 +1,7 @@
 #include "media/input/recording_marks.h"
 
 #include "kits/known_kit/known_issue.h"
+#include "media/input/named_files.h"
 #include "tools.h"
 
 namespace holdfast {
@@ -159,18 +160,37 @@ TEST_F(NoLength, AListIsKnownByWhatItsFilesHold) {
   for (const std::string& input : {path("list.txt"), server.url + "list.txt", graph, path("outer.txt")}) {
     record("testsrc");
     Opened leader(input);
-    EXPECT_TRUE(input == path("outer.txt") || Opened(input).follows(leader)) << input;
+    EXPECT_TRUE(Opened(input).follows(leader)) << input;
     record("testsrc2");
     EXPECT_FALSE(Opened(input).follows(leader)) << input;
   }
 }
 
 TEST_F(NoLength, TwoListsOfListsMatch) {
-  const KnownIssue issue("no-step-in-a-list", "is another recording");
   make("talk.mp4", "-f lavfi -i testsrc=s=64x64:d=2");
   std::ofstream(path("list.txt")) << "ffconcat version 1.0\nfile talk.mp4\n";
   std::ofstream(path("outer.txt")) << "ffconcat version 1.0\nfile list.txt\n";
   EXPECT_TRUE(match(path("outer.txt"), path("outer.txt"))) << "its twin is another recording";
+}
+
+TEST_F(NoLength, APlaylistInAListOrAGraphIsKnownByWhatItHolds) {
+  std::filesystem::create_directory(path("parts"));
+  std::ofstream(path("parts/list.txt")) << "ffconcat version 1.0\nfile talk.m3u8\n";
+  std::ofstream(path("outer.txt")) << "ffconcat version 1.0\nfile parts/list.txt\n";
+  for (const std::string& input :
+       {path("outer.txt"), "lavfi:movie=" + path("parts/talk.m3u8"), "lavfi:movie=" + path("outer.txt")}) {
+    make("parts/talk.m3u8", "-f lavfi -i testsrc=s=64x64:d=2");
+    Opened leader(input);
+    EXPECT_TRUE(Opened(input).follows(leader)) << input;
+    make("parts/talk.m3u8", "-f lavfi -i testsrc2=s=64x64:d=2");
+    EXPECT_FALSE(Opened(input).follows(leader)) << input;
+  }
+}
+
+TEST_F(NoLength, AListThatNamesItselfIsNotMarked) {
+  make("talk.mp4", "-f lavfi -i testsrc=s=64x64:d=2");
+  std::ofstream(path("list.txt")) << "ffconcat version 1.0\nfile talk.mp4\nfile list.txt\nfile list.txt\n";
+  EXPECT_EQ(mark_of_listed_files(parse_input(path("list.txt"), "").value()), 0);
 }
 
 TEST_F(NoLength, AGraphIsMarkedOnlyIfItPlaysAFilmOnce) {
