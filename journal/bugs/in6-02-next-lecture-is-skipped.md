@@ -10,4 +10,4 @@
 
 **Test.** `TwoLectures.WithOneIntroAndOneLengthDoNotMatch`, which had demanded the opposite for such a file.
 
-**Cost.** `no-step-in-a-growing-file` is open again.
+**Cost.** The replay was back, until [such a standby was made to wait](no-step-in-a-growing-file.md#a-standby-with-the-shorter-copy).

@@ -16,12 +16,14 @@ and the standby looks it up among its own. Two lectures with one intro so match 
 ## A standby with the shorter copy
 
 A standby whose own copy was shorter than what the leader had read could not look the mark up, and played on by itself.
-To take any such file for the same would hold back a next lecture that is still being recorded. So the standby's hello gives the mark of all that it has, and the leader's gives its own mark of as much.
-If they agree, the standby keeps step, and has no source until its copy reaches the leader's place. It lets go as soon as a later pair differs. An answer about less than all of its file does not bind it, since that may be meant for the process before it.
+Such a file may be a copy that is still arriving, or a next lecture that so far holds only the same intro. The two have the same bytes.
 
-**Tests.** `test_a_standby_whose_copy_ends_before_the_leaders_place_plays_none_of_it`, and `TwoLectures.WithOneIntroAndOneLengthDoNotMatch` for letting go.
+**What failed.** To keep step by the beginning [skipped a next lecture](in6-02-next-lecture-is-skipped.md) and [ended a standby for good](in6-04-arriving-copy-ends-for-good.md), since the standby hurried to its file's end.
 
-**Cost.** Six bytes in a hello. A next lecture whose file so far holds only an intro that is, byte for byte, the leader's cannot be told from a copy of the leader's. That intro is passed over, and if the leader stops meanwhile, the standby goes on from the leader's place.
+**Fix.** The standby decides nothing until its bytes do. It plays none of the file, and opens it again twice a second. Meanwhile its hellos ask the leader for the marks of the stretches that it lacks, about three a second, so that it can still compare after the leader's death.
+A file that reaches what the leader had read goes on from the leader's last place. One that differs is played from its start. So is one that grows where the leader left no mark to compare with.
 
-**Undone, so `no-step-in-a-growing-file` is open.** Keeping step by the beginning [skipped a next lecture](in6-02-next-lecture-is-skipped.md) and [ended a standby for good](in6-04-arriving-copy-ends-for-good.md), which is worse than a replay.
-The first test above and `Marks.MatchForAFileThatIsStillBeingCopiedAndForNoOther` are expected to fail. The hello's field remains, and no source fills it.
+**Tests.** `ShortFile.*`, and the three tests of a short copy and a next lecture in `tests/operations/standby_input_test.py`.
+
+**Cost.** A standby that starts with a shorter file than the leader has read waits about a second for the first answer. A copy that is cut short for good stays "disconnected", and never says "ended".
+If it holds the leader's place but not the minute that the leader has read ahead, that part of it is not played. If the leader dies within seconds of the standby's start, a copy that arrives slowly can still be played again.

@@ -188,17 +188,47 @@ class StandbyInputTest(ProcessTest):
         self.play_beside_a_standby(talk, url)
         self.assertEqual(self.frames_of(2), 0, "the standby played it again")
 
-    @known_issue("no-step-in-a-growing-file", "the standby played it again")
     def test_a_standby_whose_copy_ends_before_the_leaders_place_plays_none_of_it(self):
         talk, cut = self.record("talk.ts", 8, "-muxrate", "3M"), self.folder / "cut.ts"
         cut.write_bytes(talk.read_bytes()[:talk.stat().st_size // 2])
         leader = self.serve("encoder", 1, "--input", talk)
         until("most of it", lambda: self.frames_of(1) > 6 * FPS or self.status(1)["source"] == "ended")
-        self.serve("encoder", 2, "--input", cut)
-        until("the standby to have nothing", lambda: self.status(2)["source"] in ("disconnected", "ended"))
+        standby = self.serve("encoder", 2, "--input", cut)
+        self.wait_beside(standby)
         leader.kill()
-        until("the end", lambda: self.status(2)["source"] == "ended")
+        until("the takeover", lambda: self.status(2)["encoder"]["leads"])
+        time.sleep(5)  # longer than its copy
         self.assertEqual(self.frames_of(2), 0, "the standby played it again")
+
+    def wait_beside(self, standby):
+        until("the standby to have nothing",
+              lambda: "waits for more" in standby.log.read_text() or self.status(2)["source"] == "ended")
+
+    def test_a_copy_that_arrives_after_the_leaders_death_goes_on_from_its_place(self):
+        talk, copy = self.record("talk.ts", 20, "-muxrate", "3M"), self.folder / "copy.ts"
+        copy.write_bytes(talk.read_bytes()[:talk.stat().st_size // 5])
+        leader = self.serve("encoder", 1, "--input", talk)
+        until("more than the copy", lambda: self.frames_of(1) > 6 * FPS)
+        self.wait_beside(self.serve("encoder", 2, "--input", copy))
+        leader.send_signal(signal.SIGSTOP)
+        time.sleep(4)
+        self.assertEqual(self.frames_of(2), 0, "the standby played it again")
+        copy.write_bytes(talk.read_bytes())
+        until("the end", lambda: self.status(2)["source"] == "ended")
+        self.assertTrue(0 < self.frames_of(2) < 15 * FPS, self.frames_of(2))
+
+    def test_a_next_lecture_that_so_far_has_only_the_same_intro_is_played_whole(self):
+        talks = [self.record(f"{flip}.ts", 6, "-muxrate", "3M", "-vf", f"negate=enable='gt(t,{flip})'",
+                             "-c:v", "libx264", "-tune", "zerolatency") for flip in (9, 3)]
+        begun = self.folder / "begun.ts"
+        begun.write_bytes(talks[1].read_bytes()[:talks[1].stat().st_size // 3])
+        self.serve("encoder", 1, "--input", talks[0])
+        until("the first lecture's end", lambda: self.status(1)["source"] == "ended")
+        self.wait_beside(self.serve("encoder", 2, "--input", begun))
+        self.assertEqual(self.frames_of(2), 0)
+        begun.write_bytes(talks[1].read_bytes())
+        until("the end", lambda: self.status(2)["source"] == "ended")
+        self.assertGreater(self.frames_of(2), 3 * FPS)
 
     def test_restarting_one_and_then_the_other_plays_no_ended_recording_again(self):
         talk = self.record("talk.mp4", 2)

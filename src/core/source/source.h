@@ -59,7 +59,7 @@ struct AudioPacket {
 struct RecordingPlace {
   RecordingMarks recording;  // none for any other input, or before it has begun
   Duration played{};         // it runs on past the end
-  CopyMark copy;             // in the leader's word to a standby: of as much as the standby's file has
+  CopyMark copy;             // in the leader's word to a standby: the one that the standby asked for
 };
 
 // What is left of a recording.
@@ -91,7 +91,7 @@ class Source {
   [[nodiscard]] virtual Instant heard_until() const { return kNever; }
   [[nodiscard]] virtual RecordingPlace place(Instant /*now*/) const { return {}; }
   [[nodiscard]] virtual Remainder remainder() const { return Remainder::kUnknown; }
-  // Of its file, or of the beginning if that has more stretches than `at_most`.
+  // Of so many stretches of its file. With the largest number, it names those that a standby asks about.
   [[nodiscard]] virtual CopyMark copy_mark(std::uint32_t /*at_most*/) const { return {}; }
   // The leader is at that place. A source with the same recording is not live unless it is there too.
   virtual void keep_step(Instant /*now*/, const RecordingPlace& /*leaders*/) {}

@@ -371,7 +371,7 @@ struct VoteRequest {
   bool has_only_test_picture = false;  // it was given no input
   bool has_more = false;               // it is in step with the leader's recording, and its copy goes on
   Voters voters;
-  CopyMark copy;  // a standby's is of all its file, and a leader's of no more than the standby's
+  CopyMark copy;  // a standby asks for the mark of so many stretches, and a leader answers
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);

@@ -49,6 +49,7 @@ class Av1Source : public Source {
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] RecordingPlace place(Instant /*now*/) const override;
   [[nodiscard]] Remainder remainder() const override;
+  [[nodiscard]] CopyMark copy_mark(std::uint32_t at_most) const override { return step_.copy_mark(at_most); }
   void keep_step(Instant /*now*/, const RecordingPlace& leaders) override;
 
   std::optional<Capture> take_capture(Instant until) override;

@@ -1,6 +1,7 @@
 #include "media/av1/recording_step.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace holdfast::inline media {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr Duration kFarthestApart = 500ms;
 // Several of a relay's beacons to a standby.
 constexpr Duration kLeaderSilence = 1s;
+constexpr Duration kJustStarted = 1s;
 // The time that a takeover takes.
 constexpr Duration kAboutToEnd = 100ms;
 // Less than a reader keeps in hand, and more than a copy of the same length has when the leader's runs out.
@@ -49,6 +51,20 @@ void RecordingStep::add_stretch(std::uint32_t mark) {
   stretches_.push_back(mark);
 }
 
+// A copy that has arrived goes on from where the leader was last heard, since that one may have gone.
+void RecordingStep::on_opened(Instant now, std::int64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (!awaits_more_) return;
+  short_copy_->on_size(now, bytes);
+  if (short_copy_->may_be_copy(now, stretches_)) return;
+  if (const RecordingPlace& leaders = short_copy_->leaders_place(); is_same_as(leaders.recording)) {
+    leaders_start_ = now - leaders.played;
+    goes_by_keys_ = false;
+    is_off_ = true;
+  }
+  awaits_more_ = false;
+}
+
 void RecordingStep::on_read(Duration length, std::uint32_t stretches) {
   const std::scoped_lock lock(mutex_);
   length_read_ = length;
@@ -70,19 +86,33 @@ void RecordingStep::on_picture(Instant now, Duration played) {
 
 void RecordingStep::on_leader(Instant now, const RecordingPlace& leaders) {
   const std::scoped_lock lock(mutex_);
+  if (awaits_more_) return short_copy_->on_leader(now, leaders);
   if (is_same_as(leaders.recording)) {
     leaders_start_ = now - leaders.played;
     goes_by_keys_ = false;
+    short_copy_.reset();
   } else {
     const auto key = std::find_if(keys_.rbegin(), keys_.rend(),
                                   [&](const Key& own) { return own.mark == leaders.recording.read; });
-    if (key == keys_.rend()) return;
+    if (key == keys_.rend()) return note_other_file(now, leaders);
     const Duration since_key = leaders.played - std::chrono::milliseconds(leaders.recording.stretches);
     leaders_start_ = now - since_key - key->at;
     goes_by_keys_ = true;
   }
   heard_at_ = now;
   compare(now);
+}
+
+// A copy that lags behind the leader's, but is played in step with it, is left to play.
+void RecordingStep::note_other_file(Instant now, const RecordingPlace& leaders) {
+  if (stretches_.empty() || leaders.recording.stretches <= stretches_.size()) return short_copy_.reset();
+  if (!short_copy_) short_copy_.emplace(now);
+  short_copy_->on_leader(now, leaders);
+  const Duration played = std::min(now - start_.value_or(now), length_read_);
+  // Beside a leader that has ended, one that has just started would take over before the answer came.
+  const bool is_in_doubt = played < kJustStarted && short_copy_->is_unanswered(now, stretches_);
+  awaits_more_ =
+      (is_in_doubt || short_copy_->is_confirmed(stretches_)) && leaders.played - played > kFarthestApart;
 }
 
 // A file may be cut short or still growing, so only what the leader has read of it is compared.
@@ -106,7 +136,20 @@ void RecordingStep::compare(Instant now) {
 
 bool RecordingStep::is_off() const {
   const std::scoped_lock lock(mutex_);
-  return is_off_;
+  return is_off_ || awaits_more_;
+}
+
+bool RecordingStep::awaits_more() const {
+  const std::scoped_lock lock(mutex_);
+  return awaits_more_;
+}
+
+CopyMark RecordingStep::copy_mark(std::uint32_t at_most) const {
+  const std::scoped_lock lock(mutex_);
+  if (at_most == std::numeric_limits<std::uint32_t>::max())
+    return {.stretches = short_copy_ ? short_copy_->question(stretches_) : 0};
+  if (at_most == 0 || at_most > stretches_.size()) return {};
+  return {.stretches = at_most, .mark = stretches_[at_most - 1]};
 }
 
 std::optional<Instant> RecordingStep::leaders_start(Instant now) const {
@@ -116,7 +159,7 @@ std::optional<Instant> RecordingStep::leaders_start(Instant now) const {
 
 RecordingPlace RecordingStep::place(Instant now) const {
   const std::scoped_lock lock(mutex_);
-  if (!start_ && !is_off_) return {};
+  if (awaits_more_ || (!start_ && !is_off_)) return {};
   const Duration played = now - (is_off_ ? leaders_start_ : *start_);
   RecordingPlace place{.recording = recording_, .played = before_start_ + played};
   const auto key =
@@ -131,7 +174,7 @@ RecordingPlace RecordingStep::place(Instant now) const {
 
 Remainder RecordingStep::remainder(Instant now) const {
   const std::scoped_lock lock(mutex_);
-  if (!start_ || is_off_) return Remainder::kUnknown;
+  if (!start_ || is_off_ || awaits_more_) return Remainder::kUnknown;
   const Duration left = length_read_ - (now - *start_);
   // Whether it has come to its end or its download has stalled.
   if (left < kAboutToEnd) return Remainder::kNone;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/source/source.h"
+#include "media/av1/short_copy.h"
 
 namespace holdfast::inline media {
 
@@ -17,6 +18,8 @@ class RecordingStep {
   void forget_whole();
   // The mark of its file up to the end of one more stretch, which may not have been read yet.
   void add_stretch(std::uint32_t mark);
+  // Its file has been opened at this size, and all of its stretches have been added.
+  void on_opened(Instant now, std::int64_t bytes);
   // A playlist has a key picture of that mark so far into it. Two encoders may have begun at different ones.
   void add_key(std::uint32_t mark, Duration at);
   // A playlist that was live has been played to its end, and is now a recording of that mark and length.
@@ -30,6 +33,10 @@ class RecordingStep {
   // The end of the leader's copy is not told, since that one may be cut short.
   void on_leader(Instant now, const RecordingPlace& leaders);
 
+  // Its file holds only what the class has seen. It is to play none of it, and to be opened again and again.
+  [[nodiscard]] bool awaits_more() const;
+  // A standby's question, if `at_most` is the largest number, and otherwise the leader's answer.
+  [[nodiscard]] CopyMark copy_mark(std::uint32_t at_most) const;
   // Its pictures are not those that the class has come to.
   [[nodiscard]] bool is_off() const;
   // When the leader's copy was at its beginning. None once this one has caught up and hears no leader.
@@ -46,6 +53,7 @@ class RecordingStep {
   [[nodiscard]] bool is_same_as(const RecordingMarks& other) const;
   [[nodiscard]] bool is_bound(Instant now) const;
   void compare(Instant now);
+  void note_other_file(Instant now, const RecordingPlace& leaders);
 
   mutable std::mutex mutex_;
   RecordingMarks recording_;
@@ -58,6 +66,8 @@ class RecordingStep {
   Instant heard_at_ = kLongAgo;
   bool is_off_ = false;
   bool goes_by_keys_ = false;
+  std::optional<ShortCopy> short_copy_;  // it outlasts an opening
+  bool awaits_more_ = false;
 };
 
 }  // namespace holdfast::inline media

@@ -99,6 +99,7 @@ Playback::~Playback() {
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
+  if (awaits_more()) return {};
   play_out(stop);
   if (!ended) return ended;
   if (wanted_.pictures && !has_shown_a_picture()) {
@@ -112,7 +113,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
   bool may_be_one_image = place_.device.empty() && place_.kind == InputKind::kRecording && !place_.is_pipe &&
                           is_run_of_images(demuxer_->context());
   std::vector<Owned<AVPacket>> undelivered;
-  while (true) {
+  while (!awaits_more()) {
     auto packet = read(stop);
     if (!packet) return tl::unexpected(packet.error());
     if (*packet == nullptr) return {};
@@ -137,10 +138,15 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     }
     if (is_back && joints() == joints_before) pictures_.track->show_again();
   }
+  return {};
+}
+
+bool Playback::awaits_more() const {
+  return marker_ && output_.step().awaits_more();
 }
 
 tl::expected<Owned<AVPacket>, std::string> Playback::read(const std::stop_token& stop) {
-  while (file_ &&
+  while (file_ && !awaits_more() &&
          file_->should_wait(monotonic_now(),
                             is_supplied(AVMEDIA_TYPE_VIDEO) && is_supplied(AVMEDIA_TYPE_AUDIO)) &&
          sleep_until(stop, monotonic_now() + kFilePollPeriod)) {

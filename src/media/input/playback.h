@@ -46,6 +46,8 @@ class Playback {
   // Succeeds if the input came to its end. Either way, all that was read has been played.
   tl::expected<void, std::string> run(const std::stop_token& stop);
 
+  // Its file holds nothing for the class yet, so run() returns at once.
+  [[nodiscard]] bool awaits_more() const;
   // After run(): its last picture is to stay up.
   [[nodiscard]] bool was_an_image() const;
   // And: it had no end, and came in real time, as from a capture box.

@@ -9,6 +9,7 @@ namespace holdfast::inline media {
 namespace {
 
 constexpr Duration kReopenPause = 200ms;
+constexpr Duration kShortCopyPause = 500ms;
 // Time for the last picture to be captured and encoded.
 constexpr Duration kLastPictureTime = 300ms;
 // A download is given up once it has had nothing but what was played so many times in a row.
@@ -122,14 +123,19 @@ void Reader::run(const std::stop_token& stop) {
       if (repeat != DownloadBookmark::Found::kMore) continue;
       whole_repeats = 0;
     }
-    tell("is connected");
 
     // Only now is it known what an HTTP server sends.
     InputPlace place = place_;
     if ((*demuxer)->is_web_camera()) place.kind = InputKind::kNetwork;
     Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
                       download_, [this](const std::string& news) { tell(news); });
+    if (!playback.awaits_more()) tell("is connected");
     const auto played = playback.run(stop);
+    if (playback.awaits_more()) {
+      tell("waits for more of its file, which may hold only what the other encoder has played");
+      sleep_until(stop, monotonic_now() + kShortCopyPause);
+      continue;
+    }
     is_live_download = is_live_download || playback.was_a_live_download();
     was_closed = is_live_download && playback.was_closed();
     const bool is_recording =

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "media/input/named_files.h"
+#include "transport/net/clock.h"
 
 extern "C" {
 #include <libavutil/crc.h>
@@ -62,6 +63,7 @@ RecordingMarker::RecordingMarker(const Demuxer& demuxer, const InputPlace& place
   if (is_marked_by_bytes_) marks.whole = add_to_mark(0, 0, size);
   step.set_recording(marks);
   on_read({});
+  step.on_opened(monotonic_now(), size);
 }
 
 // Gives zero if those bytes cannot be read.

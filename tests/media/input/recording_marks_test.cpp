@@ -1,8 +1,8 @@
 #include "media/input/recording_marks.h"
 
-#include "kits/known_kit/known_issue.h"
 #include "media/input/named_files.h"
 #include "tools.h"
+#include "transport/net/clock.h"
 
 namespace holdfast {
 namespace {
@@ -25,6 +25,17 @@ struct Opened {
     step.on_leader(Instant{}, leader.play());
     return step.leaders_start(Instant{}).has_value();
   }
+
+  // So many hellos each way, which were long ago.
+  void talk_to(Opened& leader, int hellos) {
+    RecordingPlace told = leader.play();
+    for (; hellos > 0; --hellos) {
+      told.copy = leader.step.copy_mark(step.copy_mark(std::numeric_limits<std::uint32_t>::max()).stretches);
+      step.on_leader(Instant{}, told);
+    }
+  }
+
+  void open_again() { RecordingMarker(*Demuxer::open(place, {}).value(), place, step); }
 
   InputPlace place;
   std::unique_ptr<Demuxer> demuxer;
@@ -62,15 +73,10 @@ TEST_P(Marks, MatchForAFileThatIsStillBeingCopiedAndForNoOther) {
 
   Opened standby(half);
   Opened leader(file);
-  const auto expect_match = [&] { EXPECT_TRUE(standby.follows(leader)) << "the half is another recording"; };
-  if (GetParam() == "ts") {
-    const KnownIssue issue("no-step-in-a-growing-file", "the half is another recording");
-    expect_match();
-  } else {
-    expect_match();
-  }
+  standby.talk_to(leader, 2);
+  EXPECT_TRUE(standby.step.is_off()) << "the half is another recording";
   grow(half, file);
-  standby.marker.on_read({});
+  standby.open_again();
   EXPECT_TRUE(standby.follows(leader));
 }
 
@@ -98,10 +104,84 @@ TEST_F(TwoLectures, WithOneIntroAndOneLengthDoNotMatch) {
     Opened standby(begun);
     EXPECT_FALSE(standby.follows(leader)) << format << " is held back for its intro";
     grow(begun, second);
-    standby.marker.on_read({});
+    standby.open_again();
     EXPECT_FALSE(standby.follows(leader)) << format;
     EXPECT_FALSE(standby.step.is_off()) << format;
   }
+}
+
+// The standby's file holds only the intro of two lectures, and the leader has gone by the time that it grows.
+class ShortFile : public InputTest {
+ protected:
+  void begin(int hellos) {
+    write(first_, 20);
+    Opened leader(first_);
+    standby_.emplace(path("short.ts"));
+    standby_->talk_to(leader, hellos);
+    ASSERT_TRUE(awaits_more_at(first_, 20));
+  }
+
+  void write(const std::string& from, int percent) {
+    std::filesystem::copy_file(from, path("short.ts"), std::filesystem::copy_options::overwrite_existing);
+    std::filesystem::resize_file(path("short.ts"), std::filesystem::file_size(from) * percent / 100);
+  }
+
+  bool awaits_more_at(const std::string& from, int percent) {
+    write(from, percent);
+    standby_->open_again();
+    return standby_->step.awaits_more();
+  }
+
+  std::string record(const std::string& name, const std::string& flip) {
+    return make(name, "-f lavfi -i \"color=s=320x180:d=3,noise=alls=100:allf=t,negate=enable='gt(n," + flip +
+                          ")'\" -c:v libx264 -preset ultrafast -qp 20 -g 10");
+  }
+
+  const std::string first_ = record("first.ts", "99");
+  std::optional<Opened> standby_;
+};
+
+TEST_F(ShortFile, ThatTurnsOutToBeACopyGoesOnWhereTheLeaderWas) {
+  begin(5);
+  for (const int percent : {30, 50, 70, 90}) EXPECT_TRUE(awaits_more_at(first_, percent)) << percent;
+  EXPECT_FALSE(awaits_more_at(first_, 100));
+  const Instant now = monotonic_now();
+  EXPECT_NEAR(to_seconds(now - standby_->step.leaders_start(now).value_or(now)), 2.5, 0.5);
+}
+
+TEST_F(ShortFile, ThatTurnsOutToBeTheNextLectureIsPlayedFromItsStart) {
+  const std::string next = record("next.ts", "30");
+  begin(100);
+  EXPECT_TRUE(awaits_more_at(next, 30));
+  EXPECT_FALSE(awaits_more_at(next, 50));
+  EXPECT_FALSE(standby_->step.is_off());
+  EXPECT_FALSE(standby_->step.leaders_start(monotonic_now()).has_value());
+}
+
+TEST_F(ShortFile, IsPlayedIfTheLeaderWentBeforeItCouldTellEnough) {
+  begin(2);
+  EXPECT_FALSE(awaits_more_at(first_, 25));
+  EXPECT_FALSE(standby_->step.is_off());
+}
+
+TEST_F(ShortFile, OfAnotherLectureIsHeldOnlyUntilTheLeaderHasAnswered) {
+  write(record("next.ts", "1"), 50);
+  Opened leader(first_);
+  Opened standby(path("short.ts"));
+  standby.talk_to(leader, 2);
+  EXPECT_TRUE(standby.step.is_off());
+  standby.open_again();
+  standby.talk_to(leader, 2);
+  EXPECT_FALSE(standby.step.is_off());
+}
+
+TEST_F(ShortFile, IsLeftToPlayWhileItIsInStep) {
+  write(first_, 50);
+  Opened leader(first_);
+  Opened standby(path("short.ts"));
+  standby.play();
+  standby.talk_to(leader, 5);
+  EXPECT_FALSE(standby.step.is_off());
 }
 
 TEST_F(TwoLectures, InPlaylistsOfOneLengthAndWithOneIntroDoNotMatch) {
