@@ -10,4 +10,4 @@
 
 **Test.** `WebInput.ALiveStreamThatIsResetIsOpenedAgain`.
 
-**What is left.** A reset in the first seconds, before the pace is known, and an orderly close both end the lecture.
+**What is left.** A reset in the first seconds, before the pace is known, and an answer's last chunk both end the lecture.

@@ -6,9 +6,9 @@
 |---|---|---|---|
 | Over RTSP, a still picture waited for the next. | FFmpeg's parser ends a picture when the next begins, and is not told of RTP's marker. | Fixed. After 150 ms with no video, `HeldPicture` interrupts the read, which makes FFmpeg flush its parser. | `Rtsp.TheLastPictureIsShownWholeWithoutWaitingForTheNext` |
 | A still input with no sound was dropped after 3 s, and its next slide was lost. | Silence was the only sign of a sender who had gone. | Fixed for connections on loopback, whose end the kernel always reports, and so for every listener. UDP says "disconnected", but keeps its port and its decoder. | `StillScreen.ShowsItsNextSlideHoweverLate` |
-| The same, from another host. | FFmpeg 5.1 sets no TCP keep-alive and does not give out its socket, so a dead host looks like a still screen. | Fixed for all that runs on TCP. `OpenedSockets` finds the socket, and turns keep-alives on. Open for RIST, as `far-still-screen`. | `FarStillScreen.*`, `StillScreenOverRist.IsNotHungUpOn` |
+| The same, from another host. | FFmpeg 5.1 sets no TCP keep-alive and does not give out its socket, so a dead host looks like a still screen. | Fixed for all that runs on TCP. `OpenedSockets` finds the socket, and turns keep-alives on. A RIST sender reports several times a second, and the kernel tells when that socket was last read. | `FarStillScreen.*`, `StillScreenOverRist.*` |
 | HLS did not follow new PIDs. | The stream was chosen once. | Fixed. A stream that appears later in a playlist takes over. | `WebInput.APlaylistGoesOnWhenItsSegmentsHaveOtherPids` |
-| HLS does not follow a new codec on an old PID. | Its inner demuxer never looks at a known PID's type again, and cannot be reached to restart it. | Fixed for a single list that has a discontinuity: `SegmentWatch` halts it before such a segment, and it is opened again there. The rest is open, as `hls-new-codec`. | `WebInput.*OtherCodecs`, `WebInput.*ChangeBack` |
+| HLS does not follow a new codec on an old PID. | Its inner demuxer never looks at a known PID's type again, and cannot be reached to restart it. | Fixed for a list that has a discontinuity, also as a variant with its own sound, which is then opened alone: `SegmentWatch` halts it before such a segment, and it is opened again there. The rest is open, as `hls-new-codec`. | `WebInput.*OtherCodecs`, `WebInput.*ChangeBack` |
 | One picture in 184 of silent MPEG-TS waits for the next. | A video PES states no length. One that fills its last packet is the same, byte for byte, as one whose sender has stalled. | Fixed. It is decoded on trial. | `ExactFit.*` |
 | Any still picture in MPEG-TS over `rtp://`, or over HTTP with no sound, waits for the next. | An HTTP read cannot be interrupted without sending its request again, so `TsGate` never learns of the wait. RTP has an inner demuxer, which is not behind the gate. | Fixed. HTTP with no stated length is read on a thread of its own, and `RtpFeed` unpacks RTP, so both pass the gate as TCP does. | `HeldSlide.*`, `RtpFeed.*` |
 | `tlpktdrop=0` could hang libsrt. | Version 1.5.1's delivery thread spins at a lost packet. | Fixed. Dropping is always on. | `Srt.CannotBeToldToWaitForEverForALostPacket` |
@@ -55,8 +55,7 @@ A default of 400 ms was rejected, since it adds 280 ms to every lecture, and so 
 
 ## What would close the rest
 
-- `far-still-screen`: librist knows whether its peer is there, but FFmpeg does not pass that on. It would need a reader of our own on librist.
 - `hls-new-codec`: fetch the segments ourselves, and pass them through `TsGate`. FFmpeg shows us a segment only if it opens a connection for each, which costs a handshake and a slow start.
-  So only a list with a discontinuity pays that. In a master playlist, the renditions and their sound would all have to begin again at one place.
+  So only a list with a discontinuity pays that. In a master playlist that lists its sound apart, both lists would have to begin again at one place, and FFmpeg does not tell which list a segment is of.
 
 Opening a demuxer again used to leave it with no context for a while. A look at it in that time crashed the encoder, as a UDP sender with other PIDs showed, so the old one now stays until there is a new one.

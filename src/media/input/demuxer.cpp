@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "media/input/jpeg_feed.h"
+#include "media/input/playlist_text.h"
 #include "media/input/rtp_feed.h"
 #include "transport/net/clock.h"
 
@@ -23,6 +24,7 @@ constexpr Duration kLongFailure = 5s;
 // longer.
 constexpr Duration kSendersAbsence = 5s;
 constexpr Duration kServersAbsence = 30s;
+constexpr Duration kRistSilence = 3s;
 constexpr Duration kPartPause = 1s;
 constexpr Duration kTimeForNextPart = 5s;
 constexpr int kBufferBytes = 32 << 10;
@@ -68,8 +70,10 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
                        AVDictionary** options) {
   static const auto open_plainly = Owned<AVFormatContext>(avformat_alloc_context())->io_open;
   auto& self = *static_cast<Demuxer*>(input->interrupt_callback.opaque);
-  const bool is_first = self.is_opening_ && url == self.place_.url;
-  if (self.segments_ && self.segments_->passes_over(url)) return AVERROR_EOF;
+  const bool is_first = self.is_opening_ && url == self.url_;
+  const AVDictionaryEntry* range = options == nullptr ? nullptr : av_dict_get(*options, "offset", nullptr, 0);
+  const SegmentWatch::Part part{.url = url, .offset = range == nullptr ? "" : range->value};
+  if (self.segments_ && self.segments_->passes_over(part)) return AVERROR_EOF;
   AVDictionary* own = nullptr;
   AVDictionary** given = options == nullptr ? &own : options;
   av_dict_set(given, "tls_verify", "1", 0);  // left alone, FFmpeg trusts any certificate
@@ -92,10 +96,12 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
   av_dict_free(&own);
   self.last_opening_ = result;
   if (result < 0 && result != AVERROR_EXIT) self.lost_part_ = self.explain(result);
-  if (result >= 0 && self.segments_ && !self.segments_->takes(url, **opened)) {
+  if (result >= 0 && self.segments_ && !self.segments_->takes(part, **opened)) {
     avio_closep(opened);
     return AVERROR_EOF;
   }
+  // A segment that is fetched ahead would be opened before its header.
+  if (self.segments_ && self.segments_->has_header()) av_opt_set_int(input->priv_data, "http_multiple", 0, 0);
   return result;
 }
 
@@ -122,15 +128,11 @@ tl::expected<void, std::string> Demuxer::connect() {
   if (place_.device.empty()) av_dict_set(&options, "ignore_loop", "0", 0);
   for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
   const AVInputFormat* device = place_.device.empty() ? nullptr : av_find_input_format(place_.device.c_str());
-  const OpenedSockets sockets;
   int opened = place_.url.starts_with("rtp:") ? await_rtp(options) : 0;
   const bool is_unpacked = feed_ && place_.takes_any_sender;
   if (opened >= 0) opened = open_context(is_unpacked ? av_find_input_format("mpegts") : device, &options);
-  if (opened >= 0 && is("hls") && connection_ != nullptr && has_discontinuity(*connection_)) {
-    segments_.emplace();
-    opened = open_watched_playlist();
-  }
-  if (opened >= 0) opened = adjust(sockets);
+  if (opened >= 0 && is("hls") && connection_ != nullptr) opened = watch_playlist();
+  if (opened >= 0) opened = adjust();
   const AVDictionaryEntry* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX);
   // Only a device's options are the user's own words.
   const std::string unknown_option = unused == nullptr || device == nullptr ? "" : unused->key;
@@ -167,6 +169,32 @@ int Demuxer::await_rtp(const AVDictionary* options) {
   return AVERROR_EXIT;
 }
 
+// Of a master playlist, one variant can be watched by opening it alone.
+int Demuxer::watch_playlist() {
+  std::string text = text_of(*connection_);
+  const std::string variant = url_of_largest_variant(*context_, text);
+  if (!variant.empty()) {
+    AVDictionary* options = nullptr;
+    for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
+    av_dict_set(&options, "protocol_whitelist", place_.protocols.c_str(), 0);
+    av_dict_set(&options, "tls_verify", "1", 0);
+    AVIOContext* list = nullptr;
+    if (avio_open2(&list, variant.c_str(), AVIO_FLAG_READ, &context_->interrupt_callback, &options) >= 0)
+      text = text_of(*list);
+    avio_closep(&list);
+    av_dict_free(&options);
+  }
+  if (!has_discontinuity(text)) return 0;
+  if (!variant.empty()) url_ = variant;
+  segments_.emplace();
+  const int opened = open_watched_playlist();
+  if (opened >= 0 || variant.empty()) return opened;
+  // Its segments may need a cookie that comes with the master playlist.
+  url_ = place_.url;
+  segments_.reset();
+  return open_watched_playlist();
+}
+
 // A request on a connection that is kept would not pass open_part().
 int Demuxer::open_watched_playlist() {
   AVDictionary* options = nullptr;
@@ -178,14 +206,15 @@ int Demuxer::open_watched_playlist() {
   return opened;
 }
 
-int Demuxer::adjust(const OpenedSockets& sockets) {
+int Demuxer::adjust() {
+  sockets_.close_list();
   if (is_endless_download() && !is_web_camera()) {
-    is_kept_alive_ = sockets.keep_alive(kServersAbsence);
+    is_kept_alive_ = sockets_.keep_alive(kServersAbsence);
   } else if (is_web_camera() || (place_.kind == InputKind::kNetwork && place_.protocols.ends_with("tcp"))) {
-    is_kept_alive_ = sockets.keep_alive(kSendersAbsence);
+    is_kept_alive_ = sockets_.keep_alive(kSendersAbsence);
   }
   if (!is("rtsp")) return 0;
-  sockets.hear_rtcp_from_any_port();
+  sockets_.hear_rtcp_from_any_port();
   return av_read_play(context_.get());
 }
 
@@ -202,7 +231,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   av_opt_set(context, "protocol_whitelist", feed_ ? "none" : place_.protocols.c_str(), 0);
   if (!place_.formats.empty()) av_opt_set(context, "format_whitelist", place_.formats.c_str(), 0);
   is_opening_ = true;
-  int result = avformat_open_input(&context, place_.url.c_str(), format, options);
+  int result = avformat_open_input(&context, url_.c_str(), format, options);
   // The old one stays until then, since it is looked at during the wait and after a failure.
   if (result >= 0) context_.reset(context);
   if (result >= 0 && !feed_) {
@@ -270,6 +299,7 @@ int Demuxer::must_give_up(void* demuxer) {
   const Instant now = monotonic_now();
   const Duration step = std::min(now - self.asked_at_.exchange(now), kLongestWait);
   self.waited_ = self.waited() + step;
+  if (self.url_.starts_with("rist:")) self.hear_rist(step);
   if (self.on_waiting_) self.on_waiting_();
   if (self.held_picture_) {
     self.held_picture_->look(*self.context_, step);
@@ -279,8 +309,15 @@ int Demuxer::must_give_up(void* demuxer) {
   return self.flushes_ || self.is_out_of_patience() || now > self.interrupts_at_.load() ? 1 : 0;
 }
 
+// librist does not tell FFmpeg whether its sender is there, but the kernel tells when a datagram last came.
+void Demuxer::hear_rist(Duration step) {
+  sockets_.close_list();
+  const std::int64_t last = sockets_.last_datagram();
+  unheard_ = std::exchange(last_datagram_, last) == last && last != 0 && !is_opening_ ? unheard_ + step : 0s;
+}
+
 bool Demuxer::is_out_of_patience() const {
-  return stop_.stop_requested() || waited() > patience_.load();
+  return stop_.stop_requested() || waited() > patience_.load() || std::min(unheard_, waited()) > kRistSilence;
 }
 
 tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Duration in_hand) {

@@ -50,7 +50,9 @@ class Demuxer {
   // Whether its next packets may not exist yet.
   [[nodiscard]] bool may_be_live() const;
   // Whether a sender that is silent is still there.
-  [[nodiscard]] bool tells_of_leaving() const { return place_.tells_of_leaving || is_kept_alive_; }
+  [[nodiscard]] bool tells_of_leaving() const {
+    return place_.tells_of_leaving || is_kept_alive_ || last_datagram_ != 0;
+  }
   // How often a port that takes any sender has been found to have a new one.
   [[nodiscard]] int new_senders() const { return new_senders_; }
   // What FFmpeg opened itself, if anything, unless another thread reads it.
@@ -64,6 +66,8 @@ class Demuxer {
   [[nodiscard]] bool has_broken_off() const { return context_->pb != nullptr && context_->pb->error < 0; }
   // That is how FFmpeg reports the orderly close of an answer with no length.
   [[nodiscard]] bool was_closed() const { return has_broken_off() && context_->pb->error == AVERROR(EIO); }
+  // To FFmpeg, an answer in chunks ends alike with its last chunk and without, but it hangs up only at that.
+  [[nodiscard]] bool is_still_connected() const { return sockets_.has_connection(); }
   // Why a part of a playlist was left out, if one was since the last call.
   std::string take_lost_part() { return std::exchange(lost_part_, {}); }
   // How long the input has kept the present read waiting. Time that this process was paused does not count.
@@ -76,11 +80,13 @@ class Demuxer {
 
  private:
   Demuxer(const InputPlace& place, std::stop_token stop)
-      : place_(place), stop_(std::move(stop)), gate_(place.takes_any_sender) {}
+      : place_(place), url_(place.url), stop_(std::move(stop)), gate_(place.takes_any_sender) {}
 
   tl::expected<void, std::string> connect();
   int await_rtp(const AVDictionary* options);
-  int adjust(const OpenedSockets& sockets);
+  int adjust();
+  int watch_playlist();
+  void hear_rist(Duration step);
   int open_context(const AVInputFormat* format, AVDictionary** options);
   static int open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
                        AVDictionary** options);
@@ -93,6 +99,8 @@ class Demuxer {
   [[nodiscard]] std::string explain(int error) const;
 
   const InputPlace place_;
+  std::string url_;  // of the one variant that is played, if that has to be watched
+  OpenedSockets sockets_;
   std::stop_token stop_;
   std::function<void()> on_waiting_;
   std::atomic<Duration> patience_ = Duration::max();
@@ -110,6 +118,10 @@ class Demuxer {
   std::vector<Owned<AVPacket>> put_back_;
 
   std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
+
+  // Only for RIST, whose sender reports several times a second even if it has nothing to send.
+  std::int64_t last_datagram_ = 0;
+  Duration unheard_{};
 
   // Only for RTP. An interrupted read makes FFmpeg flush its parsers.
   std::optional<HeldPicture> held_picture_;

@@ -1,8 +1,11 @@
 #include "media/input/opened_sockets.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "transport/net/socket_address.h"
@@ -34,12 +37,32 @@ std::vector<int> OpenedSockets::with_protocol(int protocol) const {
   for (const auto& [name, socket] : open_sockets()) {
     int own = 0;
     socklen_t size = sizeof own;
-    if (!older_.contains(name) && getsockopt(socket, SOL_SOCKET, SO_PROTOCOL, &own, &size) == 0 &&
-        own == protocol) {
+    if (!older_.contains(name) && (!listed_ || listed_->contains(name)) &&
+        getsockopt(socket, SOL_SOCKET, SO_PROTOCOL, &own, &size) == 0 && own == protocol) {
       found.push_back(socket);
     }
   }
   return found;
+}
+
+void OpenedSockets::close_list() {
+  if (listed_) return;
+  listed_ = open_sockets();
+  listed_udp_ = with_protocol(IPPROTO_UDP);
+}
+
+bool OpenedSockets::has_connection() const {
+  return !with_protocol(IPPROTO_TCP).empty();
+}
+
+std::int64_t OpenedSockets::last_datagram() const {
+  std::int64_t latest = 0;
+  for (const int socket : listed_udp_) {
+    timeval read_at{};
+    if (ioctl(socket, SIOCGSTAMP, &read_at) == 0)
+      latest = std::max<std::int64_t>(latest, (std::chrono::seconds(read_at.tv_sec) / 1us) + read_at.tv_usec);
+  }
+  return latest;
 }
 
 bool OpenedSockets::keep_alive(Duration limit) const {

@@ -102,6 +102,8 @@ tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   if (awaits_more()) return {};
   play_out(stop);
   if (!ended) return ended;
+  if (was_a_live_download() && demuxer_->is_still_connected())
+    return tl::unexpected<std::string>("its answer broke off");
   if (wanted_.pictures && !has_shown_a_picture()) {
     return tl::unexpected<std::string>("it had no picture that could be decoded");
   }
@@ -232,7 +234,10 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
   std::unique_ptr<Track::Decoder> decoder;
   if (route.choice.turns_to(stream, *demuxer_, place_)) {
     // New tables may come between two keys, so a decoder that still fits is kept.
-    if (!route.track || route.codec != stream.codecpar->codec_id) {
+    const Bytes header(stream.codecpar->extradata,
+                       stream.codecpar->extradata + stream.codecpar->extradata_size);
+    const bool has_new_header = std::exchange(route.header, header) != header && demuxer_->is("hls");
+    if (!route.track || route.codec != stream.codecpar->codec_id || has_new_header) {
       route.codec = stream.codecpar->codec_id;
       auto opened = Track::open_decoder(stream, demuxer_->may_be_live());
       if (!opened) return tl::unexpected(opened.error());

@@ -60,6 +60,7 @@ class Playback {
     std::optional<Track> track;
     StreamChoice choice;
     AVCodecID codec = AV_CODEC_ID_NONE;
+    Bytes header;  // of that codec
     Duration newest_stamp{};
   };
 

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <sched.h>
 
-#include "kits/known_kit/known_issue.h"
 #include "tools.h"
 #include "transport/net/clock.h"
 #include "transport/net/descriptor.h"
@@ -117,7 +116,6 @@ TEST_F(StillScreenOverRtp, KeepsItsSoundWhenItMovesAgain) {
 class StillScreenOverRist : public InputTest {};
 
 TEST_F(StillScreenOverRist, IsNotHungUpOn) {
-  const KnownIssue issue("far-still-screen", "nothing came in time");
   const std::string file = make("slides.ts", kSlides);
   const std::string address = HeldPort().address;
   ASSERT_EQ(driver.open({.url = "rist://@" + address}), "");
@@ -125,6 +123,22 @@ TEST_F(StillScreenOverRist, IsNotHungUpOn) {
   ASSERT_TRUE(driver.run_until(
       [&] { return !flash_times().empty() || driver.notices().find("nothing came") != std::string::npos; }));
   EXPECT_THAT(driver.notices(), Not(HasSubstr("nothing came in time")));
+}
+
+TEST_F(StillScreenOverRist, IsLiveUntilItsSenderGoesAndThenShowsTheNext) {
+  const std::string file = make("slides.ts", kSlides);
+  const std::string address = HeldPort().address;
+  ASSERT_EQ(driver.open({.url = "rist://@" + address}), "");
+  std::jthread sender = send_transport_stream({file, "rist://" + address});
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  ASSERT_TRUE(
+      driver.run_until([&] { return !flash_times().empty() || driver.state() != SourceState::kLive; }));
+  EXPECT_THAT(flash_times(), testing::SizeIs(1)) << "it counts as disconnected";
+  sender = {};
+  ASSERT_TRUE(driver.run_until([&] { return driver.state() == SourceState::kDisconnected; }, 20s));
+  sender =
+      send_transport_stream({make("next.ts", flashes_and_beeps("96x64", 9) + kLive), "rist://" + address});
+  EXPECT_TRUE(run_until_size({96, 64}));
 }
 
 // It runs in a network of its own, in which loopback also has the address of a far host.

@@ -234,13 +234,55 @@ TEST_F(WebInput, ALivePlaylistGoesOnWhenItsSegmentsHaveOtherCodecs) {
 }
 
 TEST_F(WebInput, ARenditionGoesOnWhenItsSegmentsHaveOtherCodecs) {
-  const KnownIssue issue("hls-new-codec", "the first codec's picture stays");
   make_segment("a.ts", "64x64");
   make_segment("b.ts", "96x64", "-c:v mpeg2video");
+  make_segment("small.m3u8", "32x32");
   list({"a.ts", "b.ts"});
-  std::ofstream(path("all.m3u8")) << "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nlist.m3u8\n";
+  std::ofstream(path("all.m3u8")) << "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=500\nsmall.m3u8\n"
+                                  << "#EXT-X-STREAM-INF:BANDWIDTH=1000\r\nlist.m3u8\r\n";
+  play("all.m3u8?from=a/b");
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64})) << "the first codec's picture stays";
+  EXPECT_THAT(flash_times(), testing::SizeIs(2));
+}
+
+TEST_F(WebInput, ARenditionWithItsSoundApartGoesOnWhenItsSegmentsHaveOtherCodecs) {
+  const KnownIssue issue("hls-new-codec", "the first codec's picture stays");
+  make_segment("a.ts", "64x64", "-an");
+  make_segment("b.ts", "96x64", "-an -c:v mpeg2video");
+  make("sound.m3u8", "-f lavfi -i sine=d=2");
+  list({"a.ts", "b.ts"});
+  std::ofstream(path("all.m3u8"))
+      << "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"sound.m3u8\"\n"
+      << "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nlist.m3u8\n";
   play("all.m3u8");
   EXPECT_NE(shown().size(), (PictureSize{64, 64})) << "the first codec's picture stays";
+}
+
+TEST_F(WebInput, ANewCodecIsSeenThoughASegmentsFirstBytesComeAlone) {
+  make_segment("a.ts", "64x64");
+  make_segment("b.ts", "96x64", "-c:v mpeg2video");
+  list({"a.ts?split=500", "b.ts?split=500"});
+  play();
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+}
+
+// Each part has two segments of a second, and begins at time 0.
+TEST_F(WebInput, APlaylistOfMp4IsPlayedWholeThroughNewTimesAndNewHeaders) {
+  const std::string coding =
+      "-c:v libx264 -g 30 -sc_threshold 0 -c:a aac -hls_time 1 -hls_segment_type fmp4 ";
+  make("a.m3u8", flashes_and_beeps("64x64", 2) + coding + "-hls_fmp4_init_filename a.mp4");
+  make("b.m3u8", flashes_and_beeps("96x64", 2) + coding + "-hls_fmp4_init_filename b.mp4");
+  std::ofstream text(path("list.m3u8"));
+  text << "#EXTM3U\n#EXT-X-TARGETDURATION:1\n";
+  for (const char part : {'a', 'a', 'b'}) {
+    text << "#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"" << part << ".mp4\"\n";
+    for (const int number : {0, 1}) text << "#EXTINF:1,\n" << part << number << ".m4s?key=TOKEN\n";
+  }
+  text << "#EXT-X-ENDLIST\n" << std::flush;
+  play();
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+  EXPECT_THAT(flash_times(), testing::SizeIs(6));
+  EXPECT_NEAR(static_cast<double>(driver.audio.size()), 300, 20);
 }
 
 // Frame threads would keep the last three pictures of a sender that has no more for now.
@@ -257,6 +299,16 @@ TEST_F(WebInput, ALiveStreamThatIsResetIsOpenedAgain) {
   ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
   ASSERT_TRUE(driver.run_until([&] { return driver.notices().find(" has ") != std::string::npos; }));
   EXPECT_THAT(driver.notices(), HasSubstr("has dropped"));
+}
+
+TEST_F(WebInput, ALiveStreamInChunksEndsOnlyWithItsLastChunk) {
+  make("live.ts", flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
+  for (const auto& [chunks, news] : {std::pair("cut", "has dropped"), std::pair("whole", "has ended")}) {
+    SourceDriver encoder;
+    ASSERT_EQ(encoder.open({.url = server.url + "live.ts?live=12&close&chunks=" + chunks}), "");
+    ASSERT_TRUE(encoder.run_until([&] { return encoder.notices().find(" has ") != std::string::npos; }));
+    EXPECT_THAT(encoder.notices(), HasSubstr(news));
+  }
 }
 
 TEST_F(WebInput, ALiveStreamGoesOnIfItBeginsAgainWithTheSameSlide) {

@@ -2,11 +2,12 @@
 
 With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`, ranges are not served.
 With `?stall=S` beside `cut`, the rest follows after S seconds.
-With `?split`, the first 1000 bytes of each answer come ahead of the rest.
+With `?split`, the first 1000 bytes of each answer, or N with `?split=N`, come ahead of the rest.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
 TOKEN in a playlist is replaced by another number at each request.
 With `?endless`, the answer has no length, and the connection stays open.
 With `?live=S`, it has no length, is spread over S seconds, and ends in a reset, or with `close` in order.
+With `chunks=whole` beside that it comes in chunks, and with `chunks=cut` the last chunk is missing.
 """
 import http.server
 import os
@@ -37,11 +38,16 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.rfile.read()
             return None
         if "live" in options:
-            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n")
+            chunks = options.get("chunks")
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n" if chunks
+                             else b"HTTP/1.0 200 OK\r\n\r\n")
             began = time.monotonic()
             for start in range(0, len(data), 1880):
                 time.sleep(max(0, began + float(options["live"][0]) * start / len(data) - time.monotonic()))
-                self.wfile.write(data[start:start + 1880])
+                piece = data[start:start + 1880]
+                self.wfile.write(b"%x\r\n%s\r\n" % (len(piece), piece) if chunks else piece)
+            if chunks == ["whole"]:
+                self.wfile.write(b"0\r\n\r\n")
             if "close" in options:
                 return None
             self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -53,9 +59,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(data) - start))
         self.end_headers()
         if "split" in options:
-            self.wfile.write(data[start:start + 1000])
+            ahead = int(options["split"][0] or 1000)
+            self.wfile.write(data[start:start + ahead])
             time.sleep(0.1)
-            start += 1000
+            start += ahead
         self.wfile.write(data[:int(options["cut"][0])] if "cut" in options and start == 0 else data[start:])
         if "stall" in options and start == 0:
             time.sleep(float(options["stall"][0]))
