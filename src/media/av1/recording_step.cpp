@@ -144,6 +144,11 @@ bool RecordingStep::awaits_more() const {
   return awaits_more_;
 }
 
+bool RecordingStep::is_confirmed_short() const {
+  const std::scoped_lock lock(mutex_);
+  return awaits_more_ && short_copy_->is_confirmed(stretches_);
+}
+
 CopyMark RecordingStep::copy_mark(std::uint32_t at_most) const {
   const std::scoped_lock lock(mutex_);
   if (at_most == std::numeric_limits<std::uint32_t>::max())

@@ -33,8 +33,11 @@ class RecordingStep {
   // The end of the leader's copy is not told, since that one may be cut short.
   void on_leader(Instant now, const RecordingPlace& leaders);
 
-  // Its file holds only what the class has seen. It is to play none of it, and to be opened again and again.
+  // Its file may hold only what the class has seen. It is to play none of it, and to be opened again and
+  // again.
   [[nodiscard]] bool awaits_more() const;
+  // And the leader has said so.
+  [[nodiscard]] bool is_confirmed_short() const;
   // A standby's question, if `at_most` is the largest number, and otherwise the leader's answer.
   [[nodiscard]] CopyMark copy_mark(std::uint32_t at_most) const;
   // Its pictures are not those that the class has come to.

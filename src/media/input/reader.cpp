@@ -132,7 +132,8 @@ void Reader::run(const std::stop_token& stop) {
     if (!playback.awaits_more()) tell("is connected");
     const auto played = playback.run(stop);
     if (playback.awaits_more()) {
-      tell("waits for more of its file, which may hold only what the other encoder has played");
+      if (output_.step().is_confirmed_short())
+        tell("waits for more of its file, which holds only what the other encoder has played");
       sleep_until(stop, monotonic_now() + kShortCopyPause);
       continue;
     }
