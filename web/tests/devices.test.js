@@ -3,17 +3,11 @@ import assert from "node:assert/strict";
 import { assertFaithful, sideBySide } from "./rig/checks.js";
 import { asSafariBefore26, openAsDevice, startEngine, withoutAv1, withoutWebCodecs } from "./rig/device.js";
 import { startFleet } from "./rig/fleet.js";
-import { knownIssue } from "./rig/known_issue.js";
 import { watchSound } from "./rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
 import { until } from "./rig/processes.js";
 
 const scopedTest = sideBySide(2);
-
-const trap = /Out of bounds memory access \(evaluating 'this\.module\.decode\(\)'\)/;
-const assertFaithfulButForATrap = knownIssue("webkit-decoder-trap", trap, assertFaithful, {
-  sometimes: true,
-});
 
 // dav1d pads rows of this width.
 const picture = "lavfi:testsrc2=s=600x338:r=30,drawbox=0:0:64:64:0xc86432:fill";
@@ -31,7 +25,7 @@ async function watchAs(scope, engine, scripts) {
     inPage: [hashPictures, watchSound],
   });
   async function assertExact() {
-    await (engine === "webkit" ? assertFaithfulButForATrap : assertFaithful)(fleet, tab);
+    await assertFaithful(fleet, tab);
     assert.deepEqual(await wrongPictures(tab, await takeHashes(tab), stream), []);
   }
   return { fleet, tab, assertExact };

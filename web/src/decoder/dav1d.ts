@@ -1,4 +1,5 @@
 // The other side of src/apps/dav1d_wasm/exports.cpp.
+import { safeHere } from "../padded_frames";
 import type { Planes } from "../terms";
 import { planeLayout } from "../terms";
 
@@ -19,7 +20,7 @@ export class Dav1d {
   static async start(code: BufferSource): Promise<Dav1d> {
     const notSupported = () => 58;
     const files = { fd_close: notSupported, fd_seek: notSupported, fd_write: notSupported };
-    const { instance } = await WebAssembly.instantiate(code, { wasi_snapshot_preview1: files });
+    const { instance } = await WebAssembly.instantiate(safeHere(code), { wasi_snapshot_preview1: files });
     const module = instance.exports as unknown as Exports;
     module._initialize();
     if (!module.open()) throw new RangeError("the decoder is out of memory");

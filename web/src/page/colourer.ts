@@ -1,4 +1,5 @@
 // Turns planes into colours for a canvas. Firefox and WebKit take several times as long to do it themselves.
+import { safeHere } from "../padded_frames";
 import code from "colour.wasm";
 import { planeLayout } from "../terms";
 import type { Image } from "../terms";
@@ -11,7 +12,7 @@ interface Exports {
 const pageBytes = 65536;
 
 export class Colourer {
-  private readonly module = new WebAssembly.Instance(new WebAssembly.Module(code))
+  private readonly module = new WebAssembly.Instance(new WebAssembly.Module(safeHere(code)))
     .exports as unknown as Exports;
   /** The module itself uses nothing beyond it. */
   private readonly start = this.module.memory.buffer.byteLength;

@@ -1,4 +1,5 @@
 // The C++ viewer core, as src/apps/wasm/bindings.cpp exposes it.
+import { safeHere } from "../padded_frames";
 import { carriers, codecs, frameKinds, frameNumbers, refusalReasons, viewerStates } from "../terms";
 import type { Caption, Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
 import { download } from "./download";
@@ -70,7 +71,7 @@ export class Core {
 
   static async load(host: Host): Promise<Core> {
     const core = new Core(host);
-    const { instance } = await WebAssembly.instantiate(await download("viewer.wasm"), {
+    const { instance } = await WebAssembly.instantiate(safeHere(await download("viewer.wasm")), {
       host: core.hostImports(host),
       wasi_snapshot_preview1: core.libcImports(),
     });

@@ -1,5 +1,6 @@
 // The player's own Opus decoder. A packet takes so little time that it needs no Worker.
 // It is libopus as the npm package ogv builds it, and the one-letter names are those of the pinned build.
+import { safeHere } from "../padded_frames";
 import { download } from "./download";
 
 /** Gives each channel's samples. */
@@ -44,7 +45,7 @@ export async function loadOpus(): Promise<DecodeOpus> {
   const onFormat = () => undefined;
   const files = { a: notSupported, b: notSupported, d: notSupported };
   const imports = { a: { ...files, c: grow, e: copy, f: abort, g: onSound, h: onFormat } };
-  const { instance } = await WebAssembly.instantiate(await download("opus.wasm"), imports);
+  const { instance } = await WebAssembly.instantiate(safeHere(await download("opus.wasm")), imports);
   const exports = instance.exports as unknown as Exports;
   const { i: memory, j: construct, k: init, l: takeHeader, m: decode, n: malloc, o: free } = exports;
 

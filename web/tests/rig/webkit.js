@@ -3,12 +3,13 @@ import { Tab } from "./browser.js";
 import { startDisplay } from "./desktop.js";
 import { freePort, makeFolder, start, until } from "./processes.js";
 
-export async function launchWebKit(scope) {
+/** `options` are those of its JavaScript engine, as variables of the environment. */
+export async function launchWebKit(scope, options = {}) {
   const display = await startDisplay(scope, 1280, 720);
   const port = await freePort();
   const home = makeFolder(scope);
   const env = { DISPLAY: display.name, XDG_CACHE_HOME: home, XDG_DATA_HOME: home, NO_AT_BRIDGE: "1" };
-  const driver = start(scope, "WebKitWebDriver", [`--port=${port}`], { env });
+  const driver = start(scope, "WebKitWebDriver", [`--port=${port}`], { env: { ...env, ...options } });
   async function ask(method, path, body) {
     const answer = await fetch(`http://127.0.0.1:${port}${path}`, { method, body: JSON.stringify(body) });
     const { value } = await answer.json();
