@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from rig import HOLDFAST, OVERLAY, ProcessTest, free_port
+from rig import HOLDFAST, OVERLAY, ProcessTest, free_port, until
 
 
 class DoctorTest(ProcessTest):
@@ -96,6 +96,19 @@ class DoctorTest(ProcessTest):
     def test_an_encoder_that_still_runs_with_the_old_stream(self):
         self.assertRegex(self.doctor(HOLDFAST_FLEET_STREAM="physics", HOLDFAST_ENCODER_ADMIN_LISTEN=self.admin),
                          r'FAIL +encoder +fleet .*carries the stream "lecture"')
+
+    def test_an_encoder_that_still_runs_with_the_old_admin_token(self):
+        self.config.write_text(self.text.replace(self.token, secrets.token_hex(32)))
+        self.assertRegex(self.doctor(HOLDFAST_ENCODER_ADMIN_LISTEN=self.admin), r"FAIL +encoder +fleet .*401")
+
+    def test_two_relays_with_one_id(self):
+        self.start(HOLDFAST, "relay", "--config", self.config, "--id", 2, "--listen", f"127.0.0.1:{free_port()}",
+                   "--admin-listen", f"127.0.0.1:{free_port()}")
+        status = [HOLDFAST, "status", "--config", self.config, "--admin", self.admin]
+        until("the fleet page to see both",
+              lambda: "doubled" in subprocess.run(status, capture_output=True, text=True, check=False).stdout)
+        self.assertRegex(self.doctor(HOLDFAST_ENCODER_ADMIN_LISTEN=self.admin),
+                         r"FAIL +encoder +fleet +relay 2 is doubled")
 
     def test_a_standby_that_the_running_encoder_does_not_know(self):
         self.config.write_text(self.text.replace(f'encoder = "{self.encoder}"',

@@ -151,10 +151,14 @@ scopedTest("on a phone captions take away no slider in use, and no notice covers
   await fleet.encoder.stop("SIGKILL");
   await tab.untilState("encoderLost");
   await tab.screenshot("phone-captions");
-  const [card, captions] = await page.$$eval("#captions, #card", (both) =>
-    both.reverse().map((each) => each.getBoundingClientRect().toJSON()),
-  );
-  assert.ok(card.bottom <= captions.top, `${card.bottom} > ${captions.top}`);
+  for (const size of [{}, { width: 960, height: 540 }, { width: 1920, height: 1080 }]) {
+    await page.setViewport({ ...phone, ...size });
+    const [card, captions] = await page.$$eval("#captions, #card", (both) =>
+      both.reverse().map((each) => each.getBoundingClientRect().toJSON()),
+    );
+    assert.ok(captions.height > 0);
+    assert.ok(card.bottom <= captions.top, `${card.bottom} > ${captions.top} at ${size.width}`);
+  }
 });
 
 scopedTest("on a phone every control has a name, fits, and is large enough to touch", async (scope) => {

@@ -13,6 +13,7 @@
 #include "media/input/reader.h"
 #include "media/input/stream_saver.h"
 #include "transport/net/clock.h"
+#include "transport/net/quoting.h"
 #include "transport/srt/srt_latency.h"
 
 namespace holdfast::inline media {
@@ -54,7 +55,12 @@ class InputSource final : public Av1Source {
         .and_then([&](const InputPlace& place) {
           return readers_.emplace_back(place, wanted, *this, notice_).wait_until_open();
         })
-        .map_error([](const std::string& cause) { return "cannot open the input: " + cause; });
+        .map_error([&](std::string cause) {
+          // What was meant for the passphrase looks like a file's name.
+          if (const auto at = cause.find(url); at != std::string::npos && url.find(':') == std::string::npos)
+            cause.replace(at, url.size(), name_unopened_file(url));
+          return "cannot open the input: " + cause;
+        });
   }
 
   Outcome save_to(const std::filesystem::path& path, const StreamSaver::Log& warn) {

@@ -42,6 +42,7 @@ struct RelayHooks {
   std::function<Duration()> drain_left = [] { return Duration{}; };  // all of its time, until a drain starts
   const TicketVerifier* verifier = nullptr;                          // optional
   std::function<bool()> is_hung = [] { return false; };              // its status is then an old one
+  std::function<bool()> has_lapsed_certificate = [] { return false; };
 };
 
 // Each answers every request to a server's admin listener, which is apart from the one that students reach.

@@ -219,11 +219,19 @@ void judge_refusals(const FleetWatch& watch, Verdicts relays, Finding& finding) 
 }
 
 Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
-  const bool has_no_seat = !relays.empty() && std::ranges::all_of(relays, [](const RelayVerdict& each) {
+  const auto is_out = [](const RelayVerdict& each) {
+    return each.state == "expired" || (!each.relay->is_present() && each.state != "awaited");
+  };
+  const auto seats_nobody = [](const RelayVerdict& each) {
     return each.relay->is_present() && each.relay->heartbeat.capacity.seats == 0 &&
            !each.relay->heartbeat.draining;
-  });
-  const bool is_tight = has_no_seat || watch.are_seats_tight();
+  };
+  // Of a fleet that is not heard at all, nothing is known.
+  const bool has_no_seat =
+      std::ranges::any_of(relays, [](const RelayVerdict& each) { return each.relay->is_present(); }) &&
+      std::ranges::all_of(relays,
+                          [&](const RelayVerdict& each) { return is_out(each) || seats_nobody(each); });
+  const bool is_tight = has_no_seat ? std::ranges::none_of(relays, is_out) : watch.are_seats_tight();
   Finding finding{"capacity", is_tight ? kWarning : kGood, count_of(watch.free_seats(), "free seat") + '.'};
   if (has_no_seat) add(finding, kBad, "No relay can seat anybody.");
   if (watch.are_keys_blocked())

@@ -1,6 +1,7 @@
 #include "service/admin/fleet_watch.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "core/base/saturating.h"
@@ -186,11 +187,19 @@ void FleetWatch::observe_stream(const FleetSample& sample) {
   if ((status_.leads || sample.knows_stream) && (sample.frames == 0 || sample.skipped * 4 > sample.frames))
     disturbed_at_ = now_;
   // An encoder that has restarted does not know that there was a lecture, but the relays do.
-  const bool is_awaited = std::ranges::any_of(relays_, [](const auto& entry) {
-    return entry.second.is_present() && entry.second.heartbeat.is_in_lecture;
-  });
-  troubles_.source_lost.note(
-      now_, source() == SourceState::kDisconnected || (source() == SourceState::kNotStarted && is_awaited));
+  const auto is_in_lecture = [](const WatchedRelay& relay) {
+    return relay.is_present() && relay.heartbeat.is_in_lecture;
+  };
+  // Relays that restart in their turn forget it too, and their students take a moment to come back.
+  const auto is_restarting = [&](const WatchedRelay& relay) {
+    return relay.is_present() ? relay.heartbeat.stamp.uptime < 2 * kSettling
+                              : relay.heard_at > now_ - kFaultMemory;
+  };
+  const auto relays = std::views::values(relays_);
+  const bool has_class_stayed = census_.viewers > 0 || std::ranges::any_of(relays, is_restarting);
+  is_source_awaited_ = source() == SourceState::kNotStarted && (std::ranges::any_of(relays, is_in_lecture) ||
+                                                                (is_source_awaited_ && has_class_stayed));
+  troubles_.source_lost.note(now_, source() == SourceState::kDisconnected || is_source_awaited_);
   const std::uint64_t made = recent(&FleetSample::frames, kLastingSamples);
   troubles_.no_frames.note(now_, knows_frame_rate() && made == 0);
   troubles_.skipping.note(now_, knows_frame_rate() &&
@@ -369,7 +378,8 @@ void FleetWatch::review(WatchedRelay& relay) {
   if (heartbeat.uplink_loss_percent > 0 && !leaders_jam_.was_just_seen(now_))
     relay.inward_jam.note(now_, relay.queues.inward, kFullLeadersLink);
   if (heartbeat.attached) ++attached_relays_;
-  if (!relay.underfed.is_fault(now_)) free_seats_ += heartbeat.free_seats;
+  if (!relay.underfed.is_fault(now_) && !heartbeat.has_lapsed_certificate)
+    free_seats_ += heartbeat.free_seats;
   // Its viewers may be counted elsewhere before it is known to be down.
   if (silence(*relay.heard_at) < 3 * heartbeat.interval) census_ += heartbeat.census;
 }

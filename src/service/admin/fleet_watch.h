@@ -201,6 +201,7 @@ class FleetWatch {
   Jam leaders_jam_;
   Instant shared_loss_at_ = kLongAgo;
   bool has_had_leader_ = false;
+  bool is_source_awaited_ = false;  // by a class that watched it before this process started
   Troubles troubles_;
   std::vector<Outage> past_stops_;  // of any server, in the last minute
   std::map<RelayId, WatchedRelay> relays_;

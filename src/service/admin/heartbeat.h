@@ -63,6 +63,7 @@ class HeartbeatSender {
                   const std::string& contact, ServerPort& port, SendUpward send_upward, Recorder& recorder);
 
   void set_listed(bool is_listed) { heartbeat_.is_listed = is_listed; }
+  void set_certificate_lapsed(bool has_lapsed) { heartbeat_.has_lapsed_certificate = has_lapsed; }
   // False if the datagram is neither a reply nor another relay's heartbeat.
   bool on_datagram(Instant now, const Address& from, ByteView datagram);
   Instant on_wake(Instant now) { return pauses_.on_wake(now); }

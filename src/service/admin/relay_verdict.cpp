@@ -136,6 +136,10 @@ std::optional<RelayVerdict> judge_present_fault(const FleetWatch& watch, const W
   if (now - relay.doubled_at < kSettling) {
     return fault("doubled", kBad, relay.doubled_at, "Two relays run with this id. Give each its own.");
   }
+  if (heartbeat.has_lapsed_certificate && !relay.takes_no_viewers()) {
+    return fault("expired", kBad, now,
+                 "Its certificate has expired, or has not begun, so no student can connect. Renew it.");
+  }
   if (heartbeat.slow_link && watch.census().viewers > 0) return judge_slow_link(watch, relay);
   if (relay.outward_jam.goes_on(now) || relay.inward_jam.goes_on(now)) return judge_jam(watch, relay);
   const bool is_settled = now - watch.steady_since() >= kSettling;

@@ -178,6 +178,7 @@ std::string_view why_unready(const RelayHooks& relay) {
   if (relay.is_hung()) return "its main thread is stuck";
   const RelayStatus status = relay.status();
   if (status.draining) return "draining";
+  if (relay.has_lapsed_certificate()) return "its certificate has expired, or has not begun";
   if (status.attached) return "";
   if (status.rejection == RefusalReason::kVersion)
     return "refused by the encoder, which speaks another protocol version";

@@ -32,11 +32,11 @@ std::string AdminClient::call(const std::string& path, const std::string& comman
   if (call.post) call.headers.push_back("X-Holdfast-Command: " + command);
   const auto reply = fetch(call);
   if (!reply) throw ServerError(fmt::format("{} does not answer: {}", address_, reply.error()));
-  if (reply->status != 200) {
-    throw ServerError(fmt::format("{} says {}: {:.200}", address_, reply->status,
-                                  reply->body.substr(0, reply->body.find_first_of("\r\n\x1b"))));
-  }
-  return reply->body;
+  if (reply->status == 200) return reply->body;
+  const std::string refusal = fmt::format("{} says {}: {:.200}", address_, reply->status,
+                                          reply->body.substr(0, reply->body.find_first_of("\r\n\x1b")));
+  if (reply->status == 401) throw OtherToken(refusal);
+  throw ServerError(refusal);
 }
 
 nlohmann::json AdminClient::status() const {

@@ -15,6 +15,12 @@ class OtherStream : public ServerError {
   using ServerError::ServerError;
 };
 
+// The server that answered has another admin token.
+class OtherToken : public ServerError {
+ public:
+  using ServerError::ServerError;
+};
+
 // Talks to one server's admin listener.
 class AdminClient {
  public:

@@ -101,7 +101,7 @@ void check_roster(Checkup& checkup, const Sources& sources, const Settings& sett
     const json& all = status.at("relays");
     const auto seen = std::ranges::find_if(all, [&](const json& each) { return each["id"] == *relay.id; });
     const std::string state = seen == all.end() ? "" : seen->value("state", "");
-    if (state == "rejected" || state == "underfed" || state == "unstable") {
+    if (seen != all.end() && seen->at("finding").value("level", "") == "bad") {
       checkup.fail("fleet", fmt::format("relay {} is {}. {}", *relay.id, state,
                                         seen->at("finding").value("text", "")));
     } else if (seen == all.end() || seen->at("present") != true) {
@@ -144,6 +144,9 @@ Checkup check_encoder(const Sources& sources, Settings settings, const EncoderSe
     checkup.fail("fleet", "its status cannot be read by this version; use its own `holdfast doctor`");
   } catch (const OtherStream& error) {
     checkup.fail("fleet", fmt::format("{}; if fleet.stream has changed, restart the encoder", error.what()));
+  } catch (const OtherToken& error) {
+    checkup.fail("fleet",
+                 fmt::format("{}; if fleet.admin_token has changed, restart the encoder", error.what()));
   } catch (const std::exception& error) {
     checkup.skip("fleet", fmt::format("needs the encoder's admin listener: {}", error.what()));
   }

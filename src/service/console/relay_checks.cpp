@@ -145,7 +145,7 @@ std::optional<CertificateHash> check_certificate_files(Checkup& checkup, const R
     return std::nullopt;
   }
   make_https_identity(*certificate);
-  if (const auto fault = find_key_fault(*certificate)) checkup.fail("certificate", *fault);
+  if (const auto fault = find_leaf_fault(*certificate)) checkup.fail("certificate", *fault);
   check_expiry(checkup, relay.certificate, certificate->expires);
   if (certificate->is_rsa) {
     checkup.warn("certificate",

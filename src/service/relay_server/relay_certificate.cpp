@@ -29,6 +29,9 @@ void RelayCertificate::advance(WallTime now) {
     current_.certificate = rotation_->current();
     on_change_();
   }
+  const bool has_lapsed = now < current_.certificate.starts || now > current_.certificate.expires;
+  if (!has_lapsed_.exchange(has_lapsed) && has_lapsed)
+    log_event(LogLevel::kError, "certificate not valid now");
 }
 
 void RelayCertificate::reread() {

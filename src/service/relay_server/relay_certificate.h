@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -25,12 +26,15 @@ class RelayCertificate {
   [[nodiscard]] const ServedCertificate& current() const { return current_; }
   // None for files, which a CA vouches for.
   [[nodiscard]] std::vector<CertificateHash> pins() const;
+  // As of the last advance(). Any thread may ask.
+  [[nodiscard]] bool has_lapsed() const { return has_lapsed_; }
 
  private:
   SideThread::Job watch(CertificateFiles files);
 
   std::function<void()> on_change_;
   ServedCertificate current_;
+  std::atomic<bool> has_lapsed_ = false;
   std::optional<CertificateRotation> rotation_;
   std::optional<SideThread> watcher_;
 };

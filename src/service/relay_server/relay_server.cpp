@@ -180,7 +180,8 @@ RelayHooks RelayServer::admin_hooks() {
           .drain = [this] { basics_.loop().post([this] { drain(); }); },
           .drain_left = [this] { return published_.get().drain_left; },
           .verifier = &router_.verifier(),
-          .is_hung = [this] { return monotonic_now() - published_.get().at > kHungAfter; }};
+          .is_hung = [this] { return monotonic_now() - published_.get().at > kHungAfter; },
+          .has_lapsed_certificate = [this] { return certificate_.has_lapsed(); }};
 }
 
 void RelayServer::on_signal(int signal) {
@@ -298,6 +299,7 @@ void RelayServer::keep_house(Instant now) {
   RelayStatus status = relay_->status(now);
   measure_cpu(now, status);
   certificate_.advance(basics_.clock().wall());
+  heartbeats_->set_certificate_lapsed(certificate_.has_lapsed());
   log_.observe(now, status);
   heartbeats_->on_turn(monotonic_now(), status, relay_->encoders());
   if (splitter_) splitter_->set_hosts(relay_->encoders());

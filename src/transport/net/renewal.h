@@ -8,8 +8,8 @@
 
 namespace holdfast::inline transport {
 
-// Why browsers would refuse its key, whoever signed it. Nothing if they would not.
-std::optional<std::string> find_key_fault(const Certificate& certificate);
+// Why browsers would refuse it, whoever signed it. Nothing if they would not.
+std::optional<std::string> find_leaf_fault(const Certificate& certificate);
 
 // Why browsers that accept `current` would refuse `next` now, at one of `hosts`. Nothing if they would not.
 // `ca_file` holds the CAs that they are taken to trust; if it is empty, the system's. It reads files.

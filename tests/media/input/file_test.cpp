@@ -142,6 +142,7 @@ TEST_F(File, ThatCannotBeOpenedGetsOneLineWithTheCause) {
   const std::string voice = make("voice.wav", "-f lavfi -i sine -t 1");
   const std::vector<std::pair<InputOptions, std::string>> cases = {
       {{.url = path("absent.mp4")}, "absent.mp4: No such file"},
+      {{.url = path(std::string(64, 'a'))}, "/(not shown, since it may be a secret): No such file"},
       {{.url = "absent: week 1.mp4"}, "week 1.mp4: No such file"},
       {{.url = make("huge.jpg", "-f lavfi -i color=s=8200x8200 -frames:v 1")}, "more pixels than 8192x8192"},
       {{.url = path("")}, "Is a directory"},

@@ -1,4 +1,5 @@
 // What is said of the source, of a lone encoder and of capacity.
+#include "kits/known_kit/known_issue.h"
 #include "staged_fleet.h"
 
 namespace holdfast {
@@ -147,6 +148,44 @@ TEST_F(DiagnosisTest, ASourceThatIsLostAcrossARestartIsRedUnlessTheLectureHadEnd
   EXPECT_TRUE(is_well()) << "these have come for the next lecture";
 }
 
+// The source was lost, and a lone encoder has restarted.
+class AwaitedSourceTest : public DiagnosisTest {
+ protected:
+  AwaitedSourceTest() {
+    for_all([](RelayStatus& relay) { relay.source = SourceState::kLive; });
+    pass(1s);
+    for_all([](RelayStatus& relay) { relay.source = SourceState::kNotStarted; });
+    status.source = SourceState::kNotStarted;
+    fps = 0;
+    start_encoder();
+  }
+
+  void restart_relays() {
+    for (std::uint32_t place = 0; place < relays.size(); ++place) start_relay(place);
+    for_all([](RelayStatus& relay) { relay.census = {}; });
+    pass(4s);
+    for_all([](RelayStatus& relay) { relay.census = {.viewers = 9}; });
+    pass(70s);
+  }
+};
+
+TEST_F(AwaitedSourceTest, StaysRedThroughARestartOfTheRelaysUntilTheClassLeaves) {
+  pass(7s);
+  restart_relays();
+  EXPECT_THAT(blamed(), only("source bad: Students were watching"));
+  for_all([](RelayStatus& relay) { relay.census = {}; });
+  pass(2s);
+  for_all([](RelayStatus& relay) { relay.census = {.viewers = 9}; });
+  pass(2s);
+  EXPECT_TRUE(is_well()) << "these have come for the next lecture";
+}
+
+TEST_F(AwaitedSourceTest, IsRedAfterEveryServerHasRestartedAtOnce) {
+  const KnownIssue issue("source-lost-in-a-reboot", "is_well");
+  restart_relays();
+  EXPECT_FALSE(is_well());
+}
+
 TEST_F(DiagnosisTest, ALostSourceStaysOnShowForAMinute) {
   status.source = SourceState::kDisconnected;
   pass(6s);
@@ -182,6 +221,13 @@ TEST_F(DiagnosisTest, AFleetWithNoSeatIsNotWell) {
   EXPECT_THAT(blamed(), only("capacity bad: 0 free seats. No relay can seat anybody."));
   EXPECT_THAT(blamed(), only("relay.egress_mbps"));
   EXPECT_FALSE(is_well());
+}
+
+TEST_F(DiagnosisTest, AFleetHasNoSeatWhenOnlyAVoterIsLeft) {
+  relays[0].status = {.attached = true, .capacity = {0, RefusalReason::kSeats}};
+  for (const int place : {1, 2, 3}) relays[place].runs = false;
+  pass(6s);
+  EXPECT_EQ(blamed().back(), "capacity bad: 0 free seats. No relay can seat anybody.");
 }
 
 TEST_F(DiagnosisTest, RefusalsThatNewSeatsHaveCuredAreOver) {

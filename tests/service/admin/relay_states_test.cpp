@@ -296,6 +296,17 @@ TEST_F(DiagnosisTest, ARelayThatGetsFewFramesIsAFaultForAsLongAsThatLasts) {
   EXPECT_TRUE(is_well());
 }
 
+TEST_F(DiagnosisTest, ARelayWhoseCertificateHasExpiredIsAFaultUntilItIsRenewed) {
+  relays[2].sender->set_certificate_lapsed(true);
+  pass(2s);
+  EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. Relay 2 (expired): Its certificate"));
+  EXPECT_FALSE(is_well());
+  EXPECT_EQ(watch->free_seats(), 150);
+  relays[2].sender->set_certificate_lapsed(false);
+  pass(2s);
+  EXPECT_TRUE(is_well());
+}
+
 TEST_F(DiagnosisTest, ARelaysLastShareSaysNothingOnceTheLectureHasEnded) {
   relays[2].status.delivery = 0;
   status.source = SourceState::kEnded;

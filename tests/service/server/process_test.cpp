@@ -288,6 +288,25 @@ TEST(Servers, KeepTheOldCertificateIfTheNewOneLacksTheirName) {
   EXPECT_THAT(get("https://" + relay.address("viewer_port") + "/join", old_chain), HasSubstr("contacts"));
 }
 
+TEST(Servers, SayThatTheirCertificateHasExpired) {
+  const ScratchFolder folder;
+  const std::string both = folder.path() / "both.pem";
+  const Server encoder = start_encoder();
+  const auto now = std::chrono::system_clock::now();
+  const Certificate last =
+      make_self_signed_certificate(now - (make_self_signed_certificate(now).expires - now) + 8s);
+  std::ofstream(both) << last.chain_pem << last.key_pem;
+  const Server relay = start_relay(encoder, {"--certificate", both, "--private-key", both});
+  std::this_thread::sleep_until(last.expires);
+  EXPECT_TRUE(eventually([&] { return !relay.logged("certificate not valid now").empty(); }));
+  EXPECT_THAT(get("http://" + relay.address("admin_port") + "/status"),
+              HasSubstr("its certificate has expired"));
+  EXPECT_TRUE(eventually([&] {
+    return get("http://" + encoder.address("admin_port") + "/status").find("\"expired\"") !=
+           std::string::npos;
+  }));
+}
+
 TEST(Servers, TakeACertificateThatWasTooEarlyOnceItIsValid) {
   const ScratchFolder folder;
   const std::string both = folder.path() / "both.pem";

@@ -67,15 +67,46 @@ TEST_F(Renewal, NamesWhatWouldShutStudentsOut) {
               Optional(HasSubstr("not valid yet")));
 }
 
+TEST_F(Renewal, KnowsWhatChromiumAsksOfALeaf) {
+  hosts = {"next"};
+  current = issue("current", std::string(kByIntermediate) + "-addext subjectAltName=DNS:next", "middle.pem");
+  EXPECT_THAT(setback(kByIntermediate), Optional(HasSubstr("lacks the name next")));
+  EXPECT_THAT(find_leaf_fault(issue("next", "")), Optional(HasSubstr("subjectAltName")));
+  const std::string usage =
+      std::string(kByIntermediate) + "-addext subjectAltName=DNS:next -addext keyUsage=";
+  EXPECT_THAT(setback(usage + "keyAgreement"), Optional(HasSubstr("digitalSignature")));
+  EXPECT_EQ(setback(usage + "digitalSignature"), std::nullopt);
+}
+
+TEST_F(Renewal, ACaThatTheHostDoesNotKnowMustStayTheSame) {
+  issue("stranger", "");
+  issue("later", "-CA root.pem -CAkey root.key");
+  const auto judge = [&](const std::string& signer, const std::string& rest) {
+    return find_setback(current, issue("next", signer + kNames, rest), hosts, folder / "stranger.pem");
+  };
+  const std::string by_later = "-CA later.pem -CAkey later.key ";
+  EXPECT_EQ(judge(by_later, "later.pem"), std::nullopt);
+  EXPECT_EQ(judge(by_later, "later.pem root.pem"), std::nullopt);
+  EXPECT_EQ(judge("-CA root.pem -CAkey root.key ", "/dev/null"), std::nullopt);
+  EXPECT_EQ(judge("-CA stranger.pem -CAkey stranger.key ", "/dev/null"), std::nullopt);
+  for (const char* rest : {"/dev/null", "middle.pem", "root.pem"})
+    EXPECT_THAT(judge(by_later, rest), Optional(HasSubstr("full chain"))) << rest;
+  EXPECT_THAT(judge("", "/dev/null"), Optional(HasSubstr("old one's CA")));
+}
+
 TEST_F(Renewal, AnythingIsAsGoodAsOneThatHasExpired) {
   current.expires = system_clock::now() - days{1};
   EXPECT_EQ(find_setback(current, make_self_signed_certificate(), hosts), std::nullopt);
 }
 
 TEST_F(Renewal, KnowsTheKeysThatChromiumRefuses) {
-  EXPECT_EQ(find_key_fault(issue("next", "-newkey ec -pkeyopt ec_paramgen_curve:P-384")), std::nullopt);
+  EXPECT_EQ(
+      find_leaf_fault(issue("next", std::string(kNames) + " -newkey ec -pkeyopt ec_paramgen_curve:P-384")),
+      std::nullopt);
   for (const char* key : {"-newkey ec -pkeyopt ec_paramgen_curve:P-521", "-newkey rsa-pss"}) {
-    EXPECT_THAT(find_key_fault(issue("next", key)), Optional(HasSubstr("browsers take only"))) << key;
+    EXPECT_THAT(find_leaf_fault(issue("next", std::string(kNames) + ' ' + key)),
+                Optional(HasSubstr("browsers take only")))
+        << key;
   }
 }
 
