@@ -9,6 +9,7 @@
 #include "media/input/jpeg_feed.h"
 #include "media/input/playlist_text.h"
 #include "media/input/rtp_feed.h"
+#include "media/input/stream_choice.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline media {
@@ -71,6 +72,7 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
   static const auto open_plainly = Owned<AVFormatContext>(avformat_alloc_context())->io_open;
   auto& self = *static_cast<Demuxer*>(input->interrupt_callback.opaque);
   const bool is_first = self.is_opening_ && url == self.url_;
+  if (self.joint_search_ == JointSearch::kFailed) return AVERROR_EOF;
   const AVDictionaryEntry* range = options == nullptr ? nullptr : av_dict_get(*options, "offset", nullptr, 0);
   const SegmentWatch::Part part{.url = url, .offset = range == nullptr ? "" : range->value};
   if (self.segments_ && self.segments_->passes_over(part)) return AVERROR_EOF;
@@ -100,6 +102,7 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
     avio_closep(opened);
     return AVERROR_EOF;
   }
+  if (result >= 0 && !is_first && self.joint_search_ != JointSearch::kNone) self.skip_to_joint(**opened);
   // A segment that is fetched ahead would be opened before its header.
   if (self.segments_ && self.segments_->has_header()) av_opt_set_int(input->priv_data, "http_multiple", 0, 0);
   return result;
@@ -172,6 +175,7 @@ int Demuxer::await_rtp(const AVDictionary* options) {
 // Of a master playlist, one variant can be watched by opening it alone.
 int Demuxer::watch_playlist() {
   std::string text = text_of(*connection_);
+  if (lists_sound_apart(text)) joint_.emplace();
   const std::string variant = url_of_largest_variant(*context_, text);
   if (!variant.empty()) {
     AVDictionary* options = nullptr;
@@ -206,6 +210,39 @@ int Demuxer::open_watched_playlist() {
   return opened;
 }
 
+// If that fails, the opening before it is still there.
+bool Demuxer::open_at_joint() {
+  const std::int64_t length = context_->duration;
+  const AVFormatContext* before = context_.get();
+  AVDictionary* options = nullptr;
+  for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
+  av_dict_set(&options, "http_persistent", "0", 0);
+  av_dict_set(&options, "live_start_index", "0", 0);
+  av_dict_set(&options, "analyzeduration", "500000", 0);  // a live list has only one segment by now
+  joint_search_ = is_live_playlist() ? JointSearch::kLive : JointSearch::kClosed;
+  open_context(nullptr, &options);
+  av_dict_free(&options);
+  if (context_.get() == before) return false;
+  joint_->pass();
+  context_->duration = length;
+  av_opt_set_int(context_->priv_data, "http_persistent", 1, 0);
+  leave_other_renditions(*this, place_);
+  return true;
+}
+
+// All lists are read before any segment, so one that lacks the joint can still make the opening fail.
+void Demuxer::skip_to_joint(AVIOContext& part) {
+  const int first = avio_r8(&part);
+  if (avio_feof(&part) != 0 || avio_skip(&part, -1) < 0 || first != '#') return;
+  std::string text = text_of(part);
+  if (text.starts_with("#EXTM3U")) {
+    const auto rest = joint_->from_joint(text, joint_search_ == JointSearch::kLive);
+    if (!rest) joint_search_ = JointSearch::kFailed;
+    text = rest.value_or(text);
+  }
+  replace_text(part, text);
+}
+
 int Demuxer::adjust() {
   sockets_.close_list();
   if (is_endless_download() && !is_web_camera()) {
@@ -234,6 +271,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   int result = avformat_open_input(&context, url_.c_str(), format, options);
   // The old one stays until then, since it is looked at during the wait and after a failure.
   if (result >= 0) context_.reset(context);
+  joint_search_ = JointSearch::kNone;
   if (result >= 0 && !feed_) {
     connection_ = context->pb;
     has_no_size_ = place_.url.starts_with("http") && avio_size(connection_) <= 0;
@@ -337,6 +375,13 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
     if (result >= 0 && is_live_playlist()) {
       if (is_out_of_patience()) break;
       if (last_opening_ < 0 && waited() > kLongFailure) return tl::unexpected(explain(last_opening_));
+    }
+    if (result >= 0 && joint_ && joint_->is_reached(*packet, *context_)) {
+      if (open_at_joint()) {
+        av_packet_unref(packet.get());
+        continue;
+      }
+      if (is_live_playlist()) return tl::unexpected<std::string>("its timestamps have started again");
     }
     if (result >= 0 && gate_.stop() == TsGate::Stop::kNewSender) {
       av_packet_unref(packet.get());

@@ -17,6 +17,7 @@
 #include "media/input/held_picture.h"
 #include "media/input/input_place.h"
 #include "media/input/opened_sockets.h"
+#include "media/input/rendition_joint.h"
 #include "media/input/segment_watch.h"
 #include "media/input/ts_gate.h"
 
@@ -91,6 +92,8 @@ class Demuxer {
   static int open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
                        AVDictionary** options);
   int open_watched_playlist();
+  bool open_at_joint();
+  void skip_to_joint(AVIOContext& part);
   bool wait_to_try_part_again();
   void start_waiting(Duration patience);
   static int read_feed(void* demuxer, std::uint8_t* into, int size);
@@ -118,6 +121,11 @@ class Demuxer {
   std::vector<Owned<AVPacket>> put_back_;
 
   std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
+
+  // Only for a master playlist that lists its sound apart.
+  std::optional<RenditionJoint> joint_;
+  enum class JointSearch : std::uint8_t { kNone, kLive, kClosed, kFailed };
+  JointSearch joint_search_ = JointSearch::kNone;
 
   // Only for RIST, whose sender reports several times a second even if it has nothing to send.
   std::int64_t last_datagram_ = 0;

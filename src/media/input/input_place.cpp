@@ -166,7 +166,9 @@ tl::expected<InputPlace, std::string> url_place(const std::string& name, const s
                    .label = label};
   const std::string local = option_of(url, "localaddr").value_or(host.data());
   const bool is_on_loopback = is_loopback_host(host.data());
-  if (place.listens && !(is_on_loopback && is_loopback_host(local))) {
+  // librist takes a list of peers, and an at sign makes any of them a listener.
+  const bool lists_a_listener = name == "rist" && url.find('@', url.find(',')) != std::string::npos;
+  if (lists_a_listener || (place.listens && !(is_on_loopback && is_loopback_host(local)))) {
     return tl::unexpected(label + ": anyone could present here; listen on loopback, or use SRT");
   }
   place.tells_of_leaving = name == "unix";

@@ -232,7 +232,7 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
 
   Route& route = is_video ? pictures_ : sound_;
   std::unique_ptr<Track::Decoder> decoder;
-  if (route.choice.turns_to(stream, *demuxer_, place_)) {
+  if (route.choice.turns_to(*packet, *demuxer_, place_)) {
     // New tables may come between two keys, so a decoder that still fits is kept.
     const Bytes header(stream.codecpar->extradata,
                        stream.codecpar->extradata + stream.codecpar->extradata_size);

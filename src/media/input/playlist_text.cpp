@@ -10,17 +10,12 @@
 namespace holdfast::inline media {
 namespace {
 
-// None if the sound has lists of its own.
 std::vector<std::string> variants_of(const std::string& text) {
   std::vector<std::string> variants;
   bool is_variant = false;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     line.erase(line.find_last_not_of(" \t\r") + 1);
-    if (line.starts_with("#EXT-X-MEDIA:") && line.find("URI=") != std::string::npos &&
-        line.find("TYPE=SUBTITLES") == std::string::npos) {
-      return {};
-    }
     if (line.starts_with("#EXT-X-STREAM-INF:")) is_variant = true;
     if (!line.empty() && line[0] != '#' && std::exchange(is_variant, false)) variants.push_back(line);
   }
@@ -60,6 +55,28 @@ std::string text_of(AVIOContext& playlist) {
   return text;
 }
 
+void replace_text(AVIOContext& playlist, std::string_view text) {
+  if (std::cmp_greater(text.size(), playlist.buffer_size)) {
+    playlist.buffer = static_cast<unsigned char*>(av_realloc(playlist.buffer, text.size()));
+    invariant(playlist.buffer != nullptr, "there is memory for a playlist");
+    playlist.buffer_size = static_cast<int>(text.size());
+  }
+  playlist.buf_ptr = playlist.buffer;
+  playlist.buf_end = std::ranges::copy(text, playlist.buffer).out;
+  playlist.eof_reached = 0;
+}
+
+bool lists_sound_apart(const std::string& text) {
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("#EXT-X-MEDIA:") && line.find("URI=") != std::string::npos &&
+        line.find("TYPE=SUBTITLES") == std::string::npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool has_discontinuity(std::string_view text) {
   return text.find("#EXT-X-DISCONTINUITY") != std::string_view::npos;
 }
@@ -67,7 +84,7 @@ bool has_discontinuity(std::string_view text) {
 // FFmpeg makes a program of each variant, in their order.
 std::string url_of_largest_variant(AVFormatContext& input, const std::string& text) {
   const std::vector<std::string> variants = variants_of(text);
-  if (variants.size() != input.nb_programs) return {};
+  if (lists_sound_apart(text) || variants.size() != input.nb_programs) return {};
   std::string largest;
   std::int64_t most_pixels = 0;
   for (std::size_t index = 0; index < variants.size(); ++index) {

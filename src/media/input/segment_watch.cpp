@@ -56,13 +56,16 @@ bool SegmentWatch::passes_over(const Part& part) {
   return has_halted_ || strike_off(part, &Segment::part);
 }
 
-bool SegmentWatch::changes_codec(ByteView start) {
+bool SegmentWatch::changes_streams(ByteView start) {
+  const bool is_first = types_.empty();
   bool changes = false;
   for (; start.size() >= kTsPacketBytes; start = start.subspan(kTsPacketBytes)) {
     const auto table = TsTable::of(TsPacket(start.first(kTsPacketBytes)));
     if (!table) continue;
-    for (const auto [pid, type] : table->streams())
-      changes |= types_.try_emplace(pid, type).first->second != type;
+    for (const auto [pid, type] : table->streams()) {
+      const auto [known, is_new] = types_.try_emplace(pid, type);
+      changes |= is_new ? !is_first : known->second != type;
+    }
   }
   return changes;
 }
@@ -88,7 +91,7 @@ bool SegmentWatch::takes(const Part& part, AVIOContext& opened) {
   const std::size_t hash = hash_of_bytes(start);
   if (strike_off(hash, &Segment::hash)) return false;
   if (first == kTsSync) {
-    has_halted_ = changes_codec({opened.buf_ptr, opened.buf_end});
+    has_halted_ = changes_streams({opened.buf_ptr, opened.buf_end});
   } else if (const auto begins = number_in(time, time.empty() || time[0] == 0 ? 4 : 8)) {
     const auto [last, is_first] =
         times_.try_emplace(number_in(box_in(start, "tfhd"), 4).value_or(0), *begins);

@@ -11,8 +11,9 @@
 
 namespace holdfast::inline media {
 
-// FFmpeg keeps to the codec that a PID of MPEG-TS first had. Of MP4 it keeps to the first header, and drops
-// what goes back in time. This halts a playlist before such a segment, and has the next opening begin there.
+// FFmpeg keeps to the codec that a PID of MPEG-TS first had, and holds the last picture of one that stops. Of
+// MP4 it keeps to the first header, and drops what goes back in time. This halts a playlist before such a
+// segment, and has the next opening begin there.
 class SegmentWatch {
  public:
   struct Part {
@@ -37,7 +38,7 @@ class SegmentWatch {
   };
 
   bool strike_off(const auto& value, auto member);
-  bool changes_codec(ByteView start);
+  bool changes_streams(ByteView start);
 
   std::map<int, int> types_;                      // by PID
   std::optional<std::size_t> header_;             // a hash

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace holdfast::inline media {
 namespace {
 
 // In packets of the others, which is several seconds. A stream may be listed and never sent.
 constexpr int kMaxPassedOver = 500;
+// In packets of the chosen stream. One that is sent beside it pauses for less, though sound comes in bunches.
+constexpr int kPicturesOfAClip = 10;
+constexpr int kSoundOfAClip = 40;
 
 // A playlist may offer the same lecture at several sizes, each with sound of its own.
 int best_of_renditions(AVFormatContext& input, AVMediaType type) {
@@ -51,15 +55,36 @@ void leave_other_renditions(const Demuxer& demuxer, const InputPlace& place) {
   }
 }
 
-bool StreamChoice::turns_to(const AVStream& stream, const Demuxer& demuxer, const InputPlace& place) {
+// A clip with other PIDs is over. What comes first was held by FFmpeg since before the clip.
+bool StreamChoice::is_back(const AVPacket& packet, bool is_video) {
+  if (packet.stream_index == index_) {
+    for (auto& [index, left] : left_) left = {.silence = left.silence + 1};
+    return false;
+  }
+  const auto found = left_.find(packet.stream_index);
+  if (found == left_.end()) return false;
+  Left& left = found->second;
+  if (left.silence < (is_video ? kPicturesOfAClip : kSoundOfAClip)) {
+    left.silence = 0;
+    return false;
+  }
+  return std::exchange(left.has_returned, true) && (packet.flags & AV_PKT_FLAG_KEY) != 0;
+}
+
+bool StreamChoice::turns_to(const AVPacket& packet, const Demuxer& demuxer, const InputPlace& place) {
   const AVFormatContext& input = demuxer.context();
+  const AVStream& stream = *input.streams[packet.stream_index];
+  const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
   if (stream.discard == AVDISCARD_ALL) return false;
   // A playlist's segments do not pass the gate, so their new tables show only as more streams.
   const bool turns = generation_ == demuxer.generation()
-                         ? stream.index >= streams_known_ && demuxer.is("hls")
+                         ? demuxer.is("hls") && (stream.index >= streams_known_ || is_back(packet, is_video))
                          : &stream == preferred_stream(demuxer, place, stream.codecpar->codec_type) ||
                                ++passed_over_ > kMaxPassedOver;
   if (!turns) return false;
+  left_[index_] = {};
+  left_.erase(stream.index);
+  if (generation_ != demuxer.generation()) left_.clear();
   generation_ = demuxer.generation();
   index_ = stream.index;
   streams_known_ = static_cast<int>(input.nb_streams);

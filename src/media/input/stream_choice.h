@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "media/input/demuxer.h"
 
 namespace holdfast::inline media {
@@ -13,17 +15,24 @@ void leave_other_renditions(const Demuxer& demuxer, const InputPlace& place);
 // Keeps to one of an input's streams of a type, and chooses again when its tables change.
 class StreamChoice {
  public:
-  // For each packet's stream. True if it is chosen from now on.
-  bool turns_to(const AVStream& stream, const Demuxer& demuxer, const InputPlace& place);
+  // For each packet. True if its stream is chosen from now on.
+  bool turns_to(const AVPacket& packet, const Demuxer& demuxer, const InputPlace& place);
   [[nodiscard]] bool is(const AVStream& stream, const Demuxer& demuxer) const {
     return generation_ == demuxer.generation() && index_ == stream.index;
   }
 
  private:
+  bool is_back(const AVPacket& packet, bool is_video);
+
   int generation_ = 0;
   int index_ = -1;
   int streams_known_ = 0;
   int passed_over_ = 0;
+  struct Left {
+    int silence = 0;  // in packets of the chosen stream
+    bool has_returned = false;
+  };
+  std::map<int, Left> left_;  // the streams of a playlist that were chosen before
 };
 
 }  // namespace holdfast::inline media

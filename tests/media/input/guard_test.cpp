@@ -19,7 +19,8 @@ TEST(InputSpelling, NoneListensToStrangers) {
         "srt:0.0.0.0:9000?mode=listener", "srt://0.0.0.0:9000?mode=rendezvous", "srtp://0.0.0.0:9000",
         "async:tcp://0.0.0.0:9000?listen=1", "cache:udp:0.0.0.0:9000",
         "udp://127.0.0.1:9000?localaddr=0.0.0.0", "udp://127.0.0.1:9000?localaddr=", "udplite://0.0.0.0:9000",
-        "sap://", "rist:@0.0.0.0:9000", "tls:0.0.0.0:9000?listen"}) {
+        "sap://", "rist:@0.0.0.0:9000", "rist://@127.0.0.1:9000,rist://@0.0.0.0:9002",
+        "rist://127.0.0.1:9000?cname=a,rist://@0.0.0.0:9002", "tls:0.0.0.0:9000?listen"}) {
     const auto place = parse_input(text, "");
     EXPECT_THAT(place ? "it is let in" : place.error(),
                 testing::AnyOf(HasSubstr("anyone could present"), HasSubstr("keep strangers out")))

@@ -258,6 +258,82 @@ TEST_F(WebInput, ARenditionWithItsSoundApartGoesOnWhenItsSegmentsHaveOtherCodecs
   EXPECT_NE(shown().size(), (PictureSize{64, 64})) << "the first codec's picture stays";
 }
 
+// Three parts of 4, 3 and 2 seconds, each of which begins at time 0.
+class SoundApart : public WebInput {
+ protected:
+  void SetUp() override {
+    for (const auto& [name, size, seconds] :
+         {std::tuple("a", "64x64", 4), {"b", "80x64", 3}, {"c", "96x64", 2}}) {
+      make(std::string("v") + name + ".ts", flashes_and_beeps(size, seconds) + "-an -c:v libx264");
+      make(std::string("s") + name + ".ts", flashes_and_beeps(size, seconds) + "-vn -c:a aac");
+    }
+    std::ofstream(path("all.m3u8"))
+        << "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"s.m3u8\"\n"
+        << "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nv.m3u8\n";
+  }
+
+  void list_parts(int parts, const std::string& ending = "") {
+    for (const std::string track : {"s", "v"}) {
+      std::ofstream text(path("next"));
+      text << "#EXTM3U\n#EXT-X-TARGETDURATION:1\n";
+      for (int part = 0; part < parts; ++part)
+        text << "#EXT-X-DISCONTINUITY\n#EXTINF:" << 4 - part << ",\n" << track << "abc"[part] << ".ts\n";
+      text << ending << std::flush;
+      std::filesystem::rename(path("next"), path(track + ".m3u8"));
+    }
+  }
+
+  void expect_in_step(std::size_t seconds) {
+    EXPECT_THAT(flash_times(), testing::SizeIs(seconds));
+    const std::vector<Duration> delays = beep_delays();
+    EXPECT_GE(delays.size(), seconds - 1);
+    for (const Duration delay : delays) EXPECT_LT(std::chrono::abs(delay), 250ms);
+  }
+};
+
+TEST_F(SoundApart, StaysWithItsPicturesWhenARecordingsTimestampsStartAgain) {
+  list_parts(3, "#EXT-X-ENDLIST\n");
+  play("all.m3u8");
+  expect_in_step(9);
+}
+
+TEST_F(SoundApart, StaysWithItsPicturesWhenALiveListsTimestampsStartAgain) {
+  list_parts(1);
+  ASSERT_EQ(driver.open({.url = server.url + "all.m3u8"}), "");
+  list_parts(2, "#EXT-X-ENDLIST\n");
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+  expect_in_step(7);
+}
+
+class ClipWithOtherPids : public WebInput {
+ protected:
+  void SetUp() override {
+    make("a.ts", flashes_and_beeps("64x64", 8) + "-c:v libx264 -c:a aac");
+    make("clip.ts", flashes_and_beeps("80x64", 2) + "-c:v libx264 -c:a aac -mpegts_start_pid 0x200");
+    make("b.ts", flashes_and_beeps("96x64", 2) + "-c:v libx264 -c:a aac");
+  }
+
+  void expect_all() {
+    ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+    EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+    EXPECT_THAT(flash_times(), testing::SizeIs(12));
+    EXPECT_NEAR(static_cast<double>(driver.audio.size()), 600, 25);
+  }
+};
+
+TEST_F(ClipWithOtherPids, IsFollowedByTheRestOfARecording) {
+  list({"a.ts", "clip.ts", "b.ts"});
+  ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
+  expect_all();
+}
+
+TEST_F(ClipWithOtherPids, IsFollowedByTheRestOfALiveListThatHadNoDiscontinuity) {
+  std::ofstream(path("list.m3u8")) << "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\na.ts\n";
+  ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
+  list({"a.ts", "clip.ts", "b.ts"});
+  expect_all();
+}
+
 TEST_F(WebInput, ANewCodecIsSeenThoughASegmentsFirstBytesComeAlone) {
   make_segment("a.ts", "64x64");
   make_segment("b.ts", "96x64", "-c:v mpeg2video");

@@ -1,0 +1,14 @@
+# A restart parted sound from picture in a playlist that lists its sound apart
+
+**Found by** an independent test of the inputs on real processes.
+
+**How it showed.** The timestamps started again after T seconds. One track was then dead for T seconds, and after that the other.
+
+**Cause.** FFmpeg reads the list with the lowest timestamp, so the first to pass the joint was read alone.
+
+**Fix.** At a step back, the playlist is opened again, and FFmpeg is given each list's text from that discontinuity on. In a live list that is the last one, and in a recording the one nearest to the length that has been read.
+A live list that does not mark the joint counts as dropped, and is opened again as after any failure.
+
+**Tests.** `SoundApart.*`.
+
+**Cost.** A picture or so is lost at the joint. A recording whose lists do not all mark it, which the standard forbids, plays as before.
