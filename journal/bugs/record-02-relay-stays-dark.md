@@ -11,4 +11,7 @@ It goes back to the root as soon as that answers.
 
 **Tests.** `Uplink.FindsAFedRelayWhenTheEncoderAndItsSpareAreBehindOneBrokenLink` and `Uplink.ThatCannotReachTheEncoderLeavesARelayThatDrainsForAnother`.
 
-**Cost and limits.** A beacon is 18 bytes longer, and a relay with no parent asks each encoder up to half as often. After such a break it is dark for 1.5 s, and its members need a key. A relay that starts behind the break has heard of nobody, and stays dark.
+**Cost and limits.** A beacon is 18 bytes longer, and a relay with no parent asks each encoder up to half as often. After such a break it is dark for 1.5 s, and its members need a key.
+
+**A relay that starts behind the break** had heard of nobody, and stayed dark. If no encoder has answered for 1.5 s since its start, it now also asks up to four relays whose `fleet_listen` the file fixes, as `init` does.
+It does not ask them sooner, or a far relay would always begin under a near one. The tests are the first two `ANewRelay` cases. A fleet whose file lists no relays, or leaves their ports to chance, gives it nobody to ask.

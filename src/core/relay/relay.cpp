@@ -116,6 +116,7 @@ class Relay::Core final : private Uplink::Listener {
     follow_moves();
   }
   [[nodiscard]] const std::vector<Address>& encoders() const { return config_.encoders; }
+  void set_listed_relays(std::vector<Address> relays) { uplink_.set_listed_relays(std::move(relays)); }
   void set_contact(std::string contact) { config_.contact = std::move(contact); }
 
   void drain(Instant now) {
@@ -362,6 +363,10 @@ void Relay::set_encoders(const std::vector<Address>& named) {
 
 const std::vector<Address>& Relay::encoders() const {
   return core_->encoders();
+}
+
+void Relay::set_listed_relays(std::vector<Address> relays) {
+  core_->set_listed_relays(std::move(relays));
 }
 
 void Relay::set_contact(std::string contact) {

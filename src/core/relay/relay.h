@@ -93,6 +93,8 @@ class Relay {
   void set_encoders(const std::vector<Address>& named);
   // Where the fleet has them, which in a move need not be what their names mean here.
   [[nodiscard]] const std::vector<Address>& encoders() const;
+  // The fleet ports of some other relays, which it asks if no encoder answers after its start.
+  void set_listed_relays(std::vector<Address> relays);
   // After a certificate rotates.
   void set_contact(std::string contact);
   // Admits nobody more, and hands viewers and child relays over. status() says when that is done.

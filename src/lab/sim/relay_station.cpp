@@ -1,6 +1,7 @@
 #include "lab/sim/relay_station.h"
 
 #include "core/base/invariant.h"
+#include "core/base/neighbours.h"
 #include "lab/world/tcp_model.h"
 
 namespace holdfast::inline lab::sim {
@@ -109,6 +110,11 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
     for (ListedContact& each : config.listed) each.contact.erase(each.contact.find('#'));
   }
   core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);
+  std::vector<RelayId> ids;
+  for (const RelayPlan& each : setting().world.relays()) ids.push_back(each.id);
+  std::vector<Address> neighbours;
+  for (const RelayId id : pick_neighbours(id_, ids)) neighbours.push_back(address_of(Party::relay(id)));
+  core_->set_listed_relays(std::move(neighbours));
 }
 
 void RelayStation::stop() {

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "service/config/dotted_keys.h"
+#include "service/config/neighbours.h"
 #include "service/config/voters.h"
 #include "transport/net/places.h"
 #include "transport/net/quoting.h"
@@ -295,6 +296,7 @@ Settings load_settings(const Sources& sources) {
         parse_advertised(relay.advertise, parse_host_port(relay.listen).value().port).value();
     settings.relay.reachable.push_back({relay.id.value_or(0), relay.site, format_host_port(place)});
   }
+  settings.relay.neighbours = neighbours_of(settings.relay, relays);
   if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;
 }

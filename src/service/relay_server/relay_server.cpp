@@ -79,6 +79,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       router_(settings, basics_.clock(), [this] { basics_.loop().wake(); }),
       encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
                 [this] { relay_->set_encoders(encoders_.addresses()); }),
+      neighbours_(basics_.loop(), settings.neighbours, AddressBook::Start::kOnlyOnce,
+                  [this] { relay_->set_listed_relays(neighbours_.addresses()); }),
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
              [this](const Address& from, ByteView message) {
                const Instant now = basics_.clock().now();
@@ -126,6 +128,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
   relay_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
   publish(relay_->status(now));
   encoders_.follow(fleet_.local_address());
+  relay_->set_listed_relays(neighbours_.addresses());
+  neighbours_.follow(fleet_.local_address());
 }
 
 std::string RelayServer::contact() const {

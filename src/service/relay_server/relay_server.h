@@ -71,6 +71,7 @@ class RelayServer final : private RelayHost {
   RelayCertificate certificate_;
   RequestRouter router_;
   AddressBook encoders_;
+  AddressBook neighbours_;
   FleetSocket fleet_;
   std::optional<Relay> relay_;  // made last, once the contact is known
   CaptionPort caption_port_;

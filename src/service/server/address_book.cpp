@@ -15,7 +15,11 @@ constexpr Duration kLookUpPeriod = 2s;
 
 AddressBook::AddressBook(EventLoop& loop, const std::vector<std::string>& places, Start start,
                          std::function<void()> on_change, LookUp look_up)
-    : loop_(loop), places_(places), on_change_(std::move(on_change)), look_up_(std::move(look_up)) {
+    : loop_(loop),
+      places_(places),
+      on_change_(std::move(on_change)),
+      look_up_(std::move(look_up)),
+      is_only_once_(start == Start::kOnlyOnce) {
   std::string trouble;
   for (const std::string& place : places) {
     auto found = parse_address(place);
@@ -37,18 +41,21 @@ void AddressBook::follow(const Address& local) {
 
 SideThread::Job AddressBook::watch(std::size_t position, const Address& local) {
   return [this, position, local, look_up = look_up_, place = parse_host_port(places_[position]).value(),
-          known = addresses_[position], was_found = true](bool /*is_asked*/) mutable -> SideThread::Sequel {
+          known = addresses_[position], was_found = true,
+          is_only_once = is_only_once_](bool /*is_asked*/) mutable -> SideThread::Sequel {
+    if (is_only_once && known != Address{}) return {};
     auto found = look_up(place, known);
     if (found && is_ipv4(local) && !is_ipv4(*found)) {
       found = tl::unexpected('"' + place.host + "\" has only an IPv6 address, and the fleet port is on IPv4");
     }
-    if (std::exchange(was_found, found.has_value()) && !found) {
+    if (std::exchange(was_found, found.has_value()) && !found && !is_only_once) {
       return [cause = found.error()] { log_event(LogLevel::kWarn, "encoder not found", {{"cause", cause}}); };
     }
     if (!found || *found == known) return {};
     known = *found;
     return [this, position, name = place.host, known] {
-      log_event(LogLevel::kInfo, "encoder found", {{"name", name}, {"address", format_address(known)}});
+      if (!is_only_once_)
+        log_event(LogLevel::kInfo, "encoder found", {{"name", name}, {"address", format_address(known)}});
       addresses_[position] = known;
       on_change_();
     };

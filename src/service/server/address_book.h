@@ -18,6 +18,7 @@ class AddressBook {
   enum class Start : std::uint8_t {
     kAtOnce,        // names are unknown at first
     kWithOneFound,  // waits for the name server, and throws if no name is found
+    kOnlyOnce,  // for other relays: as at once, but a name is followed only until it is found, with no log
   };
   using LookUp = std::function<tl::expected<Address, std::string>(const HostPort&, const Address& known)>;
 
@@ -41,6 +42,7 @@ class AddressBook {
   std::vector<std::string> places_;
   std::function<void()> on_change_;
   LookUp look_up_;
+  bool is_only_once_;
   std::vector<Address> addresses_;
   std::deque<SideThread> watchers_;
 };

@@ -85,6 +85,7 @@ struct RelaySettings {
   std::string input;                        // an SRT listener, whose caller is copied to each encoder
   std::vector<ListedInput> encoder_inputs;  // in the order of `encoders`
   std::vector<ListedRelay> reachable;       // those that a student can dial with no more than the file says
+  std::vector<std::string> neighbours;      // the fleet ports of a few other relays, as HOST:PORT
 };
 
 }  // namespace holdfast::inline service

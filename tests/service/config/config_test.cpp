@@ -106,6 +106,16 @@ TEST_F(ConfigTest, ARelayKnowsTheListedOnesThatHaveAnAddress) {
                           testing::Field(&ListedRelay::advertise, "b.example:444")));
 }
 
+TEST_F(ConfigTest, ARelayKnowsTheFleetPortsThatTheFileGivesForOthers) {
+  const std::string relays =
+      "fleet.secret = '" + std::string(32, 's') +
+      "'\nrelay.fleet_listen = '0.0.0.0:7403'\n[relays]\n"
+      "1.advertise = 'a.example:443'\n2.advertise = 'b.example'\n3.fleet_listen = '10.0.0.3:7405'\n"
+      "4 = {advertise = 'd.example', fleet_listen = '0.0.0.0:0'}\n5.site = 'a'\n";
+  sources.variables["HOLDFAST_RELAY_ID"] = "2";
+  EXPECT_THAT(load(relays).relay.neighbours, ElementsAre("10.0.0.3:7405", "a.example:7403"));
+}
+
 TEST_F(ConfigTest, VotersAreListedRelaysAndByDefaultComeFromEachSite) {
   const std::string relays =
       "[relays]\n1.site = 'a'\n2.site = 'a'\n3.site = 'a'\n4.site = 'a'\n5.site = 'a'\n9.site = 'b'\n";

@@ -280,6 +280,12 @@ void Uplink::find_successor(Instant now) {
   const bool is_unanswered = borrows && successor_ && successor_->stamp(now) > kStandInSilence;
   if (borrows != std::exchange(borrows_, borrows) || !needs_parent || is_unanswered) successor_.reset();
   if (!needs_parent || successor_) return;
+  // One that has never had a parent has heard of no relay.
+  if (std::exchange(has_asked_, true) && attached_at_ == kLongAgo) {
+    for (const Address& listed : listed_relays_) {
+      if (!known_relays_.has(listed)) known_relays_.add(listed);
+    }
+  }
   std::vector<Address> servers = config_.encoders;
   std::ranges::copy(last_relays_, std::back_inserter(servers));
   if (borrows) {

@@ -39,6 +39,7 @@ class Uplink {
   // Returns false if the message is not from a parent.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   void on_encoders_moved(const std::vector<Address>& before);
+  void set_listed_relays(std::vector<Address> relays) { listed_relays_ = std::move(relays); }
   // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new
   // instant.
   void check_lease(Instant now);
@@ -127,6 +128,8 @@ class Uplink {
   std::vector<Address>
       last_relays_;  // its parents when it was detached, which may reach the root when it cannot
   KnownRelays known_relays_;
+  std::vector<Address> listed_relays_;
+  bool has_asked_ = false;  // for a counted session
   std::uint8_t rank_ = 0;
   std::optional<std::size_t> moved_encoder_;  // it has not been reached at its new host yet
   bool must_move_ = false;
