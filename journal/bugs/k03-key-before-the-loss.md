@@ -19,5 +19,14 @@ A counter that hears the viewer lets it go within a round trip, so only a viewer
 Our first try had no time limit, and the viewer got no key at all: it leaves a silent counter only once another relay feeds it.
 `LostDecoder.IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo` shows it. It replaces a test that asked for the second key.
 
-**Still open** (`early-key`). A viewer that has a picture of another run does not wait. We tried that, and five viewers of `two_starved_relays_take_turns` were stuck for 12 s: they change seats every 0.4 to 0.8 s, and each seat began the wait again.
-A wait that the viewer keeps would add up to 1.6 s to its freeze. `ViewerOfAnotherRun.IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo` shows it.
+**A viewer with a picture of another run** did not wait. Making it wait at each seat failed: five viewers of `two_starved_relays_take_turns` changed seats every 0.4 to 0.8 s, and were stuck for 12 s.
+Now the viewer keeps the time. A relay sends a member of another relay only the first pieces of a join key. They make it leave its counter, and it says `is_held` until that one has let go, or has not answered for 1.65 s. The rest of the key waits for that.
+A relay also drops a member that is silent for 1.5 s while there are no new frames to trail.
+
+Our first try held the key only while the counter was silent. A counter that answered could then still hear of the move after a quick key had arrived.
+
+**Tests.** The two `ViewerOfAnotherRun` cases, and `Members.OneThatIsSilentIsDemotedEvenIfThereIsNothingToTrail`.
+
+**Cost.** A viewer that moves across a split freezes for 0.2 s and two round trips longer, or up to 1.65 s from its counter's last answer. On 200 seeds of `--split` no gap grew and no return became late.
+
+**Limit.** A key of under 9 kB, as of a blank screen, is whole with its first pieces. A player of 0.4.0 does not say `is_held`.

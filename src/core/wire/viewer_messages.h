@@ -37,6 +37,7 @@ struct ViewerReport {
   bool member = false;   // at its counter, which may be another relay; only shown to the operator
   bool wants_offers = false;
   bool catching_up = false;  // it is not to be counted yet, and may take its key to another relay
+  bool is_held = false;      // the counter that it left for this relay's key may still be counting it
 
   static void fields(auto& io, auto& self) {
     io.number(self.number);
@@ -54,7 +55,7 @@ struct ViewerReport {
     SoundHeld::fields(io, self.sound);
     io.number(self.tenure);
     Handover::fields(io, self.handover);
-    io.flags(self.settled, self.member, self.wants_offers, self.catching_up);
+    io.flags(self.settled, self.member, self.wants_offers, self.catching_up, self.is_held);
   }
 };
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "core/fleet/timing.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -314,7 +314,6 @@ TEST(LostDecoder, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
 
 // Relay 1 is alone with the first encoder, and then loses its viewer.
 TEST(ViewerOfAnotherRun, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
-  const KnownIssue issue("early-key", "has_let_go");
   MiniFleet fleet(steady_screen(4000), {{RelayId{2}}, {RelayId{2}}});
   for (int count = 0; count < 3; ++count) fleet.add_relay();
   fleet.run(4s);
@@ -337,6 +336,30 @@ TEST(ViewerOfAnotherRun, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
   ASSERT_EQ(keys(), 2U);
   const bool has_let_go = !fleet.events(EventKind::kDemoted, from).empty();
   EXPECT_TRUE(has_let_go);
+}
+
+// Relay 1 answers all along, but loses the first encoder. The other side has a key at hand.
+TEST(ViewerOfAnotherRun, HasItsKeyOnlyOnceItsOldRelayHasHadTimeToReportItGone) {
+  MiniFleet fleet(steady_screen(2000), {{RelayId{2}}, {RelayId{2}}});
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(4s);
+  fleet.add_viewer(1);
+  fleet.run(4s);
+  fleet.tamper = [&](Packet& packet) {
+    const bool is_between_servers = packet.hop == Hop::kToEncoder || packet.hop == Hop::kServerToRelay;
+    return !is_between_servers || (packet.from <= 1) == (packet.to <= 1);
+  };
+  fleet.run(6s);
+  fleet.add_viewer(2);
+  fleet.run(1s);
+  const auto keys = [&] { return fleet.viewer(0).status(fleet.now()).keys; };
+  ASSERT_EQ(keys(), 1U);
+  const Instant from = fleet.now();
+  fleet.suspend_encoder(1h);
+  while (keys() == 1 && fleet.now() < from + 4s) fleet.run(1ms);
+  ASSERT_EQ(keys(), 2U);
+  EXPECT_GT(fleet.now(), fleet.events(EventKind::kDemoted, from).at(0).at + kReportInterval);
+  EXPECT_LT(fleet.now(), from + 1s);
 }
 
 TEST_F(Handover, IsNotWaitedForWhenNoEncoderRuns) {

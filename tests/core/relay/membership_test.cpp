@@ -94,6 +94,18 @@ TEST_F(Members, OneThatTrailsOrSkipsASpineFrameIsDemotedInTime) {
   EXPECT_FALSE(skipping.is_member());
 }
 
+TEST_F(Members, OneThatIsSilentIsDemotedEvenIfThereIsNothingToTrail) {
+  Attendee& viewer = seat(ids(1, 9, 17, 25));
+  viewer.note_heard(now);
+  review();
+  now += kRootLagLimit;
+  review();
+  ASSERT_TRUE(viewer.is_member());
+  now += kReportInterval;
+  review();
+  EXPECT_FALSE(viewer.is_member());
+}
+
 TEST_F(Members, OneThatTrailedWaitsUntilItsRelayWouldKnowOfBeingCutOff) {
   Attendee& trailing = seat(ids(1, 9));
   review();

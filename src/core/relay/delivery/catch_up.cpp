@@ -87,7 +87,7 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
       break;
     case Remedy::kCachedKey:
       if (awaits_release(view)) break;
-      keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.gate, view.sender);
+      keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.attendee, view.sender);
       picture_key_ = cache.newest_key_id();
       is_picture_key_old_ = known.cached_key.age >= kOldestKey && !is_replay_from_key_quick(known);
       break;
@@ -140,9 +140,8 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   return known;
 }
 
-// A key earns membership here, so it must not come just before the loss of a relay that counts the viewer.
-// One that does not hear the viewer lets it go for trailing. A viewer with a picture stays at no seat for so
-// long.
+// Neither a shared key nor an older player keeps to KeyDelivery's pace. A relay that counts the viewer, and
+// does not hear it, lets it go within this time. A viewer with a picture stays at no seat for so long.
 bool CatchUp::awaits_release(const FeedView& view) const {
   return view.attendee.is_member_elsewhere() && view.now - kRootLagLimit - kReportInterval < blank_since_ &&
          view.position == FrameId{};
@@ -161,7 +160,7 @@ void CatchUp::earn_membership(const FeedView& view) {
   if (!cache.newest_key()) {
     wants_.new_key = true;
   } else if (keys_.may_start(view.now, KeyDelivery::Purpose::kMembership)) {
-    keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kMembership, view.gate, view.sender);
+    keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kMembership, view.attendee, view.sender);
   }
 }
 

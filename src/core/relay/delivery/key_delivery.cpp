@@ -11,23 +11,33 @@ constexpr Duration kKeySpacing = 2s;
 constexpr double kMembershipKeyRate = 8e6 / 8;
 constexpr Duration kPictureKeyTime = 1500ms;
 constexpr double kUnlimitedKeyRate = 1e9;
+constexpr double kHeldKeyRate = 1000;
 
 }  // namespace
 
-void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, const Gate& gate,
+void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, const Attendee& attendee,
                         Sender& sender) {
+  const Gate& gate = attendee.gate();
   sender.cancel_if(
       [&](const Transfer& each) { return &each.frame() == key.get() || is_sending(each.frame()); });
   if (const std::optional<Clearance> clearance = gate.clear(key))
     sender.start(*clearance, put_off_ && key == key_ ? &*put_off_ : nullptr);
   put_off_.reset();
-  sender.limit_key_rate(now, purpose == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate);
   // It is what the viewer needs to be live, as a spine frame is, and so comes before others' inner frames.
   if (purpose == Purpose::kPicture) sender.set_need(now, key->bytes() / to_seconds(kPictureKeyTime));
   key_ = key;
   purpose_ = purpose;
   started_at_ = now;
   verified_before_ = gate.report().keys_verified;
+  pace(now, attendee, sender);
+}
+
+// A key earns membership here, so it must not come just before the loss of a relay that counts the viewer.
+// Its first pieces make the viewer leave that relay, and the rest wait until it has been let go.
+void KeyDelivery::pace(Instant now, const Attendee& attendee, Sender& sender) const {
+  const bool is_held = attendee.is_member_elsewhere() || attendee.gate().report().is_held;
+  const double rate = purpose_ == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate;
+  sender.limit_key_rate(now, is_held ? kHeldKeyRate : rate);
 }
 
 void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender) {
@@ -50,7 +60,9 @@ void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& s
     give_up();
   } else if (transfer == nullptr) {
     // The viewer has changed its connection, and may hold most of this key.
-    start(now, key_, purpose_, gate, sender);
+    start(now, key_, purpose_, attendee, sender);
+  } else {
+    pace(now, attendee, sender);
   }
 }
 

@@ -14,7 +14,7 @@ class KeyDelivery {
     kMembership,
   };
 
-  void start(Instant now, const SharedFrame& key, Purpose purpose, const Gate& gate, Sender& sender);
+  void start(Instant now, const SharedFrame& key, Purpose purpose, const Attendee& attendee, Sender& sender);
   // Notes a key that has been verified, and gives up one that is of no more use.
   void review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender);
   // Before its transfer is cancelled for a moment, so that it need not begin again.
@@ -31,6 +31,8 @@ class KeyDelivery {
   [[nodiscard]] Instant started_at() const { return started_at_; }
 
  private:
+  void pace(Instant now, const Attendee& attendee, Sender& sender) const;
+
   SharedFrame key_;
   std::optional<Transfer> put_off_;
   Purpose purpose_{};

@@ -54,7 +54,8 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   bool is_in_doubt = false;
   for (Attendee* viewer : viewers) {
     if (fails_probation(now, *viewer)) drop_all({&viewer, 1});
-    const bool trails = !keeps_up(*viewer, live, source_now);
+    // With no new frames nobody trails, but one that has gone may soon count elsewhere.
+    const bool trails = !keeps_up(*viewer, live, source_now) || viewer->heard_at() < now - kRootLagLimit;
     viewer->set_invited(!trails && may_count(now, *viewer, live));
     if (trails && may_be_unheard(now, *viewer)) {
       viewer->note_review(now);

@@ -18,6 +18,8 @@ bool Counter::Tenure::is_at(const Link& link) const {
 }
 
 void Counter::poll(Instant now, std::uint64_t next_report) {
+  current_.answered_at = answered_at();
+  if (current_.number != 0 && left_.number != 0 && alarm_.reached(now, left_counts_until_)) left_ = {};
   const Link* feeder = links_.feeder();
   // Only while another relay answers is it known that a silence is not the viewer's own link, or a queue on
   // it.
@@ -58,6 +60,16 @@ bool Counter::is_able(Instant now) {
   });
 }
 
+Instant Counter::answered_at() const {
+  Instant last = current_.answered_at;
+  for (const Link& link : links_.all()) {
+    if (!is_at(link)) continue;
+    const bool is_seated = link.state == Link::State::kSeated;
+    last = std::max(last, is_seated ? link.seat.arrivals.answered_at() : link.replied_at);
+  }
+  return last;
+}
+
 void Counter::move_to(Instant now, const Link& link, std::uint64_t number) {
   current_ = {.contact = link.contact, .number = number};
   drained_ = left_ = {};
@@ -65,7 +77,24 @@ void Counter::move_to(Instant now, const Link& link, std::uint64_t number) {
 }
 
 void Counter::on_key_piece(Instant now, const Link& link, std::uint64_t next_report) {
-  if (!is_at(link)) move_to(now, link, next_report);
+  if (is_at(link)) return;
+  // The key must not be whole before the old relay has let go, or its loss could demand another.
+  Tenure left = std::exchange(left_, {});
+  if (!current_.is_catching_up) {
+    left = {.contact = current_.contact, .number = next_report};
+    held_until_ = left_counts_until_ = answered_at() + Link::kPatience + kReportTakes;
+  }
+  move_to(now, link, next_report);
+  if (left.is_at(link)) {
+    held_until_ = kLongAgo;
+  } else {
+    left_ = left;
+  }
+}
+
+void Counter::on_let_go(Instant now) {
+  left_counts_until_ = std::min(left_counts_until_, now + kReportTakes);
+  held_until_ = std::min(held_until_, left_counts_until_);
 }
 
 void Counter::on_live() {
@@ -73,7 +102,8 @@ void Counter::on_live() {
   if (has_earned_it && std::exchange(current_.is_catching_up, false)) current_.standing.handover = {};
 }
 
-void Counter::on_notice(const Link& link, const wire::Notice& notice) {
+void Counter::on_notice(Instant now, const Link& link, const wire::Notice& notice) {
+  if (left_.is_at(link) && !notice.keyed) on_let_go(now);
   if (!is_at(link)) return;
   current_.standing = {.handover = current_.is_catching_up ? notice.handover : wire::Handover{},
                        .cut_off = notice.cut_off,
@@ -83,8 +113,7 @@ void Counter::on_notice(const Link& link, const wire::Notice& notice) {
 }
 
 void Counter::on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack) {
-  if (left_.is_at(link) && ack.hello >= left_.number && !ack.member)
-    left_counts_until_ = std::min(left_counts_until_, now + kReportTakes);
+  if (left_.is_at(link) && ack.hello >= left_.number && !ack.member) on_let_go(now);
   if (drained_.is_at(link) && ack.handover.at > drained_.standing.handover.at)
     drained_.standing.handover = ack.handover;
   if (!is_at(link) || links_.is_at_seat(link) || ack.hello < current_.number) return;
@@ -97,11 +126,12 @@ void Counter::on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ac
   if (!ack.keyed) current_ = {};
 }
 
-void Counter::describe(const Link& link, wire::ViewerReport& report) const {
+void Counter::describe(Instant now, const Link& link, wire::ViewerReport& report) const {
   report.tenure = is_at(link) ? current_.number : drained_.is_at(link) ? drained_.number : 0;
   if (is_at(link)) report.handover = drained_.standing.handover;
   report.catching_up = report.tenure != 0 && (is_at(link) ? current_ : drained_).is_catching_up;
   report.member = is_member();
+  report.is_held = now < held_until_ && !left_.is_at(link);
 }
 
 }  // namespace holdfast::inline core

@@ -16,13 +16,13 @@ class Counter {
   // A key that the viewer is sent in any case earns it membership there for nothing.
   void on_key_piece(Instant now, const Link& link, std::uint64_t next_report);
   void on_key() { current_.has_key = true; }
-  void on_notice(const Link& link, const wire::Notice& notice);
+  void on_notice(Instant now, const Link& link, const wire::Notice& notice);
   void on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack);
   // From now on it may be counted, and can no longer be sure that it was not.
   void on_live();
   void on_woken(Instant now) { able_at_ = now; }
 
-  void describe(const Link& link, wire::ViewerReport& report) const;
+  void describe(Instant now, const Link& link, wire::ViewerReport& report) const;
   [[nodiscard]] bool is_at(const Link& link) const { return current_.is_at(link); }
   // Whether that relay must hear from the viewer, even if it sends no frames. A former counter must hear that
   // it is one, or it could be lost while it still counts the viewer.
@@ -38,13 +38,16 @@ class Counter {
 
     std::string contact;
     bool is_catching_up = true;
-    bool has_key = false;      // verified in this tenure, whether or not the relay has heard so
-    std::uint64_t number = 0;  // zero if there is none
-    wire::WaitAck standing;    // the relay's last word
+    bool has_key = false;            // verified in this tenure, whether or not the relay has heard so
+    std::uint64_t number = 0;        // zero if there is none
+    Instant answered_at = kLongAgo;  // when the relay is last known to have heard the viewer
+    wire::WaitAck standing;          // the relay's last word
   };
 
   void move_to(Instant now, const Link& link, std::uint64_t number);
+  void on_let_go(Instant now);
   bool is_able(Instant now);
+  [[nodiscard]] Instant answered_at() const;
 
   const LinkSet& links_;
   Alarm& alarm_;
@@ -53,6 +56,7 @@ class Counter {
   Tenure left_;  // it gave no handover, and may still be counting the viewer. Its number is the first report
                  // without it.
   Instant left_counts_until_ = kLongAgo;
+  Instant held_until_ = kLongAgo;  // likewise, if the viewer left it for a key
   Instant able_at_ = kLongAgo;
 };
 

@@ -102,7 +102,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (home_site_ == 0) home_site_ = notice.site;
   for (const wire::Offer& offer : std::views::reverse(notice.offers))
     dialer_.contacts().add(now, offer.contact, offer.location.site);
-  counter_.on_notice(link, notice);
+  counter_.on_notice(now, link, notice);
   if (link.state == State::kAsking) {
     if (!notice.keyed) dialer_.on_new_seat();
     // One relay at a time is on trial.
@@ -362,7 +362,7 @@ wire::ViewerReport Links::next_report(Instant now, const Link& link) {
   wire::ViewerReport report{.number = ++reports_,
                             .settled = set_.feeder() == nullptr || set_.is_at_feeder(link),
                             .wants_offers = !spares_.is_full()};
-  counter_.describe(link, report);
+  counter_.describe(now, link, report);
   playout_.describe(report);
   report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
   report.least_term_epoch = wire::epoch_tag(link.seat.notice.epoch);
