@@ -21,9 +21,11 @@ class FullLecture : public testing::Test {
     fleet.run(30ms);
   }
 
-  bool is_seated_at_relay_1(SeatPass pass) {
+  bool is_seated_at_relay_1(SeatPass pass) { return is_seated_at(1, pass); }
+
+  bool is_seated_at(std::size_t relay, SeatPass pass) {
     page = ConnectionId{raw(page) + 1};
-    fleet.open(0, page, 1, Carrier::kWebTransport);
+    fleet.open(0, page, relay, Carrier::kWebTransport);
     const Instant from = fleet.now();
     say(wire::Hello{
         .stream = "lecture", .viewer = ViewerId{raw(page)}, .pass = pass, .report = {.number = 1}});
@@ -47,6 +49,14 @@ TEST_F(FullLecture, HoldsTheSeatOfAPageThatReloadsTwiceInARow) {
   fleet.run(2s);
   EXPECT_FALSE(is_seated_at_relay_1({}));
   EXPECT_TRUE(is_seated_at_relay_1(pass));
+}
+
+TEST_F(FullLecture, HoldsTheSeatsOfTwoPagesThatReloadAtDifferentRelays) {
+  begin_reload();
+  fleet.run(1s);
+  fleet.viewer(1).leave(fleet.now(), true);
+  for (int newcomer = 0; newcomer < 60; ++newcomer) ASSERT_FALSE(is_seated_at(2, {})) << newcomer;
+  EXPECT_TRUE(is_seated_at(2, fleet.viewer(1).pass()));
 }
 
 TEST_F(FullLecture, GivesTheSeatOfAPageThatReloadsToNoCopyOfAnothersTab) {

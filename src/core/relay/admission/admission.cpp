@@ -241,8 +241,11 @@ Room Admission::room(std::size_t seated) const {
   const bool is_alone = fleet.relays <= 1;
   const std::uint32_t owed =
       std::max(is_alone ? 0 : fleet.displaced, reservations_.named() + kept_empty(seated));
+  // No other relay holds a seat for a claim that it has not heard of.
+  const std::uint32_t share = held_for(owed, seated);
+  const std::uint32_t with_new = std::min(share + reservations_.just_left(), reservations_.named());
   return {.free_here = free_seats(seated),
-          .held_here = std::max({held_for(owed, seated), awaited(seated), kept_empty(seated)}),
+          .held_here = std::max({share, with_new, awaited(seated), kept_empty(seated)}),
           .free_in_fleet = fleet.free_seats + fleet.lent,
           .held_in_fleet = owed};
 }

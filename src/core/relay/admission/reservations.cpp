@@ -18,6 +18,8 @@ constexpr std::size_t kMaxReservations = 32'768;
 constexpr Duration kDeafAfter = 1s;
 // The root needs this long to hear from all the relays, and to miss one that has gone.
 constexpr Duration kFleetGathers = 500ms;
+// With a hub on the way, and a report or two lost.
+constexpr Duration kToTheRootAndBack = 1s;
 constexpr Duration kFirstMoments = 2s;
 constexpr Duration kBetweenReturns = 1s;
 
@@ -38,11 +40,13 @@ void Reservations::on_hung_up(ViewerId holder, ConnectionId connection) {
 
 void Reservations::on_vanished(Instant now, ViewerId holder, Duration used) {
   add(holder, {now, std::min(used, kReservationLife)});
+  ++just_left_;
 }
 
 void Reservations::on_reloading(Instant now, ViewerId holder, Duration used) {
   add(holder, {.renewed_at = now, .life = std::min(used, kReloadLife), .is_reloading = true});
   ++reloading_;
+  ++just_left_;
 }
 
 std::uint32_t Reservations::closed_to(ViewerId holder) const {
@@ -86,6 +90,9 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
       std::ranges::count_if(named_, [](const auto& each) { return each.second.is_seatless; }));
   reloading_ = static_cast<std::uint32_t>(std::ranges::count_if(named_, [&](const auto& each) {
     return each.second.is_reloading && now - each.second.renewed_at < kReservationLife;
+  }));
+  just_left_ = static_cast<std::uint32_t>(std::ranges::count_if(named_, [&](const auto& each) {
+    return !each.second.connection && now - each.second.renewed_at < kToTheRootAndBack;
   }));
   if (stream_status != nullptr && has_lapsed({back_since_, kReservationLife})) expected_ = 0;
 }

@@ -36,6 +36,8 @@ class Reservations {
   [[nodiscard]] std::uint32_t seatless() const { return seatless_; }
   // The seats of reloading pages, unless one of them is `holder`'s.
   [[nodiscard]] std::uint32_t closed_to(ViewerId holder) const;
+  // The seats that were left here so lately that the fleet's sums may lack them.
+  [[nodiscard]] std::uint32_t just_left() const { return just_left_; }
   // For Load::claims.
   [[nodiscard]] std::vector<std::uint32_t> marks() const;
   [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
@@ -60,6 +62,7 @@ class Reservations {
   boost::unordered_flat_map<ViewerId, Reservation> named_;
   std::uint32_t seatless_ = 0;   // at the last review
   std::uint32_t reloading_ = 0;  // the same, and those since
+  std::uint32_t just_left_ = 0;  // likewise
   Instant heard_at_ = kLongAgo;
   Instant deaf_at_ = kLongAgo;
 
