@@ -8,7 +8,7 @@ import time
 import unittest
 
 from known_issue import known_issue
-from rig import HOLDFAST, SOURCE, ProcessTest, get, until
+from rig import HOLDFAST, SOURCE, ProcessTest, free_port, get, until
 
 # The encoder's own start excuses every freeze for this long.
 AFTERMATH_S = 18
@@ -101,6 +101,61 @@ class ThinLinksTest(ProcessTest):
         self.watch([3, 3, 3])
         self.hold(3, self.encoder["fleet_port"])
         self.expect_only("encoder", "own link is full")
+
+
+class StandbysLinkTest(ProcessTest):
+    """Each of three relays needs a copy of about 2 Mbit/s."""
+
+    def setUp(self):
+        super().setUp()
+        self.ports = {1: free_port(), 2: free_port()}
+        self.admin = free_port()
+        self.config = self.folder / "fleet.toml"
+        self.config.write_text(f"""
+            fleet.encoder = ["127.0.0.1:{self.ports[1]}", "127.0.0.1:{self.ports[2]}"]
+            [relays.0]
+            [relays.1]
+            [relays.2]
+        """)
+        self.encoder(1, self.admin)
+        for number in range(3):
+            self.start(HOLDFAST, "relay", "--config", self.config, "--id", number, "--listen", "127.0.0.1:0")
+        until("the leader", lambda: self.status()["fleet"]["relays"] == 3)
+
+    def encoder(self, number, admin_port):
+        self.start(HOLDFAST, "encoder", "--config", self.config, "--id", number, "--listen",
+                   f"127.0.0.1:{self.ports[number]}", "--admin-listen", f"127.0.0.1:{admin_port}").stdout.readline()
+
+    def status(self):
+        return json.loads(get(self.admin, "/status")[1])
+
+    def is_ready(self):
+        return "is ready" in self.status()["findings"][1]["text"]
+
+    def hold_standby(self, shaper, match=""):
+        self.addCleanup(self.run_to_end, "tc", "qdisc", "del", "dev", "lo", "root")
+        self.run_to_end("sh", "-ec", f"""
+            tc qdisc add dev lo root handle 1: htb
+            tc class add dev lo parent 1: classid 1:2 htb rate 1gbit quantum 1500
+            tc qdisc add dev lo parent 1:2 tbf {shaper} latency 100ms
+            tc filter add dev lo parent 1: protocol ip u32 match ip sport {self.ports[2]} 0xffff {match} flowid 1:2""")
+
+    def test_a_thin_one_with_a_large_bucket_until_it_is_mended(self):
+        self.hold_standby("rate 2mbit burst 128k")
+        until("the stream", lambda: sum(mbps or 0 for mbps in self.status()["history"]["mbps"]) > 10)
+        self.encoder(2, 0)
+        until("the fault", lambda: "its own link has not been seen" in self.status()["findings"][1]["text"])
+        for _ in range(8):
+            time.sleep(1)
+            self.assertFalse(self.is_ready())
+        self.run_to_end("tc", "qdisc", "del", "dev", "lo", "parent", "1:2")
+        until("a ready standby", self.is_ready)
+
+    def test_a_narrow_way_to_the_other_encoder(self):
+        self.hold_standby("rate 1mbit burst 4k", f"match ip dport {self.ports[1]} 0xffff")
+        self.encoder(2, 0)
+        time.sleep(10)
+        until("a ready standby", self.is_ready)
 
 
 if __name__ == "__main__":

@@ -163,7 +163,8 @@ struct EncoderHeartbeat {
   Duration link_queue{};
   Duration common_age{};
   MadeCounts made;
-  std::string admin;  // HOST:PORT of its fleet page, as it listens; empty if it has none
+  std::uint32_t peak_kbps = 0;  // of what it has made, over a few seconds
+  std::string admin;            // HOST:PORT of its fleet page, as it listens; empty if it has none
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
@@ -176,31 +177,42 @@ struct EncoderHeartbeat {
     io.duration(self.link_queue);
     io.duration(self.common_age);
     MadeCounts::fields(io, self.made);
+    io.number(self.peak_kbps);
     io.text(self.admin, kMaxAdminBytes);
   }
 };
 
-// One of a train of full datagrams, by which a standby shows the other encoder what its link carries.
+// One of a train of full datagrams, by which a standby finds out what its link to the relays carries.
 struct LinkTrial {
   static constexpr std::uint8_t kType = 43;
-  static constexpr std::size_t kFillerBytes = 1154;
+  static constexpr std::size_t kFillerBytes = 1152;
   HeartbeatStamp train;
-  std::uint32_t needed_kbps = 0;
+  std::uint8_t judge = 0;         // the relay's place among those that share the train
+  std::uint8_t length = 0;        // of its share
+  std::uint32_t needed_kbps = 0;  // by its share
   std::string filler;
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.train);
+    io.fixed(self.judge);
+    io.fixed(self.length);
     io.number(self.needed_kbps);
     io.text(self.filler, kFillerBytes);
   }
 };
 
-// That train came fast enough.
-struct LinkPass {
+// A relay's answer to its share of a train.
+struct LinkVerdict {
   static constexpr std::uint8_t kType = 44;
   HeartbeatStamp train;
+  std::uint8_t judge = 0;
+  bool was_fast = false;
 
-  static void fields(auto& io, auto& self) { HeartbeatStamp::fields(io, self.train); }
+  static void fields(auto& io, auto& self) {
+    HeartbeatStamp::fields(io, self.train);
+    io.fixed(self.judge);
+    io.flags(self.was_fast);
+  }
 };
 
 }  // namespace holdfast::inline core::wire

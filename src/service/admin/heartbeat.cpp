@@ -74,7 +74,27 @@ bool HeartbeatSender::on_datagram(Instant now, const Address& from, ByteView dat
   };
   return message &&
          (wire::dispatch<wire::RelayHeartbeat>(*message, hold) ||
+          wire::dispatch<wire::LinkTrial>(*message, [&](const auto& trial) { on_trial(now, trial); }) ||
           wire::dispatch<wire::HeartbeatReply>(*message, [&](const auto& reply) { on_reply(now, reply); }));
+}
+
+Instant HeartbeatSender::on_wake(Instant now) {
+  judge_trains(now);
+  return pauses_.on_wake(now);
+}
+
+void HeartbeatSender::on_trial(Instant now, const wire::LinkTrial& trial) {
+  for (Route& route : routes_) {
+    if (trial.train.life == route.reply.echo().encoder.life) route.judge.on_trial(now, trial);
+  }
+  judge_trains(now);
+}
+
+void HeartbeatSender::judge_trains(Instant now) {
+  for (Route& route : routes_) {
+    if (const auto verdict = route.judge.take_verdict(now))
+      send_upward_(route.encoder, wire::write(*verdict).view());
+  }
 }
 
 void HeartbeatSender::on_reply(Instant now, const wire::HeartbeatReply& reply) {
@@ -132,6 +152,7 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
 
   for (std::size_t place = 0; place < encoders.size(); ++place) {
     Route& route = routes_.at(place);
+    route.encoder = encoders[place];
     heartbeat_.echo = route.reply.echo();
     heartbeat_.to_second = place == 1;
     const wire::ReplyEcho& others = routes_.at(1 - place).reply.echo();
@@ -217,6 +238,10 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
       return;
     if (is_ours) sender.address = heartbeat.address;
     sender.is_at_top = heartbeat.attached && heartbeat.parent == kRoot;
+    if (!heartbeat.is_detoured && !heartbeat.rejected) {
+      sender.from = from;
+      sender.reachable_until = now + 3 * heartbeat.interval;
+    }
     const std::scoped_lock lock(mutex_);
     news_.relays.insert_or_assign(
         heartbeat.relay,
@@ -228,20 +253,15 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
       news_.heard_itself_at = now;
       return;
     }
-    const bool is_same_life = heartbeat.stamp.life == peer_.newest.life;
     if (!answer(now, from, peer_, heartbeat, {})) return;
-    const std::uint64_t before = std::exchange(peers_bytes_, heartbeat.made.bytes);
-    if (is_same_life) peers_bytes_seen_ += peers_bytes_ - before;
+    prover_.note_peers_peak(heartbeat.peak_kbps);
     const std::scoped_lock lock(mutex_);
     news_.peer = {heartbeat, now};
   };
   const auto on_reply = [&](const wire::HeartbeatReply& reply) { peers_reply_.take(reply, stamp(now)); };
-  const auto on_trial = [&](const wire::LinkTrial& trial) {
-    if (trial.train.life != life_) judge_.on_trial(now, from, trial);
-  };
   return wire::dispatch<wire::RelayHeartbeat>(*message, on_relay) ||
-         wire::dispatch<wire::LinkTrial>(*message, on_trial) ||
-         wire::dispatch<wire::LinkPass>(*message, [&](const auto& pass) { prover_.on_pass(pass); }) ||
+         wire::dispatch<wire::LinkVerdict>(*message,
+                                           [&](const auto& verdict) { prover_.on_verdict(verdict); }) ||
          wire::dispatch<wire::EncoderHeartbeat>(*message, on_peer) ||
          wire::dispatch<wire::HeartbeatReply>(*message, on_reply);
 }
@@ -272,12 +292,23 @@ Duration HeartbeatCollector::link_queue(Instant now) const {
   return *median;
 }
 
-void HeartbeatCollector::try_link(Instant now, const EncoderStatus& status, const Address& peer) {
+void HeartbeatCollector::prepare_trial(Instant now, const EncoderStatus& status) {
   const auto copies = std::ranges::count_if(relays_, [&](const auto& entry) {
     return entry.second.is_at_top && entry.second.heard_at > now - 2 * kLongestInterval;
   });
-  prover_.note_need(now, status.frame_bytes + peers_bytes_seen_, static_cast<std::uint32_t>(copies));
-  prover_.on_turn(stamp(now), status.leads, peer, port_);
+  prover_.note_need(now, status.frame_bytes, static_cast<std::uint32_t>(copies));
+  if (status.leads || status.successor) return prover_.forget();
+  std::vector<Address> at_top;
+  std::vector<Address> others;
+  for (const auto& [id, relay] : relays_) {
+    if (now < relay.reachable_until) (relay.is_at_top ? at_top : others).push_back(relay.from);
+  }
+  prover_.set_relays(at_top.empty() ? std::move(others) : std::move(at_top));
+}
+
+Instant HeartbeatCollector::try_link(Instant now) {
+  const std::optional<Duration> due = prover_.poll(stamp(now), port_);
+  return due ? began_at_ + *due : kNever;
 }
 
 void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
@@ -304,11 +335,11 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .link_queue = queue,
                                            .common_age = status.common_age,
                                            .made = made_by(status),
+                                           .peak_kbps = prover_.own_peak_kbps(),
                                            .admin = admin_address_};
     send_message(port_, *peer, SessionId{}, heartbeat);
-    try_link(now, status, *peer);
   }
-  judge_.on_turn(now, port_);
+  if (peer) prepare_trial(now, status);
   const std::scoped_lock lock(mutex_);
   if (pauses_.last_pause().ended_at > news_.awake_at) news_.pauses.push_back(pauses_.last_pause());
   news_.awake_at = now;

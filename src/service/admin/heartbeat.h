@@ -64,9 +64,9 @@ class HeartbeatSender {
 
   void set_listed(bool is_listed) { heartbeat_.is_listed = is_listed; }
   void set_certificate_lapsed(bool has_lapsed) { heartbeat_.has_lapsed_certificate = has_lapsed; }
-  // False if the datagram is neither a reply nor another relay's heartbeat.
+  // False if the datagram is not for the heartbeats or for a standby's trial of its link.
   bool on_datagram(Instant now, const Address& from, ByteView datagram);
-  Instant on_wake(Instant now) { return pauses_.on_wake(now); }
+  Instant on_wake(Instant now);
   void on_turn(Instant now, const RelayStatus& status, std::span<const Address> encoders);
 
  private:
@@ -74,11 +74,15 @@ class HeartbeatSender {
     ReplyMemory reply;
     int unanswered = 0;  // heartbeats that went straight to the encoder
     HeartbeatDetour detour;
+    Address encoder;
+    LinkJudge judge;
 
     [[nodiscard]] bool is_broken() const { return unanswered > 2; }
   };
 
   void on_reply(Instant now, const wire::HeartbeatReply& reply);
+  void on_trial(Instant now, const wire::LinkTrial& trial);
+  void judge_trains(Instant now);
   void beat(Instant now, const RelayStatus& status, std::span<const Address> encoders);
   void watch_uplink(Instant now, const RelayStatus& status);
 
@@ -137,6 +141,8 @@ class HeartbeatCollector {
   Instant on_wake(Instant now) { return pauses_.on_wake(now); }
   void on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
                const SoundReading& sound = {});
+  // At every wake of the loop. Returns the latest that the next may come.
+  Instant try_link(Instant now);
   void set_admin_address(const std::string& address);
   HeartbeatNews take_news();
 
@@ -149,6 +155,8 @@ class HeartbeatCollector {
     std::optional<Instant> heard_at;
     QueueGauge gauge;
     bool is_at_top = false;
+    Address from;
+    Instant reachable_until = kLongAgo;  // there, by its last heartbeat that came straight
     std::optional<std::string> address;  // of the last relay of this stream that had the number
   };
 
@@ -157,7 +165,7 @@ class HeartbeatCollector {
               wire::HeartbeatReply reply);
   void note_other_version(Instant now, const Address& from, ByteView message);
   [[nodiscard]] Duration link_queue(Instant now) const;
-  void try_link(Instant now, const EncoderStatus& status, const Address& peer);
+  void prepare_trial(Instant now, const EncoderStatus& status);
   [[nodiscard]] wire::HeartbeatStamp stamp(Instant now) const { return {life_, now - began_at_}; }
 
   ServerPort& port_;
@@ -168,9 +176,6 @@ class HeartbeatCollector {
   PauseGauge pauses_;
   Instant ready_at_ = kLongAgo;
   LinkProver prover_;
-  LinkJudge judge_;
-  std::uint64_t peers_bytes_ = 0;       // of the frames that its process has made
-  std::uint64_t peers_bytes_seen_ = 0;  // of those that all its processes were seen to make
   ReplyMemory peers_reply_;
   Sender peer_;
   std::map<RelayId, Sender> relays_;

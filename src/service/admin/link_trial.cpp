@@ -8,16 +8,34 @@
 namespace holdfast::inline service {
 namespace {
 
-constexpr std::size_t kTrainLength = 64;
+constexpr std::size_t kMostJudges = 4;
+// Each judge answers each train, and has few messages upward to spare.
+constexpr Duration kTrainSpacing = 50ms;
+// Of datagrams to one judge.
+constexpr double kShortestTrain = 16;
+constexpr double kLongestTrain = 64;
 // A short queue drops the end of a train, though it would pass a paced stream.
-constexpr std::size_t kFewestArrivals = kTrainLength / 4;
-constexpr Duration kLongestTrain = 200ms;
-constexpr Duration kRetryAfter = 900ms;
+constexpr std::size_t kFewestArrivals = 6;
+constexpr Duration kLongestArrival = 200ms;
+constexpr Duration kLongestAnswer = 1s;
+constexpr int kTrainsInTrial = 16;
+// Far from the relays, a trial has fewer trains.
+constexpr int kFewestTrains = 4;
+constexpr Duration kLongestTrial = 1s;
+// One slow train may have met a busy relay, and one failed trial a relay that has just died.
+constexpr int kTellingFailures = 2;
+constexpr Duration kRestAfterFailure = 700ms;
+// A stream takes seconds to grow, and trials without a break would fill a link that the leader shares.
+constexpr Duration kRestAfterPass = 5s;
+// The burst that makes a new peak needs all of such a link.
+constexpr Duration kRestAfterGrowth = 2s;
 constexpr Duration kRateMemory = 4s;
 // For repairs, sound and headers.
 constexpr double kOverhead = 1.25;
-// A faster train is too short to time, and the way between two encoders need not be as wide as a leader's.
+constexpr double kGrowthWorthATrial = 1.2;
+// A faster train is too short to time.
 constexpr double kMostKbps = 30'000;
+constexpr double kDatagramKbits = kMaxMessageBytes * 8 / 1000.0;
 
 }  // namespace
 
@@ -29,47 +47,107 @@ void LinkProver::note_need(Instant now, std::uint64_t stream_bytes, std::uint32_
   if (copies > 0) copies_ = copies;
   bytes_per_second_ +=
       (made - bytes_per_second_ * to_seconds(span)) / to_seconds(std::max(span, kRateMemory));
-  peak_bytes_per_second_ = std::max(peak_bytes_per_second_, bytes_per_second_);
+  own_peak_kbps_ = std::max(own_peak_kbps_, static_cast<std::uint32_t>(bytes_per_second_ * 8 / 1000));
 }
 
-void LinkProver::on_turn(const wire::HeartbeatStamp& own, bool leads, const Address& peer, ServerPort& port) {
-  if (leads) {
-    passes_ = 0;
-    unanswered_.reset();
-    return;
+double LinkProver::needed_kbps() const {
+  return std::min(kOverhead * std::max(own_peak_kbps_, peers_peak_kbps_) * copies_, kMostKbps);
+}
+
+void LinkProver::forget() {
+  relays_.clear();
+  trial_.reset();
+  proven_kbps_.reset();
+  rests_until_ = {};
+}
+
+std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, ServerPort& port) {
+  if (trial_) {
+    const auto judges = std::ssize(trial_->judges);
+    const bool is_fast = 2 * std::ranges::count(trial_->was_fast, true) > judges;
+    const bool is_slow = 2 * std::ranges::count(trial_->was_fast, false) >= judges;
+    const Duration due = trial_->train.uptime + (is_fast || is_slow ? kTrainSpacing : kLongestAnswer);
+    if (own.uptime < due) return due;
+    count_train(own.uptime, is_fast);
   }
-  if (!is_in_doubt() || (unanswered_ && own.uptime - unanswered_->uptime < kRetryAfter)) return;
-  if (std::exchange(unanswered_, own)) passes_ = 0;
-  const double kbps = std::min(kOverhead * peak_bytes_per_second_ * copies_ * 8 / 1000, kMostKbps);
-  const wire::LinkTrial trial{.train = own,
-                              .needed_kbps = static_cast<std::uint32_t>(kbps),
-                              .filler = std::string(wire::LinkTrial::kFillerBytes, '\0')};
-  for (std::size_t sent = 0; sent < kTrainLength; ++sent) send_message(port, peer, SessionId{}, trial);
+  if (!trial_) {
+    const bool is_proven = proven_kbps_ && needed_kbps() <= kGrowthWorthATrial * *proven_kbps_;
+    if (is_proven) rests_until_ = std::max(rests_until_, own.uptime + kRestAfterGrowth);
+    if (is_proven || relays_.empty()) return std::nullopt;
+    if (own.uptime < rests_until_) return rests_until_;
+    begin(own.uptime);
+  }
+  send_train(own, port);
+  return own.uptime + kTrainSpacing;
 }
 
-void LinkProver::on_pass(const wire::LinkPass& pass) {
-  if (pass.train != unanswered_) return;
-  unanswered_.reset();
-  ++passes_;
+// Other relays judge each new attempt, so that no few with thin links of their own decide.
+void LinkProver::begin(Duration uptime) {
+  trial_ = Trial{.began_at = uptime, .kbps = needed_kbps()};
+  const std::size_t first = static_cast<std::size_t>(failed_trials_) * kMostJudges;
+  for (std::size_t place = 0; place < std::min(relays_.size(), kMostJudges); ++place)
+    trial_->judges.push_back(relays_[(first + place) % relays_.size()]);
 }
 
-void LinkJudge::on_trial(Instant now, const Address& from, const wire::LinkTrial& trial) {
-  if (std::exchange(train_, trial.train) != trial.train) arrivals_.clear();
-  needed_kbps_ = trial.needed_kbps;
-  from_ = from;
-  if (arrivals_.size() < kTrainLength) arrivals_.push_back(now);
+void LinkProver::send_train(const wire::HeartbeatStamp& own, ServerPort& port) {
+  const std::size_t judges = trial_->judges.size();
+  trial_->train = own;
+  trial_->was_fast.assign(judges, std::nullopt);
+  const double kbps = needed_kbps() / static_cast<double>(judges);
+  const double length = std::clamp(kOverhead * kbps * to_seconds(kTrainSpacing) / kDatagramKbits,
+                                   kShortestTrain, kLongestTrain);
+  wire::LinkTrial datagram{.train = own,
+                           .length = static_cast<std::uint8_t>(length),
+                           .needed_kbps = static_cast<std::uint32_t>(kbps),
+                           .filler = std::string(wire::LinkTrial::kFillerBytes, '\0')};
+  for (std::size_t sent = 0; sent < datagram.length * judges; ++sent) {
+    datagram.judge = static_cast<std::uint8_t>(sent % judges);
+    send_message(port, trial_->judges[datagram.judge], SessionId{}, datagram);
+  }
 }
 
-void LinkJudge::on_turn(Instant now, ServerPort& port) {
-  if (arrivals_.empty() || (arrivals_.size() < kTrainLength && now - arrivals_.front() < kLongestTrain))
+void LinkProver::count_train(Duration uptime, bool was_fast) {
+  trial_->fast_trains += was_fast ? 1 : 0;
+  trial_->slow_trains = was_fast ? 0 : trial_->slow_trains + 1;
+  const int needed = uptime - trial_->began_at < kLongestTrial ? kTrainsInTrial : kFewestTrains;
+  if (was_fast && trial_->fast_trains >= needed) {
+    proven_kbps_ = trial_->kbps;
+    failed_trials_ = 0;
+  } else if (trial_->slow_trains < kTellingFailures) {
     return;
+  } else if (++failed_trials_ >= kTellingFailures) {
+    proven_kbps_.reset();
+  }
+  trial_.reset();
+  rests_until_ = uptime + (was_fast ? kRestAfterPass : kRestAfterFailure);
+}
+
+void LinkProver::on_verdict(const wire::LinkVerdict& verdict) {
+  if (trial_ && verdict.train == trial_->train && verdict.judge < trial_->was_fast.size())
+    trial_->was_fast[verdict.judge] = verdict.was_fast;
+}
+
+void LinkJudge::on_trial(Instant now, const wire::LinkTrial& trial) {
+  if (trial.train.life != newest_.train.life || trial.train.uptime > newest_.train.uptime) {
+    newest_ = trial;
+    arrivals_ = {now};
+  } else if (trial.train == newest_.train && !arrivals_.empty()) {
+    arrivals_.push_back(now);
+  }
+}
+
+std::optional<wire::LinkVerdict> LinkJudge::take_verdict(Instant now) {
+  if (arrivals_.empty() || (arrivals_.size() < newest_.length && now - arrivals_.front() < kLongestArrival))
+    return std::nullopt;
   const std::vector<Instant> arrivals = std::exchange(arrivals_, {});
-  if (arrivals.size() < kFewestArrivals) return;
   // A shaper lets the first few through at once, so only the second half is timed.
   const std::size_t timed = arrivals.size() / 2;
   const double seconds = to_seconds(arrivals.back() - arrivals[arrivals.size() - 1 - timed]);
-  if (static_cast<double>(timed * kMaxMessageBytes * 8) >= seconds * needed_kbps_ * 1000)
-    send_message(port, from_, SessionId{}, wire::LinkPass{train_});
+  return wire::LinkVerdict{
+      .train = newest_.train,
+      .judge = newest_.judge,
+      .was_fast = arrivals.size() >= kFewestArrivals &&
+                  static_cast<double>(timed) * kDatagramKbits >= seconds * newest_.needed_kbps};
 }
 
 }  // namespace holdfast::inline service

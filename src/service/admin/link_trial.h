@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -8,41 +9,67 @@
 
 namespace holdfast::inline service {
 
-// A standby sends next to nothing, so nothing shows whether its link could carry the stream. After its start,
-// and after it has led, it sends the other encoder trains of full datagrams, until two in a row come through
-// fast enough.
+// A standby sends next to nothing, so nothing shows whether its link could carry the stream. It tries that
+// link after its start, after it has led, and whenever the stream has outgrown the last trial.
+//
+// A trial is a run of short trains of full datagrams, each shared among a few relays, which time it. Timing
+// a burst gives the link's width even while the leader shares that link, and the whole run empties a
+// shaper's bucket. No train leaves until the last has arrived, so the leader never waits behind more than
+// one.
 class LinkProver {
  public:
-  // `stream_bytes` is the running count of the frames that either encoder has made, and `copies` is how many
+  // `stream_bytes` is the running count of the frames that this encoder has made, and `copies` is how many
   // relays a leader feeds.
   void note_need(Instant now, std::uint64_t stream_bytes, std::uint32_t copies);
-  // `own` is this process's stamp now.
-  void on_turn(const wire::HeartbeatStamp& own, bool leads, const Address& peer, ServerPort& port);
-  void on_pass(const wire::LinkPass& pass);
-  [[nodiscard]] bool is_in_doubt() const { return passes_ < kPassesNeeded; }
+  void note_peers_peak(std::uint32_t kbps) { peers_peak_kbps_ = std::max(peers_peak_kbps_, kbps); }
+  [[nodiscard]] std::uint32_t own_peak_kbps() const { return own_peak_kbps_; }
+  // Those that it would feed as the leader.
+  void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
+  void forget();
+  // `own` is this process's stamp now. Returns the uptime at which to call it again, if no answer comes.
+  std::optional<Duration> poll(const wire::HeartbeatStamp& own, ServerPort& port);
+  void on_verdict(const wire::LinkVerdict& verdict);
+  [[nodiscard]] bool is_in_doubt() const { return !proven_kbps_; }
 
  private:
-  static constexpr int kPassesNeeded = 2;
+  struct Trial {
+    Duration began_at{};
+    double kbps = 0;  // the need as it began
+    std::vector<Address> judges;
+    wire::HeartbeatStamp train;
+    std::vector<std::optional<bool>> was_fast;  // the newest train, by each judge's word
+    int fast_trains = 0;
+    int slow_trains = 0;  // in a row
+  };
 
-  int passes_ = 0;
-  std::optional<wire::HeartbeatStamp> unanswered_;
+  [[nodiscard]] double needed_kbps() const;
+  void begin(Duration uptime);
+  void send_train(const wire::HeartbeatStamp& own, ServerPort& port);
+  void count_train(Duration uptime, bool was_fast);
+
+  std::vector<Address> relays_;
+  std::optional<Trial> trial_;
+  std::optional<double> proven_kbps_;
+  int failed_trials_ = 0;  // in a row
+  Duration rests_until_{};
   std::optional<Instant> counted_at_;
   std::uint64_t stream_bytes_ = 0;
   double bytes_per_second_ = 0;
-  double peak_bytes_per_second_ = 0;  // a link must carry the busy parts of a lecture too
+  // A link must carry the busy parts of a lecture too.
+  std::uint32_t own_peak_kbps_ = 0;
+  std::uint32_t peers_peak_kbps_ = 0;
   std::uint32_t copies_ = 1;
 };
 
-// The other encoder's side.
+// A relay's side, for one encoder.
 class LinkJudge {
  public:
-  void on_trial(Instant now, const Address& from, const wire::LinkTrial& trial);
-  void on_turn(Instant now, ServerPort& port);
+  void on_trial(Instant now, const wire::LinkTrial& trial);
+  // Once for each train, when it is whole or overdue.
+  std::optional<wire::LinkVerdict> take_verdict(Instant now);
 
  private:
-  wire::HeartbeatStamp train_;
-  std::uint32_t needed_kbps_ = 0;
-  Address from_;
+  wire::LinkTrial newest_;
   std::vector<Instant> arrivals_;
 };
 

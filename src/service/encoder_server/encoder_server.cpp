@@ -116,7 +116,7 @@ void EncoderServer::run() {
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);
-    const Instant next_wake = heartbeats_.on_wake(machine_now);
+    const Instant next_wake = std::min(heartbeats_.on_wake(machine_now), heartbeats_.try_link(machine_now));
     const Instant due = encoder_.poll(now);
     if (now >= captions_.deadline()) {
       std::vector<Address> receivers = encoder_.children();

@@ -264,7 +264,77 @@ TEST_F(PairTest, AStandbyThatStartsOnAThinLinkIsNotReady) {
     status.frame_bytes += second < 3 ? 0 : 250'000;
     pass(1s);
   }
-  const KnownIssue issue("standby-link-trial", "can_take_over");
+  EXPECT_FALSE(watch->can_take_over());
+}
+
+// The leader makes 2 Mbit/s for each of four relays.
+class TrialTest : public PairTest {
+ protected:
+  void lecture(Duration span) {
+    for (const Instant end = now + span; now < end;) {
+      status.frame_bytes += 250'000;
+      pass(1s);
+      was_always_ready = was_always_ready && watch->can_take_over();
+    }
+  }
+
+  bool was_always_ready = true;
+};
+
+TEST_F(TrialTest, AShapersBucketDoesNotPassForAWideLink) {
+  peers_packet_time = 5ms;
+  peers_bucket = 110;
+  lecture(10s);
+  for (int second = 0; second < 30; ++second) {
+    lecture(1s);
+    ASSERT_FALSE(watch->can_take_over()) << second;
+  }
+}
+
+TEST_F(TrialTest, AStandbyThatStartsOnAStillSlideMustCarryWhatCameBefore) {
+  lecture(10s);
+  pass(20s);
+  peers_packet_time = 5ms;
+  start_peer();
+  pass(2s);
+  for (int second = 0; second < 10; ++second) {
+    pass(1s);
+    ASSERT_FALSE(watch->can_take_over()) << second;
+  }
+}
+
+TEST_F(TrialTest, AWayThatCarriesOneCopyIsEnoughForEachRelay) {
+  for (StagedRelay& relay : relays) relay.packet_time = 2ms;
+  lecture(30s);
+  EXPECT_TRUE(was_always_ready);
+  swap_roles();
+  pass(2s);
+  swap_roles();
+  lecture(3s);
+  EXPECT_TRUE(watch->can_take_over());
+}
+
+TEST_F(TrialTest, ARelayThatIsThinOrDiesSaysNothingOfTheStandby) {
+  relays[0].packet_time = 10ms;
+  lecture(2s);
+  relays[1].runs = false;
+  lecture(30s);
+  EXPECT_TRUE(was_always_ready);
+}
+
+TEST_F(TrialTest, EndsOnceTheStreamHasStoppedGrowing) {
+  lecture(20s);
+  peers_large_datagrams = 0;
+  lecture(60s);
+  EXPECT_EQ(peers_large_datagrams, 0);
+}
+
+TEST_F(TrialTest, APolicersBucketDoesNotPassForAWideLink) {
+  const KnownIssue issue("policed-standby", "can_take_over");
+  peers_packet_time = 5ms;
+  peers_bucket = 110;
+  is_peer_policed = true;
+  lecture(30s);
   EXPECT_FALSE(watch->can_take_over());
 }
 

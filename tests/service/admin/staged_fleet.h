@@ -32,6 +32,8 @@ class DiagnosisTest : public testing::Test {
     bool reaches_encoder = true;
     int sent_upward = 0;  // for other relays, or through them
     PathQueues queues;
+    Duration packet_time{};  // how long a full datagram takes on the way from the peer to it alone
+    Instant link_free_at;
   };
 
   // Four relays of 50 viewers on two sites, healthy for 20 s.
@@ -75,18 +77,23 @@ class DiagnosisTest : public testing::Test {
   // Notes in `ever_blamed` what any sample blamed.
   void pass(Duration span) {
     for (const Instant end = now + span; now < end;) {
-      now += kRollTick;
+      for (const Instant turn = now + kRollTick; now < turn;) {
+        now += 10ms;
+        if (peer) peer->try_link(now);
+        if (encoder_runs) keeper->try_link(now);
+      }
+      const std::array encoders{Address{.port = kEncoder}, Address{.port = kPeer}};
       for (StagedRelay& relay : relays) {
         if (!relay.runs) continue;
         relay.sender->on_wake(now);
-        relay.sender->on_turn(now, relay.status, std::array{Address{.port = kEncoder}});
+        relay.sender->on_turn(now, relay.status, std::span(encoders).first(peer ? 2 : 1));
       }
       if (peer_status.leads) peer_status.frames += 8;
       if (peer) peer->on_turn(now, peer_status, Address{.port = kEncoder}, peers_sound);
       if (encoder_runs) {
         status.frames += fps / 4;
         keeper->on_wake(now);
-        keeper->on_turn(now, status, std::nullopt, sound);
+        keeper->on_turn(now, status, peer ? std::optional(Address{.port = kPeer}) : std::nullopt, sound);
       }
       if (now - watch->now() < kWatchPeriod) continue;
       watch->observe(now, status, keeper->take_news());
@@ -150,6 +157,9 @@ class DiagnosisTest : public testing::Test {
   bool encoder_runs = true;
   bool has_peer = false;
   Duration peers_packet_time{};  // how long its link takes to send a full datagram
+  int peers_bucket = 0;          // how many of those a shaper lets through at once
+  bool is_peer_policed = false;  // what is over that is dropped
+  int peers_large_datagrams = 0;
   EncoderStatus peer_status{.leads = false, .ready = true, .source = SourceState::kLive};
   std::unique_ptr<HeartbeatCollector> peer;
   std::unique_ptr<HeartbeatCollector> keeper;
@@ -175,15 +185,24 @@ class DiagnosisTest : public testing::Test {
     if (to == kEncoder) {
       if (from < relays.size() && !relays[from].reaches_encoder) return;
       heartbeats.emplace_back(datagram.begin(), datagram.end());
-      Instant at = now + queues.outward;
-      if (from == kPeer && datagram.size() > 1000)
-        at = peers_link_free_at_ = std::max(peers_link_free_at_, now) + peers_packet_time;
-      if (encoder_runs) keeper->on_datagram(at, {.port = from}, datagram);
+      if (encoder_runs) keeper->on_datagram(now + queues.outward, {.port = from}, datagram);
     } else if (to == kPeer) {
-      peer->on_datagram(now, {.port = from}, datagram);
+      if (peer) peer->on_datagram(now, {.port = from}, datagram);
+    } else if (from == kPeer && datagram.size() > 1000) {
+      ++peers_large_datagrams;
+      if (is_peer_policed && peers_link_free_at_ > now) return;
+      Instant& free_at = relays[to].link_free_at;
+      free_at = std::max(free_at, cross_peers_link()) + relays[to].packet_time;
+      if (relays[to].runs) relays[to].sender->on_datagram(free_at, {.port = from}, datagram);
     } else if (to < relays.size()) {
       relays[to].sender->on_datagram(now + queues.outward + queues.inward, {.port = from}, datagram);
     }
+  }
+
+  Instant cross_peers_link() {
+    peers_link_free_at_ =
+        std::max(peers_link_free_at_, now - peers_bucket * peers_packet_time) + peers_packet_time;
+    return std::max(now, peers_link_free_at_);
   }
 
   Instant peers_link_free_at_;
