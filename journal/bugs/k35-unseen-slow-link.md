@@ -20,7 +20,8 @@ Four viewers on thin links of their own would have closed a relay. A least numbe
 
 An independent test then closed healthy relays in three ways (move5/04). Viewers on WebSocket or with 2% loss were no witnesses, and a figure outlived its dip if the lecturer only typed.
 Any whole viewer with under 10% loss now clears the relay, and a guess is dropped once the viewers who stayed are whole. With no limit on the loss, one lucky viewer hid a real policer.
-So a lone relay behind a policer admits again while the screen is calm. `operations.thin_links` then showed a relay that blamed itself for the encoder's full link, so one that gets its frames late draws no such conclusion.
+So a lone relay behind a policer admits again while the screen is calm. `operations.thin_links` then showed a relay that blamed itself for the encoder's full link, so viewers are judged only by the frames that reached the relay in time.
+At first a relay that got a tenth of its frames late judged nobody, and an independent test found it blind to its policer while the encoder stuttered (core7/04).
 
 **Tests.** The `OverloadedRelay` cases, `AJamOfAMoment`, and the policer of `operations.thin_links`. `BehindAPolicerAdmitsNobody` and `AJamOfAMoment` were expected failures before.
 

@@ -14,7 +14,6 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kCapacityOfferInterval = 520ms;
-constexpr double kWellFed = 0.9;
 // Children may have the whole link for this long, which viewers have in hand.
 constexpr Duration kLongestBurstToChildren = 60ms;
 // With no encoder, no other relay takes a viewer over. By then its session has ended too.
@@ -281,14 +280,12 @@ class Relay::Core final : private Uplink::Listener {
   LinkGauge::Sample sample_link(Instant now) {
     LinkGauge::Sample sample{.upward_queue = uplink_.upward_queue()};
     sample.arrived_bytes = std::exchange(sent_to_children_, 0);
-    // Otherwise its viewers are short whatever its own link carries.
-    const bool is_fed = uplink_.delivery() >= kWellFed;
     for (Seat* seat : viewers_.seats()) {
       const std::size_t bytes = seat->take_arrived_bytes();
       sample.arrived_bytes += bytes;
       if (bytes == 0) continue;
       sample.viewer_queues.push_back(seat->path().queue());
-      if (sample.whole_viewers > 0 || !is_fed) continue;
+      if (sample.whole_viewers > 0) continue;
       const Seat::Ration ration = seat->ration(now);
       sample.short_viewers += ration == Seat::Ration::kShort ? 1 : 0;
       sample.whole_viewers += ration == Seat::Ration::kWhole ? 1 : 0;

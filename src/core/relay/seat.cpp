@@ -27,6 +27,7 @@ constexpr Duration kSoundPatience = 110ms;  // an idle viewer's pause between re
 // A viewer is judged by the frames between these two ages, beyond its round trip.
 constexpr Duration kConfirmedWithin = 500ms;
 constexpr Duration kRationSpan = 1500ms;
+constexpr double kFewestJudged = 4;
 constexpr double kShortShare = 0.85;
 // Links are promised up to 8%. One that is full loses more, since senders push until it does.
 constexpr double kOwnLoss = 0.1;
@@ -160,14 +161,14 @@ Seat::Ration Seat::ration(Instant now) const {
     return Ration::kUnclear;
   double made = 0;
   double held = 0;
-  for (const SharedFrame& frame : std::views::reverse(stream.cache.inner())) {
-    const FrameHeader& header = frame->header();
+  for (const FrameHeader& header : std::views::reverse(stream.timely.all())) {
     const Duration age = stream.clock.at(now) - header.captured - path().least_round_trip();
     if (age > kRationSpan) break;
     if (age < kConfirmedWithin || header.level > stream.deepest_level) continue;
     ++made;
     if (gate().holds(header.epoch, header.id)) ++held;
   }
+  if (made < kFewestJudged) return Ration::kUnclear;
   // A thin link of its own would hold it up in a queue.
   if (held < kShortShare * made)
     return path().round_trip() - path().least_round_trip() < kLongQueue ? Ration::kShort : Ration::kUnclear;

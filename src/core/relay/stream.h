@@ -3,6 +3,7 @@
 #include "core/base/source_clock.h"
 #include "core/fleet/frame_cache.h"
 #include "core/fleet/timing.h"
+#include "core/relay/timely_frames.h"
 #include "core/wire/server_messages.h"
 
 namespace holdfast::inline core {
@@ -10,6 +11,7 @@ namespace holdfast::inline core {
 // What a relay knows of the stream.
 struct Stream {
   FrameCache cache;
+  TimelyFrames timely;
   SourceClock clock;
   wire::StreamStatus stream_status;  // the newest
   SessionId session{};               // the counted one

@@ -88,6 +88,28 @@ TEST_F(OverloadedRelay, DoesNotBlameItsLinkForFramesThatItGotLate) {
   EXPECT_FALSE(fleet.relay(1).status(fleet.now()).slow_link_mbps);
 }
 
+TEST_F(OverloadedRelay, DoesNotBlameItsLinkForFramesThatItNeverGot) {
+  fleet.tamper = [policer = TokenBucket(150e3, 5000), this](Packet& packet) mutable {
+    const bool is_piece = packet.hop == Hop::kServerToRelay && packet.bytes.size() > 500;
+    return !is_piece || policer.try_spend(fleet.now(), static_cast<double>(packet.bytes.size()));
+  };
+  fleet.run(10s);
+  ASSERT_LT(frame_rate(), 20);
+  EXPECT_FALSE(fleet.relay(1).status(fleet.now()).slow_link_mbps);
+}
+
+TEST_F(OverloadedRelay, FindsItsPolicerWhileSomeFramesComeLate) {
+  police([](const Packet& packet) { return packet.hop == Hop::kToViewer; });
+  fleet.tamper = [this, policed = fleet.tamper](Packet& packet) {
+    const Duration stutter = 270ms - (fleet.now() - Instant{}) % 570ms;
+    if (packet.hop != Hop::kServerToRelay || stutter <= Duration{}) return policed(packet);
+    fleet.send(packet, stutter + MiniFleet::kOneWay);
+    return false;
+  };
+  fleet.run(10s);
+  EXPECT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 0U);
+}
+
 TEST_F(OverloadedRelay, HasItsSeatsBackAsSoonAsThePolicerIsGone) {
   police([](const Packet& packet) { return packet.hop == Hop::kToViewer; });
   fleet.run(10s);

@@ -185,6 +185,7 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
                       .frame_kind = header.kind});
   } else {
     stream_.received_bytes += frame->bytes();
+    stream_.timely.add(header, stream_.cache, stream_.clock.at(now));
     delivery_.on_frame(stream_.clock.at(now) - header.captured);
   }
   if (header.id == stream_.cache.newest()) stream_.hear(now);
