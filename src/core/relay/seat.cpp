@@ -79,7 +79,12 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       sender_(
           viewer_link(carrier, hello, context_.stream.clock.at(now), context_.admission->stream_cap_mbps())) {
   gate().record_all();
-  attendee_.hear(hello.report);
+  // One that may have been counted here before a restart cannot go by a handover.
+  if (hello.report.catching_up) {
+    hear(now, hello.report);
+  } else {
+    attendee_.hear(hello.report);
+  }
   if (hello.pass != SeatPass{}) attendee_.note_earlier_seat();
   welcome(now);
 }

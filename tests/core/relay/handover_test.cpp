@@ -114,6 +114,21 @@ TEST(JoinersHandover, LastsUntilOneRoundTripBeforeItCounts) {
   EXPECT_LE(in_doubt, 2 * MiniFleet::kOneWay);
 }
 
+// As after a restart, the relay knows nothing of the viewer.
+TEST(JoinersHandover, IsGoodAtANewSeatOfTheSameRelay) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_relay();
+  fleet.run(4s);
+  fleet.add_viewer(1);
+  const auto status = [&] { return fleet.viewer(0).status(fleet.now()); };
+  while (status().keys == 0) fleet.run(1ms);
+  for (const MiniFleet::Dial& dial : std::vector(fleet.dials)) fleet.close(0, dial.connection);
+  fleet.run(6s);
+  ASSERT_EQ(fleet.events(EventKind::kAdmitted).size(), 2U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
 TEST(JoinersHandover, OutlastsASecondRelayThatIsLostAsItTakesIt) {
   MiniFleet fleet(steady_screen(4000));
   for (int count = 0; count < 3; ++count) fleet.add_relay();

@@ -27,7 +27,7 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
       feeder != nullptr && feeder->answers(now) && now - feeder->seat.arrivals.answered_at() < kLongestAnswer;
   if (!has_witness || is_able(now)) able_at_ = now;
   if (!has_witness || is_at(*feeder)) return;
-  const bool is_draining = current_.standing.handover.proof != 0 && (is_keyed() || current_.has_key);
+  const bool is_draining = has_handover();
   // One that has not begun to send a key has nothing to lose.
   // Nor has one that cannot have counted the viewer, and went by an earlier relay's handover.
   const bool keeps_handover = !is_draining && drained_.number != 0 && current_.is_catching_up;
@@ -58,6 +58,10 @@ bool Counter::is_able(Instant now) {
     return is_at(link) && link.state != Link::State::kDialing && !alarm_.reached(now, link.silent_from()) &&
            (link.state == Link::State::kAsking || !current_.standing.cut_off);
   });
+}
+
+bool Counter::has_handover() const {
+  return current_.standing.handover.proof != 0 && (is_keyed() || current_.has_key);
 }
 
 Instant Counter::answered_at() const {
@@ -128,7 +132,9 @@ void Counter::on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ac
 
 void Counter::describe(Instant now, const Link& link, wire::ViewerReport& report) const {
   report.tenure = is_at(link) ? current_.number : drained_.is_at(link) ? drained_.number : 0;
-  if (is_at(link)) report.handover = drained_.standing.handover;
+  // Its counter may have restarted, and forgotten the key.
+  const bool shows_own = link.state == Link::State::kAsking && current_.is_catching_up && has_handover();
+  if (is_at(link)) report.handover = (shows_own ? current_ : drained_).standing.handover;
   report.catching_up = report.tenure != 0 && (is_at(link) ? current_ : drained_).is_catching_up;
   report.member = is_member();
   report.is_held = now < held_until_ && !left_.is_at(link);

@@ -47,6 +47,7 @@ class Counter {
   void move_to(Instant now, const Link& link, std::uint64_t number);
   void on_let_go(Instant now);
   bool is_able(Instant now);
+  [[nodiscard]] bool has_handover() const;
   [[nodiscard]] Instant answered_at() const;
 
   const LinkSet& links_;
