@@ -15,3 +15,6 @@ But a policer of 24 Mbit/s that dropped 31% of the packets to 12 viewers dropped
 A probe would have to be as large as a viewer's packet, and a relay's upward messages are limited to 240 bytes. From every server this looks just like one room's bad Wi-Fi, so the card
 still blames the students' links. It now names the relay that they share, and says to check that link too.
 The relay [now notices](k35-unseen-slow-link.md) such a link after about 4 s, and from then on the page names both causes.
+
+**What failed.** The page withheld its verdict on the students for 7 s, when most poor links were at a relay where they had just turned poor. That is too short: in six runs, viewers were poor for 4 to 12 s before they moved, and were blamed for 1 to 9 s of that.
+It is also too long, since `BlamesTheWiFiWhenTheSameViewersLosePackets` wants a room's Wi-Fi named within 6 s, on the same evidence. It was undone.

@@ -97,6 +97,15 @@ class ThinLinksTest(ProcessTest):
         until("the relay to notice", lambda: "Relay 1 (congested): Its own link" in json.dumps(self.status()))
         self.assertEqual(blamed[0], "relays")
 
+    def test_a_class_that_is_cut_off_at_once(self):
+        self.watch([3, 3, 3])
+        self.addCleanup(self.run_to_end, "nft", "delete table inet wall")
+        ports = ", ".join(str(relay["viewer_port"]) for relay in self.relays)
+        self.run_to_end("nft", f"""table inet wall {{ chain in {{
+            type filter hook input priority 0
+            th dport {{ {ports} }} drop; }}; }}""")
+        until("a verdict", lambda: "A class of 9 fell silent" in json.dumps(self.status()))
+
     def test_the_encoders_link(self):
         self.watch([3, 3, 3])
         self.hold(3, self.encoder["fleet_port"])

@@ -67,7 +67,7 @@ struct ReplyEcho {
 
 struct RelayHeartbeat {
   static constexpr std::uint8_t kType = 40;
-  static constexpr std::size_t kMaxAddressBytes = 63;
+  static constexpr std::size_t kMaxAddressBytes = 61;
   HeartbeatStamp stamp;  // the low half of its life is the stream's tag
   ReplyEcho echo;
   bool to_second = false;    // of the two encoders
@@ -95,8 +95,9 @@ struct RelayHeartbeat {
   Census census;
   Capacity capacity;
   std::uint32_t free_seats = 0;
-  std::uint32_t freezes = 0;   // since it started
-  std::uint32_t refusals = 0;  // the same
+  std::uint32_t freezes = 0;        // since it started
+  std::uint32_t refusals = 0;       // the same
+  std::uint16_t silent_visits = 0;  // the same, and it wraps: those that ended with no word from the viewer
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
@@ -125,6 +126,7 @@ struct RelayHeartbeat {
     io.number(self.free_seats);
     io.number(self.freezes);
     io.number(self.refusals);
+    io.fixed(self.silent_visits);
   }
 };
 

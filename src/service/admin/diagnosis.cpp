@@ -107,6 +107,12 @@ std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count, st
 
 Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   const Census& census = watch.census();
+  if (const auto& lost = watch.lost_class()) {
+    return {"links", kBad,
+            fmt::format("A class of {} fell silent at once {} ago, and is not back. Run `holdfast doctor` on "
+                        "their network.",
+                        lost->viewers, in_words(watch.now() - lost->at))};
+  }
   if (census.viewers == 0) return {"links", kGood, "Nobody is watching."};
   // Behind a server's full link, every student's link looks poor.
   // A link's loss is forgotten by the packet, which takes long on a still screen.

@@ -10,6 +10,9 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr std::size_t kHistorySamples = 300;
+constexpr std::uint32_t kSmallestClass = 5;
+// Long enough for complaints to reach the operator.
+constexpr Duration kLostClassMemory = 5min;
 constexpr Duration kPeerSilence = 2s;
 // For a relay that the config does not list. One that died is missed until it is back.
 constexpr Duration kForgetDrainedAfter = 60s;
@@ -138,6 +141,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) 
   remember(sample, since_last);
   observe_stream(sample);
   observe_delivery();
+  observe_class();
 }
 
 // Relays choose the leader. One that they have left cannot know it, and goes on saying that it leads.
@@ -224,6 +228,23 @@ void FleetWatch::observe_delivery() {
   }
   troubles_.underfeeding.note(now_, do_frames_flow && best && *best < kNextToNoDelivery &&
                                         recent(&FleetSample::skipped, kLastingSamples) == 0);
+}
+
+// A class that leaves closes its connections, and takes longer over it.
+void FleetWatch::observe_class() {
+  const bool is_live = source() == SourceState::kLive;
+  if (lost_class_) {
+    if (!is_live || 2 * census_.viewers >= lost_class_->viewers || now_ - lost_class_->at > kLostClassMemory)
+      lost_class_.reset();
+    return;
+  }
+  constexpr std::size_t kSamples = 2 * kRecentSamples;
+  std::uint32_t most = 0;
+  for (const FleetSample& sample : history_ | std::views::reverse | std::views::take(kSamples))
+    most = std::max(most, sample.census.viewers);
+  const bool is_gone = most >= kSmallestClass && 4 * census_.viewers <= most &&
+                       4 * recent(&FleetSample::silent_visits, kSamples) >= 3ULL * most;
+  if (is_gone && is_live && now_ - disturbed_at_ > Census::kLately + kSettling) lost_class_ = {most, now_};
 }
 
 // An encoder that stood still made no frames and skipped captures, whatever its source did.
@@ -330,6 +351,7 @@ void FleetWatch::hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sam
     if (!relay.recent_freezes.empty()) relay.recent_freezes.back() = freezes;
     sample.freezes += freezes;
     sample.refusals += heartbeat.refusals - std::min(before.refusals, heartbeat.refusals);
+    sample.silent_visits += static_cast<std::uint16_t>(heartbeat.silent_visits - before.silent_visits);
   } else {
     relay.dropped = before.draining ? before.census.viewers : 0;
     if (before.draining && relay.dropped == 0) relay.restart = {};

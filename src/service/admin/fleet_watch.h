@@ -27,6 +27,7 @@ struct FleetSample {
   std::uint64_t wrong_pictures = 0;
   std::uint64_t freezes = 0;
   std::uint64_t refusals = 0;
+  std::uint64_t silent_visits = 0;
 };
 
 template <typename Heartbeat>
@@ -153,6 +154,13 @@ class FleetWatch {
   // When all the relays that an encoder feeds were last seen to lose packets together.
   [[nodiscard]] Instant shared_loss_at() const { return shared_loss_at_; }
 
+  // A class that fell silent at once, in mid-lecture and with no fault of a server.
+  struct LostClass {
+    std::uint32_t viewers = 0;
+    Instant at;
+  };
+  [[nodiscard]] const std::optional<LostClass>& lost_class() const { return lost_class_; }
+
   struct Troubles {
     Streak source_lost{0s};
     Streak no_frames{0s};  // in kLasting, from a live source
@@ -185,6 +193,7 @@ class FleetWatch {
   void observe_encoders(const EncoderStatus& status, const HeartbeatNews& news);
   [[nodiscard]] bool does_peer_lead(const EncoderStatus& status) const;
   void observe_delivery();
+  void observe_class();
   void observe_standby(const EncoderStatus& status);
   void observe_stream(const FleetSample& sample);
   void hear(const Heard<wire::RelayHeartbeat>& heard, FleetSample& sample);
@@ -203,6 +212,7 @@ class FleetWatch {
   bool has_had_leader_ = false;
   bool is_source_awaited_ = false;  // by a class that watched it before this process started
   Troubles troubles_;
+  std::optional<LostClass> lost_class_;
   std::vector<Outage> past_stops_;  // of any server, in the last minute
   std::map<RelayId, WatchedRelay> relays_;
   std::map<Address, OtherVersion> other_versions_;

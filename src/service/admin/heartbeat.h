@@ -63,6 +63,7 @@ class HeartbeatSender {
                   const std::string& contact, ServerPort& port, SendUpward send_upward, Recorder& recorder);
 
   void set_listed(bool is_listed) { heartbeat_.is_listed = is_listed; }
+  void note_silent_visit() { ++heartbeat_.silent_visits; }
   void set_certificate_lapsed(bool has_lapsed) { heartbeat_.has_lapsed_certificate = has_lapsed; }
   // False if the datagram is not for the heartbeats or for a standby's trial of its link.
   bool on_datagram(Instant now, const Address& from, ByteView datagram);

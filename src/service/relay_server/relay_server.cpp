@@ -175,6 +175,7 @@ void RelayServer::close_viewer(ConnectionId connection) {
 
 void RelayServer::visit_ended(const Visit& visit) {
   log_.visit_ended(visit);
+  if (visit.end == VisitEnd::kSilent) heartbeats_->note_silent_visit();
 }
 
 RelayHooks RelayServer::admin_hooks() {

@@ -222,5 +222,39 @@ TEST_F(DiagnosisTest, NamesTheSiteWhenTheLinksOfAllItsRelaysAreFull) {
   EXPECT_THAT(blamed(), only("The link of all relays at south is full"));
 }
 
+class LostClassTest : public DiagnosisTest {
+ protected:
+  void lose_class(bool is_silent) {
+    for (StagedRelay& relay : relays) {
+      for (int viewer = 0; is_silent && viewer < 50; ++viewer) relay.sender->note_silent_visit();
+      relay.status.census = {};
+    }
+  }
+};
+
+TEST_F(LostClassTest, IsAFaultOfTheLinksUntilItIsBack) {
+  lose_class(true);
+  pass(90s);
+  EXPECT_THAT(ever_blamed, always("links bad: A class of 200 fell silent"));
+  EXPECT_FALSE(is_well());
+  for_all([](RelayStatus& relay) { relay.census = {.viewers = 30, .members = 30}; });
+  pass(2s);
+  EXPECT_TRUE(is_well());
+}
+
+TEST_F(LostClassTest, IsNotOneThatLeaves) {
+  lose_class(false);
+  pass(30s);
+  EXPECT_THAT(ever_blamed, testing::IsEmpty());
+}
+
+TEST_F(LostClassTest, IsNotOneThatShutsItsLaptopsAfterTheLecture) {
+  status.source = SourceState::kEnded;
+  fps = 0;
+  lose_class(true);
+  pass(30s);
+  EXPECT_THAT(ever_blamed, always("The source has ended"));
+}
+
 }  // namespace
 }  // namespace holdfast
