@@ -24,3 +24,23 @@
 
 - `captions-after-a-long-absence`. The limit has moved, and is still there. Rows are read one after another, so every line of a long absence delays the live ones, and a student cannot have both all lines in order and lines with their sound. A transcript beside the captions would allow both, and is a new feature.
 - `captions-across-a-split`. If a line is posted to one side of a total split and the next only to the other, that side cannot tell a late line from a lost one. It must stop its captions for as long as the split lasts, lose the confirmed line, or show it out of order. It does the last. The command avoids this while it can reach a relay on each side.
+
+**Two cures that were built and undone.**
+
+Keeping lines for two hours passes the test of a long absence. The page's own code in Chromium, at 960x540 with a line every 3 s, then shows no live line for a long time, while the picture and the sound are live.
+Every joiner would also fetch two hours of lines, and a laptop that wakes in the next lecture would be shown the last one.
+
+| absence | 5 minutes | 20 minutes | 60 minutes |
+|---|---|---|---|
+| until a new line is in sight as it comes | 114 s | 258 s | 462 s |
+
+An encoder that does not hear the other can take no post whose predecessor it lacks. One line was posted to the first side of a split, and then 60 to the second in 3 minutes. A student of the second side saw:
+
+| | during the split | after it | in order |
+|---|---|---|---|
+| as it is | 60 | all 61 | all but the first |
+| with the cure | 0 | 20, since posts expire | yes |
+| with the cure, if the first side has died | 0 | 0 | |
+| with the cure, if posts do not name their predecessor, as in the manual's `curl` | 60 | all 61 | all but the first |
+
+The second side cannot tell the second row from the third. So the cure takes a deaf student's captions away, for good in one case, to put one line in its place.
