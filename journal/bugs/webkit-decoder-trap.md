@@ -22,3 +22,7 @@ Some failures were wrong pictures with no error. Every module of the player was 
 **Wrong guesses.** Our vector code, the stack's size and memory growth have no part in it. It also failed with either kind of entry into a running loop turned off, and never at any fixed moment of compiling.
 
 **Cost.** In that browser, padding took 40 ms for the viewer and 120 ms for dav1d on a busy core, and the first 150 frames took a quarter more CPU.
+
+**The Firefox case of the same test** failed once under load, and its message was not kept. It passed 23 of 23 runs with up to four at once on two cores. With four on one core, all 8 failed in the test's own proxy:
+Node's `fetch` had received all of `dav1d.wasm` and was still unpacking it when the relay closed the idle connection. The proxy now uses `node:http`. That this was the first failure too is a guess.
+At that load three runs of four still fail, by waiting over 45 s for their first 30 pictures.

@@ -1,6 +1,7 @@
 // Plays another device in any engine: the player is served with a prelude before each of its scripts.
 import { once } from "node:events";
-import { createServer } from "node:http";
+import { createServer, get } from "node:http";
+import { buffer } from "node:stream/consumers";
 import { gzipSync } from "node:zlib";
 import { launch, observe, Tab } from "./browser.js";
 import { launchWebKit } from "./webkit.js";
@@ -36,19 +37,29 @@ export function slowDecoder() {
   };
 }
 
+/** On a busy machine Node's `fetch` may still be unpacking when the relay closes the idle connection, and then fails. */
+async function download(url) {
+  const [answer] = await once(get(url, { agent: false }), "response");
+  return { status: answer.statusCode, headers: answer.headers, bytes: await buffer(answer) };
+}
+
 /** A prelude is a function or a line of script. `fetched` lists the paths that were asked for. */
 async function serveWithPreludes(scope, relayUrl, preludes) {
   const fetched = [];
   const server = createServer(async (request, response) => {
     fetched.push(request.url);
-    const answer = await fetch(new URL(request.url, relayUrl)).catch(() => new Response("", { status: 502 }));
+    const answer = await download(new URL(request.url, relayUrl)).catch(() => ({
+      status: 502,
+      headers: {},
+      bytes: Buffer.alloc(0),
+    }));
     const scripts = (preludes[request.url] ?? []).map((each) => (each.call ? `(${each})();` : each));
     const kept = ["content-type", "content-security-policy"].map((name) => [
       name,
-      answer.headers.get(name) ?? "",
+      answer.headers[name] ?? "",
     ]);
     response.writeHead(answer.status, { ...Object.fromEntries(kept), "content-encoding": "gzip" });
-    const body = [Buffer.from(scripts.join("\n")), Buffer.from(await answer.arrayBuffer())];
+    const body = [Buffer.from(scripts.join("\n")), answer.bytes];
     response.end(gzipSync(Buffer.concat(body)));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
