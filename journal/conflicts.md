@@ -54,6 +54,22 @@ A start with no fault is none either, since 2.36 s is less than J.
 It stands for two restarts under 2 s apart, if nobody who saw the first is left to say that no key went out. It also stands for check 5, when every server restarts within the time that a frame takes to reach the screen.
 A player that stopped showing its queued frames would then pass, by freezing sooner.
 
+## What is left around the encoders
+
+This section has had no second reader. Seeds 51,000,000 to 51,001,499 were played on 83e4f6d, and 158 failed. They are sorted by the timeline of their first late join or long gap, so the counts are rough.
+
+| class | seeds | is it a conflict? |
+|---|---|---|
+| no route, and no refusal | 12 | Yes, as above. |
+| a joiner has already waited when the encoder and the voters restart, or the encoder restarts twice | 14 | For two restarts, as above. For one, the fence takes 2.36 s of J's 2.5, and no relay is left with an old key. Only a shorter fence, or a key that has reached the relays before it may be used, would help. |
+| the encoder and all the relays that it reaches restart within the playout delay | 7 | Yes: check 5 allows 500 ms and no key, no server holds a picture, and check 9 puts the key off by 2 s. |
+| an encoder restarts within the playout delay, and no standby is ready | 11 | [No, but the cure is a new kind of frame](bugs/k33-lone-restart.md). In seven of eight that were timed, fetching and decoding the chain took the whole wait. |
+| a split between two leaders heals | 14 | Only if the fleet is to have one leader again: see below. |
+
+**A heal.** The viewers of the side that yields are not blocked, so check 5 allows them no key. Check 2 then needs a frame of the winner's that is predicted from a picture which they hold and the winner has verified.
+A picture from before the split is over 60 captures back after 2 s, and a viewer confirms only the last 128. If the winner goes on from the loser's picture, its own viewers need the key.
+Two ways remain. A frame could turn the loser's picture into exactly the winner's, which needs a new protocol for viewers. Or the two leaders could stay for the rest of the lecture, which leaves no standby, and no keys for the side with fewer voters.
+
 ## A relay that is lost as it begins to count a viewer
 
 **The claim.** The viewer cannot know whether it was counted. Check 4 demands a key if so, and check 5 forbids one if not.

@@ -55,6 +55,37 @@ TEST(Leadership, ALoneEncoderNeedsNoMajority) {
   EXPECT_LT(run_played("lone-vote").events(EventKind::kLed).back().at, 14600ms);
 }
 
+TEST(Leadership, NorDoesALeaderThatRestartsAsTheStandbysSiteIsLost) {
+  const KnownIssue issue("long-gap", "raw_gap_ms");
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 16, "events": [
+      {"at_s": 10, "kind": "kill", "who": {"role": "standby"}, "for_s": null},
+      {"at_s": 10, "kind": "kill", "who": {"relay_ids": [2, 3]}, "for_s": null},
+      {"at_s": 10, "kind": "kill", "who": {"role": "encoder"}, "for_s": 0.4}]})"));
+  EXPECT_EQ(live_after(run, 15s), 10);
+  EXPECT_LT(*run.report.all.raw_gap_ms.max, 1200);
+}
+
+TEST(Leadership, ALeaderThatRestartsLeavesItsRelaysToAStandbyThatOneOfThemReaches) {
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 16, "events": [
+      {"at_s": 9, "for_s": 7, "kind": "partition", "effect": "drop", "who": {"role": "standby"}, "peer": {"relay_ids": [0]}},
+      {"at_s": 10, "kind": "kill", "who": {"role": "encoder"}, "for_s": 0.4}]})"));
+  EXPECT_EQ(run.events(EventKind::kLed).size(), 2);
+}
+
+TEST(Leadership, AFirstKeyIsReadyWhenVotersThatStartedLaterAreFree) {
+  for (int later_ms = 500; later_ms <= 1300; later_ms += 100) {
+    const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 14, "events": [
+        {"at_s": 7, "kind": "kill", "who": {"role": "standby"}, "for_s": null},
+        {"at_s": 7, "kind": "kill", "who": {"role": "encoder"}, "for_s": 1},
+        {"at_s": 7, "kind": "kill", "who": {"relay_ids": [0, 1, 2, 3]}, "for_s": )" +
+                                          std::to_string(1 + (later_ms / 1000.0)) + "}]}"));
+    const std::vector<StampedEvent> made = run.events(EventKind::kMade);
+    const auto key = std::ranges::upper_bound(made, TrueTime{8s}, {}, &StampedEvent::at);
+    ASSERT_NE(key, made.end());
+    EXPECT_LT(key->at, 8s + (later_ms * 1ms) + 2360ms + 30ms) << later_ms;
+  }
+}
+
 TEST(Leadership, StaysWhereItIsWhenEveryLinkIsEquallyBad) {
   EXPECT_LE(run_played("equally-bad-links").events(EventKind::kLed).size(), 2);
 }

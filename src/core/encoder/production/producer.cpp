@@ -18,6 +18,7 @@ constexpr Duration kSameCapture = 16ms;
 constexpr Duration kElectionLasts = 1s;
 // The frame after a shared key pays for all that has changed since.
 constexpr Duration kLongestHold = 700ms;
+constexpr Duration kVotesTake = 150ms;
 constexpr Duration kFirstRenewalWait = 1s;
 constexpr Duration kLongestRenewalWait = 9s;
 // The share of the stream's bytes that requested anchors may add.
@@ -304,8 +305,9 @@ bool Producer::is_join_key_outdated(Instant now) const {
 
 void Producer::release_key(Instant now) {
   // After a long wait it must not hold up a newer one. The time that it took to make does not count, since
-  // the next would take as long.
-  const Duration held = now - held_since_;
+  // the next would take as long. One that will have waited too long goes now, so that the next is in time.
+  const Instant opens_at = fence_.likely_opens_at(now);
+  const Duration held = (opens_at > now ? opens_at + kVotesTake : now) - held_since_;
   if (held_key_->is_join_key ? held > kLongestJoinKeyHold || is_join_key_outdated(now)
                              : held > kLongestHold) {
     discard(*std::exchange(held_key_, {}));
