@@ -11,3 +11,16 @@ A viewer that a spare feeds is also no member for up to 3 s while it is cut off 
 A cure needs the feeder to pass its reports on, or a handover between two relays that are both well. Neither was built.
 
 **What failed.** After a long block, a viewer can show one frame that is many seconds old, and then stand until its key. Hiding such frames for 2 s, as after a sleep, cured 3 needless keys in 300 seeds and caused 6 new gaps over 500 ms. It was dropped.
+
+## Four more ways in which the viewer lost its own seat
+
+**Found by** `search --full`. Of the 1,200 seeds from 52000000, four lost a seat and three evicted a viewer. With these fixes, two and two do. The causes were traced on those seeds.
+
+| seed | cause | fix | test, in `FullFleet` |
+|---|---|---|---|
+| 52000276 | After a break of 1.3 s, a far browser sent nothing for a second more. The viewer took its spare's "Full" after a freeze of 2 s. | It waits 3 s, of the 4 s that check 6 allows. | `IsNoAnswerToAWatcherWhoseOwnRelayIsSlowToHearItAgain` |
+| 52000890 | A page that had just reloaded had shown no picture, and so left its paused relay as a joiner does. | A page that came with a pass goes on asking there. | `GivesASeatBackToAPageThatReloadedJustBeforeItsRelayWasAway` |
+| 70990 | A viewer whose relay was dead said that it had a seat. Relays with no stream then neither seated it nor held a seat. | A seat counts only if its relay was heard within 1.5 s. | `SeatsAWatcherWhoseRelayIsLostWhileTheEncoderIsAway` |
+| 52001031 | Joiners got passes from a relay that could make no key, and so were level with watchers. | One that has never watched drops its pass then. | `OwesNoSeatToAJoinerThatWasOnlyToldThatNoKeyCanBeMade` |
+
+**Cost.** A student whose relay is lost in a full fleet is told "Full" a second later.

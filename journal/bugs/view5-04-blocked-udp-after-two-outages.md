@@ -2,8 +2,10 @@
 
 **Found by** an independent test of the viewer's fixes, in Chromium.
 
-**Cause.** The fix of [K30](k30-silent-links.md) allows six blind tries by WebSocket in four minutes, since Chromium delays later ones for each that fails. Two breaks of 1 s spend them, and the viewer then waits 1.4 s, as 0.4.0 always did.
+**Cause.** Chromium delays a WebSocket for each that has failed in four minutes, so the fix of [K30](k30-silent-links.md) allowed only six blind tries in that time. Two breaks of 1 s spent them, and the viewer then waited 1.4 s, as 0.4.0 always did.
 
-**Still open** (`silent-links`), for lack of time. One WebSocket that opens after each break would restore the tries. It would also cost a handshake for each viewer when a building's Wi-Fi returns, which `OwnOutage.Of1300MillisecondsCostsACrowdNoHandshakeAndNoKey` forbids. It was not tried.
+**Fix.** It allows ten sockets. When fewer than seven are left, each silence gets only its first, which is the one that blocked UDP needs. When all are spent, the viewer opens one WebSocket to its feeder, 2 to 4 s after the last, and closes it. Chromium then forgives half.
 
-**Test.** `Carriers.ChangeWithin500MillisecondsWhenUdpStopsAfterTwoOutages`, which is expected to fail.
+**Cost.** One handshake for every five breaks of a student's link within four minutes. After the first break, a viewer whose relays all restart has one early try, not four.
+
+**Test.** `AfterOutages.CarriersChangeWithin500MillisecondsWhenUdpStops`, for 2 to 20 breaks. It was not tried in a browser.

@@ -1,5 +1,4 @@
 #include "core/viewer/failover/contact_book.h"
-#include "kits/known_kit/known_issue.h"
 #include "spare_fixture.h"
 
 namespace holdfast {
@@ -66,13 +65,24 @@ TEST_F(Carriers, ChangeWithin500MillisecondsWhenUdpStopsAtEveryRelay) {
   EXPECT_EQ(status().keys, 1U);
 }
 
-TEST_F(Carriers, ChangeWithin500MillisecondsWhenUdpStopsAfterTwoOutages) {
-  const KnownIssue issue("silent-links", "longest_pause");
+class AfterOutages : public Watching, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Count, AfterOutages, testing::Values(2, 4, 5, 6, 20));
+
+TEST_P(AfterOutages, CarriersChangeWithin500MillisecondsWhenUdpStops) {
   start(3);
-  for (int round = 0; round < 2; ++round) {
+  std::size_t opened = 0;
+  const auto answers = fleet.answers;
+  fleet.answers = [&](const MiniFleet::Dial& dial) {
+    opened += !is_offline && dial.carrier == kWebSocket ? 1 : 0;
+    return answers(dial);
+  };
+  for (int round = 0; round < GetParam(); ++round) {
     suffer(is_offline, true, 1s);
     fleet.run(5s);
   }
+  // Chromium doubles a new WebSocket's delay for each that has failed, divided by those that have opened.
+  EXPECT_LE((dials(kWebSocket) - opened) / (opened + 1), 9U);
   settled_at = fleet.now();
   suffer(largest_datagram, std::size_t{0}, 3s);
   Duration longest_pause{};

@@ -70,15 +70,16 @@ TEST_F(Searches, ThinOutWhileTheEncoderStaysDownAndEndWhenItIsBack) {
 }
 
 // After a long stop, the encoder comes back and reaches only one relay.
-class OneRelayOfTen : public Watching {
+template <std::size_t kRelays>
+class OneRelayOf : public Watching {
  protected:
   Duration longest_search() {
-    start(10);
+    start(kRelays);
     fleet.run(30s);
     Duration longest{};
-    for (std::size_t lucky = 1; lucky <= 10; ++lucky) {
+    for (std::size_t lucky = 1; lucky <= kRelays; ++lucky) {
       suffer(cut_off, {0}, 40s);
-      cut_off = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+      for (std::size_t relay = 1; relay <= kRelays; ++relay) cut_off.insert(relay);
       cut_off.erase(lucky);
       const Instant back_at = fleet.now();
       while (status().state != ViewerState::kLive && fleet.now() < back_at + 15s) fleet.run(100ms);
@@ -90,12 +91,28 @@ class OneRelayOfTen : public Watching {
   }
 };
 
+using OneRelayOfTen = OneRelayOf<10>;
+using OneRelayOfSixteen = OneRelayOf<16>;
+
 TEST_F(OneRelayOfTen, IsFoundBeforeTheViewerIsStuck) {
   EXPECT_LT(longest_search(), 10s);
 }
 
 TEST_F(OneRelayOfTen, IsFoundInTheTimeOfCheck6) {
-  const KnownIssue issue("slow-search", "longest_search", KnownIssue::kSometimes);
+  EXPECT_LE(longest_search(), 4100ms);
+}
+
+TEST_F(OneRelayOfTen, IsAwaitedWithNoDials) {
+  start(10);
+  cut_off = {0};
+  fleet.run(15s);
+  settled_at = fleet.now();
+  fleet.run(40s);
+  EXPECT_EQ(dials(), 0U);
+}
+
+TEST_F(OneRelayOfSixteen, IsFoundInTheTimeOfCheck6) {
+  const KnownIssue issue("slow-search", "longest_search");
   EXPECT_LE(longest_search(), 4100ms);
 }
 

@@ -283,6 +283,7 @@ TEST_F(OwnOutage, Of1300MillisecondsCostsACrowdNoHandshakeAndNoKey) {
   fleet.run(8s);
   settled_at = fleet.now();
   std::size_t handshakes = 0;
+  fleet.resends_syn = true;
   fleet.answers = [&](const MiniFleet::Dial& /*dial*/) {
     handshakes += is_offline ? 0 : 1;
     return !is_offline;
@@ -290,7 +291,6 @@ TEST_F(OwnOutage, Of1300MillisecondsCostsACrowdNoHandshakeAndNoKey) {
   for (int outage = 0; outage < 3; ++outage) {
     suffer(is_offline, true, 1300ms);
     fleet.run(200ms);
-    // TCP resends its first packet, so any dial that is still pending would reach a relay.
     EXPECT_EQ(std::ranges::count_if(
                   fleet.dials,
                   [&](const MiniFleet::Dial& dial) { return dial.at >= settled_at && !dial.is_closed; }),
@@ -307,6 +307,24 @@ TEST_F(OwnOutage, Of1300MillisecondsCostsACrowdNoHandshakeAndNoKey) {
     EXPECT_EQ(status(viewer).carrier, Carrier::kWebTransport);
     EXPECT_EQ(status(viewer).keys, 1U);
   }
+}
+
+// TCP resends the first packet of a dial after 1 s, which may be just as the link comes back.
+class OwnOutageOf : public Watching, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, OwnOutageOf, testing::Range(1100, 1301, 20));
+
+TEST_P(OwnOutageOf, CostsNoHandshake) {
+  start(3);
+  std::size_t handshakes = 0;
+  fleet.resends_syn = true;
+  fleet.answers = [&](const MiniFleet::Dial& /*dial*/) {
+    handshakes += is_offline ? 0 : 1;
+    return !is_offline;
+  };
+  suffer(is_offline, true, GetParam() * 1ms);
+  fleet.run(4s);
+  EXPECT_EQ(handshakes, 0U);
 }
 
 TEST_F(OwnOutage, CostsNoWebTransportHandshakeAtALoneRelay) {
@@ -370,6 +388,35 @@ TEST_F(FullFleet, DoesNotRefuseAViewerAgainWhileItCatchesUp) {
   EXPECT_NE(status().state, ViewerState::kStranded);
 }
 
+// Its browser sends nothing on the old connection for a while after the break.
+TEST_F(FullFleet, IsNoAnswerToAWatcherWhoseOwnRelayIsSlowToHearItAgain) {
+  start(2, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  suffer(deaf, {1}, 2700ms);
+  fleet.run(3s);
+  EXPECT_EQ(count(EventKind::kRefused), 0U);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+}
+
+// The only free seat is at the viewer's own relay, so every other sends it there.
+TEST_F(FullFleet, IsNotDialedRoundAndRoundByAWatcherThatIsSentBackToItsRelay) {
+  fleet.add_relay(0, {.max_viewers = 2});
+  for (int count = 0; count < 3; ++count) fleet.add_relay(0, {.max_viewers = 1});
+  fleet.run(2s);
+  for (std::size_t home = 1; home <= 4; ++home) fleet.add_viewer(home);
+  fleet.run(8s);
+  settled_at = fleet.now();
+  edit = [](Packet& packet) {
+    if (packet.hop == Hop::kToViewer && packet.viewer == 0)
+      rewrite<wire::Notice>(packet.bytes, [](wire::Notice& notice) { notice.leave = true; });
+    return true;
+  };
+  fleet.run(3s);
+  EXPECT_GE(count(EventKind::kRedirected), 3U);
+  EXPECT_LE(dials(), 3U);
+}
+
 TEST_F(FullFleet, GivesASeatBackToAViewerThatWasRefusedWhileItsRelayWasAway) {
   start(2, {.max_viewers = 1});
   fleet.add_viewer(2);
@@ -413,6 +460,85 @@ TEST_F(FullFleet, SendsAJoinerThatAsksAgainToASeatThatHasComeFree) {
   fleet.run(3s);
   EXPECT_EQ(count(EventKind::kRefused), 0U);
   EXPECT_EQ(status(joiner).state, ViewerState::kLive);
+}
+
+TEST_F(FullFleet, GivesASeatBackToAPageThatReloadedJustBeforeItsRelayWasAway) {
+  start(2, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  fleet.viewer(0).leave(fleet.now(), true);
+  fleet.run(100ms);
+  fleet.reload_viewer(0, 1);
+  while (!status().seated) fleet.run(5ms);
+  suffer(unreachable, {1}, 4s);
+  ASSERT_EQ(status().state, ViewerState::kRefused);
+  fleet.run(600ms);
+  EXPECT_TRUE(status().seated);
+}
+
+// The other relay has no frames to offer, and the encoder's return would be a race for its seat.
+TEST_F(FullFleet, SeatsAWatcherWhoseRelayIsLostWhileTheEncoderIsAway) {
+  start(2, {.max_viewers = 1});
+  cut_off = {0};
+  unreachable = {1};
+  fleet.run(3s);
+  const std::size_t newcomer = fleet.add_viewer(2);
+  fleet.run(2s);
+  cut_off = {1};
+  fleet.run(5s);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+  EXPECT_FALSE(status(newcomer).seated);
+}
+
+TEST_F(FullFleet, OwesNoSeatToAJoinerThatWasOnlyToldThatNoKeyCanBeMade) {
+  start(1);
+  const std::size_t joiner = fleet.add_viewer(1);
+  bool is_blocked = false;
+  edit = [&](Packet& packet) {
+    if (packet.hop != Hop::kToViewer) return true;
+    rewrite<wire::Notice>(packet.bytes, [&](wire::Notice& notice) { notice.no_key = is_blocked; });
+    return packet.bytes[0] != wire::Piece::kType;
+  };
+  fleet.run(200ms);
+  ASSERT_NE(fleet.viewer(joiner).pass(), SeatPass{});
+  is_blocked = true;
+  fleet.run(1s);
+  EXPECT_EQ(fleet.viewer(joiner).pass(), SeatPass{});
+  EXPECT_NE(fleet.viewer(0).pass(), SeatPass{}) << "it was watching";
+}
+
+// They take their seats while the encoder is away, and its first key is that slow in coming.
+class WaitingClass : public Watching {
+ protected:
+  void wait_for_a_key(Duration span) {
+    start(3, {.max_viewers = 3});
+    cut_off = {0};
+    fleet.run(3s);
+    for (std::size_t count = 1; count < kClass; ++count) fleet.add_viewer(1 + count % 3);
+    fleet.run(13s);
+    for (std::size_t viewer = 1; viewer < kClass; ++viewer) ASSERT_TRUE(status(viewer).seated);
+    settled_at = fleet.now();
+    fleet.slow_join_keys(span);
+    cut_off = {};
+    fleet.run(span);
+    fleet.slow_join_keys({});
+    fleet.run(span + 3s);
+  }
+
+  static constexpr std::size_t kClass = 7;
+};
+
+TEST_F(WaitingClass, TakesNoSecondSeatsWhileAKeyIsDue) {
+  wait_for_a_key(1500ms);
+  const ViewerId watcher = fleet.events(EventKind::kAdmitted).front().event.viewer;
+  for (const auto& each : fleet.events(EventKind::kAdmitted, settled_at))
+    EXPECT_EQ(each.event.viewer, watcher) << (each.at - settled_at) / 1ms;
+}
+
+TEST_F(WaitingClass, KeepsItsSeatsThoughTheKeyIsLate) {
+  wait_for_a_key(5s);
+  EXPECT_EQ(count(EventKind::kRefused), 0U);
+  for (std::size_t viewer = 0; viewer < kClass; ++viewer) EXPECT_EQ(status(viewer).state, ViewerState::kLive);
 }
 
 TEST_F(FullFleet, HoldsTheSeatOfAPageThatReloads) {

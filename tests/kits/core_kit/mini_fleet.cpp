@@ -146,7 +146,16 @@ struct MiniFleet::ViewerNode final : ViewerHost {
     for (const auto& relay : fleet.relays_) {
       if (contact != fleet.contact_of(relay->number)) continue;
       fleet.dials.push_back({fleet.now_, number, connection, relay->number, carrier});
-      if (fleet.answers(fleet.dials.back())) fleet.open(number, connection, relay->number, carrier);
+      knock(fleet.dials.size() - 1, 1s);
+    }
+  }
+  void knock(std::size_t index, Duration wait) {
+    const Dial& dial = fleet.dials[index];
+    if (dial.is_closed) return;
+    if (fleet.answers(dial)) {
+      fleet.open(number, dial.connection, dial.relay, dial.carrier);
+    } else if (fleet.resends_syn && dial.carrier == Carrier::kWebSocket) {
+      fleet.agenda_.emplace(fleet.now_ + wait, [=, this] { knock(index, 2 * wait); });
     }
   }
   void send(ConnectionId connection, ByteView message) override {

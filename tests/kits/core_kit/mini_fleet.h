@@ -91,8 +91,9 @@ class MiniFleet final : private Recorder {
 
   // The relays' time of day, which otherwise stands still.
   Duration wall_clock_ahead{};
-  // Every dial so far. One for which `answers` is false is never answered.
+  // Every dial so far. One for which `answers` is false is never answered, unless it is asked again.
   std::vector<Dial> dials;
+  bool resends_syn = false;  // as TCP does, after 1 s, 2 s more and so on
   std::function<std::string(std::size_t relay)> contact_of = [](std::size_t relay) {
     return std::to_string(relay);
   };

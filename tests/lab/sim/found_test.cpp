@@ -85,6 +85,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"leaving_in_the_middle_of_a_key", Check::kRecovery},
         Finding{"silent_spare_is_dialed_first", Check::kRecovery},
         Finding{"killed_while_it_is_paused", Check::kRecovery},
+        Finding{"far_viewers_lose_all_relays", Check::kRecovery},
         Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery},
         Finding{"relay_is_cut_off_during_a_key", Check::kRecovery},
         Finding{"leader_is_paused_as_its_key_lands", Check::kKeyFrames},

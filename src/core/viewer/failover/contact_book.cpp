@@ -49,12 +49,15 @@ void ContactBook::add(Instant now, const std::string& contact, std::uint16_t sit
   } else if (entries_.size() == kMaxContacts) {
     entries_.erase(entries_.end() - (entries_.back().contact == home_ ? 2 : 1));
   }
-  entries_.insert(entries_.begin(), {contact, site == 0 ? entry.site : site, now, entry.dialed_at});
+  entries_.insert(entries_.begin(),
+                  {contact, site == 0 ? entry.site : site, now, entry.dialed_at, entry.redirected_at});
 }
 
 void ContactBook::put_first(Instant now, const std::string& contact, std::uint16_t site) {
   add(now, contact, site);
-  if (!contact.empty()) entries_.front().dialed_at.fill(kLongAgo);
+  if (contact.empty()) return;
+  entries_.front().dialed_at.fill(kLongAgo);
+  entries_.front().redirected_at = now;
 }
 
 void ContactBook::start_from_home(Instant now) {

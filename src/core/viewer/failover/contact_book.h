@@ -19,6 +19,7 @@ class ContactBook {
     std::uint16_t site = 0;  // zero if it is not known
     Instant offered_at = kLongAgo;
     std::array<Instant, 2> dialed_at{kLongAgo, kLongAgo};  // by carrier
+    Instant redirected_at = kLongAgo;                      // when the viewer was last sent there
   };
 
   // The first is its home, which is never forgotten.

@@ -1,5 +1,7 @@
 #include "core/viewer/failover/dialer.h"
 
+#include <ranges>
+
 namespace holdfast::inline core {
 namespace {
 
@@ -12,10 +14,17 @@ constexpr Duration kRace = 200ms;
 constexpr Duration kRecent = 1s;
 constexpr Duration kLongestWait = 8s;
 constexpr std::ptrdiff_t kMaxLinks = 5;
-// Chromium doubles the delay of a new WebSocket for each that has failed in this time. These keep it under 80
-// ms.
+// A search holds a link to each relay of a fleet this small, and so dials no more and hears at once.
+constexpr std::ptrdiff_t kSmallFleet = 10;
+// Chromium doubles the delay of a new WebSocket for each that has failed in this time, divided by one more
+// than those that opened. Ten keep it under 80 ms.
 constexpr Duration kSocketMemory = 240s;
-constexpr std::size_t kMostBlindProbes = 6;
+constexpr std::size_t kMostBlindSockets = 10;
+constexpr std::size_t kSocketsOfASilence = 6;
+// TCP resends its first packet after 1 s.
+constexpr Duration kBlindSocketLife = 950ms;
+// From further away, the four round trips of a WebSocket and its request outlast the frames in hand.
+constexpr Duration kFar = 90ms;
 // A counter that falls silent by itself is left sooner than this.
 constexpr Duration kOwnOutage = 2500ms;
 
@@ -68,10 +77,32 @@ void Dialer::search(Instant now) {
 void Dialer::offset_failed_sockets(Instant now) {
   const auto heard = std::ranges::find_if(
       links_.all(), [&](const Link& link) { return is_open(link) && now - link.heard_at < Link::kSilence; });
-  if (heard == links_.all().end() || ++unopened_sockets_ < kMostBlindProbes) return;
+  if (heard == links_.all().end() || ++unopened_sockets_ < kSocketsOfASilence) return;
   unopened_sockets_ = 0;
-  dial(now, std::string(heard->contact), kWebSocket);
-  sure_socket_ = links_.all().back().id;
+  sure_socket_ = dial(now, std::string(heard->contact), kWebSocket).id;
+}
+
+// It would have no probe left for the next silence. It waits, so as not to join its neighbours' return.
+void Dialer::regain_probes(Instant now) {
+  if (blind_sockets_.size() < kMostBlindSockets) return;
+  const Duration wait = 2s + config_.seed % 2000 * 1ms;
+  if (regained_at_ > blind_sockets_.back() || !alarm_.reached(now, blind_sockets_.back() + wait)) return;
+  std::erase_if(blind_sockets_, [&](Instant at) { return now - at > kSocketMemory; });
+  // Where WebSocket is blocked, it never opens.
+  if (blind_sockets_.size() < kMostBlindSockets) return;
+  regained_at_ = now;
+  sure_socket_ = dial(now, std::string(links_.feeder()->contact), kWebSocket).id;
+}
+
+// Otherwise all who share a break of about a second would reach their relays together as it ends.
+void Dialer::end_blind_probes(Instant now) {
+  // If only another relay is heard, the break was not the viewer's, and a resend is its next try.
+  const Link* feeder = links_.feeder();
+  if (search_.count > 0 || feeder == nullptr || links_.any([&](const Link& link) {
+        return is_open(link) && link.heard_at > feeder->heard_at + Link::kSilence;
+      }))
+    return;
+  links_.close_if([&](const Link& link) { return !is_open(link) && alarm_.reached(now, link.dialed_until); });
 }
 
 // At 8% loss, one handshake in four loses a packet. A second costs nothing if the first was only far, since
@@ -100,21 +131,33 @@ void Dialer::probe_silence(Instant now) {
   const bool is_blind = !is_any_heard && links_.any([&](const Link& link) {
     return is_open(link) && !links_.is_at_feeder(link);
   });
-  std::erase_if(blind_probes_, [&](Instant at) { return now - at > kSocketMemory; });
+  std::erase_if(blind_sockets_, [&](Instant at) { return now - at > kSocketMemory; });
+  // When few are left, each silence gets only its first probe, which is the one that UDP's end needs.
+  const auto earlier = static_cast<std::size_t>(
+      std::ranges::count_if(blind_sockets_, [&](Instant at) { return at < doubted_at; }));
+  const bool may_be_blind = earlier + (redial_.count == 0 ? 0 : kSocketsOfASilence) < kMostBlindSockets;
   // On a full link all of TCP's connections pause for this long, and a relay that restarts would reset its
   // own.
-  if (is_blind && (feeder.carrier == kWebSocket || blind_probes_.size() >= kMostBlindProbes)) return;
-  if (is_blind) blind_probes_.push_back(now);
+  if (is_blind && (feeder.carrier == kWebSocket || !may_be_blind)) return;
+  const std::size_t before = links_.all().size();
   const bool is_dialed = links_.any(
       [&](const Link& link) { return &link != &feeder && links_.is_at_feeder(link) && link.answers(now); });
   if (!is_dialed) dial(now, feeder.contact, kWebSocket);
-  // A spare is heard and has no seat, so UDP works, and saves a round trip on the only way back.
+  // WebTransport saves a round trip on the only way back. It is worth a handshake if a spare with no seat
+  // shows that UDP works, or if a WebSocket would come too late.
   const bool is_turned_away = links_.any([&](const Link& link) { return link.refused_at > feeder.heard_at; });
-  if (!is_dialed && is_turned_away && redial_.count == 1 && works(now, kWebTransport) &&
-      may_use_webtransport(now, true))
-    dial(now, feeder.contact, kWebTransport);
+  const bool is_far = !is_any_heard && feeder.carrier == kWebTransport && feeder.round_trip > kFar;
+  const bool tries_udp =
+      redial_.count == 0 ? is_far : redial_.count == 1 && is_turned_away && works(now, kWebTransport);
+  if (!is_dialed && tries_udp && may_use_webtransport(now, true)) dial(now, feeder.contact, kWebTransport);
   // Once the search has begun, it dials the others.
   if (!is_any_heard && search_.count == 0 && redial_.count % 2 == 1) dial_other(now, kWebSocket);
+  for (Link& link : links_.all() | std::views::drop(before)) {
+    if (!is_blind || link.carrier != kWebSocket) continue;
+    blind_sockets_.push_back(now);
+    if (4 * feeder.round_trip < kBlindSocketLife) link.dialed_until = now + kBlindSocketLife;
+    alarm_.set(link.dialed_until);
+  }
   redial_.step(now, kRace / 2, 4 * kRace);
   alarm_.set(redial_.at);
 }
@@ -243,19 +286,24 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
 }
 
 void Dialer::make_room(Instant now) {
-  if (std::ranges::count_if(links_.all(), is_open) < kMaxLinks) return;
+  const std::ptrdiff_t known = std::ssize(contacts_.entries());
+  const std::ptrdiff_t most = known <= kSmallFleet ? std::max(known, kMaxLinks) : kMaxLinks;
   // Browsers punish a handshake that is abandoned, and a paused relay may have the viewer's seat on a
   // request.
-  links_.close(*std::ranges::min_element(links_.all(), {}, [&](const Link& link) {
-    return std::tuple(!is_open(link), link.state == State::kSeated, link.counts_viewer, link.answers(now),
-                      link.state, link.since);
-  }));
+  while (std::ranges::count_if(links_.all(), is_open) >= most) {
+    links_.close(*std::ranges::min_element(links_.all(), {}, [&](const Link& link) {
+      return std::tuple(!is_open(link), link.state == State::kSeated, link.counts_viewer, link.answers(now),
+                        link.state, link.since);
+    }));
+  }
 }
 
-void Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
+Link& Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
   const ContactBook::Entry known = contacts_.renewed(contact);
-  links_.dial(now, known.contact, carrier).site = known.site;
-  if (carrier == kWebTransport) budget_.on_dialed(now, links_.all().back().id);
+  Link& link = links_.dial(now, known.contact, carrier);
+  link.site = known.site;
+  if (carrier == kWebTransport) budget_.on_dialed(now, link.id);
+  return link;
 }
 
 }  // namespace holdfast::inline core

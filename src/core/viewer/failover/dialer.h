@@ -18,7 +18,7 @@ class Dialer {
   void on_opened(const Link& link) {
     budget_.on_opened(link.id);
     if (link.carrier != Carrier::kWebSocket) return;
-    blind_probes_.clear();
+    blind_sockets_.clear();
     unopened_sockets_ = 0;
   }
   // It was dialed only so that it would open.
@@ -38,6 +38,9 @@ class Dialer {
   void probe_silence(Instant now);
   void redial_counter(Instant now);
   void replace_if_shut(Instant now, Link& counter);
+  void end_blind_probes(Instant now);
+  // For when the feeder is well.
+  void regain_probes(Instant now);
   void on_counter_reset(const std::string& contact) { reset_ = {contact}; }
   // These two are in no hurry, and back off.
   // `choose` names one of the relays that could be dialed by that carrier, or none.
@@ -76,7 +79,7 @@ class Dialer {
   bool may_use_webtransport(Instant now, bool is_blind);
   [[nodiscard]] bool is_linked(Instant now, const std::string& contact, Carrier carrier) const;
   bool dial_other(Instant now, Carrier carrier);
-  void dial(Instant now, const std::string& contact, Carrier carrier);
+  Link& dial(Instant now, const std::string& contact, Carrier carrier);
 
   const ViewerConfig& config_;
   LinkSet& links_;
@@ -88,8 +91,9 @@ class Dialer {
   Backoff search_;
   Backoff redial_;
   Reset reset_;
-  std::vector<Instant> blind_probes_;  // since a WebSocket last opened
-  std::size_t unopened_sockets_ = 0;   // dialed by a search since then, while a relay was heard
+  Instant regained_at_ = kLongAgo;
+  std::vector<Instant> blind_sockets_;  // since a WebSocket last opened
+  std::size_t unopened_sockets_ = 0;    // dialed by a search since then, while a relay was heard
   std::optional<ConnectionId> sure_socket_;
   Backoff spare_;
   Backoff upgrade_;

@@ -132,6 +132,8 @@ struct Link {
   std::uint16_t site = 0;  // zero if it is not known
   Instant no_better_at;    // when it was last found to be no better than the feeder
 
+  Instant dialed_until = kNever;  // it is given up if it has not opened by then
+
   // While it waits or asks.
   std::uint64_t sequence_base = 0;
   std::uint64_t hello = 0;  // the newest one's number

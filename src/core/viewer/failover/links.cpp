@@ -85,7 +85,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     on_no_key(now, link);
     return;
   }
-  link.seat.notice = notice;
+  const bool has_resumed = std::exchange(link.seat.notice, notice).starved && !notice.starved;
   pass_ = notice.pass;
   link.seat.noticed_at = now;
   link.unanswered_since = kNever;
@@ -95,7 +95,8 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   // A relay that hears no leader does not know whether there is a lecture.
   const bool is_idle =
       notice.starved ? notice.source == SourceState::kEnded : notice.source != SourceState::kLive;
-  if (is_idle) link.seat.fed_at = now;
+  // The wait for a key begins only when the relay can get one.
+  if (is_idle || (has_resumed && !choice_.has_picture_of(link))) link.seat.fed_at = now;
   if (notice.source != SourceState::kLive || notice.starved) link.seat.on_passage(now);
   link.site = notice.site;
   link.counts_viewer = notice.member;
@@ -142,10 +143,12 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
     }
     return;
   }
-  // It may ask again on the same connection, since nothing costs a full relay more than handshakes.
+  // It may ask again on the same connection, since nothing costs a full relay more than handshakes. Those to
+  // other relays stay while it has a seat, or a chain of redirects would dial them again and again.
   set_.close_if([&](const Link& other) {
     return &other != &link && other.state == State::kWaiting && !counter_.needs(other) &&
-           (other.refused_at != kLongAgo || is_same_relay(other.contact, link.contact));
+           ((other.refused_at != kLongAgo && set_.feeder() == nullptr) ||
+            is_same_relay(other.contact, link.contact));
   });
   set_.wait(now, link);
   link.refused_at = now;
@@ -162,6 +165,8 @@ void Links::on_no_key(Instant now, Link& link) {
   set_.wait(now, link);
   link.refused_at = now;
   alarm_.set(now);
+  // A seat that led to no picture must not put it on a level with those who watch.
+  if (!refusals_.has_watched()) pass_ = {};
   refusals_.on_no_key(now);
   dialer_.begin_search(now);
 }
@@ -204,6 +209,7 @@ void Links::poll(Instant now) {
   alarm_.clear();
   if (left_) return;
   dialer_.redial_counter(now);
+  dialer_.end_blind_probes(now);
   choice_.poll(now);
   if (const Link* feeder = set_.feeder()) kbps_ = feeder->seat.notice.kbps;
   counter_.poll(now, reports_ + 1);
@@ -224,6 +230,7 @@ void Links::poll(Instant now) {
     refusals_.forget_pending();
     choice_.ask_preferred(now);
     spares_.close_others(now, home_site_);
+    dialer_.regain_probes(now);
   } else if (alarm_.reached(now, refusals_.retry_at())) {
     if (before == Need::kNothing || refusals_.is_asking_anew() || (need_ == Need::kSeat && before != need_))
       begin_search(now);
@@ -276,7 +283,9 @@ void Links::begin_search(Instant now) {
 void Links::ask_next(Instant now) {
   std::vector<Link*> waiting;
   for (Link& link : set_.all()) {
-    if (link.state == State::kWaiting && alarm_.reached(now, link.refused_at + Link::kRefusalMemory))
+    if (link.state != State::kWaiting) continue;
+    const bool is_offered_since = dialer_.contacts().renewed(link.contact).redirected_at > link.refused_at;
+    if (alarm_.reached(now, link.refused_at + (is_offered_since ? 2 * Link::kStall : Link::kRefusalMemory)))
       waiting.push_back(&link);
   }
   if (set_.feeder() != nullptr) {
@@ -299,6 +308,8 @@ void Links::ask_next(Instant now) {
       if (is_there) return !choice_.is_silent(now, other);
       // It has said that it has nothing.
       if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
+      // Its own seat is worth the risk of two, until it has been frozen so long that both might send a key.
+      if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
       return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
     };
     if (set_.any(is_in_the_way)) continue;
@@ -325,6 +336,12 @@ void Links::say_hello(Instant now, Link& link) {
   const Link* feeder = set_.feeder();
   const bool hears_feeder = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
   const bool by_choice = !waits && need_ == Need::kNothing && FeederChoice::is_preferred(link);
+  // A relay that has long been silent may be gone. Even one with no frames then gives it a seat, or holds
+  // one.
+  const bool has_seat = set_.any([&](const Link& each) {
+    return each.state == State::kSeated &&
+           now - std::max(each.heard_at, each.seat.woken_at) < Link::kPatience;
+  });
   const wire::Hello hello{.stream = config_.stream,
                           .viewer = config_.id,
                           .sequence_base = link.sequence_base,
@@ -337,7 +354,7 @@ void Links::say_hello(Instant now, Link& link) {
                           .pass = pass_,
                           .waits = waits,
                           .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
-                          .has_seat = feeder != nullptr,
+                          .has_seat = has_seat,
                           .stalled = need_ == Need::kFrames || !(waits || by_choice || need_ == Need::kMove),
                           .by_choice = by_choice,
                           .borrows = need_ != Need::kMove && hears_feeder && !feeder->seat.notice.starved &&

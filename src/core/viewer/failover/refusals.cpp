@@ -8,8 +8,11 @@ namespace {
 
 using State = Link::State;
 
-// Longer than any break that must cost nothing, and well within the time in which an answer is promised.
-constexpr Duration kFreezeBeforeRefusal = 2s;
+// Longer than any break that must cost nothing and the way back from it. An answer is promised 4 s after a
+// break begins.
+constexpr Duration kFreezeBeforeRefusal = 3s;
+// For a seat or a key to bring a picture.
+constexpr Duration kChanceOfASeat = 2s;
 // Within 10 s a viewer is promised a live picture or a refusal.
 constexpr Duration kLongestSearch = 5s;
 // When a whole site moves, offers go stale at once, so one who was watching follows them for this long.
@@ -96,8 +99,14 @@ void Refusals::on_seated(Instant now) {
 void Refusals::hold(Instant now) {
   Instant final_at = std::max(refused_->final_at, playout_.last_displayed_at() + kFreezeBeforeRefusal);
   if (const Link* feeder = set_.feeder()) {
+    // It has a seat at a relay that is well, so the others' lack of room is not what it is waiting for.
+    if (is_lack_of_room(refused_->reason) && feeder->answers(now) && !feeder->seat.notice.starved &&
+        !feeder->is_giving_up() && !feeder->drops_large_packets()) {
+      refused_.reset();
+      return;
+    }
     const Instant served_at = std::max(feeder->since, feeder->seat.finished_key_at);
-    final_at = std::max({final_at, served_at + kFreezeBeforeRefusal, refused_->at + 2 * Link::kSilence});
+    final_at = std::max({final_at, served_at + kChanceOfASeat, refused_->at + 2 * Link::kSilence});
   }
   // Later requests are not waited for, since a chain of redirects always has one under way.
   const auto may_yet_welcome = [&](const Link& link) {
@@ -106,7 +115,7 @@ void Refusals::hold(Instant now) {
   };
   if (!alarm_.reached(now, final_at) || set_.any(may_yet_welcome)) return;
   while (set_.feeder() != nullptr) {
-    if (playout_.counts().displayed > 0) {
+    if (has_watched()) {
       set_.ask(now, *set_.feeder());
     } else {
       set_.leave(*set_.feeder());

@@ -28,6 +28,10 @@ class Refusals {
   void on_no_key(Instant now);
   void on_seated(Instant now);
 
+  // In this life of its page, or the last.
+  [[nodiscard]] bool has_watched() const {
+    return playout_.counts().displayed > 0 || config_.pass != SeatPass{};
+  }
   // A refusal has come, and is not yet the answer.
   [[nodiscard]] bool is_pending() const { return refused_.has_value(); }
   void hold(Instant now);

@@ -60,8 +60,11 @@ bool is_fit(Instant now, const Link& link) {
 
 // Of two connections to one relay, only the better is of use.
 bool Spares::is_surpassed(Instant now, const Link& link) const {
+  // The relay may not have heard yet that a seat was given up, and would take that link's close for a
+  // leaving.
   const auto rank = [&](const Link& each) {
-    return std::tuple(each.answers(now), each.carrier == links_.feeder()->carrier, each.id);
+    return std::tuple(each.answers(now), each.carrier == links_.feeder()->carrier, each.counts_viewer,
+                      each.id);
   };
   // It may still have the seat, and the relay would take its close for the viewer's leaving.
   if (link.is_replaced) return false;
@@ -134,11 +137,18 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
   if (second == nullptr) declined_.clear();
   const auto is_unwanted = [&](const Link& link) {
     const bool is_websocket = link.carrier == Carrier::kWebSocket;
-    if (link.state == State::kDialing)
-      return is_websocket && (links_.is_at_seat(link) || (is_full() && !counter_.is_at(link)));
+    if (link.state == State::kDialing) {
+      return is_websocket && !dialer_.is_spent(link) &&
+             (links_.is_at_seat(link) || (is_full() && !counter_.is_at(link)));
+    }
     if (link.state != State::kWaiting || std::ranges::count(kept, &link, &Candidate::link) > 0) return false;
     // It may be the way back from WebSocket.
-    if (links_.is_at_seat(link)) return is_websocket || feeder.carrier == link.carrier;
+    if (links_.is_at_seat(link)) {
+      return is_websocket || links_.any([&](const Link& seat) {
+        return seat.state == State::kSeated && seat.carrier == link.carrier &&
+               is_same_relay(seat.contact, link.contact);
+      });
+    }
     // One that is not ready is better than none.
     return is_surpassed(now, link) ||
            !(counter_.needs(link) || &link == second || (count_ == 0 && link.answers(now)));
