@@ -1,5 +1,7 @@
 #include "media/input/demuxer.h"
 
+#include <dlfcn.h>
+
 #include <array>
 #include <cstdio>
 #include <mutex>
@@ -55,6 +57,12 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPla
   demuxer->on_waiting_ = std::move(on_waiting);
   demuxer->feed_ = std::move(call);
   return demuxer->connect().map([&] { return std::move(demuxer); });
+}
+
+// librist keeps the first opening's logger for all later ones, and FFmpeg frees it without saying so.
+Demuxer::~Demuxer() {
+  if (!url_.starts_with("rist:")) return;
+  if (void* unset = dlsym(RTLD_DEFAULT, "rist_logging_unset_global")) reinterpret_cast<void (*)()>(unset)();
 }
 
 bool Demuxer::is_web_camera() const {

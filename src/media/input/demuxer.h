@@ -33,6 +33,7 @@ class Demuxer {
                                                                   std::stop_token stop,
                                                                   std::function<void()> on_waiting = {},
                                                                   std::unique_ptr<ByteFeed> call = {});
+  ~Demuxer();
   [[nodiscard]] auto open_again() const { return open(place_, stop_); }
   void on_waiting(std::function<void()> on_waiting) { on_waiting_ = std::move(on_waiting); }
 
