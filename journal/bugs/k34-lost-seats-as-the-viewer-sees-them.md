@@ -24,3 +24,7 @@ A cure needs the feeder to pass its reports on, or a handover between two relays
 | 52001031 | Joiners got passes from a relay that could make no key, and so were level with watchers. | One that has never watched drops its pass then. | `OwesNoSeatToAJoinerThatWasOnlyToldThatNoKeyCanBeMade` |
 
 **Cost.** A student whose relay is lost in a full fleet is told "Full" a second later.
+
+**What is left.** Fresh seeds show no gain. Of the 400 from 53000000, two lose a seat and two evict a viewer. Three of those did so before, and 53000128 is new. None was traced.
+Seeds 70426, 70734, 70761 and 70990 now keep their seats, but only the last had a cure of its own.
+`small-fleet.json` holds all twelve checks on seed 3. On seed 2 two viewers are left out when relay 6 is cut from its viewers (`left-out`).
