@@ -22,10 +22,11 @@ std::optional<wire::MoveAnswer> Succession::hear(Instant now, const Address& fro
   if (news.move.index != move_.index) return std::nullopt;
   told_at_ = now;
   const bool is_latest = news.move.order >= move_.order;
-  if (news.is_your_name) note_naming(now, news);
+  note_teller(now, news);
   if (news.is_to_you) {
-    // One resolver's old answer must not take the class back.
-    if (is_latest && (!is_retired() || do_most_name_it(now, {}, news.fleet_relays))) {
+    // One resolver's old answer must not take the class back, though a leader in trouble counts few relays.
+    const std::uint64_t running = std::max<std::uint64_t>(news.fleet_relays, tellers_.size());
+    if (is_latest && (!is_retired() || do_most_name_it(now, {}, running))) {
       has_doubt_ = has_doubt_ || office_ != kHeld || news.old_one_may_serve;
       move_ = news.move;
       office_ = kHeld;
@@ -48,7 +49,10 @@ std::optional<wire::MoveAnswer> Succession::hear(Instant now, const Address& fro
   return answer;
 }
 
-void Succession::note_naming(Instant now, const wire::MoveNews& news) {
+void Succession::note_teller(Instant now, const wire::MoveNews& news) {
+  std::erase_if(tellers_, [&](const auto& each) { return now - each.second > kPatience; });
+  tellers_[news.relay] = now;
+  if (!news.is_your_name) return;
   std::erase_if(namings_, [&](const auto& each) { return now - each.second.heard_at > kPatience; });
   namings_.try_emplace(news.relay, Naming{now, now}).first->second.heard_at = now;
 }

@@ -36,12 +36,13 @@ class Succession {
     Instant heard_at;
   };
 
-  void note_naming(Instant now, const wire::MoveNews& news);
+  void note_teller(Instant now, const wire::MoveNews& news);
   [[nodiscard]] bool do_most_name_it(Instant now, Duration lost_for, std::uint64_t relays) const;
 
   wire::Move move_;
   wire::Office office_ = wire::Office::kStandsIn;
-  std::uint64_t relays_ = 0;  // the most that the fleet has had since it retired
+  std::uint64_t relays_ = 0;            // the most that the fleet has had since it retired
+  std::map<RelayId, Instant> tellers_;  // when each relay last sent news
   std::map<RelayId, Naming> namings_;
   Instant told_at_ = kLongAgo;
   bool has_doubt_ = false;

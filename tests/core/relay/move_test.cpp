@@ -246,6 +246,33 @@ TEST_F(MovedEncoder, IsNotTakenBackByOneOldAnswer) {
   expect_all_at(1);
 }
 
+TEST_F(MovedEncoder, IsNotTakenBackByOneOldAnswerWhileItHearsNoRelay) {
+  for (const std::size_t relay : {1, 2, 3})
+    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
+  fleet.run(5s);
+  point_name_at(0);
+  fleet.tamper = [](Packet& packet) { return packet.to != MiniFleet::kSecondEncoder; };
+  fleet.run(3s);
+  fleet.tamper = [](Packet& /*packet*/) { return true; };
+  fleet.run(8s);
+  expect_all_at(1);
+}
+
+TEST_F(MovedEncoder, CanMoveBackWhileTheRelaysAreStopped) {
+  point_name_at(MiniFleet::kSecondEncoder);
+  fleet.run(5s);
+  fleet.tamper = [](Packet& packet) { return packet.from == 0 || packet.from > 3; };
+  fleet.run(5s);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.run(30s);
+  const auto returned = fleet.encoder(0).status(fleet.now()).fleet.relays;
+  fleet.suspend_encoder(1h, 1);
+  fleet.run(6s);
+  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.relays, 3U);
+  const KnownIssue issue("move-undone-unseen", "returned");
+  EXPECT_EQ(returned, 3U);
+}
+
 TEST_F(MovedEncoder, CanMoveBackThoughMostRelaysAreOff) {
   point_name_at(MiniFleet::kSecondEncoder);
   fleet.run(5s);
