@@ -24,3 +24,16 @@ Both use models of the host. Neither shows the slide flip that overloads a real 
 | a low cap | 0, 0, 0 | 0, 0, 232 |
 
 The likely reason is that the newest stay at 7.5 frames a second for long, where a short spell at 15 kept everyone's mean over 20.
+
+**After the undo,** the two were alternated again, on another host. Neither is better, and on that host both fail the first case, in which nothing but a waiting crowd troubles the relay.
+That was not traced. The swarms of all five cases shared the machine with the relays.
+
+| case | failures of check 8 at 0d73cb9 | at 6f378f0 |
+|---|---|---|
+| too many ask | 399, 11, 426 | 365, 422, 0 |
+| heavier content | 12, 11, 11 | 11, 11, 12 |
+| a neighbour, and a second relay | 359, 354, 361 | 361, 336, 392 |
+| a neighbour, and no room | 383, 398, 34 | 377, 306, 432 |
+| a low cap | 18, 0, 0 | 0, 0, 0 |
+
+The third case failed checks 4 and 6 in one run of three, both with the ladder and after its undo, and in none of six at 0d73cb9.
