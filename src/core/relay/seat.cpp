@@ -47,15 +47,13 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
   // On TCP no loss shows that a link is full, so it goes by what the viewer last got.
   const bool is_known = carrier == Carrier::kWebSocket && hello.kbps != 0;
   const double kbps = is_known ? std::clamp<double>(hello.kbps, 100, 20'000) : 20'000;
-  // The seat that it already has may still be using that rate, and what TCP has taken cannot be called back.
-  const double share = carrier == Carrier::kWebSocket && hello.has_seat ? 0.5 : 1;
   return {.rate = {.floor = 0.1e6 / 8, .usual = kbps * kBytesPerKbit, .ceiling = 64 * 1e6 / 8},
           .round_trip = std::clamp<Duration>(hello.round_trip, 1ms, 300ms),
           .feedback_delay = FeedbackTimer::kLongestWait,
           .answers_leaves = false,
           .reliable = carrier == Carrier::kWebSocket,
           .sequence_base = hello.sequence_base,
-          .first_rate = hello.kbps == 0 ? HUGE_VAL : std::max(share * hello.kbps, 100.0) * kBytesPerKbit,
+          .first_rate = hello.kbps == 0 ? HUGE_VAL : std::max<double>(hello.kbps, 100) * kBytesPerKbit,
           .first_window = first_window(hello, now),
           .extra_rate = kExtraToCap * cap_mbps * 1000 * kBytesPerKbit};
 }

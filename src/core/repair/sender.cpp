@@ -73,7 +73,17 @@ void Sender::limit_key_rate(Instant now, double bytes_per_second) {
 
 void Sender::set_need(Instant now, double bytes_per_second) {
   rate_.set_need(bytes_per_second);
-  pacer_.reshape(now, rate_.pace(), burst_bytes(rate_));
+  repace(now);
+}
+
+void Sender::share_link(Instant now, bool is_shared) {
+  if (std::exchange(is_link_shared_, is_shared) != is_shared) repace(now);
+}
+
+// What TCP has taken cannot be called back when the other sender's copy arrives.
+void Sender::repace(Instant now) {
+  const double share = is_link_shared_ && profile_.reliable ? 0.5 : 1;
+  pacer_.reshape(now, share * rate_.pace(), burst_bytes(rate_));
 }
 
 bool Sender::owes_only_key() const {
@@ -133,7 +143,7 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
   path_.add_round_trip(now, std::min(delivery.round_trip, longest));
   path_.add_outcomes(arrived, lost);
   rate_.add(now, delivery, path_.loss());
-  pacer_.reshape(now, rate_.pace(), burst_bytes(rate_));
+  repace(now);
 
   unanswered_since_ = kNever;
   for (std::uint64_t at = newest_arrived_ + 1; at < next_sequence() && unanswered_since_ == kNever; ++at) {

@@ -62,6 +62,8 @@ class Sender {
   // A join key goes no faster than this, whatever the link could carry.
   void limit_key_rate(Instant now, double bytes_per_second);
   void set_need(Instant now, double bytes_per_second);
+  // Another sender may be using the same link for the same frames.
+  void share_link(Instant now, bool is_shared);
   [[nodiscard]] bool owes_only_key() const;
   // What has been learnt since the last call.
   Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
@@ -99,6 +101,7 @@ class Sender {
   };
 
   std::uint64_t log(Instant now, std::uint32_t transfer, std::size_t bytes, PiecePlace place);
+  void repace(Instant now);
   void settle(Sent& sent, Fate fate);
   void mark_arrived(const wire::Arrivals& arrivals);
   void learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
@@ -117,6 +120,7 @@ class Sender {
   RateController rate_;
   TokenBucket pacer_;
   TokenBucket key_pacer_;
+  bool is_link_shared_ = false;
   Allowance allowance_;
   std::vector<Transfer> transfers_;  // the most urgent first
   std::uint32_t transfers_started_ = 0;
