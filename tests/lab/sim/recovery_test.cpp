@@ -18,6 +18,16 @@ TEST(OldKey, StandsInSoonerForAJoinerWhoseFirstRelayWasLost) {
   EXPECT_EQ(failures_of("../tests/lab/played/open/key-wait"), "");
 }
 
+TEST(OldKey, StandsInAtOnceWhileRestartedVotersHoldUpTheNext) {
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 16,
+      "cohorts": [{"name": "class", "link": "plain", "count": 4, "relays": [0, 3], "zipf": 0,
+                   "joins": [{"from_s": 8, "to_s": 8, "count": 4}]}],
+      "events": [{"at_s": 6, "kind": "kill", "who": {"role": "standby"}, "for_s": null},
+                 {"at_s": 7, "kind": "kill", "who": {"relay_ids": [0, 1, 2, 3]}, "for_s": 0.4}]})"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_LT(*run.report.all.join_ms.max, 1000);
+}
+
 class Repeated : public testing::TestWithParam<const char*> {};
 
 TEST_P(Repeated, BreaksNoPromise) {

@@ -11,8 +11,8 @@ constexpr Duration kOldestKey = 3200ms;
 constexpr Duration kLongestKeyWait = 1900ms;
 // One who has watched before is promised a picture 1.5 s later than a joiner.
 constexpr Duration kLongestKeyWaitOnReturn = 3200ms;
-// It has spent an unknown part of its time at the last one.
-constexpr Duration kLongestKeyWaitAtALaterSeat = 1s;
+// A joiner has spent an unknown part of its time finding this seat. A key that nothing holds up is quicker.
+constexpr Duration kLongestNeedlessKeyWait = 700ms;
 // From a key to the live edge. The viewer then needs no newer one.
 constexpr Duration kQuickReplay = 2500ms;
 constexpr Duration kAgingKey = 2200ms;
@@ -24,11 +24,10 @@ bool is_replay_from_key_quick(RecoveryCase known) {
   return time_to_live(known, Remedy::kCachedKey) <= kQuickReplay;
 }
 
-// An old key stands in for a late one only as a last resort, since the viewer may then need the new key too.
+// An old key with a slow replay stands in only as a last resort, since the viewer may need the new key too.
 Duration longest_key_wait(const FeedView& view, const RecoveryCase& known) {
-  if (!is_replay_from_key_quick(known))
-    return view.gate.report().keys_verified > 0 ? kLongestKeyWaitOnReturn : kLongestKeyWait;
-  return view.attendee.was_seated_elsewhere() ? kLongestKeyWaitAtALaterSeat : kLongestKeyWait;
+  if (is_replay_from_key_quick(known)) return kLongestNeedlessKeyWait;
+  return view.gate.report().keys_verified > 0 ? kLongestKeyWaitOnReturn : kLongestKeyWait;
 }
 
 }  // namespace
