@@ -1,0 +1,21 @@
+# A key or a spare's copy held frames up on TCP
+
+**Found by** the fault search (`recovery.gap`), and `AnOverloadedLink.IsNotFloodedByNewSeatsOnTcp`.
+
+**A key for membership.** A far viewer came back to a restarted relay over WebSocket, and was sent that key at once. It filled the young connection's window, and the next spine frame came 0.5 s late.
+The key now waits for ten round trips of a new WebSocket. That cured 2 of the 4 seeds that we replayed with only such a gap, and membership comes that much later. The test is `Key.ForMembershipWaitsForAYoungWebSocketsWindowToOpen`.
+
+**A spare's copy.** Twenty viewers on TCP behind a full link were sent 2.03 times a loss-free stream, and about one seed in ten was over the test's 2.15. A fifth of that was copies from spares, in their seats' first 0.3 s.
+A seat on TCP that neither feeds nor counts the viewer now sends at half its pace.
+
+| tried | bytes, over a loss-free stream's | lowest frame rate |
+|---|---|---|
+| nothing | 2.02 | 13.1 |
+| no key from a spare into a queue | 2.03 | 13.2 |
+| no piece from a spare before its first answer | 2.04 | 12.8 |
+| no spare while the feeder is heard | 2.00 | 13.4 |
+| a spare stops at a queue of 50 ms, not 120 | 1.97 | 13.6 |
+| a second seat starts at half the viewer's rate | 1.87 | 14.9 |
+| half the pace while it only helps | 1.91 | 15.1 |
+
+Each row is the mean of 15 or 25 seeds. The last but one was undone: each seat passed its halved rate on to the next, and a far viewer of seed 52001100 was stuck for 17 s.
