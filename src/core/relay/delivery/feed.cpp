@@ -51,7 +51,6 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
     if (sender.is_unanswered(now) || !is_out_of_touch(view)) catch_up_.give_up();
     return;
   }
-  sender.share_link(now, !gate.report().settled && !attendee.asks_to_count());
   catch_up_.review_key(view);
   cancel_useless(view);
   const bool can_replay = position != FrameId{} && continue_spine(view);
