@@ -85,6 +85,7 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
   } else {
     attendee_.hear(hello.report);
   }
+  if (hello.pass != SeatPass{}) attendee_.note_earlier_seat();
   welcome(now);
 }
 

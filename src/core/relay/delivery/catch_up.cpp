@@ -13,7 +13,8 @@ constexpr Duration kLongestKeyWait = 1900ms;
 constexpr Duration kLongestKeyWaitOnReturn = 3200ms;
 // A joiner has spent an unknown part of its time finding this seat. A key that nothing holds up is quicker.
 constexpr Duration kLongestNeedlessKeyWait = 700ms;
-constexpr Duration kLongestNeedlessKeyWaitOnReturn = 1s;
+// One who has watched has spent an unknown part of its time at the last seat.
+constexpr Duration kLongestKeyWaitAtALaterSeat = 1s;
 // From a key to the live edge. The viewer then needs no newer one.
 constexpr Duration kQuickReplay = 2500ms;
 constexpr Duration kAgingKey = 2200ms;
@@ -28,9 +29,9 @@ bool is_replay_from_key_quick(RecoveryCase known) {
 // An old key with a slow replay stands in only as a last resort, since the viewer may need the new key too.
 Duration longest_key_wait(const FeedView& view, const RecoveryCase& known) {
   const bool has_watched = view.gate.report().keys_verified > 0;
-  if (is_replay_from_key_quick(known))
-    return has_watched ? kLongestNeedlessKeyWaitOnReturn : kLongestNeedlessKeyWait;
-  return has_watched ? kLongestKeyWaitOnReturn : kLongestKeyWait;
+  if (!is_replay_from_key_quick(known)) return has_watched ? kLongestKeyWaitOnReturn : kLongestKeyWait;
+  if (!has_watched) return kLongestNeedlessKeyWait;
+  return view.attendee.was_seated_elsewhere() ? kLongestKeyWaitAtALaterSeat : kLongestKeyWait;
 }
 
 }  // namespace

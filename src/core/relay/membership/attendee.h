@@ -28,6 +28,8 @@ class Attendee {
     return gate_.hear(report);
   }
 
+  void note_earlier_seat() { was_seated_elsewhere_ = true; }
+  [[nodiscard]] bool was_seated_elsewhere() const { return was_seated_elsewhere_; }
   void note_heard(Instant now) {
     heard_at_ = now;
     const FrameId newest = gate_.report().confirmed.newest;
@@ -98,6 +100,7 @@ class Attendee {
   Standing standing_ = Standing::kUnkeyed;
   bool member_ = false;
   bool is_invited_ = false;
+  bool was_seated_elsewhere_ = false;
   Instant heard_at_ = kNever;
   FrameId newest_heard_{};
   Instant progressed_at_ = kLongAgo;
