@@ -124,6 +124,13 @@ void Seat::welcome(Instant now) {
   send_sound(now);
 }
 
+void Seat::replan(Instant now) {
+  const bool only_helps = !gate().report().settled && !attendee_.asks_to_count();
+  const double two_copies = 2 * context_.admission->stream_cap_mbps() * 1000 * kBytesPerKbit;
+  sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
+  feed_.plan(now, context_.stream, attendee_, sender_);
+}
+
 void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   const std::uint32_t freezes = gate().report().freezes;
   if (!hear(now, feedback.report)) return;

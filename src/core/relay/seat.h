@@ -35,10 +35,7 @@ class Seat final : private PieceSink {
   void on_hello_again() { next_notice_at_ = kLongAgo; }
   void on_feedback(Instant now, const wire::Feedback& feedback);
   // After anything that may change what it is sent.
-  void replan(Instant now) {
-    sender_.share_link(now, is_lent());
-    feed_.plan(now, context_.stream, attendee_, sender_);
-  }
+  void replan(Instant now);
   void send_sound(Instant now);
 
   // Sends a notice and a burst, if they are due.
