@@ -86,6 +86,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"silent_spare_is_dialed_first", Check::kRecovery},
         Finding{"killed_while_it_is_paused", Check::kRecovery},
         Finding{"far_viewers_lose_all_relays", Check::kRecovery},
+        Finding{"joiner_at_a_relay_that_is_cut_off", Check::kRecovery},
         Finding{"outage_shuts_a_far_viewers_window", Check::kRecovery},
         Finding{"relay_is_cut_off_during_a_key", Check::kRecovery},
         Finding{"leader_is_paused_as_its_key_lands", Check::kKeyFrames},
@@ -105,9 +106,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"carried_over_and_read_late", Check::kMembership},
         Finding{"cut_off_relay_dies_in_its_drain", Check::kMembership}));
 
-// A far joiner is sent a key that is 8 s old, just before a new one is made.
 TEST(FoundAgain, AReplayedNoticeOfAnOldEpochCostsNoGap) {
-  const KnownIssue issue("needless-key", "\n  0\n  recovery.key_sent [^\n]*\n$", KnownIssue::kSometimes);
   expect_fixed({"replayed_notice_of_an_old_epoch", Check::kRecovery});
 }
 

@@ -58,11 +58,14 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
     least_behind_ = is_picture_key_old_ ? Duration{} : behind;
   }
   if (has_picture) least_behind_ = std::min(least_behind_, behind);
-  // The wait for a key begins once the relay can ask for one.
+  // The wait for a key runs only while the relay can ask for one.
+  const Duration passed = view.now - std::exchange(planned_at_, view.now);
   if (has_picture) {
     blank_since_ = kNever;
   } else if (!view.stream.is_cut_off(view.now)) {
     blank_since_ = std::min(blank_since_, view.now);
+  } else if (blank_since_ != kNever) {
+    blank_since_ += passed;
   }
   const std::optional<FrameId> passed_over = std::exchange(passed_over_key_, std::nullopt);
   const bool has_just_begun_key = view.now - keys_.started_at() < 300ms && picture_key_ != FrameId{};

@@ -44,6 +44,7 @@ class CatchUp {
   FrameId picture_key_{};                   // one that it is to go on from, and has not reached
   Duration least_behind_{};                 // since it last went on from a key
   Instant blank_since_ = kNever;            // it has had no picture
+  Instant planned_at_ = kLongAgo;
   bool is_picture_key_old_ = false;
   Wants wants_;
 };
