@@ -23,7 +23,8 @@ An encoder with no run counts no relay that the other one feeds.
 
 **Why the longer cut stays.** A viewer speaks every 75 to 150 ms, so a cut of 1.4 s can be a silence of 1.6 s. The relay sees the same when its viewers have stalled for that long, and must then have removed them. Only check 4's allowance could pay for both.
 
-Of 12 such seeds in 1,500, 6 are heals of a split and 3 are cuts from the viewers. In one, a relay with 87% loss held the common frame back for 3.7 s, so that all relays dropped their members for 630 ms. Two relays that are lost 1.1 s apart can do the same (seed 18 of `--wide`). That is not mended.
+Of 12 such seeds in 1,500, 6 are heals of a split and 3 are cuts from the viewers. In one, a relay with 87% loss held the common frame back for 3.7 s, so that all relays dropped their members for 630 ms. Two relays that are lost 1.1 s apart did the same (seed 18 of `--wide`).
+Once the common frame is 3.3 s old, the root now stops waiting for any child, and a relay demotes those on probation. So only they are left out. The root's change alone did not cure that seed. `Root.WaitsForAHub…` and `WideSearchSeeds` show it.
 
 **The drain that times out.** The relay exits with viewers for whom the fleet has no seat. They are dropped with it, and check 4 demands a key of each, which the system sends. But the records named no fault, so the checker saw viewers that nothing had touched.
 `sim` now notes that exit as a `kill` of 50 ms, so the key is demanded and check 11 applies. It does so only if the fleet had no free seat: a drain that is merely slow still excuses nothing, nor does any in `trial`.

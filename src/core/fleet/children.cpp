@@ -10,8 +10,7 @@
 namespace holdfast::inline core {
 namespace {
 
-// Past the lag limit, so that the common frame stays well under 4 s old.
-constexpr Duration kLongestHold = 1s;
+constexpr Duration kLongestHold = 1s;  // past the lag limit
 
 }  // namespace
 
@@ -270,7 +269,8 @@ void Children::hand_over_all() {
   while (!children_.empty()) dismiss(*children_.back(), true);
 }
 
-Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const {
+Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit,
+                      Duration common_age) const {
   Tally tally{.holdings = std::move(own)};
   for (const auto& child : children_) {
     if (!child->report()) continue;
@@ -285,6 +285,7 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     // While its session lasts, the root declares nothing rather than leave out members that may be well.
     if ((is_stale || (trails && is_overdue)) && self_ == kRoot && !holdings.abstains &&
         holdings.slowest != FrameId{} && child->report()->epoch == cache_.epoch() &&
+        common_age < kOldestHeldCommon &&
         cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
       tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
     }

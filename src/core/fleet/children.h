@@ -57,7 +57,8 @@ class Children {
   void hand_over_all();
 
   // Merges `own` with every report that, like its slowest member, is no more than `lag_limit` behind.
-  [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit) const;
+  [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit,
+                            Duration common_age = {}) const;
   void record_citations(const Tally& tally) const;
 
   [[nodiscard]] Load load(Instant now) const;

@@ -17,6 +17,10 @@ inline constexpr Duration kRootLagLimit = 1500ms;
 // under the parent's limit when the next one replaces it.
 inline constexpr Duration kLagMarginPerHop = kReportInterval + 45ms;
 inline constexpr Duration kLeastLagLimit = 650ms;
+// Members are promised a common frame under 4 s old. After a long stop there are none until it has caught up.
+inline constexpr Duration kOldestCommonForMembers = 3700ms;
+// Doubts about a few hold it back no longer, so that a newer one is declared before all are dropped.
+inline constexpr Duration kOldestHeldCommon = kOldestCommonForMembers - 400ms;
 // A guest must be this far inside the limit to become a member.
 inline constexpr Duration kPromotionMargin = 350ms;
 // Either side ends a session when it has heard nothing for this long, so no longer break goes without a key.

@@ -122,6 +122,8 @@ TEST_F(Root, WaitsForAHubWhoseReportRestsOnAnOldOne) {
   EXPECT_TRUE(held_with(1, 1s).empty());
   EXPECT_EQ(children.tally(now, capture_time(9) + 2600ms, {}, kRootLagLimit).holdings.frames, ids(49, 57))
       << "but not for ever";
+  EXPECT_EQ(children.tally(now, capture_time(60), {}, kRootLagLimit, 3300ms).holdings.frames, ids(49, 57))
+      << "nor until the common frame is too old for anyone";
 }
 
 TEST_F(Root, DoesNotCountAReportThatWaitedInAQueue) {

@@ -396,7 +396,7 @@ void Producer::account(Instant now, const Frame& frame) {
 // With no member to ask, the newest spine frame is common, or the first viewers could never become members.
 // But an encoder that hears no relay at all may have been replaced.
 void Producer::declare_common(Instant now) {
-  const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit);
+  const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit, common_age(now));
   if (tally.holdings.abstains && tally.skipped_some) return;
   if (tally.cited.empty() && fence_.has_peer()) return;
   const std::vector<FrameId>& held = tally.holdings.frames;

@@ -9,8 +9,6 @@ namespace {
 
 // A viewer may trail because its relay is being cut off, which the relay knows only this much later.
 constexpr Duration kRestAfterLag = kCutOffAfter + kReportInterval;
-// Members are promised a common frame under 4 s old. After a long stop there are none until it has caught up.
-constexpr Duration kOldestCommonForMembers = 3700ms;
 constexpr Duration kOldestCommonForJoining = 3s;
 // A viewer speaks to the relay that counts it several times as often.
 constexpr Duration kSilent = 300ms;
@@ -160,7 +158,7 @@ bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime 
   const Epoch epoch = stream_.cache.epoch();
   const Gate& gate = viewer.gate();
   // Guests then have no say either, so that the encoder can declare a recent frame.
-  if (common_age_ > kOldestCommonForMembers) return false;
+  if (common_age_ > (viewer.is_on_probation() ? kOldestHeldCommon : kOldestCommonForMembers)) return false;
   if (gate.position(epoch) == FrameId{} ||
       stream_.cache.trail(gate.report().confirmed.newest, now) > stream_.lag_limit) {
     return false;
