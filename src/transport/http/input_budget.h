@@ -8,10 +8,12 @@
 
 namespace holdfast::inline transport {
 
-// Bounds what all connections together hold of requests that are not yet answered. Past the bound, those that
+// Bounds what all connections together hold of one kind of unfinished input. Past the bound, those that
 // have held something for longest are given up.
 class InputBudget {
  public:
+  explicit InputBudget(std::size_t max_bytes) : max_bytes_(max_bytes) {}
+
   // One connection's part.
   class Claim {
    public:
@@ -22,6 +24,8 @@ class InputBudget {
     Claim& operator=(const Claim&) = delete;
 
     void add(std::size_t bytes);
+    // Keeps its place among the others, unless `bytes` is zero.
+    void set(std::size_t bytes);
     void release();
 
    private:
@@ -32,8 +36,17 @@ class InputBudget {
   };
 
  private:
+  std::size_t max_bytes_;
   std::list<Claim*> claims_;  // oldest first
   std::size_t bytes_ = 0;
+};
+
+// Apart, so that a flood of what is cheap to send does not displace those who have come further.
+struct InputBudgets {
+  InputBudget hellos{32 << 20};  // a browser is here only between two packets
+  InputBudget tls{96 << 20};     // 1,500 handshakes, each of which lasts a round trip
+  // Thousands of usual requests. Parsed, the shortest headers take some twenty times their size.
+  InputBudget requests{4 << 20};
 };
 
 }  // namespace holdfast::inline transport

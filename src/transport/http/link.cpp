@@ -1,5 +1,6 @@
 #include "transport/http/link.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -12,16 +13,59 @@ constexpr std::size_t kBatchBytes = 10 << 10;
 // TLS keeps a copy of this much for a client that does not read.
 constexpr std::size_t kFileStepBytes = 8 << 10;
 
-HttpLink::HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudget& input)
-    : socket_(std::move(socket), std::move(identity)), share_(share), input_(input, [this] { close(); }) {}
+// A WebSocket's work is counted in bytes read. These are added for a try at reading, and a ping or a pong.
+constexpr std::size_t kReadWork = 32;
+constexpr std::size_t kControlFrameWork = 128;
+constexpr std::size_t kDecryptedBytesPerWork = 16;
+// A message takes two tries at reading, and its framing.
+constexpr std::size_t kMessageWork = 4 * kReadWork;
+// Beast reads 1,536 bytes ahead, a message may be unfinished, and TLS decrypts up to 16 KiB at once.
+constexpr std::size_t kMaxUnexplained = 5 << 10;
+
+HttpLink::HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudgets& input)
+    : socket_(std::move(socket), std::move(identity)),
+      share_(share),
+      input_(input.requests, [this] { close(); }),
+      hello_(input.hellos, [this] { close(); }),
+      tls_(input.tls, [this] { close(); }) {}
 
 void HttpLink::handshake(std::function<void(Error)> done) {
   // A connection that says nothing costs no TLS state.
   socket_.plain().async_wait(Socket::wait_read, [self = shared_from_this(), done = std::move(done)](Error) {
     self->persist(
-        Lane::kArrivals, [self] { return self->socket_.handshake(); },
+        Lane::kArrivals,
+        [self] {
+          const TlsSocket::Outcome outcome = self->socket_.handshake();
+          self->claim_tls();
+          return outcome;
+        },
         [done](Error error, std::size_t /*bytes*/) { done(error); });
   });
+}
+
+void HttpLink::claim_tls() {
+  // A viewer is never given up to make room.
+  const std::size_t held = is_websocket_ ? 0 : socket_.held_bytes();
+  const bool is_hello = socket_.awaits_hello();
+  (is_hello ? tls_ : hello_).release();
+  (is_hello ? hello_ : tls_).set(held);
+}
+
+void HttpLink::become_websocket() {
+  is_websocket_ = true;
+  claim_tls();
+}
+
+void HttpLink::note_message(std::size_t bytes) {
+  unexplained_ -= std::min(unexplained_, kMessageWork + bytes + bytes / kDecryptedBytesPerWork);
+}
+
+void HttpLink::note_control_frame() {
+  unexplained_ += kControlFrameWork;
+}
+
+bool HttpLink::skips_turns() const {
+  return is_websocket_ && unexplained_ <= kMaxUnexplained;
 }
 
 void HttpLink::write_file(std::string_view bytes) {
@@ -54,6 +98,7 @@ void HttpLink::keep_input(std::size_t bytes) {
 void HttpLink::linger(std::function<void()> then) {
   is_websocket_ = false;
   socket_.stop_sending();
+  claim_tls();
   drop_input(std::move(then));
 }
 
@@ -67,17 +112,25 @@ void HttpLink::drop_input(std::function<void()> then) {
 }
 
 void HttpLink::close() {
-  Error ignored;
-  socket_.plain().close(ignored);
+  socket_.close();
+  hello_.release();
+  tls_.release();
 }
 
 void HttpLink::read(asio::mutable_buffer into, Completion done) {
   if (readable_bytes_ == 0) return complete(asio::error::message_size, 0, std::move(done));
   const std::span room(static_cast<char*>(into.data()), std::min(into.size(), readable_bytes_));
   const auto attempt = [this, room] {
+    const std::size_t before = socket_.received_bytes();
     const TlsSocket::Outcome outcome = socket_.read(room);
     readable_bytes_ -= outcome.bytes;
-    if (!is_websocket_) input_.add(outcome.bytes);
+    if (is_websocket_) {
+      unexplained_ +=
+          kReadWork + outcome.bytes + (socket_.received_bytes() - before) / kDecryptedBytesPerWork;
+    } else {
+      input_.add(outcome.bytes);
+      claim_tls();
+    }
     return outcome;
   };
   persist(Lane::kRequests, attempt, std::move(done));
@@ -94,14 +147,14 @@ void HttpLink::persist(Lane lane, Attempt attempt, Completion done) {
             if (!outcome.awaits) return done(outcome.error, outcome.bytes);
             self->socket_.plain().async_wait(*outcome.awaits, [self, lane, attempt = std::move(attempt),
                                                                done = std::move(done)](Error) mutable {
-              if (self->is_websocket_) self->share_.note_websocket_work();
+              if (self->skips_turns()) self->share_.note_websocket_work();
               self->persist(lane, std::move(attempt), std::move(done));
             });
           });
 }
 
 void HttpLink::in_turn(Lane lane, std::function<void()> step) {
-  if (!is_websocket_) return share_.in_turn(lane, std::move(step));
+  if (!skips_turns()) return share_.in_turn(lane, std::move(step));
   asio::post(get_executor(), [&share = share_, step = std::move(step)] {
     share.note_websocket_work();
     step();

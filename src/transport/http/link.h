@@ -20,7 +20,8 @@ namespace holdfast::inline transport {
 
 // A TCP connection, plain or TLS, as one stream type for Beast. A write is taken whole and at once into an
 // outbox, so that many small messages share one system call and one TLS record. Its owner bounds backlog().
-// Until it becomes a WebSocket, each of its reads and writes waits for a turn.
+// Until it becomes a WebSocket, each of its reads and writes waits for a turn. So do those of a WebSocket
+// for as long as it has caused much more reading than its messages explain.
 class HttpLink : public std::enable_shared_from_this<HttpLink> {
  public:
   using executor_type = boost::asio::io_context::executor_type;  // NOLINT(readability-identifier-naming)
@@ -28,10 +29,13 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   using Error = boost::system::error_code;
 
   // `identity` may be null.
-  HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudget& input);
+  HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudgets& input);
 
   void handshake(std::function<void(Error)> done);
-  void become_websocket() { is_websocket_ = true; }
+  void become_websocket();
+  // What the WebSocket's bytes turned out to be.
+  void note_message(std::size_t bytes);
+  void note_control_frame();
   void write(std::string_view bytes);
   // Sends bytes that outlive the link, with no copy, after the outbox. Write no more until it has drained.
   void write_file(std::string_view bytes);
@@ -80,6 +84,9 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   }
 
   void read(boost::asio::mutable_buffer into, Completion done);
+  // Claims what TLS holds now, which may close this link or another.
+  void claim_tls();
+  [[nodiscard]] bool skips_turns() const;
   void complete(Error error, std::size_t bytes, Completion done);
   // Tries `attempt` in its turns, until it has no more to wait for.
   void persist(Lane lane, Attempt attempt, Completion done);
@@ -92,7 +99,10 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   TlsSocket socket_;
   ThreadShare& share_;
   InputBudget::Claim input_;
+  InputBudget::Claim hello_;
+  InputBudget::Claim tls_;
   bool is_websocket_ = false;
+  std::size_t unexplained_ = 0;     // a WebSocket's work that no message accounts for, in bytes
   std::deque<std::string> outbox_;  // in batches of whole writes, between which urgent bytes may go
   std::size_t outbox_bytes_ = 0;
   std::string urgent_;

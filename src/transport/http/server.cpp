@@ -184,7 +184,7 @@ class HttpServer::Core {
   Batch batch_;  // the sending thread's
   std::atomic<std::size_t> handed_over_bytes_ = 0;
 
-  InputBudget input_;
+  InputBudgets input_;
   asio::io_context io_{1};
   tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_timer_{io_};

@@ -228,6 +228,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     websocket_.emplace(*link_);
     websocket_->read_message_max(kMaxMessageBytes);
     websocket_->control_callback([this](auto /*kind*/, auto /*payload*/) {
+      link_->note_control_frame();
       if (link_->backlog() > kMaxBacklogBytes || ++pings_ > kMessagesPerSecond) {
         abort();
       }
@@ -253,6 +254,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void on_message() {
+    link_->note_message(buffer_.size());
     pings_ = 0;
     if (open_) {
       seconds_left_ = kSilentSeconds;

@@ -10,6 +10,17 @@ namespace {
 
 namespace asio = boost::asio;
 
+// A browser sends 2 kB with a post-quantum key, and twice that if it is asked for another.
+constexpr std::size_t kUsualHandshakeBytes = 8 << 10;
+constexpr std::size_t kMaxHandshakeBytes = 32 << 10;
+// What OpenSSL holds: for a handshake, for a record that has begun, and for the longest hello, which it sets
+// aside as soon as four bytes announce it.
+constexpr std::size_t kHandshakeHolds = 64 << 10;
+constexpr std::size_t kRecordHolds = 17 << 10;
+constexpr std::size_t kAnnouncedHelloHolds = 176 << 10;
+// It keeps a hello's lists for as long as the connection lasts, with a pointer for every two bytes.
+constexpr std::size_t kHeldPerHelloByte = 8;
+
 TlsSocket::Outcome plain_outcome(std::size_t bytes, boost::system::error_code error,
                                  TlsSocket::Plain::wait_type awaits) {
   if (error == asio::error::would_block) return {.awaits = awaits};
@@ -45,6 +56,7 @@ TlsSocket::Outcome TlsSocket::call_tls(Call call) {
 
 TlsSocket::Outcome TlsSocket::handshake() {
   if (!identity_) return {};
+  if (!socket_.is_open()) return {.error = asio::error::operation_aborted};
   if (!tls_) {
     tls_.reset(SSL_new(identity_.get()));
     if (!tls_ || SSL_set_fd(tls_.get(), socket_.native_handle()) != 1)
@@ -53,14 +65,22 @@ TlsSocket::Outcome TlsSocket::handshake() {
     SSL_clear_mode(tls_.get(), SSL_MODE_AUTO_RETRY);
     SSL_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS);
   }
-  return call_tls([this](std::size_t& /*bytes*/) { return SSL_accept(tls_.get()); });
+  const Outcome outcome = call_tls([this](std::size_t& /*bytes*/) { return SSL_accept(tls_.get()); });
+  handshake_bytes_ = used_bytes_ = received_bytes();
+  if (handshake_bytes_ > kMaxHandshakeBytes) return {.error = asio::error::message_size};
+  is_established_ = !outcome.awaits && !outcome.error;
+  return outcome;
 }
 
 TlsSocket::Outcome TlsSocket::read(std::span<char> into) {
   if (into.empty()) return {};
   if (tls_) {
-    return call_tls(
+    const Outcome outcome = call_tls(
         [&](std::size_t& bytes) { return SSL_read_ex(tls_.get(), into.data(), into.size(), &bytes); });
+    // OpenSSL refuses to renegotiate, but only once it has gathered the whole hello.
+    if (awaits_hello()) return {.error = asio::error::connection_reset};
+    if (!outcome.awaits) used_bytes_ = received_bytes();
+    return outcome;
   }
   boost::system::error_code error;
   const std::size_t bytes = socket_.read_some(asio::buffer(into.data(), into.size()), error);
@@ -81,6 +101,31 @@ void TlsSocket::stop_sending() {
   tls_.reset();
   boost::system::error_code ignored;
   socket_.shutdown(Plain::shutdown_send, ignored);
+}
+
+void TlsSocket::close() {
+  tls_.reset();
+  boost::system::error_code ignored;
+  socket_.close(ignored);
+}
+
+std::size_t TlsSocket::received_bytes() const {
+  return tls_ ? BIO_number_read(SSL_get_rbio(tls_.get())) : 0;
+}
+
+bool TlsSocket::awaits_hello() const {
+  if (!tls_) return false;
+  const OSSL_HANDSHAKE_STATE state = SSL_get_state(tls_.get());
+  return state == TLS_ST_BEFORE || state == TLS_ST_SR_CLNT_HELLO;
+}
+
+std::size_t TlsSocket::held_bytes() const {
+  if (!tls_) return 0;
+  const std::size_t lists =
+      handshake_bytes_ > kUsualHandshakeBytes ? kHeldPerHelloByte * handshake_bytes_ : 0;
+  if (is_established_) return lists + (received_bytes() > used_bytes_ ? kRecordHolds : 0);
+  return lists + kHandshakeHolds +
+         (SSL_get_state(tls_.get()) == TLS_ST_SR_CLNT_HELLO ? kAnnouncedHelloHolds : 0);
 }
 
 }  // namespace holdfast::inline transport

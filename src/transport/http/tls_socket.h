@@ -34,6 +34,14 @@ class TlsSocket {
   Outcome write(std::string_view bytes);
   // From now on reads give the bytes as they come, and nothing can be written.
   void stop_sending();
+  // Frees what TLS holds, too.
+  void close();
+
+  // As they came, before TLS. Zero without it.
+  [[nodiscard]] std::size_t received_bytes() const;
+  [[nodiscard]] bool awaits_hello() const;
+  // About how much the peer makes TLS hold, beyond what an idle connection needs.
+  [[nodiscard]] std::size_t held_bytes() const;
 
   [[nodiscard]] Plain& plain() { return socket_; }
 
@@ -44,6 +52,9 @@ class TlsSocket {
   Plain socket_;
   HttpsIdentity identity_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;  // made for the handshake
+  std::size_t handshake_bytes_ = 0;
+  std::size_t used_bytes_ = 0;  // received_bytes() when a call last came to its end
+  bool is_established_ = false;
 };
 
 }  // namespace holdfast::inline transport

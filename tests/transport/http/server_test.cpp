@@ -2,12 +2,14 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/websocket/ssl.hpp>
 #include <boost/beast/websocket/stream.hpp>
 #include <future>
 #include <thread>
@@ -74,6 +76,12 @@ std::string exchange(auto& stream, std::string_view request) {
   return answer;
 }
 
+// Whether the peer has closed, or does so soon.
+bool is_closed(tcp::socket& socket, Duration patience = 5s) {
+  pollfd watched{.fd = socket.native_handle(), .events = POLLRDHUP, .revents = 0};
+  return poll(&watched, 1, static_cast<int>(patience / 1ms)) == 1;
+}
+
 class HttpServerTest : public testing::Test {
  protected:
   void start() { server.emplace(config); }
@@ -123,6 +131,26 @@ class HttpServerTest : public testing::Test {
     asio::ssl::stream<tcp::socket> stream(connect(), tls);
     stream.handshake(asio::ssl::stream_base::client);
     return stream;
+  }
+
+  // Its hello is padded with the names of protocols.
+  asio::ssl::stream<tcp::socket> connect_tls_with_hello_of(std::size_t bytes) {
+    asio::ssl::stream<tcp::socket> stream(connect(), tls);
+    const Bytes names(bytes / 100 * 100, 99);
+    EXPECT_EQ(SSL_set_alpn_protos(stream.native_handle(), names.data(), names.size()), 0);
+    stream.handshake(asio::ssl::stream_base::client, last_error);
+    return stream;
+  }
+
+  void expect_no_cost_to_seats(std::string_view frames) {
+    start();
+    open_websocket();
+    const Duration before = server->cpu_time();
+    asio::write(client->next_layer(), asio::buffer(frames));
+    client->close(boost::beast::websocket::close_code::normal);
+    listener.closed.get_future().get();
+    EXPECT_FALSE(listener.heard.empty());
+    EXPECT_LT(server->websocket_cpu_time(), (server->cpu_time() - before) / 4);
   }
 
   static CertificateHash shown_by(asio::ssl::stream<tcp::socket> stream) {
@@ -459,6 +487,78 @@ TEST_F(HttpServerTest, UnfinishedRequestsShareABudgetAndTheOldestGivesWay) {
   }
   EXPECT_EQ(exchange(sockets.front(), "b"), "");
   EXPECT_THAT(exchange(sockets.back(), "b"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, UnfinishedHellosShareABudgetAndDisplaceNobodyElse) {
+  config.max_connections = 1000;
+  use_certificate();
+  start();
+  auto honest = connect_tls();
+  // These few bytes make OpenSSL set aside the 130,816 that they announce.
+  const std::string_view announcement("\x16\x03\x01\x00\x04\x01\x01\xff\x00", 9);
+  std::vector<tcp::socket> sockets;
+  for (int count = 0; count < 300; ++count) {
+    asio::write(sockets.emplace_back(connect()), asio::buffer(announcement));
+  }
+  EXPECT_TRUE(is_closed(sockets.front(), 3s));
+  EXPECT_FALSE(is_closed(sockets.back(), 0s));
+  EXPECT_THAT(exchange(honest, kLastRequest), EndsWith("GET /last "));
+}
+
+TEST_F(HttpServerTest, TakesAHelloFarLargerThanABrowsersButNotAnySize) {
+  use_certificate();
+  start();
+  auto large = connect_tls_with_hello_of(15'000);
+  EXPECT_THAT(exchange(large, kLastRequest), EndsWith("GET /last "));
+  auto huge = connect_tls_with_hello_of(60'000);
+  EXPECT_EQ(exchange(huge, kLastRequest), "");
+}
+
+TEST_F(HttpServerTest, ACrowdMayBeInTheMiddleOfItsHandshakes) {
+  config.max_connections = 1000;
+  use_certificate();
+  start();
+  std::vector<std::pair<tcp::socket, std::unique_ptr<SSL, void (*)(SSL*)>>> crowd;
+  for (int count = 0; count < 450; ++count) {
+    auto& [socket, ssl] = crowd.emplace_back(
+        connect(), std::unique_ptr<SSL, void (*)(SSL*)>(SSL_new(tls.native_handle()), SSL_free));
+    // It sends its hello, and never hears the answer.
+    SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new_socket(socket.native_handle(), BIO_NOCLOSE));
+    SSL_connect(ssl.get());
+  }
+  crowd.back().first.wait(tcp::socket::wait_read);
+  EXPECT_FALSE(is_closed(crowd.front().first, 0s));
+}
+
+TEST_F(HttpServerTest, AViewerOverTlsWhoseProxyPingsStillCountsAsAWebSocket) {
+  use_certificate();
+  start();
+  boost::beast::websocket::stream<asio::ssl::stream<tcp::socket>, false> viewer(connect_tls());
+  viewer.next_layer().next_layer().set_option(tcp::no_delay(true));
+  viewer.handshake("localhost", "/watch");
+  const ConnectionId connection = listener.opened.get_future().get();
+  const Duration before = server->cpu_time();
+  boost::beast::flat_buffer received;
+  for (int round = 0; round < 900; ++round) {
+    if (round % 30 == 0) viewer.ping({});
+    viewer.write(asio::buffer(Bytes(round % 10 == 0 ? kMaxMessageBytes : 20)));
+    server->send(connection, Bytes(1000), {});
+    server->flush();
+    viewer.read(received);
+  }
+  EXPECT_GT(server->websocket_cpu_time(), (server->cpu_time() - before) * 3 / 4);
+}
+
+TEST_F(HttpServerTest, EmptyFragmentsAreNotPutDownToWebSockets) {
+  std::string frames = "\x02\x80mask";
+  for (int count = 0; count < 300'000; ++count) frames += std::string_view("\x00\x80mask", 6);
+  expect_no_cost_to_seats(frames + "\x80\x81mask!");
+}
+
+TEST_F(HttpServerTest, NorArePingsBetweenMessages) {
+  std::string frames;
+  for (int count = 1; count <= 9000; ++count) frames += count % 900 == 0 ? "\x82\x81mask!" : "\x89\x80mask";
+  expect_no_cost_to_seats(frames);
 }
 
 }  // namespace
