@@ -30,3 +30,7 @@ Our first try held the key only while the counter was silent. A counter that ans
 **Cost.** A viewer that moves across a split freezes for 0.2 s and two round trips longer, or up to 1.65 s from its counter's last answer. On 200 seeds of `--split` no gap grew and no return became late.
 
 **Limit.** A key of under 9 kB, as of a blank screen, is whole with its first pieces. A player of 0.4.0 does not say `is_held`.
+
+**A regression, found by `played.guest_is_handed_to_a_dying_relay`.** If an outage took all of the first pieces, the next left only after seconds, and the viewer stayed behind for 5 s.
+A piece now follows about every 0.1 s until the viewer has seen one. On 24 other seeds of that scenario, late catch-ups were 1 before the hold, 5 with it and 3 now.
+If the viewer's uplink is dead too, a key of up to 26 kB can be whole before the hold ends.

@@ -12,6 +12,8 @@ constexpr double kMembershipKeyRate = 8e6 / 8;
 constexpr Duration kPictureKeyTime = 1500ms;
 constexpr double kUnlimitedKeyRate = 1e9;
 constexpr double kHeldKeyRate = 1000;
+// Until the viewer has seen a piece, since the first ones may be lost.
+constexpr double kUnseenKeyRate = 10'000;
 
 }  // namespace
 
@@ -35,9 +37,10 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
 // A key earns membership here, so it must not come just before the loss of a relay that counts the viewer.
 // Its first pieces make the viewer leave that relay, and the rest wait until it has been let go.
 void KeyDelivery::pace(Instant now, const Attendee& attendee, Sender& sender) const {
-  const bool is_held = attendee.is_member_elsewhere() || attendee.gate().report().is_held;
-  const double rate = purpose_ == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate;
-  sender.limit_key_rate(now, is_held ? kHeldKeyRate : rate);
+  double rate = purpose_ == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate;
+  if (attendee.is_member_elsewhere()) rate = kUnseenKeyRate;
+  if (attendee.gate().report().is_held) rate = kHeldKeyRate;
+  sender.limit_key_rate(now, rate);
 }
 
 void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender) {
