@@ -209,7 +209,9 @@ class SrtLatencies : public Srt {
 
 TEST_F(SrtLatencies, AreTheSameForARelaysCopiesToANearAndAFarEncoder) {
   const std::string name = draw_copy_name(parse_address("127.0.0.1:1").value());
-  EXPECT_EQ(latency_ms_at(2, name), latency_ms_at(100, name));
+  const auto near = latency_ms_at(2, name);
+  EXPECT_EQ(near, latency_ms_at(100, name));
+  EXPECT_LT(near, 500) << "a copy is not a direct call";
 }
 
 TEST_F(SrtLatencies, AreTheSameForAPresenterWhoCallsANearAndAFarEncoder) {
