@@ -76,9 +76,10 @@ class Chain {
   }
 
   // Whether `other` leads to a CA that browsers may know this chain by. The leaf's own issuer is none, if the
-  // chain goes on.
-  [[nodiscard]] bool shares_root_with(const Chain& other) const {
+  // chain goes on. A lone leaf does not say what its root is, so any chain that joins up may lead there.
+  [[nodiscard]] bool may_share_root_with(const Chain& other) const {
     const std::vector<std::string> own = issuers();
+    if (own.size() == 1 && other.issuers().size() > 1) return true;
     const std::span roots = std::span(own).subspan(own.size() > 1 ? 1 : 0);
     return std::ranges::find_first_of(roots, other.issuers()) != roots.end();
   }
@@ -130,7 +131,7 @@ std::optional<std::string> find_setback(const Certificate& current, const Certif
   gnutls_certificate_get_trust_list(credentials.get(), &authorities);
   if (after.is_trusted_by(authorities)) return std::nullopt;
   if (before.is_trusted_by(authorities)) return "its chain leads to no CA that this host trusts";
-  if (!before.is_self_signed() && !before.shares_root_with(after))
+  if (!before.is_self_signed() && !before.may_share_root_with(after))
     return "its chain does not lead to the old one's CA; use the full chain, or restart to change the CA";
   return std::nullopt;
 }

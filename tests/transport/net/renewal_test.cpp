@@ -94,6 +94,21 @@ TEST_F(Renewal, ACaThatTheHostDoesNotKnowMustStayTheSame) {
   EXPECT_THAT(judge("", "/dev/null"), Optional(HasSubstr("old one's CA")));
 }
 
+TEST_F(Renewal, ALoneLeafDoesNotSayWhatItsRootIs) {
+  issue("stranger", "");
+  issue("later", "-CA root.pem -CAkey root.key");
+  current = issue("current", std::string(kByIntermediate) + kNames);
+  const auto judge = [&](const std::string& signer, const std::string& rest) {
+    return find_setback(current, issue("next", signer + kNames, rest), hosts, folder / "stranger.pem");
+  };
+  const std::string by_later = "-CA later.pem -CAkey later.key ";
+  EXPECT_EQ(judge(by_later, "later.pem"), std::nullopt);
+  EXPECT_EQ(judge(kByIntermediate, "/dev/null"), std::nullopt);
+  for (const char* rest : {"/dev/null", "middle.pem", "root.pem"})
+    EXPECT_THAT(judge(by_later, rest), Optional(HasSubstr("full chain"))) << rest;
+  EXPECT_THAT(judge("", "/dev/null"), Optional(HasSubstr("old one's CA")));
+}
+
 TEST_F(Renewal, AnythingIsAsGoodAsOneThatHasExpired) {
   current.expires = system_clock::now() - days{1};
   EXPECT_EQ(find_setback(current, make_self_signed_certificate(), hosts), std::nullopt);
