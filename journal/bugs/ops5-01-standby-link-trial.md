@@ -17,6 +17,6 @@ A new trial now also waits out the burst that calls for it. On a shared link wit
 
 **Tests.** `PairTest.AStandbyThatStartsOnAThinLinkIsNotReady`, `AHostThatWasMovedAwayDoesNotSpeakForTheStandby` and `TrialTest.*`. `StandbysLinkTest` in `operations.thin_links` has 02 and 04 on real processes.
 
-**Cost.** A trial sends 300 kB or more to each of up to four relays, and 16 small messages back from each. While it fails, two or more trains go out each second. A standby that was ready stays so for up to 8 s after the stream has outgrown its link.
+**Cost.** A trial sends 300 kB or more to each of up to four relays, and 16 small messages back from each. While it fails, a short train goes out every 750 ms. A standby that was ready stays so for up to 8 s after the stream has outgrown its link.
 
 **Still open** (`policed-standby`). A policer passes the start of each train at full speed and drops the rest. So does a wide link with a short queue, which would carry the stream. Only a paced stream tells them apart, with the harm above.

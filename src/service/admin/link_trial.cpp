@@ -37,6 +37,12 @@ constexpr double kGrowthWorthATrial = 1.2;
 constexpr double kMostKbps = 30'000;
 constexpr double kDatagramKbits = kMaxMessageBytes * 8 / 1000.0;
 
+// Trains that are sized by the need overfill a link that is too thin, and the leader may share it. So such a
+// link gets only one of the shortest trains in each trial, until that is fast.
+bool is_probing(int failed_trials, int fast_trains) {
+  return failed_trials >= kTellingFailures && fast_trains == 0;
+}
+
 }  // namespace
 
 void LinkProver::note_need(Instant now, std::uint64_t stream_bytes, std::uint32_t copies) {
@@ -94,8 +100,9 @@ void LinkProver::send_train(const wire::HeartbeatStamp& own, ServerPort& port) {
   trial_->train = own;
   trial_->was_fast.assign(judges, std::nullopt);
   const double kbps = needed_kbps() / static_cast<double>(judges);
-  const double length = std::clamp(kOverhead * kbps * to_seconds(kTrainSpacing) / kDatagramKbits,
-                                   kShortestTrain, kLongestTrain);
+  const double longest = is_probing(failed_trials_, trial_->fast_trains) ? kShortestTrain : kLongestTrain;
+  const double length =
+      std::clamp(kOverhead * kbps * to_seconds(kTrainSpacing) / kDatagramKbits, kShortestTrain, longest);
   wire::LinkTrial datagram{.train = own,
                            .length = static_cast<std::uint8_t>(length),
                            .needed_kbps = static_cast<std::uint32_t>(kbps),
@@ -113,7 +120,7 @@ void LinkProver::count_train(Duration uptime, bool was_fast) {
   if (was_fast && trial_->fast_trains >= needed) {
     proven_kbps_ = trial_->kbps;
     failed_trials_ = 0;
-  } else if (trial_->slow_trains < kTellingFailures) {
+  } else if (trial_->slow_trains < kTellingFailures && !is_probing(failed_trials_, trial_->fast_trains)) {
     return;
   } else if (++failed_trials_ >= kTellingFailures) {
     proven_kbps_.reset();

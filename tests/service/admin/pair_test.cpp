@@ -329,6 +329,19 @@ TEST_F(TrialTest, EndsOnceTheStreamHasStoppedGrowing) {
   EXPECT_EQ(peers_large_datagrams, 0);
 }
 
+TEST_F(TrialTest, ThatKeepsFailingLeavesTheLinkToTheLeader) {
+  peers_packet_time = 1ms;
+  for (int second = 0; second < 8; ++second) {
+    status.frame_bytes += 500'000;
+    lecture(1s);
+  }
+  lecture(10s);
+  peers_large_datagrams = 0;
+  lecture(60s);
+  EXPECT_LE(peers_large_datagrams, 60 * 100) << "about 1 Mbit/s";
+  EXPECT_FALSE(watch->can_take_over());
+}
+
 TEST_F(TrialTest, APolicersBucketDoesNotPassForAWideLink) {
   const KnownIssue issue("policed-standby", "can_take_over");
   peers_packet_time = 5ms;
