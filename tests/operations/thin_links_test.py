@@ -38,8 +38,8 @@ class ThinLinksTest(ProcessTest):
         scenario.update(duration_s=600, sites=[scenario["sites"][0] | {"relays": [0, 2]}], cohorts=cohorts,
                         links={"wired": wired, "odd": odd}, events=[], checks={})
         (self.folder / "viewers.json").write_text(json.dumps(scenario))
-        self.start(HOLDFAST, "swarm", self.folder / "viewers.json", "--relay",
-                   ",".join(f"127.0.0.1:{relay['viewer_port']}" for relay in self.relays))
+        self.swarm = self.start(HOLDFAST, "swarm", self.folder / "viewers.json", "--relay",
+                                ",".join(f"127.0.0.1:{relay['viewer_port']}" for relay in self.relays))
         until("the viewers", lambda: self.status()["fleet"]["viewers"] == sum(counts))
         time.sleep(aftermath_s)
 
@@ -105,6 +105,12 @@ class ThinLinksTest(ProcessTest):
             type filter hook input priority 0
             th dport {{ {ports} }} drop; }}; }}""")
         until("a verdict", lambda: "A class of 9 fell silent" in json.dumps(self.status()))
+
+    def test_a_swarm_that_ends_is_no_lost_class(self):
+        self.watch([3, 3, 3])
+        self.swarm.terminate()
+        until("the viewers to go", lambda: self.status()["fleet"]["viewers"] == 0)
+        self.assertNotIn("links", self.blamed())
 
     def test_the_encoders_link(self):
         self.watch([3, 3, 3])

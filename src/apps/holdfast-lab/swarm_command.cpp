@@ -55,6 +55,7 @@ std::function<int()> declare(CLI::App& app) {
       ->check(CLI::Range(1, 256));
   app.add_flag("--viewer-events-only", flags->options.viewer_events_only,
                "Leave the events on servers to someone else; otherwise they are refused");
+  app.add_flag("--end-silently", flags->options.ends_silently)->group("");
   app.add_flag_callback(
       "--hubs-from-stdin", [flags] { flags->options.hubs = &std::cin; },
       "Read a relay's id each time that an event names the role hub");

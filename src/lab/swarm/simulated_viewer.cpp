@@ -66,6 +66,18 @@ void SimulatedViewer::note_bytes() const {
   outputs_.store->note(ViewerBytesNote{device_.plan.index, device_.down_bytes});
 }
 
+void SimulatedViewer::close_connections(TrueTime now) {
+  for (const Open& open : connections_) {
+    if (open.ends == kForever) open.connection->close(now);
+  }
+}
+
+bool SimulatedViewer::drain(TrueTime now) {
+  for (const Open& open : connections_) open.connection->move_network(now);
+  return std::ranges::any_of(connections_,
+                             [](const Open& open) { return open.connection->network_due() != kForever; });
+}
+
 void SimulatedViewer::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
   const std::optional<Destination> destination = device_.thread.swarm.directory.find(contact);
   if (destination && (carrier == Carrier::kWebTransport || destination->has_websocket)) {

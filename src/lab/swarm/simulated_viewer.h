@@ -30,6 +30,10 @@ class SimulatedViewer final : LabViewer {
   // Takes every fault whose target is this viewer.
   void disrupt(const Fault& fault);
   void note_bytes() const;
+  // Once the run is over. The core takes no part, so nothing more is recorded.
+  void close_connections(TrueTime now);
+  // Moves the last packets on. False once none is under way.
+  bool drain(TrueTime now);
 
  private:
   struct Open {

@@ -11,6 +11,7 @@ constexpr std::size_t kViewersPerThread = 125;
 // Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
 constexpr std::size_t kDescriptorsPerViewer = 3;
 constexpr Duration kUsualJoinTime = 3s;
+constexpr Duration kLongestParting = 1s;
 
 // A group is never split, so its first viewer stands for all of it.
 std::uint32_t leader(const World& world, std::uint32_t viewer) {
@@ -135,6 +136,16 @@ SwarmStatus Swarm::status() const {
 void Swarm::finish() {
   for (ViewerThread& worker : state_->workers) worker.stop();
   for (const ViewerThread& worker : state_->workers) worker.note_bytes();
+}
+
+void Swarm::close_connections() {
+  for (ViewerThread& worker : state_->workers) worker.close_connections();
+  const TrueTime deadline = clock().now() + kLongestParting;
+  for (bool is_busy = true; is_busy && clock().now() < deadline;) {
+    clock().sleep_until(clock().now() + 1ms);
+    is_busy = false;
+    for (ViewerThread& worker : state_->workers) is_busy |= worker.drain();
+  }
 }
 
 }  // namespace holdfast::inline lab

@@ -51,6 +51,8 @@ class Swarm {
   [[nodiscard]] SwarmStatus status() const;
   // Stops the viewers where they stand, and notes the bytes that each was sent.
   void finish();
+  // After finish(). Viewers that only fell silent would look like a class that has been cut off.
+  void close_connections();
 
  private:
   struct State;

@@ -118,6 +118,7 @@ void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream&
   }
   if (notes_world) store->note(RunEndNote{clock.start() + std::min(clock.now(), world.end())});
   swarm.finish();
+  if (!options.ends_silently) swarm.close_connections();
   meter.sum_up(swarm.status());
 }
 

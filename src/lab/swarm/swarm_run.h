@@ -13,6 +13,8 @@ struct SwarmRunOptions {
   bool viewer_events_only = false;
   // Gives a relay's id each time that an event names the role `hub`. Without this such an event is refused.
   std::istream* hubs = nullptr;
+  // For a trial, whose relays end with the swarm and must record no departure that the scenario lacks.
+  bool ends_silently = false;
 };
 
 // Runs a swarm and the events on its viewers, to the scenario's end or an interrupt(). The first line on

@@ -106,4 +106,14 @@ void ViewerThread::note_bytes() const {
   for (const SimulatedViewer& viewer : viewers_) viewer.note_bytes();
 }
 
+void ViewerThread::close_connections() {
+  for (SimulatedViewer& viewer : viewers_) viewer.close_connections(commons_.swarm.clock.now());
+}
+
+bool ViewerThread::drain() {
+  bool is_busy = false;
+  for (SimulatedViewer& viewer : viewers_) is_busy |= viewer.drain(commons_.swarm.clock.now());
+  return is_busy;
+}
+
 }  // namespace holdfast::inline lab

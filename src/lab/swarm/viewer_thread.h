@@ -31,6 +31,9 @@ class ViewerThread {
   void stop();
   // After stop().
   void note_bytes() const;
+  void close_connections();
+  // False once no packet is under way.
+  bool drain();
 
  private:
   Instant turn();

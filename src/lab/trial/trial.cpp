@@ -148,7 +148,7 @@ class Trial {
   [[nodiscard]] Launch swarm_launch(const TrialOptions& options, const fs::path& scenario_file) const {
     Launch launch{.program = options.program,
                   .arguments = {"swarm", scenario_file, "--seed", std::to_string(world_.seed()), "--records",
-                                records_, "--viewer-events-only", "--hubs-from-stdin"},
+                                records_, "--viewer-events-only", "--hubs-from-stdin", "--end-silently"},
                   .environment = {"HOLDFAST_TICKET=" + credentials_.ticket}};
     for (const std::string& relay : fleet_.relay_addresses()) launch.arguments.push_back("--relay=" + relay);
     return launch;
