@@ -21,4 +21,4 @@
 | `only_the_way_up_is_cut` | 1 | 5 with a needless key | It shows from f18a150 on. In the one seed that we read, the relay stops hearing a joiner 0.3 s after it joins. |
 | `joiner_makes_do_with_an_old_key` | 1 | 4 left out | Not traced. |
 
-Thirteen more exceeded their ceilings, and fail about as often before as after on other seeds.
+Fifteen more exceeded their ceilings. Thirteen of them fail about as often before as after on other seeds, and two were not compared.
