@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdio>
+#include <cstdlib>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -30,6 +31,9 @@ constexpr Duration kServersAbsence = 30s;
 constexpr Duration kRistSilence = 3s;
 constexpr Duration kPartPause = 1s;
 constexpr Duration kTimeForNextPart = 5s;
+// One list of a live master playlist may be published so much later than another.
+constexpr Duration kListsLag = 3s;
+constexpr Duration kListPause = 200ms;
 constexpr int kBufferBytes = 32 << 10;
 
 // FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
@@ -41,6 +45,14 @@ void keep_complaint(void* /*source*/, int level, const char* format, va_list arg
   std::vsnprintf(line.data(), line.size(), format, arguments);
   first_complaint = line.data();
   first_complaint.resize(std::min(first_complaint.size(), first_complaint.find_first_of("\r\n")));
+}
+
+// Of the range of bytes that a part's options ask for, if they do.
+std::size_t size_of_range(const AVDictionary* options) {
+  const AVDictionaryEntry* begin = av_dict_get(options, "offset", nullptr, 0);
+  const AVDictionaryEntry* end = av_dict_get(options, "end_offset", nullptr, 0);
+  if (begin == nullptr || end == nullptr) return SIZE_MAX;
+  return std::strtoull(end->value, nullptr, 10) - std::strtoull(begin->value, nullptr, 10);
 }
 
 }  // namespace
@@ -101,12 +113,13 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
     av_dict_copy(given, asked, 0);
     result = open_plainly(input, opened, url, flags, given);
   }
+  const std::size_t size = size_of_range(asked);
   av_dict_free(&asked);
   av_dict_set(given, "tls_verify", nullptr, 0);  // left over, unless there was TLS
   av_dict_free(&own);
   self.last_opening_ = result;
   if (result < 0 && result != AVERROR_EXIT) self.lost_part_ = self.explain(result);
-  if (result >= 0 && self.segments_ && !self.segments_->takes(part, **opened)) {
+  if (result >= 0 && self.segments_ && !self.segments_->takes(part, **opened, size)) {
     avio_closep(opened);
     return AVERROR_EOF;
   }
@@ -119,7 +132,12 @@ int Demuxer::open_part(AVFormatContext* input, AVIOContext** opened, const char*
 // FFmpeg passes over a part that fails, so in a bad moment of the server's it would pass over all of them.
 bool Demuxer::wait_to_try_part_again() {
   if (is_opening_ || !is("hls") || is_live_playlist() || waited() + kTimeForNextPart > in_hand_) return false;
-  for (const Duration until = waited() + kPartPause; waited() < until; std::this_thread::sleep_for(50ms)) {
+  return pause(kPartPause);
+}
+
+// False if it has to give up.
+bool Demuxer::pause(Duration length) {
+  for (const Duration until = waited() + length; waited() < until; std::this_thread::sleep_for(50ms)) {
     if (must_give_up(this) != 0) return false;
   }
   return true;
@@ -227,6 +245,7 @@ bool Demuxer::open_at_joint() {
   av_dict_set(&options, "http_persistent", "0", 0);
   av_dict_set(&options, "live_start_index", "0", 0);
   av_dict_set(&options, "analyzeduration", "500000", 0);  // a live list has only one segment by now
+  joint_->start_search();
   joint_search_ = is_live_playlist() ? JointSearch::kLive : JointSearch::kClosed;
   open_context(nullptr, &options);
   av_dict_free(&options);
@@ -347,6 +366,7 @@ int Demuxer::must_give_up(void* demuxer) {
   self.waited_ = self.waited() + step;
   if (self.url_.starts_with("rist:")) self.hear_rist(step);
   if (self.on_waiting_) self.on_waiting_();
+  if (self.joint_search_ == JointSearch::kFailed) return 1;  // or FFmpeg would wait for the next segment
   if (self.held_picture_) {
     self.held_picture_->look(*self.context_, step);
     // Not amid packets, since over TCP half of one would be lost.
@@ -385,7 +405,11 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
       if (last_opening_ < 0 && waited() > kLongFailure) return tl::unexpected(explain(last_opening_));
     }
     if (result >= 0 && joint_ && joint_->is_reached(*packet, *context_)) {
-      if (open_at_joint()) {
+      const Duration until = waited() + kListsLag;
+      bool is_open = open_at_joint();
+      while (!is_open && is_live_playlist() && waited() < until && pause(kListPause))
+        is_open = open_at_joint();
+      if (is_open) {
         av_packet_unref(packet.get());
         continue;
       }

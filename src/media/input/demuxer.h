@@ -96,6 +96,7 @@ class Demuxer {
   bool open_at_joint();
   void skip_to_joint(AVIOContext& part);
   bool wait_to_try_part_again();
+  bool pause(Duration length);
   void start_waiting(Duration patience);
   static int read_feed(void* demuxer, std::uint8_t* into, int size);
   static int must_give_up(void* demuxer);

@@ -78,6 +78,11 @@ std::optional<std::string> RenditionJoint::from_joint(const std::string& text, b
   });
   if (joints.empty() || first_number < 0 || first_number > INT64_MAX / 2) return std::nullopt;
   const Joint joint = is_live ? joints.back() : std::ranges::min(joints, {}, distance);
+  // A live list that is late still ends with the joint before.
+  const std::size_t place = found_numbers_.size();
+  found_numbers_.push_back(first_number + joint.segments);
+  if (is_live && place < last_numbers_.size() && last_numbers_[place] == found_numbers_.back())
+    return std::nullopt;
   found_ = joint.at;
   std::string rest;
   for (std::size_t number = 0; number < lines.size(); ++number) {
@@ -90,6 +95,7 @@ std::optional<std::string> RenditionJoint::from_joint(const std::string& text, b
 
 void RenditionJoint::pass() {
   last_joint_ = found_;
+  last_numbers_ = found_numbers_;
   stamps_.clear();
   played_.clear();
 }

@@ -70,10 +70,10 @@ bool SegmentWatch::changes_streams(ByteView start) {
   return changes;
 }
 
-bool SegmentWatch::takes(const Part& part, AVIOContext& opened) {
+bool SegmentWatch::takes(const Part& part, AVIOContext& opened, std::size_t size) {
   const int first = avio_r8(&opened);
   if (avio_feof(&opened) != 0 || avio_skip(&opened, -1) < 0 || (first != kTsSync && first != 0)) return true;
-  const ByteView start = start_of(opened, kStartBytes);
+  const ByteView start = start_of(opened, std::min(size, kStartBytes));
   const ByteView time = box_in(start, "tfdt");
   if (first != kTsSync) {
     // FFmpeg goes to a range of a local file only after this.
@@ -81,7 +81,7 @@ bool SegmentWatch::takes(const Part& part, AVIOContext& opened) {
         is_blind_to_mp4_ || (!part.offset.empty() && part.url.find("://") == std::string::npos);
     if (is_blind_to_mp4_) return true;
     if (!box_in(start, "mvhd").empty()) {
-      const std::size_t header = hash_of_bytes(start_of(opened, kHeaderBytes));
+      const std::size_t header = hash_of_bytes(start_of(opened, std::min(size, kHeaderBytes)));
       has_halted_ = std::exchange(header_, header) != header && !times_.empty();
       return !has_halted_;
     }

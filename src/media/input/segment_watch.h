@@ -25,8 +25,8 @@ class SegmentWatch {
 
   // Before a part is opened.
   bool passes_over(const Part& part);
-  // And after. False if it is not to be read.
-  bool takes(const Part& part, AVIOContext& opened);
+  // And after. False if it is not to be read. FFmpeg takes a read beyond a range's `size` for a break.
+  bool takes(const Part& part, AVIOContext& opened, std::size_t size);
   [[nodiscard]] bool has_header() const { return header_.has_value(); }
   [[nodiscard]] bool has_halted() const { return has_halted_; }
   void start_again();

@@ -272,8 +272,9 @@ class SoundApart : public WebInput {
         << "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nv.m3u8\n";
   }
 
-  void list_parts(int parts, const std::string& ending = "") {
-    for (const std::string track : {"s", "v"}) {
+  void list_parts(int parts, const std::string& ending = "",
+                  const std::vector<std::string>& tracks = {"s", "v"}) {
+    for (const std::string& track : tracks) {
       std::ofstream text(path("next"));
       text << "#EXTM3U\n#EXT-X-TARGETDURATION:1\n";
       for (int part = 0; part < parts; ++part)
@@ -303,6 +304,33 @@ TEST_F(SoundApart, StaysWithItsPicturesWhenALiveListsTimestampsStartAgain) {
   list_parts(2, "#EXT-X-ENDLIST\n");
   ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   expect_in_step(7);
+}
+
+TEST_F(SoundApart, IsWaitedForWhenItsListIsLateWithEachJoint) {
+  // The sound outlasts the pictures, so these come to each joint first.
+  make("long_a.ts", "-f lavfi -i sine=d=4.4 -c:a aac");
+  make("long_b.ts", "-f lavfi -i sine=d=3.4 -c:a aac");
+  std::filesystem::rename(path("long_a.ts"), path("sa.ts"));
+  std::filesystem::rename(path("long_b.ts"), path("sb.ts"));
+  list_parts(1);
+  ASSERT_EQ(driver.open({.url = server.url + "all.m3u8"}), "");
+  for (const int parts : {2, 3}) {
+    const std::string ending = parts == 3 ? "#EXT-X-ENDLIST\n" : "";
+    // Only an opening asks for the master list, and so takes this away.
+    std::ofstream(path("all.m3u8.note")).flush();
+    list_parts(parts, ending, {"v"});
+    ASSERT_TRUE(driver.run_until([&] { return !std::filesystem::exists(path("all.m3u8.note")); }));
+    const Instant late = monotonic_now() + 500ms;
+    ASSERT_TRUE(driver.run_until([&] { return monotonic_now() > late; }));
+    list_parts(parts, ending, {"s"});
+    if (parts == 2) {
+      ASSERT_TRUE(run_until_size({80, 64}));
+    }
+  }
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+  EXPECT_THAT(driver.notices(), testing::Not(HasSubstr("has dropped")));
+  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+  EXPECT_LT(driver.audio.size(), 540) << "a part's sound was played twice";
 }
 
 class ClipWithOtherPids : public WebInput {
@@ -359,6 +387,14 @@ TEST_F(WebInput, APlaylistOfMp4IsPlayedWholeThroughNewTimesAndNewHeaders) {
   EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
   EXPECT_THAT(flash_times(), testing::SizeIs(6));
   EXPECT_NEAR(static_cast<double>(driver.audio.size()), 300, 20);
+}
+
+TEST_F(WebInput, APlaylistOfRangesOfOneMp4IsPlayedThoughItHasADiscontinuity) {
+  make("list.m3u8", flashes_and_beeps("64x64", 2) +
+                        "-c:v libx264 -g 30 -c:a aac -hls_time 1 -hls_segment_type fmp4 "
+                        "-hls_flags single_file+discont_start");
+  play();
+  EXPECT_THAT(flash_times(), testing::SizeIs(2));
 }
 
 // Frame threads would keep the last three pictures of a sender that has no more for now.

@@ -4,6 +4,7 @@ With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`
 With `?stall=S` beside `cut`, the rest follows after S seconds.
 With `?split`, the first 1000 bytes of each answer, or N with `?split=N`, come ahead of the rest.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
+A file NAME.note is removed at the next request for NAME.
 TOKEN in a playlist is replaced by another number at each request.
 With `?endless`, the answer has no length, and the connection stays open.
 With `?live=S`, it has no length, is spread over S seconds, and ends in a reset, or with `close` in order.
@@ -24,6 +25,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         url = urlsplit(self.path)
         options = parse_qs(url.query, keep_blank_values=True)
+        Path(url.path[1:] + ".note").unlink(missing_ok=True)
         if (refusal := Path(url.path[1:] + ".refuse")).exists():
             status = int(refusal.read_text())
             refusal.unlink()
@@ -53,9 +55,12 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             return self.connection.close()
         start = 0 if "whole" in options else int(self.headers.get("Range", "bytes=0-")[6:].split("-")[0])
+        size = len(data)
+        if "whole" not in options and (last := self.headers.get("Range", "").partition("-")[2]):
+            data = data[:int(last) + 1]
         self.send_response(200 if "whole" in options else 206)
         if "whole" not in options:
-            self.send_header("Content-Range", f"bytes {start}-{len(data) - 1}/{len(data)}")
+            self.send_header("Content-Range", f"bytes {start}-{len(data) - 1}/{size}")
         self.send_header("Content-Length", str(len(data) - start))
         self.end_headers()
         if "split" in options:
