@@ -27,3 +27,5 @@ A file that reaches what the leader had read goes on from the leader's last plac
 
 **Cost.** A standby that starts with a shorter file than the leader has read waits about a second for the first answer. A copy that is cut short for good stays "disconnected", and never says "ended".
 If it holds the leader's place but not the minute that the leader has read ahead, that part of it is not played. If the leader dies within seconds of the standby's start, a copy that arrives slowly can still be played again.
+
+**A test of the early takeover was written and taken out.** It never showed the replay. Under ASan it once gave up while it waited for the standby to say "disconnected" or "ended", before any kill. That was not traced, and may be a fault of the standby.

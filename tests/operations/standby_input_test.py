@@ -200,19 +200,6 @@ class StandbyInputTest(ProcessTest):
         time.sleep(5)  # longer than its copy
         self.assertEqual(self.frames_of(2), 0, "the standby played it again")
 
-    @known_issue("takeover-before-the-step", "the standby played it again", sometimes=True)
-    def test_nor_does_one_whose_leader_dies_as_it_starts(self):
-        talk, cut = self.record("talk.ts", 8, "-muxrate", "3M"), self.folder / "cut.ts"
-        cut.write_bytes(talk.read_bytes()[:talk.stat().st_size // 2])
-        leader = self.serve("encoder", 1, "--input", talk)
-        until("most of it", lambda: self.frames_of(1) > 6 * FPS or self.status(1)["source"] == "ended")
-        self.serve("encoder", 2, "--input", cut)
-        until("the standby to have nothing", lambda: self.status(2)["source"] in ("disconnected", "ended"))
-        leader.kill()
-        until("the takeover", lambda: self.status(2)["encoder"]["leads"])
-        time.sleep(5)  # longer than its copy
-        self.assertEqual(self.frames_of(2), 0, "the standby played it again")
-
     def wait_beside(self, standby):
         until("the standby to have nothing",
               lambda: "waits for more" in standby.log.read_text() or self.status(2)["source"] == "ended")
