@@ -27,5 +27,6 @@ Of 12 such seeds in 1,500, 6 are heals of a split and 3 are cuts from the viewer
 Once the common frame is 3.3 s old, the root now stops waiting for any child, and a relay demotes those on probation. So only they are left out. The root's change alone did not cure that seed. `Root.WaitsForAHub…` and `WideSearchSeeds` show it.
 
 **The drain that times out.** The relay exits with viewers for whom the fleet has no seat. They are dropped with it, and check 4 demands a key of each, which the system sends. But the records named no fault, so the checker saw viewers that nothing had touched.
-`sim` now notes that exit as a `kill` of 50 ms, so the key is demanded and check 11 applies. It does so only if the fleet had no free seat: a drain that is merely slow still excuses nothing, nor does any in `trial`.
-The test is `ADrain.ThatTimesOutWithNoSeatElsewhereIsJudgedAsAKill`. Its viewers still have a gap of 0.6 s, since the relay is back within the playout delay (`long-gap`).
+`sim` now notes that exit as a `kill` of 50 ms, so the key is demanded and check 11 applies. It does so only if the scenario's viewers outnumber the other relays' `max_viewers`: a drain that is merely slow still excuses nothing, nor does any in `trial`.
+The first form asked the draining relay for the fleet's free seats. A second reader found that kinder than the promises, since relays that wrongly call themselves full would have excused each other.
+The tests are `ADrain.ThatTimesOut*`. Such a relay's viewers still have a gap of 0.6 s, since the relay is back within the playout delay (`long-gap`).

@@ -15,6 +15,14 @@ std::uint64_t key_of(const Packet& from_viewer) {
   return (std::uint64_t{from_viewer.from.index} << 32) | from_viewer.connection;
 }
 
+// By the scenario alone, since what a relay says of the fleet's seats may be wrong.
+bool others_lack_seats(const World& world, RelayId relay, TrueTime at) {
+  std::int64_t seats = 0;
+  for (const RelayPlan& other : world.relays()) seats += other.id == relay ? 0 : other.max_viewers;
+  const auto wants_one = [at](const ViewerPlan& each) { return each.join_at <= at && at < each.leave_at; };
+  return std::ranges::count_if(world.viewers(), wants_one) > seats;
+}
+
 }  // namespace
 
 class RelayStation::Connection final : public EndpointHost {
@@ -188,10 +196,10 @@ bool RelayStation::wind_up() {
     drain_ends_at_ = now() + kDrainTimeout;
     core_->drain(own_now());
   }
-  const RelayStatus status = core_->status(own_now());
-  drained_at_ = status.drained ? std::min(drained_at_, now()) : kForever;
+  const bool is_drained = core_->status(own_now()).drained;
+  drained_at_ = is_drained ? std::min(drained_at_, now()) : kForever;
   if (now() < drain_ends_at_ && now() - kFarewell < drained_at_) return false;
-  if (!status.drained && status.fleet.free_seats == 0) {
+  if (!is_drained && others_lack_seats(setting().world, id_, now())) {
     forced_stops_.push_back(
         {.kind = Disruption::kKill, .target = self(), .from = now(), .until = now() + kRestartTakes});
   }

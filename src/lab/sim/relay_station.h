@@ -18,7 +18,7 @@ class RelayStation final : public ServerStation, RelayHost {
   // Adds the UDP and TCP payload that it has sent to each viewer.
   void add_sent_bytes(std::vector<std::uint64_t>& by_viewer) const;
   [[nodiscard]] RelayWork work(TrueTime at) const;
-  // Drains that ran out of time with no free seat in the fleet. Each ends as a kill does.
+  // Drains that ran out of time with too few seats at the other relays. Each ends as a kill does.
   [[nodiscard]] const std::vector<Fault>& forced_stops() const { return forced_stops_; }
 
  private:

@@ -45,6 +45,19 @@ TEST(ADrain, ThatTimesOutWithNoSeatElsewhereIsJudgedAsAKill) {
   EXPECT_EQ(std::ranges::count_if(run.events(EventKind::kPromoted), is_late), 3);
 }
 
+TEST(ADrain, ThatTimesOutIsNoKillOnTheRelaysOwnWordThatTheyAreFull) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 30,
+    "sites": [{"name": "near", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 50, "egress_mbps": 60}],
+    "cohorts": [{"name": "class", "link": "plain", "count": 20, "relays": [0, 1],
+                 "joins": [{"from_s": 3, "to_s": 4, "count": 20}]}],
+    "events": [{"at_s": 7, "kind": "drain", "who": {"relay_ids": [0]}}]})"));
+  ASSERT_FALSE(run.events(EventKind::kRefused).empty());
+  for (const LabNote& note : run.records.notes) {
+    const auto* fault = std::get_if<FaultNote>(&note);
+    EXPECT_FALSE(fault && fault->kind == FaultKind::kKill);
+  }
+}
+
 TEST(ADrain, CountsNobodyByAKeyFromBeforeTheOldRelayWasKilled) {
   Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/found/key_on_probation.json");
   // The old relay is cut from its viewers during their probation, and just after it.
