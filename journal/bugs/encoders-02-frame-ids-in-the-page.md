@@ -9,3 +9,5 @@
 **Fix.** Ids cross as 64-bit integers. A frame's note has its exact `term` and `capture`, and the test picture counts in captures. `id` stays a number, since scripts compute with it, and has the low 53 bits.
 
 **Test.** `web/tests/frame_ids.test.js`.
+
+**The find's script** needs [two settings of the allocator](core1-05-pieces-outgrow-the-seal.md) to run under libfaketime, and is then right.

@@ -15,3 +15,5 @@ It goes back to the root as soon as that answers.
 
 **A relay that starts behind the break** had heard of nobody, and stayed dark. If no encoder has answered for 1.5 s since its start, it now also asks up to four relays whose `fleet_listen` the file fixes, as `init` does.
 It does not ask them sooner, or a far relay would always begin under a near one. The tests are the first two `ANewRelay` cases. A fleet whose file lists no relays, or leaves their ports to chance, gives it nobody to ask.
+
+**The find's script** stops before its fault, since its `status` relies on a wildcard `admin_listen`, for which the commands now dial loopback. With `--admin` it runs, and relay 2 shows 599 frames of 600.

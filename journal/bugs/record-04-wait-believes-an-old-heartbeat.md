@@ -11,3 +11,6 @@
 **Test.** `test_status_does_not_wait_on_the_word_of_a_standby_that_has_gone` in `tests/operations/standby_test.py`. The command exited 0.
 
 **Cost.** `--wait` takes 1 to 2 s on a fleet that is well. Without it, `status` still learns of a death only after the 2 to 3 s that the manual gives.
+
+**The find's script** still fails about one run in three. It reads `holdfast_standby_ready` from the standby as the command returns, but the metrics are renewed once a second, and the standby's heartbeat carries the same word sooner.
+In ten runs that went on reading, the metric was 1 within 0.5 s and stayed so. The script's control fails in the same way.
