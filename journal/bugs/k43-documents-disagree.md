@@ -8,7 +8,8 @@
 Elsewhere both sentences were true of different things, and each now says of which: the life of a consent, the seats of a relay, the rate of messages, and the two limits on a relay's silence.
 The headlines now give every run.
 
-**Left as it was.** Two entries of released changelogs. That of 0.2.0 says that retiring a platform's key ends its passes, and that of 0.4.0 calls three kinds of miss fixed of which a case remains.
-[Access](../../docs/access.md) and the README's known issues say what holds.
+A second reading of all 24 found four left. The steps for restarting a relay did not except the one that copies the source (D4). Three released changelogs said too much, and now give the limit:
+on a platform's passes (D12), on misses of which a case remains (D15), and on a lone encoder's restart (D20).
+D17 is no disagreement: a server repeats four lines, and the player shows a joiner three.
 
 **Test.** None can compare prose. `operations.links` and `operations.known_issues` check what can be checked.
