@@ -11,4 +11,4 @@ While over 5 KiB is unexplained, the connection takes turns with the requests, a
 
 **Test.** `HttpServerTest.EmptyFragmentsAreNotPutDownToWebSockets` and `NorArePingsBetweenMessages` fail without the fix. `AViewerOverTlsWhoseProxyPingsStillCountsAsAWebSocket` guards honest use.
 
-**Not covered.** Well-formed messages within 500 a second still count as the cost of seats, also from connections that have none. So do the first 5 KiB of each new connection. Neither was measured.
+Well-formed messages did the same, which has [its own file](seatless-websockets.md).

@@ -4,6 +4,7 @@
 #include <system_error>
 
 #include "core/wire/link_messages.h"
+#include "core/wire/viewer_messages.h"
 #include "service/server/log.h"
 #include "service/server/server_basics.h"
 #include "transport/net/file_limit.h"
@@ -61,10 +62,13 @@ void ViewerPorts::listen(const RelaySettings& settings, const ServedCertificate&
 }
 
 void ViewerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
-  if (is_websocket(connection)) {
-    http_->send(connection, head, body, !head.empty() && head.front() == wire::Sound::kType);
+  if (!is_websocket(connection)) return endpoint_->send(connection, head, body);
+  const std::uint8_t type = head.empty() ? 0 : head.front();
+  // Only a seat is sent these, and at least one every 40 ms.
+  if (type == wire::Piece::kType || type == wire::Sound::kType || type == wire::Notice::kType) {
+    http_->send(connection, head, body, type == wire::Sound::kType);
   } else {
-    endpoint_->send(connection, head, body);
+    http_->answer(connection, head, body);
   }
 }
 

@@ -58,14 +58,20 @@ void HttpLink::become_websocket() {
 
 void HttpLink::note_message(std::size_t bytes) {
   unexplained_ -= std::min(unexplained_, kMessageWork + bytes + bytes / kDecryptedBytesPerWork);
+  // Beast hands over what it has read ahead with no call to the link.
+  note_work();
 }
 
 void HttpLink::note_control_frame() {
   unexplained_ += kControlFrameWork;
 }
 
-bool HttpLink::skips_turns() const {
+bool HttpLink::is_plain_websocket() const {
   return is_websocket_ && unexplained_ <= kMaxUnexplained;
+}
+
+void HttpLink::note_work() {
+  if (is_plain_websocket()) is_streaming_ ? share_.note_websocket_work() : share_.note_work(Lane::kWaiters);
 }
 
 void HttpLink::write_file(std::string_view bytes) {
@@ -147,14 +153,15 @@ void HttpLink::persist(Lane lane, Attempt attempt, Completion done) {
             if (!outcome.awaits) return done(outcome.error, outcome.bytes);
             self->socket_.plain().async_wait(*outcome.awaits, [self, lane, attempt = std::move(attempt),
                                                                done = std::move(done)](Error) mutable {
-              if (self->skips_turns()) self->share_.note_websocket_work();
+              self->note_work();
               self->persist(lane, std::move(attempt), std::move(done));
             });
           });
 }
 
 void HttpLink::in_turn(Lane lane, std::function<void()> step) {
-  if (!skips_turns()) return share_.in_turn(lane, std::move(step));
+  if (!is_plain_websocket()) return share_.in_turn(lane, std::move(step));
+  if (!is_streaming_) return share_.in_turn(Lane::kWaiters, std::move(step));
   asio::post(get_executor(), [&share = share_, step = std::move(step)] {
     share.note_websocket_work();
     step();

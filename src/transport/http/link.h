@@ -21,7 +21,7 @@ namespace holdfast::inline transport {
 // A TCP connection, plain or TLS, as one stream type for Beast. A write is taken whole and at once into an
 // outbox, so that many small messages share one system call and one TLS record. Its owner bounds backlog().
 // Until it becomes a WebSocket, each of its reads and writes waits for a turn. So do those of a WebSocket
-// for as long as it has caused much more reading than its messages explain.
+// for as long as it has caused much more reading than its messages explain, or is not streamed to.
 class HttpLink : public std::enable_shared_from_this<HttpLink> {
  public:
   using executor_type = boost::asio::io_context::executor_type;  // NOLINT(readability-identifier-naming)
@@ -33,6 +33,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   void handshake(std::function<void(Error)> done);
   void become_websocket();
+  void set_streaming(bool is_streaming) { is_streaming_ = is_streaming; }
   // What the WebSocket's bytes turned out to be.
   void note_message(std::size_t bytes);
   void note_control_frame();
@@ -86,7 +87,9 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void read(boost::asio::mutable_buffer into, Completion done);
   // Claims what TLS holds now, which may close this link or another.
   void claim_tls();
-  [[nodiscard]] bool skips_turns() const;
+  [[nodiscard]] bool is_plain_websocket() const;
+  // Puts the running handler down to this link, if that is a plain WebSocket.
+  void note_work();
   void complete(Error error, std::size_t bytes, Completion done);
   // Tries `attempt` in its turns, until it has no more to wait for.
   void persist(Lane lane, Attempt attempt, Completion done);
@@ -102,6 +105,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   InputBudget::Claim hello_;
   InputBudget::Claim tls_;
   bool is_websocket_ = false;
+  bool is_streaming_ = false;
   std::size_t unexplained_ = 0;     // a WebSocket's work that no message accounts for, in bytes
   std::deque<std::string> outbox_;  // in batches of whole writes, between which urgent bytes may go
   std::size_t outbox_bytes_ = 0;

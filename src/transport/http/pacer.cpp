@@ -9,8 +9,6 @@
 namespace holdfast::inline transport {
 namespace {
 
-// Unused time that may be spent at once.
-constexpr Duration kBurst = 20ms;
 // Waking costs more than most steps do.
 constexpr Duration kLeastSleep = 4ms;
 // Some work takes no turn, such as the ending of connections. Its charges must not shut everyone out for
@@ -26,7 +24,7 @@ void Pacer::in_turn(std::function<void()> step) {
 
 void Pacer::charge(Duration time) {
   const Instant now = monotonic_now();
-  free_at_ = std::min(std::max(free_at_, now - kBurst) + time, now + kLongestWait);
+  free_at_ = std::min(std::max(free_at_, now - burst_) + time, now + kLongestWait);
 }
 
 void Pacer::open() {

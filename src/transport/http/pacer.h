@@ -12,7 +12,8 @@ namespace holdfast::inline transport {
 // Lets small steps of work take turns, each once the time that those before it were charged has passed.
 class Pacer {
  public:
-  explicit Pacer(boost::asio::io_context& io) : timer_(io) {}
+  // `burst` is how much unused time may be spent at once.
+  explicit Pacer(boost::asio::io_context& io, Duration burst = 20ms) : timer_(io), burst_(burst) {}
 
   // `step` runs later, and never within this call.
   void in_turn(std::function<void()> step);
@@ -25,6 +26,7 @@ class Pacer {
   void take_turn();
 
   boost::asio::steady_timer timer_;
+  Duration burst_;
   std::deque<std::function<void()>> steps_;
   Instant free_at_ = kLongAgo;
   bool is_waiting_ = false;

@@ -30,6 +30,7 @@ struct Batch {
     ConnectionId connection{};
     std::size_t size = 0;
     bool is_urgent = false;
+    bool is_answer = false;
     bool closes = false;
   };
   std::vector<Item> items;
@@ -88,10 +89,10 @@ class HttpServer::Core {
     asio::post(io_, [this, identity = std::move(identity)] { config_.identity = identity; });
   }
 
-  void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {
+  void send(Batch::Item item, ByteView head, ByteView body) {
     if (handed_over_bytes_.load(std::memory_order_relaxed) + batch_.bytes.size() < kMaxHandedOverBytes) {
-      batch_.items.push_back(
-          {.connection = connection, .size = head.size() + body.size(), .is_urgent = is_urgent});
+      item.size = head.size() + body.size();
+      batch_.items.push_back(item);
       batch_.bytes.insert(batch_.bytes.end(), head.begin(), head.end());
       batch_.bytes.insert(batch_.bytes.end(), body.begin(), body.end());
     }
@@ -168,10 +169,14 @@ class HttpServer::Core {
   }
 
   void deliver(const Batch& batch) {
-    share_.note_websocket_work();
+    share_.note_work(ThreadShare::Lane::kWaiters);
     ByteView rest = batch.bytes;
     for (const Batch::Item& item : batch.items) {
       if (const auto found = sessions_.find(item.connection); found != sessions_.end()) {
+        if (!item.closes && !item.is_answer) {
+          share_.note_websocket_work();
+          found->second->note_streaming();
+        }
         item.closes ? found->second->close() : found->second->send(rest.first(item.size), item.is_urgent);
       }
       rest = rest.subspan(item.size);
@@ -225,7 +230,11 @@ void HttpServer::limit_downloads(double mbps) {
 }
 
 void HttpServer::send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {
-  core_->send(connection, head, body, is_urgent);
+  core_->send({.connection = connection, .is_urgent = is_urgent}, head, body);
+}
+
+void HttpServer::answer(ConnectionId connection, ByteView head, ByteView body) {
+  core_->send({.connection = connection, .is_answer = true}, head, body);
 }
 
 void HttpServer::close(ConnectionId connection) {

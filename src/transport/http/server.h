@@ -44,7 +44,7 @@ class HttpServer {
   [[nodiscard]] std::uint16_t port() const;
   // Whether the kernel granted it. Without it, TCP takes all loss for congestion.
   [[nodiscard]] bool has_bbr() const;
-  // What its thread has used so far, in all and for WebSockets.
+  // What its thread has used so far, in all and for the WebSockets that it streams to.
   [[nodiscard]] Duration cpu_time() const;
   [[nodiscard]] Duration websocket_cpu_time() const;
   // For new connections.
@@ -54,8 +54,11 @@ class HttpServer {
 
   // Queues one binary message, `head` then `body`, until flush(). A connection that is behind drops it.
   // An urgent one overtakes those that wait here.
-  // These three belong to one thread.
+  // For a second or two after, the connection counts as streamed to, and waits for no turn.
+  // These four belong to one thread.
   void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent = false);
+  // As send(), for a message that is no part of a stream.
+  void answer(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
   void flush();
 

@@ -41,6 +41,7 @@ constexpr int kRequestSeconds = 10;
 constexpr int kResponseSeconds = 60;
 constexpr int kSilentSeconds = 30;
 constexpr int kClosingSeconds = 2;
+constexpr int kStreamingSeconds = 2;
 constexpr std::chrono::milliseconds kAskAgainAfter{10};
 // Past this, a message would arrive too late to help, and the relay's own repair does better.
 constexpr std::size_t kMaxQueuedBytes = 64 << 10;
@@ -106,6 +107,11 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   [[nodiscard]] bool is_websocket() const override { return websocket_.has_value(); }
 
+  void note_streaming() override {
+    streaming_seconds_left_ = kStreamingSeconds;
+    link_->set_streaming(true);
+  }
+
   // Frames it here: Beast takes one message at a time, and a wake-up for each.
   void send(ByteView message, bool is_urgent) override {
     const bool is_behind = is_urgent ? link_->urgent_backlog() > kMaxUrgentBytes
@@ -136,6 +142,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     if (--seconds_left_ < 0) {
       abort();
     }
+    if (streaming_seconds_left_ > 0) link_->set_streaming(--streaming_seconds_left_ > 0);
     if (std::exchange(allowance_, kMessagesPerSecond) == 0) {
       read_message();
     }
@@ -292,6 +299,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   std::optional<beast::websocket::stream<HttpLink&, false>> websocket_;
   bool open_ = false;
   int seconds_left_ = kRequestSeconds;
+  int streaming_seconds_left_ = 0;
   int allowance_ = kMessagesPerSecond;  // at zero, reading waits for the next tick
   int pings_ = 0;                       // since the last message
 };

@@ -19,6 +19,8 @@ class HttpSession {
                                             const HttpServerConfig& config, std::function<void()> on_end);
 
   [[nodiscard]] virtual bool is_websocket() const = 0;
+  // Lapses at the second tick from now.
+  virtual void note_streaming() = 0;
   // Drops the message if the peer is behind.
   virtual void send(ByteView message, bool is_urgent) = 0;
   // Delivers what is queued first.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kArrivalsPercent = 40;
 constexpr int kRequestsPercent = 25;
+constexpr int kWaitersPercent = 25;
 
 }  // namespace
 
@@ -16,8 +17,13 @@ void ThreadShare::run() {
   for (Duration before = thread_cpu_time(); io_.run_one() > 0;) {
     const Duration after = thread_cpu_time();
     const Duration used = after - std::exchange(before, after);
-    if (std::exchange(is_for_websocket_, false)) {
-      websocket_time_ = websocket_time_.load() + used;
+    const bool is_for_seat = std::exchange(is_for_websocket_, false);
+    if (is_for_seat || charged_ == Lane::kWaiters) {
+      if (is_for_seat) {
+        websocket_time_ = websocket_time_.load() + used;
+      } else {
+        waiters_.charge(used * 100 / kWaitersPercent);
+      }
       // Not all of it, so that a relay that is full can still send students elsewhere.
       arrivals_.charge(used * 9 / 10);
       requests_.charge(used * 9 / 10);
@@ -30,7 +36,8 @@ void ThreadShare::run() {
 }
 
 void ThreadShare::in_turn(Lane lane, std::function<void()> step) {
-  (lane == Lane::kArrivals ? arrivals_ : requests_).in_turn([this, lane, step = std::move(step)] {
+  Pacer& http = lane == Lane::kArrivals ? arrivals_ : requests_;
+  (lane == Lane::kWaiters ? waiters_ : http).in_turn([this, lane, step = std::move(step)] {
     charged_ = lane;
     step();
   });
@@ -46,6 +53,7 @@ void ThreadShare::in_download_turn(std::size_t bytes, std::function<void()> step
 void ThreadShare::open() {
   arrivals_.open();
   requests_.open();
+  waiters_.open();
   link_.open();
 }
 

@@ -9,19 +9,22 @@
 
 namespace holdfast::inline transport {
 
-// Divides an HTTP server's thread and link between its WebSockets and everything else, which anyone can ask
-// for with no ticket. WebSockets never wait. Of the time that they leave, new connections with their
-// handshakes take turns within two fifths, and requests within a quarter.
+// Divides an HTTP server's thread and link between the WebSockets that it streams to and everything else,
+// which takes no seat. Those never wait. Other WebSockets take turns within a quarter of the thread. Of the
+// time that both leave, new connections with their handshakes get two fifths, and requests a quarter.
 class ThreadShare {
  public:
-  enum class Lane : std::uint8_t { kArrivals, kRequests };
+  enum class Lane : std::uint8_t { kArrivals, kRequests, kWaiters };
 
-  explicit ThreadShare(boost::asio::io_context& io) : io_(io), arrivals_(io), requests_(io), link_(io) {}
+  explicit ThreadShare(boost::asio::io_context& io)
+      : io_(io), arrivals_(io), requests_(io), waiters_(io, kWaitersBurst), link_(io) {}
 
   // Runs the context until it has no more work, and times each of its handlers.
   void run();
-  // The handler that is running works for a WebSocket.
+  // The handler that is running works for a WebSocket that is streamed to.
   void note_websocket_work() { is_for_websocket_ = true; }
+  // Or for this lane, though it took no turn.
+  void note_work(Lane lane) { charged_ = lane; }
 
   void in_turn(Lane lane, std::function<void()> step);
   // For a step that goes on to send `bytes` of a file.
@@ -34,9 +37,13 @@ class ThreadShare {
   [[nodiscard]] Duration websocket_time() const { return websocket_time_; }
 
  private:
+  // When a relay or an encoder fails, a whole class asks its spares at once.
+  static constexpr Duration kWaitersBurst = 1s;
+
   boost::asio::io_context& io_;
   Pacer arrivals_;
   Pacer requests_;
+  Pacer waiters_;
   Pacer link_;
   Lane charged_ = Lane::kArrivals;  // that of the latest turn
   bool is_for_websocket_ = false;

@@ -142,9 +142,15 @@ class HttpServerTest : public testing::Test {
     return stream;
   }
 
+  void stream_to(ConnectionId connection) {
+    server->send(connection, Bytes(1), {});
+    server->flush();
+    receive();
+  }
+
   void expect_no_cost_to_seats(std::string_view frames) {
     start();
-    open_websocket();
+    stream_to(open_websocket());
     const Duration before = server->cpu_time();
     asio::write(client->next_layer(), asio::buffer(frames));
     client->close(boost::beast::websocket::close_code::normal);
@@ -471,6 +477,22 @@ TEST_F(HttpServerTest, PutsTheWorkOfAWebSocketDownToIt) {
     receive();
   }
   EXPECT_GT(server->websocket_cpu_time(), (server->cpu_time() - before) * 3 / 4);
+}
+
+TEST_F(HttpServerTest, ButNotOnceItIsOnlyAnswered) {
+  start();
+  const ConnectionId connection = open_websocket();
+  stream_to(connection);
+  std::this_thread::sleep_for(2500ms);
+  ask(kLastRequest);
+  const Duration before = server->websocket_cpu_time();
+  for (int round = 0; round < 100; ++round) {
+    client->write(asio::buffer(Bytes(20)));
+    server->answer(connection, Bytes(20), {});
+    server->flush();
+    EXPECT_EQ(receive(), Bytes(20));
+  }
+  EXPECT_EQ(server->websocket_cpu_time(), before);
 }
 
 TEST_F(HttpServerTest, UnfinishedRequestsShareABudgetAndTheOldestGivesWay) {

@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <thread>
+
+#include "core/wire/link_messages.h"
+#include "core/wire/viewer_messages.h"
+#include "kits/known_kit/known_issue.h"
+#include "rig.h"
+#include "transport/net/clock.h"
+#include "transport/net/udp_socket.h"
+#include "transport/quic/webtransport_client.h"
+
+namespace holdfast {
+namespace {
+
+// A WebTransport session that says only that it waits.
+class Waiter final : WebTransportClientHost {
+ public:
+  Waiter(const Contact& relay, ViewerId viewer)
+      : relay_(loopback_address(relay.place.port)),
+        hello_(wire::write(wire::Hello{.stream = "lecture", .viewer = viewer, .waits = true})),
+        client_(monotonic_now(), {relay}, *this) {}
+
+  void step() {
+    const Instant now = monotonic_now();
+    socket_.receive([&](const Address& /*from*/, ByteView packet) { client_.on_packet(now, packet); });
+    client_.send(now, hello_.view());
+    client_.poll(now);
+    socket_.flush();
+  }
+
+  [[nodiscard]] bool is_answered() const { return is_answered_; }
+
+ private:
+  void send_packet(ByteView packet) override { socket_.send(relay_, packet); }
+  void on_opened(Instant /*now*/) override {}
+  void on_message(Instant /*now*/, ByteView /*message*/) override { is_answered_ = true; }
+  void on_closed(Instant /*now*/) override { is_answered_ = false; }
+
+  Address relay_;
+  wire::Writer hello_;
+  UdpSocket socket_{loopback_address(0)};
+  WebTransportClient client_;
+  bool is_answered_ = false;
+};
+
+int seats_of(const Server& relay) {
+  return relay.status().at("capacity").at("seats");
+}
+
+TEST(Waiters, OnWebTransportLeaveARelayItsSeats) {
+  const KnownIssue issue("seatless-flood", "seats_of", KnownIssue::kSometimes);
+  const Server encoder = start_encoder();
+  Server relay = start_relay(encoder);
+  ASSERT_TRUE(relay.process().read_line(kPatience));
+  const Contact contact = parse_contact(relay.ready().at("contact").get<std::string>()).value();
+  const int before = seats_of(relay);
+  std::deque<Waiter> waiters;
+  for (std::uint64_t viewer = 1; viewer <= 200; ++viewer) waiters.emplace_back(contact, ViewerId{viewer});
+  // Under the 500 a second at which a relay hangs up.
+  for (const Instant end = monotonic_now() + 4s; monotonic_now() < end;) {
+    const Instant next = monotonic_now() + 2500us;
+    for (Waiter& waiter : waiters) waiter.step();
+    std::this_thread::sleep_for(next - monotonic_now());
+  }
+  EXPECT_TRUE(std::ranges::any_of(waiters, &Waiter::is_answered));
+  EXPECT_GT(seats_of(relay), before * 3 / 4);
+}
+
+}  // namespace
+}  // namespace holdfast
