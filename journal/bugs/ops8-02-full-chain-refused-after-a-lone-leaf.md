@@ -11,3 +11,7 @@
 **Test.** `Renewal.ALoneLeafDoesNotSayWhatItsRootIs`.
 
 **Cost.** After a lone leaf of an unknown CA, a full chain of another unknown CA is taken too. The files cannot tell the two apart.
+
+**Still open** (`foreign-chain-after-a-lone-leaf`). A later independent test showed that cost in Chromium: a campus root had signed the leaf itself, and a staging CA's chain replaced it.
+A leaf does not say whether its issuer is a root, so the relay sees the same in both cases, and any rule gets one of them wrong. A host that trusts the campus root refuses the chain.
+`Renewal.ALoneLeafOfAnUnknownRootIsKeptAgainstAnotherCasChain` shows it.

@@ -1,1 +1,1 @@
-holdfast_test(holdfast_net)
+holdfast_test(holdfast_known_kit holdfast_net)

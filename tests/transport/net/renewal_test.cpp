@@ -5,6 +5,8 @@
 
 #include <cstdlib>
 
+#include "kits/known_kit/known_issue.h"
+
 namespace holdfast {
 namespace {
 
@@ -107,6 +109,16 @@ TEST_F(Renewal, ALoneLeafDoesNotSayWhatItsRootIs) {
   for (const char* rest : {"/dev/null", "middle.pem", "root.pem"})
     EXPECT_THAT(judge(by_later, rest), Optional(HasSubstr("full chain"))) << rest;
   EXPECT_THAT(judge("", "/dev/null"), Optional(HasSubstr("old one's CA")));
+}
+
+TEST_F(Renewal, ALoneLeafOfAnUnknownRootIsKeptAgainstAnotherCasChain) {
+  const KnownIssue known("foreign-chain-after-a-lone-leaf", "has_value");
+  issue("stranger", "");
+  issue("staging", "");
+  issue("link", "-CA staging.pem -CAkey staging.key");
+  current = issue("current", std::string("-CA root.pem -CAkey root.key ") + kNames);
+  const Certificate next = issue("next", std::string("-CA link.pem -CAkey link.key ") + kNames, "link.pem");
+  EXPECT_TRUE(find_setback(current, next, hosts, folder / "stranger.pem").has_value());
 }
 
 TEST_F(Renewal, AnythingIsAsGoodAsOneThatHasExpired) {
