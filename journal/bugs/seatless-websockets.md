@@ -1,6 +1,6 @@
 # WebSockets with no seat took a relay's seats with well-formed messages
 
-**Found by** reading the fix of [ops7/02](ops7-02-empty-websocket-fragments.md), and then shown on a real relay.
+**Found by** reading the fix of [ops7/02](ops7-02-empty-websocket-fragments.md), and then shown on a real relay. An independent test found it too, with 30 watchers: their frame rate was lowered, and ten joiners were refused.
 
 **How it showed.** One holder of the course link opened 300 WebSockets, and sent 400 waiting Hellos a second on each, which is within the limit.
 The CPU's seats fell from 293 to 22, and in another run the page took 49 s to load. 2,000 connections at 13 a second, which a player sends its counter, cut them from 366 to 71.
