@@ -10,4 +10,4 @@
 
 **Test.** `WebInput.ALiveStreamThatIsResetIsOpenedAgain`.
 
-**What is left.** A reset in the first seconds, before the pace is known, and an answer's last chunk both end the lecture.
+**What is left.** An answer's last chunk ends the lecture. A reset in the first seconds [no longer does](client9-01-live-http-sender-dies-early.md).

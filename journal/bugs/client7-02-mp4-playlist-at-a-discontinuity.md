@@ -10,4 +10,4 @@
 
 **Test.** `WebInput.APlaylistOfMp4IsPlayedWholeThroughNewTimesAndNewHeaders`.
 
-**Cost.** Such a list no longer fetches a segment ahead. The lists that are not watched are part of `hls-new-codec`. Byte ranges of local MP4 files are not watched either.
+**Cost.** Such a list no longer fetches a segment ahead. The lists that are not watched are part of `hls-new-codec`. Byte ranges of local MP4 files are not watched either. That is part of `hls-odd-joint`, and `PlaylistJoint.LosesNoRangeOfALocalMp4` is marked.

@@ -11,3 +11,4 @@
 **Tests.** `ClipWithOtherPids.*`.
 
 **Cost.** In a list that is not watched, the last picture before a clip is lost, and a clip of under a second is still not come back from.
+That is part of `hls-odd-joint`, and `PlaylistJoint.IsComeBackFromAfterAShortClipWithOtherPidsInALiveListThatHadNone` is marked.

@@ -11,4 +11,5 @@ A live list that does not mark the joint counts as dropped, and is opened again 
 
 **Tests.** `SoundApart.*`.
 
-**Cost.** A picture or so is lost at the joint. A recording whose lists do not all mark it, which the standard forbids, plays as before.
+**Cost.** It [lost the longer list's tail](in8-04-lists-of-unequal-length.md) at first. A recording whose lists do not all mark the joint, which the standard forbids, plays as before.
+That is part of `hls-odd-joint`, and `PlaylistJoint.ThatOneListOfARecordingDoesNotMarkKeepsThemTogether` is marked.

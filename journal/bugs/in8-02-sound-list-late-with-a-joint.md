@@ -13,5 +13,12 @@
 **Test.** `SoundApart.IsWaitedForWhenItsListIsLateWithEachJoint`.
 
 **Cost.** A live list that does not mark its joint is asked for up to 15 times more before it counts as dropped. A list that is later than 3 s, or than the reader's patience, still gets the plain opening.
+That is part of `hls-odd-joint`, and `PlaylistJoint.IsWaitedForInALiveListThatIsSecondsLate` is marked.
 
-**Not explained.** In that test, whose lists run dry before each joint, one of nine flashes is not shown, so it does not count them. With lists that keep ahead, on real processes, no picture was lost at a joint.
+## The ninth flash
+
+That test showed eight of nine flashes. Its lists run dry before each joint, and a live list makes up for a pause by skipping as much, so it cannot count them.
+`SoundApart.LosesNothingWhenItsListIsLateWithEachJointButAheadOfTheClass` does. The search for the flash found two real faults.
+
+- A live list with no `EXT-X-MEDIA-SEQUENCE` had a segment fetched again after a joint, since FFmpeg kept the number that the shortened text had given it. [The text now keeps its numbers](client9-03-segment-lost-at-a-joint.md).
+- A list that runs dry pauses for 2 s more, which is taken back if enough comes at once. The pictures followed that, but the sound slept on, and lost 2 s. It now looks again every 100 ms. The test is `SoundOfABroadcast.DoesNotSleepOutAPauseThatIsTakenBack`.

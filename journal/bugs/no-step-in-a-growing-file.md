@@ -28,4 +28,11 @@ A file that reaches what the leader had read goes on from the leader's last plac
 **Cost.** A standby that starts with a shorter file than the leader has read waits about a second for the first answer. A copy that is cut short for good stays "disconnected", and never says "ended".
 If it holds the leader's place but not the minute that the leader has read ahead, that part of it is not played. If the leader dies within seconds of the standby's start, a copy that arrives slowly can still be played again.
 
-**A test of the early takeover was written and taken out.** It never showed the replay. Under ASan it once gave up while it waited for the standby to say "disconnected" or "ended", before any kill. That was not traced, and may be a fault of the standby.
+## An early takeover
+
+A standby that heard the leader before it had shown its first picture stayed "not started" while it waited, and one that was quicker said "disconnected". A test that waited for the latter so hung on a slow build.
+It is now "disconnected" either way, which `ShortFile.IsDisconnectedThoughTheLeaderIsHeardBeforeItsFirstPicture` shows.
+
+The replay stays open, as `takeover-before-the-step`. On real processes, a leader that was killed up to 0.6 s after the standby's start left it to play its copy, in 3 of 3 runs.
+With no word from the leader, or no answer, the copy cannot be told from a next lecture, and to hold that back would lose it. The relays would have to keep the leader's place and marks, which was not tried.
+`ShortFile.ThatIsACopyIsNotPlayedAgainThoughTheLeaderWentBeforeItsFirstAnswer` is marked.

@@ -94,6 +94,9 @@ void Av1Source::keep_step(Instant /*now*/, const RecordingPlace& leaders) {
   if (state_ == SourceState::kEnded) return;
   step_.on_leader(monotonic_now(), leaders);
   if (step_.is_off()) disconnect();
+  // Whether or not its first picture came before the leader's word, the lecture has started.
+  SourceState not_started = SourceState::kNotStarted;
+  if (step_.awaits_more() && state_.compare_exchange_strong(not_started, SourceState::kDisconnected)) wake_();
 }
 
 Instant Av1Source::deadline() const {

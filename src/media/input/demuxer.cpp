@@ -34,6 +34,8 @@ constexpr Duration kTimeForNextPart = 5s;
 // One list of a live master playlist may be published so much later than another.
 constexpr Duration kListsLag = 3s;
 constexpr Duration kListPause = 200ms;
+// FFmpeg's own, in segments from a list's end.
+constexpr const char* kUsualLiveStart = "-3";
 constexpr int kBufferBytes = 32 << 10;
 
 // FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
@@ -79,6 +81,13 @@ Demuxer::~Demuxer() {
 
 bool Demuxer::is_web_camera() const {
   return is("mpjpeg") && has_no_size_;
+}
+
+// To FFmpeg, an MP4 whose header lists no frames is as long as its first fragment.
+bool Demuxer::is_endless_download() const {
+  if (!has_no_size_ || is("hls")) return false;
+  return context_->duration <= 0 || (std::string_view(context_->iformat->name).starts_with("mov,") &&
+                                     context_->nb_streams > 0 && context_->streams[0]->nb_frames == 0);
 }
 
 bool Demuxer::may_be_live() const {
@@ -200,8 +209,7 @@ int Demuxer::await_rtp(const AVDictionary* options) {
 
 // Of a master playlist, one variant can be watched by opening it alone.
 int Demuxer::watch_playlist() {
-  std::string text = text_of(*connection_);
-  if (lists_sound_apart(text)) joint_.emplace();
+  std::string text = std::exchange(first_list_, {});
   const std::string variant = url_of_largest_variant(*context_, text);
   if (!variant.empty()) {
     AVDictionary* options = nullptr;
@@ -236,31 +244,64 @@ int Demuxer::open_watched_playlist() {
   return opened;
 }
 
-// If that fails, the opening before it is still there.
+// The opening before it is read on until pass_joint().
 bool Demuxer::open_at_joint() {
-  const std::int64_t length = context_->duration;
-  const AVFormatContext* before = context_.get();
   AVDictionary* options = nullptr;
   for (const auto& [name, value] : place_.options) av_dict_set(&options, name.c_str(), value.c_str(), 0);
   av_dict_set(&options, "http_persistent", "0", 0);
-  av_dict_set(&options, "live_start_index", "0", 0);
+  av_dict_set(&options, "live_start_index", "-1", 0);
   av_dict_set(&options, "analyzeduration", "500000", 0);  // a live list has only one segment by now
   joint_->start_search();
   joint_search_ = is_live_playlist() ? JointSearch::kLive : JointSearch::kClosed;
   open_context(nullptr, &options);
   av_dict_free(&options);
-  if (context_.get() == before) return false;
+  if (!joint_->is_found()) beyond_joint_.reset();
+  return beyond_joint_ != nullptr;
+}
+
+// Lists that begin on either side of a joint would never come together.
+bool Demuxer::begin_at_near_joint() {
+  const std::string start = place_.option("live_start_index").value_or(kUsualLiveStart);
+  if (open_at_joint() && joint_->may_part_lists(-std::strtoll(start.c_str(), nullptr, 10))) {
+    pass_joint();
+    return true;
+  }
+  beyond_joint_.reset();
+  first_complaint.clear();
+  is_opening_ = true;
+  return false;
+}
+
+void Demuxer::pass_joint() {
   joint_->pass();
-  context_->duration = length;
+  beyond_joint_->duration = context_->duration;
+  context_ = std::move(beyond_joint_);
+  connection_ = context_->pb;
+  ++generation_;
   av_opt_set_int(context_->priv_data, "http_persistent", 1, 0);
   leave_other_renditions(*this, place_);
-  return true;
+}
+
+// Whatever goes wrong with it, the opening beyond the joint is still good.
+bool Demuxer::read_tail(AVPacket& packet) {
+  while (joint_->has_tails() && av_read_frame(context_.get(), &packet) >= 0 && !is_out_of_patience()) {
+    if (joint_->is_of_tail(packet, *context_)) return true;
+    av_packet_unref(&packet);
+  }
+  av_packet_unref(&packet);
+  pass_joint();
+  last_opening_ = 0;
+  start_waiting(patience_);
+  return false;
 }
 
 // All lists are read before any segment, so one that lacks the joint can still make the opening fail.
 void Demuxer::skip_to_joint(AVIOContext& part) {
   const int first = avio_r8(&part);
-  if (avio_feof(&part) != 0 || avio_skip(&part, -1) < 0 || first != '#') return;
+  if (avio_feof(&part) != 0 || avio_skip(&part, -1) < 0) return;
+  // A list that is read after a segment is being read again.
+  if (first != '#') joint_search_ = JointSearch::kOver;
+  if (joint_search_ == JointSearch::kOver) return;
   std::string text = text_of(part);
   if (text.starts_with("#EXTM3U")) {
     const auto rest = joint_->from_joint(text, joint_search_ == JointSearch::kLive);
@@ -297,9 +338,9 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
   is_opening_ = true;
   int result = avformat_open_input(&context, url_.c_str(), format, options);
   // The old one stays until then, since it is looked at during the wait and after a failure.
-  if (result >= 0) context_.reset(context);
-  joint_search_ = JointSearch::kNone;
-  if (result >= 0 && !feed_) {
+  const bool is_at_joint = std::exchange(joint_search_, JointSearch::kNone) != JointSearch::kNone;
+  if (result >= 0) (is_at_joint ? beyond_joint_ : context_).reset(context);
+  if (result >= 0 && !feed_ && !is_at_joint) {
     connection_ = context->pb;
     has_no_size_ = place_.url.starts_with("http") && avio_size(connection_) <= 0;
   }
@@ -318,6 +359,11 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
     context->flags |= AVFMT_FLAG_CUSTOM_IO;
     feed_ = measure_jpegs(adopt_feed(connection_, nullptr));
     return open_context(context->iformat, nullptr);
+  }
+  if (result >= 0 && generation_ == 1 && is("hls") && connection_ != nullptr) {
+    first_list_ = text_of(*connection_);
+    if (lists_sound_apart(first_list_)) joint_.emplace();
+    if (joint_ && is_live_playlist() && begin_at_near_joint()) return 0;
   }
   // On a live input this would hold back the first seconds, and the decoders find out all that it does.
   if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream()) &&
@@ -397,6 +443,7 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
   }
   Owned<AVPacket> packet(av_packet_alloc());
   for (must_give_up(this); !is_out_of_patience(); must_give_up(this)) {
+    if (beyond_joint_ && read_tail(*packet)) return packet;
     flushes_ = held_picture_ && held_picture_->is_still();
     const int result = av_read_frame(context_.get(), packet.get());
     // When a playlist fails, FFmpeg gives up its last packets. So late, they would make the input live again.
@@ -410,6 +457,8 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
       while (!is_open && is_live_playlist() && waited() < until && pause(kListPause))
         is_open = open_at_joint();
       if (is_open) {
+        joint_->begin_tails(*packet, *context_);
+        start_waiting(patience);
         av_packet_unref(packet.get());
         continue;
       }

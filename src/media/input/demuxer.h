@@ -20,6 +20,7 @@
 #include "media/input/rendition_joint.h"
 #include "media/input/segment_watch.h"
 #include "media/input/ts_gate.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline media {
 
@@ -46,9 +47,8 @@ class Demuxer {
   [[nodiscard]] bool is_web_camera() const;
   [[nodiscard]] bool is_live_playlist() const { return is("hls") && context_->duration <= 0; }
   // It comes over HTTP, and states neither its size nor its length.
-  [[nodiscard]] bool is_endless_download() const {
-    return has_no_size_ && context_->duration <= 0 && !is("hls");
-  }
+  [[nodiscard]] bool is_endless_download() const;
+  [[nodiscard]] Instant opened_at() const { return opened_at_; }
   // Whether its next packets may not exist yet.
   [[nodiscard]] bool may_be_live() const;
   // Whether a sender that is silent is still there.
@@ -94,6 +94,9 @@ class Demuxer {
                        AVDictionary** options);
   int open_watched_playlist();
   bool open_at_joint();
+  bool begin_at_near_joint();
+  bool read_tail(AVPacket& packet);
+  void pass_joint();
   void skip_to_joint(AVIOContext& part);
   bool wait_to_try_part_again();
   bool pause(Duration length);
@@ -105,6 +108,7 @@ class Demuxer {
 
   const InputPlace place_;
   std::string url_;  // of the one variant that is played, if that has to be watched
+  const Instant opened_at_ = monotonic_now();
   OpenedSockets sockets_;
   std::stop_token stop_;
   std::function<void()> on_waiting_;
@@ -122,11 +126,12 @@ class Demuxer {
   std::string lost_part_;
   std::vector<Owned<AVPacket>> put_back_;
 
+  std::string first_list_;                // a playlist's text, while it is being opened
   std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
 
   // Only for a master playlist that lists its sound apart.
   std::optional<RenditionJoint> joint_;
-  enum class JointSearch : std::uint8_t { kNone, kLive, kClosed, kFailed };
+  enum class JointSearch : std::uint8_t { kNone, kLive, kClosed, kFailed, kOver };
   JointSearch joint_search_ = JointSearch::kNone;
 
   // Only for RIST, whose sender reports several times a second even if it has nothing to send.
@@ -143,7 +148,8 @@ class Demuxer {
   Owned<AVIOContext> io_;
 
   Owned<AVFormatContext> context_;
-  AVIOContext* connection_ = nullptr;  // the context's, or the feed's
+  Owned<AVFormatContext> beyond_joint_;  // the next, while a list's tail is read
+  AVIOContext* connection_ = nullptr;    // the context's, or the feed's
 };
 
 }  // namespace holdfast::inline media

@@ -87,6 +87,12 @@ void DownloadBookmark::on_played(const AVPacket& packet, const Demuxer& demuxer)
   if (played.size() < kRememberedPackets) played.push_back(short_hash_of(packet));
 }
 
+void DownloadBookmark::on_change() {
+  if (changed_at_) return;
+  changed_at_ = 0;
+  for (const auto& [stream, hashes] : played_) *changed_at_ += hashes.size();
+}
+
 bool DownloadBookmark::is_all(Counts& repeated) const {
   return std::ranges::all_of(played_, [&](const auto& stream) {
     return repeated[stream.first] + std::min(kLostTailPackets, stream.second.size() / 10) >=
@@ -97,10 +103,12 @@ bool DownloadBookmark::is_all(Counts& repeated) const {
 // The streams are counted apart, since their order depends on when their bytes came.
 DownloadBookmark::Found DownloadBookmark::pass_over_played(Demuxer& demuxer,
                                                            const std::function<void()>& on_long_repeat) {
+  if (!changed_at_) played_.clear();
   if (played_.empty()) return Found::kMore;
   const Duration patience =
       played_.size() == 1 && demuxer.tells_of_leaving() ? kLongestStill : kLongestSilence;
   Counts repeated;
+  std::size_t in_all = 0;
   LeadIn lead_in(demuxer);
   for (const Instant began = monotonic_now();;) {
     auto packet = demuxer.read(patience);
@@ -116,10 +124,11 @@ DownloadBookmark::Found DownloadBookmark::pass_over_played(Demuxer& demuxer,
     if (count < played.size() && (played[count] == short_hash_of(**packet) || may_be_cut)) {
       ++count;
       lead_in.add(std::move(*packet));
-      if (monotonic_now() > began + kLongRepeat) on_long_repeat();
+      if (++in_all >= changed_at_ && monotonic_now() > began + kLongRepeat) on_long_repeat();
       continue;
     }
     for (auto& [stream, hashes] : played_) hashes.resize(repeated[stream]);
+    if (in_all < changed_at_) changed_at_.reset();
     lead_in.go_on_with(std::move(*packet));
     return Found::kMore;
   }

@@ -25,6 +25,10 @@ constexpr Duration kLongestFramePeriod = 1500ms;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
+// A live sender may begin with so much at once.
+constexpr Duration kLiveBacklog = 10s;
+// A short recording may end in an orderly close, which FFmpeg takes for a break.
+constexpr Duration kAtOnce = 1s;
 // A photograph may have a few images behind it, such as a depth map, or any other bytes. More are a film.
 constexpr std::size_t kMaxPartsOfImage = 8;
 
@@ -46,8 +50,9 @@ Duration longest_pause_of(const Demuxer& device) {
 
 Timeline::Recording kind_of_recording(const Demuxer& demuxer, const InputPlace& place) {
   if (demuxer.is_live_playlist()) return Timeline::Recording::kBroadcast;
-  const bool may_be_live =
-      place.is_pipe || demuxer.is_endless_download() || (!place.is_file && demuxer.is_transport_stream());
+  // An MP4 comes in fragments, which tell little of its pace.
+  const bool has_pace = demuxer.is_endless_download() && demuxer.context().duration <= 0;
+  const bool may_be_live = place.is_pipe || has_pace || (!place.is_file && demuxer.is_transport_stream());
   return may_be_live ? Timeline::Recording::kMayBeLive : Timeline::Recording::kWhole;
 }
 
@@ -99,8 +104,10 @@ Playback::~Playback() {
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
+  read_for_ = monotonic_now() - demuxer_->opened_at();
   if (awaits_more()) return {};
   play_out(stop);
+  note_change();
   if (!ended) return ended;
   if (was_a_live_download() && demuxer_->is_still_connected())
     return tl::unexpected<std::string>("its answer broke off");
@@ -130,8 +137,8 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     }
     if (file_) file_->on_packet(**packet);
     if (demuxer_->is_live_playlist()) bookmark_.on_played(**packet, *demuxer_);
-    if (place_.kind == InputKind::kRecording && demuxer_->is_endless_download())
-      download_.on_played(**packet, *demuxer_);
+    if (may_come_again()) download_.on_played(**packet, *demuxer_);
+    note_change();
     undelivered.push_back(std::move(*packet));
     may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
     if (may_be_one_image && pictures_.track) continue;
@@ -141,6 +148,15 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     if (is_back && joints() == joints_before) pictures_.track->show_again();
   }
   return {};
+}
+
+bool Playback::may_come_again() const {
+  return place_.kind == InputKind::kRecording && demuxer_->is_endless_download();
+}
+
+void Playback::note_change() {
+  const auto has_changed = [](const Route& route) { return route.track && route.track->has_changed(); };
+  if (may_come_again() && (has_changed(pictures_) || has_changed(sound_))) download_.on_change();
 }
 
 bool Playback::awaits_more() const {
@@ -194,8 +210,13 @@ bool Playback::was_an_image() const {
          pictures_.track->packets() <= (is_run_of_images(input) ? kMaxPartsOfImage : 1);
 }
 
+// Its pace is not known in its first seconds, or if it comes in large fragments. Then it is live unless it
+// has outrun the clock: at worst, a recording is asked for again and passed over.
 bool Playback::was_a_live_download() {
-  return demuxer_->is_endless_download() && timeline_.has_been_live();
+  if (!demuxer_->is_endless_download()) return false;
+  if (timeline_.has_been_live()) return true;
+  if (wanted_.pictures && (!has_shown_a_picture() || was_an_image())) return false;
+  return timeline_.length() <= read_for_ + kLiveBacklog && (read_for_ >= kAtOnce || !was_closed());
 }
 
 Duration Playback::patience() {
@@ -243,7 +264,10 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
       if (!opened) return tl::unexpected(opened.error());
       decoder = std::move(*opened);
     }
-    if (!route.track) route.track.emplace(type, place_.kind, timeline_, output_);
+    if (!route.track) {
+      route.track.emplace(type, place_.kind, timeline_, output_);
+      if (may_come_again()) route.track->watch_for_change();
+    }
   }
   if (!route.choice.is(stream, *demuxer_)) return {};
   // A decoder would make grey pictures of it, and no complaint.

@@ -50,7 +50,7 @@ class Playback {
   [[nodiscard]] bool awaits_more() const;
   // After run(): its last picture is to stay up.
   [[nodiscard]] bool was_an_image() const;
-  // And: it had no end, and came in real time, as from a capture box.
+  // And: it had no end, and came no faster than real time, as from a capture box.
   bool was_a_live_download();
   [[nodiscard]] bool was_closed() const { return demuxer_->was_closed(); }
 
@@ -67,6 +67,8 @@ class Playback {
   tl::expected<void, std::string> read_to_end(const std::stop_token& stop);
   tl::expected<Owned<AVPacket>, std::string> read(const std::stop_token& stop);
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
+  [[nodiscard]] bool may_come_again() const;
+  void note_change();
   void place_in_time(AVPacket& packet, Route& route);
   Duration slow_frame_period(Duration picture);
   bool has_waited_out_a_still(Duration picture, Duration period);
@@ -89,6 +91,7 @@ class Playback {
   Tell tell_;
   std::shared_ptr<DisplayWatch> display_;
   const bool is_web_camera_;
+  Duration read_for_{};       // from the request to the last packet
   Instant read_at_;           // of the last packet that had a place in time
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted

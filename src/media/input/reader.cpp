@@ -1,5 +1,6 @@
 #include "media/input/reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "transport/net/clock.h"
@@ -10,10 +11,9 @@ namespace {
 
 constexpr Duration kReopenPause = 200ms;
 constexpr Duration kShortCopyPause = 500ms;
+constexpr Duration kLongestRest = 1min;
 // Time for the last picture to be captured and encoded.
 constexpr Duration kLastPictureTime = 300ms;
-// A download is given up once it has had nothing but what was played so many times in a row.
-constexpr int kWholeRepeats = 2;
 
 }  // namespace
 
@@ -100,8 +100,9 @@ void Reader::end(const std::stop_token& stop) {
 void Reader::run(const std::stop_token& stop) {
   bool is_live_download = false;
   bool was_closed = false;
-  int whole_repeats = 0;
+  Duration played_for{};
   do {
+    const Instant asked_at = monotonic_now();
     auto demuxer = open(stop);
     if (!demuxer) {
       if (report_opened(tl::unexpected(place_.label + ": " + demuxer.error()))) return;
@@ -119,9 +120,10 @@ void Reader::run(const std::stop_token& stop) {
     }
     if (is_live_download) {
       const auto repeat = pass_over_repeat(stop, **demuxer, was_closed);
-      if (repeat == DownloadBookmark::Found::kAllOfIt && ++whole_repeats == kWholeRepeats) return end(stop);
+      // It is never given up, since it may be live. But one that now comes at once would fill the link.
+      if (repeat == DownloadBookmark::Found::kAllOfIt)
+        sleep_until(stop, asked_at + std::min(played_for / 2, kLongestRest));
       if (repeat != DownloadBookmark::Found::kMore) continue;
-      whole_repeats = 0;
     }
 
     // Only now is it known what an HTTP server sends.
@@ -137,6 +139,7 @@ void Reader::run(const std::stop_token& stop) {
       sleep_until(stop, monotonic_now() + kShortCopyPause);
       continue;
     }
+    played_for = monotonic_now() - asked_at;
     is_live_download = is_live_download || playback.was_a_live_download();
     was_closed = is_live_download && playback.was_closed();
     const bool is_recording =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <span>
 #include <sstream>
 #include <string_view>
 #include <utility>
@@ -17,6 +18,8 @@ constexpr Duration kMaxStepBack = 500ms;
 constexpr Duration kMaxStep = 10s;
 // How far the stated lengths may be from the timestamps, beside a hundredth of the time.
 constexpr Duration kSlack = 3s;
+// One list may go on for so long after another has come to their joint, which is a segment or two.
+constexpr Duration kLongestTail = 15s;
 // A live list is read no further than this from its end.
 constexpr std::int64_t kLiveSegments = 8;
 constexpr std::string_view kLength = "#EXTINF:";
@@ -34,6 +37,27 @@ bool lasts_beyond_its_segment(std::string_view line) {
          line.starts_with("#EXT-X-MAP");
 }
 
+std::string rest_from(const Joint& joint, std::int64_t number_after, const std::vector<std::string>& lines) {
+  std::string rest;
+  for (std::size_t number = 0; number < lines.size(); ++number) {
+    if (number == joint.line) rest.append(kSequence).append(std::to_string(number_after)) += '\n';
+    if (number >= joint.line || lasts_beyond_its_segment(lines[number])) rest.append(lines[number]) += '\n';
+  }
+  return rest;
+}
+
+// A live list is read again, so its numbers must stay. FFmpeg is told to begin at its last segment, and reads
+// it again once that one's stated length has passed.
+std::optional<std::string> up_to_first_segment_of(const Joint& joint, const std::vector<std::string>& lines) {
+  std::string text;
+  for (std::size_t number = 0; number < lines.size(); ++number) {
+    const std::string& line = lines[number];
+    text.append(number >= joint.line && line.starts_with(kLength) ? "#EXTINF:0.1," : line) += '\n';
+    if (number >= joint.line && !line.empty() && line[0] != '#') return text;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool RenditionJoint::is_reached(const AVPacket& packet, const AVFormatContext& input) {
@@ -49,7 +73,13 @@ bool RenditionJoint::is_reached(const AVPacket& packet, const AVFormatContext& i
       av_compare_mod(static_cast<std::uint64_t>(stamp), static_cast<std::uint64_t>(last), kStampPeriod);
   const Duration step{av_rescale_q(ticks, kTick, {1, AV_TIME_BASE})};
   if (step >= -kMaxStepBack && step < kMaxStep) played_[stream.index] += step;
+  last_step_ = step;
   return step < -kMaxStepBack;
+}
+
+void RenditionJoint::start_search() {
+  found_.clear();
+  is_found_ = false;
 }
 
 std::optional<std::string> RenditionJoint::from_joint(const std::string& text, bool is_live) {
@@ -71,31 +101,59 @@ std::optional<std::string> RenditionJoint::from_joint(const std::string& text, b
   }
   Duration played{};
   for (const auto& [stream, length] : played_) played = std::max(played, length);
-  const auto distance = [&](const Joint& joint) { return std::chrono::abs(joint.at - last_joint_ - played); };
+  const Place last = found_.size() < last_.size() ? last_[found_.size()] : Place{};
+  const Duration slack = kSlack + (played / 100);
+  const auto lead = [&](const Joint& joint) { return joint.at - last.at - played; };
+  const auto distance = [&](const Joint& joint) { return std::chrono::abs(lead(joint)); };
   std::erase_if(joints, [&](const Joint& joint) {
     return is_live ? next.segments - joint.segments > kLiveSegments
-                   : joint.at <= last_joint_ + (played / 2) || distance(joint) > kSlack + (played / 100);
+                   : joint.at <= last.at + (played / 2) || lead(joint) < -slack ||
+                         lead(joint) > slack + kLongestTail;
   });
   if (joints.empty() || first_number < 0 || first_number > INT64_MAX / 2) return std::nullopt;
   const Joint joint = is_live ? joints.back() : std::ranges::min(joints, {}, distance);
+  found_.push_back({first_number + joint.segments, joint.at, next.segments - joint.segments});
   // A live list that is late still ends with the joint before.
-  const std::size_t place = found_numbers_.size();
-  found_numbers_.push_back(first_number + joint.segments);
-  if (is_live && place < last_numbers_.size() && last_numbers_[place] == found_numbers_.back())
-    return std::nullopt;
-  found_ = joint.at;
-  std::string rest;
-  for (std::size_t number = 0; number < lines.size(); ++number) {
-    if (number == joint.line)
-      rest.append(kSequence).append(std::to_string(first_number + joint.segments)) += '\n';
-    if (number >= joint.line || lasts_beyond_its_segment(lines[number])) rest.append(lines[number]) += '\n';
+  if (is_live && found_.back().number == last.number) return std::nullopt;
+  is_found_ = is_found_ || is_live || distance(joint) <= slack;
+  return is_live ? up_to_first_segment_of(joint, lines) : rest_from(joint, found_.back().number, lines);
+}
+
+// FFmpeg may begin a list one segment later, and the lists may have grown since.
+bool RenditionJoint::may_part_lists(std::int64_t from_end) const {
+  return std::ranges::any_of(found_, [&](const Place& place) { return place.beyond <= from_end; }) &&
+         std::ranges::any_of(found_, [&](const Place& place) { return place.beyond >= from_end - 1; });
+}
+
+// FFmpeg leaves a list at the end of its segment, if all of its streams are discarded.
+void RenditionJoint::begin_tails(const AVPacket& first_beyond, const AVFormatContext& before) {
+  // After a short step, it may be the longer list that has gone back to the end of the others.
+  if (-last_step_ < std::min(kLongestTail, played_[first_beyond.stream_index] * 3 / 4)) return;
+  streams_ = before.nb_streams;
+  for (AVStream* stream : std::span(before.streams, before.nb_streams)) {
+    if (stream->index != first_beyond.stream_index && stamps_.contains(stream->index)) {
+      tails_[stream->index] = played_[stream->index] + kLongestTail;
+    } else {
+      stream->discard = AVDISCARD_ALL;
+    }
   }
-  return rest;
+}
+
+bool RenditionJoint::is_of_tail(const AVPacket& packet, const AVFormatContext& before) {
+  // It has new PIDs, so the old ones will not tell of the joint.
+  if (before.nb_streams > streams_) tails_.clear();
+  const auto tail = tails_.find(packet.stream_index);
+  if (tail == tails_.end()) return false;
+  if (!is_reached(packet, before) && last_step_ < kMaxStep && played_[tail->first] < tail->second)
+    return true;
+  before.streams[packet.stream_index]->discard = AVDISCARD_ALL;
+  tails_.erase(tail);
+  return false;
 }
 
 void RenditionJoint::pass() {
-  last_joint_ = found_;
-  last_numbers_ = found_numbers_;
+  last_ = found_;
+  tails_.clear();
   stamps_.clear();
   played_.clear();
 }

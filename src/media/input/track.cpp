@@ -169,7 +169,7 @@ void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant 
       hold_picture(stop, std::move(frame), at);
       held_stamp_ = std::exchange(frame_stamp_, frame_stamp_ + kCapturePeriod);
     } else if (frame->sample_rate > 0) {
-      play(stop, *frame, at);
+      play(stop, *frame, wait_for_sound(stop, at));
     }
   }
 }
@@ -231,6 +231,7 @@ void Track::follow_recording() {
 void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   const Owned<AVFrame> frame = std::move(held_);
   SharedPicture picture = frame && decoder_->corrector.correct(*frame) ? converter_.convert(*frame) : nullptr;
+  if (picture && motion_ && !has_changed_) has_changed_ = motion_->has_moved(*picture);
   const Instant planned_at = held_at_;
   if (!picture || !wait_for_held_picture(stop)) return;
   if (next_at != kNever) next_at += held_at_ - planned_at;
@@ -245,6 +246,15 @@ void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   has_shown_ = true;
 }
 
+// A recording's pause may be taken back meanwhile, and all the sound that was slept through would be dropped.
+Instant Track::wait_for_sound(const std::stop_token& stop, Instant at) {
+  while (kind_ == InputKind::kRecording && at > monotonic_now() + (2 * kMaxHurry) &&
+         sleep_until(stop, monotonic_now() + kMaxHurry)) {
+    at = timeline_.due(frame_stamp_, monotonic_now());
+  }
+  return at;
+}
+
 void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant at) {
   const Duration length = Duration{1s} * frame.nb_samples / frame.sample_rate;
   frame_stamp_ += length;
@@ -254,6 +264,7 @@ void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant at) 
   for (AudioPacket& packet : packer_.pack(frame, at)) {
     if (sleep_until(stop, packet.at)) output_.play(std::move(packet));
   }
+  has_changed_ = packer_.has_had_sound();
 }
 
 }  // namespace holdfast::inline media

@@ -1,5 +1,7 @@
 #include "media/input/recording_marks.h"
 
+#include "kits/known_kit/known_issue.h"
+#include "media/av1/av1_source.h"
 #include "media/input/named_files.h"
 #include "tools.h"
 #include "transport/net/clock.h"
@@ -162,6 +164,27 @@ TEST_F(ShortFile, IsPlayedIfTheLeaderWentBeforeItCouldTellEnough) {
   begin(2);
   EXPECT_FALSE(awaits_more_at(first_, 25));
   EXPECT_FALSE(standby_->step.is_off());
+}
+
+TEST_F(ShortFile, ThatIsACopyIsNotPlayedAgainThoughTheLeaderWentBeforeItsFirstAnswer) {
+  const KnownIssue issue("takeover-before-the-step", "it is played from its start");
+  write(first_, 20);
+  Opened leader(first_);
+  Opened standby(path("short.ts"));
+  standby.talk_to(leader, 1);
+  ASSERT_TRUE(standby.step.is_off());
+  standby.open_again();
+  EXPECT_TRUE(standby.step.is_off()) << "it is played from its start";
+}
+
+TEST_F(ShortFile, IsDisconnectedThoughTheLeaderIsHeardBeforeItsFirstPicture) {
+  write(first_, 20);
+  const InputPlace place = parse_input(path("short.ts"), "").value();
+  Av1Source standby(1, [] {});
+  const auto demuxer = Demuxer::open(place, {}).value();
+  const RecordingMarker marker(*demuxer, place, standby.step());
+  standby.keep_step(monotonic_now(), Opened(first_).play());
+  EXPECT_EQ(standby.state(), SourceState::kDisconnected);
 }
 
 TEST_F(ShortFile, OfAnotherLectureIsHeldOnlyUntilTheLeaderHasAnswered) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
@@ -277,8 +278,10 @@ class SoundApart : public WebInput {
     for (const std::string& track : tracks) {
       std::ofstream text(path("next"));
       text << "#EXTM3U\n#EXT-X-TARGETDURATION:1\n";
-      for (int part = 0; part < parts; ++part)
-        text << "#EXT-X-DISCONTINUITY\n#EXTINF:" << 4 - part << ",\n" << track << "abc"[part] << ".ts\n";
+      for (int part = 0; part < parts; ++part) {
+        text << "#EXT-X-DISCONTINUITY\n#EXTINF:" << stated_length.value_or(4 - part) << ",\n"
+             << track << "abc"[part] << ".ts\n";
+      }
       text << ending << std::flush;
       std::filesystem::rename(path("next"), path(track + ".m3u8"));
     }
@@ -290,6 +293,35 @@ class SoundApart : public WebInput {
     EXPECT_GE(delays.size(), seconds - 1);
     for (const Duration delay : delays) EXPECT_LT(std::chrono::abs(delay), 250ms);
   }
+
+  void play_with_late_sound() {
+    // The sound outlasts the pictures, so these come to each joint first.
+    make("long_a.ts", "-f lavfi -i sine=d=4.4 -c:a aac");
+    make("long_b.ts", "-f lavfi -i sine=d=3.4 -c:a aac");
+    std::filesystem::rename(path("long_a.ts"), path("sa.ts"));
+    std::filesystem::rename(path("long_b.ts"), path("sb.ts"));
+    list_parts(1);
+    ASSERT_EQ(driver.open({.url = server.url + "all.m3u8"}), "");
+    for (const int parts : {2, 3}) {
+      const std::string ending = parts == 3 ? "#EXT-X-ENDLIST\n" : "";
+      // Only an opening asks for the master list, and so takes this away.
+      std::ofstream(path("all.m3u8.note")).flush();
+      list_parts(parts, ending, {"v"});
+      ASSERT_TRUE(driver.run_until([&] { return !std::filesystem::exists(path("all.m3u8.note")); }));
+      const Instant late = monotonic_now() + 500ms;
+      ASSERT_TRUE(driver.run_until([&] { return monotonic_now() > late; }));
+      list_parts(parts, ending, {"s"});
+      if (parts == 2) {
+        ASSERT_TRUE(run_until_size({80, 64}));
+      }
+    }
+    ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+    EXPECT_THAT(driver.notices(), testing::Not(HasSubstr("has dropped")));
+    EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
+    EXPECT_LT(driver.audio.size(), 540) << "a part's sound was played twice";
+  }
+
+  std::optional<int> stated_length;  // of each part, after which FFmpeg reads a live list again
 };
 
 TEST_F(SoundApart, StaysWithItsPicturesWhenARecordingsTimestampsStartAgain) {
@@ -307,30 +339,15 @@ TEST_F(SoundApart, StaysWithItsPicturesWhenALiveListsTimestampsStartAgain) {
 }
 
 TEST_F(SoundApart, IsWaitedForWhenItsListIsLateWithEachJoint) {
-  // The sound outlasts the pictures, so these come to each joint first.
-  make("long_a.ts", "-f lavfi -i sine=d=4.4 -c:a aac");
-  make("long_b.ts", "-f lavfi -i sine=d=3.4 -c:a aac");
-  std::filesystem::rename(path("long_a.ts"), path("sa.ts"));
-  std::filesystem::rename(path("long_b.ts"), path("sb.ts"));
-  list_parts(1);
-  ASSERT_EQ(driver.open({.url = server.url + "all.m3u8"}), "");
-  for (const int parts : {2, 3}) {
-    const std::string ending = parts == 3 ? "#EXT-X-ENDLIST\n" : "";
-    // Only an opening asks for the master list, and so takes this away.
-    std::ofstream(path("all.m3u8.note")).flush();
-    list_parts(parts, ending, {"v"});
-    ASSERT_TRUE(driver.run_until([&] { return !std::filesystem::exists(path("all.m3u8.note")); }));
-    const Instant late = monotonic_now() + 500ms;
-    ASSERT_TRUE(driver.run_until([&] { return monotonic_now() > late; }));
-    list_parts(parts, ending, {"s"});
-    if (parts == 2) {
-      ASSERT_TRUE(run_until_size({80, 64}));
-    }
-  }
-  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
-  EXPECT_THAT(driver.notices(), testing::Not(HasSubstr("has dropped")));
-  EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
-  EXPECT_LT(driver.audio.size(), 540) << "a part's sound was played twice";
+  play_with_late_sound();
+}
+
+// A list that has run dry makes up for its pause by skipping, so only here is all of it played.
+TEST_F(SoundApart, LosesNothingWhenItsListIsLateWithEachJointButAheadOfTheClass) {
+  stated_length = 1;
+  play_with_late_sound();
+  EXPECT_THAT(flash_times(), testing::SizeIs(9));
+  EXPECT_GT(driver.audio.size(), 470);
 }
 
 class ClipWithOtherPids : public WebInput {
@@ -423,6 +440,27 @@ TEST_F(WebInput, ALiveStreamInChunksEndsOnlyWithItsLastChunk) {
   }
 }
 
+class ShortAnswer : public WebInput, public testing::WithParamInterface<std::string> {
+ protected:
+  std::string news_of(const std::string& options) {
+    make("live",
+         flashes_and_beeps("64x64", 3) + "-c:v libx264 -tune zerolatency -g 30 -c:a aac -f " + GetParam());
+    EXPECT_EQ(driver.open({.url = server.url + "live?close&" + options}), "");
+    EXPECT_TRUE(driver.run_until([&] { return driver.notices().find(" has ") != std::string::npos; }));
+    return driver.notices();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Of, ShortAnswer,
+                         testing::Values("mpegts", "mp4 -movflags frag_keyframe+empty_moov"));
+
+TEST_P(ShortAnswer, WhoseSenderDiesIsAskedForAgain) {
+  EXPECT_THAT(news_of("live=3&chunks=cut"), HasSubstr("has dropped"));
+}
+
+TEST_P(ShortAnswer, WithItsLastChunkHasEnded) {
+  EXPECT_THAT(news_of("live=0&chunks=whole"), HasSubstr("has ended\n"));
+}
+
 TEST_F(WebInput, ALiveStreamGoesOnIfItBeginsAgainWithTheSameSlide) {
   const std::string slide = "-f lavfi -i smptebars=s=64x64:r=30:d=12 -f lavfi -i anoisesrc=d=12:seed=";
   const std::string coding = " -c:v libx264 -tune zerolatency -c:a aac -muxrate 400k";
@@ -440,6 +478,45 @@ TEST_F(WebInput, ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain) {
   ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
   std::filesystem::rename(path("later.ts"), path("live.ts"));
   ASSERT_TRUE(run_until_size({96, 64})) << driver.notices();
+  EXPECT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
+}
+
+TEST_F(WebInput, ALiveSlideInSilenceGoesOnThoughItsNextAnswerIsTheSame) {
+  make("live.ts",
+       "-f lavfi -i testsrc=s=160x90:r=30,trim=end_frame=1,loop=-1:1 -f lavfi -i anullsrc -t 12 "
+       "-c:v libx264 -tune zerolatency -g 30 -pix_fmt yuv420p -c:a aac -muxrate 400k");
+  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12&close"}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_EQ(state_after_a_drop(), SourceState::kLive) << driver.notices();
+}
+
+TEST_F(WebInput, ADownloadThatHasEndedIsAskedForAtLeisureUntilItHasSomethingNew) {
+  const std::string coding = "-af volume=0 -c:v libx264 -tune zerolatency -c:a aac -muxrate 400k";
+  make("live.ts", flashes_and_beeps("64x64", 12) + coding);
+  make("later.ts", flashes_and_beeps("96x64", 12) + coding);
+  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12&close"}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  std::ofstream(path("live.ts.hurry")).flush();
+  ASSERT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
+  const Instant ended = monotonic_now();
+  std::ofstream(path("live.ts.note")).flush();
+  while (std::filesystem::exists(path("live.ts.note")) && monotonic_now() < ended + 60s)
+    std::this_thread::sleep_for(50ms);
+  EXPECT_GT(monotonic_now() - ended, 2s);
+  std::this_thread::sleep_for(500ms);  // the server reads the file after it has taken the note
+  std::filesystem::rename(path("later.ts"), path("live.ts"));
+  EXPECT_TRUE(run_until_size({96, 64})) << driver.notices();
+}
+
+TEST_F(WebInput, ADownloadInRealTimeEndsThoughItsServerCodesItAnew) {
+  const KnownIssue issue("live-or-recorded", "it is played again");
+  const std::string coding =
+      flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k";
+  make("live.ts", coding);
+  make("later.ts", coding + " -crf 24");
+  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12&close"}), "");
+  std::filesystem::rename(path("later.ts"), path("live.ts"));
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
   EXPECT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
 }
 

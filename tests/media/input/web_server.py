@@ -8,6 +8,7 @@ A file NAME.note is removed at the next request for NAME.
 TOKEN in a playlist is replaced by another number at each request.
 With `?endless`, the answer has no length, and the connection stays open.
 With `?live=S`, it has no length, is spread over S seconds, and ends in a reset, or with `close` in order.
+While there is a file NAME.hurry, such an answer comes at once.
 With `chunks=whole` beside that it comes in chunks, and with `chunks=cut` the last chunk is missing.
 """
 import http.server
@@ -44,8 +45,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n" if chunks
                              else b"HTTP/1.0 200 OK\r\n\r\n")
             began = time.monotonic()
+            seconds = 0 if Path(url.path[1:] + ".hurry").exists() else float(options["live"][0])
             for start in range(0, len(data), 1880):
-                time.sleep(max(0, began + float(options["live"][0]) * start / len(data) - time.monotonic()))
+                time.sleep(max(0, began + seconds * start / len(data) - time.monotonic()))
                 piece = data[start:start + 1880]
                 self.wfile.write(b"%x\r\n%s\r\n" % (len(piece), piece) if chunks else piece)
             if chunks == ["whole"]:

@@ -1,0 +1,223 @@
+// What is read of a playlist on either side of a discontinuity. Nothing here is played, so it takes no time.
+#include <array>
+#include <fstream>
+#include <future>
+
+#include "kits/known_kit/known_issue.h"
+#include "media/input/demuxer.h"
+#include "media/input/stream_choice.h"
+#include "tools.h"
+
+namespace holdfast {
+namespace {
+
+const std::string kJoint = "#EXT-X-DISCONTINUITY\n";
+const std::string kEnd = "#EXT-X-ENDLIST\n";
+
+class PlaylistJoint : public InputTest {
+ protected:
+  // Of the streams that would be played.
+  struct Read {
+    int pictures = 0;
+    double sound_s = 0;
+    double lag_s = 0;  // how far one track got beyond a joint before the other came to it
+    std::string error;
+  };
+
+  PlaylistJoint() {
+    std::ofstream(path("all.m3u8"))
+        << "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"s.m3u8\"\n"
+        << "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nv.m3u8\n";
+  }
+
+  // Gives its lines in a list.
+  std::string segment(const std::string& source, double seconds, const std::string& options) {
+    const std::string name = std::to_string(++segments_) + ".ts";
+    make(name, "-f lavfi -i " + source + " -t " + std::to_string(seconds) + " " + options);
+    return "#EXTINF:" + std::to_string(seconds) + ",\n" + name + "\n";
+  }
+  std::string pictures(double seconds, const std::string& options = "") {
+    return segment("testsrc=s=64x64:r=30", seconds, "-c:v libx264 -tune zerolatency " + options);
+  }
+  std::string sound(double seconds, const std::string& options = "") {
+    return segment("sine=r=48000", seconds, "-c:a aac " + options);
+  }
+
+  void list(const std::string& name, const std::string& segments) {
+    std::ofstream(path("next")) << "#EXTM3U\n#EXT-X-TARGETDURATION:1\n" << segments;
+    std::filesystem::rename(path("next"), path(name + ".m3u8"));
+  }
+
+  void open(const std::string& url) {
+    place_ = parse_input(url, "").value();
+    demuxer_ = Demuxer::open(place_, {}).value();
+  }
+  void open() { open(server.url + "all.m3u8"); }
+
+  Read read() {
+    Read all;
+    std::array<StreamChoice, 2> choices;
+    std::array<double, 2> last{};
+    std::array<int, 2> joints{};
+    double lag_s = 0;
+    while (true) {
+      const auto packet = demuxer_->read(30s);
+      if (!packet) all.error = packet.error();
+      if (!packet || *packet == nullptr) return all;
+      const AVStream& stream = *demuxer_->context().streams[(*packet)->stream_index];
+      const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
+      const std::size_t track = is_video ? 0 : 1;
+      choices.at(track).turns_to(**packet, *demuxer_, place_);
+      if (!choices.at(track).is(stream, *demuxer_) || ((*packet)->flags & AV_PKT_FLAG_DISCARD) != 0) continue;
+      all.pictures += is_video ? 1 : 0;
+      all.sound_s += is_video ? 0 : 1024.0 / 48'000;
+      const double at = static_cast<double>((*packet)->dts) * av_q2d(stream.time_base);
+      const double step = at - std::exchange(last.at(track), at);
+      if (step < -0.5) {
+        ++joints.at(track);
+        lag_s = 0;
+      } else if (joints.at(track) > joints.at(1 - track)) {
+        all.lag_s = std::max(all.lag_s, lag_s += step);
+      }
+    }
+  }
+
+  WebServer server{path("")};
+
+ private:
+  int segments_ = 0;
+  InputPlace place_;
+  std::unique_ptr<Demuxer> demuxer_;
+};
+
+// In seconds, of the pictures and of the sound.
+class UnequalLists : public PlaylistJoint, public testing::WithParamInterface<std::pair<int, int>> {
+ protected:
+  void SetUp() override {
+    v = pictures(GetParam().first);
+    s = sound(GetParam().second);
+  }
+
+  static void expect_whole(const Read& all, int parts) {
+    EXPECT_EQ(all.error, "");
+    EXPECT_EQ(all.pictures, 30 * parts * GetParam().first);
+    EXPECT_NEAR(all.sound_s, parts * GetParam().second, 0.2);
+    EXPECT_LT(all.lag_s, 1);
+  }
+
+  std::string v;
+  std::string s;
+};
+INSTANTIATE_TEST_SUITE_P(Of, UnequalLists,
+                         testing::Values(std::pair(8, 8), std::pair(8, 6), std::pair(6, 8), std::pair(12, 6),
+                                         std::pair(6, 12)));
+
+TEST_P(UnequalLists, AreBothReadToEachJointOfARecording) {
+  list("v", v + kJoint + v + kJoint + v + kEnd);
+  list("s", s + kJoint + s + kJoint + s + kEnd);
+  open();
+  expect_whole(read(), 3);
+}
+
+TEST_P(UnequalLists, AreBothReadToALiveJoint) {
+  list("v", v + kJoint + v);
+  list("s", s + kJoint + s);
+  open();
+  list("v", v + kJoint + v + kEnd);
+  list("s", s + kJoint + s + kEnd);
+  expect_whole(read(), 2);
+}
+
+// FFmpeg moves a live list on by a segment if another's number is one higher.
+TEST_F(PlaylistJoint, LosesNoSegmentWhenTheSoundHadOneMoreBeforeIt) {
+  const std::string v = pictures(6);
+  const std::string s = sound(5) + sound(1, "-output_ts_offset 5");
+  const std::string rest = kJoint + pictures(1) + pictures(1, "-output_ts_offset 1");
+  const std::string sound_rest = kJoint + sound(2);
+  // Stated as short, so that the lists are soon read again.
+  list("v", "#EXTINF:1" + v.substr(v.find(',')));
+  list("s", s);
+  open();
+  list("v", v + rest);
+  list("s", s + sound_rest);
+  auto reading = std::async(std::launch::async, [&] { return read(); });
+  reading.wait_for(3s);
+  list("v", v + rest + kEnd);
+  list("s", s + sound_rest + kEnd);
+  EXPECT_EQ(reading.get().pictures, 8 * 30);
+}
+
+TEST_F(PlaylistJoint, IsWhereLiveListsBeginThatWouldBeginOnEitherSideOfIt) {
+  const std::string v = pictures(2, "-output_ts_offset 1000") + kJoint + pictures(2) +
+                        pictures(2, "-output_ts_offset 2") + pictures(2, "-output_ts_offset 4");
+  const std::string s = sound(1, "-output_ts_offset 1000") + sound(1, "-output_ts_offset 1001") + kJoint +
+                        sound(3) + sound(3, "-output_ts_offset 3");
+  list("v", v);
+  list("s", s);
+  open();
+  list("v", v + kEnd);
+  list("s", s + kEnd);
+  const Read all = read();
+  EXPECT_EQ(all.pictures, 6 * 30);
+  EXPECT_NEAR(all.sound_s, 6, 0.2);
+  EXPECT_LT(all.lag_s, 1);
+}
+
+// Only the sound goes back, so the pictures are beyond the joint already.
+TEST_F(PlaylistJoint, WhereTheSoundOverlapsTheNextPartHasNoTailOfPictures) {
+  list("v", pictures(8) + kJoint + pictures(8, "-output_ts_offset 8") + kEnd);
+  list("s", sound(9) + kJoint + sound(8, "-output_ts_offset 8") + kEnd);
+  open();
+  EXPECT_NEAR(read().pictures, 16 * 30, 35);
+}
+
+TEST_F(PlaylistJoint, ThatOneListOfARecordingDoesNotMarkKeepsThemTogether) {
+  const KnownIssue issue("hls-odd-joint", "one list is read alone");
+  const std::string v = pictures(4);
+  const std::string s = sound(4);
+  list("v", v + kJoint + v + kEnd);
+  list("s", s + s + kEnd);
+  open();
+  const Read all = read();
+  EXPECT_EQ(all.pictures, 8 * 30);
+  EXPECT_LT(all.lag_s, 1) << "one list is read alone";
+}
+
+TEST_F(PlaylistJoint, IsWaitedForInALiveListThatIsSecondsLate) {
+  const KnownIssue issue("hls-odd-joint", "its timestamps have started again");
+  const std::string v = pictures(6);
+  const std::string s = sound(6.5);
+  list("v", v + kJoint + v);
+  list("s", s);
+  open();
+  auto reading = std::async(std::launch::async, [&] { return read(); });
+  reading.wait_for(6s);
+  list("v", v + kJoint + v + kEnd);
+  list("s", s + kJoint + s + kEnd);
+  EXPECT_EQ(reading.get().error, "");
+}
+
+TEST_F(PlaylistJoint, IsComeBackFromAfterAShortClipWithOtherPidsInALiveListThatHadNone) {
+  const KnownIssue issue("hls-odd-joint", "the rest is lost");
+  const std::string before = pictures(6);
+  const std::string clip = pictures(0.2, "-mpegts_start_pid 0x200");
+  list("v", before);
+  open(server.url + "v.m3u8");
+  list("v", before + kJoint + clip + kJoint + before + kEnd);
+  EXPECT_GE(read().pictures, 12 * 30) << "the rest is lost";
+}
+
+TEST_F(PlaylistJoint, LosesNoRangeOfALocalMp4) {
+  const KnownIssue issue("hls-odd-joint", "a segment is lost");
+  std::ifstream made(make("part.m3u8",
+                          "-f lavfi -i testsrc=s=64x64:r=30:d=2 -c:v libx264 -g 30 -hls_time 1 "
+                          "-hls_segment_type fmp4 -hls_flags single_file"));
+  std::string part(std::istreambuf_iterator<char>(made), {});
+  part = part.substr(0, part.find(kEnd)).substr(part.find("#EXT-X-MAP"));
+  list("v", part + kJoint + part + kEnd);
+  open(path("v.m3u8"));
+  EXPECT_EQ(read().pictures, 4 * 30) << "a segment is lost";
+}
+
+}  // namespace
+}  // namespace holdfast
