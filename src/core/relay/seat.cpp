@@ -32,6 +32,8 @@ constexpr double kShortShare = 0.85;
 // Links are promised up to 8%. One that is full loses more, since senders push until it does.
 constexpr double kOwnLoss = 0.1;
 constexpr Duration kLongQueue = 40ms;
+// Further away, the gate itself may hold frames back.
+constexpr Duration kLongestTellingRoundTrip = 200ms;
 constexpr double kBytesPerKbit = 1000.0 / 8;
 // With what its frames earn, this comes to the seat of a lossy viewer.
 constexpr double kExtraToCap = 0.35;
@@ -181,9 +183,12 @@ Seat::Ration Seat::ration(Instant now) const {
     if (gate().holds(header.epoch, header.id)) ++held;
   }
   if (made < kFewestJudged) return Ration::kUnclear;
-  // A thin link of its own would hold it up in a queue.
-  if (held < kShortShare * made)
-    return path().round_trip() - path().least_round_trip() < kLongQueue ? Ration::kShort : Ration::kUnclear;
+  if (held < kShortShare * made) {
+    // A thin link of its own would hold it up in a queue.
+    const Duration least = path().least_round_trip();
+    const bool has_own_cause = path().round_trip() - least >= kLongQueue || least > kLongestTellingRoundTrip;
+    return has_own_cause ? Ration::kUnclear : Ration::kShort;
+  }
   return held == made && path().whole_loss() < kOwnLoss ? Ration::kWhole : Ration::kUnclear;
 }
 

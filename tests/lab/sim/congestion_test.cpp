@@ -140,6 +140,25 @@ TEST(ABuildingsFullLink, CostsItsRelayNoSeats) {
   run.expect_all_checks();
 }
 
+// The gate holds frames back from them, on links that lose nothing and have no queue.
+TEST(FarViewers, CostTheirRelayNoSeats) {
+  for (const double round_trip : {360, 400, 440}) {
+    Scenario scenario = small_scenario(R"({"duration_s": 24,
+      "links": {"far": {"covered": false, "rtt_ms": )" +
+                                       std::to_string(round_trip) + R"(,
+        "jitter_ms": {"median": 0, "p99": 0, "max": 0},
+        "down": {"mbps": 100, "queue_ms": 100, "loss": {"model": "bernoulli", "pct": 0}},
+        "up": {"mbps": 100, "queue_ms": 100, "loss": {"model": "bernoulli", "pct": 0}}}},
+      "cohorts": [{"name": "far", "link": "far", "count": 6, "relays": [0, 0],
+                   "joins": [{"from_s": 3, "to_s": 4, "count": 6}]},
+                  {"name": "campus", "link": "plain", "count": 10, "relays": [0, 0],
+                   "joins": [{"from_s": 19, "to_s": 20, "count": 10}]}]})");
+    scenario.sites.resize(1);
+    scenario.sites.front().relays = {0, 0};
+    EXPECT_EQ(admitted_at_relay_0(SimulatedRun(scenario), 19s, 22s), 10) << round_trip;
+  }
+}
+
 // Its messages to its parent are then as late as in a queue, while its viewers meet one of their own.
 TEST(ALongerRouteToTheParent, CostsARelayNoSeats) {
   Scenario scenario = small_scenario(R"({
