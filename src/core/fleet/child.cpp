@@ -16,7 +16,8 @@ constexpr Duration kReferralLag = 400ms;
 // Between servers the whole stream must pass whatever the loss, so the rate never falls below it.
 constexpr LinkProfile kServerLink{.rate = {.floor = 12e6 / 8, .usual = 48e6 / 8, .ceiling = 100e6 / 8},
                                   .round_trip = 10ms,
-                                  .feedback_delay = 25ms};
+                                  .feedback_delay = 25ms,
+                                  .floor_may_fill_link = true};
 
 // A follower fetches many seconds of the spine at once, while viewers may be waiting for it.
 constexpr LinkProfile kFollowerLink{.rate = {.floor = 48e6 / 8, .usual = 200e6 / 8, .ceiling = 400e6 / 8},

@@ -67,6 +67,8 @@ class Child final : private PieceSink {
   [[nodiscard]] bool has_key(const FrameCache& cache) const;
   [[nodiscard]] bool is_sending_key() const { return sender_.owes_only_key(); }
   [[nodiscard]] Duration outward_queue() const { return sender_.outward_queue(); }
+  [[nodiscard]] const FullQueue& full_queue() const { return sender_.full_queue(); }
+  void inherit(const FullQueue& full_queue) { sender_.inherit(full_queue); }
   [[nodiscard]] const Path& path() const { return sender_.path(); }
 
   // The relays in its subtree, with those sent to it that no report shows yet.

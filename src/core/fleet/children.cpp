@@ -49,6 +49,7 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   bool is_new_report = false;
   wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
     child.on_receipt(now, receipt);
+    note_full_queue(now, child);
     if (!feeding_) return;
     child.backfill(cache_);
     child.send_sound(now, cache_);
@@ -63,6 +64,15 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   });
   deadline_ = std::min(deadline_, deadline_of(child));
   return is_new_report;
+}
+
+void Children::note_full_queue(Instant now, const Child& child) {
+  if (child.is_follower()) return;
+  if (child.full_queue().is_full(now)) {
+    full_queues_[child.attach().relay] = child.full_queue();
+  } else {
+    full_queues_.erase(child.attach().relay);
+  }
 }
 
 bool Children::counts_any() const {
@@ -130,6 +140,9 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     const auto later = std::ranges::upper_bound(children_, attach.relay, {},
                                                 [](const auto& child) { return child->attach().relay; });
     granted = children_.insert(later, std::make_unique<Child>(now, session, from, attach, port_));
+    std::erase_if(full_queues_, [&](const auto& each) { return !each.second.is_full(now); });
+    if (full_queues_.contains(attach.relay) && !(*granted)->is_follower())
+      (*granted)->inherit(full_queues_.at(attach.relay));
     deadline_ = std::min(deadline_, (*granted)->deadline());
   }
   const wire::Writer grant = wire::write((*granted)->grant(now, self_, footing_));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -80,6 +81,7 @@ class Children {
   [[nodiscard]] Address next_top_relay(Instant now, const Child& child);
   void on_stranger(Instant now, const Address& from, const Envelope& envelope);
   void send_beacon(Instant now, Child& child, const wire::StreamStatus& stream_status, wire::Place place);
+  void note_full_queue(Instant now, const Child& child);
   void send_pieces(Instant now);
   [[nodiscard]] Instant deadline_of(const Child& child) const;
   void note_sent_to(const Child& child, std::size_t bytes);
@@ -95,6 +97,8 @@ class Children {
   Recorder& recorder_;
   ChildList children_;  // in the order of their ids
   EgressPace pace_;
+  // A full link ends sessions, and a new one would take its queue for the length of the path.
+  std::map<RelayId, FullQueue> full_queues_;
   Welcome welcome_;
   wire::Footing footing_;
   Random names_;  // draws the relays that beacons name

@@ -47,6 +47,7 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   const Duration queue =
       std::min(delay - least_delay_.value(), delivery.round_trip - least_round_trip_.value());
   queue_ = queue;
+  backward_queue_ = delivery.round_trip - least_round_trip_.value() - queue;
   // A latecomer to a queue that never empties takes it for the path's own delay, and crowds the others out.
   // So all who have met congestion lately hold back at the same moment, and everyone sees the empty link.
   const bool is_congested = cuts_in_a_row_ >= 3 && now - cut_at_ < kCongestionMemory;

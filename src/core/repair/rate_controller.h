@@ -47,6 +47,7 @@ class RateController {
   }
   // On the way to the receiver, whatever its answers meet on their way back.
   [[nodiscard]] Duration queue() const { return queue_; }
+  [[nodiscard]] Duration backward_queue() const { return backward_queue_; }
   // How much may leave at one instant.
   [[nodiscard]] double burst_bytes() const;
 
@@ -80,6 +81,7 @@ class RateController {
   Instant cut_at_ = kLongAgo;
   bool cut_for_queue_ = false;  // and not for loss alone
   Duration queue_{};
+  Duration backward_queue_{};
   Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
   double need_ = 0;

@@ -55,7 +55,7 @@ void Sender::start(const Clearance& clearance, const Transfer* earlier) {
     return urgency(each.frame().header()) > urgency(clearance.frame()->header());
   });
   allowance_.on_frame(*clearance.frame());
-  const Path path = profile_.reliable ? Path({}) : path_;
+  const Path path = profile_.reliable ? Path({}) : path_for_parity();
   Transfer& transfer = *transfers_.emplace(later, ++transfers_started_, clearance.frame(), path);
   if (earlier != nullptr) transfer.go_on_from(*earlier, path);
 }
@@ -101,7 +101,12 @@ void Sender::on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrival
     log_.pop_front();
     ++first_logged_;
   }
-  for (Transfer& transfer : transfers_) transfer.top_up(path_);
+  const Path path = path_for_parity();
+  for (Transfer& transfer : transfers_) transfer.top_up(path);
+}
+
+Path Sender::path_for_parity() const {
+  return full_queue_.withholds_parity(last_progress_at_) ? Path({}) : path_;
 }
 
 void Sender::mark_arrived(const wire::Arrivals& arrivals) {
@@ -143,6 +148,8 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
   path_.add_round_trip(now, std::min(delivery.round_trip, longest));
   path_.add_outcomes(arrived, lost);
   rate_.add(now, delivery, path_.loss());
+  if (profile_.floor_may_fill_link)
+    full_queue_.add(now, path_, delivery.round_trip, rate_.queue(), rate_.backward_queue());
   repace(now);
 
   unanswered_since_ = kNever;

@@ -8,6 +8,7 @@
 #include "core/base/token_bucket.h"
 #include "core/repair/allowance.h"
 #include "core/repair/clearance.h"
+#include "core/repair/full_queue.h"
 #include "core/repair/rate_controller.h"
 #include "core/repair/transfer.h"
 
@@ -34,6 +35,7 @@ struct LinkProfile {
   // For a receiver whose word is not trusted: the bytes a second that it may draw beyond what new frames
   // earn.
   std::optional<double> extra_rate;
+  bool floor_may_fill_link = false;  // so that no cut of the rate would drain its queue
 };
 
 // The sending end of a link: paces the pieces of the frames it is given, and makes up for those lost.
@@ -76,6 +78,9 @@ class Sender {
   [[nodiscard]] Instant deadline() const;
 
   [[nodiscard]] Duration outward_queue() const { return rate_.queue(); }
+  [[nodiscard]] const FullQueue& full_queue() const { return full_queue_; }
+  // From an earlier sender to the same receiver.
+  void inherit(const FullQueue& full_queue) { full_queue_ = full_queue; }
   [[nodiscard]] const Path& path() const { return path_; }
   [[nodiscard]] double bytes_per_second() const { return rate_.bytes_per_second(); }
   // How long the pieces still owed will take to leave, join keys aside.
@@ -106,6 +111,7 @@ class Sender {
   void mark_arrived(const wire::Arrivals& arrivals);
   void learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals);
   void emit(Instant now, Transfer& transfer, std::size_t pieces, PieceSink& sink);
+  [[nodiscard]] Path path_for_parity() const;
   [[nodiscard]] std::size_t burst_pieces(const Transfer& transfer) const;
   [[nodiscard]] bool awaits_answer(const Transfer& transfer) const;
   [[nodiscard]] Instant burst_due() const;
@@ -118,6 +124,7 @@ class Sender {
   LinkProfile profile_;
   Path path_;
   RateController rate_;
+  FullQueue full_queue_;
   TokenBucket pacer_;
   TokenBucket key_pacer_;
   bool is_link_shared_ = false;
