@@ -117,6 +117,7 @@ class Relay::Core final : private Uplink::Listener {
   [[nodiscard]] const std::vector<Address>& encoders() const { return config_.encoders; }
   void set_listed_relays(std::vector<Address> relays) { uplink_.set_listed_relays(std::move(relays)); }
   void set_contact(std::string contact) { config_.contact = std::move(contact); }
+  void set_reachable(bool is_reachable) { admission_.set_reachable(is_reachable); }
 
   void drain(Instant now) {
     uplink_.check_lease(now);
@@ -254,7 +255,7 @@ class Relay::Core final : private Uplink::Listener {
     }
     if (now >= next_capacity_offer_at_) {
       next_capacity_offer_at_ = now + kCapacityOfferInterval;
-      const wire::Offer own{config_.id, admission_.free_seats(viewers_.seats().size()), config_.contact,
+      const wire::Offer own{config_.id, admission_.offered_seats(viewers_.seats().size()), config_.contact,
                             directory_.here()};
       uplink_.send_capacity_offer(children_.pick_capacity_offer(now, own));
     }
@@ -368,6 +369,10 @@ void Relay::set_listed_relays(std::vector<Address> relays) {
 
 void Relay::set_contact(std::string contact) {
   core_->set_contact(std::move(contact));
+}
+
+void Relay::set_reachable(bool is_reachable) {
+  core_->set_reachable(is_reachable);
 }
 
 void Relay::drain(Instant now) {

@@ -97,6 +97,9 @@ class Relay {
   void set_listed_relays(std::vector<Address> relays);
   // After a certificate rotates.
   void set_contact(std::string contact);
+  // While it is not, as when its certificate has expired, the fleet counts none of its seats and sends nobody
+  // to it. It still admits whoever gets through.
+  void set_reachable(bool is_reachable);
   // Admits nobody more, and hands viewers and child relays over. status() says when that is done.
   void drain(Instant now);
 

@@ -304,6 +304,7 @@ void RelayServer::keep_house(Instant now) {
   RelayStatus status = relay_->status(now);
   measure_cpu(now, status);
   certificate_.advance(basics_.clock().wall());
+  relay_->set_reachable(!certificate_.has_lapsed());
   heartbeats_->set_certificate_lapsed(certificate_.has_lapsed());
   log_.observe(now, status);
   heartbeats_->on_turn(monotonic_now(), status, relay_->encoders());

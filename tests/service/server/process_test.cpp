@@ -305,6 +305,11 @@ TEST(Servers, SayThatTheirCertificateHasExpired) {
     return get("http://" + encoder.address("admin_port") + "/status").find("\"expired\"") !=
            std::string::npos;
   }));
+  // That sum is what the other relays redirect by.
+  EXPECT_TRUE(eventually([&] {
+    const json status = json::parse(get("http://" + relay.address("admin_port") + "/status"));
+    return status.at("fleet").at("relays") == 1 && status.at("fleet").at("free_seats") == 0;
+  }));
 }
 
 TEST(Servers, TakeACertificateThatWasTooEarlyOnceItIsValid) {

@@ -254,14 +254,14 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
   const RefusalReason limit = capacity().limit;
   return {
       .relays = 1,
-      .free_seats = free_seats(seated),
+      .free_seats = offered_seats(seated),
       .displaced = std::max(reservations_.named(), awaited(seated)) + surplus(seated) + kept_empty(seated),
       .seatless = reservations_.seatless(),
       .refusals = refusals_,
       .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
       .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
       .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U,
-      .first_with_room = free_seats(seated) > 0 ? std::vector{config_.id} : std::vector<RelayId>{},
+      .first_with_room = offered_seats(seated) > 0 ? std::vector{config_.id} : std::vector<RelayId>{},
       .claims = reservations_.marks()};
 }
 

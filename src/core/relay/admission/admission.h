@@ -46,6 +46,7 @@ class Admission {
   void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
   void measure_link(Instant now, const LinkGauge::Sample& sample) { link_.add(now, sample, cpu_.busy); }
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
+  void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
   // For a drain.
   void close() { closed_ = true; }
   [[nodiscard]] bool is_closed() const { return closed_; }
@@ -55,6 +56,10 @@ class Admission {
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
   [[nodiscard]] bool may_be_viewers_link() const { return link_.may_be_viewers(); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
+  // The free seats that it tells the fleet of.
+  [[nodiscard]] std::uint32_t offered_seats(std::size_t seated) const {
+    return is_reachable_ ? free_seats(seated) : 0;
+  }
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.
   [[nodiscard]] double mbps_for_children(std::size_t seated) const;
@@ -91,6 +96,7 @@ class Admission {
   Instant reviewed_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
   bool closed_ = false;
+  bool is_reachable_ = true;
   std::uint32_t refusals_ = 0;
 };
 
