@@ -83,7 +83,8 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
   const auto has_lapsed = [&](const Reservation& reservation) {
     const bool may_be_unheard = !(reservation.is_reloading && have_all_left) &&
                                 now - deaf_at_ <= std::min(reservation.life, kReservationLife);
-    return now - reservation.renewed_at > reservation.life && !may_be_unheard;
+    // One newcomer who keeps asking would begin silence after silence.
+    return now - reservation.renewed_at > reservation.life + (may_be_unheard ? kLongestFault : Duration{});
   };
   boost::unordered::erase_if(named_, [&](const auto& reservation) { return has_lapsed(reservation.second); });
   seatless_ = static_cast<std::uint32_t>(
