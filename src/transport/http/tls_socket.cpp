@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 
 #include <utility>
 
@@ -25,6 +26,11 @@ TlsSocket::Outcome plain_outcome(std::size_t bytes, boost::system::error_code er
                                  TlsSocket::Plain::wait_type awaits) {
   if (error == asio::error::would_block) return {.awaits = awaits};
   return {.bytes = bytes, .error = error};
+}
+
+bool has_hung_up(TlsSocket::Plain& socket) {
+  pollfd watched{.fd = socket.native_handle(), .events = POLLRDHUP, .revents = 0};
+  return poll(&watched, 1, 0) == 1;
 }
 
 }  // namespace
@@ -58,6 +64,8 @@ TlsSocket::Outcome TlsSocket::handshake() {
   if (!identity_) return {};
   if (!socket_.is_open()) return {.error = asio::error::operation_aborted};
   if (!tls_) {
+    // It gave up while it waited its turn. Answering such hellos would keep a long queue long for ever.
+    if (has_hung_up(socket_)) return {.error = asio::error::eof};
     tls_.reset(SSL_new(identity_.get()));
     if (!tls_ || SSL_set_fd(tls_.get(), socket_.native_handle()) != 1)
       return {.error = asio::error::no_memory};

@@ -16,6 +16,7 @@
 
 #include "core/base/terms.h"
 #include "core/base/time.h"
+#include "kits/known_kit/known_issue.h"
 #include "transport/net/addresses.h"
 #include "transport/net/certificate.h"
 #include "transport/net/clock.h"
@@ -140,6 +141,13 @@ class HttpServerTest : public testing::Test {
     EXPECT_EQ(SSL_set_alpn_protos(stream.native_handle(), names.data(), names.size()), 0);
     stream.handshake(asio::ssl::stream_base::client, last_error);
     return stream;
+  }
+
+  // It never hears the answer.
+  void send_hello(tcp::socket& socket) {
+    const std::unique_ptr<SSL, void (*)(SSL*)> ssl(SSL_new(tls.native_handle()), SSL_free);
+    SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new_socket(socket.native_handle(), BIO_NOCLOSE));
+    SSL_connect(ssl.get());
   }
 
   void stream_to(ConnectionId connection) {
@@ -550,6 +558,32 @@ TEST_F(HttpServerTest, ACrowdMayBeInTheMiddleOfItsHandshakes) {
   }
   crowd.back().first.wait(tcp::socket::wait_read);
   EXPECT_FALSE(is_closed(crowd.front().first, 0s));
+}
+
+TEST_F(HttpServerTest, SpendsNoHandshakeOnAClientThatHasGivenUp) {
+  use_certificate();
+  start();
+  tcp::socket socket = connect();
+  // So that the hello and the end arrive together, as they lie in a long queue.
+  const int on = 1;
+  ASSERT_EQ(setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CORK, &on, sizeof(on)), 0);
+  send_hello(socket);
+  socket.shutdown(tcp::socket::shutdown_send);
+  std::string answer;
+  asio::read(socket, asio::dynamic_buffer(answer), last_error);
+  EXPECT_EQ(answer.size(), 0);
+}
+
+TEST_F(HttpServerTest, AnswersTheLastOfACrowdWithinTheWaitThatAJoinerIsPromised) {
+  const KnownIssue issue("crowd-on-tcp", "poll", KnownIssue::kSometimes);
+  config.max_connections = 1000;
+  // Its slow signatures stand in for a larger crowd.
+  use_rsa_certificate(4096);
+  start();
+  std::vector<tcp::socket> crowd;
+  for (int count = 0; count < 450; ++count) send_hello(crowd.emplace_back(connect()));
+  pollfd last{.fd = crowd.back().native_handle(), .events = POLLIN, .revents = 0};
+  EXPECT_EQ(poll(&last, 1, 2500), 1);
 }
 
 TEST_F(HttpServerTest, AViewerOverTlsWhoseProxyPingsStillCountsAsAWebSocket) {
