@@ -12,7 +12,7 @@ That at first sent an old key as soon as a relay had it, before the rest of the 
 An old key is of use only while the cache has the spine from it, so none that is over 20 s old stands in. The tests of the last two issues both have an older one.
 
 **A quick replay.** The fault search then showed joiners who were late at their first seat, having spent up to 1.7 s in finding a relay that had just restarted. So the wait is now 0.7 s at any seat if the replay is quick
-(`OldKey.StandsInAtOnceWhileRestartedVotersHoldUpTheNext`: 2.1 s to the first picture before), and the rule of the next paragraph is left for those who have watched. A joiner who comes before the fence is known to be blocked may so get a picture in place of a refusal.
+(`OldKey.StandsInAtOnceWhileRestartedVotersHoldUpTheNext`: 2.1 s to the first picture before), and the rule of the next paragraph is left for those who have watched. It does not apply [under a leader with no quorum](old-key-from-a-leader-with-no-quorum.md).
 Of 700 scenarios of `search --encoders 2 --split --no-tree`, from 53,000,000, late joins fell from 42 to 31. Three failed anew, each with a needless key in or after a split.
 Those figures are with 0.7 s for every viewer. That cost a returning one of `stall_on_a_stand_in` a second key, so it is now only for those who have had none. Filling a restarted relay with 16 s of the spine in place of 8 gained nothing more.
 

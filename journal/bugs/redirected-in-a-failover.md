@@ -17,7 +17,6 @@
 
 | scenario | before | after | why |
 |---|---|---|---|
-| `even-split` | 0 | 8 with a needless key, 6 left out | A joiner now gets an old key just before the heal, and then goes through the heal like the others on its side (632075b). |
 | `only_the_way_up_is_cut` | 1 | 5 with a needless key | It shows from f18a150 on. In the one seed that we read, the relay stops hearing a joiner 0.3 s after it joins. |
 | `joiner_makes_do_with_an_old_key` | 1 | 4 left out | Not traced. |
 

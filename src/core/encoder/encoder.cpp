@@ -185,6 +185,7 @@ class Encoder::Core {
     stream_status.standing.input = inputs_.standing(now);
     stream_status.standing.is_elected = producer_->is_elected(now);
     stream_status.beat = stream_status.source_now = producer_->source_time(now);
+    stream_status.lacks_quorum = fence_.lacks_quorum(now);
     stream_status.keys_blocked = fence_.is_blocked(now);
     stream_status.may_be_outdone = inputs_.may_be_outdone();
     const SourceState source = inputs_.state();

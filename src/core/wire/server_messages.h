@@ -146,7 +146,8 @@ struct StreamStatus {
   Run run;  // none from an encoder that does not lead
   Standing standing;
   SourceTime beat{};            // when the leader said this. Relays pass it on unchanged.
-  bool keys_blocked = false;    // it is out of touch with those who must consent to a key
+  bool lacks_quorum = false;    // it is out of touch with those who must consent to a key
+  bool keys_blocked = false;    // and has been for some time
   bool may_be_outdone = false;  // it has no source, and the other encoder may be serving relays from one
   SourceState source{};
   SourceTime live_since{};   // what was captured before this may be of another lecture
@@ -169,7 +170,7 @@ struct StreamStatus {
     Run::fields(io, self.run);
     Standing::fields(io, self.standing);
     io.duration(self.beat);
-    io.flags(self.keys_blocked, self.may_be_outdone);
+    io.flags(self.keys_blocked, self.may_be_outdone, self.lacks_quorum);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.live_since);
     io.number(self.recording.whole);

@@ -44,12 +44,6 @@ TEST(KeyFence, KeepsKeysApartWhenTheEncodersNameOtherVoters) {
     };
     fleet.run(4s);
     fleet.add_viewer(1);
-    const std::size_t first = fleet.add_viewer(4);
-    fleet.run(4s);
-    // Until the fence is known to be blocked, an old key may stand in.
-    const ViewerStatus answer = fleet.viewer(first).status(fleet.now());
-    EXPECT_TRUE(answer.refusal == RefusalReason::kNoKey ||
-                (!encoders_meet && answer.state == ViewerState::kLive));
     const std::size_t cut_off = fleet.add_viewer(4);
     fleet.run(4s);
 

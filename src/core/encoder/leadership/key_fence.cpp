@@ -89,7 +89,7 @@ void KeyFence::poll(Instant now, const Run& led, wire::Input input, bool has_mor
   had_quorum_at_ = std::min(now, had_quorum_at_ + (now - next_hello_at_));
   next_hello_at_ = now + kHelloInterval;
   if (is_peer_followed(now)) is_peer_declared_dead_ = false;
-  if (is_quorum(votes_within_reach(now))) had_quorum_at_ = now;
+  if (!lacks_quorum(now)) had_quorum_at_ = now;
   if (config_.peer) send_vote_request(now, *config_.peer, false);
   for (const auto& child : children_.list()) send_vote_request(now, child->address(), false);
 }

@@ -38,7 +38,9 @@ class KeyFence {
   // False while the other encoder is heard, here or by a relay that is.
   bool declare_peer_dead(Instant now);
   [[nodiscard]] bool is_peer_declared_dead() const { return is_peer_declared_dead_; }
-  // For some time it has heard too few of those whose votes it needs.
+  // It hears too few of those whose votes it needs.
+  [[nodiscard]] bool lacks_quorum(Instant now) const { return !is_quorum(votes_within_reach(now)); }
+  // That has been so for some time.
   [[nodiscard]] bool is_blocked(Instant now) const;
   // If it led, it would not need the other encoder's vote.
   [[nodiscard]] bool hears_most_voters(Instant now) const;

@@ -30,7 +30,8 @@ bool is_replay_from_key_quick(RecoveryCase known) {
 Duration longest_key_wait(const FeedView& view, const RecoveryCase& known) {
   const bool has_watched = view.gate.report().keys_verified > 0;
   if (!is_replay_from_key_quick(known)) return has_watched ? kLongestKeyWaitOnReturn : kLongestKeyWait;
-  if (!has_watched) return kLongestNeedlessKeyWait;
+  // A leader with no quorum is likely to yield, so a joiner does better to be refused and go elsewhere.
+  if (!has_watched && !view.stream.stream_status.lacks_quorum) return kLongestNeedlessKeyWait;
   return view.attendee.was_seated_elsewhere() ? kLongestKeyWaitAtALaterSeat : kLongestKeyWait;
 }
 
