@@ -29,8 +29,14 @@ Our first try held the key only while the counter was silent. A counter that ans
 
 **Cost.** A viewer that moves across a split freezes for 0.2 s and two round trips longer, or up to 1.65 s from its counter's last answer. On 200 seeds of `--split` no gap grew and no return became late.
 
-**Limit.** A key of under 9 kB, as of a blank screen, is whole with its first pieces. A player of 0.4.0 does not say `is_held`.
-
 **A regression, found by `played.guest_is_handed_to_a_dying_relay`.** If an outage took all of the first pieces, the next left only after seconds, and the viewer stayed behind for 5 s.
 A piece now follows about every 0.1 s until the viewer has seen one. On 24 other seeds of that scenario, late catch-ups were 1 before the hold, 5 with it and 3 now.
-If the viewer's uplink is dead too, a key of up to 26 kB can be whole before the hold ends.
+
+**A small key.** One of under 9 kB, as of a blank screen, was whole with its first pieces, and so was one of up to 26 kB if the viewer's uplink was dead. The viewer now keeps such a key until its hold ends, so it waits as long as for a large one.
+`ViewerOfAnotherRun.WaitsAsLongForAKeyOfAFewPieces` fails without that. Of 500 seeds of `search --encoders 2 --split --no-tree`, from 61,000,000, the same 128 break the same rules with it and without.
+So do the same 8 of 80 such scenarios whose keys we cut to 4 kB, in which viewers showed 31 frames fewer of 846,000.
+
+**Still open** (`early-key`). A page of 0.4.0 neither says `is_held` nor waits. `ViewerOfAnotherRun.WaitsAsLongIfItsPageIsOfAnOlderRelease` shows it, by clearing that flag on the wire.
+A relay cannot tell such a page from a new one whose hold is over. It could hold every such key for 1.65 s unless a further flag released it, which would lengthen each of an old page's freezes at a move. We did not try that.
+
+A shared key is not held either, for a viewer that has a picture. We have not built a case in which that breaks check 4.

@@ -101,6 +101,7 @@ class Viewer::Core {
       links_.on_woken(now, expected_at_);
       playout_.on_woken(now);
     }
+    const Instant key_due = release_key(now);
     playout_.set_asked_at(links_.asked_at());
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
@@ -108,7 +109,7 @@ class Viewer::Core {
       announce(now);
     }
     links_.poll(now);
-    expected_at_ = std::min(playout_.deadline(now), links_.deadline());
+    expected_at_ = std::min({playout_.deadline(now), links_.deadline(), key_due});
     for (Link& link : links_.all()) {
       if (link.state != Link::State::kSeated) continue;
       if (feedback_due(link) <= now) send_feedback(now, link);
@@ -148,6 +149,12 @@ class Viewer::Core {
   }
 
  private:
+  struct HeldKey {
+    RelayId relay;
+    wire::FrameTag tag;
+    Frame frame;
+  };
+
   void on_notice(Instant now, Link& link, const wire::Notice& notice) {
     const bool is_newest = notice.sequence >= link.seat.notice.sequence;
     note_packet(now, link, notice.sequence, notice.echo);
@@ -188,20 +195,43 @@ class Viewer::Core {
       link.seat.finished_key = piece.frame;
       link.seat.finished_key_at = now;
     }
-    if (frame->header().on_spine()) {
+    // A small key is whole with the first pieces, which the relay sends before it knows of the hold.
+    if (piece.frame.kind == FrameKind::kJoinKey && now < links_.held_until(link)) {
+      held_key_ = {link.seat.notice.relay, piece.frame, std::move(*frame)};
+    } else {
+      accept(now, link, std::move(*frame));
+    }
+  }
+
+  // Returns when to look again.
+  Instant release_key(Instant now) {
+    if (!held_key_) return kNever;
+    const auto link = std::ranges::find_if(links_.all(), [&](const Link& each) {
+      return each.state == Link::State::kSeated && each.seat.notice.relay == held_key_->relay;
+    });
+    const bool is_of_use = link != links_.all().end() && playout_.wants(held_key_->tag);
+    if (is_of_use && now < links_.held_until(*link)) return links_.held_until(*link);
+    if (is_of_use) accept(now, *link, std::move(held_key_->frame));
+    held_key_.reset();
+    return kNever;
+  }
+
+  void accept(Instant now, Link& link, Frame frame) {
+    if (frame.header().on_spine()) {
       link.seat.on_passage(now);
       // A whole step waits for this confirmation, so it is never held back to spare the congestion window.
       link.seat.resumed_at = now;
     }
-    const bool changes_epoch = frame->header().epoch != playout_.epoch();
-    if (changes_epoch && !is_of_later_run(now, link.seat, frame->header())) return;
-    links_.on_frame(now, link, frame->header());
-    const bool is_leaf = frame->header().is_leaf();
-    playout_.accept(now, std::move(*frame), link.seat.notice.relay);
+    const bool changes_epoch = frame.header().epoch != playout_.epoch();
+    if (changes_epoch && !is_of_later_run(now, link.seat, frame.header())) return;
+    links_.on_frame(now, link, frame.header());
+    const bool is_leaf = frame.header().is_leaf();
+    const bool was_key = is_key(frame.header().kind);
+    if (was_key) held_key_.reset();
+    playout_.accept(now, std::move(frame), link.seat.notice.relay);
     if (changes_epoch) playout_.on_notice(link.seat.noticed_at, link.seat.notice, link.carrier);
-    assembler_.drop_if([&](const wire::FrameTag& tag) {
-      return is_key(tag.kind) ? is_key(piece.frame.kind) : !playout_.wants(tag);
-    });
+    assembler_.drop_if(
+        [&](const wire::FrameTag& tag) { return is_key(tag.kind) ? was_key : !playout_.wants(tag); });
     // Nothing waits for a leaf, so it is confirmed with the next frame.
     if (!is_leaf) {
       announce(now);
@@ -287,6 +317,7 @@ class Viewer::Core {
   Assembler assembler_;
   Playout playout_;
   Links links_;
+  std::optional<HeldKey> held_key_;
   Instant expected_at_;
   std::uint32_t told_withdrawals_ = 0;
   std::uint64_t received_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "core/fleet/timing.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -328,16 +329,24 @@ TEST(LostDecoder, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
 }
 
 // Relay 1 is alone with the first encoder, and then loses its viewer.
-TEST(ViewerOfAnotherRun, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
-  MiniFleet fleet(steady_screen(4000), {{RelayId{2}}, {RelayId{2}}});
+void expect_key_only_after_release(const ScreenModel& screen, bool is_old_page) {
+  MiniFleet fleet(screen, {{RelayId{2}}, {RelayId{2}}});
   for (int count = 0; count < 3; ++count) fleet.add_relay();
   fleet.run(4s);
   fleet.add_viewer(1);
   fleet.run(4s);
   bool is_parted = false;
+  std::size_t key_bytes = 0;
   fleet.tamper = [&](Packet& packet) {
-    if (packet.hop == Hop::kToViewer) return !is_parted || packet.from != 1;
+    if (packet.hop == Hop::kToViewer) {
+      wire::dispatch<wire::Piece>(packet.bytes, [&](const wire::Piece& piece) {
+        if (is_parted && is_key(piece.frame.kind)) key_bytes += piece.data.size();
+      });
+      return !is_parted || packet.from != 1;
+    }
     if (packet.hop != Hop::kViewerToRelay) return (packet.from <= 1) == (packet.to <= 1);
+    rewrite<wire::Hello, wire::Feedback>(packet.bytes,
+                                         [&](auto& each) { each.report.is_held &= !is_old_page; });
     return !is_parted ||
            std::ranges::find(fleet.dials, packet.connection, &MiniFleet::Dial::connection)->relay != 1;
   };
@@ -347,10 +356,29 @@ TEST(ViewerOfAnotherRun, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
   const Instant from = fleet.now();
   is_parted = true;
   fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay != 1; };
-  while (keys() == 1 && fleet.now() < from + 4s) fleet.run(1ms);
-  ASSERT_EQ(keys(), 2U);
+  // A page of 0.4.0 takes a key as soon as it is whole.
+  const auto has_key = [&] { return keys() > 1 || (is_old_page && key_bytes >= screen.key_bytes); };
+  while (!has_key() && fleet.now() < from + 4s) fleet.run(1ms);
+  ASSERT_TRUE(has_key());
   const bool has_let_go = !fleet.events(EventKind::kDemoted, from).empty();
   EXPECT_TRUE(has_let_go);
+  fleet.run(4s);
+  EXPECT_EQ(keys(), 2U);
+  EXPECT_TRUE(fleet.viewer(0).status(fleet.now()).member);
+}
+
+TEST(ViewerOfAnotherRun, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
+  expect_key_only_after_release(steady_screen(4000), false);
+}
+
+TEST(ViewerOfAnotherRun, WaitsAsLongForAKeyOfAFewPieces) {
+  for (const std::uint32_t change_bytes : {50, 500})
+    expect_key_only_after_release(steady_screen(change_bytes), false);
+}
+
+TEST(ViewerOfAnotherRun, WaitsAsLongIfItsPageIsOfAnOlderRelease) {
+  const KnownIssue issue("early-key", "has_let_go");
+  expect_key_only_after_release(steady_screen(4000), true);
 }
 
 // Relay 1 answers all along, but loses the first encoder. The other side has a key at hand.

@@ -137,7 +137,7 @@ void Counter::describe(Instant now, const Link& link, wire::ViewerReport& report
   if (is_at(link)) report.handover = (shows_own ? current_ : drained_).standing.handover;
   report.catching_up = report.tenure != 0 && (is_at(link) ? current_ : drained_).is_catching_up;
   report.member = is_member();
-  report.is_held = now < held_until_ && !left_.is_at(link);
+  report.is_held = now < held_until(link);
 }
 
 }  // namespace holdfast::inline core

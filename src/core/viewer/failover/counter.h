@@ -24,6 +24,10 @@ class Counter {
 
   void describe(Instant now, const Link& link, wire::ViewerReport& report) const;
   [[nodiscard]] bool is_at(const Link& link) const { return current_.is_at(link); }
+  // Until then a key from that relay could come before a former counter has let the viewer go.
+  [[nodiscard]] Instant held_until(const Link& link) const {
+    return left_.is_at(link) ? kLongAgo : held_until_;
+  }
   // Whether that relay must hear from the viewer, even if it sends no frames. A former counter must hear that
   // it is one, or it could be lost while it still counts the viewer.
   [[nodiscard]] bool needs(const Link& link) const {

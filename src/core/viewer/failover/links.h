@@ -36,6 +36,7 @@ class Links {
   [[nodiscard]] std::list<Link>& all() { return set_.all(); }
   [[nodiscard]] const Link* feeder() const { return set_.feeder(); }
   [[nodiscard]] bool is_member() const { return counter_.is_member(); }
+  [[nodiscard]] Instant held_until(const Link& link) const { return counter_.held_until(link); }
   [[nodiscard]] bool has_spare() const { return spares_.count() > 0; }
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return refusals_.answer(); }
   [[nodiscard]] bool is_stranded() const { return refusals_.is_stranded(); }
