@@ -21,4 +21,4 @@ That test showed eight of nine flashes. Its lists run dry before each joint, and
 `SoundApart.LosesNothingWhenItsListIsLateWithEachJointButAheadOfTheClass` does. The search for the flash found two real faults.
 
 - A live list with no `EXT-X-MEDIA-SEQUENCE` had a segment fetched again after a joint, since FFmpeg kept the number that the shortened text had given it. [The text now keeps its numbers](client9-03-segment-lost-at-a-joint.md).
-- A list that runs dry pauses for 2 s more, which is taken back if enough comes at once. The pictures followed that, but the sound slept on, and lost 2 s. It now looks again every 100 ms. The test is `SoundOfABroadcast.DoesNotSleepOutAPauseThatIsTakenBack`.
+- [2 s of sound were lost](client9-04-sound-sleeps-through-a-refill.md) when the lists ran dry.

@@ -10,6 +10,8 @@
 #include <utility>
 
 #include "media/input/jpeg_feed.h"
+#include "media/input/mp4_file.h"
+#include "media/input/playlist_bookmark.h"
 #include "media/input/playlist_text.h"
 #include "media/input/rtp_feed.h"
 #include "media/input/stream_choice.h"
@@ -36,6 +38,9 @@ constexpr Duration kListsLag = 3s;
 constexpr Duration kListPause = 200ms;
 // FFmpeg's own, in segments from a list's end.
 constexpr const char* kUsualLiveStart = "-3";
+constexpr int kIndexIsLast = FFERRTAG('L', 'A', 'S', 'T');
+// Some minutes.
+constexpr std::size_t kRememberedDashPackets = 16384;
 constexpr int kBufferBytes = 32 << 10;
 
 // FFmpeg's log quotes whole URLs, so it is never printed. But it often has the only cause there is.
@@ -83,11 +88,9 @@ bool Demuxer::is_web_camera() const {
   return is("mpjpeg") && has_no_size_;
 }
 
-// To FFmpeg, an MP4 whose header lists no frames is as long as its first fragment.
+// To FFmpeg, an MP4 in fragments is as long as the first.
 bool Demuxer::is_endless_download() const {
-  if (!has_no_size_ || is("hls")) return false;
-  return context_->duration <= 0 || (std::string_view(context_->iformat->name).starts_with("mov,") &&
-                                     context_->nb_streams > 0 && context_->streams[0]->nb_frames == 0);
+  return has_no_size_ && !is("hls") && (context_->duration <= 0 || is_in_fragments(*context_));
 }
 
 bool Demuxer::may_be_live() const {
@@ -170,6 +173,7 @@ tl::expected<void, std::string> Demuxer::connect() {
   const bool is_unpacked = feed_ && place_.takes_any_sender;
   if (opened >= 0) opened = open_context(is_unpacked ? av_find_input_format("mpegts") : device, &options);
   if (opened >= 0 && is("hls") && connection_ != nullptr) opened = watch_playlist();
+  if (opened >= 0) opened = follow_fragments();
   if (opened >= 0) opened = adjust();
   const AVDictionaryEntry* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX);
   // Only a device's options are the user's own words.
@@ -182,6 +186,20 @@ tl::expected<void, std::string> Demuxer::connect() {
   if (opened < 0) return tl::unexpected(explain(opened));
   if (!unknown_option.empty()) return tl::unexpected("it has no option " + unknown_option);
   return {};
+}
+
+// If it can seek, FFmpeg lists a file's fragments as it opens it, and never looks for more.
+int Demuxer::follow_fragments() {
+  constexpr std::string_view kScheme = "file:";
+  if (!place_.is_file || !url_.starts_with(kScheme) || !is_in_fragments(*context_) ||
+      !may_get_more_fragments(url_.substr(kScheme.size()))) {
+    return 0;
+  }
+  AVDictionary* options = nullptr;
+  av_dict_set(&options, "seekable", "0", 0);
+  const int opened = open_context(context_->iformat, &options);
+  av_dict_free(&options);
+  return opened;
 }
 
 // FFmpeg's own demuxer of RTP would keep MPEG-TS from the gate. Any other payload is left to it.
@@ -251,6 +269,7 @@ bool Demuxer::open_at_joint() {
   av_dict_set(&options, "http_persistent", "0", 0);
   av_dict_set(&options, "live_start_index", "-1", 0);
   av_dict_set(&options, "analyzeduration", "500000", 0);  // a live list has only one segment by now
+  beyond_joint_.reset();
   joint_->start_search();
   joint_search_ = is_live_playlist() ? JointSearch::kLive : JointSearch::kClosed;
   open_context(nullptr, &options);
@@ -259,10 +278,21 @@ bool Demuxer::open_at_joint() {
   return beyond_joint_ != nullptr;
 }
 
+// A live list that is late lacks the joint, and may still end with an older one.
+bool Demuxer::wait_for_joint() {
+  if (!is_live_playlist()) return open_at_joint();
+  const Duration until = waited() + kListsLag;
+  while (!(open_at_joint() && tracks_begin_together(*beyond_joint_)) && waited() < until &&
+         pause(kListPause)) {
+  }
+  return beyond_joint_ != nullptr;
+}
+
 // Lists that begin on either side of a joint would never come together.
 bool Demuxer::begin_at_near_joint() {
   const std::string start = place_.option("live_start_index").value_or(kUsualLiveStart);
-  if (open_at_joint() && joint_->may_part_lists(-std::strtoll(start.c_str(), nullptr, 10))) {
+  if (open_at_joint() && tracks_begin_together(*beyond_joint_) &&
+      joint_->may_part_lists(-std::strtoll(start.c_str(), nullptr, 10))) {
     pass_joint();
     return true;
   }
@@ -365,6 +395,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
     if (lists_sound_apart(first_list_)) joint_.emplace();
     if (joint_ && is_live_playlist() && begin_at_near_joint()) return 0;
   }
+  if (result >= 0 && has_passed_its_frames(*context)) result = kIndexIsLast;
   // On a live input this would hold back the first seconds, and the decoders find out all that it does.
   if (result >= 0 && place_.kind == InputKind::kRecording && !(place_.is_pipe && is_transport_stream()) &&
       !(has_no_size_ && is_transport_stream()) && !is_web_camera()) {
@@ -452,11 +483,7 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
       if (last_opening_ < 0 && waited() > kLongFailure) return tl::unexpected(explain(last_opening_));
     }
     if (result >= 0 && joint_ && joint_->is_reached(*packet, *context_)) {
-      const Duration until = waited() + kListsLag;
-      bool is_open = open_at_joint();
-      while (!is_open && is_live_playlist() && waited() < until && pause(kListPause))
-        is_open = open_at_joint();
-      if (is_open) {
+      if (wait_for_joint()) {
         joint_->begin_tails(*packet, *context_);
         start_waiting(patience);
         av_packet_unref(packet.get());
@@ -464,7 +491,7 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
       }
       if (is_live_playlist()) return tl::unexpected<std::string>("its timestamps have started again");
     }
-    if (result >= 0 && gate_.stop() == TsGate::Stop::kNewSender) {
+    if (result >= 0 && (gate_.stop() == TsGate::Stop::kNewSender || has_come_before(*packet))) {
       av_packet_unref(packet.get());
       continue;
     }
@@ -501,8 +528,20 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
   return tl::unexpected(explain(AVERROR_EXIT));
 }
 
+// FFmpeg may go back in a live DASH manifest each time that it reads it again.
+bool Demuxer::has_come_before(const AVPacket& packet) {
+  if (!is("dash") || context_->duration > 0) return false;
+  const std::size_t hash = hash_of(packet) + static_cast<std::size_t>(packet.stream_index);
+  if (std::ranges::find(dash_packets_, hash) != dash_packets_.end()) return true;
+  dash_packets_.push_back(hash);
+  if (dash_packets_.size() > kRememberedDashPackets) dash_packets_.pop_front();
+  return false;
+}
+
 std::string Demuxer::explain(int error) const {
   if (error == AVERROR_EXIT) return "nothing came in time";
+  if (error == kIndexIsLast)
+    return "its index is at its end, so it needs a file or a server that takes ranges";
   if (first_complaint.starts_with("Format not on whitelist")) {
     return "it is DASH or a rare format, so the certificates of its parts cannot be verified";
   }

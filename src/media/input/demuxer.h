@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -86,6 +87,7 @@ class Demuxer {
 
   tl::expected<void, std::string> connect();
   int await_rtp(const AVDictionary* options);
+  int follow_fragments();
   int adjust();
   int watch_playlist();
   void hear_rist(Duration step);
@@ -94,10 +96,12 @@ class Demuxer {
                        AVDictionary** options);
   int open_watched_playlist();
   bool open_at_joint();
+  bool wait_for_joint();
   bool begin_at_near_joint();
   bool read_tail(AVPacket& packet);
   void pass_joint();
   void skip_to_joint(AVIOContext& part);
+  bool has_come_before(const AVPacket& packet);
   bool wait_to_try_part_again();
   bool pause(Duration length);
   void start_waiting(Duration patience);
@@ -126,6 +130,7 @@ class Demuxer {
   std::string lost_part_;
   std::vector<Owned<AVPacket>> put_back_;
 
+  std::deque<std::size_t> dash_packets_;  // hashes of the latest
   std::string first_list_;                // a playlist's text, while it is being opened
   std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
 

@@ -60,6 +60,16 @@ std::optional<std::string> up_to_first_segment_of(const Joint& joint, const std:
 
 }  // namespace
 
+bool tracks_begin_together(const AVFormatContext& input) {
+  std::map<AVMediaType, bool> has_begun;
+  for (const AVStream* stream : std::span(input.streams, input.nb_streams)) {
+    const AVMediaType type = stream->codecpar->codec_type;
+    if (type == AVMEDIA_TYPE_VIDEO || type == AVMEDIA_TYPE_AUDIO)
+      has_begun[type] |= stream->start_time != AV_NOPTS_VALUE;
+  }
+  return std::ranges::all_of(has_begun, [](const auto& track) { return track.second; });
+}
+
 bool RenditionJoint::is_reached(const AVPacket& packet, const AVFormatContext& input) {
   const AVStream& stream = *input.streams[packet.stream_index];
   const AVMediaType type = stream.codecpar->codec_type;

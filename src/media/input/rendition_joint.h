@@ -11,6 +11,9 @@
 
 namespace holdfast::inline media {
 
+// Of an opening that FFmpeg has analysed. It reads nothing of a list whose timestamps lie far ahead.
+bool tracks_begin_together(const AVFormatContext& input);
+
 // Of a master playlist's lists, FFmpeg reads the one with the lowest timestamp. So when the timestamps start
 // again, the first list to get there would be read alone. This finds that joint, for all to begin at anew.
 class RenditionJoint {

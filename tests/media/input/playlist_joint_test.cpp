@@ -5,6 +5,7 @@
 
 #include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
+#include "media/input/playlist_bookmark.h"
 #include "media/input/stream_choice.h"
 #include "tools.h"
 
@@ -163,6 +164,43 @@ TEST_F(PlaylistJoint, IsWhereLiveListsBeginThatWouldBeginOnEitherSideOfIt) {
   EXPECT_LT(all.lag_s, 1);
 }
 
+TEST_F(PlaylistJoint, IsNotTakenForTheOneBeforeItInAListThatIsLate) {
+  const std::string v = pictures(5) + kJoint + pictures(1, "-output_ts_offset 500");
+  const std::string s = sound(5) + kJoint + sound(1.5, "-output_ts_offset 500");
+  const std::string rest = kJoint + pictures(2, "-output_ts_offset 5") + kEnd;
+  const std::string sound_rest = kJoint + sound(2, "-output_ts_offset 5") + kEnd;
+  list("v", v);
+  list("s", s);
+  open();
+  std::ofstream(path("all.m3u8.note")).flush();
+  list("v", v + rest);
+  auto reading = std::async(std::launch::async, [&] { return read(); });
+  while (std::filesystem::exists(path("all.m3u8.note")) &&
+         reading.wait_for(50ms) != std::future_status::ready) {
+  }
+  reading.wait_for(500ms);
+  list("s", s + sound_rest);
+  const Read all = reading.get();
+  EXPECT_EQ(all.pictures, 8 * 30);
+  EXPECT_NEAR(all.sound_s, 8.5, 0.2);
+}
+
+TEST_F(PlaylistJoint, AtWhichTheSoundChangesItsRateIsNotPlayedAgainWhenTheListStands) {
+  const KnownIssue issue("hls-odd-joint", "it is played again");
+  const auto part = [&](const std::string& rate) {
+    return segment("testsrc=s=64x64:r=30 -f lavfi -i anoisesrc=r=" + rate, 6, "-c:v libx264 -g 30 -c:a aac");
+  };
+  list("v", part("48000") + kJoint + part("44100"));
+  const InputPlace place = parse_input(server.url + "v.m3u8", "").value();
+  PlaylistBookmark bookmark(AVMEDIA_TYPE_VIDEO);
+  const auto first = Demuxer::open(place, {}).value();
+  while (const auto packet = first->read(1s)) bookmark.on_played(**packet, *first);
+  InputPlace later = place;
+  later.options.emplace_back("live_start_index", "-1");
+  EXPECT_FALSE(bookmark.pass_over_played(*Demuxer::open(later, {}).value(), place).has_value())
+      << "it is played again";
+}
+
 // Only the sound goes back, so the pictures are beyond the joint already.
 TEST_F(PlaylistJoint, WhereTheSoundOverlapsTheNextPartHasNoTailOfPictures) {
   list("v", pictures(8) + kJoint + pictures(8, "-output_ts_offset 8") + kEnd);
@@ -191,7 +229,7 @@ TEST_F(PlaylistJoint, IsWaitedForInALiveListThatIsSecondsLate) {
   list("s", s);
   open();
   auto reading = std::async(std::launch::async, [&] { return read(); });
-  reading.wait_for(6s);
+  reading.wait_for(15s);
   list("v", v + kJoint + v + kEnd);
   list("s", s + kJoint + s + kEnd);
   EXPECT_EQ(reading.get().error, "");
