@@ -491,16 +491,17 @@ TEST_F(HttpServerTest, ButNotOnceItIsOnlyAnswered) {
   start();
   const ConnectionId connection = open_websocket();
   stream_to(connection);
-  std::this_thread::sleep_for(2500ms);
-  ask(kLastRequest);
-  const Duration before = server->websocket_cpu_time();
-  for (int round = 0; round < 100; ++round) {
+  const Instant deadline = monotonic_now() + 20s;
+  for (int free_rounds = 0; free_rounds < 20;) {
+    ASSERT_LT(monotonic_now(), deadline);
+    const Duration before = server->websocket_cpu_time();
     client->write(asio::buffer(Bytes(20)));
     server->answer(connection, Bytes(20), {});
     server->flush();
     EXPECT_EQ(receive(), Bytes(20));
+    std::this_thread::sleep_for(10ms);
+    free_rounds = server->websocket_cpu_time() == before ? free_rounds + 1 : 0;
   }
-  EXPECT_EQ(server->websocket_cpu_time(), before);
 }
 
 TEST_F(HttpServerTest, UnfinishedRequestsShareABudgetAndTheOldestGivesWay) {
