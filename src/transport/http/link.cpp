@@ -17,8 +17,8 @@ constexpr std::size_t kFileStepBytes = 8 << 10;
 constexpr std::size_t kReadWork = 32;
 constexpr std::size_t kControlFrameWork = 128;
 constexpr std::size_t kDecryptedBytesPerWork = 16;
-// A message takes two tries at reading, and its framing.
-constexpr std::size_t kMessageWork = 4 * kReadWork;
+// A message takes two tries at reading for each piece, and a proxy may cut it into several.
+constexpr std::size_t kMessageWork = 16 * kReadWork;
 // Beast reads 1,536 bytes ahead, a message may be unfinished, and TLS decrypts up to 16 KiB at once.
 constexpr std::size_t kMaxUnexplained = 5 << 10;
 

@@ -606,6 +606,24 @@ TEST_F(HttpServerTest, AViewerOverTlsWhoseProxyPingsStillCountsAsAWebSocket) {
   EXPECT_GT(server->websocket_cpu_time(), (server->cpu_time() - before) * 3 / 4);
 }
 
+TEST_F(HttpServerTest, SoDoesOneWhoseProxyPassesEachMessageOnInPieces) {
+  start();
+  const ConnectionId connection = open_websocket();
+  tcp::socket& socket = client->next_layer();
+  socket.set_option(tcp::no_delay(true));
+  stream_to(connection);
+  const std::string frame = "\x82\xdamask" + std::string(90, 'a');
+  const Duration before = server->cpu_time();
+  for (int round = 0; round < 150; ++round) {
+    for (std::size_t at = 0; at < frame.size(); at += 16) {
+      asio::write(socket, asio::buffer(std::string_view(frame).substr(at, 16)));
+      std::this_thread::sleep_for(300us);
+    }
+    stream_to(connection);
+  }
+  EXPECT_GT(server->websocket_cpu_time(), (server->cpu_time() - before) * 3 / 4);
+}
+
 TEST_F(HttpServerTest, EmptyFragmentsAreNotPutDownToWebSockets) {
   std::string frames = "\x02\x80mask";
   for (int count = 0; count < 300'000; ++count) frames += std::string_view("\x00\x80mask", 6);
