@@ -30,3 +30,22 @@ Once the common frame is 3.3 s old, the root now stops waiting for any child, an
 `sim` now notes that exit as a `kill` of 50 ms, so the key is demanded and check 11 applies. It does so only if the scenario's viewers outnumber the other relays' `max_viewers`: a drain that is merely slow still excuses nothing, nor does any in `trial`.
 The first form asked the draining relay for the fleet's free seats. A second reader found that kinder than the promises, since relays that wrongly call themselves full would have excused each other.
 The tests are `ADrain.ThatTimesOut*`. Such a relay's viewers still have a gap of 0.6 s, since the relay is back within the playout delay (`long-gap`).
+
+## A counter that dies just before the viewer gives up its seat
+
+**Found by** `joiner_makes_do_with_an_old_key`, in which a far viewer was a member again 10 to 71 ms too late on 6 of 60 seeds.
+
+**Cause.** The viewer gave up its seat under 300 ms after the relay's last packet, and counted the silence anew from then. That added 0.26 s to the waits of 1.5 s and 1.65 s, and the key's 1.2 s.
+
+**Fix.** A counter's silence runs from when it was last heard. None of the 60 seeds now leaves a viewer out. The test is `AFarViewer.WhoseCounterIsKilledIsAMemberAgainWithinFiveSeconds`.
+
+**Tried and not kept.**
+
+| change | result |
+|---|---|
+| Dial the former counter again, in case it has restarted. | 2 of the 60 seeds still failed, and it costs each viewer a handshake. |
+| Start the wait of 1.5 s once any seat answers, and not only the feeder. | It gains 0.17 s. In 6 runs with cuts of 3 s, left-out viewers went from 2 to 0. In 6 with cuts of 1.29 s, needless keys went from 1 to 3. |
+
+**`small-fleet.json`, seed 2, at a11951b.** Two viewers are left out when relay 6 is cut from its viewers for 3 s.
+One is a member again 88 ms too late, by the sum of those waits. The other had taken a second seat 60 ms before the cut, so that no block ever touches it, and it is no member for 3.9 s.
+Its counter must drop it, and no other relay may send it a key before 1.5 s. Only a feeder that passes reports on to the counter could cure that, which is not built (`left-out`).

@@ -164,6 +164,13 @@ INSTANTIATE_TEST_SUITE_P(Search, Stranded,
                                          "flapping_relay_in_a_full_fleet",
                                          "redirected_back_to_a_flapping_relay"));
 
+// The relay dies just before the viewer gives up its seat there.
+TEST(AFarViewer, WhoseCounterIsKilledIsAMemberAgainWithinFiveSeconds) {
+  const Scenario scenario = load_found("joiner_makes_do_with_an_old_key");
+  for (const std::uint64_t seed : {13000589, 13000605, 13000610})
+    EXPECT_EQ(SimulatedRun(scenario, seed).report.violations(Rule::kLeftOut), 0) << seed;
+}
+
 TEST(OwnCertificates, LeaveNoJoinerStuckWhoKnowsOnlyRestartedRelays) {
   Scenario scenario = load_found("joiner_knows_only_restarted_relays");
   scenario.own_certificates = true;

@@ -55,7 +55,10 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
 // One that is being asked for a seat does not say how it stands.
 bool Counter::is_able(Instant now) {
   return links_.any([&](const Link& link) {
-    return is_at(link) && link.state != Link::State::kDialing && !alarm_.reached(now, link.silent_from()) &&
+    // Its silence does not begin anew when the viewer gives up its seat there.
+    const Instant silent_from =
+        std::min(link.silent_from(), link.heard_at + link.round_trip + Link::kSilence);
+    return is_at(link) && link.state != Link::State::kDialing && !alarm_.reached(now, silent_from) &&
            (link.state == Link::State::kAsking || !current_.standing.cut_off);
   });
 }
