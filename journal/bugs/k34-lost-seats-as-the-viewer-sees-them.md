@@ -25,6 +25,26 @@ A cure needs the feeder to pass its reports on, or a handover between two relays
 
 **Cost.** A student whose relay is lost in a full fleet is told "Full" a second later.
 
-**What is left.** Fresh seeds show no gain. Of the 400 from 53000000, two lose a seat and two evict a viewer. Three of those did so before, and 53000128 is new. None was traced.
+**What is left.** Fresh seeds show no gain. Of the 400 from 53000000, two lose a seat and two evict a viewer. Three of those did so before, and 53000128 is new. They are traced below.
 Seeds 70426, 70734, 70761 and 70990 now keep their seats, but only the last had a cure of its own.
 `small-fleet.json` holds all twelve checks on seed 3. On seed 2 two viewers are left out when relay 6 is cut from its viewers (`left-out`).
+
+## A watcher hung up on the relay that held its seat
+
+**Found by** `search --full`, in the scenario of seed 53000061.
+
+**Cause.** A relay that can get no key lets its viewer go, and keeps the seat while that connection waits. When another relay then said "Full", the viewer closed all other connections that had turned it away, that one too. A newcomer got the seat.
+
+**Fix.** A watcher keeps the connection to a relay that lacked only a key. The test is `FullFleet.IsNoReasonToHangUpOnARelayThatHasASeatAndLacksOnlyAKey`.
+
+**Result.** Of 60 seeds of that scenario, 6 lost a seat before, and 2 do now.
+
+**Tried and undone** (`redial-loop`). A viewer with no seat closes those connections at each redirect too, and dials them again at once, up to 60 times a second.
+Keeping them until a refusal with no offer cut a joiner's dials from 34 to 4 or fewer. But they then filled the table of five, so the viewer closed a connection on which it had asked, and lost its new seat (`crowded-door`, seed 21).
+`FullFleet.IsNotDialedRoundAndRoundByAJoinerThatIsOfferedASeatOutOfReach` is marked.
+
+| seed that still fails | cause |
+|---|---|
+| 53000053, `seats.lost` | A newcomer is seated 78 ms after another relay is cut off for good, before anyone can know. |
+| 53000128, `seats.lost` | Every server restarts. A relay that has not yet heard a returning watcher seats a newcomer, 75 ms before a far watcher asks. |
+| 53000005 and 53000380, `join.evicted` | Seats are not the cause. In a split with changes of leader no key can be made, and watchers are told so. |

@@ -1,6 +1,6 @@
 # A viewer that is redirected in a failover freezes for longer
 
-**Found by** `played.quarrybend`, which plays the customer's scenario at a fifth of its size. It is a regression, and was never released.
+**Found by** `played.quarrybend`, which plays the customer's scenario at a fifth of its size.
 
 **How it shows.** A relay is cut from its viewers. One of them is redirected by three full relays in turn, and has a gap of 502 ms, where check 12 allows 500.
 
@@ -9,15 +9,32 @@
 | worst gap on seeds 1 to 3, ms | 262, 313, 402 | 257, 321, 419 | 502, 470, 434 |
 | seeds of 14 that break check 12 | 1 | not run | 5 |
 
-**Cause.** Not traced. It shows from bec68a1 on, which changed how a viewer follows redirects. The likeliest part is that it now keeps its connection to a relay that has refused it, and waits before it asks there again.
+**Cause.** Both of the viewer's spares were full, and had said `ready` all the while. A full relay withheld that only if the fleet had three free seats for each relay, and this fleet has one or two.
+The viewer then dialed the first relay on offer, which had two seats and lost them to its neighbours, though another offer had seven. Each such try costs three round trips.
+We had suspected bec68a1, but the traced viewer asks no relay twice, and 83e4f6d has the same fault.
 
-**Open** (`redirected-in-a-failover`). That change was not undone, since it also stops students from giving up their seats.
+**Fix.** A relay with no free seat is not `ready` if the fleet has one for each other relay. A stalled viewer follows the offer with most seats first, counting up to eight.
 
-**Other saved scenarios that moved with the same fixes,** on 24 other seeds each:
+Each part was measured by itself, on that fleet with a light stream, a third of its viewers on weak or far links, and seven relays cut from their viewers in turn:
+
+| 8 seeds | 83e4f6d | a11951b | `ready` alone | the order alone | both |
+|---|---|---|---|---|---|
+| gaps over 500 ms | 18 | 26 | 10 | 15 | 6 |
+| viewers with a gap over 250 ms | 1.6% | 1.8% | 0.8% | 1.5% | 0.7% |
+
+`quarrybend` at a fifth now holds all twelve checks on the 14 seeds from 101. Its worst gap is 441 ms, and the next 194.
+
+**Tests.** `Spare.IsReplacedWhenItFillsUpThoughTheOthersHaveOnlyAFewSeats`, `Spare.ThatRedirectsIsFollowedByTheOfferWithMostRoom` and `played.quarrybend`.
+
+**Cost.** With one to three free seats for each relay, viewers change their spares more often. In that scenario they dial about three times as often, which is once in 7 s.
+
+**What is left.** Both spares can still fill up during the failover itself (`long-gap`).
+
+**Other saved scenarios that moved between 83e4f6d and 6a3129e,** on 24 other seeds each:
 
 | scenario | before | after | why |
 |---|---|---|---|
 | `only_the_way_up_is_cut` | 1 | 5 with a needless key | It shows from f18a150 on. In the one seed that we read, the relay stops hearing a joiner 0.3 s after it joins. |
-| `joiner_makes_do_with_an_old_key` | 1 | 4 left out | Not traced. |
+| `joiner_makes_do_with_an_old_key` | 1 | 4 left out | [Fixed](k31-left-out.md#a-counter-that-dies-just-before-the-viewer-gives-up-its-seat). |
 
 Fifteen more exceeded their ceilings. Thirteen of them fail about as often before as after on other seeds, and two were not compared.

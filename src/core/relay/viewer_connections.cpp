@@ -287,6 +287,8 @@ bool ViewerConnections::is_overbooked() const {
   const std::size_t others = std::max(fleet.relays, 2U) - 1;
   const std::size_t free_seats = admission_.free_seats(seats_.size());
   const std::size_t waiting = connections_.size() - seats_.size();  // each viewer waits at two relays
+  // A spare with no seat at all costs a new connection in the middle of a failover.
+  if (free_seats == 0) return others <= fleet.free_seats;
   return free_seats * others <= waiting && (free_seats + 2) * 3 / 2 * others <= fleet.free_seats;
 }
 

@@ -1,3 +1,4 @@
+#include "kits/known_kit/known_issue.h"
 #include "spare_fixture.h"
 
 namespace holdfast {
@@ -217,6 +218,43 @@ TEST_F(Spare, IsReplacedWhenItFillsUp) {
   EXPECT_NE(relay(), 1U);
 }
 
+TEST_F(Spare, IsReplacedWhenItFillsUpThoughTheOthersHaveOnlyAFewSeats) {
+  start(5, {.max_viewers = 3});
+  for (const std::size_t full : {fleet.dials[1].relay, fleet.dials[2].relay}) {
+    for (int count = 0; count < 3; ++count) fleet.add_viewer(full);
+  }
+  fleet.run(8s);
+  settled_at = fleet.now();
+  unreachable = {1};
+  fleet.run(1s);
+  EXPECT_EQ(count(EventKind::kRedirected), 0U);
+  EXPECT_NE(relay(), 1U);
+}
+
+TEST_F(Spare, ThatRedirectsIsFollowedByTheOfferWithMostRoom) {
+  start(5, {.max_viewers = 3});
+  std::set<std::size_t> others{2, 3, 4, 5};
+  for (const std::size_t full : {fleet.dials[1].relay, fleet.dials[2].relay}) {
+    others.erase(full);
+    for (int count = 0; count < 3; ++count) fleet.add_viewer(full);
+  }
+  const std::size_t tight = *others.begin();
+  const std::size_t roomy = *others.rbegin();
+  edit = [&](Packet& packet) {
+    if (packet.hop != Hop::kToViewer || packet.viewer != 0) return true;
+    rewrite<wire::WaitAck>(packet.bytes, [](wire::WaitAck& ack) { ack.ready = true; });
+    rewrite<wire::Refusal>(packet.bytes, [&](wire::Refusal& refusal) {
+      refusal.offers = {{.free_seats = 1, .contact = fleet.contact_of(tight)},
+                        {.free_seats = 3, .contact = fleet.contact_of(roomy)}};
+    });
+    return true;
+  };
+  fleet.run(3s);
+  unreachable = {1};
+  fleet.run(1s);
+  EXPECT_EQ(relay(), roomy);
+}
+
 TEST_F(Spare, ThatIsLostTogetherWithTheFeederIsFollowedByTheOther) {
   start(3);
   for (const std::size_t lost : {2, 3}) {
@@ -417,6 +455,29 @@ TEST_F(FullFleet, IsNotDialedRoundAndRoundByAWatcherThatIsSentBackToItsRelay) {
   EXPECT_LE(dials(), 3U);
 }
 
+TEST_F(FullFleet, IsNotDialedRoundAndRoundByAJoinerThatIsOfferedASeatOutOfReach) {
+  const KnownIssue issue("redial-loop", "dial.viewer == joiner");
+  start(3, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.run(3s);
+  settled_at = fleet.now();
+  edit = [&](Packet& packet) {
+    if (packet.hop != Hop::kToViewer) return true;
+    rewrite<wire::Refusal>(packet.bytes, [&](wire::Refusal& refusal) {
+      refusal.offers.push_back({.free_seats = 1, .contact = fleet.contact_of(packet.from == 1 ? 2 : 1)});
+    });
+    return true;
+  };
+  unreachable = {3};
+  const std::size_t joiner = fleet.add_viewer(1);
+  fleet.run(2s);
+  EXPECT_EQ(count(EventKind::kRefused), 1U);
+  EXPECT_LE(
+      std::ranges::count_if(
+          fleet.dials, [&](const MiniFleet::Dial& dial) { return dial.viewer == joiner && dial.relay != 3; }),
+      4);
+}
+
 TEST_F(FullFleet, GivesASeatBackToAViewerThatWasRefusedWhileItsRelayWasAway) {
   start(2, {.max_viewers = 1});
   fleet.add_viewer(2);
@@ -488,6 +549,26 @@ TEST_F(FullFleet, SeatsAWatcherWhoseRelayIsLostWhileTheEncoderIsAway) {
   fleet.run(5s);
   EXPECT_EQ(status().state, ViewerState::kLive);
   EXPECT_FALSE(status(newcomer).seated);
+}
+
+TEST_F(FullFleet, IsNoReasonToHangUpOnARelayThatHasASeatAndLacksOnlyAKey) {
+  start(3, {.max_viewers = 1});
+  fleet.add_viewer(2);
+  fleet.add_viewer(3);
+  fleet.run(5s);
+  settled_at = fleet.now();
+  edit = [](Packet& packet) {
+    if (packet.hop != Hop::kToViewer || packet.viewer != 0) return true;
+    rewrite<wire::Notice>(packet.bytes, [](wire::Notice& notice) { notice.no_key = true; });
+    rewrite<wire::Refusal>(packet.bytes, [](wire::Refusal& refusal) { refusal.offers.clear(); });
+    // It has restarted, and so is not the counter.
+    rewrite<wire::WaitAck>(packet.bytes, [](wire::WaitAck& ack) { ack.keyed = ack.member = false; });
+    return packet.bytes[0] != wire::Piece::kType;
+  };
+  fleet.run(5s);
+  ASSERT_GE(count(EventKind::kRefused), 1U);
+  ASSERT_EQ(fleet.dials[0].relay, 1U);
+  EXPECT_FALSE(fleet.dials[0].is_closed);
 }
 
 TEST_F(FullFleet, OwesNoSeatToAJoinerThatWasOnlyToldThatNoKeyCanBeMade) {

@@ -144,6 +144,7 @@ struct Link {
   Instant refused_at = kLongAgo;
   bool is_ready = true;        // by the relay's word, until it says otherwise
   bool counts_viewer = false;  // by the same
+  bool holds_seat = false;     // it gave one, and lacked only a key
   bool is_probed = false;      // a message of full size has come
   bool is_timed = false;       // its round trip is no longer a guess
   bool is_replaced = false;    // another connection has been dialed in this silence

@@ -147,11 +147,12 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   // other relays stay while it has a seat, or a chain of redirects would dial them again and again.
   set_.close_if([&](const Link& other) {
     return &other != &link && other.state == State::kWaiting && !counter_.needs(other) &&
-           ((other.refused_at != kLongAgo && set_.feeder() == nullptr) ||
+           ((other.refused_at != kLongAgo && set_.feeder() == nullptr && !other.holds_seat) ||
             is_same_relay(other.contact, link.contact));
   });
   set_.wait(now, link);
   link.refused_at = now;
+  link.holds_seat = false;
   // The relay reserves a seat for it, until it hears that none is needed.
   if (need_ != Need::kNothing) link.next_hello_at = now + (counter_.needs(link) ? kCounterPing : kPing);
   alarm_.set(now);
@@ -165,6 +166,8 @@ void Links::on_no_key(Instant now, Link& link) {
   set_.wait(now, link);
   link.refused_at = now;
   alarm_.set(now);
+  // The relay keeps a watcher's seat for as long as this connection waits.
+  link.holds_seat = refusals_.has_watched();
   // A seat that led to no picture must not put it on a level with those who watch.
   if (!refusals_.has_watched()) pass_ = {};
   refusals_.on_no_key(now);

@@ -49,10 +49,11 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
     refused_ = {refusal.reason, first_at, is_final ? final_at : redirects_end_at_, refusal.retry_after};
   if (is_final) return;
   // Relays with a last seat or two may go on offering each other, so a second try goes where there is room.
+  // So does the first in a stall, since the relay's other viewers are after the same seats.
   std::vector<wire::Offer> offers = refusal.offers;
-  if (redirects_ > 0) {
-    std::ranges::stable_partition(offers,
-                                  [](const wire::Offer& offer) { return offer.free_seats >= kFewSeats; });
+  if (redirects_ > 0 || is_stalled) {
+    std::ranges::stable_sort(offers, std::greater{},
+                             [](const wire::Offer& offer) { return std::min(offer.free_seats, kFewSeats); });
   }
   for (const wire::Offer& offer : std::views::reverse(offers))
     contacts_.put_first(now, contacts_.with_pins(offer.contact), offer.location.site);
