@@ -33,19 +33,28 @@ Duration stamp_of(const AVPacket& packet, const Demuxer& demuxer) {
   return Duration{av_rescale_q(packet.pts, unit, {1, AV_TIME_BASE})};
 }
 
+std::size_t hash_of_bytes(const AVPacket& packet) {
+  return std::hash<std::string_view>{}(
+      {reinterpret_cast<const char*>(packet.data), static_cast<std::size_t>(packet.size)});
+}
+
 }  // namespace
 
 std::size_t hash_of(const AVPacket& packet) {
-  const std::string_view bytes(reinterpret_cast<const char*>(packet.data),
-                               static_cast<std::size_t>(packet.size));
-  return std::hash<std::string_view>{}(bytes) ^ (static_cast<std::size_t>(packet.pts) & kStampMask);
+  return hash_of_bytes(packet) ^ (static_cast<std::size_t>(packet.pts) & kStampMask);
+}
+
+// FFmpeg reckons most of the sound's timestamps by the sample rate that its opening began with.
+std::size_t PlaylistBookmark::mark_of(const AVPacket& packet, const Demuxer& demuxer) const {
+  const bool leads = demuxer.context().streams[packet.stream_index]->codecpar->codec_type == leading_;
+  return leads ? hash_of(packet) : hash_of_bytes(packet);
 }
 
 void PlaylistBookmark::on_played(const AVPacket& packet, const Demuxer& demuxer) {
   longest_wait_ = std::max(longest_wait_, demuxer.waited());
   last_played_ = stamp_of(packet, demuxer);
   if (!is_key(packet)) return;
-  played_.push_back(hash_of(packet));
+  played_.push_back(mark_of(packet, demuxer));
   if (played_.size() > kRememberedPackets) played_.pop_front();
 }
 
@@ -58,8 +67,8 @@ InputPlace PlaylistBookmark::adjusted(InputPlace place) const {
   return place;
 }
 
-bool PlaylistBookmark::was_played(const AVPacket& packet) const {
-  return std::ranges::find(played_, hash_of(packet)) != played_.end();
+bool PlaylistBookmark::was_played(const AVPacket& packet, const Demuxer& demuxer) const {
+  return std::ranges::find(played_, mark_of(packet, demuxer)) != played_.end();
 }
 
 tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_played(
@@ -87,8 +96,8 @@ tl::expected<PlaylistBookmark::Found, std::string> PlaylistBookmark::pass_over_p
     const AVStream& stream = *demuxer.context().streams[(*packet)->stream_index];
     if (!is_key(**packet) || stream.discard == AVDISCARD_ALL) continue;
     if (stream.codecpar->codec_type != leading_) {
-      if (!is_searching) new_sound += was_played(**packet) ? -1 : 1;
-    } else if (std::exchange(new_sound, 0) <= 0 && was_played(**packet)) {
+      if (!is_searching) new_sound += was_played(**packet, demuxer) ? -1 : 1;
+    } else if (std::exchange(new_sound, 0) <= 0 && was_played(**packet, demuxer)) {
       is_searching = may_have_skipped = false;
     } else if (may_have_skipped) {
       first_new_ = stamp_of(**packet, demuxer);

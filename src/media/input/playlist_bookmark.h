@@ -39,7 +39,8 @@ class PlaylistBookmark {
   tl::expected<Found, std::string> pass_over_played(Demuxer& demuxer, const InputPlace& place);
 
  private:
-  [[nodiscard]] bool was_played(const AVPacket& packet) const;
+  [[nodiscard]] std::size_t mark_of(const AVPacket& packet, const Demuxer& demuxer) const;
+  [[nodiscard]] bool was_played(const AVPacket& packet, const Demuxer& demuxer) const;
 
   const AVMediaType leading_;
   Duration longest_wait_{};

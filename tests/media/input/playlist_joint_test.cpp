@@ -186,7 +186,6 @@ TEST_F(PlaylistJoint, IsNotTakenForTheOneBeforeItInAListThatIsLate) {
 }
 
 TEST_F(PlaylistJoint, AtWhichTheSoundChangesItsRateIsNotPlayedAgainWhenTheListStands) {
-  const KnownIssue issue("hls-odd-joint", "it is played again");
   const auto part = [&](const std::string& rate) {
     return segment("testsrc=s=64x64:r=30 -f lavfi -i anoisesrc=r=" + rate, 6, "-c:v libx264 -g 30 -c:a aac");
   };
