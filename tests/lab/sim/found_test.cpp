@@ -81,6 +81,7 @@ INSTANTIATE_TEST_SUITE_P(
         Finding{"newcomer_overtakes_a_redirect", Check::kSeats},
         Finding{"promoted_at_both_ends_of_a_handover", Check::kMembership},
         Finding{"guest_is_handed_to_a_dying_relay", Check::kMembership},
+        Finding{"probes_carry_a_held_key", Check::kMembership},
         Finding{"goodbye_is_lost_in_a_full_fleet", Check::kSeats},
         Finding{"leaving_in_the_middle_of_a_key", Check::kRecovery},
         Finding{"silent_spare_is_dialed_first", Check::kRecovery},
