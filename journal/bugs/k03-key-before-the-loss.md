@@ -37,8 +37,8 @@ A piece now follows about every 0.1 s until the viewer has seen one. On 24 other
 So do the same 8 of 80 such scenarios whose keys we cut to 4 kB, in which viewers showed 31 frames fewer of 846,000.
 
 **Probes, found by an independent test of the core** (core9/03). If the viewer's uplink is down, its relay's probes carry a held key at 250 kB/s, so one of 45 kB was whole too. The viewer's wait cures that as well, as `probes_carry_a_held_key` shows.
-We also tried it at the relay, which would help a page of 0.4.0: probes kept to the held key's pace, and only its first piece was repeated. Seeds that broke check 4 went from 12 of 20 to none with no change to the viewer.
-It was not kept, since a viewer of `played.guest_is_handed_to_a_dying_relay` then caught up late on one of that test's seeds.
+For a page of 0.4.0, probes now keep to the held key's pace too (`AHeldKey.LeavesNoFasterAsProbes`). With no wait at the viewer, that took the find from 9 seeds of 20 to none, and one with a small key from 12 to 3.
+Repeating only the first piece during the hold cured those 3 as well. It was not kept, since a viewer of `played.guest_is_handed_to_a_dying_relay` then caught up late.
 
 **Still open** (`early-key`). A page of 0.4.0 neither says `is_held` nor waits. `ViewerOfAnotherRun.WaitsAsLongIfItsPageIsOfAnOlderRelease` shows it, by clearing that flag on the wire.
 A relay cannot tell such a page from a new one whose hold is over. It could hold every such key for 1.65 s unless a further flag released it, which would lengthen each of an old page's freezes at a move. We did not try that.

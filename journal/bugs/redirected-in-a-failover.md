@@ -34,7 +34,7 @@ Each part was measured by itself, on that fleet with a light stream, a third of 
 
 | scenario | before | after | why |
 |---|---|---|---|
-| `only_the_way_up_is_cut` | 1 | 5 with a needless key | It shows from f18a150 on. In the one seed that we read, the relay stops hearing a joiner 0.3 s after it joins. |
+| `only_the_way_up_is_cut` | 1 | 5 with a needless key | It shows from f18a150 on. [A joiner accepts an invitation from a deaf relay](invitation-from-a-deaf-relay.md). |
 | `joiner_makes_do_with_an_old_key` | 1 | 4 left out | [Fixed](k31-left-out.md#a-counter-that-dies-just-before-the-viewer-gives-up-its-seat). |
 
 Fifteen more exceeded their ceilings. Thirteen of them fail about as often before as after on other seeds, and two were not compared.

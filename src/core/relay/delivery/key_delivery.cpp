@@ -40,7 +40,7 @@ void KeyDelivery::pace(Instant now, const Attendee& attendee, Sender& sender) co
   double rate = purpose_ == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate;
   if (attendee.is_member_elsewhere()) rate = kUnseenKeyRate;
   if (attendee.gate().report().is_held) rate = kHeldKeyRate;
-  sender.limit_key_rate(now, rate);
+  sender.limit_key_rate(now, rate, rate <= kUnseenKeyRate);
 }
 
 void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender) {
