@@ -18,3 +18,6 @@ So 3,840 would be 5.3 s of such frames for each of the 12 viewers. With the 1.6 
 The script allowed for it: it chose UDP ports by trying TCP, set no fleet secret, and ran beside other fleets. But in our runs the stranger kept the viewers to the end, so this is a fit and no proof.
 
 A killed encoder's lost records would fit the same sum. They are written to a mapped file, and no run lost any.
+
+**Tried again on a11951b, and not shown.** We ran the same script 8 times on three cores, which a build or the fault search kept busy. Each run had a longest gap of 96 to 101 ms, no key, and no violation of check 2.
+There is no test of it, since nothing is known that makes it fail.

@@ -65,6 +65,21 @@ TEST(Leadership, NorDoesALeaderThatRestartsAsTheStandbysSiteIsLost) {
   EXPECT_LT(*run.report.all.raw_gap_ms.max, 1200);
 }
 
+// Both begin to lead as the split begins, and only the first can get the votes for a key.
+TEST(Leadership, IsNotYieldedToAnEncoderThatReachesOnlyOneRelay) {
+  const KnownIssue issue("minority-keeps-the-lead", "live_after", KnownIssue::kSometimes);
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 26, "stream": {"playout_ms": 300},
+    "sites": [
+      {"name": "near", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 2000},
+      {"name": "away", "relays": [2, 3], "core_rtt_ms": 11, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 2000}],
+    "events": [
+      {"at_s": 8.354, "for_s": 10.325, "kind": "partition", "effect": "drop", "who": {"role": "encoder"}, "peer": {"role": "other_servers"}},
+      {"at_s": 18.626, "kind": "kill", "who": {"role": "standby"}, "for_s": 0.346},
+      {"at_s": 19.3, "for_s": 7, "kind": "partition", "effect": "drop", "who": {"role": "standby"}, "peer": {"relay_ids": [0, 1, 2]}},
+      {"at_s": 19.3, "for_s": 7, "kind": "partition", "effect": "drop", "who": {"role": "encoder"}, "peer": {"role": "standby"}}]})"));
+  EXPECT_EQ(live_after(run, 25s), 10);
+}
+
 TEST(Leadership, ALeaderThatRestartsLeavesItsRelaysToAStandbyThatOneOfThemReaches) {
   const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 16, "events": [
       {"at_s": 9, "for_s": 7, "kind": "partition", "effect": "drop", "who": {"role": "standby"}, "peer": {"relay_ids": [0]}},
