@@ -88,9 +88,12 @@ bool Demuxer::is_web_camera() const {
   return is("mpjpeg") && has_no_size_;
 }
 
-// To FFmpeg, an MP4 in fragments is as long as the first.
+// To FFmpeg, an MP4 in fragments is as long as the first. If its header lists that one, only the next tells.
 bool Demuxer::is_endless_download() const {
-  return has_no_size_ && !is("hls") && (context_->duration <= 0 || is_in_fragments(*context_));
+  if (!is_download_of_no_size()) return false;
+  if (context_->duration <= 0 || is_in_fragments(*context_)) return true;
+  return std::string_view(context_->iformat->name).starts_with("mov,") && context_->nb_streams > 0 &&
+         avformat_index_get_entries_count(context_->streams[0]) > context_->streams[0]->nb_frames;
 }
 
 bool Demuxer::may_be_live() const {

@@ -47,6 +47,7 @@ class Demuxer {
   // One that serves JPEGs over HTTP, with no timestamps and no end.
   [[nodiscard]] bool is_web_camera() const;
   [[nodiscard]] bool is_live_playlist() const { return is("hls") && context_->duration <= 0; }
+  [[nodiscard]] bool is_download_of_no_size() const { return has_no_size_ && !is("hls"); }
   // It comes over HTTP, and states neither its size nor its length.
   [[nodiscard]] bool is_endless_download() const;
   [[nodiscard]] Instant opened_at() const { return opened_at_; }

@@ -153,7 +153,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
 }
 
 bool Playback::may_come_again() const {
-  return place_.kind == InputKind::kRecording && demuxer_->is_endless_download();
+  return place_.kind == InputKind::kRecording && demuxer_->is_download_of_no_size();
 }
 
 void Playback::note_change() {

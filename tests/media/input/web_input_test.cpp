@@ -451,7 +451,8 @@ class ShortAnswer : public WebInput, public testing::WithParamInterface<std::str
   }
 };
 INSTANTIATE_TEST_SUITE_P(Of, ShortAnswer,
-                         testing::Values("mpegts", "mp4 -movflags frag_keyframe+empty_moov"));
+                         testing::Values("mpegts", "mp4 -movflags frag_keyframe+empty_moov",
+                                         "mp4 -movflags frag_keyframe"));
 
 TEST_P(ShortAnswer, WhoseSenderDiesIsAskedForAgain) {
   EXPECT_THAT(news_of("live=3&chunks=cut"), HasSubstr("has dropped"));
