@@ -43,6 +43,19 @@ TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {
   EXPECT_EQ(run.events(EventKind::kRefused).size(), 0U);
 }
 
+TEST(Seats, AreTakenOverByStudentsOnWebSocketWhoWakeInAFullFleet) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 21,
+    "links": {"plain": {"rtt_ms": [30, 60], "udp_blocked": true}},
+    "sites": [{"name": "near", "relays": [0, 2], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 6, "egress_mbps": 2000}],
+    "cohorts": [{"name": "class", "link": "plain", "count": 18, "relays": [0, 2],
+                 "joins": [{"from_s": 3, "to_s": 9, "count": 18}]}],
+    "events": [{"at_s": 14, "kind": "sleep", "who": {"cohort": "class", "pick": 12}, "for_s": 3.5}]})"));
+  EXPECT_EQ(std::ranges::count_if(run.events(EventKind::kRefused),
+                                  [](const StampedEvent& each) { return each.at > 14s; }),
+            0);
+  run.expect_all_checks();
+}
+
 TEST(Seats, ThatAreOfferedButHeldSendNobodyRoundInCircles) {
   const SimulatedRun run(known_case("crowded-door"));
   EXPECT_EQ(run.failures(), "");

@@ -194,6 +194,7 @@ void Links::on_key_piece(Instant now, const Link& link, const wire::FrameTag& ke
 // Only once in each silence, since a background tab oversleeps every timer.
 void Links::on_woken(Instant now, Instant slept_from) {
   counter_.on_woken(now);
+  refusals_.on_woken(now, slept_from);
   for (Link& link : set_.all()) {
     Seating& seat = link.seat;
     if (link.silent_from() >= slept_from && seat.woken_at < seat.arrivals.answered_at())

@@ -88,6 +88,13 @@ void Refusals::on_no_key(Instant now) {
   refused_ = {RefusalReason::kNoKey, no_key_since_, final_at, 3s};
 }
 
+// Only once in each freeze, since a background tab oversleeps every timer.
+void Refusals::on_woken(Instant now, Instant slept_from) {
+  if (playout_.counts().displayed > 0 && woken_at_ <= playout_.last_displayed_at() &&
+      now - slept_from > Link::kPatience)
+    woken_at_ = now;
+}
+
 void Refusals::on_seated(Instant now) {
   refused_.reset();
   answer_.reset();
@@ -99,6 +106,8 @@ void Refusals::on_seated(Instant now) {
 // asking the relay that had it, which gives the seat back if it wakes.
 void Refusals::hold(Instant now) {
   Instant final_at = std::max(refused_->final_at, playout_.last_displayed_at() + kFreezeBeforeRefusal);
+  // Its own relay may still have its seat, and it could not dial that one while it slept.
+  final_at = std::max(final_at, woken_at_ + kChanceOfASeat);
   if (const Link* feeder = set_.feeder()) {
     // It has a seat at a relay that is well, so the others' lack of room is not what it is waiting for.
     if (is_lack_of_room(refused_->reason) && feeder->answers(now) && !feeder->seat.notice.starved &&

@@ -26,6 +26,7 @@ class Refusals {
   // `is_stalled` if the viewer has seats, and none of them brings frames.
   void on_refusal(Instant now, const wire::Refusal& refusal, bool is_stalled);
   void on_no_key(Instant now);
+  void on_woken(Instant now, Instant slept_from);
   void on_seated(Instant now);
 
   // In this life of its page, or the last.
@@ -70,6 +71,7 @@ class Refusals {
   std::optional<Refused> refused_;
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
   Instant asked_at_ = kLongAgo;
+  Instant woken_at_ = kLongAgo;
   Instant retry_at_ = kLongAgo;
   Instant no_key_since_ = kLongAgo;   // it outlasts the seats that lead to no picture
   Instant no_room_since_ = kLongAgo;  // and this those that lead to no live one
