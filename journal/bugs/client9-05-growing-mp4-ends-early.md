@@ -8,6 +8,8 @@
 
 **Fix.** Such a file is opened as one that cannot seek, if it was written to in the last 30 s and lacks its closing index.
 
-**Test.** `Mp4.ThatIsStillBeingRecordedIsReadBeyondWhatItHadWhenItWasOpened`.
+**Test.** `GrowingMp4.IsReadBeyondWhatItHadWhenItWasOpened`.
+
+**What failed.** The first fix knew such a file only by a header that lists no frames, so `-movflags frag_keyframe` alone still ended early. It also left the first fragment's length as the file's. Now the file is searched for a fragment, and that length is dropped.
 
 **Cost.** Its length is then unknown, so the log does not say if it is cut short.

@@ -6,8 +6,10 @@
 
 **Cause.** FFmpeg's muxer keeps its last bunch of sound until the next comes. That old bunch raised the live delay by the whole pause.
 
-**Fix.** Old sound that comes after over 1.5 s of pictures alone does not move the delay, unless the bunch before it was long too.
+**Fix.** Old sound that comes after over 0.5 s of pictures alone does not move the delay. A sender with long bunches needs that delay, and is known by keeping sound waiting again within 5 s with none missing.
 
-**Tests.** `MutedSender.*`.
+**Tests.** `MutedSender.*` and `SoundPause.*`.
 
-**What stays open** is `short-mute`. When it comes, the bunch before a shorter pause cannot be told from a long bunch, which the delay must fit.
+**What failed.** Judging by the length of the wait alone left pauses of under 1.5 s unfixed.
+
+**Cost.** The bunch that was kept back, up to 350 ms, is too old to be played. A pause of under 0.5 s, or any pause of a sender with longer bunches than that, still raises the delay for a while.

@@ -194,13 +194,14 @@ tl::expected<void, std::string> Demuxer::connect() {
 // If it can seek, FFmpeg lists a file's fragments as it opens it, and never looks for more.
 int Demuxer::follow_fragments() {
   constexpr std::string_view kScheme = "file:";
-  if (!place_.is_file || !url_.starts_with(kScheme) || !is_in_fragments(*context_) ||
-      !may_get_more_fragments(url_.substr(kScheme.size()))) {
+  if (!place_.is_file || !url_.starts_with(kScheme) ||
+      !may_get_more_fragments(*context_, url_.substr(kScheme.size()))) {
     return 0;
   }
   AVDictionary* options = nullptr;
   av_dict_set(&options, "seekable", "0", 0);
   const int opened = open_context(context_->iformat, &options);
+  context_->duration = AV_NOPTS_VALUE;  // or the lecture would count as no longer than its first fragment
   av_dict_free(&options);
   return opened;
 }

@@ -20,8 +20,6 @@ constexpr Duration kRecordingSilence = 30s;
 constexpr Duration kLongestStill = 24h;
 // So much sound with no picture is a screen that stands still.
 constexpr Duration kShortestStill = 500ms;
-// So many pictures with no sound are more than lie between two of a muxer's bunches.
-constexpr Duration kShortestMute = 1500ms;
 // With fewer pictures, the delay would fall again between them.
 constexpr Duration kLongestFramePeriod = 1500ms;
 // Near the end of a file, the reader keeps only so far ahead.
@@ -308,8 +306,10 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   read_at_ = now;
   const Duration period = is_video ? slow_frame_period(Duration{packet.dts}) : Duration{};
   route.newest_stamp = Duration{packet.dts};
-  const bool has_waited = is_video ? has_waited_out_a_still(Duration{packet.dts}, period)
-                                   : has_waited_out_a_mute(Duration{packet.dts});
+  const bool has_waited =
+      is_video ? has_waited_out_a_still(Duration{packet.dts}, period)
+               : place_.kind == InputKind::kNetwork &&
+                     sound_pause_.has_waited_it_out(Duration{packet.dts}, pictures_.newest_stamp, now);
   timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
                     (demuxer_->was_held() && period == 0s) || has_waited || has_lost_stamp);
   if (is_video) end_.on_picture(packet);
@@ -335,16 +335,6 @@ bool Playback::has_waited_out_a_still(Duration picture, Duration period) {
   const Duration sound = sound_.newest_stamp;
   if (sound - std::exchange(sound_at_last_picture_, sound) > period + kShortestStill) still_until_ = sound;
   return picture < still_until_;
-}
-
-// Likewise its last bunch of sound, until it is unmuted. If its bunches are always long, the delay must fit.
-bool Playback::has_waited_out_a_mute(Duration sound) {
-  if (place_.kind != InputKind::kNetwork || !pictures_.track) return false;
-  const Duration picture = pictures_.newest_stamp;
-  const Duration gap = picture - std::exchange(picture_at_last_sound_, picture).value_or(picture);
-  if (gap > 0s && std::exchange(last_gap_in_sound_, gap) < kShortestMute / 2 && gap > kShortestMute)
-    mute_until_ = picture - (kShortestMute / 2);
-  return sound < mute_until_;
 }
 
 }  // namespace holdfast::inline media

@@ -16,6 +16,7 @@
 #include "media/input/playlist_bookmark.h"
 #include "media/input/recording_end.h"
 #include "media/input/recording_marks.h"
+#include "media/input/sound_pause.h"
 #include "media/input/splicer.h"
 #include "media/input/stream_choice.h"
 #include "media/input/timeline.h"
@@ -72,7 +73,6 @@ class Playback {
   void place_in_time(AVPacket& packet, Route& route);
   Duration slow_frame_period(Duration picture);
   bool has_waited_out_a_still(Duration picture, Duration period);
-  bool has_waited_out_a_mute(Duration sound);
   void play_out(const std::stop_token& stop);
   bool is_supplied(AVMediaType type);
   [[nodiscard]] bool has_shown_a_picture() const;
@@ -102,9 +102,7 @@ class Playback {
   Duration first_picture_{};
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();
-  std::optional<Duration> picture_at_last_sound_;
-  Duration last_gap_in_sound_ = Duration::max();
-  Duration mute_until_ = Duration::min();
+  SoundPause sound_pause_;
   std::optional<GrowingFile> file_;
   std::optional<RecordingMarker> marker_;
   RecordingEnd end_;

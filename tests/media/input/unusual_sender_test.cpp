@@ -23,13 +23,17 @@ auto open(const std::string& input) {
 
 using Mp4 = InputTest;
 
-TEST_F(Mp4, ThatIsStillBeingRecordedIsReadBeyondWhatItHadWhenItWasOpened) {
-  const std::string whole = make("whole.mp4", kNoise + "-movflags frag_keyframe+empty_moov");
+class GrowingMp4 : public InputTest, public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(With, GrowingMp4, testing::Values("frag_keyframe+empty_moov", "frag_keyframe"));
+
+TEST_P(GrowingMp4, IsReadBeyondWhatItHadWhenItWasOpened) {
+  const std::string whole = make("whole.mp4", kNoise + "-movflags " + GetParam());
   const auto half = static_cast<std::streamoff>(std::filesystem::file_size(whole) / 2);
   std::filesystem::copy_file(whole, path("talk.mp4"));
   std::filesystem::resize_file(path("talk.mp4"), static_cast<std::uintmax_t>(half));
   const auto demuxer = open(path("talk.mp4")).value();
   std::ofstream(path("talk.mp4"), std::ios::app) << std::ifstream(whole).seekg(half).rdbuf();
+  EXPECT_LE(demuxer->context().duration, 0) << "its length is not known yet";
   int pictures = 0;
   while (demuxer->read(10s).value() != nullptr) ++pictures;
   EXPECT_EQ(pictures, 120);
@@ -92,7 +96,6 @@ TEST_F(MutedSender, KeepsItsPictureMovingWhenItsSoundIsBack) {
 }
 
 TEST_F(MutedSender, KeepsItsPictureMovingAfterAShortMuteToo) {
-  const KnownIssue issue("short-mute", "the picture stood", KnownIssue::kSometimes);
   EXPECT_LT(longest_step_at_a_mute_of("1.1"), 1400ms) << "the picture stood";
 }
 

@@ -1,0 +1,40 @@
+#include "media/input/sound_pause.h"
+
+#include <gtest/gtest.h>
+
+namespace holdfast {
+namespace {
+
+// Its pictures keep to real time.
+struct Sender {
+  bool is_excused(Duration sound, Duration at) { return pause.has_waited_it_out(sound, at, Instant{} + at); }
+
+  SoundPause pause;
+};
+
+TEST(SoundPause, ExcusesOnlyTheBunchThatWasKeptBackAtEachOfTwoShortPauses) {
+  Sender sender;
+  EXPECT_FALSE(sender.is_excused(0ms, 300ms));
+  EXPECT_FALSE(sender.is_excused(300ms, 600ms));
+  EXPECT_TRUE(sender.is_excused(600ms, 1600ms));
+  EXPECT_FALSE(sender.is_excused(1600ms, 1900ms));
+  EXPECT_TRUE(sender.is_excused(1900ms, 2900ms));
+  EXPECT_FALSE(sender.is_excused(2900ms, 3200ms));
+}
+
+TEST(SoundPause, IsNotSeenInBunchesThatAreAlwaysLong) {
+  Sender sender;
+  EXPECT_FALSE(sender.is_excused(0s, 1s));
+  sender.is_excused(1s, 2s);
+  for (Duration sound = 2s; sound < 20s; sound += 1s) EXPECT_FALSE(sender.is_excused(sound, sound + 1s));
+}
+
+TEST(SoundPause, IsNotSeenInAStallOfTheLinkNorAtANewSlide) {
+  SoundPause pause;
+  EXPECT_FALSE(pause.has_waited_it_out(0ms, 300ms, Instant{} + 300ms));
+  EXPECT_FALSE(pause.has_waited_it_out(300ms, 600ms, Instant{} + 3s));
+  EXPECT_FALSE(pause.has_waited_it_out(600ms, 9s, Instant{} + 3300ms));
+}
+
+}  // namespace
+}  // namespace holdfast
