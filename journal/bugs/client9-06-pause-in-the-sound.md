@@ -12,4 +12,6 @@
 
 **What failed.** Judging by the length of the wait alone left pauses of under 1.5 s unfixed.
 
-**Cost.** The bunch that was kept back, up to 350 ms, is too old to be played. A pause of under 0.5 s, or any pause of a sender with longer bunches than that, still raises the delay for a while.
+**Cost.** The bunch that was kept back, up to 350 ms, is too old to be played.
+
+**What stays open** is `mute-among-long-bunches`. A pause of under 0.5 s, or any pause of a sender with longer bunches than that, still raises the delay for a while. The hole that proves a pause comes only after the old bunch.

@@ -8,6 +8,8 @@
 
 **Fix.** A packet of live DASH that has come before, with the same bytes and timestamp, is dropped.
 
-**Test.** `LiveDash.IsReadOnceAndToItsEnd`, which fails at a repeat.
+FFmpeg also waits on after the manifest is closed, so the last picture stood for 30 s under "Live". With nothing left to play, the encoder now fetches the manifest itself once a second, and ends if it is static and has been read to its length.
 
-**What stays open** is `live-dash-never-ends`, for which that test is marked. FFmpeg goes on waiting after the manifest is closed. No cure was tried.
+**Tests.** `LiveDash.IsReadOnceAndToItsEnd` and `DashManifest.*`.
+
+**Cost.** A packager that never closes its manifest, such as nginx-rtmp, is given up after 30 s, like any download.

@@ -177,6 +177,7 @@ tl::expected<void, std::string> Demuxer::connect() {
   if (opened >= 0) opened = open_context(is_unpacked ? av_find_input_format("mpegts") : device, &options);
   if (opened >= 0 && is("hls") && connection_ != nullptr) opened = watch_playlist();
   if (opened >= 0) opened = follow_fragments();
+  if (opened >= 0 && is("dash") && context_->duration <= 0) dash_end_.emplace();
   if (opened >= 0) opened = adjust();
   const AVDictionaryEntry* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX);
   // Only a device's options are the user's own words.
@@ -448,6 +449,10 @@ int Demuxer::must_give_up(void* demuxer) {
   if (self.url_.starts_with("rist:")) self.hear_rist(step);
   if (self.on_waiting_) self.on_waiting_();
   if (self.joint_search_ == JointSearch::kFailed) return 1;  // or FFmpeg would wait for the next segment
+  if (self.dash_end_) {
+    if (self.waited() > self.in_hand_ + kLongestWait) self.dash_end_->look(self.place_);
+    if (self.dash_end_->is_reached()) return 1;
+  }
   if (self.held_picture_) {
     self.held_picture_->look(*self.context_, step);
     // Not amid packets, since over TCP half of one would be lost.
@@ -481,6 +486,7 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
     if (beyond_joint_ && read_tail(*packet)) return packet;
     flushes_ = held_picture_ && held_picture_->is_still();
     const int result = av_read_frame(context_.get(), packet.get());
+    if (result < 0 && dash_end_ && dash_end_->is_reached()) return nullptr;
     // When a playlist fails, FFmpeg gives up its last packets. So late, they would make the input live again.
     if (result >= 0 && is_live_playlist()) {
       if (is_out_of_patience()) break;
@@ -534,7 +540,8 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
 
 // FFmpeg may go back in a live DASH manifest each time that it reads it again.
 bool Demuxer::has_come_before(const AVPacket& packet) {
-  if (!is("dash") || context_->duration > 0) return false;
+  if (!dash_end_) return false;
+  dash_end_->on_packet(packet, *context_);
   const std::size_t hash = hash_of(packet) + static_cast<std::size_t>(packet.stream_index);
   if (std::ranges::find(dash_packets_, hash) != dash_packets_.end()) return true;
   dash_packets_.push_back(hash);

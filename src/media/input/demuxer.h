@@ -14,6 +14,7 @@
 
 #include "core/base/time.h"
 #include "media/input/byte_feed.h"
+#include "media/input/dash_end.h"
 #include "media/input/ffmpeg.h"
 #include "media/input/held_picture.h"
 #include "media/input/input_place.h"
@@ -131,7 +132,10 @@ class Demuxer {
   std::string lost_part_;
   std::vector<Owned<AVPacket>> put_back_;
 
+  // Only for live DASH.
   std::deque<std::size_t> dash_packets_;  // hashes of the latest
+  std::optional<DashEnd> dash_end_;
+
   std::string first_list_;                // a playlist's text, while it is being opened
   std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
 

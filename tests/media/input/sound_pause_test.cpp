@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "kits/known_kit/known_issue.h"
+
 namespace holdfast {
 namespace {
 
@@ -27,6 +29,13 @@ TEST(SoundPause, IsNotSeenInBunchesThatAreAlwaysLong) {
   EXPECT_FALSE(sender.is_excused(0s, 1s));
   sender.is_excused(1s, 2s);
   for (Duration sound = 2s; sound < 20s; sound += 1s) EXPECT_FALSE(sender.is_excused(sound, sound + 1s));
+}
+
+TEST(SoundPause, IsSeenBetweenLongBunchesToo) {
+  const KnownIssue issue("mute-among-long-bunches", "the old bunch raises the delay");
+  Sender sender;
+  for (Duration sound = 0s; sound < 5s; sound += 1s) sender.is_excused(sound, sound + 1s);
+  EXPECT_TRUE(sender.is_excused(5s, 9s)) << "the old bunch raises the delay";
 }
 
 TEST(SoundPause, IsNotSeenInAStallOfTheLinkNorAtANewSlide) {

@@ -4,7 +4,6 @@
 #include <fstream>
 #include <thread>
 
-#include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
 #include "tools.h"
 #include "transport/net/clock.h"
@@ -51,7 +50,6 @@ TEST_F(Mp4, WithItsIndexAtItsEndIsRefusedOnlyIfItsServerTakesNoRanges) {
 using LiveDash = InputTest;
 
 TEST_F(LiveDash, IsReadOnceAndToItsEnd) {
-  const KnownIssue issue("live-dash-never-ends", "it does not end", KnownIssue::kSometimes);
   const WebServer server(path(""));
   const ToolCommand packager(kFfmpeg +
                              "-re -f lavfi -i testsrc=s=64x64:r=30:d=8 -f lavfi -i sine=d=8 -c:v libx264 "
@@ -62,12 +60,20 @@ TEST_F(LiveDash, IsReadOnceAndToItsEnd) {
     std::this_thread::sleep_for(50ms);
   const auto demuxer = open(server.url + "live.mpd").value();
   std::int64_t last = INT64_MIN;
-  auto packet = demuxer->read(3s);
-  for (; packet && *packet != nullptr; packet = demuxer->read(3s)) {
+  auto packet = demuxer->read(20s);
+  for (; packet && *packet != nullptr; packet = demuxer->read(20s)) {
     if ((*packet)->stream_index != 0) continue;
     ASSERT_GT((*packet)->dts, std::exchange(last, std::max(last, (*packet)->dts))) << "a picture came again";
   }
   EXPECT_TRUE(packet.has_value()) << "it does not end";
+  EXPECT_GT(static_cast<double>(last) * av_q2d(demuxer->context().streams[0]->time_base), 7.5);
+}
+
+TEST(DashManifest, HasALengthOnlyOnceItIsClosed) {
+  EXPECT_EQ(length_of_closed_manifest(R"(<MPD type="static" mediaPresentationDuration="PT1H2M3.5S">)"),
+            3723.5);
+  EXPECT_FALSE(length_of_closed_manifest(R"(<MPD type="dynamic" mediaPresentationDuration="PT9S">)"));
+  EXPECT_FALSE(length_of_closed_manifest(R"(<MPD type="static" mediaPresentationDuration="PT9)"));
 }
 
 // FFmpeg's muxer keeps its last bunch of sound until the next comes.
