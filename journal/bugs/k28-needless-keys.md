@@ -38,3 +38,5 @@ We sorted the 74 such seeds of 1,500 (from 51,000,000) before those three fixes.
 - A viewer whose uplink is 2 s late is sent keys, since a replay would fall ever further behind. The last is chosen on round trips that are out of date, just after its pictures are back (`bloated-uplinks`, by 7 ms; `backup-upload`).
   Sending no key into such a queue would pass the check, and leave the student with a slide show that is up to 17 s old. We did not.
 - After a long block the player shows one old frame that was held on the way, and then needs a key for the new run (seeds 7400437 and 7400384).
+- Such a viewer can also take over 4 s to catch up once its uplink is well again. In the one case that we read, each new key took the place of an unfinished one, and the last was then starved by a replay of 17 s.
+  a11951b shows it on seed 2 of `backup-upload` (6.3 s), and not on seeds 1 and 3. With [the wait for a small key](k03-key-before-the-loss.md) some keys are made one spine step later, and seed 1 shows it (4.3 s). No cure was tried.
