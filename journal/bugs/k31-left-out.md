@@ -49,3 +49,13 @@ The tests are `ADrain.ThatTimesOut*`. Such a relay's viewers still have a gap of
 **`small-fleet.json`, seed 2, at a11951b.** Two viewers are left out when relay 6 is cut from its viewers for 3 s.
 One is a member again 88 ms too late, by the sum of those waits. The other had taken a second seat 60 ms before the cut, so that no block ever touches it, and it is no member for 3.9 s.
 Its counter must drop it, and no other relay may send it a key before 1.5 s. Only a feeder that passes reports on to the counter could cure that, which is not built (`left-out`).
+
+**`small-fleet.json` at full size, before and after this fix and [the new rule for spares](redirected-in-a-failover.md).** It now fails on each of its seeds, by one viewer of 3,000.
+
+| seed | a11951b | 9ccc96e |
+|---|---|---|
+| 1 | One is left out for 2.9 s at relay 6's cut. | The same. |
+| 2 | Two are left out. | One is, for 112 ms. |
+| 3 | All twelve checks hold. | A far viewer has a gap of 525 ms when relay 9 is cut off (`long-gap`). |
+
+In seed 3, both spares and the next relay were offered with 40 to 70 free seats, and all turned the viewer away. Those two changes alone bring it about. We ran too few seeds to tell whether it is more than a shift of timing.
