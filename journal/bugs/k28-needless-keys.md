@@ -40,3 +40,4 @@ We sorted the 74 such seeds of 1,500 (from 51,000,000) before those three fixes.
 - After a long block the player shows one old frame that was held on the way, and then needs a key for the new run (seeds 7400437 and 7400384).
 - Such a viewer can also take over 4 s to catch up once its uplink is well again. In the one case that we read, each new key took the place of an unfinished one, and the last was then starved by a replay of 17 s.
   a11951b shows it on seed 2 of `backup-upload` (6.3 s), and not on seeds 1 and 3. With [the wait for a small key](k03-key-before-the-loss.md) some keys are made one spine step later, and seed 1 shows it (4.3 s). No cure was tried.
+  We kept that wait, since the bug that it cures broke check 4. `FullUplinks` now expects one such viewer in that scenario, as `slow-catch-up`.

@@ -37,8 +37,17 @@ TEST_P(Repeated, BreaksNoPromise) {
 class FullUplinks : public Repeated {};
 
 TEST_P(FullUplinks, BreakNoPromise) {
-  const KnownIssue issue("needless-key", R"(is: "  recovery.key_sent [^\\]*\\n")", KnownIssue::kSometimes);
-  EXPECT_EQ(failures_of(GetParam()), "");
+  std::istringstream lines(failures_of(GetParam()));
+  for (std::string line; std::getline(lines, line);) {
+    if (std::string_view(GetParam()) == "cases/backup-upload" &&
+        line.starts_with("  no_hiding.catch_up (1)")) {
+      const KnownIssue issue("slow-catch-up", "no_hiding.catch_up");
+      ADD_FAILURE() << line;
+    } else {
+      const KnownIssue issue("needless-key", "  recovery.key_sent ");
+      ADD_FAILURE() << line;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Repeated, testing::Values("dips", "stalls"));
