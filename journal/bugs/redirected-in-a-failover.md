@@ -38,3 +38,11 @@ Each part was measured by itself, on that fleet with a light stream, a third of 
 | `joiner_makes_do_with_an_old_key` | 1 | 4 left out | [Fixed](k31-left-out.md#a-counter-that-dies-just-before-the-viewer-gives-up-its-seat). |
 
 Fifteen more exceeded their ceilings. Thirteen of them fail about as often before as after on other seeds, and two were not compared.
+
+**Saved scenarios.** With these changes and the others of that day, three first seeds miss what they did not. We played other seeds on a11951b and on the new cores, to tell chance from harm.
+
+| scenario | rule | seeds | failing before | after |
+|---|---|---|---|---|
+| `open-day` at a hundredth | `join.refusals`, `membership.left_out`, `recovery.gap` | 10 | 5, 6, 2 | 6, 2, 1 |
+| `dead_relays_spend_the_dial_budget` | `recovery.gap` | 100 | 6 | 5 |
+| `lossy_relay_in_a_full_fleet` | `return.stuck` | 120 | 18 | 21 |
