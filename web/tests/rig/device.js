@@ -63,7 +63,10 @@ async function serveWithPreludes(scope, relayUrl, preludes) {
     response.end(gzipSync(Buffer.concat(body)));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
-  scope.defer(() => server.close().closeAllConnections());
+  scope.defer(() => {
+    server.close();
+    server.closeAllConnections();
+  });
   return { port: server.address().port, fetched };
 }
 

@@ -6,7 +6,10 @@ import { Tab } from "./browser.js";
 export async function serve(scope, answer) {
   const server = createServer(answer).listen(0, "127.0.0.1");
   await once(server, "listening");
-  scope.defer(() => server.close().closeAllConnections());
+  scope.defer(() => {
+    server.close();
+    server.closeAllConnections();
+  });
   return server;
 }
 
