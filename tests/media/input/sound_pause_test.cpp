@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "kits/known_kit/known_issue.h"
+#include "media/input/timeline.h"
 
 namespace holdfast {
 namespace {
@@ -36,6 +37,24 @@ TEST(SoundPause, IsSeenBetweenLongBunchesToo) {
   Sender sender;
   for (Duration sound = 0s; sound < 5s; sound += 1s) sender.is_excused(sound, sound + 1s);
   EXPECT_TRUE(sender.is_excused(5s, 9s)) << "the old bunch raises the delay";
+}
+
+// Phrases of 400 ms, one each second. The last 100 ms of each come only as the next begins.
+TEST(SoundPause, LeavesTimeToPlayTheEndOfEachPhrase) {
+  const KnownIssue issue("sound-before-a-pause", "the phrase's end comes after its time");
+  Sender sender;
+  Timeline timeline(InputKind::kNetwork);
+  for (Duration at = 0s; at <= 5s; at += 100ms) {
+    const Instant now = Instant{} + at;
+    timeline.on_read(at, at, now, false);
+    const bool is_phrases_end = at > 0s && at % 1s == 0s;
+    if (!is_phrases_end && at % 1s != 300ms) continue;
+    const Duration sound = at - (is_phrases_end ? 700ms : 300ms);
+    timeline.on_read(sound, sound, now, sender.is_excused(sound, at));
+    const bool is_in_time = timeline.due(sound, now) >= now;
+    EXPECT_TRUE(is_in_time) << "the phrase's " << (is_phrases_end ? "end" : "start")
+                            << " comes after its time";
+  }
 }
 
 TEST(SoundPause, IsNotSeenInAStallOfTheLinkNorAtANewSlide) {

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <thread>
 
+#include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
 #include "tools.h"
 #include "transport/net/clock.h"
@@ -67,6 +68,37 @@ TEST_F(LiveDash, IsReadOnceAndToItsEnd) {
   }
   EXPECT_TRUE(packet.has_value()) << "it does not end";
   EXPECT_GT(static_cast<double>(last) * av_q2d(demuxer->context().streams[0]->time_base), 7.5);
+}
+
+class OddLiveDash : public InputTest {
+ protected:
+  // How far the pictures of a broadcast of 12 s are read.
+  double last_picture_s(const std::string& options) {
+    const WebServer server(path(""));
+    const ToolCommand packager(kFfmpeg +
+                               "-re -f lavfi -i testsrc=s=64x64:r=30:d=12 -f lavfi -i sine=d=12 -c:v libx264 "
+                               "-tune zerolatency -g 30 -c:a aac -f dash -seg_duration 2 " +
+                               options + " " + path("live.mpd"));
+    const Instant latest = monotonic_now() + 60s;
+    while (!std::filesystem::exists(path("chunk-stream0-00003.m4s")) && monotonic_now() < latest)
+      std::this_thread::sleep_for(50ms);
+    const auto demuxer = open(server.url + "live.mpd").value();
+    std::int64_t last = 0;
+    for (auto packet = demuxer->read(7s); packet && *packet != nullptr; packet = demuxer->read(7s)) {
+      if ((*packet)->stream_index == 0) last = std::max(last, (*packet)->dts);
+    }
+    return static_cast<double>(last) * av_q2d(demuxer->context().streams[0]->time_base);
+  }
+};
+
+TEST_F(OddLiveDash, IsReadToItsEndWithNoTimeline) {
+  const KnownIssue issue("odd-live-dash", "the pictures stop early", KnownIssue::kSometimes);
+  EXPECT_GT(last_picture_s("-window_size 5 -use_timeline 0"), 11.5) << "the pictures stop early";
+}
+
+TEST_F(OddLiveDash, IsReadToItsEndThoughItsSoundEndsFirst) {
+  const KnownIssue issue("odd-live-dash", "the pictures stop early", KnownIssue::kSometimes);
+  EXPECT_GT(last_picture_s("-af atrim=0:8"), 11.5) << "the pictures stop early";
 }
 
 TEST(DashManifest, HasALengthOnlyOnceItIsClosed) {
