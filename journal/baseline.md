@@ -107,7 +107,7 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 
 | in `docs/performance.md` | commit |
 |---|---|
-| the lecture in `trial` | ea298a6 |
+| the lecture in `trial` | 19cadce |
 | `rough-day` and `quarrybend` in `trial` | ee62b14 |
 | `playout_ms` 64 in `trial` | efd09fd |
 | `rough-tree` in `trial` | [an earlier commit](gaps-on-real-processes.md#what-is-left), which was not recorded |
@@ -116,6 +116,50 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 | the other tables from `sim` | 3d732e3 |
 
 `docs/webrtc.md` has the figures of 4dceb5b.
+
+## What the fixes of 0.5.0 cost the lecture
+
+0.4.0 (6d3ae10) and 19cadce ran `holdfast trial scenarios/lecture.json` in turn, on seeds 311 to 313 and an idle VM with 32 vCPUs of AMD EPYC. Each was judged by its own checker, and all six runs held the twelve checks.
+
+| figure | 0.4.0 | 0.5.0 |
+|---|---|---|
+| worst gap, ms | 175, 172, 135 | 118, 131, 178 |
+| freezes | 0, 0, 0 | 0, 0, 0 |
+| delay p99, ms | 416, 417, 422 | 415, 417, 421 |
+| first picture p99, ms | 994, 1,024, 1,034 | 992, 1,000, 1,015 |
+| lowest fps | 29.7, 29.4, 29.7 | 29.8, 29.4, 29.6 |
+| bytes | 1.686, 1.686, 1.686 | 1.686, 1.686, 1.686 |
+| GB between servers | 2.57, 2.54, 2.52 | 2.59, 2.54, 2.53 |
+| relay CPU, s | 420, 417, 403 | 423, 427, 413 |
+
+The relays take 1% to 2% more CPU. The ranges of the worst gap overlap, so we claim no gain.
+
+### Earlier runs of the lecture
+
+This table is of ea298a6, just before 0.4.0. The runs of 0.5.0 below it are of df663d6. Six more, of 83e4f6d and 49d4c1f on seed 301, held every check with no freeze, and had worst gaps of 138 to 143 ms.
+
+| figure | target | seed 231 | seed 232 | seed 233 |
+|---|---|---|---|---|
+| checks that hold | 12 | 12 | 12 | 12 |
+| worst gap, ms | 130 | 148 | 155 | 149 |
+| freezes | 0 | 0 | 0 | 0 |
+| uneven | 3.2% | 0.7% | 0.6% | 0.6% |
+| delay p50, ms | 250 | 240 | 240 | 240 |
+| delay p99, ms | 420 | 410 | 427 | 418 |
+| age p99, ms | 440 | 430 | 446 | 439 |
+| first picture p99, ms | 1,000 | 977 | 1,030 | 1,037 |
+| lowest frame rate of any viewer | 29.5 | 29.7 | 29.6 | 29.7 |
+| bytes | 1.70 | 1.69 | 1.69 | 1.68 |
+| GB sent between servers | 2.5 | 2.54 | 2.53 | 2.56 |
+| CPU seconds of all relays | | 413 | 400 | 422 |
+
+In each run, 99.9% of the gaps were about 56 ms or less. One viewer of the 9,000 had a gap over 150 ms, and the second longest raw gap of a run was 107 to 121 ms.
+
+Two more runs, with seeds 241 and 242 on another such VM, held all twelve checks too. Their worst gaps were 216 and 145 ms, with 125 freezes and none. In the first, the simulated viewers ran 147 ms late at the moment of the worst gaps.
+Three more, with seeds 88 to 90, also held all twelve. They had 502, 541 and 197 freezes, and worst gaps of 258, 291 and 227 ms. Each time the simulated viewers stood still near 18 s, at the first slide flip, where the swarm of 0.4.0 [had to grow its memory](bugs/k42-swarm-stands-still.md).
+
+Three runs of 0.5.0, with seed 301 on a VM of 32 vCPUs whose host was busy, held all twelve checks with no freeze. Their worst gaps were 175, 141 and 140 ms, and the relays took 502, 481 and 434 CPU seconds.
+The median delay was 240 ms, p99 was 419 to 424 ms, and the first picture's p99 was 1,018 to 1,051 ms.
 
 ## Earlier trials, with the faulty swarm
 

@@ -258,3 +258,16 @@ Most failures are gaps and late joins around a split, or just after a short kill
 - **6001832.** Three viewers moved their count away from a relay, and verified a key for it. That relay was killed about 70 ms later, before it had reported that they were gone, so the checker wants a second key.
 - **7000455.** A standby led for 39 ms, and has no record of verifying frame 287, although it verified the next one. It had decoded the frame while it led, and [did not record it](bugs/k04-unrecorded-reference.md). No viewer's chain broke.
 - **7002153** is the window that [the fence cannot close](leadership.md#the-fence): the leader was paused 10 ms before the first relay had its key. The keys were made 2.49 s apart, but the promise counts from the pause's end.
+
+## The searches of 0.5.0
+
+These are the cores of ec20441, on seeds that nobody had looked at. The checker is [stricter](checker-to-the-letter.md) than that of the table above. Each cell counts seeds.
+
+| seeds | fail any check | checks 1, 2, 3, 10 | check 9 | `no_key` | `left_out` | check 5 | stuck | check 7 | check 11 |
+|---|---|---|---|---|---|---|---|---|---|
+| 10,000, from 70,000,000 | 967 | 0 | 1 | 0 | 79 | 665 | 3 | 235 | 21 |
+| 5,000 of `--wide`, from 71,000,000 | 729 | 0 | 0 | 1 | 52 | 446 | 15 | 260 | 33 |
+
+The aims were no failure in the columns up to `no_key`, at most 400 failures of the 10,000, and nobody stuck. All three were missed.
+Seed 70007276 counts a key from the end of its encoder's pause (`key-at-the-end-of-a-pause`). Seed 71004071 is [a new kind](bugs/search-71004071-counted-for-a-moment.md).
+The other failures were not traced. Of those under check 7, 5 and 62 are refusals that the scenario forbids, and 3 and 22 are evictions.
