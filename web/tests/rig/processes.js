@@ -63,12 +63,14 @@ export function start(scope, program, args, { env = {}, stopSignal = "SIGKILL" }
 
 /**
  * A port that is free for TCP and for UDP, above the operator's tests' and below those that the kernel hands out.
- * A socket's name claims it for as long as this process runs, so that no test is given it again.
+ * A socket on the next port claims it for as long as this process runs, so that no test is given it again.
+ * An abstract socket cannot: Debian's Node.js 18 gives them all one name.
  */
 export async function freePort() {
   for (;;) {
-    const port = 30_000 + Math.floor(Math.random() * 2768);
-    const claim = createServer().listen(`\0holdfast-test-port-${port}`).unref();
+    const port = 30_000 + 2 * Math.floor(Math.random() * 1384);
+    const claim = createServer().unref();
+    claim.listen(port + 1, "127.0.0.1");
     if (!(await once(claim, "listening").catch(() => false))) continue;
     const sockets = [createServer().listen(port, "127.0.0.1"), createSocket("udp4").bind(port, "127.0.0.1")];
     const bound = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
