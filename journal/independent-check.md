@@ -17,6 +17,7 @@ sudo ./pixels.sh                        # real AV1 in Chromium and Firefox
 
 ## Both checkers on one machine, in the round of fixes
 
+[The last check of 0.5.0](last-independent-check.md) repeats this on the final cores.
 The twelve scenarios ran once in `sim` with the cores of 0d73cb9, and once by `round.py` in six network namespaces at e2da086, on four cores of a busy machine. Checks 1 to 3, 9 and 10 held in every run.
 The table has the checks that fail by `holdfast check`, and then by `judge.py`.
 

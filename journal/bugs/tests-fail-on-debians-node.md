@@ -6,6 +6,10 @@
 
 **Cause.** Two helpers of the tests chained a call on what `http.Server.close()` returns. That is the server in Node.js 20, which our machines have, and nothing in Debian's Node.js 18.
 
-**Fix.** They make the two calls one after the other. The product was not affected.
+Others never ended: they claimed ports by abstract sockets, to which Node.js 18 seems to give one name, so the search for a free port went on for ever.
 
-**Test.** `browser.accessibility`, `caption_sight`, `controls`, `decoder_trial` and `download` show it, on Node.js 18 only.
+**Fix.** A port is claimed by a socket on the next one. The helpers make the two calls one after the other. The product was not affected.
+
+**Test.** `browser.accessibility`, `caption_sight`, `controls`, `decoder_trial` and `download` show the first, and `blame` and `failover` the second, on Node.js 18 only.
+
+**What it leaves.** Two Firefox cases, in `browser.scaling` and `obstacles`, fail with Firefox 140. That is what a system without Debian's security updates gets. They pass with the current Firefox ESR.

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
 
 from known_issue import known_issue
@@ -175,6 +176,28 @@ class NamesTest(ProcessTest):
             packet, sender = silent.recvfrom(2048)
             if packet[0] & QUIC_LONG_HEADER:
                 handshakes.add(sender)
+
+    @known_issue("swarm-with-no-websocket", "not back", sometimes=True)
+    def test_a_swarm_with_no_websocket_comes_back_after_an_outage(self):
+        ticket = self.run_to_end(HOLDFAST, "ticket", "--config", self.config, "--bare").split()[0]
+        self.drop_certificate()
+        self.serve("encoder")
+        relay = self.serve("relay", "--id", 1)
+        self.start(HOLDFAST, "swarm", write_small_scenario(self.folder, 600), "--ticket", ticket,
+                   "--relay", f"{NAME}:443,{NAME}:443")
+        status = (HOLDFAST, "status", "--config", self.config, "--json")
+
+        def members():
+            return json.loads(self.start(*status).communicate()[0])["fleet"]["members"]
+
+        for _ in range(3):
+            until("members", members)
+            relay.kill()
+            relay.wait()
+            time.sleep(4)
+            relay = self.serve("relay", "--id", 1)
+            time.sleep(8)
+            self.assertGreater(members(), 0, "the viewers are not back")
 
     def test_doctor_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone(self):
         heard = self.eavesdrop(80)
