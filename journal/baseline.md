@@ -112,8 +112,8 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 | `playout_ms` 64 in `trial` | efd09fd |
 | `rough-tree` in `trial` | [an earlier commit](gaps-on-real-processes.md#what-is-left), which was not recorded |
 | the holes in the sound of `rough-day` in `trial` | an earlier commit, with the faulty swarm |
-| the lecture and the other links in `sim`, but not WebSocket or the far viewer | ee62b14 |
-| the other tables from `sim` | 3d732e3 |
+| `faults`, `full-house` and `long-lecture` in `sim` | 3d732e3 |
+| the other tables from `sim` | 19cadce |
 
 `docs/webrtc.md` has the figures of 4dceb5b.
 

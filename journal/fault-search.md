@@ -271,3 +271,12 @@ These are the cores of ec20441, on seeds that nobody had looked at. The checker 
 The aims were no failure in the columns up to `no_key`, at most 400 failures of the 10,000, and nobody stuck. All three were missed.
 Seed 70007276 counts a key from the end of its encoder's pause (`key-at-the-end-of-a-pause`). Seed 71004071 is [a new kind](bugs/search-71004071-counted-for-a-moment.md).
 The other failures were not traced. Of those under check 7, 5 and 62 are refusals that the scenario forbids, and 3 and 22 are evictions.
+
+At full size in `sim`, `lecture`, `rough-day`, `rough-tree` and `full-house` hold all twelve checks on seeds 1 to 3. These runs do not, each by one or two viewers of 3,000.
+
+| scenario | seed | what fails |
+|---|---|---|
+| `faults` | 2 | one viewer is left out for 1.2 s, and one key is not needed |
+| `quarrybend` | 3 | one viewer is left out for 2.9 s |
+| `small-fleet` | 1, 2 | one viewer is left out, for 2.9 and 0.1 s |
+| `small-fleet` | 3 | one gap of 525 ms, which a11951b did not have |
