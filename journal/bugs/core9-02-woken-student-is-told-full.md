@@ -12,4 +12,4 @@
 
 **Cost.** A sleeper whose seat has really gone is told so up to 2 s later.
 
-**Not cured.** The tester saw the same in `sim` after an outage of 9 s on TCP, with no sleep (`false-full`).
+**Not cured.** That test saw the same in `sim` after an outage of 9 s on TCP, with no sleep (`false-full`).
