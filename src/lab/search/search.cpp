@@ -17,6 +17,7 @@
 #include "lab/search/event_parts.h"
 #include "lab/search/failure_tally.h"
 #include "lab/search/masked_events.h"
+#include "lab/search/one_fault.h"
 #include "lab/search/random_events.h"
 #include "lab/search/random_fleet.h"
 #include "lab/search/relay_upkeep.h"
@@ -62,13 +63,12 @@ std::string first_failure(const std::string& failures) {
   return failures.substr(0, failures.find('('));
 }
 
-// Returns what describe_failures() says of it.
-std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
+search::Json random_scenario(const SearchOptions& options, std::uint64_t seed,
+                             const SimulationOptions& simulation) {
   search::Dice dice{Random(seed).fork(0)};
   const search::FleetShape shape = draw_shape(options, dice);
   search::Json json = search::random_fleet(dice, seed, shape);
   search::add_sound_and_playout(search::Dice{Random(seed).fork(1)}, json);
-  const SimulationOptions simulation{.threads = 1, .real_quic = options.real_quic};
   const auto add_events = shape.is_masked  ? search::add_masked_events
                           : shape.is_split ? search::add_split_events
                                            : search::add_random_events;
@@ -81,6 +81,14 @@ std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
   if (options.wide && !shape.is_masked) search::add_relay_upkeep(search::Dice{Random(seed).fork(3)}, json);
   if (options.wide && !shape.is_masked) search::add_source_events(search::Dice{Random(seed).fork(2)}, json);
   search::leave_time_to_settle(json);
+  return json;
+}
+
+// Returns what describe_failures() says of it.
+std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
+  const SimulationOptions simulation{.threads = 1, .real_quic = options.real_quic};
+  const search::Json json =
+      options.one_fault ? search::one_fault_scenario(seed) : random_scenario(options, seed, simulation);
   const auto judge = [&](const search::Json& scenario) {
     return describe_failures(simulate_and_check(keep(options, seed, scenario), seed, simulation),
                              options.safety_only);
@@ -104,6 +112,7 @@ std::string replay_command(const SearchOptions& options, std::uint64_t seed) {
     if (given) command += fmt::format(" --{}{}", *given ? "" : "no-", name);
   }
   if (options.wide) command += " --wide";
+  if (options.one_fault) command += " --one-fault";
   if (options.safety_only) command += " --safety-only";
   return fmt::format("search --first {} --seeds 1 --write . --shrink{}", seed, command);
 }
@@ -149,6 +158,11 @@ void report_child(const SearchOptions& options, const Child& child, int status, 
   out.flush();
 }
 
+struct KindCount {
+  std::uint64_t played = 0;
+  std::uint64_t failed = 0;
+};
+
 }  // namespace
 
 std::string describe_failures(const Report& report, bool safety_only) {
@@ -174,6 +188,7 @@ std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out)
   if (!options.folder.empty()) std::filesystem::create_directories(options.folder);
   std::map<pid_t, Child> children;
   search::FailureTally tally;
+  std::map<std::string_view, KindCount> by_fault;
   std::uint64_t started = 0;
   for (std::uint64_t next = options.shard; next < options.seeds || !children.empty();) {
     if (next < options.seeds && children.size() < options.jobs) {
@@ -187,9 +202,16 @@ std::uint64_t search_for_faults(const SearchOptions& options, std::ostream& out)
     }
     int status = 0;
     const auto ended = children.extract(checked(wait(&status), "wait"));
-    if (ended) report_child(options, ended.mapped(), status, out, tally);
+    if (!ended) continue;
+    report_child(options, ended.mapped(), status, out, tally);
+    if (!options.one_fault) continue;
+    KindCount& count = by_fault[search::everyday_fault_of(ended.mapped().seed)];
+    ++count.played;
+    count.failed += status == 0 ? 0 : 1;
   }
   out << fmt::format("{} of {} seeds failed.\n{}", tally.seeds(), started, tally.describe());
+  for (const auto& [fault, count] : by_fault)
+    out << fmt::format("{}: {} of {}\n", fault, count.failed, count.played);
   return tally.seeds();
 }
 

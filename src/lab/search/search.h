@@ -21,7 +21,8 @@ struct SearchOptions {
   bool safety_only = false;      // checks 5 to 8, 11 and 12, which promise timing, fail no seed
   std::filesystem::path folder;  // if given, takes the scenario of each seed that fails
   bool shrink = false;           // and that scenario is cut down to what the failure needs
-  bool wide = false;  // each seed also draws sources that fail, drains and relays' own certificates
+  bool wide = false;       // each seed also draws sources that fail, drains and relays' own certificates
+  bool one_fault = false;  // each seed plays one everyday fault in a fixed fleet, and draws none of the rest
   // Each is drawn from the seed unless it is given.
   std::optional<int> encoders;
   std::optional<bool> tree;

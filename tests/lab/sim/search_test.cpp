@@ -164,6 +164,12 @@ TEST(Search, ShardsShareOutTheSeeds) {
   }
 }
 
+TEST(Search, OneFaultPlaysEachKindInTurnAndCountsIt) {
+  std::ostringstream out;
+  EXPECT_EQ(search_for_faults({.seeds = 10, .jobs = 2, .safety_only = true, .one_fault = true}, out), 0U);
+  EXPECT_THAT(out.str(), testing::HasSubstr("relay-pause: 0 of 2\nsite-split: 0 of 1\n"));
+}
+
 TEST(Search, ShrinkingKeepsOnlyWhatTheFailureNeeds) {
   const Json scenario =
       Json::parse(R"({"links": {"a": {"breaks": []}}, "cohorts": [{"name": "a"}, {"name": "b"}],
