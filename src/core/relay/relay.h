@@ -74,7 +74,9 @@ struct RelayStatus {
   std::vector<std::string> other_relays;  // contacts of a few that have room
 };
 
-// A relay with no I/O. Give it any number of inputs, then call poll(). It belongs to one thread.
+class Trunk;
+
+// One lecture's relay, with no I/O. Give it any number of inputs, then call poll(). It belongs to one thread.
 class Relay {
  public:
   Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder);
@@ -116,8 +118,7 @@ class Relay {
   void send_upward(Instant now, const Address& to, ByteView message);
 
  private:
-  class Core;
-  std::unique_ptr<Core> core_;
+  std::unique_ptr<Trunk> trunk_;
 };
 
 }  // namespace holdfast::inline core

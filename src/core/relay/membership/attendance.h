@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "core/relay/delivery/withdrawals.h"
+#include "core/relay/membership/membership.h"
+#include "core/relay/turns.h"
+
+namespace holdfast::inline core {
+
+inline constexpr Duration kSeatSilence = 10s;
+// For a viewer on its way out, whose goodbye may have been lost.
+inline constexpr Duration kPassingSeatSilence = 2s;
+
+bool is_in_same_run(const Stream& stream, const wire::Hello& hello);
+
+// Hears what a section's viewers hold, whether they are seated here or only counted.
+class Attendance {
+ public:
+  Attendance(const ConnectionTable& table, Turns& turns, SeatContext& context, const Admission& admission,
+             Membership& membership)
+      : table_(table), turns_(turns), context_(context), admission_(admission), membership_(membership) {}
+
+  void on_feedback(Instant now, ViewerConnection& connection, const wire::Feedback& feedback);
+  // After a new frame, or a change in the Stream.
+  void replan(Instant now);
+  // After its seat has made a new plan.
+  void after_plan(Instant now, ViewerConnection& connection);
+
+  // False if the viewer has withdrawn since it sent this.
+  bool accept_hello(Instant now, const wire::Hello& hello);
+  void hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report);
+  void hear_withdrawal(Instant now, ViewerId viewer, const wire::ViewerReport& report);
+  void review_member(Instant now, Attendee& attendee, std::uint32_t withdrawals_before);
+  // What a viewer that waits is told of its place in the count.
+  wire::WaitAck standing(Instant now, const wire::Hello& hello);
+
+  // For a viewer that takes a seat: what was known of it here, if anything.
+  Attendee take_attendee(ViewerId viewer);
+  // One of these two comes before a seat is given up.
+  void keep_counting(Instant now, const Seat& seat);
+  void stop_counting(Instant now, Seat& seat);
+  void forget_unseated(ViewerId viewer);
+  void forget_old_withdrawals(Instant now) { withdrawals_.forget_old(now); }
+  void forget_silent(Instant now);
+
+  // Those that it feeds, and then those that it only counts.
+  [[nodiscard]] std::vector<Attendee*> attendees();
+  // The members that another relay feeds.
+  [[nodiscard]] std::size_t only_counted() const;
+  [[nodiscard]] const wire::Requests& requests() const { return requests_; }
+
+ private:
+  // A viewer that counts here while another relay feeds it. It reports in its hellos, and takes no seat.
+  struct Unseated {
+    Attendee attendee;
+    Instant heard_at;  // not renewed if it has never counted here, so that its key is not good for ever
+  };
+
+  Attendee* find(ViewerId viewer);
+
+  const ConnectionTable& table_;
+  Turns& turns_;
+  SeatContext& context_;
+  const Admission& admission_;
+  Membership& membership_;
+  std::map<ViewerId, Unseated> unseated_;
+  Withdrawals withdrawals_;
+  wire::Requests requests_;
+};
+
+}  // namespace holdfast::inline core

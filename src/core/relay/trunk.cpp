@@ -1,0 +1,132 @@
+#include "core/relay/trunk.h"
+
+#include <utility>
+
+#include "core/fleet/holdings.h"
+#include "core/fleet/timing.h"
+
+namespace holdfast::inline core {
+namespace {
+
+std::vector<wire::Offer> offers_of(const std::vector<ListedContact>& listed) {
+  std::vector<wire::Offer> offers;
+  offers.reserve(listed.size());
+  for (const auto& [id, site, contact] : listed) offers.push_back({id, 1, contact, locate(site, {})});
+  return offers;
+}
+
+}  // namespace
+
+Trunk::Trunk(Instant now, RelayConfig config, RelayHost& host, Recorder& recorder)
+    : config_(std::move(config)),
+      directory_(Random(config_.seed).fork(1), offers_of(config_.listed)),
+      admission_(config_, stream_, directory_),
+      section_(config_, stream_, directory_, admission_, host, recorder),
+      tree_(now, config_, stream_, directory_, *this, host, recorder),
+      box_office_(config_, stream_, directory_, admission_, tree_, section_) {
+  box_office_.update_welcome(now);
+}
+
+ViewerConnections& Trunk::viewers(Instant now) {
+  tree_.uplink().check_lease(now);
+  return section_.viewers();
+}
+
+void Trunk::on_server_message(Instant now, const Address& from, ByteView message) {
+  tree_.uplink().check_lease(now);
+  if (tree_.on_message(now, from, message)) requests_changed_ = true;
+}
+
+void Trunk::drain(Instant now) {
+  tree_.uplink().check_lease(now);
+  box_office_.drain(now);
+}
+
+Instant Trunk::poll(Instant now) {
+  section_.on_running(now);
+  tree_.uplink().check_lease(now);
+  if (now >= tree_.children().deadline()) serve_children(now);
+  const bool is_review_due = now >= next_review_at_;
+  if (std::exchange(has_new_frame_, false) || is_review_due) {
+    section_.replan(now);
+    requests_changed_ = true;
+  }
+  section_.viewers().poll(now);
+  if (is_review_due) review(now);
+  if (std::exchange(requests_changed_, false) || section_.requests().key)
+    tree_.request(now, section_.requests());
+  tree_.poll_upward(now);
+  if (now >= next_review_at_) review(now);  // it has just moved to another parent
+  return std::min({next_review_at_, tree_.deadline(), section_.viewers().deadline()});
+}
+
+void Trunk::serve_children(Instant now) {
+  box_office_.share_link(now);
+  const std::uint64_t sent = tree_.serve_children(now);
+  section_.viewers().turns().charge_egress(now, sent);
+  link_sampler_.on_sent_to_children(sent);
+}
+
+void Trunk::review(Instant now) {
+  next_review_at_ = now + kReportInterval;
+  Uplink& uplink = tree_.uplink();
+  admission_.measure_link(now, link_sampler_.take(now, uplink.upward_queue(), section_.seats()));
+  box_office_.review(now);
+  stream_.deepest_level = admission_.deepest_level();
+  uplink.set_subtree(tree_.children().load(now).relays + 1);
+  if (!uplink.is_attached()) return;
+  if (uplink.has_lost_members(now)) {
+    section_.on_members_lost();
+    tree_.children().dismiss_counted();
+  }
+  box_office_.offer_seats(now);
+  send_report(now);
+}
+
+void Trunk::send_report(Instant now) {
+  Children& children = tree_.children();
+  const Tally tally = children.tally(now, stream_.clock.at(now), section_.review(now), stream_.lag_limit);
+  wire::Report report{.epoch = stream_.cache.epoch(), .holdings = tally.holdings};
+  // It may be read too late to keep the members, so no declaration may rest on it.
+  if (stream_.is_carrying_members && (!tally.cited.empty() || section_.has_members()))
+    report.holdings.frames.clear();
+  box_office_.fill_in(now, report);
+  last_report_at_ = now;
+  tree_.uplink().send_report(now, std::move(report), section_.view(), tally.cited.size(),
+                             [&] { children.record_citations(tally); });
+}
+
+void Trunk::on_attached(Instant now) {
+  box_office_.update_welcome(now);
+  next_review_at_ = std::max(now, last_report_at_ + kReportInterval);
+}
+
+void Trunk::on_moved(Instant now) {
+  section_.on_moved();
+  next_review_at_ = now;
+}
+
+void Trunk::on_detached(Instant now) {
+  box_office_.update_welcome(now);
+  section_.on_detached();
+}
+
+void Trunk::on_new_epoch() {
+  section_.on_new_epoch();
+  has_new_frame_ = true;  // so that no request of the old epoch is passed on
+}
+
+RelayStatus Trunk::status(Instant now) const {
+  RelayStatus status{.starved = stream_.is_starved(now),
+                     .source = stream_.stream_status.source,
+                     .common_age = stream_.common_age(now),
+                     .fleet = stream_.stream_status.fleet,
+                     .stream_cap_mbps = stream_.stream_status.max_kbps / 1000.0,
+                     .stream_bytes = stream_.received_bytes};
+  tree_.describe(now, status);
+  section_.describe(now, status);
+  box_office_.describe(now, status);
+  return status;
+}
+
+}  // namespace holdfast::inline core
