@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <regex>
 #include <sstream>
 
 #include "lab/search/event_parts.h"
@@ -166,8 +167,18 @@ TEST(Search, ShardsShareOutTheSeeds) {
 
 TEST(Search, OneFaultPlaysEachKindInTurnAndCountsIt) {
   std::ostringstream out;
-  EXPECT_EQ(search_for_faults({.seeds = 10, .jobs = 2, .safety_only = true, .one_fault = true}, out), 0U);
-  EXPECT_THAT(out.str(), testing::HasSubstr("relay-pause: 0 of 2\nsite-split: 0 of 1\n"));
+  const std::uint64_t failed = search_for_faults({.seeds = 10, .jobs = 2, .one_fault = true}, out);
+  const std::string text = out.str();
+  const std::regex line("([a-z-]+): (\\d+) of (\\d+)\n");
+  std::uint64_t counted = 0;
+  std::size_t kinds = 0;
+  for (std::sregex_iterator each(text.begin(), text.end(), line); each != std::sregex_iterator(); ++each) {
+    EXPECT_EQ(each->str(3), each->str(1) == "relay-pause" ? "2" : "1");
+    counted += std::stoul(each->str(2));
+    ++kinds;
+  }
+  EXPECT_EQ(kinds, 9U);
+  EXPECT_EQ(counted, failed);
 }
 
 TEST(Search, ShrinkingKeepsOnlyWhatTheFailureNeeds) {
