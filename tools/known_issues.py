@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lists the tests that are expected to fail, by the known issue that each shows. Exits 1 if the README differs."""
+"""Lists the tests that are expected to fail, by the known issue that each shows. Exits 1 if the manual differs."""
 
 import re
 import sys
@@ -25,22 +25,22 @@ def marks() -> dict[str, list[str]]:
     return places
 
 
-def listed() -> set[str]:
-    """The name that ends each item of the section, or else the whole item, which no mark can match."""
-    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    items = re.findall(r"^- .*(?:\n  .*)*", section, re.MULTILINE)
+def listed(text: str) -> set[str]:
+    """The name that ends each item, or else the whole item, which no mark can match."""
+    items = re.findall(r"^- .*(?:\n  .*)*", text, re.MULTILINE)
     return {name[1] if (name := re.search(r"\(`([a-z0-9-]+)`\)$", item)) else item for item in items}
 
 
 def main() -> int:
-    places, names = marks(), listed()
+    places, names = marks(), listed((ROOT / "docs/known-issues.md").read_text())
+    worst = listed((ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0])
     for name in sorted(places):
         print(name, *places[name], sep="\n  ")
-    for name in sorted(names - places.keys()):
-        print(f"The README lists a known issue that no test shows: {name}", file=sys.stderr)
+    for name in sorted((names | worst) - places.keys()):
+        print(f"The manual lists a known issue that no test shows: {name}", file=sys.stderr)
     for name in sorted(places.keys() - names):
-        print(f"A test shows a known issue that the README does not list: {name}", file=sys.stderr)
-    return 0 if names == places.keys() else 1
+        print(f"A test shows a known issue that the manual does not list: {name}", file=sys.stderr)
+    return 0 if worst <= names == places.keys() else 1
 
 
 if __name__ == "__main__":
