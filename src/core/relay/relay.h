@@ -14,6 +14,8 @@
 
 namespace holdfast::inline core {
 
+class Ledger;
+
 struct ListedContact {
   RelayId id{};
   std::string site;
@@ -33,6 +35,11 @@ struct RelayConfig {
   std::string fleet_secret;  // signs seat passes
   // Dates them, since no other clock outlasts an epoch.
   std::function<Duration()> unix_time = [] { return Duration{}; };
+  // On a host of several lectures, the limits above and the CPU's budget are the whole host's, and this
+  // shares them out.
+  std::shared_ptr<Ledger> ledger;
+  std::uint32_t booked_seats = 0;  // no other lecture's newcomer takes them
+  std::uint32_t most_seats = UINT32_MAX;
 };
 
 struct CpuBudget {

@@ -187,6 +187,10 @@ void RelayStation::turn_away(const Packet& packet, PacketKind answer) {
 
 TrueTime RelayStation::poll() {
   run_timers();
+  if (setting().gauge_cpu && now() >= next_gauging_at_) {
+    next_gauging_at_ = now() + 100ms;
+    core_->set_cpu_budget(setting().gauge_cpu(id_, now(), core_->status(own_now())));
+  }
   const TrueTime core_due = when(core_->poll(own_now()));
   return timers_.empty() ? core_due : std::min(core_due, timers_.top().first);
 }

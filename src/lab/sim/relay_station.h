@@ -52,6 +52,7 @@ class RelayStation final : public ServerStation, RelayHost {
   std::optional<Relay> core_;
   std::uint8_t certificate_ = kAnyCertificate;
   TrueTime drain_ends_at_ = kForever;
+  TrueTime next_gauging_at_{};
   TrueTime drained_at_ = kForever;
   std::vector<Fault> forced_stops_;
 };

@@ -4,6 +4,7 @@
 
 #include "core/base/address.h"
 #include "lab/sim/endpoint.h"
+#include "lab/sim/simulation.h"
 #include "service/records/record_store.h"
 
 namespace holdfast::inline lab::sim {
@@ -24,6 +25,7 @@ struct Setting {
   RecordStore& store;
   Duration least_delay;
   bool real_quic = false;
+  decltype(SimulationOptions::gauge_cpu) gauge_cpu;
 
   [[nodiscard]] Duration propagation(std::uint32_t viewer, RelayId relay) const {
     return std::max(world.propagation(world.viewers()[viewer], relay), least_delay);

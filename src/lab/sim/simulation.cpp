@@ -36,7 +36,7 @@ class Simulation final : Observer {
         options_(options),
         schedule_(world),
         network_(world),
-        setting_{world, store, network_.least_delay(), options.real_quic},
+        setting_{world, store, network_.least_delay(), options.real_quic, options.gauge_cpu},
         viewers_(world.viewers().size()) {
     for (std::uint32_t index = 0; index < world.encoder_count(); ++index) {
       encoders_.push_back(place<EncoderStation>(network_.add_shard(), {Party::encoder(index)}, {}, index));

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/relay/relay.h"
 #include "lab/check/report.h"
 #include "lab/world/world.h"
 #include "service/records/record_store.h"
@@ -15,6 +16,8 @@ struct SimulationOptions {
       0;  // zero: as many as the scenario and the machine can use. The records do not depend on it.
   bool real_quic = false;                  // ngtcp2 itself, in place of the model of it
   std::function<void(TrueTime)> progress;  // called about once a simulated second
+  // `sim` models no CPU. This plays each relay's gauge of it, ten times a second and on any thread.
+  std::function<CpuBudget(RelayId, TrueTime, const RelayStatus&)> gauge_cpu;
 };
 
 // What the records do not say.

@@ -212,7 +212,10 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) 
                                                      .listed = limits.listed,
                                                      .max_viewers = limits.max_viewers,
                                                      .egress_mbps = limits.egress_mbps,
-                                                     .unix_time = [this] { return wall_clock_ahead; }}));
+                                                     .unix_time = [this] { return wall_clock_ahead; },
+                                                     .ledger = limits.ledger,
+                                                     .booked_seats = limits.booked_seats,
+                                                     .most_seats = limits.most_seats}));
   return number;
 }
 

@@ -1,27 +1,23 @@
 #include "core/relay/admission/admission.h"
 
-#include <gnutls/crypto.h>
-
 #include <cmath>
-#include <cstring>
 #include <utility>
 
-#include "core/base/invariant.h"
 #include "core/base/saturating.h"
+#include "core/relay/admission/signature.h"
 
 namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kRetryAfter = 3s;
 constexpr std::size_t kOffers = 3;
-// A pass is good in the period in which it was signed, and in the next.
-constexpr Duration kPassPeriod = 15min;
 // The fleet's sums are up to this many reviews old.
 constexpr std::size_t kReviewsToTheRootAndBack = 6;
 // In place of a count of keys, in the proof of a handover.
 constexpr std::uint32_t kOfAMember = UINT32_MAX;
 // Capacity leaves more slack than this, so a figure that wavers moves nobody.
 constexpr double kToleratedExcess = 1.1;
+constexpr double kBytesPerMbit = 1e6 / 8;
 
 }  // namespace
 
@@ -29,42 +25,16 @@ Admission::Admission(const RelayConfig& config, const Stream& stream, Directory&
     : config_(config),
       stream_(stream),
       directory_(directory),
+      passes_(config),
+      account_(config.ledger),
       link_(config.egress_mbps),
       recent_free_seats_(kReviewsToTheRootAndBack) {}
 
-std::uint64_t Admission::sign(const std::string& text) const {
-  const std::string& key = config_.fleet_secret;
-  std::array<std::uint8_t, 32> digest{};
-  invariant(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(), text.data(), text.size(),
-                             digest.data()) == 0,
-            "GnuTLS signs a pass");
-  std::uint64_t proof = 0;
-  std::memcpy(&proof, digest.data(), sizeof(proof));
-  return proof;
-}
-
-std::int64_t Admission::pass_period() const {
-  return config_.unix_time() / kPassPeriod;
-}
-
-SeatPass Admission::pass_for(ViewerId holder, std::int64_t period) const {
-  return {holder, sign("holdfast seat pass " + std::to_string(raw(holder)) + " " + std::to_string(period) +
-                       " " + config_.stream)};
-}
-
-// Its signer's clock may be ahead.
-bool Admission::is_valid(SeatPass pass) const {
-  const std::int64_t period = pass_period();
-  return pass != SeatPass{} &&
-         std::ranges::any_of(std::array{period, period - 1, period + 1},
-                             [&](std::int64_t each) { return pass == pass_for(pass.holder, each); });
-}
-
 std::uint64_t Admission::handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const {
   // A number on the wire has 63 bits.
-  return sign("holdfast handover " + std::to_string(raw(viewer)) + " " +
-              std::to_string(raw(stream_.cache.epoch())) + " " + std::to_string(at.count()) + " " +
-              std::to_string(keys)) >>
+  return sign(config_.fleet_secret, "holdfast handover " + std::to_string(raw(viewer)) + " " +
+                                        std::to_string(raw(stream_.cache.epoch())) + " " +
+                                        std::to_string(at.count()) + " " + std::to_string(keys)) >>
          1;
 }
 
@@ -98,6 +68,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
                                               std::size_t seated) {
   if (hello.stream != config_.stream) return wire::Refusal{RefusalReason::kUnknownStream, kRetryAfter};
   reservations_.on_viewer_heard(now);
+  const auto whole_host = account_.lock();
   const bool is_watcher = pass != SeatPass{};
   const bool is_owed_to_others = has_seat_elsewhere(hello) && are_all_owed(seated);
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
@@ -120,6 +91,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   } else {
     reservations_.on_admitted(now, pass.holder, is_watcher);
   }
+  post(seated + 1);
   return std::nullopt;
 }
 
@@ -139,6 +111,25 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
   reviewed_at_ = now;
   if (const Room here = room(seated); !reservations_.is_blind())
     open_seats_ = minus_or_zero(here.free_here, here.held_here);
+  const auto whole_host = account_.lock();
+  post(seated);
+}
+
+// Of the free seats, those that other lectures have booked. Its own class may take them up to its own
+// booking.
+std::uint32_t Admission::booked_by_others(std::size_t seated) const {
+  const std::uint32_t unbooked = capacity_with(children_, Ledger::Rank::kBooked).seats;
+  return minus_or_zero(free_seats(seated), minus_or_zero(std::max(unbooked, config_.booked_seats), seated));
+}
+
+void Admission::post(std::size_t seated) {
+  account_.post({.seat = {.seats = 1,
+                          .bytes_per_s = std::llround(stream_cap_mbps() * kSeatToCap * kBytesPerMbit),
+                          .cpu = Ledger::Claim::kWholeCpu / std::max(cpu_.seats, 1U)},
+                 .trunks = static_cast<std::uint32_t>(children_),
+                 .seated = static_cast<std::uint32_t>(seated),
+                 .owed = std::min(room(seated).held_here - booked_by_others(seated), free_seats(seated)),
+                 .booked = closed_ ? 0 : config_.booked_seats});
 }
 
 // Until the root has told it, it is taken to be the default.
@@ -149,21 +140,27 @@ double Admission::stream_cap_mbps() const {
 
 double Admission::mbps_for_children(std::size_t seated) const {
   const double each = stream_cap_mbps() * kSeatToCap;
-  return std::max(config_.egress_mbps - each * static_cast<double>(seated),
+  const auto others = static_cast<double>(account_.others(Ledger::Rank::kTaken).bytes_per_s) / kBytesPerMbit;
+  return std::max(config_.egress_mbps - others - each * static_cast<double>(seated),
                   each * static_cast<double>(std::max<std::size_t>(children_, 1)));
 }
 
-Capacity Admission::capacity_with(std::size_t children) const {
-  return capacity_of({.max_viewers = closed_ ? 0 : config_.max_viewers,
-                      .cpu_seats = cpu_.seats,
-                      .egress_mbps = slow_link_mbps().value_or(config_.egress_mbps),
+// The host's limits, less what its other lectures claim.
+Capacity Admission::capacity_with(std::size_t children, Ledger::Rank yields_to) const {
+  const Ledger::Claim others = account_.others(yields_to);
+  const std::uint32_t most = std::min(minus_or_zero(config_.max_viewers, others.seats), config_.most_seats);
+  const double cpu_left = std::max(1 - static_cast<double>(others.cpu) / Ledger::Claim::kWholeCpu, 0.0);
+  const double link_mbps = slow_link_mbps().value_or(config_.egress_mbps);
+  return capacity_of({.max_viewers = closed_ ? 0 : most,
+                      .cpu_seats = static_cast<std::uint32_t>(cpu_.seats * cpu_left),
+                      .egress_mbps = link_mbps - static_cast<double>(others.bytes_per_s) / kBytesPerMbit,
                       .stream_cap_mbps = stream_cap_mbps(),
                       .children = children});
 }
 
 std::uint32_t Admission::free_seats(std::size_t seated) const {
   const bool is_overloaded = deepest_level() < kDeepestLevel || link_.was_full_lately(reviewed_at_);
-  return is_overloaded ? 0 : minus_or_zero(capacity().seats, seated);
+  return is_overloaded ? 0 : minus_or_zero(capacity_with(children_, Ledger::Rank::kOwed).seats, seated);
 }
 
 bool Admission::has_room_for_child(std::size_t seated) const {
@@ -245,7 +242,8 @@ Room Admission::room(std::size_t seated) const {
   const std::uint32_t share = held_for(owed, seated);
   const std::uint32_t with_new = std::min(share + reservations_.just_left(), reservations_.named());
   return {.free_here = free_seats(seated),
-          .held_here = std::max({share, with_new, awaited(seated), kept_empty(seated)}),
+          .held_here =
+              std::max({share, with_new, awaited(seated), kept_empty(seated)}) + booked_by_others(seated),
           .free_in_fleet = fleet.free_seats + fleet.lent,
           .held_in_fleet = owed};
 }

@@ -5,7 +5,9 @@
 
 #include "core/fleet/directory.h"
 #include "core/relay/admission/capacity.h"
+#include "core/relay/admission/ledger.h"
 #include "core/relay/admission/link_gauge.h"
+#include "core/relay/admission/passes.h"
 #include "core/relay/admission/redirects.h"
 #include "core/relay/admission/reservations.h"
 #include "core/relay/membership/attendee.h"
@@ -25,9 +27,7 @@ class Admission {
  public:
   Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
 
-  [[nodiscard]] std::int64_t pass_period() const;
-  [[nodiscard]] SeatPass pass_for(ViewerId holder, std::int64_t period) const;
-  [[nodiscard]] bool is_valid(SeatPass pass) const;
+  [[nodiscard]] const Passes& passes() const { return passes_; }
   // With `keys`, it holds only once the viewer has verified that many.
   [[nodiscard]] wire::Handover handover_for(Instant heard_at, ViewerId viewer, std::uint32_t keys = 0) const;
   [[nodiscard]] wire::Handover handover_for_member(Instant heard_at, ViewerId viewer) const;
@@ -70,9 +70,11 @@ class Admission {
   [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
-  [[nodiscard]] std::uint64_t sign(const std::string& text) const;
   [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
-  [[nodiscard]] Capacity capacity_with(std::size_t children) const;
+  [[nodiscard]] Capacity capacity_with(std::size_t children,
+                                       Ledger::Rank yields_to = Ledger::Rank::kTaken) const;
+  [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
+  void post(std::size_t seated);
   [[nodiscard]] double share_of(std::uint64_t owed, std::size_t seated) const;
   [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;
   [[nodiscard]] bool are_all_owed(std::size_t seated) const;
@@ -86,6 +88,8 @@ class Admission {
   const RelayConfig& config_;
   const Stream& stream_;
   Directory& directory_;
+  Passes passes_;
+  Ledger::Account account_;
   Reservations reservations_;
   Redirects redirects_;
   CpuBudget cpu_;

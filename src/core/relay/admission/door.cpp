@@ -52,7 +52,7 @@ void Door::on_hello(Instant now, ViewerConnection& connection, const wire::Hello
   if (!attendance_.accept_hello(now, hello)) return;
   connection.newest_hello = hello.report.number;
   connection.viewer = hello.viewer;
-  if (connection.pass == SeatPass{} && admission_.is_valid(hello.pass)) connection.pass = hello.pass;
+  if (connection.pass == SeatPass{} && admission_.passes().is_valid(hello.pass)) connection.pass = hello.pass;
   if (hello.waits && connection.seat) {
     const bool lacks_key = connection.seat->feed().lacks_key();
     if (lacks_key) admission_.on_turned_away();
@@ -104,8 +104,7 @@ void Door::admit(Instant now, ViewerConnection& connection, const wire::Hello& h
   }
   context_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
   connection.had_watched = connection.pass != SeatPass{};
-  connection.pass = admission_.pass_for(connection.had_watched ? connection.pass.holder : hello.viewer,
-                                        admission_.pass_period());
+  connection.pass = admission_.passes().issue(connection.had_watched ? connection.pass.holder : hello.viewer);
   connection.answered_request = hello.sequence_base;
   connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass,
                           attendance_.take_attendee(hello.viewer), context_);
@@ -248,10 +247,10 @@ void Door::sweep(Instant now) {
 }
 
 void Door::renew_passes() {
-  const std::int64_t period = admission_.pass_period();
+  const std::int64_t period = admission_.passes().period();
   if (std::exchange(pass_period_, period) == period) return;
   for (ViewerConnection* connection : table_.seated) {
-    connection->pass = admission_.pass_for(connection->pass.holder, period);
+    connection->pass = admission_.passes().issue(connection->pass.holder);
     connection->seat->renew(connection->pass);
   }
 }

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+namespace holdfast::inline core {
+
+// What all the lectures of one host have claimed of it. Any thread may use it, and none does for a packet.
+class Ledger {
+ public:
+  // Each rank includes those before it. A lecture yields to the others' claims up to the rank of its need.
+  enum class Rank : std::uint8_t {
+    kTaken,   // the streams to other relays, and seats
+    kOwed,    // seats for viewers who lost theirs
+    kBooked,  // seats for a class that is expected
+  };
+
+  // Seats differ between lectures, so they are counted in each thing that can run out.
+  struct Claim {
+    static constexpr std::int64_t kWholeCpu = 1'000'000'000;
+
+    std::int64_t seats = 0;
+    std::int64_t bytes_per_s = 0;
+    std::int64_t cpu = 0;
+  };
+
+  // One lecture's needs.
+  struct Entry {
+    Claim seat;                // what one takes; a stream to another relay takes only the bytes
+    std::uint32_t trunks = 0;  // relays that it feeds
+    std::uint32_t seated = 0;
+    std::uint32_t owed = 0;
+    std::uint32_t booked = 0;  // with those that are seated and owed
+  };
+
+  // A lecture's line, which lasts as long as this does.
+  class Account {
+   public:
+    // With no ledger, the lecture is alone on its host.
+    explicit Account(std::shared_ptr<Ledger> ledger);
+    Account(const Account&) = delete;
+    Account& operator=(const Account&) = delete;
+    ~Account() { post({}); }
+
+    void post(const Entry& entry);
+    [[nodiscard]] Claim others(Rank rank) const;
+    // Held from a look at the room to the post that takes it, so that two threads cannot give one seat.
+    [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const {
+      return std::unique_lock(ledger_->mutex_);
+    }
+
+   private:
+    std::shared_ptr<Ledger> ledger_;
+    std::array<Claim, 3> own_{};  // by rank
+  };
+
+ private:
+  std::recursive_mutex mutex_;
+  std::array<Claim, 3> totals_{};  // by rank
+};
+
+}  // namespace holdfast::inline core
