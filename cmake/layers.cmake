@@ -2,9 +2,10 @@
 set(holdfast_core_uses "")
 set(holdfast_transport_uses core)
 set(holdfast_media_uses core transport)
-set(holdfast_service_uses core transport media)
-set(holdfast_lab_uses core transport media service)
-set(holdfast_apps_uses core transport media service)
+set(holdfast_control_uses core transport)
+set(holdfast_service_uses core transport media control)
+set(holdfast_lab_uses core transport media control service)
+set(holdfast_apps_uses core transport media control service)
 
 # Has holdfast_check_layers() hold `target` to the layer of the current folder, with these exceptions.
 function(holdfast_join_layer target)

@@ -41,6 +41,8 @@ def write(fields: str, values: Fields) -> bytes:
         name, _, size = field.partition(":")
         if field in ("state", "arrivals"):
             out += write(layout(field), values.get(field, {}))
+        elif "=" in field:
+            assert field.partition("=")[0] not in values, "the simplest client needs no tagged field"
         elif field.startswith("{"):
             out += bytes([sum(values.get(flag, 0) << bit for bit, flag in enumerate(field[1:-1].split()))])
         elif field.endswith("[]"):

@@ -80,6 +80,8 @@ enum class EventKind : std::uint8_t {
   // Sound. `report` is the packet's number, and `checksum` is of its bytes.
   kSounded,  // by the encoder that leads: epoch, report, checksum, bytes, count (its age in us)
   kPlayed,   // by a viewer's speaker: viewer, epoch, report, checksum, count (us since it began to play)
+
+  kToldEnded,  // by a viewer: viewer. A relay has said that the lecture is over.
 };
 
 struct Event {

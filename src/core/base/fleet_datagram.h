@@ -5,8 +5,9 @@
 
 namespace holdfast::inline core {
 
-// Between servers, a message follows its session's id. With the envelope this too fits an IPv6 path of 1,280
-// bytes.
-inline constexpr std::size_t kMaxFleetDatagramBytes = sizeof(SessionId) + kMaxMessageBytes;
+// Between servers, a message follows the ids of its lecture and its session. With the envelope this too fits
+// an IPv6 path of 1,280 bytes.
+inline constexpr std::size_t kMaxFleetDatagramBytes =
+    sizeof(LectureId) + sizeof(SessionId) + kMaxMessageBytes;
 
 }  // namespace holdfast::inline core

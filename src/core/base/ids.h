@@ -13,6 +13,10 @@ enum class Term : std::uint32_t {};
 // A frame's term, then the number of its capture within the epoch, from 1. So every frame of a later term
 // comes after every frame of an earlier one. Skipped captures leave holes. Zero is "none".
 enum class FrameId : std::uint64_t {};
+// One lecture, from its plan to its end. Never reused. Zero is "none".
+enum class LectureId : std::uint64_t {};
+// One tab of a browser, drawn at random by the page and kept through its reloads. Zero is "none".
+enum class TabKey : std::uint64_t {};
 // One life of a viewer: a reloaded page is a new viewer.
 enum class ViewerId : std::uint64_t {};
 enum class RelayId : std::uint32_t {};

@@ -8,9 +8,12 @@
 // Terms that the cores share with whatever drives them.
 namespace holdfast::inline core {
 
-// Of the messages between a viewer and a relay, and of those between servers.
-inline constexpr std::uint8_t kProtocolVersion = 3;
-inline constexpr std::uint8_t kFleetProtocolVersion = 4;
+// Of the messages between a viewer and a relay, and of those between servers. A program speaks each version
+// from the oldest on. A new tagged field or type of message needs no new version.
+inline constexpr std::uint8_t kProtocolVersion = 4;
+inline constexpr std::uint8_t kOldestProtocolVersion = 4;
+inline constexpr std::uint8_t kFleetProtocolVersion = 5;
+inline constexpr std::uint8_t kOldestFleetProtocolVersion = 5;
 
 // With QUIC's or the fleet's envelope this fits an IPv6 path of 1,280 bytes.
 inline constexpr std::size_t kMaxMessageBytes = 1180;
@@ -45,7 +48,9 @@ enum class RefusalReason : std::uint8_t {
   kEgress,
   kCpu,
   kUnavailable,
-  kNoKey
+  kNoKey,
+  kEnded,
+  kElsewhere,  // other relays carry the lecture
 };
 
 enum class VisitEnd : std::uint8_t {

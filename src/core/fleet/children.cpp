@@ -28,7 +28,7 @@ Children::Children(Instant now, RelayId self, std::string stream, Random random,
 
 bool Children::on_message(Instant now, const Address& from, const Envelope& envelope) {
   const ByteView message = envelope.message;
-  if (message.size() >= 10 && message[0] == wire::Attach::kType && message[1] != kFleetProtocolVersion) {
+  if (wire::offers_no_shared_version<wire::Attach>(message)) {
     std::uint64_t nonce = 0;
     wire::Reader(message.subspan(2)).fixed(nonce);
     reject(from, nonce, RefusalReason::kVersion);

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/base/random.h"
-#include "core/wire/link_messages.h"
+#include "core/wire/offers.h"
 
 namespace holdfast::inline core {
 

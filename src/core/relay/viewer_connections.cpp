@@ -1,8 +1,17 @@
 #include "core/relay/viewer_connections.h"
 
 #include "core/base/prefetch.h"
+#include "core/wire/captions.h"
 
 namespace holdfast::inline core {
+namespace {
+
+bool is_of_later_release(ByteView message) {
+  return !message.empty() && message.size() <= kMaxMessageBytes &&
+         !wire::is_one_of<wire::Feedback, wire::Hello, wire::Goodbye, wire::CaptionRequest>(message);
+}
+
+}  // namespace
 
 ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& context, Admission& admission,
                                      Membership& membership)
@@ -20,7 +29,7 @@ void ViewerConnections::on_message(Instant now, ConnectionId id, ByteView messag
     door_.drop(now, connection, VisitEnd::kFlooded);
     return;
   }
-  if (message.size() >= 2 && message[0] == wire::Hello::kType && message[1] != kProtocolVersion) {
+  if (wire::offers_no_shared_version<wire::Hello>(message)) {
     door_.send(connection, wire::Refusal{RefusalReason::kVersion});
     return;
   }
@@ -31,7 +40,7 @@ void ViewerConnections::on_message(Instant now, ConnectionId id, ByteView messag
                                   [&](const auto& hello) { door_.on_hello(now, connection, hello); }) ||
       wire::dispatch<wire::Goodbye>(message,
                                     [&](const auto& goodbye) { door_.on_goodbye(now, connection, goodbye); });
-  if (!is_well_formed) door_.drop(now, connection, VisitEnd::kMalformed);
+  if (!is_well_formed && !is_of_later_release(message)) door_.drop(now, connection, VisitEnd::kMalformed);
 }
 
 void ViewerConnections::poll(Instant now) {

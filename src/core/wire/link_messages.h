@@ -5,13 +5,12 @@
 
 #include "core/base/event.h"
 #include "core/base/source_clock.h"
-#include "core/wire/serial.h"
+#include "core/wire/message.h"
 
-// What viewer links and server links have in common. A message's first byte is its kType.
+// What viewer links and server links have in common.
 namespace holdfast::inline core::wire {
 
 inline constexpr std::size_t kMaxPieceBytes = 1148;
-inline constexpr std::size_t kMaxOffers = 4;
 
 // Tells apart the frames that can be under way at one time.
 struct FrameTag {
@@ -110,50 +109,5 @@ struct Arrivals {
     });
   }
 };
-
-struct Location {
-  std::uint16_t site = 0;  // a hash of its name, and never zero
-  Duration from_root{};    // the round trip, down the tree
-};
-
-// A relay that had room a moment ago.
-struct Offer {
-  RelayId relay{};
-  std::uint32_t free_seats = 0;
-  std::string contact;
-  Location location;  // a viewer is told only the site
-
-  static void fields(auto& io, auto& self) {
-    io.number(self.relay);
-    io.number(self.free_seats);
-    io.text(self.contact, kMaxContactBytes);
-    io.fixed(self.location.site);
-  }
-};
-
-void offer_list(auto& io, auto& offers) {
-  io.list(offers, kMaxOffers, [&](auto& offer) { Offer::fields(io, offer); });
-}
-
-template <typename Message>
-Writer write(const Message& message) {
-  Writer writer;
-  writer.fixed(Message::kType);
-  Message::fields(writer, message);
-  return writer;
-}
-
-// Calls `handle` with the message, if it is one of `Messages` and is well formed to its last byte.
-template <typename... Messages, typename Handler>
-bool dispatch(ByteView bytes, Handler handle) {
-  if (bytes.empty() || bytes.size() > kMaxMessageBytes) return false;
-  const auto read_as = [&]<typename Message>(Message message) {
-    Reader reader(bytes.subspan(1));
-    Message::fields(reader, message);
-    if (reader.finished()) handle(message);
-    return reader.finished();
-  };
-  return ((bytes[0] == Messages::kType && read_as(Messages{})) || ...);
-}
 
 }  // namespace holdfast::inline core::wire

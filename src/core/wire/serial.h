@@ -61,10 +61,18 @@ class Writer {
   void list(const List& values, std::size_t limit, Each each) {
     invariant(values.size() <= limit, "a list fits its field");
     number(values.size());
+    ++lists_;
     for (const auto& value : values) each(value);
+    --lists_;
   }
 
   void rest(ByteView value) { append(value); }
+
+  // These follow all other fields, so a TagWriter writes them.
+  void tagged(std::uint8_t /*tag*/, const auto&... /*value*/) const {
+    invariant(lists_ == 0, "a list's items have no tagged fields");
+  }
+  static void padding(ByteView /*zeros*/) {}
 
   [[nodiscard]] ByteView view() const { return {buffer_.data(), size_}; }
 
@@ -79,6 +87,7 @@ class Writer {
 
   std::array<std::uint8_t, kMaxMessageBytes> buffer_;  // NOLINT(*-member-init): written before it is read
   std::size_t size_ = 0;
+  int lists_ = 0;  // that are being written
 };
 
 // After any error, ok() is false and every read gives zero or nothing.
@@ -145,7 +154,17 @@ class Reader {
     for (auto& value : values) each(value);
   }
 
+  void text(ByteView& value) {
+    std::size_t size = 0;
+    number(size);
+    value = take(size);
+  }
+
   void rest(ByteView& value) { value = take(unread_.size()); }
+
+  // These follow all other fields, so a TagReader reads them.
+  static void tagged(std::uint8_t /*tag*/, const auto&... /*value*/) {}
+  static void padding(ByteView /*zeros*/) {}
 
   [[nodiscard]] bool ok() const { return ok_; }
   [[nodiscard]] bool finished() const { return ok_ && unread_.empty(); }

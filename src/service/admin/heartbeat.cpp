@@ -268,7 +268,7 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
 
 // Its heartbeats cannot be read, but a request to attach has begun alike in every version so far.
 void HeartbeatCollector::note_other_version(Instant now, const Address& from, ByteView message) {
-  if (message.size() < 2 || message[0] != wire::Attach::kType || message[1] == kFleetProtocolVersion) return;
+  if (!wire::offers_no_shared_version<wire::Attach>(message)) return;
   OtherVersion other{.at = now, .from = from, .protocol = message[1]};
   wire::Attach attach;
   wire::Reader reader(message.subspan(2));

@@ -97,61 +97,10 @@ double read_number(std::string_view text) {
 }  // namespace
 
 std::vector<Key> bind_keys(Settings& settings) {
-  using enum Form;
-  EncoderSettings& encoder = settings.encoder;
-  RelaySettings& relay = settings.relay;
-  AccessSettings& access = relay.access;
-  return {
-      {"fleet", "stream", &relay.server.stream, kName, "The lecture's name"},
-      {"fleet", "url", &settings.url, kUrl, "The one address that students open"},
-      {"fleet", "class_size", &settings.class_size, kAny, "", 0, 100'000'000},
-      {"fleet", "encoder", &relay.encoders, kPeer,
-       "HOST:PORT where relays reach the encoder; two, with a comma, for a standby"},
-      {"fleet", "voters", &encoder.voters, kAny, "", 0, 4'294'967'294},
-      {"fleet", "secret", &relay.server.fleet_secret, kSecret},
-      {"fleet", "admin_token", &relay.server.admin_token, kSecret},
-      {"fleet", "log_level", &relay.server.log_level, kLevel, "debug, info, warn, error or off"},
-
-      {"access", "signing_keys", &access.signing_keys, kSecret},
-      {"access", "platform_secrets", &access.platform_secrets, kSecret},
-      {"access", "platform_public_keys", &access.platform_public_keys, kPath},
-      {"access", "platform_issuer", &access.platform_issuer},
-      {"access", "platform_audience", &access.platform_audience},
-      {"access", "max_devices", &access.max_devices, kAny, "", 1, 1000},
-      {"access", "visit_hours", &access.visit_hours, kAny, "", 1, 168},
-      {"access", "caption_token", &access.caption_token, kSecret},
-
-      {"encoder", "id", &encoder.id, kAny, "Which of two encoders this is, which selects [encoders.ID]", 1,
-       2},
-      {"encoder", "site", &encoder.site, kLabel},
-      {"encoder", "listen", &encoder.listen, kListen, "HOST:PORT for relays, on UDP"},
-      {"encoder", "admin_listen", &encoder.server.admin_listen, kListen,
-       "HOST:PORT for the fleet page and metrics"},
-      {"encoder", "input", &encoder.input, kInput, "What FFmpeg opens; without it the stream is synthetic"},
-      {"encoder", "audio_input", &encoder.audio_input, kInput,
-       "Where sound comes from, if not from the input"},
-      {"encoder", "input_passphrase", &encoder.input_passphrase},
-      {"encoder", "max_mbps", &encoder.max_mbps, kAny, "The stream's highest rate", 0.1, 1000},
-      {"encoder", "playout_ms", &encoder.playout_ms, kAny,
-       "The delay from capture to display that viewers aim for", 0, kMaxPlayoutMs},
-
-      {"relay", "id", &relay.id, kAny, "This relay's number, which selects [relays.ID]", 0, 4'294'967'294},
-      {"relay", "site", &relay.site, kLabel, "The campus or building that it stands in"},
-      {"relay", "listen", &relay.listen, kListen, "HOST:PORT for viewers, on both TCP and UDP"},
-      {"relay", "advertise", &relay.advertise, kAdvertised, "HOST[:PORT] that viewers are told"},
-      {"relay", "fleet_listen", &relay.fleet_listen, kListen, "HOST:PORT for other servers, on UDP"},
-      {"relay", "admin_listen", &relay.server.admin_listen, kListen,
-       "HOST:PORT for metrics, health and drain"},
-      {"relay", "certificate", &relay.certificate, kPath, "A PEM chain; without it, pinned certificates"},
-      {"relay", "private_key", &relay.private_key, kPath, "The certificate's PEM key"},
-      {"relay", "max_viewers", &relay.max_viewers, kAny, "A ceiling on seats; egress and CPU may allow fewer",
-       0, 1e6},
-      {"relay", "egress_mbps", &relay.egress_mbps, kAny, "What its link can send; without it, at most 1000",
-       0.1, 1e6},
-      {"relay", "input", &relay.input, kAny, "An SRT listener; what it is sent is copied to each encoder"},
-      {"relay", "threads", &relay.threads, kAny, "Threads that serve viewers", 1, 64},
-      {"relay", "drain_timeout_s", &relay.drain_timeout_s, kAny, "The longest that a drain takes", 0, 3600},
-  };
+  std::vector<Key> keys = bind_fleet_keys(settings);
+  std::ranges::copy(bind_encoder_keys(settings.encoder), std::back_inserter(keys));
+  std::ranges::copy(bind_relay_keys(settings.relay), std::back_inserter(keys));
+  return keys;
 }
 
 std::string Key::dotted() const {

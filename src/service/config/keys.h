@@ -60,5 +60,9 @@ struct Key {
 // Every key, bound to its field of `settings`. Those of [fleet] that both servers read are bound to the
 // relay's copy.
 std::vector<Key> bind_keys(Settings& settings);
+// Its parts: [fleet] and [access], [encoder], and [relay].
+std::vector<Key> bind_fleet_keys(Settings& settings);
+std::vector<Key> bind_encoder_keys(EncoderSettings& encoder);
+std::vector<Key> bind_relay_keys(RelaySettings& relay);
 
 }  // namespace holdfast::inline service

@@ -70,6 +70,7 @@ Shape shape_of(EventKind kind) {
     case EventKind::kClockSet:        return {"clock_set", kSession | kChecksum | kCount};
     case EventKind::kSounded:         return {"sounded", kSound | kChecksum | kBytes | kCount};
     case EventKind::kPlayed:          return {"played", kViewer | kSound | kChecksum | kCount};
+    case EventKind::kToldEnded:       return {"told_ended", kViewer};
       // clang-format on
   }
   return {"unknown", ~0};

@@ -34,7 +34,7 @@ std::optional<Seal::Mark> read_greeting(ByteView message) {
 bool tells_of_other_version(ByteView datagram) {
   const std::optional<Envelope> envelope = Envelope::open(datagram);
   if (!envelope || envelope->session != SessionId{} || envelope->message.size() < 2) return false;
-  bool tells = envelope->message[0] == wire::Attach::kType && envelope->message[1] != kFleetProtocolVersion;
+  bool tells = wire::offers_no_shared_version<wire::Attach>(envelope->message);
   wire::dispatch<wire::Rejection>(envelope->message, [&](const wire::Rejection& rejection) {
     tells = rejection.reason == RefusalReason::kVersion;
   });

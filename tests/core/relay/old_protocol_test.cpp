@@ -46,12 +46,29 @@ TEST_P(AnOldProtocol, HasItsAttachRejectedForItsVersion) {
   EXPECT_THAT(answers_to(fleet, packet, Hop::kServerToRelay), testing::ElementsAre(rejection));
 }
 
+TEST(ALaterProtocol, KeepsItsConnectionThroughAMessageOfAnUnknownType) {
+  MiniFleet fleet(steady_screen(4000));
+  const std::size_t relay = fleet.add_relay();
+  const std::size_t viewer = fleet.add_viewer(relay);
+  fleet.open(viewer, ConnectionId{99}, relay, Carrier::kWebTransport);
+  fleet.run(15ms);
+  Packet packet{
+      .hop = Hop::kViewerToRelay, .viewer = viewer, .connection = ConnectionId{99}, .bytes = {200, 1}};
+  fleet.send(packet);
+  packet.bytes = {1, 1};  // a Hello that is still answered
+  EXPECT_THAT(answers_to(fleet, packet, Hop::kToViewer), testing::Contains(Bytes{2, 0, 0, 0}));
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Releases, AnOldProtocol,
     testing::Values(OldProtocol{1, 61, {0, 0, 0, 0, 0, 0,   0,   0,   16,  1,   9,   8,   7, 6,
                                         5, 4, 3, 2, 7, 'l', 'e', 'c', 't', 'u', 'r', 'e', 5, 0}},
                     OldProtocol{2, 96, {0, 0, 0, 0, 0,   0,   0,   0,   16,  2,   9,   8, 7, 6, 5,
-                                        4, 3, 2, 7, 'l', 'e', 'c', 't', 'u', 'r', 'e', 5, 0, 0}}),
+                                        4, 3, 2, 7, 'l', 'e', 'c', 't', 'u', 'r', 'e', 5, 0, 0}},
+                    // 0.5.0
+                    OldProtocol{
+                        3, 97, {0,   0,   0,   0,   0,   0,   0, 0, 16, 4, 9, 8, 7, 6, 5, 4, 3, 2, 7, 'l',
+                                'e', 'c', 't', 'u', 'r', 'e', 5, 0, 0,  0, 0, 0, 0, 0, 0, 0, 0, 0, 0}}),
     [](const auto& each) { return "Version" + std::to_string(each.param.version); });
 
 }  // namespace

@@ -46,22 +46,33 @@ TYPED_TEST(AnyMessage, FitsADatagramAndIsReadAsItWasWritten) {
   });
 }
 
-TYPED_TEST(AnyMessage, IsRefusedIfCutShort) {
+TYPED_TEST(AnyMessage, IsRefusedIfCutShortUnlessOnlyWholeTaggedFieldsAreLost) {
   expect_always([] {
-    const Bytes bytes = bytes_of(any_message<TypeParam>());
+    const auto message = any_message<TypeParam>();
+    const Bytes bytes = bytes_of(message);
+    wire::Writer plain;
+    TypeParam::fields(plain, message);
+    std::size_t next_field = 1 + plain.view().size();
     for (std::size_t size = 0; size < bytes.size(); ++size) {
-      RC_ASSERT(!is_read<TypeParam>(ByteView(bytes).first(size)));
+      RC_ASSERT(is_read<TypeParam>(ByteView(bytes).first(size)) == (size == next_field));
+      if (size != next_field) continue;
+      ByteView value;
+      wire::Reader(ByteView(bytes).subspan(size + 1)).text(value);
+      next_field = static_cast<std::size_t>(value.data() - bytes.data()) + value.size();
     }
   });
 }
 
-TYPED_TEST(AnyMessage, IsRefusedWithTrailingBytesUnlessTheyAreItsData) {
-  expect_always([](std::uint8_t extra) {
-    Bytes bytes = bytes_of(any_message<TypeParam>());
-    bytes.push_back(extra);
-    constexpr bool kEndsInData =
-        TypeParam::kType == wire::Piece::kType || TypeParam::kType == wire::WaitAck::kType;
-    RC_ASSERT(is_read<TypeParam>(bytes) == kEndsInData);
+TYPED_TEST(AnyMessage, IsReadAsBeforeWithAFieldOfALaterRelease) {
+  if (TypeParam::kType == wire::Piece::kType) return SUCCEED() << "it ends in its data";
+  expect_always([] {
+    const auto message = any_message<TypeParam>();
+    Bytes bytes = bytes_of(message);
+    bytes.insert(bytes.end(), {255, 3, 1, 2, 3});
+    RC_ASSERT(wire::dispatch<TypeParam>(
+        bytes, [&](const TypeParam& read) { RC_ASSERT(values_of(read) == values_of(message)); }));
+    bytes.pop_back();
+    RC_ASSERT(!is_read<TypeParam>(bytes));
   });
 }
 
@@ -78,7 +89,7 @@ TEST(Message, WithAFieldPastItsLimitIsRefused) {
   EXPECT_FALSE(is_read<wire::Piece>(bytes_of(wire::Piece{.sequence = ~0ULL})));
   EXPECT_FALSE(is_read<wire::Grant>(bytes_of(wire::Grant{.stamp = Duration::max()})));
   EXPECT_FALSE(
-      is_read<wire::Refusal>(Bytes{wire::Refusal::kType, raw(RefusalReason::kUnavailable) + 1, 0, 0}));
+      is_read<wire::Refusal>(Bytes{wire::Refusal::kType, raw(RefusalReason::kElsewhere) + 1, 0, 0}));
 }
 
 TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {

@@ -66,7 +66,12 @@ class FieldSetter {
     for (auto& value : values) each(value);
   }
 
+  void tagged(std::uint8_t /*tag*/, auto& value, auto... limit) {
+    wire::value_fields(*this, value, limit...);
+  }
+
   void rest(ByteView& /*value*/) {}
+  void padding(ByteView& /*zeros*/) {}
 
  private:
   std::function<std::uint64_t(std::uint64_t)> change_;

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <tuple>
+
+#include "core/wire/votes.h"
+
+// All that a server needs to know of one lecture.
+namespace holdfast::inline core {
+
+enum class LecturePhase : std::uint8_t {
+  kAwaited,
+  kBegun,      // it has had a live source
+  kPlayedOut,  // and that was a recording, which is over
+};
+
+struct PlannedRelay {
+  RelayId id{};
+  Address address;  // of its fleet port
+
+  friend bool operator==(const PlannedRelay&, const PlannedRelay&) = default;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.id);
+    wire::address_fields(io, self.address);
+  }
+};
+
+struct EncoderSlot {
+  Address address;
+  std::uint32_t generation = 0;  // rises each time that another host takes the slot
+
+  friend bool operator==(const EncoderSlot&, const EncoderSlot&) = default;
+
+  static void fields(auto& io, auto& self) {
+    wire::address_fields(io, self.address);
+    io.number(self.generation);
+  }
+};
+
+struct LecturePlan {
+  static constexpr std::uint8_t kType = 52;
+  LectureId id{};
+  std::uint64_t revision = 0;
+  std::string stream;  // the course, which has one lecture at a time
+  LecturePhase phase{};
+  // Whatever is left empty is as each server's config file has it.
+  std::uint32_t max_kbps = 0;
+  std::uint32_t booked_seats = 0;
+  std::vector<PlannedRelay> relays;  // those that carry it
+  wire::Voters voters;
+  std::vector<EncoderSlot> encoders;  // one or two
+  bool is_replaceable = false;        // its encoders are, so a key needs most voters
+
+  friend bool operator==(const LecturePlan&, const LecturePlan&) = default;
+
+  // Of two plans of one stream. That of a later lecture ends the earlier one.
+  [[nodiscard]] bool is_newer_than(const LecturePlan& other) const {
+    return std::tie(id, revision) > std::tie(other.id, other.revision);
+  }
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.id);
+    io.number(self.revision);
+    io.text(self.stream, kMaxNameBytes);
+    io.tagged(1, self.phase, LecturePhase::kPlayedOut);
+    io.tagged(2, self.max_kbps);
+    io.tagged(3, self.booked_seats);
+    io.tagged(4, self.relays, std::size_t{32});
+    io.tagged(5, self.voters, wire::kMaxVoters);
+    io.tagged(6, self.encoders, std::size_t{2});
+    io.tagged(7, self.is_replaceable);
+  }
+};
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "core/wire/hello.h"
+
+// What a relay keeps telling a viewer.
+namespace holdfast::inline core::wire {
+
+// Welcomes a viewer, and then keeps it informed and shows that the relay lives.
+struct Notice {
+  static constexpr std::uint8_t kType = 5;
+  std::uint64_t sequence = 0;
+  Echo echo{};
+  RelayId relay{};
+  std::uint16_t site = 0;
+  Epoch epoch{};
+  SourceState source{};
+  SourceTime source_now{};
+  Duration playout = kDefaultPlayout;  // as in the stream status
+  Duration round_trip{};
+  std::uint32_t kbps = 0;  // what the viewer's link carries
+  SeatPass pass;
+  Handover handover;     // from when it is sent a key until it has caught up
+  bool starved = false;  // nothing is coming from the encoder just now
+  bool cut_off = false;  // the relay is not being counted
+  bool leave = false;    // the viewer is to take its frames from another relay
+  bool too_slow = false;
+  bool keyed = false;  // the viewer has earned membership here
+  bool member = false;
+  bool no_key = false;    // the viewer needs a key, and none can be made
+  bool too_soon = false;  // it would not be counted yet, so it may as well keep its handover
+  std::vector<Offer> offers;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.sequence);
+    io.fixed(self.echo);
+    io.number(self.relay);
+    io.fixed(self.site);
+    io.fixed(self.epoch);
+    io.number(self.source, SourceState::kEnded);
+    io.duration(self.source_now);
+    io.duration(self.playout);
+    io.duration(self.round_trip);
+    io.number(self.kbps);
+    pass_fields(io, self.pass);
+    Handover::fields(io, self.handover);
+    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key,
+             self.too_soon);
+    offer_list(io, self.offers);
+  }
+};
+
+// Answers a hello that only waits.
+struct WaitAck {
+  static constexpr std::uint8_t kType = 8;
+  std::uint64_t hello = 0;  // the number of its report
+  std::uint16_t site = 0;
+  Handover handover;     // from a draining relay that counts the viewer
+  bool ready = false;    // the relay is worth keeping as a spare
+  bool starved = false;  // these four as in a notice
+  bool cut_off = false;  // also if it is in another run than the viewer
+  bool keyed = false;
+  bool member = false;
+  ByteView padding;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.hello);
+    io.fixed(self.site);
+    Handover::fields(io, self.handover);
+    io.flags(self.ready, self.starved, self.cut_off, self.keyed, self.member);
+    io.padding(self.padding);
+  }
+};
+
+}  // namespace holdfast::inline core::wire

@@ -1,0 +1,32 @@
+#include "service/config/keys.h"
+
+namespace holdfast::inline service {
+
+std::vector<Key> bind_fleet_keys(Settings& settings) {
+  using enum Form;
+  EncoderSettings& encoder = settings.encoder;
+  RelaySettings& relay = settings.relay;
+  AccessSettings& access = relay.access;
+  return {
+      {"fleet", "stream", &relay.server.stream, kName, "The lecture's name"},
+      {"fleet", "url", &settings.url, kUrl, "The one address that students open"},
+      {"fleet", "class_size", &settings.class_size, kAny, "", 0, 100'000'000},
+      {"fleet", "encoder", &relay.encoders, kPeer,
+       "HOST:PORT where relays reach the encoder; two, with a comma, for a standby"},
+      {"fleet", "voters", &encoder.voters, kAny, "", 0, 4'294'967'294},
+      {"fleet", "secret", &relay.server.fleet_secret, kSecret},
+      {"fleet", "admin_token", &relay.server.admin_token, kSecret},
+      {"fleet", "log_level", &relay.server.log_level, kLevel, "debug, info, warn, error or off"},
+
+      {"access", "signing_keys", &access.signing_keys, kSecret},
+      {"access", "platform_secrets", &access.platform_secrets, kSecret},
+      {"access", "platform_public_keys", &access.platform_public_keys, kPath},
+      {"access", "platform_issuer", &access.platform_issuer},
+      {"access", "platform_audience", &access.platform_audience},
+      {"access", "max_devices", &access.max_devices, kAny, "", 1, 1000},
+      {"access", "visit_hours", &access.visit_hours, kAny, "", 1, 168},
+      {"access", "caption_token", &access.caption_token, kSecret},
+  };
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/base/terms.h"
+#include "service/settings/server_settings.h"
+
+namespace holdfast::inline service {
+
+struct EncoderSettings {
+  // Where it stands in `encoders`.
+  [[nodiscard]] std::uint32_t index() const { return id.value_or(1) - 1; }
+
+  ServerSettings server;
+  std::optional<std::uint32_t> id;                      // 1 or 2
+  std::vector<std::string> encoders{"127.0.0.1:7400"};  // where others reach it, and the other one if any
+  std::string listen = "127.0.0.1:7400";                // UDP, for relays
+  std::string input;                              // what FFmpeg opens; without it the stream is synthetic
+  std::string audio_input;                        // if set, sound comes from here instead
+  std::string input_passphrase;                   // for SRT
+  std::string save_stream;                        // an IVF file to write the AV1 stream to
+  std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
+  double max_mbps = kDefaultMaxMbps;
+  std::optional<std::uint32_t> playout_ms;
+  double ends_after_s = 300;  // with no source; zero for never
+  std::string site;
+  std::vector<std::uint32_t> voters;  // sorted; among `relays`
+  std::vector<ListedRelay> relays;    // those that the fleet should have
+};
+
+}  // namespace holdfast::inline service
