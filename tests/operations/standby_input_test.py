@@ -217,18 +217,20 @@ class StandbyInputTest(ProcessTest):
         until("the end", lambda: self.status(2)["source"] == "ended")
         self.assertTrue(0 < self.frames_of(2) < 15 * FPS, self.frames_of(2))
 
-    def test_a_next_lecture_that_so_far_has_only_the_same_intro_is_played_whole(self):
-        talks = [self.record(f"{flip}.ts", 6, "-muxrate", "3M", "-vf", f"negate=enable='gt(t,{flip})'",
-                             "-c:v", "libx264", "-tune", "zerolatency") for flip in (9, 3)]
-        begun = self.folder / "begun.ts"
-        begun.write_bytes(talks[1].read_bytes()[:talks[1].stat().st_size // 3])
-        self.serve("encoder", 1, "--input", talks[0])
+    def test_a_next_lecture_is_refused_beside_one_that_has_ended_and_plays_once_both_were_stopped(self):
+        leader = self.serve("encoder", 1, "--input", self.record("first.ts", 2))
         until("the first lecture's end", lambda: self.status(1)["source"] == "ended")
-        self.wait_beside(self.serve("encoder", 2, "--input", begun))
+        talk = self.record("next.ts", 6)
+        standby = self.serve("encoder", 2, "--input", talk)
+        until("its refusal", lambda: self.status(2)["source"] == "ended")
+        self.assertIn("to begin anew, stop both first", standby.log.read_text())
         self.assertEqual(self.frames_of(2), 0)
-        begun.write_bytes(talks[1].read_bytes())
+        for encoder in (standby, leader):
+            encoder.kill()
+            encoder.wait()
+        self.serve("encoder", 2, "--input", talk)
         until("the end", lambda: self.status(2)["source"] == "ended")
-        self.assertGreater(self.frames_of(2), 3 * FPS)
+        self.assertGreater(self.frames_of(2), 5 * FPS)
 
     def test_restarting_one_and_then_the_other_plays_no_ended_recording_again(self):
         talk = self.record("talk.mp4", 2)

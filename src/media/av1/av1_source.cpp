@@ -26,7 +26,7 @@ Encoded to_encoded(FrameId id, bool is_join_key, std::optional<Bytes> payload) {
 }  // namespace
 
 Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
-    : wake_(std::move(wake)), frames_(max_mbps), capturer_(wake_), follower_(wake_) {}
+    : wake_(std::move(wake)), step_(monotonic_now()), frames_(max_mbps), capturer_(wake_), follower_(wake_) {}
 
 void Av1Source::show(SharedPicture picture, Instant at) {
   if (step_.is_off()) return disconnect();
@@ -67,7 +67,7 @@ void Av1Source::take_back_end() {
 }
 
 void Av1Source::hold_still() {
-  step_.set_recording({});  // an image has no place to keep
+  step_.leave();
   is_still_image_ = true;
 }
 
@@ -82,21 +82,13 @@ SourceState Av1Source::state() const {
                                                                            : state;
 }
 
-RecordingPlace Av1Source::place(Instant /*now*/) const {
-  return step_.place(monotonic_now());
+Duration Av1Source::played(Instant now) const {
+  return state_ == SourceState::kEnded ? RecordingStep::kOver : step_.played(now);
 }
 
-Remainder Av1Source::remainder() const {
-  return step_.remainder(monotonic_now());
-}
-
-void Av1Source::keep_step(Instant /*now*/, const RecordingPlace& leaders) {
-  if (state_ == SourceState::kEnded) return;
-  step_.on_leader(monotonic_now(), leaders);
+void Av1Source::keep_step(Instant said_at, Duration played) {
+  step_.on_leader(said_at, played);
   if (step_.is_off()) disconnect();
-  // Whether or not its first picture came before the leader's word, the lecture has started.
-  SourceState not_started = SourceState::kNotStarted;
-  if (step_.awaits_more() && state_.compare_exchange_strong(not_started, SourceState::kDisconnected)) wake_();
 }
 
 Instant Av1Source::deadline() const {

@@ -47,10 +47,12 @@ class Av1Source : public Source {
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
-  [[nodiscard]] RecordingPlace place(Instant /*now*/) const override;
-  [[nodiscard]] Remainder remainder() const override;
-  [[nodiscard]] CopyMark copy_mark(std::uint32_t at_most) const override { return step_.copy_mark(at_most); }
-  void keep_step(Instant /*now*/, const RecordingPlace& leaders) override;
+  [[nodiscard]] Duration played(Instant now) const;
+  void keep_step(Instant said_at, Duration played);
+  [[nodiscard]] RecordingPlace place(Instant now) const override {
+    return {.recording = {.whole = played(now) > 0s ? 1U : 0U}, .played = played(now)};
+  }
+  void keep_step(Instant now, const RecordingPlace& leaders) override { keep_step(now, leaders.played); }
 
   std::optional<Capture> take_capture(Instant until) override;
   void encode(Instant now, const EncodeRequest& request) override;

@@ -56,6 +56,14 @@ Timeline::Recording kind_of_recording(const Demuxer& demuxer, const InputPlace& 
   return may_be_live ? Timeline::Recording::kMayBeLive : Timeline::Recording::kWhole;
 }
 
+// Whether a standby can hurry through it to where the leader is.
+bool has_a_place(const Demuxer& demuxer, const InputPlace& place) {
+  const auto names = [&](const char* word) { return place.url.find(word) != std::string::npos; };
+  if (place.device == "lavfi") return names("movie") && !names("loop") && !names("realtime");
+  return !place.is_pipe && !demuxer.is_live_playlist() && !demuxer.is("image2") &&
+         !is_run_of_images(demuxer.context());
+}
+
 // How long SRT holds each packet back, to have time to resend it.
 Duration latency_of(const InputPlace& place) {
   if (!place.url.starts_with("srt:")) return {};
@@ -84,16 +92,15 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
       is_web_camera_(demuxer_->is_web_camera()),
       timeline_(place.kind, kind_of_recording(*demuxer_, place)) {
   leave_other_renditions(*demuxer_, place);
-  const bool sets_state =
-      wanted.pictures && (place.kind == InputKind::kNetwork || demuxer_->is_live_playlist());
+  const bool sets_state = wanted.pictures && place.kind != InputKind::kDevice;
   demuxer_->on_waiting(sets_state ? [this] { notice_silence(demuxer_->waited()); } : std::function<void()>());
   if (place.is_file && demuxer_->connection() != nullptr && !demuxer_->is("hls"))
     file_.emplace(*demuxer_->connection());
   if (!wanted.pictures || place.kind != InputKind::kRecording) return;
   if (is_animation(*demuxer_)) {
     output_.hold_still();
-  } else if (!place.is_pipe) {
-    marker_.emplace(*demuxer_, place, output_.step(), bookmark_.is_set());
+  } else if (has_a_place(*demuxer_, place)) {
+    output_.step().begin(monotonic_now());
   }
 }
 
@@ -105,7 +112,6 @@ Playback::~Playback() {
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
   read_for_ = monotonic_now() - demuxer_->opened_at();
-  if (awaits_more()) return {};
   play_out(stop);
   note_change();
   if (!ended) return ended;
@@ -114,15 +120,16 @@ tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   if (wanted_.pictures && !has_shown_a_picture()) {
     return tl::unexpected<std::string>("it had no picture that could be decoded");
   }
-  return place_.kind == InputKind::kRecording && !place_.is_pipe ? end_.check_is_whole(demuxer_->context())
-                                                                 : ended;
+  if (place_.kind != InputKind::kRecording || place_.is_pipe) return ended;
+  const bool is_ts_file = file_ && demuxer_->is_transport_stream();
+  return end_.check_is_whole(demuxer_->context(), is_ts_file ? avio_size(demuxer_->connection()) : 0);
 }
 
 tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& stop) {
   bool may_be_one_image = place_.device.empty() && place_.kind == InputKind::kRecording && !place_.is_pipe &&
                           is_run_of_images(demuxer_->context());
   std::vector<Owned<AVPacket>> undelivered;
-  while (!awaits_more()) {
+  while (true) {
     auto packet = read(stop);
     if (!packet) return tl::unexpected(packet.error());
     if (*packet == nullptr) return {};
@@ -147,7 +154,6 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     }
     if (is_back && joints() == joints_before) pictures_.track->show_again();
   }
-  return {};
 }
 
 bool Playback::may_come_again() const {
@@ -159,12 +165,8 @@ void Playback::note_change() {
   if (may_come_again() && (has_changed(pictures_) || has_changed(sound_))) download_.on_change();
 }
 
-bool Playback::awaits_more() const {
-  return marker_ && output_.step().awaits_more();
-}
-
 tl::expected<Owned<AVPacket>, std::string> Playback::read(const std::stop_token& stop) {
-  while (file_ && !awaits_more() &&
+  while (file_ &&
          file_->should_wait(monotonic_now(),
                             is_supplied(AVMEDIA_TYPE_VIDEO) && is_supplied(AVMEDIA_TYPE_AUDIO)) &&
          sleep_until(stop, monotonic_now() + kFilePollPeriod)) {
@@ -190,7 +192,7 @@ bool Playback::is_supplied(AVMediaType type) {
 }
 
 void Playback::play_out(const std::stop_token& stop) {
-  if (marker_) output_.step().on_read_out(timeline_.length(end_.of_pictures(demuxer_->context())));
+  output_.step().on_read(timeline_.length(end_.of_pictures(demuxer_->context())));
   if (pictures_.track) pictures_.track->finish(stop);
   if (sound_.track) sound_.track->finish(stop);
   if (place_.kind != InputKind::kRecording || !has_shown_a_picture() || was_an_image()) return;
@@ -235,8 +237,9 @@ void Playback::notice_silence(Duration waited) {
   if (!wanted_.pictures || (!never_pauses && demuxer_->tells_of_leaving())) return;
   if (waited < (never_pauses ? kDisconnectedSilence : kLiveSilence)) return;
   if (timeline_.in_hand(monotonic_now()) > 0s) return;
-  // Each segment is waited for, however well all goes.
-  if (demuxer_->is_live_playlist() && timeline_.dry_for(monotonic_now()) < kDisconnectedSilence) return;
+  // A segment or a download is waited for, however well all goes.
+  if (place_.kind == InputKind::kRecording && timeline_.dry_for(monotonic_now()) < kDisconnectedSilence)
+    return;
   is_silent_ = true;
   joints_at_silence_ = joints();
   output_.disconnect();
@@ -299,9 +302,6 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   }
   const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
   const bool has_lost_stamp = is_video && packet.pts == AV_NOPTS_VALUE && demuxer_->is("rtsp");
-  const bool is_playlists_key =
-      marker_ && is_video && demuxer_->is("hls") && (packet.flags & AV_PKT_FLAG_KEY) != 0;
-  const std::uint32_t key = is_playlists_key ? static_cast<std::uint32_t>(hash_of(packet)) | 1U : 0;
   if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
   read_at_ = now;
   const Duration period = is_video ? slow_frame_period(Duration{packet.dts}) : Duration{};
@@ -313,8 +313,7 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
                     (demuxer_->was_held() && period == 0s) || has_waited || has_lost_stamp);
   if (is_video) end_.on_picture(packet);
-  if (marker_) marker_->on_read(timeline_.length());
-  if (key != 0) output_.step().add_key(key, timeline_.length(Duration{packet.pts}));
+  if (wanted_.pictures) output_.step().on_read(timeline_.length());
 }
 
 // The time between the pictures of a live sender that has always had few, or else zero. Each of those is held

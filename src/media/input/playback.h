@@ -15,7 +15,6 @@
 #include "media/input/growing_file.h"
 #include "media/input/playlist_bookmark.h"
 #include "media/input/recording_end.h"
-#include "media/input/recording_marks.h"
 #include "media/input/sound_pause.h"
 #include "media/input/splicer.h"
 #include "media/input/stream_choice.h"
@@ -47,8 +46,6 @@ class Playback {
   // Succeeds if the input came to its end. Either way, all that was read has been played.
   tl::expected<void, std::string> run(const std::stop_token& stop);
 
-  // Its file holds nothing for the class yet, so run() returns at once.
-  [[nodiscard]] bool awaits_more() const;
   // After run(): its last picture is to stay up.
   [[nodiscard]] bool was_an_image() const;
   // And: it had no end, and came no faster than real time, as from a capture box.
@@ -104,7 +101,6 @@ class Playback {
   Duration still_until_ = Duration::min();
   SoundPause sound_pause_;
   std::optional<GrowingFile> file_;
-  std::optional<RecordingMarker> marker_;
   RecordingEnd end_;
   Splicer splicer_;
   Timeline timeline_;

@@ -10,7 +10,8 @@ namespace holdfast::inline media {
 namespace {
 
 constexpr Duration kReopenPause = 200ms;
-constexpr Duration kShortCopyPause = 500ms;
+// Time for a leader with the same recording to come to its end too.
+constexpr Duration kShortCopyPause = 2s;
 constexpr Duration kLongestRest = 1min;
 // Time for the last picture to be captured and encoded.
 constexpr Duration kLastPictureTime = 300ms;
@@ -87,19 +88,24 @@ DownloadBookmark::Found Reader::pass_over_repeat(const std::stop_token& stop, De
   return found;
 }
 
+// A standby's copy may be cut short, or still arriving, so its end is not the lecture's.
+bool Reader::is_short_of_leader(const std::stop_token& stop) {
+  const RecordingStep& step = output_.step();
+  const auto goes_on = [&] { return step.leaders_start(monotonic_now()) && !step.is_over(); };
+  if (!wanted_.pictures || !goes_on()) return false;
+  output_.disconnect();
+  return sleep_until(stop, monotonic_now() + kShortCopyPause) && goes_on();
+}
+
 void Reader::end(const std::stop_token& stop) {
   if (!wanted_.pictures || !sleep_until(stop, monotonic_now() + kLastPictureTime)) return;
   output_.end();
-  if (!bookmark_.is_set()) return;
-  // An encoder that starts from now on finds a recording, and must know that the class has seen it.
-  if (const auto closed = Demuxer::open(place_, stop); closed && !(*closed)->is_live_playlist()) {
-    output_.step().on_closed(mark_of_whole(**closed, place_), Duration{(*closed)->context().duration});
-  }
 }
 
 void Reader::run(const std::stop_token& stop) {
   bool is_live_download = false;
   bool was_closed = false;
+  bool is_short = false;
   Duration played_for{};
   do {
     const Instant asked_at = monotonic_now();
@@ -131,14 +137,8 @@ void Reader::run(const std::stop_token& stop) {
     if ((*demuxer)->is_web_camera()) place.kind = InputKind::kNetwork;
     Playback playback(std::move(*demuxer), device_thread_.get(), place, wanted_, output_, bookmark_,
                       download_, [this](const std::string& news) { tell(news); });
-    if (!playback.awaits_more()) tell("is connected");
+    if (!std::exchange(is_short, false)) tell("is connected");
     const auto played = playback.run(stop);
-    if (playback.awaits_more()) {
-      if (output_.step().is_confirmed_short())
-        tell("waits for more of its file, which holds only what the other encoder has played");
-      sleep_until(stop, monotonic_now() + kShortCopyPause);
-      continue;
-    }
     played_for = monotonic_now() - asked_at;
     is_live_download = is_live_download || playback.was_a_live_download();
     was_closed = is_live_download && playback.was_closed();
@@ -148,6 +148,15 @@ void Reader::run(const std::stop_token& stop) {
     if (is_recording && playback.was_an_image()) {
       output_.hold_still();
       return;
+    }
+    if (is_recording && is_short_of_leader(stop)) {
+      is_short = true;
+      tell("waits for more of its recording, which ends before the place that the other encoder has reached");
+      continue;
+    }
+    if (is_recording && output_.step().came_too_late()) {
+      tell("is not played, since the other encoder has ended this lecture: to begin anew, stop both first");
+      return end(stop);
     }
     tell((is_recording ? "has ended" : "has dropped") + (played ? "" : ": " + played.error()));
     // A recording that breaks off is lost first, so that a standby with a whole copy takes over at once.

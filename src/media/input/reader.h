@@ -29,6 +29,7 @@ class Reader {
   tl::expected<std::unique_ptr<Demuxer>, std::string> open(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> answer_srt(const std::stop_token& stop);
   DownloadBookmark::Found pass_over_repeat(const std::stop_token& stop, Demuxer& demuxer, bool was_closed);
+  bool is_short_of_leader(const std::stop_token& stop);
   void end(const std::stop_token& stop);
   // Returns false if the first opening was reported before.
   bool report_opened(const tl::expected<void, std::string>& result);

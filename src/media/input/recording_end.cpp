@@ -39,7 +39,14 @@ std::optional<Duration> RecordingEnd::of_pictures(const AVFormatContext& input) 
          start;
 }
 
-tl::expected<void, std::string> RecordingEnd::check_is_whole(const AVFormatContext& input) const {
+tl::expected<void, std::string> RecordingEnd::check_is_whole(const AVFormatContext& input,
+                                                             std::int64_t file_bytes) const {
+  // MPEG-TS states no length, but a whole file has whole packets.
+  std::int64_t packet_bytes = 0;
+  if (file_bytes > 0 && av_opt_get_int(input.priv_data, "ts_packetsize", 0, &packet_bytes) >= 0 &&
+      packet_bytes > 0 && file_bytes % packet_bytes != 0) {
+    return tl::unexpected<std::string>("it is cut short in the middle of a packet");
+  }
   const double length_s = to_seconds(stated_length(input).value_or(Duration{}));
   if (furthest_s_ + kMaxShortfallSeconds >= length_s) return {};
   return tl::unexpected(fmt::format("it is cut short at {:.0f} s of {:.0f}", furthest_s_, length_s));

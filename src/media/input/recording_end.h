@@ -19,7 +19,8 @@ class RecordingEnd {
 
   // The timestamp until which the last picture stays.
   [[nodiscard]] std::optional<Duration> of_pictures(const AVFormatContext& input) const;
-  [[nodiscard]] tl::expected<void, std::string> check_is_whole(const AVFormatContext& input) const;
+  [[nodiscard]] tl::expected<void, std::string> check_is_whole(const AVFormatContext& input,
+                                                               std::int64_t file_bytes) const;
 
  private:
   double furthest_s_ = 0;
