@@ -48,8 +48,8 @@ class MonitoringTest(SecuredFleetTest):
     def test_status_and_doctor_follow_the_fleet(self):
         self.assertRegex(self.doctor(), r"ok +relay 11 +WebTransport")
         # The encoder read the file while it listed relay 1, which never started.
-        until("relay 1 to be missed", lambda: self.status()["relays"][0]["state"] == "down")
-        self.assertRegex(self.holdfast("status", code=1), r"2 of 3 relays attached. Relay 1 \(down\)")
+        until("relay 1 to be missed", lambda: self.status()["relays"][0]["state"] == "unheard")
+        self.assertRegex(self.holdfast("status", code=1), r"2 of 3 relays attached. Relay 1 \(unheard\)")
         self.relays[0].send_signal(signal.SIGSTOP)
         until("the relay to be dropped", lambda: self.status()["fleet"]["relays"] == 1)
         self.assertRegex(self.doctor(code=1), r"(?s)relay 11 is not attached.*FAIL +relay 11 +page")

@@ -7,7 +7,6 @@ import sys
 import time
 import unittest
 
-from known_issue import known_issue
 from rig import HOLDFAST, SOURCE, ProcessTest, free_port, get, until
 
 # The encoder's own start excuses every freeze for this long.
@@ -63,7 +62,8 @@ class ThinLinksTest(ProcessTest):
         for _ in range(WATCH_S):
             time.sleep(1)
             status = self.status()
-            areas |= {each["area"]: each["text"] for each in status["findings"] if each["level"] != "good"}
+            areas |= {each["area"]: each["text"] for each in status["findings"]
+                      if each["level"] in ("warning", "bad")}
         return areas
 
     def expect_only(self, area, words, *beside):
@@ -84,7 +84,6 @@ class ThinLinksTest(ProcessTest):
         self.hold(25, self.relays[1]["viewer_port"], self.relays[1]["fleet_port"])
         self.expect_only("relays", r"Relay 1 \(congested\): Its own link")
 
-    @known_issue("policed-link", "'links' != 'relays'|waiting for a verdict", sometimes=True)
     def test_a_relays_own_link_that_drops_packets_with_no_queue(self):
         self.watch([1, 12, 1], aftermath_s=0)
         self.addCleanup(self.run_to_end, "nft", "delete table inet policer")
@@ -92,10 +91,14 @@ class ThinLinksTest(ProcessTest):
             type filter hook input priority 0
             udp sport {{ {self.relays[1]["viewer_port"]}, {self.relays[1]["fleet_port"]} }} \\
               limit rate over 1000 kbytes/second drop; }}; }}""")
-        blamed = until("a verdict", lambda: [each["area"] for each in self.status()["findings"]
-                                             if each["level"] != "good" and each["area"] in ("links", "relays")])
-        until("the relay to notice", lambda: "Relay 1 (congested): Its own link" in json.dumps(self.status()))
-        self.assertEqual(blamed[0], "relays")
+        levels = set()
+
+        def has_noticed():
+            status = self.status()
+            levels.add(status["findings"][3]["level"])
+            return "Relay 1 (congested): Its own link" in json.dumps(status)
+        until("the relay to notice", has_noticed)
+        self.assertLessEqual(levels, {"good", "unknown"}, "the students' links were blamed")
 
     def test_a_class_that_is_cut_off_at_once(self):
         self.watch([3, 3, 3])

@@ -13,9 +13,9 @@ function drawOther(other: OtherEncoder, isStale: boolean): HTMLElement {
 }
 
 /** Which encoder this page is from, and the way to the other. Old figures say nothing of who leads now. */
-export function drawEncoders({ encoder: { id, leads, other } }: Status, isStale: boolean): HTMLElement[] {
+export function drawEncoders({ encoder: { id, leads, is_lead_in_doubt, other } }: Status, isStale: boolean): HTMLElement[] {
   if (other === null) return [];
-  const role = leads ? "Leader" : "Standby";
+  const role = is_lead_in_doubt ? "Role unknown" : leads ? "Leader" : "Standby";
   const own = element("span", isStale ? "bad" : "neutral", `Encoder ${String(id)}: ${isStale ? "No answer" : role}`);
   own.id = "role";
   return [own, drawOther(other, isStale)];

@@ -7,8 +7,15 @@ import type { Control, Finding, Status } from "./status";
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 5000;
 const STALE_MS = 2000;
-const AREAS = { source: "Source", encoder: "Encoder", relays: "Relays", links: "Students’ links", capacity: "Capacity" };
-const VERDICTS = { good: "● Good", warning: "▲ Watch", bad: "■ Fault" };
+const AREAS = {
+  students: "Students",
+  source: "Source",
+  encoder: "Encoder",
+  relays: "Relays",
+  links: "Students’ links",
+  capacity: "Capacity",
+};
+const VERDICTS = { good: "● Good", unknown: "Unknown", warning: "▲ Watch", bad: "■ Fault" };
 
 /** The admin token was not taken. */
 class SignedOut extends Error {}
@@ -32,9 +39,16 @@ async function ask(path: string, options: RequestInit = {}): Promise<Response> {
 
 function drawFinding({ area, level, text }: Finding): HTMLElement {
   const title = element("h2", "", AREAS[area], element("span", "verdict", VERDICTS[level]));
-  const card = element("article", `finding ${level}`, title, element("p", "", text));
+  const card = element("article", `${area === "students" ? "summary" : "finding"} ${level}`, title, element("p", "", text));
   card.id = `${area}-finding`;
   return card;
+}
+
+/** An old verdict is none. */
+function drawVerdicts({ students, findings }: Status, isStale: boolean): HTMLElement[] {
+  return [students, ...findings].map((finding) =>
+    drawFinding(isStale ? { ...finding, level: "unknown", text: `Last heard: ${finding.text}` } : finding),
+  );
 }
 
 async function press(control: Control): Promise<void> {
@@ -56,7 +70,6 @@ function draw(status: Status): void {
   byId("stream").textContent = status.stream;
   refill("tiles", drawTiles(status.relays));
   refill("remedies", drawRemedies(status.relays));
-  refill("findings", status.findings.map(drawFinding));
   refill("charts", drawCharts(status));
   refill("relays", drawRelays(status.relays));
   byId("demo").hidden = status.controls.length === 0;
@@ -72,7 +85,10 @@ function showFreshness(): void {
   const isStale = isSignedOut || ageMs > STALE_MS;
   document.body.classList.toggle("stale", isStale);
   byId("sign-in").hidden = !isSignedOut;
-  if (shown) refill("encoders", drawEncoders(shown.status, isStale));
+  if (shown) {
+    refill("encoders", drawEncoders(shown.status, isStale));
+    refill("findings", drawVerdicts(shown.status, isStale));
+  }
   let text = `The encoder does not answer. ${age}`;
   if (isSignedOut) text = `The admin token has changed: sign in again. ${age}`;
   else if (shown && !isStale)

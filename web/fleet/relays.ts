@@ -26,7 +26,7 @@ function describeFeed({ parent, has_spare_parent, round_trip_ms, loss_pct }: Rel
   if (parent === null) return "";
   const name = parent === "encoder" ? parent : `relay ${String(parent)}`;
   const facts = [has_spare_parent ? `${name} + spare` : name];
-  if (round_trip_ms !== null) facts.push(`${figure(round_trip_ms)} ms`);
+  if (round_trip_ms !== null) facts.push(`${figure(round_trip_ms)}\u00a0ms`);
   if (loss_pct) facts.push(`${figure(loss_pct)}% loss`);
   return facts.join(", ");
 }
@@ -41,16 +41,17 @@ function drawCell(className: string, label: string, text: string): HTMLElement {
 function drawRelay(relay: Relay, most: number): HTMLElement {
   const { load, capacity } = relay;
   const count = (value: number) => (capacity ? figure(value) : "");
+  const viewers = drawCell("number", "Viewers", count(load.viewers));
+  if (capacity) viewers.append(drawBar(load, most));
   const row = element(
     "tr",
     classesOf(relay),
     drawCell("id", "Relay", String(relay.id)),
     element("td", "state", element("strong", "", stateOf(relay)), " ", relay.finding.text),
     drawCell("words", "Site", relay.site),
-    drawCell("words", "Address", relay.address),
+    Object.assign(drawCell("address", "Address", relay.address), { title: relay.address }),
     drawCell("words", "Fed by", describeFeed(relay)),
-    element("td", "load", drawBar(load, most)),
-    drawCell("number", "Viewers", count(load.viewers)),
+    viewers,
     drawCell("number", "Guests", count(load.guests)),
     drawCell("number", "Poor links", count(load.lossy)),
     drawCell("number", "On WebSocket", count(load.on_websocket)),

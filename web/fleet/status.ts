@@ -4,14 +4,16 @@ export interface Status {
   stream: string;
   /** How long before the answer the encoder's loop last ran. */
   age_ms: number;
-  encoder: { id: number; leads: boolean; leader: number | null; term: number; other: OtherEncoder | null };
+  encoder: { id: number; leads: boolean; is_lead_in_doubt: boolean; leader: number | null; term: number; other: OtherEncoder | null };
   fleet: Load;
   anchors: number;
   keys: number;
   freezes: number;
   refusals: number;
+  /** The outcome, of which `findings` are the causes. */
+  students: Finding;
   findings: Finding[];
-  /** Those in trouble first, and of these the newest fault first. */
+  /** Faults that go on first, then the worst, then the newest. */
   relays: Relay[];
   controls: Control[];
   /** One value a second, oldest first; null where the encoder did not know it. */
@@ -52,8 +54,8 @@ export interface Load {
 }
 
 export interface Finding {
-  area: "source" | "encoder" | "relays" | "links" | "capacity";
-  level: "good" | "warning" | "bad";
+  area: "students" | "source" | "encoder" | "relays" | "links" | "capacity";
+  level: "good" | "unknown" | "warning" | "bad";
   text: string;
 }
 

@@ -88,8 +88,9 @@ struct RelayHeartbeat {
   bool is_in_lecture = false;        // it has students who have seen the source live, and it has not ended
   bool hears_other = false;          // the other of the two encoders answers it
   bool has_lapsed_certificate = false;
-  Episode pause;    // the process stood still
-  Episode starved;  // no parent fed it, or none counted it
+  bool copies_source = false;  // from the presenter to the encoders
+  Episode pause;               // the process stood still
+  Episode starved;             // no parent fed it, or none counted it
   std::uint8_t uplink_loss_percent = 0;
   std::uint8_t delivery_percent = 100;  // of the frames that its leader owes
   Census census;
@@ -110,7 +111,7 @@ struct RelayHeartbeat {
     io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
              self.to_second, self.slow_link);
     io.flags(self.is_listed, self.is_in_lecture, self.is_detoured, self.may_be_viewers_link, self.hears_other,
-             self.has_lapsed_certificate);
+             self.has_lapsed_certificate, self.copies_source);
     Episode::fields(io, self.pause);
     Episode::fields(io, self.starved);
     io.fixed(self.uplink_loss_percent);

@@ -36,7 +36,12 @@ HttpResponse plain(int status, const std::string& line) {
 class EncoderAdmin {
  public:
   EncoderAdmin(ServerSettings settings, EncoderHooks hooks)
-      : settings_(std::move(settings)), hooks_(std::move(hooks)), watch_(first_watch()) {}
+      : settings_(std::move(settings)),
+        hooks_(std::move(hooks)),
+        watch_(monotonic_now(), hooks_.relays, hooks_.id) {
+    observe();
+    sampler_ = std::jthread([this](const std::stop_token& stop) { sample(stop); });
+  }
 
   HttpResponse handle(const HttpRequest& request) {
     const std::string route = request.method + ' ' + std::string(request.path());
@@ -49,12 +54,14 @@ class EncoderAdmin {
                                                           : plain(503, "the source is not live");
     }
     const std::lock_guard lock(mutex_);
+    // After a pause of the whole process, a request may come before the sampler has run.
+    if (monotonic_now() - watch_.now() > kWatchPeriod + kPauseGap) observe();
     if (route == "GET /status") {
       return answer(kJson,
                     encoder_status_json(settings_.stream, watch_, hooks_, challenge_, monotonic_now()));
     }
     if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(settings_.stream, watch_, hooks_));
-    if (route == "POST /declare-dead" && watch_.peer()) return declare_peer_dead(request);
+    if (route == "POST /declare-dead" && watch_.encoders().peer()) return declare_peer_dead(request);
     return plain(404, "no such page");
   }
 
@@ -63,30 +70,27 @@ class EncoderAdmin {
     if (!same_secret(request.header("x-holdfast-command"), death_proof(settings_.fleet_secret, challenge_)))
       return plain(403, "this needs fleet.secret; use `holdfast declare-dead`");
     challenge_ = make_secret();
-    if (watch_.now() - std::max(watch_.own().started_at, watch_.own().pause.ended_at) < kSettling ||
-        watch_.is_hung())
+    if (watch_.now() - std::max(watch_.watcher().started_at(), watch_.watcher().last_pause().ended_at) <
+            kSettling ||
+        watch_.watcher().is_hung())
       return plain(409, "this encoder has not yet listened for the other for 5 s; try again");
-    const bool do_relays_hear_it = std::ranges::any_of(watch_.relays(), [](const auto& entry) {
+    const bool do_relays_hear_it = std::ranges::any_of(watch_.hosts().relays(), [](const auto& entry) {
       return entry.second.is_present() && entry.second.heartbeat.hears_other;
     });
-    if (watch_.peer()->is_present() || do_relays_hear_it || !hooks_.declare_peer_dead()) {
-      return plain(409,
-                   "encoder " + std::to_string(watch_.peer_id()) + " is still heard, or was a moment ago");
+    if (watch_.encoders().peer()->is_present() || do_relays_hear_it || !hooks_.declare_peer_dead()) {
+      return plain(409, "encoder " + std::to_string(watch_.encoders().peer_id()) +
+                            " is still heard, or was a moment ago");
     }
     return plain(200, "declared dead");
   }
 
-  [[nodiscard]] FleetWatch first_watch() const {
-    FleetWatch watch(monotonic_now(), hooks_.relays, hooks_.id);
-    watch.observe(monotonic_now(), hooks_.status(), hooks_.news());
-    return watch;
-  }
+  void observe() { watch_.observe(monotonic_now(), hooks_.status(), hooks_.news()); }
 
   void sample(const std::stop_token& stop) {
     std::condition_variable_any sleep;
     std::unique_lock lock(mutex_);
     while (!sleep.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); }))
-      watch_.observe(monotonic_now(), hooks_.status(), hooks_.news());
+      if (monotonic_now() - watch_.now() > kWatchPeriod / 2) observe();
   }
 
   ServerSettings settings_;
@@ -94,7 +98,7 @@ class EncoderAdmin {
   EncoderHooks hooks_;
   std::mutex mutex_;
   FleetWatch watch_;
-  std::jthread sampler_{[this](const std::stop_token& stop) { sample(stop); }};
+  std::jthread sampler_;
 };
 
 HttpResponse readiness(const RelayHooks& relay) {

@@ -6,6 +6,8 @@
 #include <span>
 
 #include "service/admin/encoder_verdict.h"
+#include "service/admin/source_verdict.h"
+#include "service/admin/students_verdict.h"
 #include "transport/net/addresses.h"
 
 namespace holdfast::inline service {
@@ -32,12 +34,25 @@ std::vector<RelayVerdict> select(Verdicts verdicts, Test test) {
   return chosen;
 }
 
+Spell old_common_frame(const FleetWatch& watch) {
+  constexpr Duration kOld = 4s;
+  const auto is_old = [&](const LectureSample& sample) {
+    return sample.pace && sample.pace->frames > 0 && sample.relays.census.viewers > 0 &&
+           sample.output.common_age > kOld;
+  };
+  return watch.timeline().spell(is_old, kSettling);
+}
+
+bool are_most_links_poor(const WatchedRelay& relay) {
+  return relay.timeline.sum(&RelaySample::are_most_links_poor, 1) > 0;
+}
+
 Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
   Finding finding{"relays"};
   const std::vector<RelayVerdict> troubled = select(relays, [](const RelayVerdict& verdict) {
-    return verdict.finding.level != kGood && verdict.finding.area == "relays";
+    return verdict.finding.level != kGood && verdict.finding.area == "relays" && verdict.state != "awaited";
   });
-  if (const auto& others = watch.other_versions(); !others.empty()) {
+  if (const auto& others = watch.hosts().other_versions(); !others.empty()) {
     const OtherVersion& first = others.begin()->second;
     add(finding, kBad,
         fmt::format("Refused for its version: {}, at {}, which speaks protocol {} and not {}{}.",
@@ -46,16 +61,18 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
                     others.size() > 1 ? fmt::format("; and {} more", others.size() - 1) : ""));
   } else if (std::ranges::none_of(relays,
                                   [](const RelayVerdict& verdict) { return verdict.relay->is_present(); })) {
-    if (watch.own().awake_at - watch.own().started_at < kSettling)
-      return {"relays", kGood, "Waiting for the relays."};
+    if (!watch.watcher().has_listened()) return {"relays", kUnknown, "Waiting for the relays."};
     add(finding, kBad,
         "No relay is heard. Check that they run, their fleet.encoder and fleet.secret, and the encoder's "
         "link.");
   }
   const auto missing =
       static_cast<std::size_t>(std::ranges::count(troubled, true, &RelayVerdict::is_missing));
-  const std::size_t attached = watch.attached_relays();
-  add(finding, missing * 2 > relays.size() ? kBad : kGood,
+  const std::size_t attached = watch.hosts().totals().attached;
+  add(finding,
+      missing * 2 > relays.size()    ? kBad
+      : watch.latest().knows_viewers ? kGood
+                                     : kUnknown,
       attached == relays.size()
           ? count_of(attached, "relay") + " attached."
           : fmt::format("{} of {} attached.", attached, count_of(relays.size(), "relay")));
@@ -71,10 +88,10 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
   const auto draining =
       select(relays, [](const RelayVerdict& verdict) { return verdict.state == "draining"; });
   if (!draining.empty()) add(finding, kGood, fmt::format("Now draining: {}.", name_relays(draining)));
-  if (const Streak& old = watch.troubles().old_common_frame; old.holds()) {
-    const Level level = old.is_fault(watch.now()) ? kBad : kWarning;
-    add(finding, troubled.empty() && !are_freezes_explained(watch) ? level : kGood,
-        fmt::format("No frame has been common for {}.", in_words(watch.history().back().common_age)));
+  if (const Spell old = old_common_frame(watch); old.holds()) {
+    const Level level = old.is_fault ? kBad : kWarning;
+    add(finding, troubled.empty() && !watch.are_freezes_explained() ? level : kGood,
+        fmt::format("No frame has been common for {}.", in_words(watch.latest().output.common_age)));
   }
   return finding;
 }
@@ -82,7 +99,7 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
 // The site that has most of the poor links, if they are at least twice as common there as elsewhere.
 std::optional<std::string> worst_site(const FleetWatch& watch) {
   std::map<std::string, Census> sites;
-  for (const auto& [id, relay] : watch.relays()) {
+  for (const auto& [id, relay] : watch.hosts().relays()) {
     if (relay.is_present()) sites[relay.heartbeat.site] += relay.heartbeat.census;
   }
   for (const auto& [site, there] : sites) {
@@ -98,11 +115,35 @@ std::optional<std::string> worst_site(const FleetWatch& watch) {
 
 // The least that a count has been in the last `samples`.
 std::uint32_t lasting(const FleetWatch& watch, std::uint32_t Census::* count, std::size_t samples) {
-  const auto& history = watch.history();
   std::uint32_t least = watch.census().*count;
-  for (std::size_t back = 1; back <= std::min(samples, history.size()); ++back)
-    least = std::min(least, history[history.size() - back].census.*count);
+  for (const LectureSample& sample : watch.timeline().last(samples))
+    least = std::min(least, sample.relays.census.*count);
   return least;
+}
+
+void blame_freezes(const FleetWatch& watch, Verdicts relays, std::uint32_t poor, Finding& finding) {
+  const Census& census = watch.census();
+  // Viewers tell of a freeze before the relay that caused it is known to be down.
+  const std::uint32_t frozen = lasting(watch, &Census::frozen, kLastingSamples + 1);
+  const bool has_sick_relay = std::ranges::any_of(relays, [&](const RelayVerdict& verdict) {
+    return (verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded" ||
+            verdict.state == "underfed") &&
+           (!verdict.is_over || watch.now() - verdict.since < Census::kLately + kSettling);
+  });
+  if (frozen == 0 || has_sick_relay || watch.are_freezes_explained()) return;
+  // One freeze is evidence against the links only if they look poor and several viewers had it, since a
+  // device that stalls freezes too. Freezes that go on need only one of the two.
+  constexpr std::size_t kUnexplained = (Census::kLately + kSettling) / kWatchPeriod;
+  const std::uint32_t repeated = lasting(watch, &Census::frozen, kUnexplained);
+  const bool are_links_poor = poor * 2 >= frozen;
+  const bool go_on =
+      repeated > 0 || watch.timeline().sum([](const LectureSample& each) { return each.relays.freezes; },
+                                           kUnexplained) > frozen;
+  std::uint32_t blamed = repeated >= kTellingViewers ? repeated : 0;
+  if (are_links_poor && (go_on || frozen >= kTellingViewers)) blamed = frozen;
+  Level level = blamed * 50 >= census.viewers ? kWarning : kUnknown;
+  if (are_links_poor && blamed >= std::max(census.viewers / 4, kTellingViewers)) level = kBad;
+  add(finding, level, fmt::format("{} froze in 10 s, while no server had a fault.", frozen));
 }
 
 Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
@@ -113,18 +154,20 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
                         "their network.",
                         lost->viewers, in_words(watch.now() - lost->at))};
   }
+  if (const std::string_view cause = why_viewers_are_unknown(watch); !cause.empty())
+    return {"links", kUnknown, std::string(cause)};
   if (census.viewers == 0) return {"links", kGood, "Nobody is watching."};
   // Behind a server's full link, every student's link looks poor.
   // A link's loss is forgotten by the packet, which takes long on a still screen.
   const bool is_jammed =
-      watch.now() - watch.leaders_jam().episode().ended_at < Census::kLately ||
+      watch.now() - watch.encoders().leaders_jam().episode().ended_at < Census::kLately ||
       std::ranges::any_of(
-          watch.relays(),
+          watch.hosts().relays(),
           [&](const auto& entry) {
             const WatchedRelay& relay = entry.second;
             return relay.heartbeat.slow_link ||
                    watch.now() - relay.outward_jam.episode().ended_at <
-                       (relay.poor_links.holds() ? kFaultMemory : Census::kLately + kSettling);
+                       (are_most_links_poor(relay) ? kFaultMemory : Census::kLately + kSettling);
           });
   const std::uint32_t poor = lasting(watch, &Census::on_poor_links, kLastingSamples + 1);
   const std::uint32_t slow = lasting(watch, &Census::on_slow_links, kLastingSamples + 1);
@@ -134,7 +177,13 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
                   fmt::format("{} of {} on poor links, and {} on WebSocket.", census.on_poor_links,
                               count_of(census.viewers, "viewer"), census.on_websocket)};
   if (is_jammed) {
-    add(finding, kGood, "A server's full link may be the cause.");
+    if (census.on_poor_links > 0) add(finding, kUnknown, "A server's full link may be the cause.");
+    return finding;
+  }
+  const auto in_doubt = select(relays, [](const RelayVerdict& each) { return each.state == "suspect"; });
+  if (!in_doubt.empty()) {
+    finding.level = kUnknown;
+    add(finding, kUnknown, fmt::format("The link of {} may be the cause.", name_relays(in_doubt)));
     return finding;
   }
   if (census.on_slow_links > 0) {
@@ -145,31 +194,13 @@ Finding diagnose_links(const FleetWatch& watch, Verdicts relays) {
   if (const auto site = worst_site(watch)) add(finding, kGood, fmt::format("Most are at {}.", *site));
   // A link that drops packets with no queue looks the same from every server.
   const auto suspects =
-      select(relays, [](const RelayVerdict& each) { return each.relay->poor_links.holds(); });
+      select(relays, [](const RelayVerdict& each) { return are_most_links_poor(*each.relay); });
   if (!suspects.empty() && suspects.size() * 2 <= relays.size()) {
     add(finding, kGood,
         fmt::format("Most links are poor at {}, so check the server's own link too.", name_relays(suspects)));
   }
 
-  // Viewers tell of a freeze before the relay that caused it is known to be down.
-  const std::uint32_t frozen = lasting(watch, &Census::frozen, kLastingSamples + 1);
-  const bool has_sick_relay = std::ranges::any_of(relays, [&](const RelayVerdict& verdict) {
-    return (verdict.state == "slow" || verdict.state == "lossy" || verdict.state == "overloaded" ||
-            verdict.state == "underfed") &&
-           (!verdict.is_over || watch.now() - verdict.since < Census::kLately + kSettling);
-  });
-  if (frozen == 0 || has_sick_relay || are_freezes_explained(watch)) return finding;
-  // One freeze is evidence against the links only if they look poor and several viewers had it, since a
-  // device that stalls freezes too. Freezes that go on need only one of the two.
-  constexpr std::size_t kUnexplained = (Census::kLately + kSettling) / kWatchPeriod;
-  const std::uint32_t repeated = lasting(watch, &Census::frozen, kUnexplained);
-  const bool are_links_poor = poor * 2 >= frozen;
-  const bool go_on = repeated > 0 || watch.recent(&FleetSample::freezes, kUnexplained) > frozen;
-  std::uint32_t blamed = repeated >= kTellingViewers ? repeated : 0;
-  if (are_links_poor && (go_on || frozen >= kTellingViewers)) blamed = frozen;
-  Level level = blamed * 50 >= census.viewers ? kWarning : kGood;
-  if (are_links_poor && blamed >= std::max(census.viewers / 4, kTellingViewers)) level = kBad;
-  add(finding, level, fmt::format("{} froze in 10 s, while no server had a fault.", frozen));
+  blame_freezes(watch, relays, poor, finding);
   return finding;
 }
 
@@ -188,14 +219,22 @@ std::string name_limit(Verdicts relays) {
                      limit_name(limit), how_to_raise(limit));
 }
 
+bool has_room(const LectureSample& sample) {
+  return sample.free_seats > 0 && !sample.are_seats_tight && !sample.are_keys_blocked;
+}
+
+std::uint64_t refusals_in(const LectureSample& sample) {
+  return sample.relays.refusals;
+}
+
 // Refusals from before there was room say nothing of who can reach it, and nor do the few that trail them.
 bool do_refusals_go_on_beside_room(const FleetWatch& watch) {
   std::optional<std::size_t> newest;
-  const auto& history = watch.history();
-  for (std::size_t back = 1; back <= std::min(2 * kRecentSamples, history.size()); ++back) {
-    const FleetSample& sample = history[history.size() - back];
-    if (!sample.has_room) break;
-    if (sample.refusals == 0) continue;
+  std::size_t back = 0;
+  for (const LectureSample& sample : watch.timeline().last(2 * kRecentSamples)) {
+    ++back;
+    if (!has_room(sample)) break;
+    if (refusals_in(sample) == 0) continue;
     if (!newest) newest = back;
     if (back - *newest > kSettling / kWatchPeriod && back > kRecentSamples) return true;
   }
@@ -203,15 +242,14 @@ bool do_refusals_go_on_beside_room(const FleetWatch& watch) {
 }
 
 void judge_refusals(const FleetWatch& watch, Verdicts relays, Finding& finding) {
-  const std::uint64_t refusals = watch.recent(&FleetSample::refusals);
+  const std::uint64_t refusals = watch.timeline().sum(refusals_in);
   if (refusals == 0) {
-    if (const std::uint64_t past = watch.recent(&FleetSample::refusals, kFaultMemory / kWatchPeriod);
-        past > 0)
+    if (const std::uint64_t past = watch.timeline().sum(refusals_in, kFaultMemory / kWatchPeriod); past > 0)
       add(finding, kGood, fmt::format("{} refused in the last minute.", count_of(past, "join")));
     return;
   }
   const bool go_on = do_refusals_go_on_beside_room(watch);
-  add(finding, !watch.history().back().has_room || go_on ? kBad : kWarning,
+  add(finding, !has_room(watch.latest()) || go_on ? kBad : kWarning,
       fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
   if (!go_on) return;
   const auto with_room = select(relays, [](const RelayVerdict& each) {
@@ -225,6 +263,8 @@ void judge_refusals(const FleetWatch& watch, Verdicts relays, Finding& finding) 
 }
 
 Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
+  if (!watch.latest().knows_viewers && !watch.encoders().are_keys_blocked())
+    return {"capacity", kUnknown, std::string(why_viewers_are_unknown(watch))};
   const auto is_out = [](const RelayVerdict& each) {
     return each.state == "expired" || (!each.relay->is_present() && each.state != "awaited");
   };
@@ -232,18 +272,18 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
     return each.relay->is_present() && each.relay->heartbeat.capacity.seats == 0 &&
            !each.relay->heartbeat.draining;
   };
-  // Of a fleet that is not heard at all, nothing is known.
   const bool has_no_seat =
-      std::ranges::any_of(relays, [](const RelayVerdict& each) { return each.relay->is_present(); }) &&
-      std::ranges::all_of(relays,
-                          [&](const RelayVerdict& each) { return is_out(each) || seats_nobody(each); });
-  const bool is_tight = has_no_seat ? std::ranges::none_of(relays, is_out) : watch.are_seats_tight();
-  Finding finding{"capacity", is_tight ? kWarning : kGood, count_of(watch.free_seats(), "free seat") + '.'};
+      watch.latest().knows_viewers && std::ranges::all_of(relays, [&](const RelayVerdict& each) {
+        return is_out(each) || seats_nobody(each);
+      });
+  const bool is_tight = has_no_seat ? std::ranges::none_of(relays, is_out) : watch.latest().are_seats_tight;
+  Finding finding{"capacity", is_tight ? kWarning : kGood,
+                  count_of(watch.latest().free_seats, "free seat") + '.'};
   if (has_no_seat) add(finding, kBad, "No relay can seat anybody.");
-  if (watch.are_keys_blocked())
+  if (watch.encoders().are_keys_blocked())
     add(finding, kBad, "Nobody can take one until the encoder can make key frames.");
   judge_refusals(watch, relays, finding);
-  if (const std::uint32_t owed = watch.status().fleet.displaced; owed > 0) {
+  if (const std::uint32_t owed = watch.encoders().status().fleet.displaced; owed > 0) {
     add(finding, kGood,
         fmt::format("{} kept for viewers who lost theirs, or who need resends.", count_of(owed, "seat")));
   }
@@ -259,29 +299,43 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
 }
 
 // A relay that is overloaded for a moment, as when a class joins, is doing its job.
-bool is_ailing(const FleetWatch& watch, const RelayVerdict& verdict) {
+bool is_ailing(const RelayVerdict& verdict) {
   if (verdict.is_missing) return true;
-  if (verdict.finding.level == kGood || verdict.is_over || !verdict.relay->is_present()) return false;
-  return verdict.state != "overloaded" || verdict.relay->overloaded.is_fault(watch.now());
+  if (verdict.finding.level < kWarning || verdict.is_over || !verdict.relay->is_present()) return false;
+  return verdict.state != "overloaded" || verdict.relay->timeline.spell(&RelaySample::is_overloaded).is_fault;
+}
+
+// No area is good on old figures, and none is cleared of harm that nothing explains.
+void own_up(const FleetWatch& watch, Diagnosis& diagnosis) {
+  const bool is_unexplained = diagnosis.students.level >= kWarning &&
+                              std::ranges::max(diagnosis.findings, {}, &Finding::level).level < kWarning;
+  if (is_unexplained) add(diagnosis.students, kWarning, "The cause is not known.");
+  for (Finding& finding : diagnosis.findings) {
+    const bool may_hide_cause = finding.area == "relays" || finding.area == "links";
+    if (watch.watcher().is_hung() || (is_unexplained && diagnosis.students.level == kBad && may_hide_cause))
+      finding.level = std::max(finding.level, kUnknown);
+  }
 }
 
 }  // namespace
 
 Diagnosis diagnose(const FleetWatch& watch) {
   std::vector<RelayVerdict> relays;
-  for (const auto& [id, relay] : watch.relays()) relays.push_back(judge_relay(watch, relay));
+  for (const auto& [id, relay] : watch.hosts().relays()) relays.push_back(judge_relay(watch, relay));
   std::ranges::stable_sort(relays, std::greater{}, [](const RelayVerdict& verdict) {
-    return std::pair(verdict.finding.level != kGood, verdict.since);
+    return std::tuple(verdict.goes_on() && verdict.finding.level >= kWarning, verdict.finding.level,
+                      verdict.since);
   });
 
   const EncoderVerdict encoders = judge_encoders(watch, relays);
-  Diagnosis diagnosis{.findings = {diagnose_source(watch), encoders.finding, diagnose_relays(watch, relays),
+  Diagnosis diagnosis{.students = judge_students(watch),
+                      .findings = {judge_source(watch), encoders.finding, diagnose_relays(watch, relays),
                                    diagnose_links(watch, relays), diagnose_capacity(watch, relays)}};
-  diagnosis.is_well =
-      encoders.can_fail_over && watch.attached_relays() > 0 &&
-      !watch.troubles().old_common_frame.is_fault(watch.now()) &&
-      std::ranges::none_of(relays, [&](const RelayVerdict& each) { return is_ailing(watch, each); }) &&
-      std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
+  own_up(watch, diagnosis);
+  diagnosis.is_well = encoders.can_fail_over && watch.hosts().totals().attached > 0 &&
+                      !old_common_frame(watch).is_fault && diagnosis.students.level != kBad &&
+                      std::ranges::none_of(relays, is_ailing) &&
+                      std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
   diagnosis.relays = std::move(relays);
   return diagnosis;
 }

@@ -9,8 +9,9 @@ namespace holdfast::inline service {
 
 // Where a lecture's trouble lies. It refers to the FleetWatch that it was made from.
 struct Diagnosis {
+  Finding students;                  // the outcome, of which the five areas are the causes
   std::array<Finding, 5> findings;   // source, encoder, relays, links, capacity
-  std::vector<RelayVerdict> relays;  // those in trouble first, and of these the newest fault first
+  std::vector<RelayVerdict> relays;  // faults that go on first, then the worst, then the newest
   bool is_well = false;              // no area is bad, and every server that it should have is sound
 };
 

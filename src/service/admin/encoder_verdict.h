@@ -14,7 +14,4 @@ struct EncoderVerdict {
 // Takes the blame off those of `relays` that suffer from the leader's fault.
 EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>& relays);
 
-// Of the leader's source, whichever encoder is asked.
-Finding diagnose_source(const FleetWatch& watch);
-
 }  // namespace holdfast::inline service

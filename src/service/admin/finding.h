@@ -8,10 +8,11 @@
 
 namespace holdfast::inline service {
 
-enum class Level : std::uint8_t { kGood, kWarning, kBad };
+// Good is a claim, and needs evidence as a fault does.
+enum class Level : std::uint8_t { kGood, kUnknown, kWarning, kBad };
 
 struct Finding {
-  std::string_view area;  // "source", "encoder", "relays", "links" or "capacity"
+  std::string_view area;  // "students", "source", "encoder", "relays", "links" or "capacity"
   Level level{};
   std::string text;
 };
@@ -25,6 +26,8 @@ inline constexpr Duration kFaultMemory = 60s;
 inline constexpr Duration kSettling = 5s;
 // A condition that has lasted this long is no glitch.
 inline constexpr Duration kLasting = 3s;
+// Joiners are guests for a few seconds, so a crowd of them is no fault until it lasts.
+inline constexpr Duration kLastingGuests = 8s;
 // One or two viewers say nothing about a server.
 inline constexpr std::uint32_t kTellingViewers = 3;
 

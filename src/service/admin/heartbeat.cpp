@@ -256,7 +256,10 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
     if (!answer(now, from, peer_, heartbeat, {})) return;
     prover_.note_peers_peak(heartbeat.peak_kbps);
     const std::scoped_lock lock(mutex_);
-    news_.peer = {heartbeat, now};
+    const wire::HeartbeatStamp& echoed = heartbeat.echo.encoder;
+    news_.peer = {.heartbeat = heartbeat,
+                  .at = now,
+                  .sent_after = echoed.life == life_ ? began_at_ + echoed.uptime : kLongAgo};
   };
   const auto on_reply = [&](const wire::HeartbeatReply& reply) { peers_reply_.take(reply, stamp(now)); };
   return wire::dispatch<wire::RelayHeartbeat>(*message, on_relay) ||

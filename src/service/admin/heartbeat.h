@@ -63,6 +63,7 @@ class HeartbeatSender {
                   const std::string& contact, ServerPort& port, SendUpward send_upward, Recorder& recorder);
 
   void set_listed(bool is_listed) { heartbeat_.is_listed = is_listed; }
+  void set_copies_source(bool does) { heartbeat_.copies_source = does; }
   void note_silent_visit() { ++heartbeat_.silent_visits; }
   void set_certificate_lapsed(bool has_lapsed) { heartbeat_.has_lapsed_certificate = has_lapsed; }
   // False if the datagram is not for the heartbeats or for a standby's trial of its link.
@@ -106,6 +107,7 @@ struct Heard {
   Instant at;
   PathQueues queues;
   Instant doubled_at = kLongAgo;  // when two processes were last heard to run under its name
+  Instant sent_after = kLongAgo;  // by its echo, however long it waited to be read
 };
 
 // A server that asked to attach with another version of the protocol.

@@ -14,8 +14,6 @@ constexpr Duration kTrainSpacing = 50ms;
 // Of datagrams to one judge.
 constexpr double kShortestTrain = 16;
 constexpr double kLongestTrain = 64;
-// A short queue drops the end of a train, though it would pass a paced stream.
-constexpr std::size_t kFewestArrivals = 6;
 constexpr Duration kLongestArrival = 200ms;
 constexpr Duration kLongestAnswer = 1s;
 constexpr int kTrainsInTrial = 16;
@@ -32,6 +30,9 @@ constexpr Duration kRestAfterGrowth = 2s;
 constexpr Duration kRateMemory = 4s;
 // For repairs, sound and headers.
 constexpr double kOverhead = 1.25;
+// A train that is spread out still leaves this much faster than the stream would.
+constexpr double kSpreadSpeed = 1.5;
+constexpr Duration kLongestSpread = 40ms;
 constexpr double kGrowthWorthATrial = 1.2;
 // A faster train is too short to time.
 constexpr double kMostKbps = 30'000;
@@ -69,10 +70,12 @@ void LinkProver::forget() {
 
 std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, ServerPort& port) {
   if (trial_) {
+    if (const std::optional<Duration> due = send_train(own.uptime, port)) return due;
     const auto judges = std::ssize(trial_->judges);
     const bool is_fast = 2 * std::ranges::count(trial_->was_fast, true) > judges;
     const bool is_slow = 2 * std::ranges::count(trial_->was_fast, false) >= judges;
-    const Duration due = trial_->train.uptime + (is_fast || is_slow ? kTrainSpacing : kLongestAnswer);
+    const Duration due =
+        trial_->datagram.train.uptime + (is_fast || is_slow ? kTrainSpacing : kLongestAnswer);
     if (own.uptime < due) return due;
     count_train(own.uptime, is_fast);
   }
@@ -83,8 +86,8 @@ std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, Server
     if (own.uptime < rests_until_) return rests_until_;
     begin(own.uptime);
   }
-  send_train(own, port);
-  return own.uptime + kTrainSpacing;
+  plan_train(own);
+  return send_train(own.uptime, port).value_or(own.uptime + kTrainSpacing);
 }
 
 // Other relays judge each new attempt, so that no few with thin links of their own decide.
@@ -95,28 +98,41 @@ void LinkProver::begin(Duration uptime) {
     trial_->judges.push_back(relays_[(first + place) % relays_.size()]);
 }
 
-void LinkProver::send_train(const wire::HeartbeatStamp& own, ServerPort& port) {
+void LinkProver::plan_train(const wire::HeartbeatStamp& own) {
   const std::size_t judges = trial_->judges.size();
-  trial_->train = own;
+  trial_->sent = 0;
   trial_->was_fast.assign(judges, std::nullopt);
   const double kbps = needed_kbps() / static_cast<double>(judges);
   const double longest = is_probing(failed_trials_, trial_->fast_trains) ? kShortestTrain : kLongestTrain;
   const double length =
       std::clamp(kOverhead * kbps * to_seconds(kTrainSpacing) / kDatagramKbits, kShortestTrain, longest);
-  wire::LinkTrial datagram{.train = own,
-                           .length = static_cast<std::uint8_t>(length),
-                           .needed_kbps = static_cast<std::uint32_t>(kbps),
-                           .filler = std::string(wire::LinkTrial::kFillerBytes, '\0')};
-  for (std::size_t sent = 0; sent < datagram.length * judges; ++sent) {
+  trial_->datagram = {.train = own,
+                      .length = static_cast<std::uint8_t>(length),
+                      .needed_kbps = static_cast<std::uint32_t>(kbps),
+                      .filler = std::string(wire::LinkTrial::kFillerBytes, '\0')};
+  if (failed_trials_ % 2 == 0) return;
+  trial_->spread =
+      std::min(kLongestSpread, from_seconds(length * kDatagramKbits / (kSpreadSpeed * kbps + 1)));
+}
+
+std::optional<Duration> LinkProver::send_train(Duration uptime, ServerPort& port) {
+  wire::LinkTrial& datagram = trial_->datagram;
+  const std::size_t judges = trial_->judges.size();
+  const std::size_t count = datagram.length * judges;
+  for (std::size_t& sent = trial_->sent; sent < count; ++sent) {
+    const Duration due = datagram.train.uptime + trial_->spread * std::int64_t(sent) / std::int64_t(count);
+    if (due > uptime) return due;
     datagram.judge = static_cast<std::uint8_t>(sent % judges);
     send_message(port, trial_->judges[datagram.judge], SessionId{}, datagram);
   }
+  return std::nullopt;
 }
 
 void LinkProver::count_train(Duration uptime, bool was_fast) {
-  trial_->fast_trains += was_fast ? 1 : 0;
-  trial_->slow_trains = was_fast ? 0 : trial_->slow_trains + 1;
-  const int needed = uptime - trial_->began_at < kLongestTrial ? kTrainsInTrial : kFewestTrains;
+  ++(was_fast ? trial_->fast_trains : trial_->slow_trains);
+  // A bucket fills again during the wait for a slow train, so that time proves nothing.
+  const bool is_far = uptime - trial_->began_at >= kLongestTrial && trial_->slow_trains == 0;
+  const int needed = is_far ? kFewestTrains : kTrainsInTrial;
   if (was_fast && trial_->fast_trains >= needed) {
     proven_kbps_ = trial_->kbps;
     failed_trials_ = 0;
@@ -130,7 +146,7 @@ void LinkProver::count_train(Duration uptime, bool was_fast) {
 }
 
 void LinkProver::on_verdict(const wire::LinkVerdict& verdict) {
-  if (trial_ && verdict.train == trial_->train && verdict.judge < trial_->was_fast.size())
+  if (trial_ && verdict.train == trial_->datagram.train && verdict.judge < trial_->was_fast.size())
     trial_->was_fast[verdict.judge] = verdict.was_fast;
 }
 
@@ -153,7 +169,7 @@ std::optional<wire::LinkVerdict> LinkJudge::take_verdict(Instant now) {
   return wire::LinkVerdict{
       .train = newest_.train,
       .judge = newest_.judge,
-      .was_fast = arrivals.size() >= kFewestArrivals &&
+      .was_fast = kOverhead * static_cast<double>(arrivals.size()) >= newest_.length &&
                   static_cast<double>(timed) * kDatagramKbits >= seconds * newest_.needed_kbps};
 }
 

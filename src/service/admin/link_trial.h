@@ -15,7 +15,8 @@ namespace holdfast::inline service {
 // A trial is a run of short trains of full datagrams, each shared among a few relays, which time it. Timing
 // a burst gives the link's width even while the leader shares that link, and the whole run empties a
 // shaper's bucket. No train leaves until the last has arrived, so the leader never waits behind more than
-// one.
+// one. A policer drops the end of each burst, but so does a wide link with a short queue. So every other
+// attempt spreads its trains out, and only the policer drops those too.
 class LinkProver {
  public:
   // `stream_bytes` is the running count of the frames that this encoder has made, and `copies` is how many
@@ -36,15 +37,19 @@ class LinkProver {
     Duration began_at{};
     double kbps = 0;  // the need as it began
     std::vector<Address> judges;
-    wire::HeartbeatStamp train;
+    wire::LinkTrial datagram;                   // the newest train is copies of it
+    std::size_t sent = 0;                       // of those copies
+    Duration spread{};                          // over which they leave
     std::vector<std::optional<bool>> was_fast;  // the newest train, by each judge's word
     int fast_trains = 0;
-    int slow_trains = 0;  // in a row
+    int slow_trains = 0;
   };
 
   [[nodiscard]] double needed_kbps() const;
   void begin(Duration uptime);
-  void send_train(const wire::HeartbeatStamp& own, ServerPort& port);
+  void plan_train(const wire::HeartbeatStamp& own);
+  // Returns the uptime at which more of the train is due, or nothing once it has left.
+  std::optional<Duration> send_train(Duration uptime, ServerPort& port);
   void count_train(Duration uptime, bool was_fast);
 
   std::vector<Address> relays_;

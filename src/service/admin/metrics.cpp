@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <limits>
 #include <nlohmann/json.hpp>
 
 #include "service/admin/diagnosis.h"
@@ -72,21 +73,24 @@ class Sheet {
 };
 
 void add_encoders(Sheet& sheet, const FleetWatch& watch) {
-  const EncoderStatus& status = watch.status();
-  sheet.add("encoder_leads", "1 for the leader, and 0 for the standby", status.leads);
+  const EncoderStatus& status = watch.encoders().status();
+  sheet.add("encoder_leads", "1 for the leader, and 0 for the standby", watch.encoders().leads());
   sheet.add("encoder_term", "Rises whenever an encoder takes the stream over", raw(status.term));
-  const auto& peer = watch.peer();
+  const auto& peer = watch.encoders().peer();
   sheet.add("fleet_encoders", "Encoders in the config", peer ? 2 : 1);
-  sheet.add("standby_ready", "1 while a standby could take over", watch.can_take_over());
+  sheet.add("standby_ready", "1 while a standby could take over", watch.encoders().can_take_over());
   sheet.add("keys_blocked", "1 while it leads, and lacks the votes to make key frames", status.keys_blocked);
-  sheet.add("voters_differ", "1 while the two encoders name different voters", watch.do_voters_differ());
+  sheet.add("voters_differ", "1 while the two encoders name different voters",
+            watch.encoders().do_voters_differ());
   sheet.add("peer_declared_dead", "1 while it takes the other encoder for dead, on an operator's word",
             status.peer_declared_dead);
   sheet.add("wrong_pictures_total", "Frames that its own check found wrong, and held back",
             status.wrong_pictures);
   sheet.add("leader_link_queue_seconds",
             "The longest queue on the leader's own link while it is full; else 0",
-            watch.leaders_jam().goes_on(watch.now()) ? to_seconds(watch.leaders_jam().longest_queue()) : 0);
+            watch.encoders().leaders_jam().goes_on(watch.now())
+                ? to_seconds(watch.encoders().leaders_jam().longest_queue())
+                : 0);
 }
 
 void add_sound(Sheet& sheet, const SoundReading& sound) {
@@ -96,6 +100,12 @@ void add_sound(Sheet& sheet, const SoundReading& sound) {
             sound.state == SoundState::kSilent);
   sheet.add("sound_absent", "1 while the live source has given no sound for 3 s",
             sound.state == SoundState::kAbsent);
+}
+
+void add_verdict(Sheet& sheet, const Finding& finding) {
+  constexpr std::array kValues{0.0, std::numeric_limits<double>::quiet_NaN(), 1.0, 2.0};
+  sheet.add("trouble", "The fleet page's verdict: 0 good, 1 warning, 2 bad, NaN unknown",
+            kValues.at(raw(finding.level)), {{"area", std::string(finding.area)}});
 }
 
 void add_relays(Sheet& sheet, const Diagnosis& diagnosis) {
@@ -116,33 +126,32 @@ void add_relays(Sheet& sheet, const Diagnosis& diagnosis) {
 }  // namespace
 
 std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks) {
-  const EncoderStatus& status = watch.status();
+  const EncoderStatus& status = watch.encoders().status();
   Sheet sheet("encoder", stream, hooks.figures);
   sheet.add("source_live", "1 while the source gives pictures", status.source == SourceState::kLive);
-  sheet.add("common_frame_age_seconds", "The age of the newest common frame", to_seconds(watch.common_age()));
+  sheet.add("common_frame_age_seconds", "The age of the newest common frame",
+            to_seconds(watch.latest().output.common_age));
   sheet.add("frames_total", "Frames made", status.frames);
   sheet.add("frame_bytes_total", "Bytes of frames made", status.frame_bytes);
   sheet.add("skipped_captures_total", "Captures that were not encoded", status.skipped_captures);
   sheet.add("anchors_total", "Anchors made", status.anchors);
   sheet.add("key_frames_total", "Key frames made, shared and join keys alike", status.keys);
   sheet.add("reports_total", "Reports heard from relays", status.reports);
-  sheet.add("fleet_relays", "Relays attached", watch.attached_relays());
+  sheet.add("fleet_relays", "Relays attached", watch.hosts().totals().attached);
   const Census& census = watch.census();
   sheet.add_load("fleet", {.members = census.members,
                            .guests = census.guests(),
-                           .free_seats = static_cast<std::uint32_t>(watch.free_seats()),
+                           .free_seats = static_cast<std::uint32_t>(watch.latest().free_seats),
                            .lossy = census.on_poor_links});
   sheet.add_transports("fleet", census);
-  sheet.add("fleet_freezes_total", "Freezes that viewers told of", watch.freezes());
-  sheet.add("fleet_refusals_total", "Joins refused", watch.refusals());
+  sheet.add("fleet_freezes_total", "Freezes that viewers told of", watch.totals().freezes);
+  sheet.add("fleet_refusals_total", "Joins refused", watch.totals().refusals);
   const Diagnosis diagnosis = diagnose(watch);
   add_encoders(sheet, watch);
-  add_sound(sheet, watch.own().sound);
+  add_sound(sheet, watch.encoders().sound());
   add_relays(sheet, diagnosis);
-  for (const Finding& finding : diagnosis.findings) {
-    sheet.add("trouble", "The fleet page's verdict: 0 good, 1 warning, 2 bad", raw(finding.level),
-              {{"area", std::string(finding.area)}});
-  }
+  add_verdict(sheet, diagnosis.students);
+  for (const Finding& finding : diagnosis.findings) add_verdict(sheet, finding);
   // The session of a relay that has restarted outlives it for a while.
   std::map<RelayId, ChildStatus> branches;
   for (const ChildStatus& child : status.children) {

@@ -1,9 +1,10 @@
 #include "service/admin/status_json.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "service/admin/diagnosis.h"
+#include "service/admin/students_verdict.h"
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
@@ -13,7 +14,7 @@ using nlohmann::json;
 
 constexpr std::array kSourceNames{"not_started", "live", "disconnected", "ended"};
 constexpr std::array kSoundNames{"unknown", "heard", "silent", "absent"};
-constexpr std::array kLevelNames{"good", "warning", "bad"};
+constexpr std::array kLevelNames{"good", "unknown", "warning", "bad"};
 
 double to_tenths(double value) {
   return std::round(value * 10) / 10;
@@ -43,47 +44,52 @@ json describe(const Capacity& capacity) {
           {"how_to_raise", how_to_raise(capacity.limit)}};
 }
 
-json describe(const RelayVerdict& verdict) {
+json describe(const RelayVerdict& verdict, const std::vector<ChildStatus>& children) {
   const WatchedRelay& relay = *verdict.relay;
   const wire::RelayHeartbeat& heartbeat = relay.heartbeat;
   const bool is_present = relay.is_present();
+  const auto child = std::ranges::find(children, heartbeat.relay, &ChildStatus::relay);
   const bool has_parent = is_present && heartbeat.attached;
-  return {
-      {"id", raw(heartbeat.relay)},
-      {"site", heartbeat.site},
-      {"address", heartbeat.address},
-      {"listed", relay.is_listed},
-      {"present", has_parent},
-      {"state", verdict.state},
-      {"has_spare_parent", is_present && heartbeat.has_spare_parent},
-      {"parent", !has_parent                 ? json()
-                 : heartbeat.parent == kRoot ? json("encoder")
-                                             : json(raw(heartbeat.parent))},
-      {"load", is_present ? describe(heartbeat.census, 1, heartbeat.free_seats) : describe({}, 1, 0)},
-      {"capacity", is_present ? describe(heartbeat.capacity) : json()},
-      {"takes_viewers", !is_present || !relay.takes_no_viewers()},
-      {"round_trip_ms", relay.round_trip ? json(to_tenths(to_seconds(*relay.round_trip) * 1000)) : json()},
-      {"queue_ms", is_present
-                       ? json{{"outward", relay.queues.outward / 1ms}, {"inward", relay.queues.inward / 1ms}}
-                       : json()},
-      {"loss_pct", has_parent ? json(heartbeat.uplink_loss_percent) : json()},
-      {"recent_freezes", std::reduce(relay.recent_freezes.begin(), relay.recent_freezes.end())},
-      {"finding", describe(verdict.finding)}};
+  return {{"id", raw(heartbeat.relay)},
+          {"site", heartbeat.site},
+          {"address", heartbeat.address},
+          {"listed", relay.is_listed},
+          {"present", has_parent},
+          {"state", verdict.state},
+          {"has_spare_parent", is_present && heartbeat.has_spare_parent},
+          {"parent", !has_parent                 ? json()
+                     : heartbeat.parent == kRoot ? json("encoder")
+                                                 : json(raw(heartbeat.parent))},
+          {"load", is_present ? describe(heartbeat.census, 1, heartbeat.free_seats) : describe({}, 1, 0)},
+          {"capacity", is_present ? describe(heartbeat.capacity) : json()},
+          {"takes_viewers", !is_present || !relay.takes_no_viewers()},
+          {"round_trip_ms",
+           child != children.end() ? json(to_tenths(to_seconds(child->round_trip) * 1000)) : json()},
+          {"queue_ms",
+           is_present ? json{{"outward", relay.queues.outward / 1ms}, {"inward", relay.queues.inward / 1ms}}
+                      : json()},
+          {"loss_pct", has_parent ? json(heartbeat.uplink_loss_percent) : json()},
+          {"recent_freezes", relay.timeline.sum(&RelaySample::freezes)},
+          {"finding", describe(verdict.finding)}};
 }
 
 // Where a browser finds the other's page. One that listens on another host's loopback has no such address.
 json describe_other(const FleetWatch& watch, const std::string& peer_host) {
-  const auto& peer = *watch.peer();
+  const auto& peer = *watch.encoders().peer();
   const bool is_present = peer.is_present();
-  json other{
-      {"id", watch.peer_id()},
-      {"host", peer_host},
-      {"present", is_present},
-      {"leads", is_present && peer.heartbeat.leads},
-      {"ready", is_present && peer.heartbeat.ready},
-      {"lacks_relays", watch.status().leads && watch.troubles().standby_without_relays.is_fault(watch.now())},
-      {"admin", nullptr},
-      {"page", nullptr}};
+  json other{{"id", watch.encoders().peer_id()},
+             {"host", peer_host},
+             {"present", is_present},
+             {"leads", is_present && peer.heartbeat.leads},
+             {"ready", is_present && peer.heartbeat.ready},
+             {"lacks_relays",
+              watch.encoders().status().leads &&
+                  watch.timeline()
+                      .spell([](const LectureSample& each) { return each.shortfall == Shortfall::kRelays; },
+                             kSettling)
+                      .is_fault},
+             {"admin", nullptr},
+             {"page", nullptr}};
   auto admin = parse_host_port(peer.heartbeat.admin);
   if (!admin) return other;
   if (is_wildcard(*admin)) admin->host = peer_host;
@@ -94,22 +100,23 @@ json describe_other(const FleetWatch& watch, const std::string& peer_host) {
 }
 
 json describe_encoders(const FleetWatch& watch, const EncoderHooks& hooks) {
-  const EncoderStatus& status = watch.status();
-  return {{"id", watch.own().id},
-          {"leads", status.leads},
-          {"leader", watch.leader_id() ? json(*watch.leader_id()) : json()},
+  const EncoderStatus& status = watch.encoders().status();
+  return {{"id", watch.encoders().id()},
+          {"leads", watch.encoders().leads()},
+          {"is_lead_in_doubt", watch.encoders().is_lead_in_doubt()},
+          {"leader", watch.encoders().leader_id() ? json(*watch.encoders().leader_id()) : json()},
           {"ready", status.ready},
           {"lacks_relays", status.lacks_relays},
           {"lacks_voters", status.lacks_voters},
-          {"lacks_link", watch.own().lacks_link},
-          {"hears_itself", watch.own().hears_itself},
+          {"lacks_link", watch.encoders().lacks_link()},
+          {"hears_itself", watch.encoders().hears_itself()},
           {"term", raw(status.term)},
-          {"voters", watch.peer() ? json(hooks.voters) : json::array()},
-          {"voters_differ", watch.do_voters_differ()},
+          {"voters", watch.encoders().peer() ? json(hooks.voters) : json::array()},
+          {"voters_differ", watch.encoders().do_voters_differ()},
           {"keys_blocked", status.keys_blocked},
           {"peer_declared_dead", status.peer_declared_dead},
           {"wrong_pictures", status.wrong_pictures},
-          {"other", watch.peer() ? describe_other(watch, hooks.peer_host) : json()}};
+          {"other", watch.encoders().peer() ? describe_other(watch, hooks.peer_host) : json()}};
 }
 
 json describe(const SoundReading& sound) {
@@ -117,21 +124,21 @@ json describe(const SoundReading& sound) {
 }
 
 // What was not known is null, and not zero.
-json describe(const std::deque<FleetSample>& history) {
+json describe(const std::deque<LectureSample>& history) {
   json columns = json::object();
-  for (const FleetSample& sample : history) {
-    const json stream{{"fps", to_tenths(sample.fps)},
-                      {"mbps", std::round(sample.mbps * 100) / 100},
-                      {"common_age_ms", sample.common_age / 1ms},
-                      {"anchors", sample.anchors},
-                      {"keys", sample.keys}};
-    const json viewers{{"members", sample.census.members},
-                       {"guests", sample.census.guests()},
-                       {"lossy", sample.census.on_poor_links},
-                       {"freezes", sample.freezes},
-                       {"refusals", sample.refusals}};
+  for (const LectureSample& sample : history) {
+    const json stream{{"fps", to_tenths(sample.output.fps)},
+                      {"mbps", std::round(sample.output.mbps * 100) / 100},
+                      {"common_age_ms", sample.output.common_age / 1ms},
+                      {"anchors", sample.output.made.anchors},
+                      {"keys", sample.output.made.keys}};
+    const json viewers{{"members", sample.relays.census.members},
+                       {"guests", sample.relays.census.guests()},
+                       {"lossy", sample.relays.census.on_poor_links},
+                       {"freezes", sample.relays.freezes},
+                       {"refusals", sample.relays.refusals}};
     for (const auto& [name, value] : stream.items())
-      columns[name].push_back(sample.knows_stream ? value : json());
+      columns[name].push_back(sample.output.is_known ? value : json());
     for (const auto& [name, value] : viewers.items())
       columns[name].push_back(sample.knows_viewers ? value : json());
   }
@@ -151,27 +158,30 @@ std::string finish(json status, const std::string& stream, SourceState source, D
 
 std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks,
                                 const std::string& challenge, Instant now) {
-  const EncoderStatus& status = watch.status();
+  const EncoderStatus& status = watch.encoders().status();
   const Diagnosis diagnosis = diagnose(watch);
   json all{{"role", "encoder"},
            {"well", diagnosis.is_well},
-           {"age_ms", std::max(watch.now() - watch.own().awake_at, Duration{}) / 1ms},
+           {"age_ms", std::max(watch.now() - watch.watcher().awake_at(), Duration{}) / 1ms},
            {"oldest_news_ms", (std::max(now, watch.now()) - watch.all_heard_since()) / 1ms},
            {"encoder", describe_encoders(watch, hooks)},
            {"challenge", challenge},
-           {"sound", describe(watch.own().sound)},
-           {"fleet", describe(watch.census(), watch.attached_relays(), watch.free_seats())},
-           {"anchors", watch.anchors()},
-           {"keys", watch.keys()},
-           {"freezes", watch.freezes()},
-           {"refusals", watch.refusals()},
-           {"history", describe(watch.history())},
+           {"sound", describe(watch.encoders().sound())},
+           {"fleet", describe(watch.census(), watch.hosts().totals().attached, watch.latest().free_seats)},
+           {"anchors", watch.totals().anchors},
+           {"keys", watch.totals().keys},
+           {"freezes", watch.totals().freezes},
+           {"refusals", watch.totals().refusals},
+           {"history", describe(watch.timeline().samples())},
+           {"students", describe(diagnosis.students)},
+           {"knows_viewers", why_viewers_are_unknown(watch).empty()},
            {"findings", json::array()},
            {"relays", json::array()},
            {"controls", json::array()}};
   for (const Finding& finding : diagnosis.findings) all["findings"].push_back(describe(finding));
-  for (const RelayVerdict& verdict : diagnosis.relays) all["relays"].push_back(describe(verdict));
-  return finish(std::move(all), stream, status.source, watch.common_age());
+  for (const RelayVerdict& verdict : diagnosis.relays)
+    all["relays"].push_back(describe(verdict, status.children));
+  return finish(std::move(all), stream, status.source, watch.latest().output.common_age);
 }
 
 std::string_view why_unready(const RelayHooks& relay) {

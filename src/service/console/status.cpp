@@ -63,9 +63,13 @@ void print_relay_table(const json& relays, std::ostream& out) {
 }
 
 void print_fleet(const json& status, std::ostream& out) {
+  out << fill("Stream {stream}, version {version}\n", status);
+  if (status.at("knows_viewers") == true) {
+    out << fill(
+        "{fleet_members} members and {fleet_guests} guests. The common frame is {common_age_ms} ms old.\n",
+        status);
+  }
   out << fill(
-      "Stream {stream}, version {version}\n"
-      "{fleet_members} members and {fleet_guests} guests. The common frame is {common_age_ms} ms old.\n"
       "Since this encoder started: {anchors} anchors, {keys} keys, {freezes} freezes, {refusals} "
       "refusals.\n\n",
       status);
@@ -77,7 +81,9 @@ void print_fleet(const json& status, std::ostream& out) {
                     : "Encoder {id} is at {host}.\n\n",
                 other);
   }
-  for (const json& finding : status.at("findings")) out << fill("{area:<9} {level:<8} {text}\n", finding);
+  constexpr std::string_view kVerdict = "{area:<9} {level:<8} {text}\n";
+  out << fill(kVerdict, status.at("students"));
+  for (const json& finding : status.at("findings")) out << fill(kVerdict, finding);
   if (!status.at("relays").empty()) print_relay_table(status.at("relays"), out);
 }
 
@@ -127,7 +133,7 @@ void add_fault(json& status, const std::string& area, const std::string& sentenc
   status["well"] = false;
   for (json& finding : status.at("findings")) {
     if (finding.at("area") != area) continue;
-    if (finding.at("level") == "good") finding["level"] = "warning";
+    if (finding.at("level") != "bad") finding["level"] = "warning";
     finding["text"] = text(finding.at("text")) + ' ' + sentence;
   }
 }

@@ -97,7 +97,7 @@ TEST_F(DiagnosisTest, HeartbeatsOfAnyEarlierLifeAreRefusedEvenByAnEncoderThatHas
   pass(6s);
   replay_heartbeats();
   pass(1s);
-  EXPECT_EQ(state_of(3), "down");
+  EXPECT_EQ(state_of(3), "unheard");
   EXPECT_EQ(state_of(2), "good");
 }
 
@@ -108,12 +108,12 @@ TEST_F(DiagnosisTest, HeartbeatsThatArePlayedAgainBringNoEncoderBackToLife) {
     start_peer();
     pass(2s);
   }
-  EXPECT_TRUE(watch->peer()->is_present());
+  EXPECT_TRUE(watch->encoders().peer()->is_present());
   peer.reset();
   pass(5s);
   replay_heartbeats();
   pass(1s);
-  EXPECT_FALSE(watch->peer()->is_present());
+  EXPECT_FALSE(watch->encoders().peer()->is_present());
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // Two encoders: what each says of the other, and of the standby.
-#include "kits/known_kit/known_issue.h"
 #include "staged_fleet.h"
 
 namespace holdfast {
@@ -24,7 +23,7 @@ TEST_F(DiagnosisTest, AStandbyThatIsMissingOrUnreadyIsAWarning) {
   EXPECT_TRUE(is_well());
   peer_status.ready = false;
   pass(500ms);
-  EXPECT_TRUE(watch->peer()->heartbeat.ready);
+  EXPECT_TRUE(watch->encoders().peer()->heartbeat.ready);
   pass(8s);
   EXPECT_THAT(blamed(), only("encoder warning: Encoder 1 leads. The standby, encoder 2, is not ready"));
 }
@@ -212,7 +211,7 @@ TEST_F(PairTest, AKilledLeaderIsNoSecondLeader) {
   swap_roles();
   for (int second = 0; second < 3; ++second) {
     pass(1s);
-    EXPECT_EQ(watch->leader_id(), 1);
+    EXPECT_EQ(watch->encoders().leader_id(), 1);
     EXPECT_EQ(status_json()["encoder"]["other"]["leads"], false);
   }
 }
@@ -247,13 +246,13 @@ TEST_F(PairTest, AnEncoderThatHasLedIsReadyOnlyOnceItsLinkCarriesTheStream) {
   for (int second = 0; second < 90; ++second) {
     status.frame_bytes += 250'000;
     pass(1s);
-    ASSERT_FALSE(watch->can_take_over()) << second;
+    ASSERT_FALSE(watch->encoders().can_take_over()) << second;
   }
   EXPECT_THAT(blamed(), only("encoder 2, is not ready: its own link has not been seen to carry the stream"));
   EXPECT_FALSE(is_well());
   peers_packet_time = 500us;
   pass(3s);
-  EXPECT_TRUE(watch->can_take_over());
+  EXPECT_TRUE(watch->encoders().can_take_over());
   EXPECT_TRUE(is_well());
 }
 
@@ -264,7 +263,7 @@ TEST_F(PairTest, AStandbyThatStartsOnAThinLinkIsNotReady) {
     status.frame_bytes += second < 3 ? 0 : 250'000;
     pass(1s);
   }
-  EXPECT_FALSE(watch->can_take_over());
+  EXPECT_FALSE(watch->encoders().can_take_over());
 }
 
 // The leader makes 2 Mbit/s for each of four relays.
@@ -274,7 +273,7 @@ class TrialTest : public PairTest {
     for (const Instant end = now + span; now < end;) {
       status.frame_bytes += 250'000;
       pass(1s);
-      was_always_ready = was_always_ready && watch->can_take_over();
+      was_always_ready = was_always_ready && watch->encoders().can_take_over();
     }
   }
 
@@ -287,7 +286,7 @@ TEST_F(TrialTest, AShapersBucketDoesNotPassForAWideLink) {
   lecture(10s);
   for (int second = 0; second < 30; ++second) {
     lecture(1s);
-    ASSERT_FALSE(watch->can_take_over()) << second;
+    ASSERT_FALSE(watch->encoders().can_take_over()) << second;
   }
 }
 
@@ -299,7 +298,7 @@ TEST_F(TrialTest, AStandbyThatStartsOnAStillSlideMustCarryWhatCameBefore) {
   pass(2s);
   for (int second = 0; second < 10; ++second) {
     pass(1s);
-    ASSERT_FALSE(watch->can_take_over()) << second;
+    ASSERT_FALSE(watch->encoders().can_take_over()) << second;
   }
 }
 
@@ -311,7 +310,7 @@ TEST_F(TrialTest, AWayThatCarriesOneCopyIsEnoughForEachRelay) {
   pass(2s);
   swap_roles();
   lecture(3s);
-  EXPECT_TRUE(watch->can_take_over());
+  EXPECT_TRUE(watch->encoders().can_take_over());
 }
 
 TEST_F(TrialTest, ARelayThatIsThinOrDiesSaysNothingOfTheStandby) {
@@ -339,23 +338,32 @@ TEST_F(TrialTest, ThatKeepsFailingLeavesTheLinkToTheLeader) {
   peers_large_datagrams = 0;
   lecture(60s);
   EXPECT_LE(peers_large_datagrams, 60 * 100) << "about 1 Mbit/s";
-  EXPECT_FALSE(watch->can_take_over());
+  EXPECT_FALSE(watch->encoders().can_take_over());
 }
 
 TEST_F(TrialTest, APolicersBucketDoesNotPassForAWideLink) {
-  const KnownIssue issue("policed-standby", "can_take_over");
   peers_packet_time = 5ms;
   peers_bucket = 110;
   is_peer_policed = true;
+  lecture(10s);
+  for (int second = 0; second < 30; ++second) {
+    lecture(1s);
+    ASSERT_FALSE(watch->encoders().can_take_over()) << second;
+  }
+}
+
+TEST_F(TrialTest, AWideLinkWithAShortQueueIsNoPolicer) {
+  peers_packet_time = 100us;
+  peers_queue = 20;
   lecture(30s);
-  EXPECT_FALSE(watch->can_take_over());
+  EXPECT_TRUE(was_always_ready);
 }
 
 TEST_F(PairTest, AHostThatWasMovedAwayDoesNotSpeakForTheStandby) {
   pass(5s);
   peer_status.successor = Address{.port = 1};
   pass(10s);
-  EXPECT_FALSE(watch->peer()->is_present());
+  EXPECT_FALSE(watch->encoders().peer()->is_present());
 }
 
 TEST_F(PairTest, AStandbyThatIsCutOffFromTheLeaderAloneKnowsOfItThroughTheRelays) {

@@ -66,7 +66,7 @@ TEST_F(DiagnosisTest, AListedRelayIsMissingUntilItIsBack) {
   EXPECT_THAT(blamed(), only("Relay 3 (down): Not heard for 2 h, and last seen with 50 viewers"));
   start_encoder();
   pass(10s);
-  EXPECT_THAT(blamed(), only("Relay 3 (down): Not heard since the encoder started"));
+  EXPECT_THAT(blamed(), only("Relay 3 (unheard): Not heard since the encoder started"));
   EXPECT_FALSE(is_well());
   start_relay(3);
   pass(2s);
@@ -82,13 +82,13 @@ TEST_F(DiagnosisTest, AnUnlistedRelayIsKnownAgainByItsAddressAndForgottenOnceDra
   pass(5s);
   start_relay(3, 777);
   pass(2s);
-  EXPECT_EQ(watch->relays().size(), 4);
+  EXPECT_EQ(watch->hosts().relays().size(), 4);
   EXPECT_EQ(state_of(777), "restarted");
   relays[3].status.draining = true;
   pass(1s);
   relays[3].runs = false;
   pass(70s);
-  EXPECT_EQ(watch->relays().size(), 3);
+  EXPECT_EQ(watch->hosts().relays().size(), 3);
   EXPECT_TRUE(is_well());
 }
 
@@ -156,8 +156,8 @@ TEST_F(DiagnosisTest, TotalsSurviveARelaysRestart) {
   pass(2s);
   relays[0].status.own.freezes = 2;
   pass(400s);
-  EXPECT_EQ(watch->freezes(), 11);
-  EXPECT_EQ(watch->history().size(), 300);
+  EXPECT_EQ(watch->totals().freezes, 11);
+  EXPECT_EQ(watch->timeline().samples().size(), 300);
 }
 
 TEST_F(DiagnosisTest, ADeadRelayIsDownThoughTheEncoderStutters) {
@@ -249,7 +249,7 @@ TEST_F(DetourTest, ARelayThatIsFedThroughAnotherIsSaidToServeAndItsViewersCount)
   EXPECT_EQ(state_of(3), "detoured");
   EXPECT_THAT(ever_blamed, always("It is fed, but is heard only through other relays"));
   EXPECT_EQ(watch->census().viewers, 200);
-  EXPECT_EQ(watch->free_seats(), 200);
+  EXPECT_EQ(watch->latest().free_seats, 200);
   relays[3].reaches_encoder = true;
   pass(2s);
   EXPECT_THAT(blamed(), testing::IsEmpty());
@@ -290,7 +290,7 @@ TEST_F(DiagnosisTest, ARelayThatGetsFewFramesIsAFaultForAsLongAsThatLasts) {
                 only("relays bad: 4 relays attached. Relay 2 (underfed): It gets 5% of the frames"));
     ASSERT_FALSE(is_well());
   }
-  EXPECT_EQ(watch->free_seats(), 150);
+  EXPECT_EQ(watch->latest().free_seats, 150);
   relays[2].status.delivery = 1;
   pass(2s);
   EXPECT_TRUE(is_well());
@@ -301,7 +301,7 @@ TEST_F(DiagnosisTest, ARelayWhoseCertificateHasExpiredIsAFaultUntilItIsRenewed) 
   pass(2s);
   EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. Relay 2 (expired): Its certificate"));
   EXPECT_FALSE(is_well());
-  EXPECT_EQ(watch->free_seats(), 150);
+  EXPECT_EQ(watch->latest().free_seats, 150);
   relays[2].sender->set_certificate_lapsed(false);
   pass(2s);
   EXPECT_TRUE(is_well());

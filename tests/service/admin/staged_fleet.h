@@ -15,7 +15,7 @@
 
 namespace holdfast {
 
-// Relays whose state the test sets, and whose real heartbeats reach a real watch.
+// Relays whose state the test sets, and whose real heartbeats reach a real watch->
 class DiagnosisTest : public testing::Test {
  protected:
   // A relay's port is its place in `relays`.
@@ -116,19 +116,29 @@ class DiagnosisTest : public testing::Test {
     pass(10s);
   }
 
-  // Every finding that is not good, as "area level: text".
+  // Every area that is blamed, as "area level: text".
   [[nodiscard]] std::vector<std::string> blamed() const {
     std::vector<std::string> lines;
     for (const Finding& finding : diagnose(*watch).findings) {
-      if (finding.level == Level::kGood) continue;
+      if (finding.level < Level::kWarning) continue;
       lines.push_back(std::string(finding.area) + (finding.level == Level::kBad ? " bad: " : " warning: ") +
                       finding.text);
     }
     return lines;
   }
 
+  // A card as the page shows it: "level: text".
+  [[nodiscard]] std::string card(std::string_view area) const {
+    const nlohmann::json all = status_json();
+    nlohmann::json found = all["students"];
+    for (const nlohmann::json& finding : all["findings"]) {
+      if (finding["area"] == area) found = finding;
+    }
+    return found["level"].get<std::string>() + ": " + found["text"].get<std::string>();
+  }
+
   [[nodiscard]] std::string_view state_of(std::uint32_t id) const {
-    return judge_relay(*watch, watch->relays().at(RelayId{id})).state;
+    return judge_relay(*watch, watch->hosts().relays().at(RelayId{id})).state;
   }
   [[nodiscard]] bool is_well() const { return diagnose(*watch).is_well; }
   static auto only(const std::string& text) { return testing::ElementsAre(testing::HasSubstr(text)); }
@@ -159,6 +169,7 @@ class DiagnosisTest : public testing::Test {
   Duration peers_packet_time{};  // how long its link takes to send a full datagram
   int peers_bucket = 0;          // how many of those a shaper lets through at once
   bool is_peer_policed = false;  // what is over that is dropped
+  int peers_queue = 1000;        // how many datagrams can wait for its link
   int peers_large_datagrams = 0;
   EncoderStatus peer_status{.leads = false, .ready = true, .source = SourceState::kLive};
   std::unique_ptr<HeartbeatCollector> peer;
@@ -190,7 +201,7 @@ class DiagnosisTest : public testing::Test {
       if (peer) peer->on_datagram(now, {.port = from}, datagram);
     } else if (from == kPeer && datagram.size() > 1000) {
       ++peers_large_datagrams;
-      if (is_peer_policed && peers_link_free_at_ > now) return;
+      if (peers_link_free_at_ > now + (is_peer_policed ? 0 : peers_queue) * peers_packet_time) return;
       Instant& free_at = relays[to].link_free_at;
       free_at = std::max(free_at, cross_peers_link()) + relays[to].packet_time;
       if (relays[to].runs) relays[to].sender->on_datagram(free_at, {.port = from}, datagram);

@@ -18,7 +18,14 @@ TEST_F(DiagnosisTest, BlamesARelayWhoseViewersSufferOnCleanLinks) {
 TEST_F(DiagnosisTest, BlamesTheWiFiWhenTheSameViewersLosePackets) {
   relays[2].status.census.on_poor_links = 40;
   relays[2].status.census.frozen = 50;
-  pass(6s);
+  for (int second = 0; second < 15; ++second) {
+    pass(1s);
+    ASSERT_THAT(card("students"), testing::StartsWith("warning: 200 viewers. 50 froze"));
+    ASSERT_THAT(card("relays"), testing::StartsWith("unknown: 4 relays attached. Relay 2 (suspect)"));
+    ASSERT_THAT(card("links"), testing::StartsWith("unknown: 40 of 200 viewers on poor links"));
+  }
+  pass(1s);
+  EXPECT_THAT(card("relays"), testing::StartsWith("good")) << "the relay has found no fault with its link";
   EXPECT_THAT(blamed(), only("links bad"));
   EXPECT_THAT(blamed(), only("Most are at south"));
 }
@@ -209,8 +216,16 @@ TEST_F(DiagnosisTest, LossOnALinkBetweenServersIsNotWellAndThenStaysOnShowForAMi
 
 TEST_F(DiagnosisTest, NamesARelayWhoseViewersAloneHavePoorLinks) {
   relays[2].status.census = {.viewers = 50, .members = 50, .on_poor_links = 40, .frozen = 50};
-  pass(6s);
+  pass(16s);
   EXPECT_THAT(blamed(), only("poor at relay 2, so check the server's own link too"));
+}
+
+TEST_F(DiagnosisTest, StudentsAreNotBlamedForARelaysLinkThatDropsPacketsWithNoQueue) {
+  relays[2].status.census = {.viewers = 50, .members = 50, .on_poor_links = 50, .frozen = 50};
+  pass(12s);
+  relays[2].status.slow_link_mbps = 8;
+  pass(5s);
+  EXPECT_THAT(ever_blamed, always("Relay 2 (congested): Its own link"));
 }
 
 TEST_F(DiagnosisTest, NamesTheSiteWhenTheLinksOfAllItsRelaysAreFull) {

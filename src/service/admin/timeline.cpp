@@ -1,13 +1,23 @@
-#include "service/admin/streak.h"
+#include "service/admin/timeline.h"
+
+#include <fmt/format.h>
 
 #include <algorithm>
 
 namespace holdfast::inline service {
 
-void Streak::note(Instant now, bool holds) {
-  if (!holds && is_fault(noted_at_)) past_ = {now - since_, now};
-  since_ = holds ? std::min(since_, now) : kNever;
-  noted_at_ = now;
+std::string in_words(const Spell& spell, Instant now) {
+  return (spell.is_older ? "over " : "") + in_words(spell.is_fault ? now - spell.since : spell.past.length);
+}
+
+void recall(Finding& finding, Instant now, const Spell& spell, std::string_view what, Level level) {
+  const Duration ago = now - spell.past.ended_at;
+  if (!spell.is_fault && ago < kFaultMemory)
+    add(finding, level, fmt::format("{} for {}, {} ago.", what, in_words(spell, now), in_words(ago)));
+}
+
+void recall(Finding& finding, Instant now, const Outage& outage, std::string_view what) {
+  recall(finding, now, Spell{.past = outage}, what);
 }
 
 void Recurrence::note(const Outage& outage) {
