@@ -1,17 +1,16 @@
 # Fetches what the player's own decoders are made from, and sets dav1d_wasm and opus_wasm.
-# src/apps/dav1d_wasm builds dav1d from Debian's source. libopus comes built, in the npm package ogv, and
-# web/src/worker/opus_decoder.ts knows the short names of that build's imports and exports.
+# src/apps/dav1d_wasm and src/apps/opus_wasm build them from Debian's sources.
 set(dav1d_version 1.0.0)
 set(dav1d_sha256 51737db7e4897e599684f873a4725176dd3c779e639411d7c4fce134bb5ebb82)
 set(dav1d_root ${CMAKE_BINARY_DIR}/dav1d-${dav1d_version})
 set(dav1d_source ${dav1d_root}/dav1d-${dav1d_version})
 set(dav1d_wasm ${CMAKE_BINARY_DIR}/web/dav1d.wasm)
 
-set(ogv_version 1.9.0)
-set(ogv_sha256 f2cc2d3830a74743944af2cbf0aba6a7c2316fb1824a0306c66c656afde00c97)
-set(ogv_root ${CMAKE_BINARY_DIR}/ogv-${ogv_version})
-set(ogv_files ${ogv_root}/package/dist)
-set(opus_wasm ${ogv_files}/ogv-decoder-audio-opus-wasm.wasm)
+set(opus_version 1.5.2)
+set(opus_sha256 65c1d2f78b9f2fb20082c38cbe47c951ad5839345876e46941612ee87f9a7ce1)
+set(opus_root ${CMAKE_BINARY_DIR}/opus-${opus_version})
+set(opus_source ${opus_root}/opus-${opus_version})
+set(opus_wasm ${CMAKE_BINARY_DIR}/web/opus.wasm)
 
 # Unpacks `archive` into its own folder, if the command that follows puts it there.
 function(holdfast_fetch archive sha256)
@@ -30,11 +29,11 @@ endfunction()
 
 if(NOT EXISTS ${dav1d_source})
   holdfast_fetch(${dav1d_root}/dav1d_${dav1d_version}.orig.tar.xz ${dav1d_sha256}
-    ${PROJECT_SOURCE_DIR}/tools/debian_source.sh dav1d)
+    ${PROJECT_SOURCE_DIR}/tools/debian_source.sh bookworm dav1d)
 endif()
-if(NOT EXISTS ${opus_wasm})
-  holdfast_fetch(${ogv_root}/ogv-${ogv_version}.tgz ${ogv_sha256}
-    npm pack --silent --fetch-retry-mintimeout 1000 --fetch-retry-maxtimeout 3000 ogv@${ogv_version})
+if(NOT EXISTS ${opus_source})
+  holdfast_fetch(${opus_root}/opus_${opus_version}.orig.tar.gz ${opus_sha256}
+    ${PROJECT_SOURCE_DIR}/tools/debian_source.sh trixie opus)
 endif()
 
 # What a relay serves as /licenses.txt.
@@ -61,16 +60,12 @@ else()
   set(dav1d_wasm ${absent_decoder})
 endif()
 
-if(EXISTS ${opus_wasm})
-  holdfast_install_in_both(FILES ${ogv_files}/COPYING DESTINATION share/doc/holdfast RENAME copyright.ogv)
-  holdfast_add_notice("ogv.js" ${ogv_files}/COPYING)
-  foreach(library ogg opus)
-    holdfast_install_in_both(FILES ${ogv_files}/COPYING-${library}.txt DESTINATION share/doc/holdfast RENAME copyright.${library})
-    holdfast_add_notice(${library} ${ogv_files}/COPYING-${library}.txt)
-  endforeach()
+if(EXISTS ${opus_source})
+  holdfast_install_in_both(FILES ${opus_source}/COPYING DESTINATION share/doc/holdfast RENAME copyright.opus)
+  holdfast_add_notice(opus ${opus_source}/COPYING)
 else()
-  list(APPEND holdfast_lacks "the player's decoder of sound could not be had from npm")
-  message(WARNING "ogv ${ogv_version} could not be had from npm, so this build cannot be packaged. "
+  list(APPEND holdfast_lacks "the source of libopus could not be had from Debian")
+  message(WARNING "The source of libopus could not be had from Debian 13, so this build cannot be packaged. "
     "Browsers without Opus in WebCodecs, as Safari before 26 is, will have no sound.")
   set(opus_wasm ${absent_decoder})
 endif()

@@ -25,7 +25,7 @@ function(embed_asset name file)
 endfunction()
 
 holdfast_library(holdfast_base)
-add_dependencies(holdfast_page viewer_wasm dav1d_wasm colour_wasm)
+add_dependencies(holdfast_page viewer_wasm dav1d_wasm opus_wasm colour_wasm)
 embed_asset(player_html ${web}/static/index.html)
 embed_asset(player_css ${web}/static/player.css)
 embed_asset(licenses_txt ${player_licenses})

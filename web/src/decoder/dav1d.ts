@@ -1,11 +1,10 @@
 // The other side of src/apps/dav1d_wasm/exports.cpp.
-import { safeHere } from "../padded_frames";
+import { startLibrary } from "../library";
+import type { Library } from "../library";
 import type { Planes } from "../terms";
 import { planeLayout } from "../terms";
 
-interface Exports {
-  memory: WebAssembly.Memory;
-  _initialize(): void;
+interface Exports extends Library {
   open(): number;
   input(size: number): number;
   decode(): number;
@@ -18,11 +17,7 @@ export class Dav1d {
   private constructor(private readonly module: Exports) {}
 
   static async start(code: BufferSource): Promise<Dav1d> {
-    const notSupported = () => 58;
-    const files = { fd_close: notSupported, fd_seek: notSupported, fd_write: notSupported };
-    const { instance } = await WebAssembly.instantiate(safeHere(code), { wasi_snapshot_preview1: files });
-    const module = instance.exports as unknown as Exports;
-    module._initialize();
+    const module = await startLibrary<Exports>(code);
     if (!module.open()) throw new RangeError("the decoder is out of memory");
     return new Dav1d(module);
   }

@@ -34,12 +34,11 @@ export class Audio {
     if (bytes[0] !== undefined) this.mode = bytes[0] & modeBits;
     if (this.mode === undefined) return;
     const note = { playAt, concealed: bytes.length === 0 };
-    // Given a frame of no bytes, an Opus decoder carries on the sound that it has, and fades it.
-    const packet = note.concealed ? Uint8Array.of(this.mode) : bytes;
     if (this.browserDecodes) {
-      this.submit(packet, note);
+      // WebCodecs cannot be told of a loss. Given a frame of no bytes, it carries on the sound and fades it.
+      this.submit(note.concealed ? Uint8Array.of(this.mode) : bytes, note);
     } else if (this.ownDecoder) {
-      const channels = this.ownDecoder(packet);
+      const channels = this.ownDecoder(bytes);
       if (channels.length > 0) this.listener.decoded({ channels, sampleRate: opus.sampleRate, ...note });
     } else if (!this.isFetching) {
       void this.fetchOwnDecoder();

@@ -14,6 +14,13 @@ export async function makeClapper(scope, seconds, size = "320x180") {
   return file;
 }
 
+/** Minutes of a voice that reads a licence aloud. */
+export function makeSpeech(scope) {
+  const file = join(makeFolder(scope), "speech.wav");
+  execFileSync("espeak-ng", ["-s", "130", "-f", "/usr/share/common-licenses/BSD", "-w", file]);
+  return file;
+}
+
 /** A clip that turns to a second page of text after a second, and then changes only a counter. */
 export async function makePageTurn(scope, seconds) {
   const file = join(makeFolder(scope), "pages.mkv");
