@@ -28,7 +28,19 @@ HttpResponse not_found() {
   return {.status = 404, .body = "not found\n"};
 }
 
+// Mail programs and learning platforms often escape a link's "#", and sometimes its "=" too.
+std::optional<HttpResponse> mend_link(std::string_view path) {
+  for (const std::string_view start : {"/%23ticket=", "/%23ticket%3D", "/%23ticket%3d"}) {
+    if (!path.starts_with(start)) continue;
+    return HttpResponse{.status = 302,
+                        .headers = {{"Cache-Control", "no-store"},
+                                    {"Location", "./#ticket=" + std::string(path.substr(start.size()))}}};
+  }
+  return std::nullopt;
+}
+
 HttpResponse page_file(const HttpRequest& request) {
+  if (std::optional<HttpResponse> redirect = mend_link(request.path())) return *std::move(redirect);
   const bool gzip = request.accepts_gzip();
   const std::optional<PageAsset> asset = find_page_asset(request.path(), gzip);
   if (!asset) {

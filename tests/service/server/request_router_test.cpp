@@ -70,6 +70,15 @@ TEST(RequestRouter, CompressesEachFileForThoseWhoAcceptIt) {
   }
 }
 
+TEST(RequestRouter, MendsALinkWhoseHashWasEscaped) {
+  RequestRouter router({}, kClock);
+  for (const char* target : {"/%23ticket=a.b-c%0D%0A", "/%23ticket%3Da.b-c%0D%0A"}) {
+    const HttpResponse response = router.answer(get(target));
+    EXPECT_EQ(response.status, 302);
+    EXPECT_EQ(response.headers.at("Location"), "./#ticket=a.b-c%0D%0A");
+  }
+}
+
 TEST(RequestRouter, OffersNoAdminPageAndNoFile) {
   RequestRouter router({}, kClock);
   for (const char* target : {"/metrics", "/status", "/drain", "/../CMakeLists.txt", "//etc/passwd"}) {

@@ -32,6 +32,8 @@ export class Zoom {
   private level = 1;
   private pinch: ReturnType<typeof pinchOf>;
   private gestureScale = 1;
+  /** What is in the middle of a window of that size, in shares of the picture. */
+  private place = { x: 0.5, y: 0.5, window: "" };
 
   constructor(private readonly source: { width: number; height: number }) {
     const active = { passive: false };
@@ -43,6 +45,7 @@ export class Zoom {
     this.stage.onpointermove = ({ buttons, pointerType, movementX, movementY }) => {
       if (buttons === 1 && pointerType === "mouse") this.pan(-movementX, -movementY);
     };
+    this.stage.onscroll = this.layOut.bind(this);
     addEventListener("resize", this.layOut.bind(this));
   }
 
@@ -70,6 +73,20 @@ export class Zoom {
     this.player.classList.toggle("zoomed", this.isZoomed());
     this.picture.style.width = this.isZoomed() ? `${this.source.width * scale}px` : "";
     this.picture.style.height = this.isZoomed() ? `${this.source.height * scale}px` : "";
+    this.keepPlace();
+  }
+
+  /** Through a change of the window, as when a phone is turned. */
+  private keepPlace(): void {
+    const { x, y, width, height } = this.picture.getBoundingClientRect();
+    const middle = { x: (innerWidth / 2 - x) / width, y: (innerHeight / 2 - y) / height };
+    const window = `${innerWidth}x${innerHeight}`;
+    if (this.isZoomed() && window !== this.place.window) {
+      this.pan((this.place.x - middle.x) * width, (this.place.y - middle.y) * height);
+      this.place.window = window;
+    } else {
+      this.place = { ...middle, window };
+    }
   }
 
   private fit(): number {
@@ -89,6 +106,7 @@ export class Zoom {
     const [after, growth] = [middle(), this.level / former];
     const shift = (axis: keyof Point) => after[axis] + (around[axis] - before[axis]) * growth - around[axis];
     this.pan(shift("x"), shift("y"));
+    this.keepPlace();
   }
 
   private onTouch(event: TouchEvent): void {
