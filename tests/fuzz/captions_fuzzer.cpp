@@ -19,6 +19,7 @@ void try_as_post(std::string_view text) {
 void try_as_messages(ByteView rest) {
   CaptionLog log(0);
   CaptionReader reader;
+  Transcript transcript(0);
   for (Instant now{1000s}; !rest.empty();) {
     const ByteView message = rest.subspan(1, std::min<std::size_t>(rest[0], rest.size() - 1));
     rest = rest.subspan(1 + message.size());
@@ -29,6 +30,11 @@ void try_as_messages(ByteView rest) {
     });
     wire::dispatch<wire::CaptionRequest>(message, [&](const auto& request) {
       for (const wire::Captions& captions : log.answer(now, request)) wire::write(captions);
+    });
+    wire::dispatch<wire::TranscriptSummary, wire::TranscriptPage>(
+        message, [&](const auto& part) { transcript.on_message(now, part); });
+    wire::dispatch<wire::TranscriptRequest>(message, [&](const auto& request) {
+      for (const auto& page : transcript.answer(now, request, 8, kMaxMessageBytes)) wire::write(page);
     });
     if (const auto captions = log.announce(now)) wire::write(*captions);
     log.take_news(now);

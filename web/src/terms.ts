@@ -161,6 +161,15 @@ export interface Caption {
   ageMs: number;
 }
 
+/** A line of the transcript. */
+export interface Said {
+  id: string;
+  /** The id of the line that it follows. */
+  after: string;
+  text: string;
+  ageMs: number;
+}
+
 /** The answer of the join endpoint. */
 export interface Invitation {
   stream: string;
@@ -185,6 +194,7 @@ export type ToWorker =
   | { type: "start"; invitation: Invitation; visible: boolean; formerSeat: Seat | undefined }
   | { type: "renew"; invitation: Invitation }
   | { type: "visible"; visible: boolean }
+  | { type: "wantTranscript"; isWanted: boolean }
   | { type: "taken"; what: "picture" | "sound" | "status" }
   | { type: "leave" };
 
@@ -192,6 +202,7 @@ export type FromWorker =
   | { type: "picture"; picture: Picture }
   | { type: "sound"; sound: Sound }
   | { type: "captions"; captions: Caption[] }
+  | { type: "transcript"; lines: Said[] }
   | { type: "status"; status: ViewerStatus; decoder: DecoderName }
   | { type: "unsupported"; what: "video" | "sound" };
 

@@ -36,7 +36,9 @@ scopedTest("a live lecture with captions passes an audit of WCAG 2.2 AA, large a
   await tab.page.waitForSelector("#mute", { visible: true });
   // The keyboard's focus keeps the bar in sight.
   await tab.page.focus("#inspect");
-  for (const key of ["s", "z"]) await tab.page.keyboard.press(key);
+  await postCaption(fleet.url, "first");
+  await tab.page.waitForSelector("#transcript-toggle", { visible: true });
+  for (const key of ["s", "z", "r"]) await tab.page.keyboard.press(key);
   for (const viewport of [{ width: 1280, height: 720 }, { width: 390, height: 844 }, smallestFrame]) {
     await tab.page.setViewport(viewport);
     const line = `This caption is shown ${viewport.width} pixels wide.`;
@@ -73,5 +75,13 @@ scopedTest(
       assert.equal(cutOff, 0, `pixels of ${state} are cut off`);
       await audit(tab, state);
     }
+
+    await tab.page.setViewport({ width: 640, height: 360 });
+    await tab.page.evaluate(() => {
+      new window.notices.Notice().show({ state: "tooSlow" }, "lecture", "3FA9-C2D1");
+      document.getElementById("player").dataset.picture = "late";
+    });
+    await tab.screenshot("slow");
+    assert.match(await tab.page.$eval("#card", ({ innerText }) => innerText), /Move closer.*3FA9-C2D1/s);
   },
 );

@@ -1,5 +1,6 @@
 // Judges captions by what is inside their box, and not by what the page has been given.
 import assert from "node:assert/strict";
+import { launch, Tab } from "./rig/browser.js";
 import { postCaption, watchCaptions } from "./rig/captions.js";
 import { scopedTest } from "./rig/checks.js";
 import { openAsDevice, startEngine } from "./rig/device.js";
@@ -63,4 +64,36 @@ scopedTest("a student who has waited for a seat gets only the last three lines",
   const texts = () => late.page.evaluate(() => window.lines.map(({ text }) => text));
   await late.until("the last line", async () => (await texts()).includes("6"));
   assert.deepEqual(await texts(), ["4", "5", "6"]);
+});
+
+scopedTest("a student who comes late reads all that was said, in order and as text", async (scope) => {
+  const [fleet, browser] = await Promise.all([startFleet(scope), launch(scope)]);
+  const said = [
+    "<b>one</b> &amp;",
+    "שלום, עולם!",
+    ...Array.from({ length: 18 }, (_, index) => `line ${index}`),
+  ];
+  for (const lines of [said.slice(0, 10), said.slice(10)])
+    assert.equal((await postCaption(fleet.url, lines.join("\n"))).status, 202);
+  // It plays one who comes when the relay no longer passes those lines on as captions.
+  const inWorker = () => {
+    const { read } = ReadableStreamDefaultReader.prototype;
+    ReadableStreamDefaultReader.prototype.read = async function () {
+      const part = await read.call(this);
+      return part.value?.[0] === 9 ? this.read() : part;
+    };
+  };
+  const tab = await Tab.open(browser, fleet.url, { inWorker });
+  await tab.watch(5);
+  await tab.page.waitForSelector("#transcript-toggle", { visible: true });
+  await tab.page.keyboard.press("r");
+  const rows = () => tab.page.$$eval("#transcript span", (all) => all.map((row) => row.textContent));
+  await tab.until("the transcript", async () => (await rows()).length === said.length);
+  await postCaption(fleet.url, "and one more");
+  await tab.until("a new line", async () => (await rows()).length > said.length);
+  await tab.screenshot("transcript");
+  assert.deepEqual(await rows(), [...said, "and one more"]);
+  await tab.page.keyboard.press("Escape");
+  await tab.page.waitForSelector("#transcript", { hidden: true });
+  assert.deepEqual(await tab.seen("errors"), []);
 });

@@ -157,8 +157,38 @@ scopedTest("on a phone captions take away no slider in use, and no notice covers
       both.reverse().map((each) => each.getBoundingClientRect().toJSON()),
     );
     assert.ok(captions.height > 0);
+    for (const part of ["#advice", "#support"]) assert.ok((await widthOf(tab, part)) > 0, `${part} is shown`);
     assert.ok(card.bottom <= captions.top, `${card.bottom} > ${captions.top} at ${size.width}`);
   }
+});
+
+scopedTest("a zoomed phone keeps its place when it is turned", async (scope) => {
+  const tab = await watchLecture(scope, { viewport: phone });
+  const middle = async () => {
+    const { x, y, width, height } = await boxOf(tab, "#picture");
+    const window = tab.page.viewport();
+    return [(window.width / 2 - x) / width, (window.height / 2 - y) / height];
+  };
+  for (let step = 0; step < 6; ++step) await tab.page.keyboard.press("+");
+  await tab.page.$eval("#stage", (stage) => stage.scrollBy(500, -200));
+  await tab.watch(5);
+  const before = await middle();
+  for (const viewport of [{ ...phone, width: phone.height, height: phone.width }, phone]) {
+    await tab.page.setViewport(viewport);
+    await tab.watch(5);
+    const after = await middle();
+    assert.ok(Math.hypot(after[0] - before[0], after[1] - before[1]) < 0.01, `${before} became ${after}`);
+  }
+});
+
+scopedTest("a reload keeps the volume", async (scope) => {
+  const tab = await watchLecture(scope);
+  await tab.page.waitForSelector("#volume", { visible: true });
+  for (let step = 0; step < 3; ++step) await tab.page.keyboard.press("ArrowDown");
+  await tab.page.reload();
+  await tab.watch(5);
+  assert.equal(await tab.page.$eval("#volume", ({ value }) => value), "70");
+  assert.deepEqual(await tab.seen("errors"), []);
 });
 
 scopedTest("on a phone every control has a name, fits, and is large enough to touch", async (scope) => {

@@ -23,6 +23,9 @@ void host_decode(int codec, std::uint64_t epoch, std::uint64_t frame, std::uint6
 FROM_HOST(play) void host_play(const std::uint8_t* opus, std::size_t size, double play_at_ms);
 FROM_HOST(caption)
 void host_caption(std::uint64_t id, const char* text, std::size_t size, double show_at_ms, double age_ms);
+FROM_HOST(said)
+void host_said(std::uint64_t id, std::uint64_t after, const char* text, std::size_t size, double age_ms);
+FROM_HOST(hasTranscript) void host_has_transcript();
 FROM_HOST(statusField) void host_status_field(const char* name, std::size_t size, double value);
 
 namespace holdfast::inline apps {
@@ -108,6 +111,12 @@ void read_captions(Instant now, ConnectionId connection, const wire::Captions& c
   }
 }
 
+void tell_transcript(Instant now) {
+  for (const wire::CaptionLine& line : module().captions.take_transcript(now))
+    host_said(line.id, line.after, line.text.data(), line.text.size(), to_ms(line.age));
+  host_has_transcript();
+}
+
 template <typename Number>
 void tell(std::string_view name, Number value) {
   host_status_field(name.data(), name.size(), static_cast<double>(value));
@@ -182,7 +191,17 @@ FOR_HOST(onMessage) void on_message(double now, double connection, std::size_t s
   module().viewer().on_message(to_instant(now), to_connection(connection), module().mail(size));
   wire::dispatch<wire::Captions>(module().mail(size), [&](const wire::Captions& captions) {
     read_captions(to_instant(now), to_connection(connection), captions);
+    tell_transcript(to_instant(now));
   });
+  wire::dispatch<wire::TranscriptSummary, wire::TranscriptPage>(module().mail(size), [&](const auto& part) {
+    if (const auto request = module().captions.on_transcript(to_instant(now), part))
+      module().host.send(to_connection(connection), wire::write(*request).view());
+    tell_transcript(to_instant(now));
+  });
+}
+
+FOR_HOST(wantTranscript) void want_transcript(bool is_wanted) {
+  module().captions.want_transcript(is_wanted);
 }
 
 FOR_HOST(onClosed) void on_closed(double now, double connection) {

@@ -8,13 +8,24 @@
 namespace holdfast::inline core {
 
 CaptionExchange::CaptionExchange(std::uint64_t seed, std::string_view stream, ServerPort& port)
-    : port_(port), log_(seed), stream_(wire::stream_tag(stream)), challenge_(~seed) {}
+    : port_(port), log_(seed), transcript_(seed), stream_(wire::stream_tag(stream)), challenge_(~seed) {}
 
 wire::FleetCaptionRequest CaptionExchange::take(Instant now, const wire::FleetCaptions& message) {
   const wire::Captions& captions = message.captions;
   if (!log_.is_reading(captions.log) && message.proof != proof_for(challenge_))
     return {{.log = captions.log, .next = captions.oldest}, challenge_};
-  return {log_.take(now, captions, message.are_posts), challenge_};
+  const wire::CaptionRequest place = log_.take(now, captions, message.are_posts);
+  for (const wire::CaptionLine& line : captions.lines) {
+    if (log_.has(line.id)) transcript_.add(now, line);
+  }
+  return {place, challenge_};
+}
+
+std::optional<wire::TranscriptSummary> CaptionExchange::summarize(Instant now) {
+  if (now < summary_at_ || transcript_.size() == 0) return std::nullopt;
+  summary_at_ = now + Transcript::kSummaryInterval;
+  summarized_ = {summarized_[1], transcript_.size()};
+  return transcript_.summary();
 }
 
 std::optional<wire::FleetCaptionRequest> CaptionExchange::follow(Instant now,

@@ -2,12 +2,13 @@
 
 #include "core/base/token_bucket.h"
 #include "core/captions/caption_log.h"
+#include "core/captions/transcript.h"
 #include "core/fleet/server_port.h"
 
 namespace holdfast::inline core {
 
-// A server's log, and how it passes between servers. It reads no log whose owner has not answered its
-// challenge, which neither a recording nor a server of another stream can do.
+// A server's log and transcript, and how they pass between servers. It reads no log whose owner has not
+// answered its challenge, which neither a recording nor a server of another stream can do.
 class CaptionExchange {
  public:
   // `seed` must differ at each start.
@@ -20,15 +21,29 @@ class CaptionExchange {
   void answer(Instant now, const Address& to, const wire::FleetCaptionRequest& message);
   [[nodiscard]] std::uint64_t proof_for(std::uint64_t challenge) const { return challenge ^ stream_; }
 
+  // Of its transcript, if it is time to send that to every receiver.
+  std::optional<wire::TranscriptSummary> summarize(Instant now);
+  // Whether that sender lacks lines which have had the time to reach it, as after its restart.
+  [[nodiscard]] bool is_ahead_of(const wire::TranscriptSummary& summary) const {
+    return summary.count < summarized_[0];
+  }
+  [[nodiscard]] Instant deadline() const {
+    return std::min(log_.deadline(), transcript_.size() > 0 ? summary_at_ : kNever);
+  }
+
+  [[nodiscard]] Transcript& transcript() { return transcript_; }
   [[nodiscard]] CaptionLog& log() { return log_; }
   [[nodiscard]] const CaptionLog& log() const { return log_; }
 
  private:
   ServerPort& port_;
   CaptionLog log_;
+  Transcript transcript_;
   std::uint32_t stream_;
   std::uint64_t challenge_;
   TokenBucket requests_{4, 2};
+  Instant summary_at_ = kLongAgo;
+  std::array<std::uint32_t, 2> summarized_{};  // the counts of its last two summaries
 };
 
 }  // namespace holdfast::inline core

@@ -7,8 +7,8 @@
 
 namespace holdfast::inline core {
 
-// For so long a line is passed on to a viewer or a server that was cut off. The lines of a longer absence
-// would keep a student from the live ones for minutes.
+// For so long a line is passed on as a caption. The lines of a longer absence would keep a student from the
+// live ones for minutes, so they are only in the transcript.
 inline constexpr Duration kCaptionLife = 5min;
 // For so long a relay offers a post to the encoders. One that restarts is sent all of these before a new one.
 inline constexpr Duration kPostLife = 60s;

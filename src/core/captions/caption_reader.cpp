@@ -15,6 +15,7 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
     return {.request = place};
   }
   for (const wire::CaptionLine& line : log_.take_news(now)) {
+    transcript_.add(now, line);
     const bool may_follow_expired = line.age >= kCaptionLife - kLongestCaptionGap;
     held_.push_back({line, may_follow_expired ? now : now + kLongestCaptionHold});
   }
@@ -24,6 +25,13 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
     held_.erase(next);
   }
   return outcome;
+}
+
+std::vector<wire::CaptionLine> CaptionReader::take_transcript(Instant now) {
+  std::vector<wire::CaptionLine> lines;
+  for (; taken_lines_ < transcript_.size(); ++taken_lines_)
+    lines.push_back(transcript_.line(now, taken_lines_));
+  return lines;
 }
 
 // Lines that were posted at two relays can overtake each other on the way to an encoder.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/captions/caption_log.h"
+#include "core/captions/transcript.h"
 
 namespace holdfast::inline core {
 
@@ -16,6 +17,15 @@ class CaptionReader {
 
   // A backlog is handed over in one piece, so that the page can leave out the start of it.
   Outcome on_captions(Instant now, const wire::Captions& captions);
+
+  // Only while the student reads the transcript is the rest of it fetched.
+  void want_transcript(bool is_wanted) { wants_transcript_ = is_wanted; }
+  // Takes a summary or a page, and returns what to send back on the same connection.
+  std::optional<wire::TranscriptRequest> on_transcript(Instant now, const auto& part) {
+    return wants_transcript_ ? transcript_.on_message(now, part) : std::nullopt;
+  }
+  // The lines that its transcript has gained since the last call, in no order.
+  std::vector<wire::CaptionLine> take_transcript(Instant now);
 
  private:
   struct Held {
@@ -31,6 +41,9 @@ class CaptionReader {
   std::vector<Held> held_;  // in the order in which they came
   std::set<std::uint64_t> shown_{0};
   Instant asked_at_ = kLongAgo;
+  Transcript transcript_{0};
+  std::uint32_t taken_lines_ = 0;
+  bool wants_transcript_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -8,6 +8,7 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr std::size_t kMaxUpwardBytes = 256 - sizeof(SessionId) - wire::FleetCaptions::kAddedBytes;
+constexpr std::size_t kPagesInAnswer = 8;
 constexpr Duration kResendAfter = 80ms;
 // An encoder that has restarted learns from this that it lacks the posts.
 constexpr Duration kReminder = 1s;
@@ -18,6 +19,11 @@ constexpr int kFlood = 500;
 ByteView outside_sessions(ByteView datagram) {
   const std::optional<Envelope> envelope = Envelope::open(datagram);
   return envelope && envelope->session == SessionId{} ? envelope->message : ByteView{};
+}
+
+std::vector<wire::TranscriptPage> answer_downward(Instant now, const Transcript& transcript,
+                                                  const wire::TranscriptRequest& request) {
+  return transcript.answer(now, request, kPagesInAnswer, kMaxMessageBytes - sizeof(SessionId));
 }
 
 }  // namespace
@@ -31,14 +37,27 @@ bool EncoderCaptions::on_server_message(Instant now, const Address& from, ByteVi
   const auto on_request = [&](const wire::FleetCaptionRequest& request) {
     exchange_.answer(now, from, request);
   };
+  const auto read_transcript = [&](const auto& part) {
+    if (const auto request = exchange_.transcript().on_message(now, part))
+      send_message(port_, from, {}, *request);
+  };
+  const auto give_transcript = [&](const wire::TranscriptRequest& request) {
+    for (const wire::TranscriptPage& page : answer_downward(now, exchange_.transcript(), request))
+      send_message(port_, from, {}, page);
+  };
   return wire::dispatch<wire::FleetCaptions>(message, on_captions) ||
-         wire::dispatch<wire::FleetCaptionRequest>(message, on_request);
+         wire::dispatch<wire::FleetCaptionRequest>(message, on_request) ||
+         wire::dispatch<wire::TranscriptSummary, wire::TranscriptPage>(message, read_transcript) ||
+         wire::dispatch<wire::TranscriptRequest>(message, give_transcript);
 }
 
 void EncoderCaptions::announce(Instant now, std::span<const Address> receivers) {
   if (const std::optional<wire::Captions> captions = exchange_.log().announce(now)) {
     for (const Address& receiver : receivers)
       send_message(port_, receiver, {}, wire::FleetCaptions{*captions});
+  }
+  if (const std::optional<wire::TranscriptSummary> summary = exchange_.summarize(now)) {
+    for (const Address& receiver : receivers) send_message(port_, receiver, {}, *summary);
   }
 }
 
@@ -66,32 +85,76 @@ bool RelayCaptions::on_server_message(Instant now, const Address& from, ByteView
       delivery.due_at = place.request.next < posts_.end() ? now : now + kReminder;
   };
   return wire::dispatch<wire::FleetCaptions>(message, on_captions) ||
-         wire::dispatch<wire::FleetCaptionRequest>(message, on_request);
+         wire::dispatch<wire::FleetCaptionRequest>(message, on_request) ||
+         on_transcript_message(now, from, message);
+}
+
+// A parent that has restarted may have no other source than its children, who must keep to a trickle.
+bool RelayCaptions::on_transcript_message(Instant now, const Address& from, ByteView message) {
+  Transcript& transcript = exchange_.transcript();
+  const auto is_from_child = [&] {
+    const std::vector<Address> children = host_.children();
+    return std::ranges::find(children, from) != children.end();
+  };
+  const auto reply = [&](const auto& answer) {
+    if (is_from_child()) {
+      send_message(host_, from, {}, answer);
+    } else if (transcript_upward_.try_spend(now, 1)) {
+      host_.send_upward(from, wire::write(answer).view());
+    }
+  };
+  const auto on_summary = [&](const wire::TranscriptSummary& summary) {
+    if (exchange_.is_ahead_of(summary) && !is_from_child()) {
+      reply(transcript.summary());
+    } else if (const auto request = transcript.on_message(now, summary)) {
+      reply(*request);
+    }
+  };
+  const auto on_page = [&](const wire::TranscriptPage& page) {
+    if (const auto request = transcript.on_message(now, page)) reply(*request);
+  };
+  const auto on_request = [&](const wire::TranscriptRequest& request) {
+    std::ranges::for_each(is_from_child() ? answer_downward(now, transcript, request)
+                                          : transcript.answer(now, request, 1, kMaxUpwardBytes),
+                          reply);
+  };
+  return wire::dispatch<wire::TranscriptSummary>(message, on_summary) ||
+         wire::dispatch<wire::TranscriptPage>(message, on_page) ||
+         wire::dispatch<wire::TranscriptRequest>(message, on_request);
 }
 
 bool RelayCaptions::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
   int count = 0;
-  const auto on_request = [&](const wire::CaptionRequest& request) {
+  const auto answer = [&](const auto& make_messages) {
     if (now - second_began_at_ >= 1s) {
       second_began_at_ = now;
       viewers_requests_.clear();
     }
     count = ++viewers_requests_[connection];
     if (count > kMostAnswers) return;
-    for (const wire::Captions& captions : log().answer(now, request))
-      host_.send_to_viewer(connection, wire::write(captions).view());
+    for (const auto& each : make_messages()) host_.send_to_viewer(connection, wire::write(each).view());
   };
-  return wire::dispatch<wire::CaptionRequest>(message, on_request) && count <= kFlood;
+  const auto for_captions = [&](const wire::CaptionRequest& request) {
+    answer([&] { return log().answer(now, request); });
+  };
+  const auto for_transcript = [&](const wire::TranscriptRequest& request) {
+    answer([&] { return answer_downward(now, exchange_.transcript(), request); });
+  };
+  return (wire::dispatch<wire::CaptionRequest>(message, for_captions) ||
+          wire::dispatch<wire::TranscriptRequest>(message, for_transcript)) &&
+         count <= kFlood;
+}
+
+void RelayCaptions::tell_all(const auto& to_relays, const auto& to_viewers) {
+  const wire::Writer message = wire::write(to_viewers);
+  for (const Address& child : host_.children()) send_message(host_, child, {}, to_relays);
+  for (const ConnectionId seat : host_.seats()) host_.send_to_viewer(seat, message.view());
 }
 
 Instant RelayCaptions::poll(Instant now) {
-  if (const std::optional<wire::Captions> captions = log().announce(now)) {
-    const wire::Writer message = wire::write(*captions);
-    for (const Address& child : host_.children())
-      send_message(host_, child, {}, wire::FleetCaptions{*captions});
-    for (const ConnectionId seat : host_.seats()) host_.send_to_viewer(seat, message.view());
-  }
-  Instant deadline = log().deadline();
+  if (const auto captions = log().announce(now)) tell_all(wire::FleetCaptions{*captions}, *captions);
+  if (const auto summary = exchange_.summarize(now)) tell_all(*summary, *summary);
+  Instant deadline = exchange_.deadline();
   for (std::size_t encoder = 0; encoder < deliveries_.size(); ++encoder) {
     const Delivery& delivery = deliveries_.at(encoder);
     const auto due_at = [&] { return std::max(delivery.due_at, delivery.allowance.ready_at(1)); };

@@ -18,7 +18,7 @@ class EncoderCaptions {
 
   // False if the datagram is not about captions.
   bool on_server_message(Instant now, const Address& from, ByteView datagram);
-  [[nodiscard]] Instant deadline() const { return exchange_.log().deadline(); }
+  [[nodiscard]] Instant deadline() const { return exchange_.deadline(); }
   // At the deadline, to its children and the other encoder.
   void announce(Instant now, std::span<const Address> receivers);
 
@@ -65,11 +65,14 @@ class RelayCaptions {
   };
 
   void deliver(Instant now, std::size_t encoder);
+  bool on_transcript_message(Instant now, const Address& from, ByteView message);
+  void tell_all(const auto& to_relays, const auto& to_viewers);
 
   Host& host_;
   CaptionExchange exchange_;
   CaptionLog posts_;
   std::array<Delivery, 2> deliveries_;
+  TokenBucket transcript_upward_{2, 2};
   std::map<ConnectionId, int> viewers_requests_;  // in this second
   Instant second_began_at_ = kLongAgo;
 };

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <random>
+#include <set>
 
 #include "core/captions/caption_reader.h"
 #include "core/captions/caption_servers.h"
@@ -36,6 +37,13 @@ class Fleet {
   }
   bool came_back(std::uint16_t relay, std::uint64_t id) { return servers_.at(relay)->relay.log().has(id); }
   const std::vector<std::string>& shown(std::uint16_t viewer) { return viewers_.at(viewer).shown; }
+  void open_transcript(std::uint16_t viewer) { viewers_.at(viewer).reader.want_transcript(true); }
+  std::set<std::string> transcript(std::uint16_t viewer) {
+    Student& student = viewers_.at(viewer);
+    for (const wire::CaptionLine& line : student.reader.take_transcript(now_))
+      EXPECT_TRUE(student.transcript.insert(line.text).second);
+    return student.transcript;
+  }
 
   void run(Duration span) {
     for (const Instant end = now_ + span; now_ < end; now_ += 5ms) {
@@ -106,6 +114,7 @@ class Fleet {
     std::uint16_t relay = 0;
     CaptionReader reader;
     std::vector<std::string> shown;
+    std::set<std::string> transcript;
   };
   struct Flight {
     std::uint16_t from = 0;
@@ -133,6 +142,10 @@ class Fleet {
         for (const wire::CaptionLine& line : lines) viewer.shown.push_back(line.text);
         if (request) send(flight.to, flight.from, wire::write(*request).view());
       });
+      wire::dispatch<wire::TranscriptSummary, wire::TranscriptPage>(flight.bytes, [&](const auto& part) {
+        if (const auto request = viewer.reader.on_transcript(now_, part))
+          send(flight.to, flight.from, wire::write(*request).view());
+      });
     } else if (servers_.contains(flight.to)) {
       Server& server = *servers_.at(flight.to);
       EXPECT_TRUE(flight.to < 2 ? server.encoder.on_server_message(now_, at(flight.from), flight.bytes)
@@ -155,7 +168,7 @@ std::string text_of(std::uint64_t id) {
   return std::to_string(id) + std::string(id * 37 % 179, '.');
 }
 
-TEST(Captions, NothingIsSentBeforeTheFirstLineOrAfterTheLastHasExpired) {
+TEST(Captions, NothingIsSentBeforeTheFirstLineAndOnlySummariesAfterTheLastHasExpired) {
   Fleet fleet(1, 0);
   fleet.seat(kViewer, 4);
   fleet.run(5s);
@@ -165,7 +178,8 @@ TEST(Captions, NothingIsSentBeforeTheFirstLineOrAfterTheLastHasExpired) {
   fleet.datagrams = 0;
   fleet.seat(kViewer + 1, 4);
   fleet.run(5s);
-  EXPECT_EQ(fleet.datagrams, 0U);
+  // One a second on each of the ten links between servers, and to each viewer.
+  EXPECT_EQ(fleet.datagrams, 5U * (10 + 2));
   EXPECT_EQ(fleet.shown(kViewer), std::vector<std::string>{"hello"});
   EXPECT_TRUE(fleet.shown(kViewer + 1).empty());
 }
@@ -341,16 +355,75 @@ TEST(Captions, AViewerOrASideThatWasCutOffForMinutesGetsEveryLine) {
   EXPECT_EQ(fleet.shown(kViewer + 1), posted);
 }
 
-TEST(Captions, AViewerThatWasCutOffForOverFiveMinutesGetsEveryLine) {
-  const KnownIssue issue("captions-after-a-long-absence", "the first line is missed");
-  Fleet fleet(1, 0);
+// Posts a line every 3 s.
+std::set<std::string> lecture(Fleet& fleet, std::uint64_t lines) {
+  std::set<std::string> posted;
+  for (std::uint64_t id = 1; id <= lines; ++id) {
+    fleet.post(4, id, *posted.insert(text_of(id).substr(0, wire::kMaxCaptionBytes)).first, id - 1);
+    fleet.run(3s);
+  }
+  return posted;
+}
+
+TEST(Transcript, AViewerThatWasCutOffForAnHourReadsEveryLineAndGetsTheLiveOnesMeanwhile) {
+  Fleet fleet(1, 0.08);
   fleet.seat(kViewer, 4);
   fleet.is_cut = [](auto /*from*/, auto to) { return to == kViewer; };
-  fleet.post(4, 1, "one");
-  fleet.run(6min);
+  std::set<std::string> posted = lecture(fleet, 1200);
   fleet.heal();
-  fleet.run(3s);
-  EXPECT_EQ(fleet.shown(kViewer), Lines{"one"}) << "the first line is missed";
+  fleet.run(5s);
+  EXPECT_LE(fleet.transcript(kViewer).size(), 100U) << "nobody has asked for it yet";
+  fleet.open_transcript(kViewer);
+  fleet.run(1s);
+  fleet.post(4, 2000, *posted.insert("live").first, 1200);
+  fleet.run(1s);
+  EXPECT_EQ(fleet.shown(kViewer).back(), "live");
+  fleet.run(20s);
+  EXPECT_EQ(fleet.transcript(kViewer), posted);
+}
+
+TEST(Transcript, OutlastsARestartOfEveryServerInTurn) {
+  Fleet fleet(2, 0.08);
+  const std::set<std::string> posted = lecture(fleet, 300);
+  fleet.run(kCaptionLife);
+  for (std::uint16_t node = 0; node < kServers; ++node) {
+    fleet.start(node);
+    fleet.run(15s);
+  }
+  fleet.seat(kViewer, 5);
+  fleet.open_transcript(kViewer);
+  fleet.run(10s);
+  EXPECT_EQ(fleet.transcript(kViewer), posted);
+}
+
+TEST(Transcript, ALoneEncoderThatRestartsGetsItBackFromTheRelaysWithinTheirLimits) {
+  Fleet fleet(3, 0.08);
+  fleet.kill(1);
+  std::set<std::string> posted = lecture(fleet, 150);
+  fleet.start(0);
+  fleet.post(4, 2000, *posted.insert("next").first, 150);
+  fleet.run(4min);
+  EXPECT_LE(fleet.most_upward, 15U);
+  for (std::uint16_t relay = 2; relay < kServers; ++relay) fleet.start(relay);
+  fleet.seat(kViewer, 5);
+  fleet.open_transcript(kViewer);
+  fleet.run(20s);
+  EXPECT_EQ(fleet.transcript(kViewer), posted);
+}
+
+TEST(Transcript, TakesNoPageThatWasMeantForAnotherAndNoMoreThanItsLimit) {
+  const Instant now{1000s};
+  Transcript whole(1);
+  for (std::uint64_t id = 1; id <= Transcript::kMostLines + 1; ++id) whole.add(now, {.id = id});
+  EXPECT_EQ(whole.size(), Transcript::kMostLines);
+  Transcript asker(2);
+  Transcript restarted(3);
+  const wire::TranscriptPage page =
+      whole.answer(now, asker.on_message(now, whole.summary()).value(), 1, kMaxMessageBytes).at(0);
+  restarted.on_message(now, whole.summary());
+  for (Transcript* each : {&asker, &restarted}) each->on_message(now, page);
+  EXPECT_EQ(asker.size(), wire::Captions::kMaxLines);
+  EXPECT_EQ(restarted.size(), 0U);
 }
 
 TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitKeepTheirOrder) {

@@ -1,6 +1,7 @@
 // Shows each line of captions as its moment in the sound is heard, and takes it away once it has been read.
 import type { Caption } from "../terms";
 import { element } from "./dom";
+import { keepChoice, recallChoice } from "./preferences";
 
 const sizes = ["medium", "large", "largest", "small"] as const;
 const storageKey = "holdfast-captions";
@@ -28,13 +29,9 @@ interface Row {
   readAt?: number;
 }
 
-function recallChoice(): Choice {
-  try {
-    const saved = JSON.parse(localStorage.getItem(storageKey) ?? "{}") as Partial<Choice>;
-    return { on: saved.on !== false, size: sizes.find((size) => size === saved.size) ?? sizes[0] };
-  } catch {
-    return { on: true, size: sizes[0] };
-  }
+function recallLook(): Choice {
+  const saved = recallChoice<Choice>(storageKey);
+  return { on: saved.on !== false, size: sizes.find((size) => size === saved.size) ?? sizes[0] };
 }
 
 export class Captions {
@@ -43,7 +40,7 @@ export class Captions {
   private readonly resize = element("caption-size", HTMLButtonElement);
   /** An iPhone's full screen shows nothing of the page but this. */
   private readonly track = element("system-video", HTMLVideoElement).addTextTrack("captions");
-  private choice = recallChoice();
+  private choice = recallLook();
   /** A Worker that is started again gets the last lines again. */
   private readonly known = new Set<string>();
   private readonly waiting: Caption[] = [];
@@ -142,11 +139,7 @@ export class Captions {
     this.choice = { ...this.choice, ...change };
     this.reflect();
     this.advance();
-    try {
-      localStorage.setItem(storageKey, JSON.stringify(this.choice));
-    } catch {
-      // Where storage is blocked, the choice lasts as long as the page.
-    }
+    keepChoice(storageKey, this.choice);
   }
 
   private reflect(): void {

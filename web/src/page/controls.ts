@@ -2,11 +2,13 @@
 import { Bar } from "./bar";
 import { element } from "./dom";
 import { FullScreen } from "./full_screen";
+import { keepChoice, recallChoice } from "./preferences";
 import type { Speaker } from "./speaker";
 import type { Surface } from "./surface";
 import { WakeLock } from "./wake_lock";
 import { Zoom } from "./zoom";
 
+const volumeKey = "holdfast-volume";
 const panStep = 80;
 const zoomStep = Math.SQRT2;
 const doubleTapMs = 350;
@@ -31,6 +33,8 @@ function letterOf({ key, code }: KeyboardEvent): string | undefined {
 export class Controls {
   private readonly stage = element("stage", HTMLElement);
   private readonly statistics = element("statistics", HTMLElement);
+  private readonly transcript = element("transcript", HTMLElement);
+  private readonly read = element("transcript-toggle", HTMLButtonElement);
   private readonly unmute = element("unmute", HTMLButtonElement);
   private readonly mute = element("mute", HTMLButtonElement);
   private readonly volume = element("volume", HTMLInputElement);
@@ -75,6 +79,8 @@ export class Controls {
       speaker.wake();
       this.reflect();
     });
+    const { percent } = recallChoice<{ percent: unknown }>(volumeKey);
+    if (typeof percent === "number" && percent !== this.percent) this.setVolume(percent);
     this.reflect();
   }
 
@@ -112,6 +118,7 @@ export class Controls {
     this.speaker.setVolume((this.percent / 100) ** 2);
     this.speaker.setMuted(staysMuted || this.percent === 0);
     this.volume.classList.add("used");
+    keepChoice(volumeKey, { percent: this.percent });
   }
 
   /** Not every phone's browser reports a double tap. */
@@ -129,7 +136,9 @@ export class Controls {
     if (event.ctrlKey || event.metaKey || event.altKey) return;
     const buttons = Array.from(document.querySelectorAll<HTMLElement>("#bar button"));
     const button = buttons.find((each) => each.getAttribute("aria-keyshortcuts") === letterOf(event));
-    const hasOwnArrows = [this.volume, this.statistics].some((each) => each.matches(":focus-within"));
+    const hasOwnArrows = [this.volume, this.statistics, this.transcript].some((each) =>
+      each.matches(":focus-within"),
+    );
     const [x, y] = (hasOwnArrows ? undefined : arrows[event.key]) ?? [0, 0];
     const factor = zoomKeys[event.key];
     if ((x !== 0 || y !== 0) && this.zoom.isZoomed()) this.zoom.pan(x * panStep, y * panStep);
@@ -137,6 +146,7 @@ export class Controls {
     else if (factor !== undefined) this.zoom.multiply(factor);
     else if (button && !button.hidden && !event.repeat) button.click();
     else if (event.key === "Escape" && !this.statistics.hidden) this.inspect.click();
+    else if (event.key === "Escape" && !this.transcript.hidden) this.read.click();
     else return;
     event.preventDefault();
     this.reflect();

@@ -17,6 +17,7 @@ import { Speaker } from "./speaker";
 import { Statistics } from "./statistics";
 import { Supervisor } from "./supervisor";
 import { Surface } from "./surface";
+import { Transcript } from "./transcript";
 import { Witness } from "./witness";
 
 const renderMs = 250;
@@ -46,6 +47,7 @@ export class Player {
   private readonly speaker = new Speaker(this.render.bind(this));
   private readonly controls = new Controls(this.speaker, this.surface);
   private readonly captions = new Captions();
+  private readonly transcript = new Transcript(this.askForTranscript.bind(this));
   private readonly joiner = new Joiner();
   private readonly localNetwork = new LocalNetwork();
   private readonly witness = new Witness(this.screen, this.localNetwork);
@@ -106,6 +108,11 @@ export class Player {
     const { invitation } = this;
     if (invitation && !this.final)
       this.worker.tell({ type: "start", invitation, visible: !document.hidden, formerSeat: recall().seat });
+    this.askForTranscript();
+  }
+
+  private askForTranscript(): void {
+    this.worker.tell({ type: "wantTranscript", isWanted: this.transcript.isOpen() });
   }
 
   private hear(message: FromWorker): void {
@@ -117,6 +124,10 @@ export class Player {
     }
     if (message.type === "captions") {
       this.captions.add(message.captions, this.screen.lagMs + this.speaker.pictureHoldMs());
+      return;
+    }
+    if (message.type === "transcript") {
+      this.transcript.add(message.lines);
       return;
     }
     this.worker.tell({ type: "taken", what: message.type });

@@ -91,7 +91,7 @@ export class Speaker {
     this.muted = muted;
     this.applyGain();
     this.wake();
-    this.onChange();
+    if (this.hasSound()) this.onChange();
   }
 
   /** From 0 to 1. */

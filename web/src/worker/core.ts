@@ -1,7 +1,7 @@
 // The C++ viewer core, as src/apps/wasm/bindings.cpp exposes it.
 import { safeHere } from "../padded_frames";
 import { carriers, codecs, frameKinds, frameNumbers, refusalReasons, viewerStates } from "../terms";
-import type { Caption, Carrier, FrameNote, Invitation, Seat, ViewerStatus } from "../terms";
+import type { Caption, Carrier, FrameNote, Invitation, Said, Seat, ViewerStatus } from "../terms";
 import { download } from "./download";
 
 /** ViewerHost in C++. No method may call the core, and bytes are valid only during the call. */
@@ -15,6 +15,8 @@ export interface Host {
   play(opus: Uint8Array, playAt: number): void;
   /** The lines that one message has brought, in order. */
   caption(captions: Caption[]): void;
+  /** The lines that the transcript has gained, if any. */
+  transcribe(lines: Said[]): void;
 }
 
 interface Exports {
@@ -44,6 +46,7 @@ interface Exports {
   onDecoderLost(now: number): void;
   poll(now: number): number;
   setVisible(visible: boolean): void;
+  wantTranscript(isWanted: boolean): void;
   leave(now: number): void;
   tellStatus(now: number): void;
 }
@@ -66,6 +69,7 @@ export class Core {
   private wasm!: Exports;
   private readonly statusFields = new Map<string, number>();
   private readonly captions: Caption[] = [];
+  private readonly said: Said[] = [];
 
   private constructor(private readonly host: Host) {}
 
@@ -120,6 +124,10 @@ export class Core {
 
   setVisible(visible: boolean): void {
     this.wasm.setVisible(visible);
+  }
+
+  wantTranscript(isWanted: boolean): void {
+    this.wasm.wantTranscript(isWanted);
   }
 
   leave(): void {
@@ -203,6 +211,12 @@ export class Core {
       },
       caption: (id: bigint, address: number, size: number, showAt: number, ageMs: number) => {
         this.captions.push({ id: hex(id), text: this.text(address, size), showAt, ageMs });
+      },
+      said: (id: bigint, after: bigint, address: number, size: number, ageMs: number) => {
+        this.said.push({ id: hex(id), after: hex(after), text: this.text(address, size), ageMs });
+      },
+      hasTranscript: () => {
+        host.transcribe(this.said.splice(0));
       },
       statusField: (address: number, size: number, value: number) => {
         this.statusFields.set(this.text(address, size), value);

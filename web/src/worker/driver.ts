@@ -1,5 +1,5 @@
 // Drives the viewer core from the browser's connections, decoders and timers. It decides nothing itself.
-import type { Caption, Carrier, FrameNote, ToWorker, ViewerState } from "../terms";
+import type { Caption, Carrier, FrameNote, Said, ToWorker, ViewerState } from "../terms";
 import { Audio } from "./audio";
 import { Connections } from "./connections";
 import { Core } from "./core";
@@ -63,6 +63,9 @@ export class Driver implements Host {
         case "visible":
           core.setVisible(order.visible);
           break;
+        case "wantTranscript":
+          core.wantTranscript(order.isWanted);
+          break;
         case "leave":
           core.leave();
           this.core = undefined;
@@ -99,6 +102,10 @@ export class Driver implements Host {
 
   caption(captions: Caption[]): void {
     this.outbox.captions(captions);
+  }
+
+  transcribe(lines: Said[]): void {
+    this.outbox.transcript(lines);
   }
 
   private input(give: (core: Core) => void): void {

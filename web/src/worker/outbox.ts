@@ -7,6 +7,7 @@ import type {
   FromWorker,
   Image,
   Picture,
+  Said,
   Sound,
   Stamped,
   ViewerStatus,
@@ -48,6 +49,10 @@ export class Outbox {
   /** None may be dropped, and the relays limit their rate. */
   captions(captions: Caption[]): void {
     post({ type: "captions", captions });
+  }
+
+  transcript(lines: Said[]): void {
+    post({ type: "transcript", lines });
   }
 
   unsupported(what: "video" | "sound"): void {
