@@ -33,7 +33,7 @@ std::function<Sources()> add_flags(CLI::App& app, const std::string& default_fil
 std::function<EncoderSettings()> add_encoder_settings(CLI::App& app) {
   const auto sources = add_flags(app, "", [](const Key& key) {
     return key.section == "encoder" || key.name == "encoder" || key.name == "stream" ||
-           key.name == "log_level";
+           key.name == "log_level" || key.name == "state_dir";
   });
   return [sources] {
     EncoderSettings settings = load_settings(sources()).encoder;

@@ -43,6 +43,7 @@ struct LecturePlan {
   std::uint64_t revision = 0;
   std::string stream;  // the course, which has one lecture at a time
   LecturePhase phase{};
+  bool needs_new_source = false;  // the last lecture was cut off, so a source that goes on does not begin it
   // Whatever is left empty is as each server's config file has it.
   std::uint32_t max_kbps = 0;
   std::uint32_t booked_seats = 0;
@@ -69,6 +70,7 @@ struct LecturePlan {
     io.tagged(5, self.voters, wire::kMaxVoters);
     io.tagged(6, self.encoders, std::size_t{2});
     io.tagged(7, self.is_replaceable);
+    io.tagged(8, self.needs_new_source);
   }
 };
 

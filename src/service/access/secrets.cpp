@@ -43,6 +43,10 @@ std::string death_proof(std::string_view fleet_secret, std::string_view challeng
   return prove(fleet_secret, "declare-dead " + std::string(challenge));
 }
 
+std::string lecture_proof(std::string_view fleet_secret, std::string_view verb, std::string_view lecture) {
+  return prove(fleet_secret, "lecture " + std::string(verb) + ' ' + std::string(lecture));
+}
+
 std::string platform_pass_key(std::string_view secret) {
   return prove(secret, "platform passes");
 }

@@ -14,6 +14,8 @@ std::string make_secret();
 std::string drain_proof(std::string_view fleet_secret, std::string_view life);
 // What an encoder demands before it takes the other for dead. Each `challenge` is good once.
 std::string death_proof(std::string_view fleet_secret, std::string_view challenge);
+// What an encoder demands before it starts or ends a lecture. No id is reused, so neither is a proof.
+std::string lecture_proof(std::string_view fleet_secret, std::string_view verb, std::string_view lecture);
 
 // Signs the passes of a platform's students.
 std::string platform_pass_key(std::string_view secret);

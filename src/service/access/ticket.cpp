@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "core/wire/lecture_id.h"
 #include "service/access/jwt.h"
 #include "service/access/secrets.h"
 
@@ -31,6 +32,7 @@ constexpr std::array<FaultText, kTicketFaultCount> kFaultTexts{{
     {"wrong_stream", "This link is for another lecture."},
     {"wrong_audience", "This link was issued for another service."},
     {"too_many_connections", "This ticket is open on too many devices. Close one, and try again."},
+    {"ended", "The lecture has ended."},
 }};
 
 const std::string* find_signer(const Jwt& jwt, const std::vector<std::string>& keys) {
@@ -83,6 +85,8 @@ int http_status(TicketFault fault) {
       return 401;
     case TicketFault::kTooManyConnections:
       return 429;
+    case TicketFault::kEnded:
+      return 410;
     default:
       return 403;
   }
@@ -93,6 +97,7 @@ std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
   if (!ticket.holder.empty()) claims["sub"] = ticket.holder;
   if (ticket.starts != sys_seconds{}) claims["nbf"] = ticket.starts.time_since_epoch().count();
   if (ticket.is_pass) claims["pass"] = true;
+  if (ticket.lecture != LectureId{}) claims["lecture"] = format_lecture_id(ticket.lecture);
   return Jwt::sign(claims, signing_key);
 }
 
@@ -116,7 +121,7 @@ Keyring::Keyring(AccessSettings settings, const std::string& fleet_secret) : set
 }
 
 tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text, std::string_view stream,
-                                                          sys_seconds now) const try {
+                                                          LectureId lecture, sys_seconds now) const try {
   if (text.empty()) return tl::unexpected(TicketFault::kMissing);
   if (text.size() > kMaxTicketBytes) return tl::unexpected(TicketFault::kMalformed);
   const std::optional<Jwt> jwt = Jwt::parse(text);
@@ -140,6 +145,16 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
                 .expires = to_time(claims.at("exp")),
                 .is_pass = own_key != nullptr && claims.value("pass", false)};
   if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
+  // A pass of a release that knew no lectures is for the one that the fleet had then.
+  if (ticket.is_pass) ticket.lecture = first_lecture_of(stream);
+  // A platform may have a claim of its own by that name.
+  const json named = claims.value("lecture", json());
+  if (const auto id = parse_hex_id(named.is_string() ? named.get<std::string>() : ""))
+    ticket.lecture = LectureId{*id};
+  if (ticket.lecture != LectureId{} && ticket.lecture != lecture) {
+    if (!are_of_one_stream(ticket.lecture, lecture)) return tl::unexpected(TicketFault::kWrongStream);
+    return tl::unexpected(ticket.lecture < lecture ? TicketFault::kEnded : TicketFault::kNotYetValid);
+  }
   if (now > ticket.expires + kClockLeeway) return tl::unexpected(TicketFault::kExpired);
   if (now < ticket.starts - kClockLeeway) return tl::unexpected(TicketFault::kNotYetValid);
   return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : platform_pass_keys_.at(0)};

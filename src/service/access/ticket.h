@@ -7,6 +7,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "core/base/ids.h"
 #include "service/access/public_keys.h"
 #include "service/settings/settings.h"
 
@@ -24,8 +25,9 @@ enum class TicketFault : std::uint8_t {
   kWrongStream,
   kWrongAudience,
   kTooManyConnections,
+  kEnded,
 };
-inline constexpr std::size_t kTicketFaultCount = 9;
+inline constexpr std::size_t kTicketFaultCount = 10;
 
 // A short label for logs and metrics, such as "expired".
 const char* name(TicketFault fault);
@@ -40,6 +42,7 @@ struct Ticket {
   std::chrono::sys_seconds starts;
   std::chrono::sys_seconds expires;
   bool is_pass = false;  // given out by a relay for one visit, and never extended
+  LectureId lecture{};   // none if it is for any lecture of the stream, which no pass is
 };
 
 std::string sign_ticket(const Ticket& ticket, std::string_view signing_key);
@@ -57,8 +60,9 @@ class Keyring {
   explicit Keyring(AccessSettings settings, const std::string& fleet_secret = "");
 
   [[nodiscard]] const AccessSettings& settings() const { return settings_; }
+  // For the lecture that the stream has now.
   [[nodiscard]] tl::expected<VerifiedTicket, TicketFault> verify(std::string_view text,
-                                                                 std::string_view stream,
+                                                                 std::string_view stream, LectureId lecture,
                                                                  std::chrono::sys_seconds now) const;
 
  private:

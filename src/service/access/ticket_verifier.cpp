@@ -22,11 +22,11 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     keys_ = std::move(keys);
   }
 
-  JoinDecision join(WallTime now, std::string_view text) {
+  JoinDecision join(WallTime now, LectureId lecture, std::string_view text) {
     const auto keys = current_keys();
     if (keys->settings().signing_keys.empty()) return {};
     const auto second = std::chrono::floor<std::chrono::seconds>(now);
-    const auto verified = keys->verify(text, stream_, second);
+    const auto verified = keys->verify(text, stream_, lecture, second);
     if (!verified) return {refuse(verified.error())};
     // A browser is not told why a WebTransport session failed, so the cap is explained here.
     if (const std::lock_guard lock(mutex_); is_at_cap(verified->ticket.holder)) {
@@ -39,13 +39,14 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     pass.expires = visit_end;
     pass.is_pass = true;
     pass.starts = {};
+    pass.lecture = lecture;
     return {.pass = sign_ticket(pass, verified->pass_key)};
   }
 
-  ConnectDecision connect(WallTime now, std::string_view text) {
+  ConnectDecision connect(WallTime now, LectureId lecture, std::string_view text) {
     const auto keys = current_keys();
     if (keys->settings().signing_keys.empty()) return {};
-    const auto verified = keys->verify(text, stream_, std::chrono::floor<std::chrono::seconds>(now));
+    const auto verified = keys->verify(text, stream_, lecture, std::chrono::floor<std::chrono::seconds>(now));
     if (!verified) return {refuse(verified.error())};
     const std::string& holder = verified->ticket.holder;
     if (holder.empty()) return {};
@@ -113,12 +114,12 @@ void TicketVerifier::reload(const Keyring& keys) {
   state_->set_keys(std::make_shared<const Keyring>(keys));
 }
 
-JoinDecision TicketVerifier::join(WallTime now, std::string_view ticket) const {
-  return state_->join(now, ticket);
+JoinDecision TicketVerifier::join(WallTime now, LectureId lecture, std::string_view ticket) const {
+  return state_->join(now, lecture, ticket);
 }
 
-ConnectDecision TicketVerifier::connect(WallTime now, std::string_view ticket) {
-  return state_->connect(now, ticket);
+ConnectDecision TicketVerifier::connect(WallTime now, LectureId lecture, std::string_view ticket) {
+  return state_->connect(now, lecture, ticket);
 }
 
 void TicketVerifier::bar(std::vector<HolderTag> holders) {

@@ -22,7 +22,8 @@ using TicketHold = std::shared_ptr<void>;
 
 struct JoinDecision {
   TicketFault fault{};
-  std::string pass;  // a ticket to use from now on, good for the whole visit; empty if none is needed
+  std::string
+      pass;  // a ticket to use from now on, good for this visit to this lecture; empty if none is needed
 };
 
 struct ConnectDecision {
@@ -43,9 +44,9 @@ class TicketVerifier {
   void reload(const Keyring& keys);
 
   // For GET /join.
-  [[nodiscard]] JoinDecision join(WallTime now, std::string_view ticket) const;
+  [[nodiscard]] JoinDecision join(WallTime now, LectureId lecture, std::string_view ticket) const;
   // For each WebTransport or WebSocket /watch.
-  [[nodiscard]] ConnectDecision connect(WallTime now, std::string_view ticket);
+  [[nodiscard]] ConnectDecision connect(WallTime now, LectureId lecture, std::string_view ticket);
 
   // Refuses these holders, and no others, as having too many devices.
   void bar(std::vector<HolderTag> holders);

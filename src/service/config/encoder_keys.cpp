@@ -18,6 +18,8 @@ std::vector<Key> bind_encoder_keys(EncoderSettings& encoder) {
       {"encoder", "max_mbps", &encoder.max_mbps, kAny, "The stream's highest rate", 0.1, 1000},
       {"encoder", "playout_ms", &encoder.playout_ms, kAny,
        "The delay from capture to display that viewers aim for", 0, kMaxPlayoutMs},
+      {"encoder", "ends_after_s", &encoder.ends_after_s, kAny,
+       "How long with no source ends the lecture; 0 for never", 0, 604'800},
   };
 }
 

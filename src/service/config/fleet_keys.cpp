@@ -16,6 +16,7 @@ std::vector<Key> bind_fleet_keys(Settings& settings) {
       {"fleet", "voters", &encoder.voters, kAny, "", 0, 4'294'967'294},
       {"fleet", "secret", &relay.server.fleet_secret, kSecret},
       {"fleet", "admin_token", &relay.server.admin_token, kSecret},
+      {"fleet", "state_dir", &relay.server.state_dir, kPath, "A folder for what must outlast a restart"},
       {"fleet", "log_level", &relay.server.log_level, kLevel, "debug, info, warn, error or off"},
 
       {"access", "signing_keys", &access.signing_keys, kSecret},

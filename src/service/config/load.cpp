@@ -242,11 +242,19 @@ void apply_overrides(const std::vector<Key>& keys, const Sources& sources) {
   }
 }
 
+// That of a systemd unit, or else one beside the config file.
+std::string default_state_dir(const Sources& sources) {
+  if (const auto given = sources.variables.find("STATE_DIRECTORY"); given != sources.variables.end())
+    return given->second.substr(0, given->second.find(':'));
+  return sources.file.empty() ? "" : sources.file.string() + ".state";
+}
+
 Settings merge(const ConfigFile& file, const Sources& sources, const Reader& reader) {
   Settings settings;
   const std::vector<Key> keys = bind_keys(settings);
   file.apply(keys, reader);
   apply_overrides(keys, sources);
+  if (settings.relay.server.state_dir.empty()) settings.relay.server.state_dir = default_state_dir(sources);
   settings.relay.id = reader.relay;
   settings.relay.page_url = settings.url;
   settings.encoder.id = reader.encoder;
@@ -271,7 +279,8 @@ std::map<std::string, std::string> read_environment() {
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
     const std::size_t equals = text.find('=');
-    if (text.starts_with("HOLDFAST_")) variables.emplace(text.substr(0, equals), text.substr(equals + 1));
+    if (text.starts_with("HOLDFAST_") || text.starts_with("STATE_DIRECTORY="))
+      variables.emplace(text.substr(0, equals), text.substr(equals + 1));
   }
   return variables;
 }

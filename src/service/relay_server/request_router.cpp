@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/terms.h"
+#include "core/wire/lecture_id.h"
 #include "service/page/page.h"
 #include "transport/net/places.h"
 
@@ -22,6 +23,15 @@ HttpResponse refusal(TicketFault fault,
   nlohmann::ordered_json body{{"error", explain(fault)}, {"code", name(fault)}};
   body.update(more);
   return json_response(http_status(fault), body);
+}
+
+// A page names the lecture that it came for, so that it is never shown another.
+std::optional<HttpResponse> refuse_other_lecture(const HttpRequest& request, LectureId carried) {
+  const std::string named = request.query("lecture");
+  const LectureId wanted{parse_hex_id(named).value_or(0)};
+  if (named.empty() || wanted == carried) return std::nullopt;
+  if (!are_of_one_stream(wanted, carried) || wanted < carried) return refusal(TicketFault::kEnded);
+  return json_response(503, {{"error", "This relay has not heard of that lecture yet."}, {"code", "behind"}});
 }
 
 HttpResponse not_found() {
@@ -76,7 +86,8 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
                        !is_loopback(parse_host_port(settings.listen).value())),
       clock_(clock),
       verifier_(settings),
-      desk_(settings.access, std::move(on_captions)) {}
+      desk_(settings.access, std::move(on_captions)),
+      lecture_(first_lecture_of(stream_)) {}
 
 HttpResponse RequestRouter::answer(const HttpRequest& request) {
   if (request.path() == "/captions") return post_captions(request);
@@ -100,10 +111,13 @@ bool RequestRouter::would_expose_ticket(const HttpRequest& request) const {
 }
 
 HttpResponse RequestRouter::join(const HttpRequest& request) const {
-  const JoinDecision decision = verifier_.join(clock_.wall(), request.query("ticket"));
+  const LectureId lecture = lecture_;
+  if (auto refused = refuse_other_lecture(request, lecture)) return *std::move(refused);
+  const JoinDecision decision = verifier_.join(clock_.wall(), lecture, request.query("ticket"));
   nlohmann::ordered_json body{{"version", kProtocolVersion},
                               {"fleet_protocol", kFleetProtocolVersion},
                               {"stream", stream_},
+                              {"lecture", format_lecture_id(lecture)},
                               {"contacts", contacts_.get()}};
   if (id_) {
     body["relay"] = *id_;
@@ -154,9 +168,12 @@ WatchDecision RequestRouter::watch(const HttpRequest& request) {
     return {json_response(
         403, {{"error", "Without tickets, only pages of this machine may watch."}, {"code", "origin"}})};
   }
-  ConnectDecision decision = verifier_.connect(clock_.wall(), request.query("ticket"));
+  const LectureId lecture = lecture_;
+  if (auto refused = refuse_other_lecture(request, lecture)) return {*std::move(refused)};
+  ConnectDecision decision = verifier_.connect(clock_.wall(), lecture, request.query("ticket"));
   return {decision.fault == TicketFault::kNone ? HttpResponse() : refusal(decision.fault),
-          std::move(decision.hold), decision.holder};
+          std::move(decision.hold), decision.holder, lecture,
+          TabKey{parse_hex_id(request.query("tab")).value_or(0)}};
 }
 
 // Loopback alone keeps no secret: any site that the user opens can connect to it.

@@ -18,6 +18,8 @@ struct WatchDecision {
   HttpResponse response;  // status 200 lets the viewer in
   TicketHold hold;        // to be kept for as long as the connection
   std::optional<HolderTag> holder;
+  LectureId lecture{};  // the only one that the connection may ever be sent
+  TabKey tab{};
 };
 
 // Every request to a relay's public port: the page, /join, /watch on either carrier, and /captions.
@@ -35,6 +37,8 @@ class RequestRouter {
   void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }
   // Only the join endpoint can tell a student with no seat that the lecture has not started, or has ended.
   void set_source(SourceState source) { source_ = source; }
+  // The stream's earlier lectures have then ended.
+  void set_lecture(LectureId lecture) { lecture_ = lecture; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }
   [[nodiscard]] CaptionDesk& desk() { return desk_; }
 
@@ -54,6 +58,7 @@ class RequestRouter {
   TicketVerifier verifier_;
   CaptionDesk desk_;
   Snapshot<std::vector<std::string>> contacts_;
+  std::atomic<LectureId> lecture_;
   std::atomic<SourceState> source_ = SourceState::kLive;
 };
 

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "core/wire/lecture_id.h"
 #include "platform.h"
 #include "service/access/secrets.h"
 
@@ -34,8 +35,8 @@ class TicketVerifierTest : public testing::Test {
   // The join endpoint and the connection must agree.
   TicketFault judge(const std::string& ticket, WallTime now = kNow) const {
     TicketVerifier verifier(settings);
-    const TicketFault fault = verifier.join(now, ticket).fault;
-    EXPECT_EQ(verifier.connect(now, ticket).fault, fault);
+    const TicketFault fault = verifier.join(now, lecture, ticket).fault;
+    EXPECT_EQ(verifier.connect(now, lecture, ticket).fault, fault);
     EXPECT_EQ(verifier.refusals(fault), fault == kNone ? 0 : 2);
     return fault;
   }
@@ -48,6 +49,7 @@ class TicketVerifierTest : public testing::Test {
   }
 
   const std::string key = make_secret();
+  LectureId lecture = first_lecture_of("lecture");
   std::string key_file;
   RelaySettings settings;
   json claims{{"iss", "https://lms.example.edu"},
@@ -56,10 +58,48 @@ class TicketVerifierTest : public testing::Test {
               {"exp", (kNow + 5min).time_since_epoch().count()}};
 };
 
+TEST_F(TicketVerifierTest, NoPassOutlivesItsLecture) {
+  const std::string secret = make_secret();
+  settings.access.platform_secrets = {secret};
+  const std::vector passes{
+      TicketVerifier(settings).join(kNow, lecture, link()).pass,
+      TicketVerifier(settings).join(kNow, lecture, platform::sign_hmac(claims, secret)).pass};
+  for (const std::string& pass : passes) EXPECT_EQ(judge(pass, kNow + 2h), kNone);
+  lecture = next_lecture(lecture);
+  for (const std::string& pass : passes) EXPECT_EQ(judge(pass), kEnded);
+  EXPECT_EQ(judge(link()), kNone) << "a course link is for the next lecture too";
+}
+
+TEST_F(TicketVerifierTest, ALinkForOneLectureWorksNeitherBeforeNorAfterIt) {
+  const std::string one =
+      sign_ticket({.stream = "lecture", .expires = kNow + 99h, .lecture = next_lecture(lecture)}, key);
+  for (const TicketFault fault : {kNotYetValid, kNone, kEnded}) {
+    EXPECT_EQ(judge(one), fault);
+    lecture = next_lecture(lecture);
+  }
+}
+
+// As release 0.5.0 signed them.
+TEST_F(TicketVerifierTest, AnOldLinkGoesOnWorkingAndAnOldPassEndsWithTheFirstLecture) {
+  settings.access.signing_keys = {"0123456789abcdef0123456789abcdef"};
+  const std::string old_link =
+      "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9.eyJleHAiOjE4MDk3ODExMDUsInN0cmVhbSI6ImxlY3R1cmUifQ."
+      "1Q50E9W5osMfJU6Q4GIq-23QMwRxpCTRaJW62AQHga4";
+  const std::string old_pass =
+      "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9."
+      "eyJleHAiOjE4MDAwMTc5MDcsInBhc3MiOnRydWUsInN0cmVhbSI6ImxlY3R1cmUifQ.jwe_t7hZWwx0KdRnlh8ZQyLUR4O-"
+      "aRJ744DVpiyN8jc";
+  EXPECT_EQ(judge(old_link), kNone);
+  EXPECT_EQ(judge(old_pass), kNone);
+  lecture = next_lecture(lecture);
+  EXPECT_EQ(judge(old_link), kNone);
+  EXPECT_EQ(judge(old_pass), kEnded);
+}
+
 TEST_F(TicketVerifierTest, LetsEveryoneInWithoutKeys) {
   settings.access = {};
   EXPECT_EQ(judge(""), kNone);
-  EXPECT_EQ(TicketVerifier(settings).join(kNow, "").pass, "");
+  EXPECT_EQ(TicketVerifier(settings).join(kNow, lecture, "").pass, "");
 }
 
 TEST_F(TicketVerifierTest, AdmitsACourseLink) {
@@ -116,46 +156,46 @@ TEST_F(TicketVerifierTest, KeysOverlapUntilOneIsRetired) {
   const std::string new_link = sign_ticket({.stream = "lecture", .expires = kNow + 1h}, newer);
   settings.access.signing_keys = {newer, key};
   verifier.reload(Keyring(settings.access));
-  const std::string old_pass = verifier.join(kNow, link()).pass;
-  EXPECT_EQ(verifier.connect(kNow, old_pass).fault, kNone);
-  EXPECT_EQ(verifier.connect(kNow, new_link).fault, kNone);
+  const std::string old_pass = verifier.join(kNow, lecture, link()).pass;
+  EXPECT_EQ(verifier.connect(kNow, lecture, old_pass).fault, kNone);
+  EXPECT_EQ(verifier.connect(kNow, lecture, new_link).fault, kNone);
 
   settings.access.signing_keys = {newer};
   verifier.reload(Keyring(settings.access));
-  EXPECT_EQ(verifier.connect(kNow, link()).fault, kForged);
-  EXPECT_EQ(verifier.connect(kNow, old_pass).fault, kForged);
-  EXPECT_EQ(verifier.connect(kNow, new_link).fault, kNone);
+  EXPECT_EQ(verifier.connect(kNow, lecture, link()).fault, kForged);
+  EXPECT_EQ(verifier.connect(kNow, lecture, old_pass).fault, kForged);
+  EXPECT_EQ(verifier.connect(kNow, lecture, new_link).fault, kNone);
 }
 
 TEST_F(TicketVerifierTest, APassOutlivesItsLinkAtAnyRelayButIsNeverExtended) {
-  const std::string pass = TicketVerifier(settings).join(kNow, link()).pass;
+  const std::string pass = TicketVerifier(settings).join(kNow, lecture, link()).pass;
   EXPECT_EQ(judge(link(), kNow + 3h), kExpired);
   EXPECT_EQ(judge(pass, kNow + 3h), kNone);
-  EXPECT_EQ(judge(TicketVerifier(settings).join(kNow + 3h, pass).pass, kNow + 5h), kExpired);
+  EXPECT_EQ(judge(TicketVerifier(settings).join(kNow + 3h, lecture, pass).pass, kNow + 5h), kExpired);
 }
 
 TEST_F(TicketVerifierTest, CapsAPersonalTicketAndItsPassesTogether) {
   TicketVerifier verifier(settings);
-  const std::string pass = verifier.join(kNow, link("student-7")).pass;
+  const std::string pass = verifier.join(kNow, lecture, link("student-7")).pass;
   std::vector<TicketHold> holds;
   for (std::uint32_t i = 0; i < settings.access.max_devices * kConnectionsPerDevice; ++i) {
-    const ConnectDecision decision = verifier.connect(kNow, i % 2 == 0 ? pass : link("student-7"));
+    const ConnectDecision decision = verifier.connect(kNow, lecture, i % 2 == 0 ? pass : link("student-7"));
     ASSERT_EQ(decision.fault, kNone);
     holds.push_back(decision.hold);
   }
   verifier.reload(Keyring(settings.access));
-  EXPECT_EQ(verifier.connect(kNow, pass).fault, kTooManyConnections);
-  EXPECT_EQ(verifier.join(kNow, pass).fault, kTooManyConnections);
-  EXPECT_EQ(verifier.connect(kNow, link("student-8")).fault, kNone);
+  EXPECT_EQ(verifier.connect(kNow, lecture, pass).fault, kTooManyConnections);
+  EXPECT_EQ(verifier.join(kNow, lecture, pass).fault, kTooManyConnections);
+  EXPECT_EQ(verifier.connect(kNow, lecture, link("student-8")).fault, kNone);
   holds.pop_back();
-  EXPECT_EQ(verifier.connect(kNow, pass).fault, kNone);
+  EXPECT_EQ(verifier.connect(kNow, lecture, pass).fault, kNone);
 }
 
 TEST_F(TicketVerifierTest, NeverCapsACourseLink) {
   TicketVerifier verifier(settings);
   std::vector<ConnectDecision> decisions;
   for (int i = 0; i < 100; ++i)
-    EXPECT_EQ(decisions.emplace_back(verifier.connect(kNow, link())).fault, kNone);
+    EXPECT_EQ(decisions.emplace_back(verifier.connect(kNow, lecture, link())).fault, kNone);
 }
 
 TEST_F(TicketVerifierTest, ChecksAPlatformsClaims) {
@@ -181,7 +221,7 @@ TEST_F(TicketVerifierTest, TrustsAPemKeyForSignaturesOnly) {
   const platform::KeyPair pair(/*is_rsa=*/true);
   trust(pair.pem(), ".pem");
   EXPECT_EQ(judge(pair.sign(claims)), kNone);
-  EXPECT_EQ(judge(TicketVerifier(settings).join(kNow, pair.sign(claims)).pass, kNow + 2h), kNone);
+  EXPECT_EQ(judge(TicketVerifier(settings).join(kNow, lecture, pair.sign(claims)).pass, kNow + 2h), kNone);
   EXPECT_EQ(judge(platform::KeyPair(true).sign(claims)), kForged);
   for (const char* label : {"HS256", "hs256", "RS256", "ES256"}) {
     EXPECT_THAT(judge(platform::sign_hmac(claims, pair.pem(), label)), testing::AnyOf(kForged, kMalformed));
@@ -212,7 +252,7 @@ TEST_F(TicketVerifierTest, AUsersNumberNamesAHolder) {
   settings.access.platform_secrets = {make_secret()};
   claims["sub"] = 1024;
   const std::string token = platform::sign_hmac(claims, settings.access.platform_secrets[0]);
-  EXPECT_EQ(Keyring(settings.access).verify(token, "lecture", kNow).value().ticket.holder, "1024");
+  EXPECT_EQ(Keyring(settings.access).verify(token, "lecture", lecture, kNow).value().ticket.holder, "1024");
 }
 
 TEST_F(TicketVerifierTest, ReadsAKeySet) {
@@ -222,7 +262,7 @@ TEST_F(TicketVerifierTest, ReadsAKeySet) {
   EXPECT_EQ(judge(rsa.sign(claims)), kNone);
   // One ECDSA signature in 128 has a number with a leading zero byte.
   const TicketVerifier verifier(settings);
-  for (int i = 0; i < 600; ++i) ASSERT_EQ(verifier.join(kNow, curve.sign(claims)).fault, kNone);
+  for (int i = 0; i < 600; ++i) ASSERT_EQ(verifier.join(kNow, lecture, curve.sign(claims)).fault, kNone);
   EXPECT_EQ(judge(platform::KeyPair(false).sign(claims)), kForged);
 }
 
@@ -284,7 +324,8 @@ TEST_F(TicketVerifierTest, RetiringAPlatformsSecretLeavesNoPassForLongerThanAVis
   const std::string secret = make_secret();
   settings.access.platform_secrets = {secret};
   claims["exp"] = (kNow + 1000h).time_since_epoch().count();
-  const std::string pass = TicketVerifier(settings).join(kNow, platform::sign_hmac(claims, secret)).pass;
+  const std::string pass =
+      TicketVerifier(settings).join(kNow, lecture, platform::sign_hmac(claims, secret)).pass;
   EXPECT_EQ(judge(pass, kNow + 999h), kNone);
   settings.access.platform_secrets = {};
   EXPECT_EQ(judge(pass, kNow + 5h), kForged);
@@ -293,7 +334,7 @@ TEST_F(TicketVerifierTest, RetiringAPlatformsSecretLeavesNoPassForLongerThanAVis
 TEST_F(TicketVerifierTest, AReloadNeverLetsEveryoneIn) {
   TicketVerifier verifier(settings);
   EXPECT_THROW(verifier.reload(Keyring({})), std::runtime_error);
-  EXPECT_EQ(verifier.join(kNow, "").fault, kMissing);
+  EXPECT_EQ(verifier.join(kNow, lecture, "").fault, kMissing);
 }
 
 TEST_F(TicketVerifierTest, ABadKeyFileIsNamedAndLeavesTheOldKeys) {
@@ -301,7 +342,7 @@ TEST_F(TicketVerifierTest, ABadKeyFileIsNamedAndLeavesTheOldKeys) {
   trust("not a key", ".pem");
   EXPECT_THAT([&] { verifier.reload(Keyring(settings.access)); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(key_file)));
-  EXPECT_EQ(verifier.join(kNow, link()).fault, kNone);
+  EXPECT_EQ(verifier.join(kNow, lecture, link()).fault, kNone);
 }
 
 TEST_F(TicketVerifierTest, RevokingLinksEndsTheirPassesAndNotAPlatforms) {
@@ -310,13 +351,13 @@ TEST_F(TicketVerifierTest, RevokingLinksEndsTheirPassesAndNotAPlatforms) {
   for (const std::string& fleet_secret : {std::string(), make_secret()}) {
     settings.server.fleet_secret = fleet_secret;
     settings.access.signing_keys = {key};
-    const std::string of_link = TicketVerifier(settings).join(kNow, link()).pass;
+    const std::string of_link = TicketVerifier(settings).join(kNow, lecture, link()).pass;
     const std::string of_platform =
-        TicketVerifier(settings).join(kNow, platform::sign_hmac(claims, secret)).pass;
+        TicketVerifier(settings).join(kNow, lecture, platform::sign_hmac(claims, secret)).pass;
     settings.access.signing_keys = {make_secret()};
     EXPECT_EQ(judge(of_link, kNow + 3h), kForged);
     EXPECT_EQ(judge(of_platform, kNow + 3h), kNone);
-    EXPECT_EQ(TicketVerifier(settings).join(kNow + 3h, of_platform).pass, of_platform);
+    EXPECT_EQ(TicketVerifier(settings).join(kNow + 3h, lecture, of_platform).pass, of_platform);
     EXPECT_EQ(judge(of_platform, kNow + 5h), kExpired);
     EXPECT_EQ(judge(sign_ticket({.stream = "lecture", .expires = kNow + 1h}, platform_pass_key(""))),
               kForged);
@@ -327,7 +368,8 @@ TEST_F(TicketVerifierTest, APlatformsPassDoesNotOpenTheNextCourse) {
   const std::string secret = make_secret();
   settings.access.platform_secrets = {secret};
   settings.server.fleet_secret = make_secret();
-  const std::string pass = TicketVerifier(settings).join(kNow, platform::sign_hmac(claims, secret)).pass;
+  const std::string pass =
+      TicketVerifier(settings).join(kNow, lecture, platform::sign_hmac(claims, secret)).pass;
   EXPECT_EQ(judge(pass, kNow + 1h), kNone);
   settings.access.platform_audience += "-next-term";
   EXPECT_EQ(judge(pass, kNow + 1h), kForged);

@@ -226,7 +226,7 @@ void expect_sample_links(const std::filesystem::path& samples, const AccessSetti
   std::ifstream links(samples / "links.txt");
   std::vector<std::string> holders;
   for (std::string link; std::getline(links, link);) {
-    const auto verified = Keyring(access).verify(link.substr(link.find('=') + 1), "lecture", start);
+    const auto verified = Keyring(access).verify(link.substr(link.find('=') + 1), "lecture", {}, start);
     ASSERT_TRUE(verified) << link;
     EXPECT_EQ(verified->ticket.starts, start);
     EXPECT_EQ(verified->ticket.expires, start + 2h);
@@ -413,7 +413,7 @@ TEST_F(ConfigTest, ALinkSaysWhatWasOrdered) {
   ASSERT_THAT(links[1], testing::StartsWith("http://127.0.0.1:4433/#ticket="));
   const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
   const auto verified =
-      Keyring(settings.relay.access).verify(links[1].substr(links[1].find('=') + 1), "lecture", start);
+      Keyring(settings.relay.access).verify(links[1].substr(links[1].find('=') + 1), "lecture", {}, start);
   ASSERT_TRUE(verified);
   EXPECT_EQ(verified->ticket.holder, "b");
   EXPECT_EQ(verified->ticket.starts, start);

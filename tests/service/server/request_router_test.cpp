@@ -5,6 +5,8 @@
 #include <boost/beast/zlib/inflate_stream.hpp>
 #include <nlohmann/json.hpp>
 
+#include "core/wire/lecture_id.h"
+
 namespace holdfast {
 namespace {
 
@@ -37,10 +39,29 @@ std::string gunzip(std::string_view packed) {
 TEST(RequestRouter, JoinGivesTheStreamAndTheContacts) {
   RequestRouter router({.server = {.stream = "a \"b\""}}, kClock);
   router.set_contacts({"home:1", "other:2#hash"});
-  EXPECT_EQ(json::parse(router.answer(get("/join")).body), (json{{"version", kProtocolVersion},
-                                                                 {"fleet_protocol", kFleetProtocolVersion},
-                                                                 {"stream", "a \"b\""},
-                                                                 {"contacts", {"home:1", "other:2#hash"}}}));
+  EXPECT_EQ(json::parse(router.answer(get("/join")).body),
+            (json{{"version", kProtocolVersion},
+                  {"fleet_protocol", kFleetProtocolVersion},
+                  {"stream", "a \"b\""},
+                  {"lecture", format_lecture_id(first_lecture_of("a \"b\""))},
+                  {"contacts", {"home:1", "other:2#hash"}}}));
+}
+
+TEST(RequestRouter, LetsAPageIntoNoOtherLectureThanItsOwn) {
+  RequestRouter router({}, kClock);
+  const LectureId second = next_lecture(first_lecture_of("lecture"));
+  const std::string query = "?tab=00000000000000ff&lecture=" + format_lecture_id(second);
+  const auto expect_status = [&](int status) {
+    EXPECT_EQ(router.answer(get("/join" + query)).status, status);
+    EXPECT_EQ(router.watch(get("/watch" + query)).response.status, status);
+  };
+  expect_status(503);
+  router.set_lecture(second);
+  expect_status(200);
+  EXPECT_EQ(router.watch(get("/watch" + query)).lecture, second);
+  EXPECT_EQ(router.watch(get("/watch" + query)).tab, TabKey{255});
+  router.set_lecture(next_lecture(second));
+  expect_status(410);
 }
 
 TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {

@@ -1,0 +1,63 @@
+#include "control/plan/lecture_life.h"
+
+#include "core/wire/lecture_id.h"
+
+namespace holdfast::inline control {
+namespace {
+
+// What waited in a queue while the process stood still confirms nothing.
+constexpr Duration kConfirmationLasts = 1500ms;
+// A lecture that plays for this long with its end unconfirmed goes on.
+constexpr Duration kLongestDoubt = 2s;
+
+}  // namespace
+
+LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off) {
+  LecturePlan next = plan;
+  next.id = next_lecture(plan.id);
+  next.revision = 0;
+  next.phase = LecturePhase::kAwaited;
+  next.needs_new_source = is_cut_off;
+  return next;
+}
+
+bool LectureLife::is_abandoned(Instant now, const PlanExchange& plans) const {
+  return plans.plan().phase != LecturePhase::kAwaited && ends_after_ != Duration{} &&
+         now - plans.revised_at() > ends_after_ + renewal_period();
+}
+
+// An encoder that is started after a recording's end plays another, or the same from its start.
+bool LectureLife::seems_over(Instant now, const PlanExchange& plans) const {
+  return is_abandoned(now, plans) ||
+         (plans.plan().phase == LecturePhase::kPlayedOut && plans.revised_at() < started_at_);
+}
+
+bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant live_since) const {
+  const LecturePlan& plan = plans.plan();
+  if (plan.phase != LecturePhase::kAwaited || number_of(plan.id) == 1) return false;
+  return source != SourceState::kLive ||
+         (plan.needs_new_source && std::max(live_since, started_at_) < plans.revised_at());
+}
+
+std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& plans,
+                                              const Encoder& encoder) {
+  const bool is_live = encoder.leads && encoder.source == SourceState::kLive;
+  const bool is_over = seems_over(now, plans);
+  live_in_doubt_since_ = is_over && is_live ? std::min(live_in_doubt_since_, now) : kNever;
+  if (!encoder.leads) return std::nullopt;
+  if (is_over) {
+    if (encoder.speaks_for_fleet && plans.confirmed_at() > now - kConfirmationLasts)
+      return successor_of(plans.plan(), /*is_cut_off=*/false);
+    if (live_in_doubt_since_ > now - kLongestDoubt) return std::nullopt;
+  }
+  LecturePlan plan = plans.plan();
+  if (is_live) plan.phase = LecturePhase::kBegun;
+  if (encoder.source == SourceState::kEnded && plan.phase == LecturePhase::kBegun)
+    plan.phase = LecturePhase::kPlayedOut;
+  const bool is_stale = is_live && ends_after_ != Duration{} && now - plans.revised_at() >= renewal_period();
+  if (plan == plans.plan() && !is_stale) return std::nullopt;
+  ++plan.revision;
+  return plan;
+}
+
+}  // namespace holdfast::inline control

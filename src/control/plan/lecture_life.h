@@ -1,0 +1,40 @@
+#pragma once
+
+#include "control/plan/plan_exchange.h"
+
+namespace holdfast::inline control {
+
+// The plan that ends the lecture of `plan`, and awaits its stream's next.
+LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off);
+
+// How a lecture begins and ends when nobody says so. While its source is live, the leading encoder keeps
+// revising the plan. So the plan's age tells any encoder, also after a restart, how long the source has been
+// gone. It does no I/O.
+class LectureLife {
+ public:
+  struct Encoder {
+    bool leads = false;
+    bool speaks_for_fleet = false;  // no other encoder can be serving the lecture
+    SourceState source{};
+  };
+
+  // With an `ends_after` of zero, no absence ends a lecture.
+  LectureLife(Instant now, Duration ends_after) : started_at_(now), ends_after_(ends_after) {}
+
+  // By what this server knows, which others have then to confirm.
+  [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
+  // Whether all that the source has, or says of itself, is left over from an earlier lecture.
+  [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source, Instant live_since) const;
+  // Gives the next plan, if one is due.
+  std::optional<LecturePlan> judge(Instant now, const PlanExchange& plans, const Encoder& encoder);
+
+ private:
+  [[nodiscard]] Duration renewal_period() const { return ends_after_ / 10; }
+  [[nodiscard]] bool is_abandoned(Instant now, const PlanExchange& plans) const;
+
+  Instant started_at_;
+  Duration ends_after_;
+  Instant live_in_doubt_since_ = kNever;
+};
+
+}  // namespace holdfast::inline control

@@ -1,0 +1,175 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "control/plan/lecture_life.h"
+#include "control/plan/plan_file.h"
+#include "core/wire/lecture_id.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Instant kStart{1h};
+constexpr Duration kEndsAfter = 300s;
+constexpr LectureLife::Encoder kLive{true, true, SourceState::kLive};
+constexpr LectureLife::Encoder kSourceless{true, true, SourceState::kDisconnected};
+
+class Plans : public testing::Test {
+ protected:
+  PlanExchange make(const std::string& stream = "physics", const std::string& secret = "secret") {
+    return {now, stream, PlanKey(secret),
+            [this](const Address& /*to*/, const PlanNews& news) { sent.push_back(news); }};
+  }
+
+  void deliver(PlanExchange& to) {
+    for (const PlanNews& news : std::exchange(sent, {})) to.on_news(now, {}, news);
+  }
+
+  void consult_relay() {
+    encoder.ask(now, {});
+    deliver(relay);
+    deliver(encoder);
+  }
+
+  void run(Duration span, const LectureLife::Encoder& state) {
+    for (const Instant end = now + span; now < end; now += 250ms) {
+      consult_relay();
+      if (const auto plan = life.judge(now, encoder, state)) encoder.adopt(now, *plan);
+    }
+  }
+
+  [[nodiscard]] std::uint32_t number() const { return number_of(encoder.plan().id); }
+
+  Instant now = kStart;
+  std::deque<PlanNews> sent;
+  PlanExchange encoder = make();
+  PlanExchange relay = make();
+  LectureLife life{now, kEndsAfter};
+};
+
+TEST_F(Plans, AnOlderOneIsRefusedAndAnsweredWithTheNewer) {
+  LecturePlan old = relay.plan();
+  old.revision = 999;
+  relay.adopt(now, old);
+  encoder.adopt(now, successor_of(old, true));
+  encoder.on_news(now, {}, relay.news(now));
+  EXPECT_EQ(number(), 2U);
+  deliver(relay);
+  EXPECT_EQ(relay.plan(), encoder.plan());
+  EXPECT_TRUE(sent.empty());
+}
+
+TEST_F(Plans, OneOfAnotherKeyOrStreamOrWithAChangedByteIsRefused) {
+  for (PlanExchange other : {make("physics", "another"), make("maths")}) {
+    other.adopt(now, successor_of(other.plan(), true));
+    encoder.on_news(now, {}, other.news(now));
+  }
+  relay.adopt(now, successor_of(relay.plan(), true));
+  for (std::size_t place = 0; place < relay.signed_plan().size(); ++place) {
+    PlanNews news = relay.news(now);
+    news.signed_plan[place] ^= 4U;
+    encoder.on_news(now, {}, news);
+  }
+  EXPECT_EQ(encoder.plan(), make().plan());
+}
+
+TEST_F(Plans, TheLongestNewsOfAFleetWithNoCatalogueKeepsTo256Bytes) {
+  PlanExchange plans = make(std::string(kMaxNameBytes, 'x'));
+  LecturePlan plan = successor_of(plans.plan(), true);
+  plan.revision = UINT32_MAX;
+  plan.phase = LecturePhase::kPlayedOut;
+  plans.adopt(now, plan);
+  EXPECT_LE(sizeof(LectureId) + sizeof(SessionId) +
+                wire::write(PlanNews{plans.signed_plan(), 9000h, 9000h, 9000h}).view().size(),
+            256U);
+}
+
+TEST_F(Plans, ALectureEndsOnlyAfterAnUnbrokenAbsenceOfItsSource) {
+  run(1h, kSourceless);
+  EXPECT_EQ(number(), 1U) << "it has not begun";
+  for (const Duration stay : {1s, 29s, 59s, 3600s}) {
+    run(stay, kLive);
+    run(kEndsAfter, kSourceless);
+  }
+  EXPECT_EQ(number(), 1U);
+  run(31s, kSourceless);
+  EXPECT_EQ(number(), 2U);
+  run(1h, kSourceless);
+  EXPECT_EQ(number(), 2U);
+}
+
+TEST_F(Plans, NoAbsenceEndsALectureIfTheOperatorSaysSo) {
+  life = LectureLife(now, {});
+  run(1s, kLive);
+  run(1h, kSourceless);
+  EXPECT_EQ(number(), 1U);
+}
+
+TEST_F(Plans, AnEncoderOnOneSideOfASplitEndsNothing) {
+  run(1s, kLive);
+  run(1h, {.leads = true, .source = SourceState::kDisconnected});
+  run(3s, {.leads = true, .source = SourceState::kLive});
+  run(1s, kLive);
+  EXPECT_EQ(number(), 1U);
+}
+
+TEST_F(Plans, ALeaderThatWakesEndsNothingOnAnAnswerThatWaitedForIt) {
+  run(1s, kLive);
+  encoder.ask(now, {});
+  deliver(relay);
+  now += 1h;
+  LecturePlan standbys = relay.plan();
+  standbys.revision += 120;
+  relay.adopt(now, standbys);
+  deliver(encoder);
+  EXPECT_EQ(life.judge(now, encoder, kLive), std::nullopt);
+  run(1s, kLive);
+  EXPECT_EQ(number(), 1U);
+}
+
+TEST_F(Plans, AnEncoderWithNoDiskLearnsFromARelayThatItsSourceIsOfAnotherLecture) {
+  run(1s, kLive);
+  now += 1h;
+  encoder = make();
+  life = LectureLife(now, kEndsAfter);
+  run(250ms, kLive);
+  EXPECT_EQ(number(), 2U);
+  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 1s));
+}
+
+TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverUntilItComesAnew) {
+  run(1s, kLive);
+  encoder.adopt(now, successor_of(encoder.plan(), true));
+  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart));
+  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kDisconnected, kNever));
+  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now + 1s));
+}
+
+class StoredPlans : public Plans {
+ protected:
+  ~StoredPlans() override { std::filesystem::remove_all(folder); }
+
+  const std::filesystem::path folder = testing::TempDir() + "plans-" + std::to_string(getpid());
+  const std::filesystem::path path = folder / "new" / "a.plan";
+};
+
+TEST_F(StoredPlans, AnOlderOneNeverReplacesANewer) {
+  EXPECT_FALSE(PlanFile(path).load());
+  encoder.adopt(now, successor_of(encoder.plan(), true));
+  const std::chrono::system_clock::time_point then{1'800'000'000s};
+  PlanFile(path).store({encoder.signed_plan(), then});
+  PlanFile file(path);
+  EXPECT_EQ(file.load().value().revised_at, then);
+  file.store({relay.signed_plan(), then + 1h});
+  EXPECT_EQ(PlanFile(path).load().value().signed_plan, encoder.signed_plan());
+}
+
+TEST_F(StoredPlans, ADamagedFileAndAFolderThatCannotBeMadeAreErrors) {
+  PlanFile(path).store({encoder.signed_plan()});
+  std::filesystem::resize_file(path, 20);
+  EXPECT_THROW(PlanFile(path).load(), std::runtime_error);
+  EXPECT_THROW(PlanFile(path / "b.plan").store({encoder.signed_plan()}), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace holdfast
