@@ -1,6 +1,6 @@
 // Replays a clip through the planner and the codec under a cap, and compares each picture with the original.
 // It makes a join key every 2 s. Each spread is the median, the 95th percentile and the largest.
-// Usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS
+// Usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS [PLAYOUT_MS]
 
 #include <algorithm>
 #include <cmath>
@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "core/base/token_bucket.h"
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/planning.h"
 #include "media/av1/capturer.h"
@@ -39,8 +38,10 @@ class Clip {
   // Null at the end.
   SharedPicture next() {
     int result = 0;
-    while ((result = avcodec_receive_frame(decoder_.get(), frame_.get())) == AVERROR(EAGAIN))
-      avcodec_send_packet(decoder_.get(), demuxer_->read(30s).value().get());
+    while ((result = avcodec_receive_frame(decoder_.get(), frame_.get())) == AVERROR(EAGAIN)) {
+      const auto packet = demuxer_->read(30s).value();
+      if (!packet || packet->stream_index == 0) avcodec_send_packet(decoder_.get(), packet.get());
+    }
     return result == 0 ? converter_.convert(*frame_) : nullptr;
   }
 
@@ -70,19 +71,17 @@ struct Stopwatch {
 // The key that starts the stream counts only toward the fidelity.
 class Replay {
  public:
-  explicit Replay(double max_mbps) : coder_(max_mbps), budget_(max_mbps * 1e6 / 8, max_mbps * 1e6 / 8) {}
+  Replay(double max_mbps, Duration playout) : coder_(max_mbps, playout) {}
 
   void add(const SharedPicture& input, const Picture& original) {
     const auto [picture, change_bytes] = take_step(before_, input);
     const Instant now{kCapturePeriod * std::ssize(sizes_)};
-    const Capture capture{
-        .id = FrameId{sizes_.size() + 1}, .change_bytes = change_bytes, .needs_key = !before_};
+    const Capture capture{.id = FrameId{sizes_.size() + 1},
+                          .change_bytes = change_bytes,
+                          .needs_key = !before_,
+                          .wants_spine = now >= coder_.next_part_at()};
     before_ = picture;
     sizes_.push_back(0);
-    if (budget_.tokens(now) <= 0) {
-      planning_.planner.on_capture(capture);
-      return;
-    }
     const Stopwatch watch;
     const Bytes payload = coder_.encode(now, picture, planning_.next(capture), change_bytes).value();
     if (!capture.needs_key) {
@@ -91,12 +90,16 @@ class Replay {
       sizes_.back() = static_cast<double>(payload.size());
     }
     planning_.on_made(payload.size());
-    budget_.spend(now, static_cast<double>(payload.size()));
+    unshown_ = payload.empty() ? unshown_ + 1 : 0;
+    most_unshown_ = std::max(most_unshown_, unshown_);
+    if (payload.empty()) return;
+    in_parts_ += coder_.next_part_at() == kNever ? 0 : 1;
 
     const Stopwatch checking;
     const PictureView shown = viewer_.show(payload).value();
     check_times_.push_back(checking.ms());
     const Fidelity fidelity = compare(original, Picture(shown));
+    decibels_ += fidelity.whole;
     error_ += std::pow(10, -fidelity.whole / 10);
     worst_block_ = std::min(worst_block_, fidelity.worst_block);
   }
@@ -112,15 +115,15 @@ class Replay {
   }
 
   void print() const {
-    double worst_second = 0;
-    for (auto from = sizes_.begin(); from + kCapturesPerSecond <= sizes_.end(); ++from)
-      worst_second = std::max(worst_second, std::reduce(from, from + kCapturesPerSecond));
     const double seconds = static_cast<double>(sizes_.size()) / kCapturesPerSecond;
     const auto made = static_cast<double>(check_times_.size());
     std::printf(
         "%.2f Mbit/s, worst second %.2f, largest frame %.0f kB; %.1f frames/s; %.2f dB, worst block %.1f",
-        std::reduce(sizes_.begin(), sizes_.end()) * 8e-6 / seconds, worst_second * 8e-6,
+        std::reduce(sizes_.begin(), sizes_.end()) * 8e-6 / seconds, most_bytes_in(kCapturesPerSecond) * 8e-6,
         std::ranges::max(sizes_) / 1000, made / seconds, -10 * std::log10(error_ / made), worst_block_);
+    std::printf(
+        "; mean of the frames %.2f dB; worst 233 ms %.0f kB; at most %d skipped in a row; %d show a part",
+        decibels_ / made, most_bytes_in(7) / 1000, most_unshown_, in_parts_);
     print_spread("ms", times_);
     print_spread("CPU ms", cpu_times_);
     print_spread("dav1d ms", check_times_);
@@ -131,14 +134,24 @@ class Replay {
   }
 
  private:
+  [[nodiscard]] double most_bytes_in(int captures) const {
+    double most = 0;
+    for (auto from = sizes_.begin(); from + captures <= sizes_.end(); ++from)
+      most = std::max(most, std::reduce(from, from + captures));
+    return most;
+  }
+
   FrameCoder coder_;
   JoinKeyCoder join_keys_;
   Planning planning_;
-  TokenBucket budget_;
   Dav1dDecoder viewer_;
   SharedPicture before_;
   double error_ = 0;  // as a share of the peak's power
+  double decibels_ = 0;
   double worst_block_ = 99;
+  int unshown_ = 0;
+  int most_unshown_ = 0;
+  int in_parts_ = 0;
   std::vector<double> sizes_, times_, cpu_times_, check_times_, join_sizes_, join_times_, follow_times_;
 };
 
@@ -146,13 +159,15 @@ class Replay {
 }  // namespace holdfast
 
 int main(int count, char** arguments) {
-  if (count != 4) {
-    std::fputs("usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS\n", stderr);
+  if (count != 4 && count != 5) {
+    std::fputs("usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS [PLAYOUT_MS]\n", stderr);
     return 2;
   }
   holdfast::Clip clip(arguments[1]);
   holdfast::Clip originals(arguments[2]);
-  holdfast::Replay replay(std::stod(arguments[3]));
+  holdfast::Replay replay(std::stod(arguments[3]), count == 5
+                                                       ? std::chrono::milliseconds(std::stoi(arguments[4]))
+                                                       : holdfast::kDefaultPlayout);
   for (int number = 1; const holdfast::SharedPicture picture = clip.next(); ++number) {
     replay.add(picture, *originals.next());
     if (number % (2 * holdfast::kCapturesPerSecond) == 0) replay.join();

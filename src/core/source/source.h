@@ -23,6 +23,7 @@ struct Capture {
   std::uint32_t chain_bytes = 0;  // its cost in a plain chain of deltas, or 0 if unknown
   bool needs_key = false;         // no earlier picture can be its reference (the size changed)
   bool can_wait = false;          // but until that key, it can be coded at the old size
+  bool wants_spine = false;       // the rest of a page waits for a spine frame
 };
 
 struct EncodeRequest {
@@ -38,6 +39,7 @@ struct Encoded {
   bool is_join_key = false;
   Bytes payload;
   bool is_wrong = false;  // a decoder would not get the picture that the encoder has, so it must not be sent
+  bool is_put_off = false;  // it did not fit under the cap, and all is as if it had not been asked for
 };
 
 // A key or a spine frame of the stream, whichever encoder made it.

@@ -1,5 +1,6 @@
 #include "media/av1/av1_source.h"
 
+#include <thread>
 #include <utility>
 
 #include "core/base/invariant.h"
@@ -20,13 +21,18 @@ constexpr Duration kMaxKeyTime = 3s;
 
 Encoded to_encoded(FrameId id, bool is_join_key, std::optional<Bytes> payload) {
   if (!payload) return {.id = id, .is_join_key = is_join_key, .is_wrong = true};
+  if (payload->empty()) return {.id = id, .is_put_off = true};
   return {.id = id, .is_join_key = is_join_key, .payload = *std::move(payload)};
 }
 
 }  // namespace
 
-Av1Source::Av1Source(double max_mbps, std::function<void()> wake)
-    : wake_(std::move(wake)), step_(monotonic_now()), frames_(max_mbps), capturer_(wake_), follower_(wake_) {}
+Av1Source::Av1Source(double max_mbps, std::function<void()> wake, Duration playout)
+    : wake_(std::move(wake)),
+      step_(monotonic_now()),
+      frames_(max_mbps, playout),
+      capturer_(wake_),
+      follower_(wake_) {}
 
 void Av1Source::show(SharedPicture picture, Instant at) {
   if (step_.is_off()) return disconnect();
@@ -106,10 +112,12 @@ std::optional<Capture> Av1Source::take_capture(Instant until) {
   taken_.capture.id = FrameId{raw(taken_.capture.id) + id_offset_};
   taken_.capture.needs_key = !has_reference_ || size != coded_size_.load();
   taken_.capture.can_wait = has_reference_;
+  taken_.capture.wants_spine = until >= next_part_at_.load();
   return taken_.capture;
 }
 
 void Av1Source::encode(Instant now, const EncodeRequest& request) {
+  slots_before_ = slots_;
   slots_.apply(request);
   invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
   const bool key = is_key(request.kind);
@@ -127,7 +135,10 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
     if (is_first) frames_.forget_page();
     std::optional<Bytes> payload = frames_.encode(now, picture, request, taken.capture.change_bytes);
     last_encode_time_ = monotonic_now() - now;
-    const bool is_new_spine = payload && request.kind != FrameKind::kInner;
+    const bool is_made = payload && !payload->empty();
+    if (is_made) std::this_thread::sleep_until(to_steady(frames_.release(monotonic_now())));
+    next_part_at_ = frames_.next_part_at();
+    const bool is_new_spine = is_made && request.kind != FrameKind::kInner;
     finish({to_encoded(request.id, false, std::move(payload)), is_new_spine ? frames_.spine() : Spine{}});
     Instant own = hung_at;  // the next encode may have been asked for already
     hung_at_.compare_exchange_strong(own, kNever);
@@ -178,11 +189,15 @@ void Av1Source::finish(Finished finished) {
   wake_();
 }
 
-std::optional<Encoded> Av1Source::take_encoded(Instant /*now*/) {
+std::optional<Encoded> Av1Source::take_encoded(Instant now) {
   const std::scoped_lock lock(mutex_);
   if (finished_.empty()) return std::nullopt;
   Finished finished = std::move(finished_.front());
   finished_.pop_front();
+  if (finished.encoded.is_put_off) slots_ = slots_before_;
+  // The core may have been slow to come for it.
+  if (!finished.encoded.is_join_key && !finished.encoded.payload.empty())
+    frame_thread_.post([this, now] { frames_.release(now); });
   if (finished.spine.decoded.picture) {
     spine_id_ = finished.encoded.id;
     spine_ = std::move(finished.spine);

@@ -21,7 +21,7 @@ namespace holdfast::inline media {
 class Av1Source : public Source {
  public:
   // `wake` is called on any thread, whenever a take_ call, following() or state() has something new.
-  Av1Source(double max_mbps, std::function<void()> wake);
+  Av1Source(double max_mbps, std::function<void()> wake, Duration playout = kDefaultPlayout);
 
   // For whatever feeds it, on any thread. A picture makes it live.
   void show(SharedPicture picture, Instant at);
@@ -78,6 +78,7 @@ class Av1Source : public Source {
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
   std::atomic<Instant> heard_until_ = kNever;
+  std::atomic<Instant> next_part_at_ = kNever;
   std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> coded_size_;
   std::atomic<bool> is_still_image_ = false;
@@ -93,6 +94,7 @@ class Av1Source : public Source {
   Capturer::Taken taken_;
   std::uint64_t id_offset_ = 0;  // from the capturer's numbers to the stream's, modulo 2^64
   SlotTable slots_;
+  SlotTable slots_before_;      // the frame under way
   bool has_reference_ = false;  // of the coded size
   bool is_resuming_ = false;
   Instant page_live_since_ = kNever;  // of the input whose frames a join key may replay

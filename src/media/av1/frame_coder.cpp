@@ -1,13 +1,10 @@
 #include "media/av1/frame_coder.h"
 
 #include "core/base/invariant.h"
-#include "media/av1/change_guess.h"
 
 namespace holdfast::inline media {
 namespace {
 
-// A change this large is taken for a new page.
-constexpr std::uint32_t kFlipBytes = 30000;
 // Each takes a joiner some 20 ms to decode, and so does the correction before it.
 constexpr std::size_t kMaxPageFrames = 4;
 
@@ -24,7 +21,7 @@ void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
   coder_->start_from(slot, decoded);
   viewer_.start_from(coder_->blank_key(), *decoded);
   has_slots_ = true;
-  spine_pictures_.keep_only(slot, decoded);
+  fitter_.start_from(decoded);
   spine_ = {{slot, decoded}};
 }
 
@@ -33,45 +30,41 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   prepare(picture->size());
   const bool key = is_key(request.kind);
   if (!key && !has_slots_) return std::nullopt;
-  const Change change = key ? Change{} : guess_change(coder_->original(request.read_slot), *picture);
-  const Quality quality = quantizer_.choose(now, request, change, step_bytes);
-  Bytes payload = key ? coder_->encode_key(picture, quality.quantizer)
-                      : coder_->predict(picture, request, quality, change);
+  std::optional<FrameFitter::Fitted> frame =
+      key ? fitter_.key(now, *coder_, picture) : fitter_.predict(now, *coder_, picture, request, step_bytes);
+  if (!frame) return Bytes{};
 
-  const std::optional<PictureView> shown = viewer_.show(payload);
+  const std::optional<PictureView> shown = viewer_.show(frame->payload);
   has_slots_ = shown == coder_->reconstruction();
   if (!has_slots_) {
     coder_.reset();  // nothing that it remembers can be trusted
     return std::nullopt;
   }
-  quantizer_.spend(payload.size());
-  if (request.kind != FrameKind::kInner) {
-    extend_spine(request, *shown, payload, change.bytes, quality);
-  } else {
-    spine_pictures_.store(request.kind, request.refresh_slot, nullptr);
-  }
-  return payload;
+  const SlotPicture reference{request.read_slot, key ? nullptr : coder_->decoded(request.read_slot)};
+  coder_->keep(request, *shown);
+  if (request.kind != FrameKind::kInner) extend_spine(request, reference, *frame);
+  return std::move(frame->payload);
 }
 
-void FrameCoder::extend_spine(const EncodeRequest& request, PictureView decoded, const Bytes& payload,
-                              std::uint32_t guessed_bytes, Quality quality) {
+void FrameCoder::extend_spine(const EncodeRequest& request, const SlotPicture& reference,
+                              const FrameFitter::Fitted& frame) {
   const bool key = is_key(request.kind);
   invariant(key || request.refresh_slot != kNoSlot, "a spine frame is kept in a slot");
-  const SlotPicture reference{request.read_slot, key ? nullptr : spine_pictures_[request.read_slot]};
-  spine_.decoded = {key ? std::uint8_t{0} : request.refresh_slot, std::make_shared<Picture>(decoded)};
-  spine_pictures_.store(request.kind, request.refresh_slot, spine_.decoded.picture);
+  const std::uint8_t slot = key ? std::uint8_t{0} : request.refresh_slot;
+  spine_.decoded = {slot, coder_->decoded(slot)};
 
   Page& page = spine_.page;
+  const std::size_t bytes = frame.payload.size();
   // A long scroll is guessed to be as large, but then costs far less, since it takes most from its reference.
-  const bool is_flip = guessed_bytes >= kFlipBytes && payload.size() * 5 >= guessed_bytes * std::size_t{2};
-  if (key || is_flip) {
+  const bool is_flip = frame.guessed_bytes >= kFlipBytes && bytes * 5 >= frame.guessed_bytes * std::size_t{2};
+  if (key || frame.drawn == FrameFitter::Drawn::kFirstPart ||
+      (is_flip && frame.drawn == FrameFitter::Drawn::kWhole)) {
     page.clear();
-  } else if (page.empty() || !quality.is_sharper || payload.size() < kLargeFrameBytes ||
-             page.size() == kMaxPageFrames) {
+  } else if (page.empty() || !(frame.quality.is_sharper || frame.drawn == FrameFitter::Drawn::kLaterPart) ||
+             bytes < kLargeFrameBytes || page.size() == kMaxPageFrames) {
     return;
   }
-  if (key || reference.picture)
-    page.push_back(std::make_shared<PageFrame>(reference, spine_.decoded, payload));
+  page.push_back(std::make_shared<PageFrame>(reference, spine_.decoded, frame.payload));
 }
 
 }  // namespace holdfast::inline media

@@ -2,11 +2,11 @@
 
 #include <optional>
 
-#include "core/base/slots.h"
+#include "core/base/terms.h"
 #include "core/source/source.h"
 #include "media/av1/dav1d_decoder.h"
+#include "media/av1/frame_fitter.h"
 #include "media/av1/picture.h"
-#include "media/av1/quantizer.h"
 #include "media/av1/slot_coder.h"
 #include "media/av1/spine.h"
 
@@ -16,17 +16,21 @@ namespace holdfast::inline media {
 // blocks, and has no clock. The caller sees to it that each slot read holds the reference.
 class FrameCoder {
  public:
-  explicit FrameCoder(double max_mbps) : quantizer_(max_mbps) {}
+  explicit FrameCoder(double max_mbps, Duration playout = kDefaultPlayout) : fitter_(max_mbps, playout) {}
 
   // Gets ready for pictures of that size. If it is a new one, the slots are lost.
   void prepare(PictureSize size);
   // Makes another encoder's frame the only reference.
   void resume(std::uint8_t slot, const SharedPicture& decoded);
   // Gives nothing if a viewer would not see the picture that libaom goes on from. The slots are then lost,
-  // and it gives nothing until a key or resume(). `step_bytes` is the change since the capture before, if
-  // that is known.
+  // and it gives nothing until a key or resume(). It gives no bytes if the capture is put off, and the slots
+  // are then as they were. `step_bytes` is the change since the capture before, if that is known.
   std::optional<Bytes> encode(Instant now, const SharedPicture& picture, const EncodeRequest& request,
                               std::uint32_t step_bytes = UINT32_MAX);
+  // When the frame just made may leave, given that it is ready now.
+  Instant release(Instant now) { return fitter_.postpone_last(now); }
+  // When a spine frame could draw more of a page, or kNever if it is whole.
+  [[nodiscard]] Instant next_part_at() const { return fitter_.next_part_at(); }
 
   // No later join key will replay the frames made so far.
   void forget_page() { spine_.page.clear(); }
@@ -35,14 +39,13 @@ class FrameCoder {
   [[nodiscard]] const Spine& spine() const { return spine_; }
 
  private:
-  void extend_spine(const EncodeRequest& request, PictureView decoded, const Bytes& payload,
-                    std::uint32_t guessed_bytes, Quality quality);
+  void extend_spine(const EncodeRequest& request, const SlotPicture& reference,
+                    const FrameFitter::Fitted& frame);
 
   std::optional<SlotCoder> coder_;
   Dav1dDecoder viewer_;
-  Quantizer quantizer_;
+  FrameFitter fitter_;
   bool has_slots_ = false;
-  Slots<SharedPicture> spine_pictures_;
   Spine spine_;
 };
 

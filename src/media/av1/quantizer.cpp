@@ -22,6 +22,9 @@ constexpr int kCoarse = 52;
 // A new page is at rest once the changes are this many times smaller, though a film or a camera plays on it.
 constexpr std::uint32_t kRestRatio = 8;
 constexpr std::uint32_t kPageBytes = 100000;
+// Backlogs in bursts. Inner frames then leave room for the spine frame that follows them.
+constexpr double kEasyBursts = 0.6;
+constexpr double kFullBursts = 1.5;
 
 // The fewer frames inherit an inner frame's picture, the less its bytes are worth.
 int inner_offset(const EncodeRequest& request) {
@@ -36,11 +39,11 @@ double share_of(double cap_bytes, double share, double low_cap_share) {
 
 }  // namespace
 
-Quantizer::Quantizer(double max_mbps)
+Quantizer::Quantizer(double max_mbps, double burst_bytes)
     : bytes_per_second_(max_mbps * 1e6 / 8),
       sustained_per_second_(share_of(bytes_per_second_, 0.7, 0.85)),
-      easy_backlog_(share_of(bytes_per_second_, 0.15, 0.25)),
-      full_backlog_(share_of(bytes_per_second_, 0.55, 0.8)) {}
+      easy_backlog_(kEasyBursts * burst_bytes),
+      full_backlog_(kFullBursts * burst_bytes) {}
 
 Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Change& change,
                           std::uint32_t step_bytes) {
@@ -60,8 +63,8 @@ Quality Quantizer::choose(Instant now, const EncodeRequest& request, const Chang
   if (request.kind != FrameKind::kInner)
     return choose_for_spine(now, guessed_bytes, is_moving, step_bytes < kStillBytes);
   // What an inner frame sharpened would be lost at the next spine frame, and paid for again.
+  if (change.is_edit) return {std::max(of_spine_, kCoarsestForEdits)};
   const int quantizer = std::max(affordable(guessed_bytes), of_spine_);
-  if (change.is_edit) return {std::max(quantizer, kCoarsestForEdits)};
   return {std::min(kCoarsestQuantizer, quantizer + inner_offset(request))};
 }
 
@@ -76,19 +79,20 @@ Quality Quantizer::choose_for_spine(Instant now, std::uint32_t guessed_bytes, bo
                                     bool will_stay) {
   const bool sharpen = now - moved_ >= kStillTime && backlog_ < easy_backlog_ / 2;
   // Where a scroll ends is worth its bytes: the input is clean again, and nothing dear follows at once.
-  const int before =
-      std::exchange(of_spine_, sharpen ? kSharpest : affordable(will_stay ? 0 : guessed_bytes));
-  if (is_moving) {
-    largest_bytes_ = std::max(largest_bytes_, guessed_bytes);
-    is_coarse_ = is_coarse_ || of_spine_ >= kCoarse;
-  }
-  const bool is_sharper = !is_moving && of_spine_ < before;
-  const Quality quality{of_spine_, is_sharper, is_sharper && is_coarse_, will_stay};
-  if (of_spine_ == kSharpest) {
+  const int quantizer = sharpen ? kSharpest : affordable(will_stay ? 0 : guessed_bytes);
+  is_moving_ = is_moving;
+  if (is_moving) largest_bytes_ = std::max(largest_bytes_, guessed_bytes);
+  const bool is_sharper = !is_moving && quantizer < of_spine_;
+  return {quantizer, is_sharper, is_sharper && is_coarse_, will_stay};
+}
+
+void Quantizer::settle_for(int quantizer) {
+  of_spine_ = quantizer;
+  is_coarse_ = is_coarse_ || (is_moving_ && quantizer >= kCoarse);
+  if (quantizer == kSharpest) {
     largest_bytes_ = 0;
     is_coarse_ = false;
   }
-  return quality;
 }
 
 void Quantizer::spend(std::size_t bytes) {

@@ -23,11 +23,15 @@ class Quantizer {
   static constexpr int kSharpest = 20;
   static constexpr int kUsual = 32;
 
-  explicit Quantizer(double max_mbps);
+  // `burst_bytes` is the most that one frame may take.
+  Quantizer(double max_mbps, double burst_bytes);
 
   // `change` is from the frame's reference, and `step_bytes` from the capture before it.
   Quality choose(Instant now, const EncodeRequest& request, const Change& change, std::uint32_t step_bytes);
+  // Each spine frame is coded with that one in the end, whichever was chosen.
+  void settle_for(int quantizer);
   void spend(std::size_t bytes);
+  [[nodiscard]] int of_spine() const { return of_spine_; }
 
  private:
   [[nodiscard]] int affordable(std::uint32_t guessed_bytes) const;
@@ -46,6 +50,7 @@ class Quantizer {
   // Of the changes that are yet to be sharpened.
   std::uint32_t largest_bytes_ = 0;
   bool is_coarse_ = false;
+  bool is_moving_ = false;  // in the newest spine frame
 };
 
 }  // namespace holdfast::inline media

@@ -22,13 +22,14 @@ SlotCoder::SlotCoder(PictureSize size) : encoder_(size) {
   encode(blank, {.kind = FrameKind::kInner, .read_slot = 0}, {kCoarsestQuantizer, kUsualSpeed});
 }
 
-const Picture& SlotCoder::original(std::uint8_t slot) const {
+const SharedPicture& SlotCoder::original(std::uint8_t slot) const {
   invariant(originals_[slot] != nullptr, "the slot read holds a picture");
-  return *originals_[slot];
+  return originals_[slot];
 }
 
 void SlotCoder::start_from(std::uint8_t slot, const SharedPicture& decoded) {
   originals_.keep_only(slot, decoded);
+  decoded_.keep_only(slot, decoded);
   encoder_.load(slot, *decoded);
   compare_with(decoded, slot);
 }
@@ -40,19 +41,31 @@ Bytes SlotCoder::encode_key(const SharedPicture& picture, int quantizer) {
 
 Bytes SlotCoder::predict(const SharedPicture& picture, const EncodeRequest& request, Quality quality,
                          const Change& change) {
-  const Picture& reference = original(request.read_slot);
   // libaom tries a palette, which suits text, only on blocks that it believes have changed.
   if (quality.is_afresh) compare_with(std::make_shared<Picture>(size()), request.read_slot);
   // In a hurry libaom skips blocks that match the input that it compares with, which leaves them stale unless
   // the reference was made from that.
-  const bool may_hurry =
-      compared_input(request.read_slot).get() == &reference && !quality.is_sharper && !quality.will_stay;
+  const bool may_hurry = compared_input(request.read_slot) == original(request.read_slot) &&
+                         !quality.is_sharper && !quality.will_stay;
   const int fastest = change.is_photo ? kFastestSpeed : kHurriedSpeed;
   // A palette makes a photograph up to six times as large, and takes twice the time.
   Effort effort{quality.quantizer, kUsualSpeed, !change.is_photo || quality.is_sharper};
   if (change.bytes >= kLargeFrameBytes || change.is_photo) effort.speed = may_hurry ? fastest : kBriskSpeed;
+  if (request.refresh_slot != kNoSlot) replaced_original_ = originals_[request.refresh_slot];
   originals_.store(request.kind, request.refresh_slot, picture);
   return encode(picture, request, effort);
+}
+
+void SlotCoder::take_back(const EncodeRequest& request) {
+  if (request.refresh_slot != kNoSlot && decoded_[request.refresh_slot])
+    encoder_.load(request.refresh_slot, *decoded_[request.refresh_slot]);
+  originals_.store(request.kind, request.refresh_slot, replaced_original_);
+  compare_with(original(request.read_slot), request.read_slot);
+}
+
+void SlotCoder::keep(const EncodeRequest& request, PictureView decoded) {
+  if (is_key(request.kind) || request.refresh_slot != kNoSlot)
+    decoded_.store(request.kind, request.refresh_slot, std::make_shared<Picture>(decoded));
 }
 
 // libaom has no call that sets the input to compare with, so this encodes it and drops the frame.

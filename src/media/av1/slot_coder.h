@@ -11,6 +11,8 @@ namespace holdfast::inline media {
 
 // A smaller frame takes little time, and draws little.
 inline constexpr std::uint32_t kLargeFrameBytes = 4000;
+// A change this large may be a new page.
+inline constexpr std::uint32_t kFlipBytes = 30000;
 
 // libaom is written for a chain of frames. This makes it predict well from any slot, and from a picture that
 // another process made.
@@ -22,7 +24,9 @@ class SlotCoder {
   [[nodiscard]] PictureSize size() const { return encoder_.size(); }
   [[nodiscard]] ByteView blank_key() const { return blank_key_; }
   // What the slot's frame was made from.
-  [[nodiscard]] const Picture& original(std::uint8_t slot) const;
+  [[nodiscard]] const SharedPicture& original(std::uint8_t slot) const;
+  // What viewers hold in the slot, as told by keep().
+  [[nodiscard]] const SharedPicture& decoded(std::uint8_t slot) const { return decoded_[slot]; }
   // What libaom believes that a decoder shows for the last frame. Valid until the next.
   [[nodiscard]] PictureView reconstruction() { return encoder_.reconstruction(); }
 
@@ -31,6 +35,9 @@ class SlotCoder {
   Bytes encode_key(const SharedPicture& picture, int quantizer);
   Bytes predict(const SharedPicture& picture, const EncodeRequest& request, Quality quality,
                 const Change& change);
+  // The last frame can be taken back only until it is kept.
+  void take_back(const EncodeRequest& request);
+  void keep(const EncodeRequest& request, PictureView decoded);
 
  private:
   void compare_with(const SharedPicture& input, std::uint8_t slot);
@@ -40,6 +47,8 @@ class SlotCoder {
   AomEncoder encoder_;
   Bytes blank_key_;
   Slots<SharedPicture> originals_;
+  Slots<SharedPicture> decoded_;
+  SharedPicture replaced_original_;  // by the last frame
   // libaom finds what moved by comparing with one of these inputs, whatever the reference is.
   SharedPicture last_input_;
   SharedPicture last_spine_input_;

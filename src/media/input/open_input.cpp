@@ -37,7 +37,7 @@ InputPlace with_fitting_latency(InputPlace place, bool is_one_of_a_pair) {
 class InputSource final : public Av1Source {
  public:
   explicit InputSource(const InputOptions& options)
-      : Av1Source(options.max_mbps, options.wake),
+      : Av1Source(options.max_mbps, options.wake, options.playout),
         notice_(options.notice),
         on_sound_(options.on_sound),
         shown_for_(options.shown_for),

@@ -21,6 +21,7 @@ struct InputOptions {
   std::string passphrase;             // for SRT, if the URL does not hold it
   std::filesystem::path save_stream;  // if set, an IVF file of every frame, with its id as its timestamp
   double max_mbps = kDefaultMaxMbps;
+  Duration playout = kDefaultPlayout;
   Duration shown_for{};           // how long the drawn desktop has been running already
   bool is_one_of_a_pair = false;  // of encoders, which must play a live input at the same time
   // These three may be called on any thread, and never after the source is destroyed.

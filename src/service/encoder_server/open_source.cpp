@@ -31,6 +31,7 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .passphrase = settings.input_passphrase,
        .save_stream = settings.save_stream,
        .max_mbps = settings.max_mbps,
+       .playout = settings.playout_ms ? *settings.playout_ms * 1ms : kDefaultPlayout,
        .shown_for = shown_for(settings),
        .is_one_of_a_pair = settings.encoders.size() > 1,
        .wake = [&loop] { loop.wake(); },

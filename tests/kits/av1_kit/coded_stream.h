@@ -14,20 +14,21 @@ namespace holdfast {
 struct CodedStream {
   struct Frame {
     EncodeRequest request;
-    Bytes payload;
+    Bytes payload;  // none if the capture was put off
     Picture shown;
     Spine spine;
   };
 
-  explicit CodedStream(double max_mbps = 8) : coder(max_mbps) {}
+  explicit CodedStream(double max_mbps = 8, Duration playout = kDefaultPlayout) : coder(max_mbps, playout) {}
+
+  [[nodiscard]] Instant now() const { return Instant{kCapturePeriod * std::ssize(frames)}; }
 
   [[nodiscard]] FrameId next_id() const { return FrameId{frames.size() + 1}; }
 
   const Frame& add(const SharedPicture& picture, const EncodeRequest& request,
                    std::uint32_t step_bytes = UINT32_MAX) {
-    Bytes payload =
-        coder.encode(Instant{kCapturePeriod * std::ssize(frames)}, picture, request, step_bytes).value();
-    Picture shown = decoder.decode(payload).value();
+    Bytes payload = coder.encode(now(), picture, request, step_bytes).value();
+    Picture shown = payload.empty() ? frames.back().shown : decoder.decode(payload).value();
     last = picture;
     return frames.emplace_back(request, std::move(payload), std::move(shown), coder.spine());
   }
@@ -35,6 +36,7 @@ struct CodedStream {
   const Frame& add_planned(const SharedPicture& picture, Capture capture, bool anchor_wanted = false) {
     capture.id = next_id();
     capture.needs_key = capture.needs_key || !last || last->size() != picture->size();
+    capture.wants_spine = now() >= coder.next_part_at();
     const Step step = take_step(capture.needs_key ? nullptr : last, picture);
     capture.change_bytes += step.change_bytes;
     const Frame& frame = add(step.picture, planning.next(capture, anchor_wanted), step.change_bytes);
@@ -45,7 +47,7 @@ struct CodedStream {
 
   // Repeats the picture until a spine frame has it.
   const Frame& add_to_spine(const SharedPicture& picture) {
-    while (add(picture).request.kind == FrameKind::kInner) continue;
+    while (add(picture).request.kind == FrameKind::kInner || frames.back().payload.empty()) continue;
     return frames.back();
   }
 

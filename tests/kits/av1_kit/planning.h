@@ -15,7 +15,9 @@ class Planning {
     return last_ = plan.request;
   }
 
+  // With no bytes, it was put off.
   void on_made(std::size_t bytes) {
+    if (bytes == 0) return planner.take_back();
     if (last_.kind != FrameKind::kInner) planner.on_spine_made(bytes);
   }
 

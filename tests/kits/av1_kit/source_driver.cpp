@@ -56,6 +56,11 @@ void SourceDriver::poll() {
   while (auto packet = source_->take_audio(now)) audio.push_back(std::move(*packet));
   while (auto encoded = source_->take_encoded(now)) {
     invariant(!encoded->is_wrong, "every frame passes its check");
+    if (encoded->is_put_off) {
+      planning_.on_made(0);
+      unfinished_.reset();
+      continue;
+    }
     Frame frame = encoded->is_join_key
                       ? Frame{.request = {encoded->id, FrameKind::kJoinKey}, .begun = join_key_begun_}
                       : *std::exchange(unfinished_, std::nullopt);

@@ -23,6 +23,7 @@ namespace {
 struct Watcher {
   bool see(const CodedStream::Frame& frame) {
     const EncodeRequest& request = frame.request;
+    if (frame.payload.empty()) return true;
     if (is_key(request.kind)) {
       held.fill(request.id);
     } else if (held[request.read_slot] != request.reference) {
@@ -80,7 +81,7 @@ TEST_P(OfSize, AJoinKeyOfAnySpineFrameLeadsOnExactly) {
   JoinKeyCoder join_keys;
   for (std::size_t spine = 0; spine < stream.frames.size(); ++spine) {
     const auto& keyed = stream.frames[spine];
-    if (keyed.request.kind == FrameKind::kInner) continue;
+    if (keyed.request.kind == FrameKind::kInner || keyed.payload.empty()) continue;
     const Bytes key = join_keys.encode(keyed.spine).value();
     // A temporal delimiter, then the sequence header and its length. A browser restarts if it differs.
     EXPECT_TRUE(std::equal(key.begin(), key.begin() + 4 + key[3], stream.frames[0].payload.begin()));
@@ -207,13 +208,25 @@ TEST(Av1, AStillPictureSharpensAndThenCostsNextToNothing) {
 
 TEST(Av1, SmallTextThatCameAtTheCoarsestQuantizerEndsNearlyAsSharpAsAny) {
   constexpr PictureSize kSize{1280, 720};
-  const SharedPicture page = small_text(kSize);
+  constexpr PictureSize kText{1280, 128};
+  const SharedPicture text = small_text(kText);
+  // A page that comes alone is never coarse, so this one comes with a film, which then ends.
+  const auto page = [&](unsigned step, unsigned grain) {
+    auto picture = std::make_shared<Picture>(*noise(kSize, step, grain));
+    for (int plane = 0; plane < Picture::kPlanes; ++plane)
+      std::copy_n(text->row(plane, 0), text->width(plane) * text->height(plane), picture->row(plane, 0));
+    return picture;
+  };
   const auto flip = [&](int busy_frames) {
+    const unsigned grain = busy_frames > 0 ? 120 : 1;
+    const auto fidelity = [&](const CodedStream::Frame& frame) {
+      return compare(*text, *part_of(frame.shown, 0, 0, kText)).whole;
+    };
     CodedStream stream(2);
     for (int step = 0; step < 8; ++step) stream.add(noise(kSize, step, step < busy_frames ? 120 : 1));
-    const double at_first = compare(*page, stream.add_to_spine(page).shown).whole;
-    for (int step = 0; step < 120; ++step) stream.add(page);
-    return std::pair(at_first, compare(*page, stream.frames.back().shown).whole);
+    const double at_first = fidelity(stream.add_to_spine(page(9, grain)));
+    for (int step = 0; step < 120; ++step) stream.add(page(9, 1));
+    return std::pair(at_first, fidelity(stream.frames.back()));
   };
   const auto [easy_first, easy_last] = flip(0);
   const auto [coarse_first, coarse_last] = flip(8);

@@ -54,6 +54,8 @@ void Producer::poll(Instant now) {
     if (encoded->is_wrong) ++counts_.wrong_pictures;
     if (encoded->is_wrong || (encoded->is_join_key && is_join_key_outdated(now))) {
       discard(*encoded);
+    } else if (encoded->is_put_off) {
+      put_off(*encoded);
     } else if (encoded->is_join_key || (encoding_ && is_key(encoding_->kind))) {
       held_key_ = std::move(encoded);
       held_since_ = now;
@@ -328,6 +330,14 @@ void Producer::escort_key(Instant now) {
     cache_.forget_key();
     children_.set_feeding(now, true);
   }
+}
+
+void Producer::put_off(const Encoded& encoded) {
+  take_header(encoded);
+  planner_.take_back();
+  --serial_;
+  if (newest_made_ != FrameId{}) ++counts_.skipped_captures;
+  ++excused_;
 }
 
 void Producer::discard(const Encoded& encoded) {

@@ -80,6 +80,7 @@ class Producer {
   [[nodiscard]] bool is_join_key_outdated(Instant now) const;
   void release_key(Instant now);
   void escort_key(Instant now);
+  void put_off(const Encoded& encoded);
   void discard(const Encoded& encoded);
   void publish(Instant now, const Encoded& encoded);
   FrameHeader take_header(const Encoded& encoded);

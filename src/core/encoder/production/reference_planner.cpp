@@ -53,10 +53,21 @@ Plan ReferencePlanner::plan_shared_key(const Capture& capture) {
 
 // A large change starts a step, so that it is paid for once.
 Plan ReferencePlanner::plan(const Capture& capture, bool anchor_wanted) {
+  unplanned_ = {spine_, levels_, newest_anchor_, large_change_, spare_steps_};
   const bool is_large = std::exchange(large_change_, false);
   const std::uint64_t span = raw(capture.id) - raw(spine_.back().id);
-  if (span < period() && !(is_large && spare_steps_ >= 1)) return plan_inner(capture, is_large);
+  const bool is_early = (is_large || capture.wants_spine) && spare_steps_ >= 1;
+  if (span < period() && !is_early) return plan_inner(capture, is_large);
   return plan_spine(capture, anchor_wanted, is_large);
+}
+
+void ReferencePlanner::take_back() {
+  spine_ = unplanned_.spine;
+  levels_ = unplanned_.levels;
+  newest_anchor_ = unplanned_.newest_anchor;
+  large_change_ = unplanned_.large_change;
+  spare_steps_ = unplanned_.spare_steps;
+  pin(pinned_);  // which may have moved meanwhile
 }
 
 Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted, bool is_large) {

@@ -34,6 +34,8 @@ class ReferencePlanner {
   // Goes on from a spine frame of an earlier term, which viewers hold in `slot`.
   void resume(FrameId spine, std::uint8_t slot);
   Plan plan(const Capture& capture, bool anchor_wanted);
+  // The frame that plan() gave last was not made.
+  void take_back();
 
   void on_spine_made(std::size_t bytes) { spine_.back().bytes = bytes; }
   // Joiners hold nothing older than this, so no anchor may reach behind it.
@@ -57,6 +59,15 @@ class ReferencePlanner {
     std::uint64_t change_before = 0;
   };
 
+  // All that plan() changes.
+  struct Unplanned {
+    std::vector<KeptPicture> spine;
+    std::vector<KeptPicture> levels;
+    FrameId newest_anchor{};
+    bool large_change = false;
+    double spare_steps = 0;
+  };
+
   Plan plan_spine(const Capture& capture, bool anchor_wanted, bool is_large);
   Plan plan_inner(const Capture& capture, bool is_large);
   [[nodiscard]] bool can_anchor(FrameId id) const;
@@ -73,6 +84,7 @@ class ReferencePlanner {
   double usual_change_ = 0;
   bool large_change_ = false;
   double spare_steps_ = 0;
+  Unplanned unplanned_;
 };
 
 }  // namespace holdfast::inline core
