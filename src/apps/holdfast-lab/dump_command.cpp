@@ -12,6 +12,7 @@ std::function<int()> declare(CLI::App& app) {
   const auto filter = std::make_shared<DumpFilter>();
   app.add_option("DIR", *folder, "The folder that holds the records")->required();
   app.add_option("--viewer", filter->viewer, "Only one viewer's timeline, by its number or its 16-digit id");
+  app.add_option("--lecture", filter->lecture, "Only one lecture's events, by its name or its 16-digit id");
   app.add_option("--node", filter->nodes, "Only these nodes: encoder, relay-N or viewers")->delimiter(',');
   app.add_option("--event", filter->events, "Only these events, such as made,displayed")->delimiter(',');
   app.add_option("--from", filter->from_s, "Only from this many seconds into the run");

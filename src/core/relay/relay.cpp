@@ -35,6 +35,19 @@ void Relay::set_cpu_budget(CpuBudget budget) {
   trunk_->admission().set_cpu_budget(budget);
 }
 
+void Relay::set_booked_seats(std::uint32_t seats) {
+  trunk_->config().booked_seats = seats;
+}
+
+void Relay::set_link_part(Instant now, double part) {
+  trunk_->viewers(now).turns().set_link_part(now, part);
+}
+
+double Relay::link_need() const {
+  const std::size_t streams = 1 + trunk_->seats().size() + trunk_->tree().children().list().size();
+  return static_cast<double>(streams) * trunk_->admission().stream_cap_mbps();
+}
+
 void Relay::set_encoders(const std::vector<Address>& named) {
   trunk_->tree().set_encoders(named);
 }

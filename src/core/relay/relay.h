@@ -15,6 +15,7 @@
 namespace holdfast::inline core {
 
 class Ledger;
+class TokenBucket;
 
 struct ListedContact {
   RelayId id{};
@@ -38,7 +39,8 @@ struct RelayConfig {
   // On a host of several lectures, the limits above and the CPU's budget are the whole host's, and this
   // shares them out.
   std::shared_ptr<Ledger> ledger;
-  std::uint32_t booked_seats = 0;  // no other lecture's newcomer takes them
+  std::shared_ptr<TokenBucket> link;  // from LinkShare::whole_link()
+  std::uint32_t booked_seats = 0;     // no other lecture's newcomer takes them
   std::uint32_t most_seats = UINT32_MAX;
 };
 
@@ -98,6 +100,11 @@ class Relay {
 
   // What the CPU can carry, by the driver's measure. Lowering it evicts nobody.
   void set_cpu_budget(CpuBudget budget);
+  // From a newer plan.
+  void set_booked_seats(std::uint32_t seats);
+  // What it is sure of, from 0 to 1, while other lectures want the link too. The parts follow link_need().
+  void set_link_part(Instant now, double part);
+  [[nodiscard]] double link_need() const;
   // After their names have been resolved again.
   void set_encoders(const std::vector<Address>& named);
   // Where the fleet has them, which in a move need not be what their names mean here.

@@ -9,8 +9,8 @@ constexpr std::uint64_t kPacketOverheadBytes = 60;
 
 }  // namespace
 
-Turns::Turns(double egress_mbps, const ConnectionTable& table, const SeatContext& context)
-    : table_(table), context_(context), egress_(0.97 * egress_mbps * 1e6 / 8, 0.02 * egress_mbps * 1e6 / 8) {}
+Turns::Turns(const RelayConfig& config, const ConnectionTable& table, const SeatContext& context)
+    : table_(table), context_(context), egress_(config.egress_mbps, config.link) {}
 
 // Nobody is queued for the past, so when the link is the limit the seats take turns.
 void Turns::queue(Instant now, ViewerConnection& connection) {
@@ -21,7 +21,7 @@ void Turns::queue(Instant now, ViewerConnection& connection) {
 }
 
 void Turns::serve(Instant now) {
-  while (!turns_.empty() && turns_.top().first <= now && egress_.tokens(now) > 0) {
+  while (!turns_.empty() && turns_.top().first <= now && egress_.is_open(now)) {
     const auto [due, id] = turns_.top();
     turns_.pop();
     const auto found = table_.open.find(id);
@@ -41,7 +41,7 @@ void Turns::serve(Instant now) {
 }
 
 Instant Turns::deadline() const {
-  return turns_.empty() ? kNever : std::max(turns_.top().first, egress_.ready_at(1));
+  return turns_.empty() ? kNever : std::max(turns_.top().first, egress_.opens_at());
 }
 
 }  // namespace holdfast::inline core

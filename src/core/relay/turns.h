@@ -3,13 +3,14 @@
 #include <queue>
 
 #include "core/relay/connection_table.h"
+#include "core/relay/link_share.h"
 
 namespace holdfast::inline core {
 
 // Serves each seat when it is due, as far as the link allows.
 class Turns {
  public:
-  Turns(double egress_mbps, const ConnectionTable& table, const SeatContext& context);
+  Turns(const RelayConfig& config, const ConnectionTable& table, const SeatContext& context);
 
   // After anything that may have brought its seat's deadline forward.
   void queue(Instant now, ViewerConnection& connection);
@@ -17,13 +18,14 @@ class Turns {
   [[nodiscard]] Instant deadline() const;
   // Child relays are served first, and viewers share the rest of the link.
   void charge_egress(Instant now, std::uint64_t bytes) { egress_.spend(now, static_cast<double>(bytes)); }
+  void set_link_part(Instant now, double part) { egress_.set_part(now, part); }
 
  private:
   using Turn = std::pair<Instant, ConnectionId>;
 
   const ConnectionTable& table_;
   const SeatContext& context_;
-  TokenBucket egress_;
+  LinkShare egress_;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date
 };
 

@@ -15,7 +15,7 @@ bool is_of_later_release(ByteView message) {
 
 ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& context, Admission& admission,
                                      Membership& membership)
-    : turns_(config.egress_mbps, table_, context),
+    : turns_(config, table_, context),
       attendance_(table_, turns_, context, admission, membership),
       door_(table_, turns_, attendance_, context, admission) {}
 

@@ -91,8 +91,9 @@ class Viewer::Core {
     wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) {
       if (playout_.on_sound(now, sound)) link->seat.feedback.request(now);
     });
-    wire::dispatch<wire::Refusal>(message,
-                                  [&](const auto& refusal) { links_.on_refusal(now, *link, refusal); });
+    wire::dispatch<wire::Refusal>(message, [&](const wire::Refusal& refusal) {
+      refusal.reason == RefusalReason::kEnded ? on_ended() : links_.on_refusal(now, *link, refusal);
+    });
   }
 
   Instant poll(Instant now) {
@@ -154,6 +155,13 @@ class Viewer::Core {
     wire::FrameTag tag;
     Frame frame;
   };
+
+  // It still shows the pictures that it has.
+  void on_ended() {
+    is_ended_ = true;
+    recorder_.record({.kind = EventKind::kToldEnded, .viewer = config_.id});
+    links_.leave(false);
+  }
 
   void on_notice(Instant now, Link& link, const wire::Notice& notice) {
     const bool is_newest = notice.sequence >= link.seat.notice.sequence;
@@ -290,6 +298,7 @@ class Viewer::Core {
   }
 
   [[nodiscard]] ViewerState state(Instant now) const {
+    if (is_ended_) return ViewerState::kEnded;
     const Link* link = links_.feeder();
     const bool has_watched = playout_.counts().displayed > 0;
     if (link == nullptr && links_.refusal()) {
@@ -321,6 +330,7 @@ class Viewer::Core {
   Instant expected_at_;
   std::uint32_t told_withdrawals_ = 0;
   std::uint64_t received_bytes_ = 0;
+  bool is_ended_ = false;
 };
 
 Viewer::Viewer(Instant now, const ViewerConfig& config, ViewerHost& host, Recorder& recorder)

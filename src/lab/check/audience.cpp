@@ -1,6 +1,7 @@
 #include "lab/check/audience.h"
 
 #include "lab/check/bounds.h"
+#include "lab/check/end_check.h"
 #include "lab/check/key_checks.h"
 #include "lab/check/masked_check.h"
 #include "lab/check/member_checks.h"
@@ -11,10 +12,10 @@ namespace holdfast::inline lab::check {
 Audience::Audience(const Evidence& evidence)
     : evidence_(&evidence),
       findings_(evidence.world.run),
+      turnout_(evidence.world),
       liveness_(evidence.world),
       seats_(evidence.world),
-      key_has_cause_(evidence.stream.keys.size()),
-      served_(evidence.world.is_described() ? evidence.world.start->min_admitted.size() : 0) {}
+      key_has_cause_(evidence.stream.keys.size()) {}
 
 void Audience::judge(const Subject& subject) {
   std::vector<bool> counted(evidence_->stream.declarations.size());
@@ -22,10 +23,10 @@ void Audience::judge(const Subject& subject) {
     const Holdings holdings(*evidence_, subject, life, findings_);
     judge_references(*evidence_, subject, life, holdings, findings_);
     judge_countings(*evidence_, subject, life, holdings, counted, findings_);
-    occupancy_.add(life);
+    turnout_.occupancy.add(life);
   }
   if (!subject.keeps_records()) {
-    ++counts_.unrecorded;
+    ++turnout_.counts.unrecorded;
     key_has_cause_.assign(key_has_cause_.size(), true);
     return;
   }
@@ -43,8 +44,9 @@ void Audience::judge(const Subject& subject) {
   } else if (!subject.lives.empty()) {
     entitled = key_need(watch);
   }
+  judge_end(watch, findings_);
   count(watch, entitled);
-  links_[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace);
+  turnout_.links[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace);
 }
 
 // Checks 11 and 12 excuse nothing that a server does.
@@ -62,9 +64,9 @@ void Audience::judge_server_faults(const Watch& watch) {
 
 void Audience::count(const Watch& watch, const SpanSet& entitled) {
   seats_.count(watch);
-  counts_.asked += watch.waits.empty() ? 0 : 1;
-  counts_.admitted += watch.seats.empty() ? 0 : 1;
-  counts_.refused += watch.refusals.empty() ? 0 : 1;
+  turnout_.counts.asked += watch.waits.empty() ? 0 : 1;
+  turnout_.counts.admitted += watch.seats.empty() ? 0 : 1;
+  turnout_.counts.refused += watch.refusals.empty() ? 0 : 1;
   if (!evidence_->world.is_described()) {
     return;
   }
@@ -73,8 +75,8 @@ void Audience::count(const Watch& watch, const SpanSet& entitled) {
     findings_.add(Rule::kRefusals, watch.told_no.front(),
                   "{} was refused, and the scenario allows no refusal", watch.subject.name);
   }
-  for (std::size_t index = 0; index < served_.size(); ++index) {
-    served_[index] += is_served(watch, start.min_admitted[index].at) ? 1 : 0;
+  for (std::size_t index = 0; index < turnout_.served.size(); ++index) {
+    turnout_.served[index] += is_served(watch, start.min_admitted[index].at) ? 1 : 0;
   }
   explain_keys(entitled);
 }
@@ -96,38 +98,21 @@ void Audience::excuse_keys(const std::set<TrueTime>& made) {
 
 void Audience::merge(const Audience& other) {
   findings_.merge(other.findings_);
-  occupancy_.merge(other.occupancy_);
+  turnout_.merge(other.turnout_);
   seats_.merge(other.seats_);
-  for (const auto& [link, tally] : other.links_) {
-    links_[link].merge(tally);
-  }
-  for (const auto count :
-       {&ViewerCounts::asked, &ViewerCounts::admitted, &ViewerCounts::refused, &ViewerCounts::unrecorded}) {
-    counts_.*count += other.counts_.*count;
-  }
   for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
     key_has_cause_[index] = key_has_cause_[index] || other.key_has_cause_[index];
   }
-  for (std::size_t index = 0; index < served_.size(); ++index) {
-    served_[index] += other.served_[index];
-  }
 }
 
-void Audience::judge_totals(Findings& findings) const {
-  const World& world = evidence_->world;
+void Audience::conclude(Findings& findings) const {
+  findings.merge(findings_);
+  if (!evidence_->world.is_described()) {
+    return;
+  }
   liveness_.judge_leaders(*evidence_, findings);
-  seats_.conclude(findings);
-  if (world.start->masked) {
+  if (evidence_->world.start->masked) {
     judge_shared_keys(evidence_->stream, findings);
-  }
-  if (world.start->refusals_required && counts_.refused == 0) {
-    findings.add(Rule::kRefusals, world.run.until, "nobody was refused, and the scenario requires refusals");
-  }
-  for (std::size_t index = 0; index < served_.size(); ++index) {
-    if (const AdmissionFloor& floor = world.start->min_admitted[index]; served_[index] < floor.count) {
-      findings.add(Rule::kMinAdmitted, std::min(floor.at, world.run.until),
-                   "{} viewers were being served, not {}", served_[index], floor.count);
-    }
   }
   for (std::size_t index = 0; index < key_has_cause_.size(); ++index) {
     if (const Key& key = evidence_->stream.keys[index]; !key.starts_run && !key_has_cause_[index]) {
@@ -135,24 +120,6 @@ void Audience::judge_totals(Findings& findings) const {
                    "a key frame was made though nobody was joining or returning from a long block");
     }
   }
-}
-
-void Audience::conclude(Findings& findings, Report& report) const {
-  findings.merge(findings_);
-  occupancy_.judge(evidence_->world, findings);
-  if (evidence_->world.is_described()) {
-    judge_totals(findings);
-    for (const std::string& link : evidence_->world.start->links) {
-      report.links[link] = Tally().figures();
-    }
-  }
-  report.viewers = counts_;
-  Tally all;
-  for (const auto& [link, tally] : links_) {
-    report.links[link] = tally.figures();
-    all.merge(tally);
-  }
-  report.all = all.figures();
 }
 
 }  // namespace holdfast::inline lab::check

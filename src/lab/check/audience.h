@@ -1,16 +1,12 @@
 #pragma once
 
-#include <map>
-#include <string>
-
 #include "lab/check/liveness_check.h"
-#include "lab/check/occupancy.h"
 #include "lab/check/seats_check.h"
-#include "lab/check/tally.h"
+#include "lab/check/turnout.h"
 
 namespace holdfast::inline lab::check {
 
-// Judges viewers one at a time, and keeps what can only be judged over all of them.
+// Judges one lecture's viewers one at a time, and keeps what can only be judged over all of them.
 class Audience {
  public:
   explicit Audience(const Evidence& evidence);
@@ -20,24 +16,23 @@ class Audience {
   void excuse_keys(const std::set<TrueTime>& made);
   void merge(const Audience& other);
   // Once all viewers are in.
-  void conclude(Findings& findings, Report& report) const;
+  void conclude(Findings& findings) const;
+  // These are concluded with those of the other lectures.
+  [[nodiscard]] const Turnout& turnout() const { return turnout_; }
+  [[nodiscard]] const SeatsCheck& seats() const { return seats_; }
 
  private:
   void judge_server_faults(const Watch& watch);
   void count(const Watch& watch, const SpanSet& entitled);
   // Someone was owed a key during those times, so one that follows soon has a cause.
   void explain_keys(const SpanSet& owed);
-  void judge_totals(Findings& findings) const;
 
   const Evidence* evidence_;
   Findings findings_;
-  std::map<std::string, Tally> links_;
-  Occupancy occupancy_;
+  Turnout turnout_;
   LivenessCheck liveness_;
   SeatsCheck seats_;
-  ViewerCounts counts_;
   std::vector<bool> key_has_cause_;
-  std::vector<std::uint32_t> served_;  // at each time in min_admitted
 };
 
 }  // namespace holdfast::inline lab::check

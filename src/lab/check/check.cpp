@@ -1,74 +1,137 @@
 #include "lab/check/check.h"
 
+#include <deque>
 #include <span>
 
 #include "core/base/usable_cores.h"
 #include "lab/check/audience.h"
 #include "lab/check/completeness.h"
 #include "lab/check/encoder_checks.h"
+#include "lab/check/lectures.h"
 #include "lab/check/parallel.h"
 #include "lab/check/server_checks.h"
+#include "lab/check/server_tally.h"
 #include "lab/check/shards.h"
 
 namespace holdfast::inline lab {
+namespace check {
+namespace {
+
+// Judges each lecture by itself, and then what they share.
+class Checker {
+ public:
+  Checker(const Records& records, const CheckOptions& options)
+      : options_(options),
+        threads_(options.threads != 0 ? options.threads : usable_cores()),
+        whole_(records),
+        lectures_(split_by_lecture(records)),
+        origins_(lectures_),
+        turnout_(whole_),
+        report_{.is_described = whole_.is_described(),
+                .clock_error_ms = to_seconds(options.clock_error) * 1000} {}
+
+  Report judge() {
+    for (const LectureRecords& lecture : lectures_) judge(lecture);
+    if (whole_.is_described()) {
+      report_.scenario = whole_.start->scenario;
+      report_.seed = whole_.start->seed;
+    }
+    whole_.run.until =
+        std::ranges::max(worlds_, {}, [](const World& each) { return each.run.until; }).run.until;
+    report_.duration_s = to_seconds(length(whole_.run));
+    Findings findings(whole_.run);
+    for (std::size_t index = 0; index < lectures_.size(); ++index) {
+      if (whole_.is_described()) seats_[index].conclude(seats_, findings_[index]);
+      const std::string& name = lectures_[index].name;
+      findings.merge(findings_[index], name.empty() ? "" : "in " + name + ", ");
+    }
+    turnout_.conclude(whole_, findings, report_);
+    servers_.write_to(whole_, report_);
+    findings.write_to(report_);
+    return report_;
+  }
+
+ private:
+  void judge(const LectureRecords& lecture) {
+    const Records& records = lecture.records;
+    World& world = worlds_.emplace_back(records);
+    world.run.from = whole_.run.from;
+    Findings& findings = findings_.emplace_back(world.run);
+    const Stream stream(records, findings);
+    const RelayNumbering numbering(records);
+    const ScanContext context{world, stream, numbering, origins_, lecture.name};
+    std::vector<ScannedLog> logs = scan(context, records, findings);
+    if (!world.is_described()) {
+      TrueTime last_event{};
+      for (const ScannedLog& log : logs) last_event = std::max(last_event, log.written.until);
+      world.run.until = std::min(world.run.until, last_event);
+    }
+
+    require_every_log(world, logs);
+    const Fleet fleet(world, stream, logs, options_.clock_error, findings);
+    const Evidence evidence{world, stream, numbering, fleet, options_.clock_error};
+    const std::set<TrueTime> standbys_keys = judge_encoders(world, stream, options_.clock_error, findings);
+    judge_servers(evidence, findings);
+    servers_.add(evidence);
+
+    Audience audience = judge_viewers(evidence, context, records, logs);
+    audience.excuse_keys(standbys_keys);
+    audience.conclude(findings);
+    findings.add_early_ones(whole_from(logs));
+    seats_.push_back(audience.seats());
+    turnout_.merge(audience.turnout());
+    if (!lecture.name.empty()) report_.lectures[lecture.name] = audience.turnout().figures();
+  }
+
+  std::vector<ScannedLog> scan(const ScanContext& context, const Records& records, Findings& findings) {
+    std::vector<Findings> scanners(threads_, Findings(context.world.run));
+    std::vector<ScannedLog> logs(records.logs.size());
+    for_each_in_parallel(scanners, logs.size(), [&](Findings& found, std::size_t index) {
+      scan_log(context, records.logs[index], logs[index], found);
+    });
+    for (const Findings& found : scanners) findings.merge(found);
+    for (const ScannedLog& log : logs) {
+      report_.events += log.events;
+      report_.clock_step_ms = std::max(report_.clock_step_ms, log.clock_step / 1ms);
+    }
+    return logs;
+  }
+
+  Audience judge_viewers(const Evidence& evidence, const ScanContext& context, const Records& records,
+                         std::vector<ScannedLog>& logs) const {
+    std::vector<Subject> subjects = gather_subjects(evidence.world, logs);
+    std::vector<Audience> audiences(threads_, Audience(evidence));
+    for (const std::span<Subject> shard : cut_into_shards(subjects, options_.steps_in_a_shard)) {
+      load_shard(context, records, shard, logs, threads_);
+      for_each_in_parallel(audiences, shard.size(), [&](Audience& audience, std::size_t index) {
+        take_own_steps(shard[index], logs);
+        audience.judge(shard[index]);
+        unload(shard[index]);
+      });
+    }
+    for (const Audience& audience : std::span(audiences).subspan(1)) audiences.front().merge(audience);
+    return std::move(audiences.front());
+  }
+
+  const CheckOptions& options_;
+  unsigned threads_;
+  World whole_;
+  std::vector<LectureRecords> lectures_;
+  Origins origins_;
+  // Of each lecture.
+  std::deque<World> worlds_;
+  std::deque<Findings> findings_;
+  std::vector<SeatsCheck> seats_;
+  Turnout turnout_;
+  ServerTally servers_;
+  Report report_;
+};
+
+}  // namespace
+}  // namespace check
 
 Report check_records(const Records& records, const CheckOptions& options) {
-  const unsigned threads = options.threads != 0 ? options.threads : usable_cores();
-  check::World world(records);
-  std::vector<check::Findings> scanners(threads, check::Findings(world.run));
-  check::Findings& findings = scanners.front();
-  const check::Stream stream(records, findings);
-  const check::RelayNumbering numbering(records);
-
-  std::vector<check::ScannedLog> logs(records.logs.size());
-  check::for_each_in_parallel(scanners, logs.size(), [&](check::Findings& found, std::size_t index) {
-    check::scan_log({world, stream, numbering}, records.logs[index], logs[index], found);
-  });
-  for (const check::Findings& found : std::span(scanners).subspan(1)) {
-    findings.merge(found);
-  }
-  Report report{.clock_error_ms = to_seconds(options.clock_error) * 1000};
-  TrueTime last_event{};
-  for (const check::ScannedLog& log : logs) {
-    report.events += log.events;
-    report.clock_step_ms = std::max(report.clock_step_ms, log.clock_step / 1ms);
-    last_event = std::max(last_event, log.written.until);
-  }
-  if (world.is_described()) {
-    report.is_described = true;
-    report.scenario = world.start->scenario;
-    report.seed = world.start->seed;
-  } else {
-    world.run.until = std::min(world.run.until, last_event);
-  }
-  report.duration_s = to_seconds(check::length(world.run));
-
-  check::require_every_log(world, logs);
-  const check::Fleet fleet(world, stream, logs, options.clock_error, findings);
-  const check::Evidence evidence{world, stream, numbering, fleet, options.clock_error};
-  const std::set<TrueTime> standbys_keys =
-      check::judge_encoders(world, stream, options.clock_error, findings);
-  check::judge_servers(evidence, findings);
-  check::describe_servers(evidence, report);
-
-  std::vector<check::Subject> subjects = check::gather_subjects(world, logs);
-  std::vector<check::Audience> audiences(threads, check::Audience(evidence));
-  for (const std::span<check::Subject> shard : check::cut_into_shards(subjects, options.steps_in_a_shard)) {
-    check::load_shard({world, stream, numbering}, records, shard, logs, threads);
-    check::for_each_in_parallel(audiences, shard.size(), [&](check::Audience& audience, std::size_t index) {
-      check::take_own_steps(shard[index], logs);
-      audience.judge(shard[index]);
-      check::unload(shard[index]);
-    });
-  }
-  for (const check::Audience& audience : std::span(audiences).subspan(1)) {
-    audiences.front().merge(audience);
-  }
-  audiences.front().excuse_keys(standbys_keys);
-  audiences.front().conclude(findings, report);
-  findings.add_early_ones(check::whole_from(logs));
-  findings.write_to(report);
-  return report;
+  return check::Checker(records, options).judge();
 }
 
 }  // namespace holdfast::inline lab

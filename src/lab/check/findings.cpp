@@ -37,14 +37,14 @@ void Findings::add_early_ones(TrueTime whole_from) {
   }
 }
 
-void Findings::merge(const Findings& other) {
+void Findings::merge(const Findings& other, std::string_view prefix) {
   for (const auto& [rule, last] : other.last_early_) {
     keep_early(last);
   }
   for (std::size_t index = 0; index < kRuleCount; ++index) {
     verdicts_.at(index).violations += other.verdicts_.at(index).violations;
     for (const Violation& violation : other.verdicts_.at(index).first) {
-      keep(violation);
+      keep({violation.at_s, fmt::format("{}{}", prefix, violation.what), violation.rule});
     }
   }
   for (std::size_t index = 0; index < kCheckCount; ++index) {

@@ -48,7 +48,8 @@ class Findings {
   void add_early_ones(TrueTime whole_from);
 
   void looked_at(Check check, std::uint64_t cases = 1) { judged_.at(raw(check)) += cases; }
-  void merge(const Findings& other);
+  // `prefix` goes before the words of each of the other's violations.
+  void merge(const Findings& other, std::string_view prefix = {});
   void write_to(Report& report) const;
 
  private:

@@ -117,6 +117,7 @@ struct Report {
   Spread common_age_ms;
   Figures all;
   std::map<std::string, Figures> links;
+  std::map<std::string, Figures> lectures;  // none if the run had only one, and did not name it
 
   [[nodiscard]] std::uint64_t violations(Check check) const {
     return verdicts.at(static_cast<std::size_t>(check)).violations;

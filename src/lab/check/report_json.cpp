@@ -67,6 +67,14 @@ Json to_json(const Figures& figures) {
           {"worst_failovers", to_json(figures.worst_failovers)}};
 }
 
+Json to_json(const std::map<std::string, Figures>& groups) {
+  Json object = Json::object();
+  for (const auto& [name, figures] : groups) {
+    object[name] = to_json(figures);
+  }
+  return object;
+}
+
 Json to_json(const Report& report) {
   Json violations;
   Json judged;
@@ -85,10 +93,6 @@ Json to_json(const Report& report) {
   Json rules;
   for (const RuleName& entry : kRules) {
     rules[entry.name] = report.is_judged(entry.check) ? Json(report.violations(entry.rule)) : Json(nullptr);
-  }
-  Json links = Json::object();
-  for (const auto& [name, figures] : report.links) {
-    links[name] = to_json(figures);
   }
   return {{"scenario", report.is_described ? Json(report.scenario) : Json(nullptr)},
           {"seed", report.is_described ? Json(report.seed) : Json(nullptr)},
@@ -122,7 +126,8 @@ Json to_json(const Report& report) {
           {"relay_sent_bytes", report.all.sent_bytes == 0 ? Json(nullptr) : Json(report.all.sent_bytes)},
           {"viewer_seconds", report.all.viewer_seconds},
           {"all", to_json(report.all)},
-          {"links", links}};
+          {"links", to_json(report.links)},
+          {"lectures", to_json(report.lectures)}};
 }
 
 }  // namespace

@@ -139,6 +139,10 @@ void print_report(const Report& report, std::ostream& out, bool verbose) {
   fmt::print(out, "{:.1f} s, {} relays, {} events. Viewers: {} asked, {} admitted, {} refused.\n",
              report.duration_s, report.relays, report.events, report.viewers.asked, report.viewers.admitted,
              report.viewers.refused);
+  if (!report.lectures.empty()) {
+    fmt::print(out, "{} lectures, each judged by itself. The figures below are their sums.\n",
+               report.lectures.size());
+  }
   if (report.viewers.unrecorded != 0) {
     fmt::print(out, "{} more left no record of their own, and are judged by the relays' alone.\n",
                report.viewers.unrecorded);

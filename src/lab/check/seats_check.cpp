@@ -182,11 +182,21 @@ void SeatsCheck::merge(const SeatsCheck& other) {
   misses_.insert(misses_.end(), other.misses_.begin(), other.misses_.end());
 }
 
-std::vector<bool> SeatsCheck::shortages() const {
+// Every lecture has a moment for each fault of a relay.
+std::uint64_t SeatsCheck::seats_needed_at(TrueTime at) const {
+  const std::size_t moments = stretch_of({at, at}).first;
+  return moments == 0 ? 0 : moments_[moments - 1].seats_needed;
+}
+
+std::vector<bool> SeatsCheck::shortages(std::span<const SeatsCheck> lectures) const {
   std::vector<bool> is_short{false};
   std::set<std::uint32_t> lost_encoders;
   std::map<RelayId, const RelayNote*> remaining = world_->relays;
-  for (const auto& [fault, seats_needed] : moments_) {
+  for (const auto& [fault, needed_here] : moments_) {
+    std::uint64_t seats_needed = needed_here;
+    for (const SeatsCheck& other : lectures) {
+      seats_needed += &other == this ? 0 : other.seats_needed_at(fault->from);
+    }
     if (is_loss(*fault) && fault->target == FaultTarget::kEncoder) {
       lost_encoders.insert(fault->id);
     } else if (is_loss(*fault)) {
@@ -203,8 +213,8 @@ std::vector<bool> SeatsCheck::shortages() const {
   return is_short;
 }
 
-void SeatsCheck::conclude(Findings& findings) const {
-  const std::vector<bool> is_short = shortages();
+void SeatsCheck::conclude(std::span<const SeatsCheck> lectures, Findings& findings) const {
+  const std::vector<bool> is_short = shortages(lectures);
   const auto applies = [&](Stretch stretch) {
     return std::ranges::none_of(std::views::iota(stretch.first, stretch.second + 1),
                                 [&](std::size_t moments) { return is_short[moments]; });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,8 @@ class SeatsCheck {
   // `own` is a covered viewer's watch, with its own blocks only.
   void judge(const Watch& own);
   void merge(const SeatsCheck& other);
-  void conclude(Findings& findings) const;
+  // `lectures` are the checks of all the run's lectures, which share the relays' seats.
+  void conclude(std::span<const SeatsCheck> lectures, Findings& findings) const;
 
  private:
   // The start of a server's fault, from the first loss for good on.
@@ -36,7 +38,8 @@ class SeatsCheck {
 
   [[nodiscard]] Stretch stretch_of(TimeSpan span) const;
   // After each number of moments, whether the servers that remain fail to suffice.
-  [[nodiscard]] std::vector<bool> shortages() const;
+  [[nodiscard]] std::vector<bool> shortages(std::span<const SeatsCheck> lectures) const;
+  [[nodiscard]] std::uint64_t seats_needed_at(TrueTime at) const;
 
   const World* world_;
   std::vector<Moment> moments_;

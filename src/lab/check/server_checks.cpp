@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "lab/check/bounds.h"
-#include "lab/check/histogram.h"
 
 namespace holdfast::inline lab::check {
 namespace {
@@ -93,8 +92,9 @@ void judge_merging(RelayId id, const RelayHistory& relay, Findings& findings) {
 // Until a run's first declaration, its first key stands in for the common frame.
 void judge_common_age(const Evidence& evidence, Findings& findings) {
   const Stream& stream = evidence.stream;
-  std::vector<std::pair<TrueTime, TrueTime>> renewals{{evidence.world.run.from, evidence.world.run.from},
-                                                      {evidence.world.run.until, kForever}};
+  std::vector<std::pair<TrueTime, TrueTime>> renewals{
+      {evidence.world.run.from, evidence.world.run.from},
+      {std::min(evidence.world.run.until, evidence.world.lecture_end()), kForever}};
   for (const Declaration& declaration : stream.declarations) {
     renewals.emplace_back(declaration.at, stream.frames[declaration.frame].captured);
   }
@@ -129,38 +129,6 @@ void judge_common_age(const Evidence& evidence, Findings& findings) {
   }
 }
 
-void describe_stream(const Stream& stream, TimeSpan run, Report& report) {
-  Histogram anchor_bytes;
-  std::uint64_t made_bytes = 0;
-  for (const Frame& frame : stream.frames) {
-    if (frame.made <= run.until && !is_key(frame.kind)) {
-      made_bytes += frame.bytes;
-      if (frame.kind == FrameKind::kAnchor) {
-        anchor_bytes.add(frame.bytes);
-      }
-    }
-  }
-  report.anchor_bytes = anchor_bytes.spread(1);
-  report.anchors = report.anchor_bytes.samples;
-  if (const std::uint64_t chain =
-          stream.frames.empty() ? 0 : stream.chain_bytes({stream.frames[0].made, run.until})) {
-    report.made_bytes_ratio = static_cast<double>(made_bytes) / static_cast<double>(chain);
-  }
-  for (const Key& key : stream.keys) {
-    if (key.made <= run.until) {
-      report.key_frames_at_s.push_back(to_seconds(key.made - run.from));
-      report.join_keys += key.is_join_key ? 1 : 0;
-    }
-  }
-  report.key_frames = report.key_frames_at_s.size();
-  Histogram common_age;
-  for (std::size_t index = 1; index < stream.declarations.size(); ++index) {
-    common_age.add(stream.declarations[index].at -
-                   stream.frames[stream.declarations[index - 1].frame].captured);
-  }
-  report.common_age_ms = common_age.spread_ms();
-}
-
 }  // namespace
 
 void judge_servers(const Evidence& evidence, Findings& findings) {
@@ -171,32 +139,6 @@ void judge_servers(const Evidence& evidence, Findings& findings) {
   if (evidence.world.is_described()) {
     judge_common_age(evidence, findings);
   }
-}
-
-void describe_servers(const Evidence& evidence, Report& report) {
-  const TimeSpan run = evidence.world.run;
-  describe_stream(evidence.stream, run, report);
-  const std::vector<TrueTime>& heard = evidence.stream.reports_heard;
-  const auto first = std::ranges::lower_bound(heard, run.from);
-  const auto last = std::ranges::upper_bound(heard, run.until);
-  report.encoder_reports_per_s =
-      static_cast<double>(last - first) / to_seconds(std::max<Duration>(length(run), 1ms));
-  for (auto from = first, until = first; until != last; ++until) {
-    from = std::upper_bound(from, until, *until - 1s);
-    report.encoder_reports_peak = std::max<std::uint64_t>(report.encoder_reports_peak, until - from + 1);
-  }
-  std::map<std::int64_t, std::uint64_t> confirmations;
-  for (const auto& [id, relay] : evidence.fleet.relays()) {
-    for (const ScannedLog* log : relay.logs) {
-      report.key_bytes_to_members += log->key_bytes_to_members;
-      for (const auto& [second, count] : log->confirmations_by_second) {
-        report.confirmations_peak = std::max(report.confirmations_peak, confirmations[second] += count);
-      }
-    }
-  }
-  report.relays = static_cast<std::uint32_t>(evidence.fleet.relays().size());
-  report.server_sent_bytes = evidence.world.server_sent_bytes;
-  report.relay_cpu_s = evidence.world.relay_cpu_s;
 }
 
 }  // namespace holdfast::inline lab::check

@@ -4,10 +4,7 @@
 
 namespace holdfast::inline lab::check {
 
-// Checks 9 and 10, the common frame's age in check 3, and max_viewers in check 7.
+// Checks 9 and 10, and the common frame's age in check 3.
 void judge_servers(const Evidence& evidence, Findings& findings);
-
-// The figures that need no viewer's records.
-void describe_servers(const Evidence& evidence, Report& report);
 
 }  // namespace holdfast::inline lab::check

@@ -45,6 +45,10 @@ class LogScan {
     return at < context_.world.run.from - kRunUp && context_.world.numbers.contains(event.viewer);
   }
 
+  [[nodiscard]] bool is_another(const std::string* lecture) const {
+    return lecture != nullptr && *lecture != context_.lecture;
+  }
+
   void count_seats(const Event& event) {
     seats_taken_ += event.kind == EventKind::kAdmitted ? 1 : 0;
     seats_taken_ -= event.kind == EventKind::kReleased ? 1 : 0;
@@ -75,6 +79,9 @@ class LogScan {
     if (const std::optional<Soundtrack::Index> packet = context_.stream.sound.find(event)) {
       add_step(out_.traces[event.viewer],
                {.at = at - Duration{event.count}, .packet = *packet, .kind = event.kind});
+    } else if (const std::string* other = context_.origins.of_sound(event); is_another(other)) {
+      findings_.add(Rule::kOtherLecture, at, "{} played sound of lecture {}",
+                    context_.world.name_of(event.viewer), *other);
     }
   }
 
@@ -249,6 +256,11 @@ class LogScan {
                                                    : is_key(event.frame_kind) == is_key(frame.kind))) {
         return index;
       }
+    }
+    if (const std::string* other = context_.origins.of_frame(event); is_another(other)) {
+      findings_.add(Rule::kOtherLecture, at, "{}: {} frame {} of lecture {}",
+                    context_.world.name_of(event.viewer), event_name(event.kind), event.frame, *other);
+      return kNoFrame;
     }
     findings_.add(rule, at, "{}: {} {} frame {}, which the encoder never made",
                   context_.world.name_of(event.viewer), event_name(event.kind),

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/base/terms.h"
+#include "lab/check/lectures.h"
 #include "lab/check/stream.h"
 
 // One pass over a relay's or the viewers' log, which sorts its events by what they are about.
@@ -157,6 +158,8 @@ struct ScanContext {
   const World& world;
   const Stream& stream;
   const RelayNumbering& relays;
+  const Origins& origins;
+  const std::string& lecture;
 };
 
 // Events that name a frame which the encoder did not make that way are violations, and leave no step.

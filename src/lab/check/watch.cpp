@@ -17,16 +17,29 @@ bool ends_watch(const FaultNote& fault) {
                                      fault.kind == FaultKind::kHide || fault.kind == FaultKind::kSleep);
 }
 
-TrueTime end_of_watch(const World& world, const Subject& subject) {
+// What was captured before a lecture's end is owed, at the delay of the viewer's last picture.
+TrueTime last_owed_at(const Evidence& evidence, const Subject& subject) {
+  const TrueTime end = evidence.world.lecture_end();
+  if (end == kForever || subject.lives.empty()) return end;
+  TrueTime owed_at = end;
+  TrueTime newest = -kForever;
+  for (const Step& step : subject.lives.back().own) {
+    if (step.kind != EventKind::kDisplayed) continue;
+    const TrueTime captured = evidence.stream.frames[step.frame].captured;
+    if (captured <= newest || captured >= end) continue;
+    newest = captured;
+    owed_at = std::max(end, step.at + (end - captured));
+  }
+  return owed_at;
+}
+
+TrueTime end_of_watch(const Evidence& evidence, const Subject& subject) {
+  const World& world = evidence.world;
   if (subject.described == nullptr) {
     const std::vector<Step>& own = subject.lives.front().own;
     return own.empty() ? world.run.until : std::min(world.run.until, own.back().at);
   }
-  TrueTime until = std::min(world.run.until, subject.note()->leaves);
-  for (const FaultNote* fault : subject.described->faults) {
-    until = ends_watch(*fault) ? std::min(until, fault->from) : until;
-  }
-  return until;
+  return std::min(end_of_stay(world, *subject.described), last_owed_at(evidence, subject));
 }
 
 SpanSet with_old_leader(const Fleet& fleet, const std::vector<Seat>& carriers) {
@@ -69,8 +82,16 @@ TrueTime first_within(const std::vector<TrueTime>& times, TimeSpan span) {
 
 }  // namespace
 
+TrueTime end_of_stay(const World& world, const DescribedViewer& viewer) {
+  TrueTime until = std::min(world.run.until, viewer.note->leaves);
+  for (const FaultNote* fault : viewer.faults) {
+    until = ends_watch(*fault) ? std::min(until, fault->from) : until;
+  }
+  return until;
+}
+
 Watch::Watch(const Evidence& known, const Subject& viewer)
-    : evidence(known), subject(viewer), until(end_of_watch(known.world, viewer)) {
+    : evidence(known), subject(viewer), until(end_of_watch(known, viewer)) {
   for (std::size_t index = 0; index < subject.lives.size(); ++index) {
     const Life& life = subject.lives[index];
     if (subject.keeps_records()) {

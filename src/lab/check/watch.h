@@ -50,6 +50,9 @@ struct KeySent {
   bool is_join_key = false;
 };
 
+// When it leaves, or a block begins after which nothing can reach it.
+TrueTime end_of_stay(const World& world, const DescribedViewer& viewer);
+
 // One viewer's time in the run, in the terms that the timing promises use.
 class Watch {
  public:

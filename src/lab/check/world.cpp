@@ -24,6 +24,10 @@ void file(World& world, const RunEndNote& note) {
   world.run.until = std::min(world.run.until, note.at);
 }
 
+void file(World& world, const LectureNote& note) {
+  world.lecture = &note;
+}
+
 void file(World& world, const RelayNote& note) {
   world.relays[note.relay] = &note;
 }

@@ -32,6 +32,7 @@ struct World {
   explicit World(const Records& records);
 
   [[nodiscard]] bool is_described() const { return start != nullptr; }
+  [[nodiscard]] TrueTime lecture_end() const { return lecture == nullptr ? kForever : lecture->until; }
   [[nodiscard]] std::string name_of(ViewerId viewer) const;
   [[nodiscard]] const Faults& faults_of(RelayId server) const;
   [[nodiscard]] Duration round_trip(RelayId parent, RelayId child) const;
@@ -39,6 +40,7 @@ struct World {
 
   const RunStartNote* start = nullptr;
   TimeSpan run{TrueTime{}, kForever};
+  const LectureNote* lecture = nullptr;  // if the run names its lectures, and these are the records of one
   std::map<RelayId, const RelayNote*> relays;
   std::map<ViewerNumber, DescribedViewer> viewers;
   std::unordered_map<ViewerId, ViewerNumber> numbers;

@@ -50,6 +50,7 @@ bool is_relative(const TargetSpec& target) {
 TargetSpec read_viewers(const Field& field, const Scenario& scenario) {
   TargetSpec target;
   target.cohort = read_reference(field["cohort"], scenario.cohorts);
+  target.lecture = scenario.cohorts[target.cohort].lecture;
   const auto groups = field.find("pick_groups");
   field.allow({"cohort", groups ? "pick_groups" : "pick"});
   if (groups && !scenario.cohorts[target.cohort].shared) groups->refuse("the cohort has no shared groups");
@@ -59,7 +60,7 @@ TargetSpec read_viewers(const Field& field, const Scenario& scenario) {
 }
 
 TargetSpec read_target(const Field& field, const Scenario& scenario) {
-  field.allow({"cohort", "pick", "pick_groups", "relay_ids", "relays", "site", "role"});
+  field.allow({"cohort", "pick", "pick_groups", "relay_ids", "relays", "site", "role", "lecture"});
   if (field.find("cohort")) return read_viewers(field, scenario);
   TargetSpec target;
   if (const auto ids = field.find("relay_ids")) {
@@ -82,11 +83,16 @@ TargetSpec read_target(const Field& field, const Scenario& scenario) {
     target.kind = Kind::kSite;
     target.site = read_reference(*site, scenario.sites);
   } else if (const auto role = field.find("role")) {
-    field.allow({"role"});
     constexpr std::array kRoles{Kind::kEncoder, Kind::kStandby,    Kind::kHub,
                                 Kind::kControl, Kind::kItsViewers, Kind::kOtherServers};
     target.kind =
         kRoles.at(role->choice({"encoder", "standby", "hub", "control", "its_viewers", "other_servers"}));
+    if (target.kind == Kind::kEncoder || target.kind == Kind::kStandby) {
+      field.allow({"role", "lecture"});
+      target.lecture = read_lecture_of(field, scenario);
+    } else {
+      field.allow({"role"});
+    }
   } else {
     field.refuse("needs one of cohort, relay_ids, relays, site or role");
   }

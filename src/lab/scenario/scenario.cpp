@@ -13,7 +13,7 @@
 namespace holdfast::inline lab {
 namespace {
 
-ScreenModel read_stream(const Field& field) {
+ScreenModel read_screen(const Field& field) {
   constexpr Field::Bounds kSide{1, 16'384};
   constexpr double kMaxKeyBytes = kMaxFrameBytes / (kJoinKeyFactor + 1.0);
   field.allow({"width", "height", "fps", "key_bytes", "floor_bytes", "spread", "kinds", "phases", "max_mbps",
@@ -41,6 +41,19 @@ ScreenModel read_stream(const Field& field) {
   return model;
 }
 
+void read_stream(const Field& field, auto& owner) {
+  owner.stream = read_screen(field);
+  const auto cap = field.find("max_mbps");
+  owner.max_mbps = cap ? cap->number(kStreamMbps) : kDefaultMaxMbps;
+  owner.playout_ms.reset();
+  if (const auto delay = field.find("playout_ms"))
+    owner.playout_ms = static_cast<std::uint32_t>(delay->number({0, kMaxPlayoutMs}));
+}
+
+LectureSpec top_lecture(const Scenario& scenario) {
+  return {"lecture", scenario.encoders, scenario.stream, scenario.max_mbps, scenario.playout_ms};
+}
+
 template <typename Named>
 std::string read_new_name(const Field& field, const std::vector<Named>& earlier) {
   std::string name = field.text();
@@ -49,12 +62,32 @@ std::string read_new_name(const Field& field, const std::vector<Named>& earlier)
   return name;
 }
 
+LectureSpec read_lecture(const Field& field, const Scenario& scenario) {
+  field.allow({"name", "stream", "encoders", "first_frame", "from_s", "to_s"});
+  LectureSpec lecture = top_lecture(scenario);
+  lecture.name = read_new_name(field["name"], scenario.lectures);
+  if (lecture.name.size() > kMaxNameBytes)
+    field["name"].refuse(fmt::format("is over {} bytes", kMaxNameBytes));
+  if (const auto stream = field.find("stream")) read_stream(*stream, lecture);
+  if (const auto encoders = field.find("encoders")) lecture.encoders = encoders->whole({1, 2});
+  if (const auto first = field.find("first_frame"))
+    lecture.first_frame = first->whole({0, kLatestFirstFrame});
+  if (const auto from = field.find("from_s")) lecture.from_s = from->number(kSeconds);
+  if (lecture.from_s >= scenario.duration_s) field["from_s"].refuse("is not before duration_s");
+  if (const auto to = field.find("to_s")) {
+    lecture.to_s = to->number(kSeconds);
+    if (*lecture.to_s <= lecture.from_s) to->refuse("is not after from_s");
+  }
+  return lecture;
+}
+
 SiteSpec read_site(const Field& field, const std::vector<SiteSpec>& earlier) {
-  field.allow({"name", "relays", "core_rtt_ms", "core_loss_pct", "max_viewers", "egress_mbps"});
+  field.allow({"name", "relays", "core_rtt_ms", "core_loss_pct", "max_viewers", "egress_mbps", "threads"});
   SiteSpec site{read_new_name(field["name"], earlier),     read_relay_span(field["relays"]),
                 field["core_rtt_ms"].range(kMilliseconds), field["core_loss_pct"].range(kPercent),
                 field["max_viewers"].whole({0, 1e9}),      field["egress_mbps"].number(kMbps)};
   if (site.name.size() > kMaxNameBytes) field["name"].refuse(fmt::format("is over {} bytes", kMaxNameBytes));
+  if (const auto threads = field.find("threads")) site.threads = threads->whole({1, kMaxRelayThreads});
   std::uint32_t relays = site.relays.size();
   for (const SiteSpec& other : earlier) {
     if (site.relays.first <= other.relays.last && other.relays.first <= site.relays.last) {
@@ -105,10 +138,11 @@ void read_arrivals(const Field& field, CohortSpec& cohort) {
 
 CohortSpec read_cohort(const Field& field, const Scenario& scenario) {
   field.allow({"name", "link", "count", "relays", "zipf", "joins", "leaves", "silent_pct", "shared",
-               "decode_fps", "retry_ms", "witness"});
+               "decode_fps", "retry_ms", "witness", "lecture"});
   CohortSpec cohort;
   cohort.name = read_new_name(field["name"], scenario.cohorts);
   cohort.link = read_reference(field["link"], scenario.links);
+  cohort.lecture = read_lecture_of(field, scenario);
   cohort.count = field["count"].whole(kViewerCount);
   std::uint32_t viewers = cohort.count;
   for (const CohortSpec& earlier : scenario.cohorts) viewers += earlier.count;
@@ -168,11 +202,21 @@ void require_relays(const Field& field, RelaySpan span, const Scenario& scenario
   }
 }
 
+std::uint32_t read_lecture_of(const Field& owner, const Scenario& scenario) {
+  if (!scenario.lectures.empty()) return read_reference(owner["lecture"], scenario.lectures);
+  if (const auto lecture = owner.find("lecture")) lecture->refuse("the scenario has no lectures");
+  return 0;
+}
+
+std::vector<LectureSpec> lectures_of(const Scenario& scenario) {
+  return scenario.lectures.empty() ? std::vector{top_lecture(scenario)} : scenario.lectures;
+}
+
 Scenario parse_scenario(std::string_view text) {
   if (text.size() > kMaxScenarioBytes) throw std::runtime_error("larger than 4 MiB");
   const Field top = Field::parse(text);
   top.allow({"name", "summary", "seeds", "duration_s", "encoders", "own_certificates", "stream",
-             "encoder_link", "sites", "links", "cohorts", "events", "checks"});
+             "encoder_link", "sites", "links", "cohorts", "events", "checks", "lectures"});
   Scenario scenario;
   scenario.text = text;
   scenario.name = top["name"].text();
@@ -181,17 +225,18 @@ Scenario parse_scenario(std::string_view text) {
   scenario.duration_s = top["duration_s"].number(kPeriodSeconds);
   if (const auto encoders = top.find("encoders")) scenario.encoders = encoders->whole({1, 2});
   if (const auto own = top.find("own_certificates")) scenario.own_certificates = own->flag();
-  scenario.stream = read_stream(top["stream"]);
-  if (const auto cap = top["stream"].find("max_mbps")) scenario.max_mbps = cap->number(kStreamMbps);
-  if (const auto delay = top["stream"].find("playout_ms"))
-    scenario.playout_ms = static_cast<std::uint32_t>(delay->number({0, kMaxPlayoutMs}));
+  read_stream(top["stream"], scenario);
+  if (const auto lectures = top.find("lectures")) {
+    for (const Field& lecture : lectures->items(1, kMaxListEntries))
+      scenario.lectures.push_back(read_lecture(lecture, scenario));
+  }
   scenario.encoder_link = read_encoder_link(top["encoder_link"]);
   for (const Field& site : top["sites"].items(1, kMaxListEntries)) {
     scenario.sites.push_back(read_site(site, scenario.sites));
   }
   for (const std::string& name : top["links"].names())
     scenario.links.push_back(read_link(top["links"][name], name));
-  for (const Field& cohort : top["cohorts"].items(0, kMaxListEntries)) {
+  for (const Field& cohort : top["cohorts"].items(0, kMaxCohorts)) {
     scenario.cohorts.push_back(read_cohort(cohort, scenario));
   }
   for (const Field& event : top.optional_items("events", kMaxListEntries)) {

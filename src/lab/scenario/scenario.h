@@ -58,6 +58,18 @@ struct SiteSpec {
   Range core_loss_pct;
   std::uint32_t max_viewers = 0;
   double egress_mbps = 0;
+  std::optional<std::uint32_t> threads;
+};
+
+struct LectureSpec {
+  std::string name;
+  std::uint32_t encoders = 1;
+  ScreenModel stream;
+  double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
+  std::optional<std::uint32_t> playout_ms;
+  std::uint32_t first_frame = 0;  // of its looping phases
+  double from_s = 0;
+  std::optional<double> to_s;
 };
 
 struct DirectionSpec {
@@ -112,7 +124,8 @@ struct SharedSpec {
 
 struct CohortSpec {
   std::string name;
-  std::uint32_t link = 0;  // index into Scenario::links
+  std::uint32_t link = 0;     // index into Scenario::links
+  std::uint32_t lecture = 0;  // index into Scenario::lectures
   std::uint32_t count = 0;
   RelaySpan relays;
   double zipf = 0;
@@ -167,8 +180,9 @@ struct TargetSpec {
     kOtherServers,
   };
   Kind kind{};
-  std::uint32_t cohort = 0;  // index into Scenario::cohorts
-  std::uint32_t site = 0;    // index into Scenario::sites
+  std::uint32_t cohort = 0;              // index into Scenario::cohorts
+  std::uint32_t site = 0;                // index into Scenario::sites
+  std::optional<std::uint32_t> lecture;  // of the viewers or the encoder
   std::vector<std::uint32_t> relay_ids;
   RelaySpan relays;
   Range pick;
@@ -232,6 +246,7 @@ struct Scenario {
   ScreenModel stream;
   double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
   std::optional<std::uint32_t> playout_ms;
+  std::vector<LectureSpec> lectures;  // none if the fields above describe the only one
   EncoderLinkSpec encoder_link;
   std::vector<SiteSpec> sites;  // their relay ids never overlap, and may leave holes
   std::vector<LinkSpec> links;  // in the file's order
@@ -244,6 +259,9 @@ struct Scenario {
 // Both throw std::runtime_error, with one line that names the field and the cause.
 Scenario parse_scenario(std::string_view text);
 Scenario load_scenario(const std::string& path);
+
+// Its lectures, or else the one that its top level describes.
+std::vector<LectureSpec> lectures_of(const Scenario& scenario);
 
 // The name that a scenario file uses.
 std::string_view name_of(Disruption kind);

@@ -7,8 +7,11 @@ namespace holdfast::inline lab {
 
 inline constexpr std::size_t kMaxScenarioBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxListEntries = 1000;
+inline constexpr std::size_t kMaxCohorts = 10'000;
 inline constexpr std::uint32_t kMaxScenarioViewers = 1'000'000;
 inline constexpr std::uint32_t kMaxScenarioRelays = 10'000;
+inline constexpr double kMaxRelayThreads = 64;
+inline constexpr double kLatestFirstFrame = 1'000'000;
 inline constexpr double kMaxOccurrences = 100'000;
 
 inline constexpr Field::Bounds kSeconds{0, 86'400};
@@ -23,6 +26,8 @@ inline constexpr Field::Bounds kRelayIds{0, 999'999};
 RelaySpan read_relay_span(const Field& field);
 // Refuses `field` if a relay of the span is at no site.
 void require_relays(const Field& field, RelaySpan span, const Scenario& scenario);
+// The `lecture` of a cohort or an encoder, which is given exactly if the scenario has lectures.
+std::uint32_t read_lecture_of(const Field& owner, const Scenario& scenario);
 Effect read_effect(const Field& field);
 
 EncoderLinkSpec read_encoder_link(const Field& field);

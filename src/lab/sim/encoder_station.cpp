@@ -1,6 +1,20 @@
 #include "lab/sim/encoder_station.h"
 
+#include "core/host/host.h"
+
 namespace holdfast::inline lab::sim {
+
+EncoderStation::EncoderStation(const Setting& setting, Party self)
+    : ServerStation(setting, self),
+      lecture_(setting.world.lectures()[self.lecture()]),
+      retires_at_(std::min(lecture_.until + Host::kLastFrames, kForever)),
+      port_(*this, lecture_.id) {
+  if (lecture_.until != kForever)
+    source_faults_.push_back({.kind = Disruption::kSource,
+                              .from = lecture_.until,
+                              .until = kForever,
+                              .source = SourceFault::kEnded});
+}
 
 void EncoderStation::run(TrueTime horizon) {
   const auto started = std::chrono::steady_clock::now();
@@ -25,7 +39,7 @@ void EncoderStation::update_source() {
 
 TrueTime EncoderStation::poll() {
   update_source();
-  return when(core_->poll(own_now()));
+  return std::min(when(core_->poll(own_now())), retires_at_);
 }
 
 void EncoderStation::start(std::uint64_t seed, Recorder& log) {
@@ -33,14 +47,17 @@ void EncoderStation::start(std::uint64_t seed, Recorder& log) {
   log_ = &log;
   started_at_ = now();
   faults_added_ = 0;
-  source_.emplace(world.scenario().stream, world.random(World::Stream::kContent).next(), own_now(), now());
-  EncoderConfig config{.seed = seed, .max_mbps = world.scenario().max_mbps, .index = self().index};
-  if (const auto playout_ms = world.scenario().playout_ms) config.playout = *playout_ms * 1ms;
-  if (world.encoder_count() == 2) {
-    config.peer = address_of(Party::encoder(1 - config.index));
-    config.voters = world.voters();
+  const Duration shown_before = Duration{1s} * lecture_.first_frame / lecture_.stream.fps;
+  source_.emplace(lecture_.stream, world.content_seed(self().lecture()), own_now(),
+                  shown_before + now() - lecture_.from);
+  EncoderConfig config{
+      .seed = seed, .stream = lecture_.name, .max_mbps = lecture_.max_mbps, .index = self().slot()};
+  if (lecture_.playout_ms) config.playout = *lecture_.playout_ms * 1ms;
+  if (lecture_.encoders == 2) {
+    config.peer = address_of(Party::encoder(1 - config.index, self().lecture()));
+    config.voters = setting().timetable[self().lecture()].placement.voters;
   }
-  core_.emplace(own_now(), config, *source_, static_cast<ServerPort&>(*this), static_cast<Recorder&>(*this));
+  core_.emplace(own_now(), config, *source_, port_, static_cast<Recorder&>(*this));
 }
 
 void EncoderStation::stop() {
@@ -50,7 +67,9 @@ void EncoderStation::stop() {
 
 void EncoderStation::handle(const Packet& packet) {
   PayloadBuffer buffer;
-  core_->on_server_message(own_now(), address_of(packet.from), packet.payload(buffer));
+  const std::optional<LectureDatagram> datagram = LectureDatagram::open(packet.payload(buffer));
+  if (datagram && datagram->lecture == lecture_.id)
+    core_->on_server_message(own_now(), address_of(packet.from), datagram->rest);
 }
 
 void EncoderStation::record(const Event& event) {

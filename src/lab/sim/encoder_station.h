@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/encoder/encoder.h"
+#include "core/fleet/lecture_port.h"
 #include "lab/sim/faulty_source.h"
 #include "lab/sim/server_station.h"
 
@@ -12,8 +13,7 @@ namespace holdfast::inline lab::sim {
 
 class EncoderStation final : public ServerStation, ServerPort, Recorder {
  public:
-  EncoderStation(const Setting& setting, std::uint32_t index)
-      : ServerStation(setting, Party::encoder(index)) {}
+  EncoderStation(const Setting& setting, Party self);
 
   void run(TrueTime horizon) override;
   void apply(const Fault& fault);
@@ -32,9 +32,13 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
     send_datagram(to, head, body);
   }
   void record(const Event& event) override;
+  [[nodiscard]] bool is_retired() const override { return now() >= retires_at_; }
 
   void update_source();
 
+  const Lecture& lecture_;
+  TrueTime retires_at_;
+  LecturePort port_;
   Recorder* log_ = nullptr;
   std::optional<FaultySource> source_;
   std::vector<Fault> source_faults_;

@@ -80,13 +80,13 @@ void Shard::run() {
 Network::Network(const World& world)
     : world_(world),
       long_window_(longest_exact_window(world)),
-      places_(world.encoder_count() + world.relays().size() + world.viewers().size()) {}
+      places_(2 * world.lectures().size() + world.relays().size() + world.viewers().size()) {}
 
 Network::Place& Network::place(Party party) {
   if (party.is_encoder()) return places_[party.index];
   const std::size_t after_encoders =
       party.is_server() ? world_.position(RelayId{party.index}) : world_.relays().size() + party.index;
-  return places_[world_.encoder_count() + after_encoders];
+  return places_[2 * world_.lectures().size() + after_encoders];
 }
 
 void Network::add(Shard& shard, std::unique_ptr<Station> station, const std::vector<Party>& parties,

@@ -2,14 +2,11 @@
 
 #include "core/base/invariant.h"
 #include "core/base/neighbours.h"
+#include "core/fleet/lecture_port.h"
 #include "lab/world/tcp_model.h"
 
 namespace holdfast::inline lab::sim {
 namespace {
-
-// As a relay server has them by default.
-constexpr Duration kDrainTimeout = 20s;
-constexpr Duration kFarewell = 750ms;
 
 std::uint64_t key_of(const Packet& from_viewer) {
   return (std::uint64_t{from_viewer.from.index} << 32) | from_viewer.connection;
@@ -19,7 +16,9 @@ std::uint64_t key_of(const Packet& from_viewer) {
 bool others_lack_seats(const World& world, RelayId relay, TrueTime at) {
   std::int64_t seats = 0;
   for (const RelayPlan& other : world.relays()) seats += other.id == relay ? 0 : other.max_viewers;
-  const auto wants_one = [at](const ViewerPlan& each) { return each.join_at <= at && at < each.leave_at; };
+  const auto wants_one = [&](const ViewerPlan& each) {
+    return each.join_at <= at && at < std::min(each.leave_at, world.lectures()[each.lecture].until);
+  };
   return std::ranges::count_if(world.viewers(), wants_one) > seats;
 }
 
@@ -52,8 +51,10 @@ class RelayStation::Connection final : public EndpointHost {
 
   void on_opened() override {
     known_to_core = true;
-    station_.core_->on_viewer_opened(station_.own_now(), ConnectionId{id},
-                                     tcp ? Carrier::kWebSocket : Carrier::kWebTransport);
+    // The request that opens a connection names the lecture.
+    const World& world = station_.setting().world;
+    station_.core_->on_viewer_opened(station_.own_now(), world.lectures()[world.viewers()[viewer].lecture].id,
+                                     ConnectionId{id}, tcp ? Carrier::kWebSocket : Carrier::kWebTransport);
   }
 
   void on_message(ByteView message) override {
@@ -102,31 +103,65 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
   const RelayPlan& plan = setting().world.relay(id_);
   const bool makes_certificate = setting().world.scenario().own_certificates;
   if (makes_certificate) certificate_ = certificate_ % UINT8_MAX + 1;
-  drain_ends_at_ = drained_at_ = kForever;
+  only_log_ = &log;
   RelayConfig config{.seed = seed,
                      .id = id_,
                      .site = setting().world.scenario().sites[plan.site].name,
                      .contact = contact_of(id_, certificate_),
                      .max_viewers = plan.max_viewers,
                      .egress_mbps = plan.egress_mbps};
-  for (std::uint32_t encoder = 0; encoder < setting().world.encoder_count(); ++encoder) {
-    config.encoders.push_back(address_of(Party::encoder(encoder)));
-  }
   for (const RelayPlan& each : setting().world.relays())
     config.listed.push_back({each.id, setting().world.scenario().sites[each.site].name, contact_of(each.id)});
   if (makes_certificate) {
     for (ListedContact& each : config.listed) each.contact.erase(each.contact.find('#'));
   }
-  core_.emplace(own_now(), config, static_cast<RelayHost&>(*this), log);
+  core_.emplace(HostConfig{config}, static_cast<HostDriver&>(*this));
   std::vector<RelayId> ids;
   for (const RelayPlan& each : setting().world.relays()) ids.push_back(each.id);
   std::vector<Address> neighbours;
   for (const RelayId id : pick_neighbours(id_, ids)) neighbours.push_back(address_of(Party::relay(id)));
   core_->set_listed_relays(std::move(neighbours));
+  follow_timetable();
+}
+
+LecturePlan RelayStation::plan_of(std::uint32_t lecture) const {
+  const Lecture& spec = setting().world.lectures()[lecture];
+  LecturePlan plan{.id = spec.id, .stream = spec.name};
+  for (std::uint32_t slot = 0; slot < spec.encoders; ++slot)
+    plan.encoders.push_back({address_of(Party::encoder(slot, lecture))});
+  if (!setting().world.names_lectures()) return plan;
+  const auto& [class_size, placement] = setting().timetable[lecture];
+  plan.booked_seats = class_size;
+  for (const RelayId relay : placement.relays)
+    plan.relays.push_back({relay, address_of(Party::relay(relay))});
+  return plan;
+}
+
+// Each relay has the whole timetable, as it has its config file.
+void RelayStation::follow_timetable() {
+  const std::vector<Lecture>& lectures = setting().world.lectures();
+  timetable_due_ = kForever;
+  for (std::uint32_t index = 0; index < lectures.size(); ++index) {
+    const Lecture& lecture = lectures[index];
+    if (lecture.is_on(now())) core_->follow(own_now(), plan_of(index));
+    if (now() >= lecture.until) {
+      core_->end(own_now(), lecture.id);
+    } else {
+      timetable_due_ = std::min(timetable_due_, now() < lecture.from ? lecture.from : lecture.until);
+    }
+  }
+}
+
+Recorder& RelayStation::recorder_for(LectureId lecture) {
+  if (!setting().world.names_lectures()) return *only_log_;
+  std::unique_ptr<Recorder>& log = logs_[lecture];
+  if (!log) log = open_log(lecture);
+  return *log;
 }
 
 void RelayStation::stop() {
   core_.reset();
+  logs_.clear();
   for (const auto& connection : connections_) {
     if (connection) drop(*connection);
   }
@@ -136,7 +171,8 @@ void RelayStation::stop() {
 void RelayStation::handle(const Packet& packet) {
   if (packet.kind == PacketKind::kBetweenServers) {
     PayloadBuffer buffer;
-    core_->on_server_message(own_now(), address_of(packet.from), packet.payload(buffer));
+    if (const std::optional<LectureDatagram> datagram = LectureDatagram::open(packet.payload(buffer)))
+      core_->on_server_message(own_now(), datagram->lecture, address_of(packet.from), datagram->rest);
     return;
   }
   if (pins_old_certificate(packet)) {
@@ -186,24 +222,19 @@ void RelayStation::turn_away(const Packet& packet, PacketKind answer) {
 }
 
 TrueTime RelayStation::poll() {
+  if (now() >= timetable_due_) follow_timetable();
   run_timers();
   if (setting().gauge_cpu && now() >= next_gauging_at_) {
     next_gauging_at_ = now() + 100ms;
     core_->set_cpu_budget(setting().gauge_cpu(id_, now(), core_->status(own_now())));
   }
-  const TrueTime core_due = when(core_->poll(own_now()));
+  const TrueTime core_due = std::min(when(core_->poll(own_now())), timetable_due_);
   return timers_.empty() ? core_due : std::min(core_due, timers_.top().first);
 }
 
-bool RelayStation::wind_up() {
-  if (drain_ends_at_ == kForever) {
-    drain_ends_at_ = now() + kDrainTimeout;
-    core_->drain(own_now());
-  }
-  const bool is_drained = core_->status(own_now()).drained;
-  drained_at_ = is_drained ? std::min(drained_at_, now()) : kForever;
-  if (now() < drain_ends_at_ && now() - kFarewell < drained_at_) return false;
-  if (!is_drained && others_lack_seats(setting().world, id_, now())) {
+bool RelayStation::has_wound_up() {
+  if (!core_->drain().is_over()) return false;
+  if (core_->drain().state() == Drain::State::kTimedOut && others_lack_seats(setting().world, id_, now())) {
     forced_stops_.push_back(
         {.kind = Disruption::kKill, .target = self(), .from = now(), .until = now() + kRestartTakes});
   }

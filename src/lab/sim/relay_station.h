@@ -1,16 +1,17 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
 #include <queue>
 
-#include "core/relay/relay.h"
+#include "core/host/host.h"
 #include "lab/sim/server_station.h"
 #include "lab/world/observer.h"
 
 namespace holdfast::inline lab::sim {
 
-class RelayStation final : public ServerStation, RelayHost {
+class RelayStation final : public ServerStation, HostDriver {
  public:
   RelayStation(const Setting& setting, RelayId id);
   ~RelayStation() override;
@@ -29,14 +30,18 @@ class RelayStation final : public ServerStation, RelayHost {
   void stop() override;
   void handle(const Packet& packet) override;
   TrueTime poll() override;
-  bool wind_up() override;
+  void wind_up() override { core_->begin_drain(own_now()); }
+  bool has_wound_up() override;
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
     send_datagram(to, head, body);
   }
   void send_to_viewer(ConnectionId id, ByteView head, ByteView body) override;
   void close_viewer(ConnectionId id) override;
   void visit_ended(const Visit& /*visit*/) override {}
+  Recorder& recorder_for(LectureId lecture) override;
 
+  [[nodiscard]] LecturePlan plan_of(std::uint32_t lecture) const;
+  void follow_timetable();
   Connection* find_or_accept(const Packet& packet);
   [[nodiscard]] bool pins_old_certificate(const Packet& packet) const;
   void turn_away(const Packet& packet, PacketKind answer);
@@ -49,11 +54,12 @@ class RelayStation final : public ServerStation, RelayHost {
   boost::unordered_flat_map<std::uint64_t, Connection*> by_viewer_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::vector<ViewerBytesNote> sent_on_dropped_;
-  std::optional<Relay> core_;
+  Recorder* only_log_ = nullptr;  // if the scenario names no lectures
+  std::map<LectureId, std::unique_ptr<Recorder>> logs_;
+  std::optional<Host> core_;
+  TrueTime timetable_due_{};
   std::uint8_t certificate_ = kAnyCertificate;
-  TrueTime drain_ends_at_ = kForever;
   TrueTime next_gauging_at_{};
-  TrueTime drained_at_ = kForever;
   std::vector<Fault> forced_stops_;
 };
 

@@ -9,13 +9,22 @@ namespace holdfast::inline lab::sim {
 ServerStation::ServerStation(const Setting& setting, Party self)
     : setting_(setting), self_(self), link_(setting.world, self) {
   log_ = open_log();
+  if (self.is_encoder()) due_ = halted_until_ = setting.world.lectures()[self.lecture()].from;
 }
 
-// Logs are opened between windows, so that their order does not depend on threads.
+// Logs are opened between windows, so that their order does not depend on threads. A relay of several
+// lectures opens its own as it needs them.
 std::unique_ptr<Recorder> ServerStation::open_log() {
-  const LogOwner owner = self_.is_encoder()
-                             ? LogOwner{.role = NodeRole::kEncoder, .encoder = self_.index}
-                             : LogOwner{.role = NodeRole::kRelay, .relay = RelayId{self_.index}};
+  if (self_.is_encoder()) return open_log(setting_.world.lectures()[self_.lecture()].id);
+  if (setting_.world.names_lectures()) return std::make_unique<NullRecorder>();
+  return open_log(setting_.world.lectures().front().id);
+}
+
+std::unique_ptr<Recorder> ServerStation::open_log(LectureId lecture) {
+  const LogOwner owner =
+      self_.is_encoder()
+          ? LogOwner{.role = NodeRole::kEncoder, .encoder = self_.slot(), .lecture = lecture}
+          : LogOwner{.role = NodeRole::kRelay, .relay = RelayId{self_.index}, .lecture = lecture};
   return setting_.store.open_log(owner, stamp_);
 }
 
@@ -60,11 +69,15 @@ void ServerStation::step() {
   }
   while (inbox().next() <= now()) receive(inbox().pop());
   if (halted) return;
-  const bool exits = log_after_drain_ && wind_up();
+  if (log_after_drain_) wind_up();
   due_ = poll();
-  if (!exits) return;
-  end_life(std::move(log_after_drain_));
-  due_ = halted_until_ = now() + kRestartTakes;
+  if (is_retired()) {
+    end_life(std::make_unique<NullRecorder>());
+    due_ = halted_until_ = kForever;
+  } else if (log_after_drain_ && has_wound_up()) {
+    end_life(std::move(log_after_drain_));
+    due_ = halted_until_ = now() + kRestartTakes;
+  }
 }
 
 void ServerStation::receive(Packet&& packet) {

@@ -34,9 +34,13 @@ class ServerStation : public Station {
   // Returns when to call it again.
   virtual TrueTime poll() = 0;
 
-  // After SIGTERM. True once it has done all that it does before it exits.
-  virtual bool wind_up() { return true; }
+  // After SIGTERM, before and after each poll. True once it has done all that it does before it exits.
+  virtual void wind_up() {}
+  virtual bool has_wound_up() { return true; }
+  // It exits, and nothing starts it again.
+  [[nodiscard]] virtual bool is_retired() const { return false; }
 
+  std::unique_ptr<Recorder> open_log(LectureId lecture);
   void send_datagram(const Address& to, ByteView head, ByteView body);
   void send(Packet&& packet, Duration propagation);
   [[nodiscard]] Party self() const { return self_; }

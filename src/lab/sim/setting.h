@@ -5,6 +5,7 @@
 #include "core/base/address.h"
 #include "lab/sim/endpoint.h"
 #include "lab/sim/simulation.h"
+#include "lab/world/timetable.h"
 #include "service/records/record_store.h"
 
 namespace holdfast::inline lab::sim {
@@ -26,6 +27,7 @@ struct Setting {
   Duration least_delay;
   bool real_quic = false;
   decltype(SimulationOptions::gauge_cpu) gauge_cpu;
+  std::vector<PlacedLecture> timetable = place_timetable(world);
 
   [[nodiscard]] Duration propagation(std::uint32_t viewer, RelayId relay) const {
     return std::max(world.propagation(world.viewers()[viewer], relay), least_delay);

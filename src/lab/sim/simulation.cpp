@@ -1,5 +1,7 @@
 #include "lab/sim/simulation.h"
 
+#include <boost/container/flat_map.hpp>
+#include <map>
 #include <stdexcept>
 
 #include "core/base/usable_cores.h"
@@ -15,16 +17,19 @@ namespace sim {
 namespace {
 
 constexpr std::uint32_t kViewersPerShard = 160;
+constexpr std::uint32_t kLecturesPerShard = 8;
 constexpr std::size_t kViewersPerThread = 250;
 constexpr double kRecordBytesPerViewerFrame = 45;
 
 // Or a long run would fail only once it had filled the disk.
 void require_room(const World& world, const RecordStore& store) try {
-  double seconds = 0;
+  double frames = 0;
   for (const ViewerPlan& plan : world.viewers()) {
-    seconds += to_seconds(std::max(std::min(plan.leave_at, world.end()) - plan.join_at, Duration{}));
+    const Lecture& lecture = world.lectures()[plan.lecture];
+    const TrueTime until = std::min({plan.leave_at, lecture.until, world.end()});
+    frames += to_seconds(std::max(until - plan.join_at, Duration{})) * lecture.stream.fps;
   }
-  store.require_room(seconds * world.scenario().stream.fps * kRecordBytesPerViewerFrame);
+  store.require_room(frames * kRecordBytesPerViewerFrame);
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(std::string("duration_s: ") + error.what() + "; name another disk with --records");
 }
@@ -38,9 +43,7 @@ class Simulation final : Observer {
         network_(world),
         setting_{world, store, network_.least_delay(), options.real_quic, options.gauge_cpu},
         viewers_(world.viewers().size()) {
-    for (std::uint32_t index = 0; index < world.encoder_count(); ++index) {
-      encoders_.push_back(place<EncoderStation>(network_.add_shard(), {Party::encoder(index)}, {}, index));
-    }
+    place_encoders();
     std::vector<std::vector<const ViewerPlan*>> by_home(world.relays().size());
     for (const ViewerPlan& plan : world.viewers()) {
       if (plan.group && world.groups()[*plan.group].first_viewer != plan.index) continue;
@@ -58,8 +61,9 @@ class Simulation final : Observer {
       if (schedule_.next_due() <= network_.now()) start_faults();
       network_.advance(std::min(schedule_.next_due(), world_.end()),
                        std::min(schedule_.earliest_due(network_.now()), world_.end()));
-      for (EncoderStation* encoder : encoders_) {
-        for (const TrueTime made_at : encoder->take_key_frames()) schedule_.on_key_frame(made_at);
+      for (const auto& [party, encoder] : encoders_) {
+        for (const TrueTime made_at : encoder->take_key_frames())
+          schedule_.on_key_frame(made_at, party.lecture());
       }
       if (options_.progress && network_.now() >= next_progress) {
         options_.progress(network_.now());
@@ -70,7 +74,7 @@ class Simulation final : Observer {
     note_outcome();
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - started;
     SimulationFigures figures{threads, elapsed.count()};
-    for (const EncoderStation* encoder : encoders_) {
+    for (const auto& [party, encoder] : encoders_) {
       figures.root_sent_bytes += encoder->traffic().sent_bytes;
       figures.root_received_bytes += encoder->traffic().received_bytes;
       figures.root_busy_s += std::chrono::duration<double>(encoder->busy()).count();
@@ -83,8 +87,11 @@ class Simulation final : Observer {
     return viewers_[viewer]->node(viewer).admitted(network_.now());
   }
 
-  [[nodiscard]] std::uint32_t newest_maker() const override {
-    return encoders_.back()->last_made() > encoders_.front()->last_made() ? 1 : 0;
+  [[nodiscard]] std::uint32_t newest_maker(std::uint32_t lecture) const override {
+    const auto made_at = [&](std::uint32_t slot) {
+      return encoders_.at(Party::encoder(slot, lecture))->last_made();
+    };
+    return made_at(world_.encoder_count(lecture) - 1) > made_at(0) ? 1 : 0;
   }
 
   [[nodiscard]] RelayId hub() const override {
@@ -100,6 +107,24 @@ class Simulation final : Observer {
     return placed;
   }
 
+  void place_encoders() {
+    std::array<Shard*, 2> shards{};
+    for (const Party party : world_.servers()) {
+      if (!party.is_encoder()) continue;
+      Shard*& shard = shards.at(party.slot());
+      if (shard == nullptr || party.lecture() % kLecturesPerShard == 0) shard = &network_.add_shard();
+      encoders_[party] = place<EncoderStation>(*shard, {party}, {}, party);
+    }
+  }
+
+  ViewerLog& log_of(const Shard& shard, std::uint32_t lecture) {
+    ViewerLog& log = logs_[{&shard, lecture}];
+    if (!log.recorder)
+      log.recorder = setting_.store.open_log(
+          {.role = NodeRole::kViewers, .lecture = world_.lectures()[lecture].id}, log.stamp);
+    return log;
+  }
+
   // `at_home` holds viewers, and the first viewer of each group.
   void place_relay(RelayId id, const std::vector<const ViewerPlan*>& at_home) {
     Shard* shard = &network_.add_shard();
@@ -109,10 +134,6 @@ class Simulation final : Observer {
       if (in_shard >= kViewersPerShard) {
         shard = &network_.add_shard();
         in_shard = 0;
-      }
-      if (in_shard == 0) {
-        ViewerLog& log = *logs_.emplace_back(std::make_unique<ViewerLog>());
-        log.recorder = setting_.store.open_log({NodeRole::kViewers}, log.stamp);
       }
       const std::uint32_t count = first->group ? world_.groups()[*first->group].size : 1;
       place_viewers(*shard, first->index, count);
@@ -128,7 +149,8 @@ class Simulation final : Observer {
       delay = std::min(delay, setting_.propagation(index, world_.viewers()[index].contacts.front()));
     }
     std::fill_n(viewers_.begin() + first, count,
-                place<ViewerStation>(shard, parties, delay, first, count, *logs_.back()));
+                place<ViewerStation>(shard, parties, delay, first, count,
+                                     log_of(shard, world_.viewers()[first].lecture)));
   }
 
   [[nodiscard]] unsigned choose_threads() const {
@@ -148,7 +170,7 @@ class Simulation final : Observer {
           viewers_[world_.groups()[index].first_viewer]->shared_link().apply(fault);
           continue;
         case Party::Role::kEncoder:
-          encoders_[index]->apply(fault);
+          encoders_.at(fault.target)->apply(fault);
           break;
         case Party::Role::kRelay:
           relays_[world_.position(RelayId{index})]->apply(fault);
@@ -173,7 +195,7 @@ class Simulation final : Observer {
     }
     ServerBytesNote between_servers;
     for (const RelayStation* relay : relays_) between_servers.bytes += relay->traffic().sent_payload_bytes;
-    for (const EncoderStation* encoder : encoders_)
+    for (const auto& [party, encoder] : encoders_)
       between_servers.bytes += encoder->traffic().sent_payload_bytes;
     setting_.store.note(between_servers);
     setting_.store.note(RunEndNote{world_.end()});
@@ -182,10 +204,10 @@ class Simulation final : Observer {
   const World& world_;
   const SimulationOptions& options_;
   Schedule schedule_;
-  std::vector<std::unique_ptr<ViewerLog>> logs_;
+  std::map<std::pair<const Shard*, std::uint32_t>, ViewerLog> logs_;
   Network network_;
   Setting setting_;
-  std::vector<EncoderStation*> encoders_;
+  boost::container::flat_map<Party, EncoderStation*> encoders_;
   std::vector<RelayStation*> relays_;
   std::vector<ViewerStation*> viewers_;
 };

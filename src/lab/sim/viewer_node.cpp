@@ -142,8 +142,9 @@ void ViewerNode::step(TrueTime at) {
 }
 
 std::vector<std::string> ViewerNode::contacts() {
-  std::vector<std::string> all(plan_.contacts.size());
-  std::ranges::transform(plan_.contacts, all.begin(), [](RelayId relay) { return contact_of(relay); });
+  const std::vector<RelayId> relays = first_contacts(plan_, setting_.timetable[plan_.lecture].placement);
+  std::vector<std::string> all(relays.size());
+  std::ranges::transform(relays, all.begin(), [](RelayId relay) { return contact_of(relay); });
   return all;
 }
 

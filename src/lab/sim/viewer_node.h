@@ -6,7 +6,7 @@
 
 namespace holdfast::inline lab::sim {
 
-// The log that the viewers of one shard share.
+// The log that the viewers of one lecture in one shard share.
 struct ViewerLog {
   StampClock stamp;
   std::unique_ptr<Recorder> recorder;
@@ -34,6 +34,9 @@ class ViewerNode final : LabViewer {
   void send(ConnectionId id, ByteView message) override;
   void hang_up(ConnectionId id) override;
   std::vector<std::string> contacts() override;
+  [[nodiscard]] std::string stream_name() const override {
+    return setting_.world.lectures()[plan_.lecture].name;
+  }
   void on_born(ViewerId id) override { lives_.push_back({plan_.index, id, now()}); }
   void on_vanished() override;
   void on_new_address() override { ++address_; }

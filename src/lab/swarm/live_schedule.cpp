@@ -31,7 +31,7 @@ std::vector<Fault> LiveSchedule::wait(TrueTime limit) {
   return schedule_.take_due(clock_.now(), *this);
 }
 
-std::uint32_t LiveSchedule::newest_maker() const {
+std::uint32_t LiveSchedule::newest_maker(std::uint32_t /*lecture*/) const {
   return records_.empty() ? 0 : read_encoders_progress(records_).newest_maker;
 }
 

@@ -30,7 +30,7 @@ class LiveSchedule final : Observer {
   [[nodiscard]] bool is_admitted(std::uint32_t viewer) const override {
     return questions_.is_admitted(viewer);
   }
-  [[nodiscard]] std::uint32_t newest_maker() const override;
+  [[nodiscard]] std::uint32_t newest_maker(std::uint32_t lecture) const override;
   [[nodiscard]] RelayId hub() const override { return questions_.hub(); }
 
   Schedule schedule_;

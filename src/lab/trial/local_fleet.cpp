@@ -97,7 +97,9 @@ void LocalFleet::start(Party party) {
                         "--listen=" + loopback(server.viewer_port),
                         "--fleet-listen=" + loopback(server.fleet_port),
                         fmt::format("--max-viewers={}", relay.max_viewers),
-                        fmt::format("--egress-mbps={}", relay.egress_mbps)};
+                        fmt::format("--egress-mbps={}", relay.egress_mbps),
+                        fmt::format("--threads={}", world_.scenario().sites[relay.site].threads.value_or(
+                                                        options_.relay_threads))};
     append(launch.arguments, options_.relay_arguments);
   }
   append(launch.arguments, {config_.flag(), "--admin-listen", loopback(server.admin_port)});

@@ -19,6 +19,7 @@ struct FleetOptions {
   // Added to the command lines. The encoders are told of no scenario or input but these.
   std::vector<std::string> encoder_arguments;
   std::vector<std::string> relay_arguments;
+  std::uint32_t relay_threads = 1;       // where a site names none
   std::vector<std::string> environment;  // NAME=VALUE
 };
 

@@ -29,6 +29,7 @@ constexpr std::size_t kMaxRelays = 250;
 constexpr std::size_t kMaxViewers = 20000;
 
 void refuse_unfit(const World& world) {
+  if (world.names_lectures()) throw std::runtime_error("lectures: a trial runs only one: use `holdfast sim`");
   if (std::ranges::count(world.scenario().events, Disruption::kSource, &FaultSpec::kind) > 0)
     throw std::runtime_error("events: a trial cannot take an encoder's source away: use `holdfast sim`");
   if (world.relays().size() > kMaxRelays || world.viewers().size() > kMaxViewers) {
@@ -60,12 +61,11 @@ FleetOptions fleet_options(const World& world, const TrialOptions& options, cons
                      .logs = records,
                      .environment = {"HOLDFAST_ACCESS_SIGNING_KEYS=" + credentials.signing_key}};
   if (options.input.empty()) {
-    fleet.encoder_arguments = {"--scenario", scenario_file, "--seed",
-                               std::to_string(world.random(World::Stream::kContent).next())};
+    fleet.encoder_arguments = {"--scenario", scenario_file, "--seed", std::to_string(world.content_seed())};
   } else {
     fleet.encoder_arguments = {"--input=" + options.input};
   }
-  fleet.relay_arguments = {"--threads", std::to_string(options.relay_threads)};
+  fleet.relay_threads = options.relay_threads;
   return fleet;
 }
 

@@ -1,1 +1,1 @@
-holdfast_library(holdfast_scenario holdfast_records PRIVATE holdfast_fleet)
+holdfast_library(holdfast_scenario holdfast_records holdfast_placement PRIVATE holdfast_fleet)

@@ -15,15 +15,48 @@ constexpr std::array kNotedKinds{
     FaultKind::kDegrade, FaultKind::kReplay, FaultKind::kClock,        FaultKind::kSource};
 static_assert(kNotedKinds.size() == raw(Disruption::kSource) + 1);
 
+Duration least_encoder_rtt(const World& world, std::uint32_t lecture) {
+  return std::min(world.encoder_rtt(0, lecture),
+                  world.encoder_rtt(world.encoder_count(lecture) - 1, lecture));
+}
+
+LectureId noted_id(const World& world, std::uint32_t lecture) {
+  return world.names_lectures() ? world.lectures()[lecture].id : LectureId{};
+}
+
+// The one lecture that a server's fault touches, if there is such a one.
+std::optional<std::uint32_t> lecture_of(const World& world, const Fault& fault) {
+  if (!world.names_lectures()) return 0;
+  if (fault.target.is_encoder()) return fault.target.lecture();
+  const std::vector<Party>& peers = fault.peers.listed;
+  const bool is_from_encoders = fault.target.is_server() && !peers.empty() && peers.back().is_encoder() &&
+                                peers.front().lecture() == peers.back().lecture();
+  return is_from_encoders ? std::optional(peers.front().lecture()) : std::nullopt;
+}
+
+void note_peers(const World& world, const Peers& peers, std::optional<std::uint32_t> lecture,
+                FaultNote& note) {
+  for (const Party peer : peers.listed) {
+    if (!peer.is_server()) {
+      note.peer_viewers.push_back(peer.index);
+    } else if (!peer.is_encoder()) {
+      note.peer_servers.push_back(RelayId{peer.index});
+    } else if (lecture == peer.lecture() && world.encoder_count(*lecture) > 1) {
+      note.peer_encoders.push_back(peer.slot());
+    } else if (lecture.value_or(peer.lecture()) == peer.lecture() && note.peer_servers.empty()) {
+      note.peer_servers.push_back(kRoot);
+    }
+  }
+}
+
 void note_run(const World& world, TrueTime start, RecordStore& store) {
   const ChecksSpec& checks = world.scenario().checks;
-  RunStartNote run{
-      .scenario = world.scenario().name,
-      .seed = world.seed(),
-      .at = start,
-      .encoder_round_trip = std::min(world.encoder_rtt(0), world.encoder_rtt(world.encoder_count() - 1)),
-      .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired,
-      .refusals_optional = checks.refusals == ChecksSpec::Refusals::kUnstated};
+  RunStartNote run{.scenario = world.scenario().name,
+                   .seed = world.seed(),
+                   .at = start,
+                   .encoder_round_trip = least_encoder_rtt(world, 0),
+                   .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired,
+                   .refusals_optional = checks.refusals == ChecksSpec::Refusals::kUnstated};
   run.masked = checks.masked;
   run.encoders = world.encoder_count();
   for (const auto& span : checks.key_free) {
@@ -49,7 +82,8 @@ void note_viewer(const World& world, const ViewerPlan& plan, TrueTime start, Rec
                         .downlink_mbps = mbps,
                         .joins = start + plan.join_at,
                         .leaves = shifted(plan.leave_at, start),
-                        .retry = plan.retry_max});
+                        .retry = plan.retry_max,
+                        .lecture = noted_id(world, plan.lecture)});
   for (const BreakPlan& each : plan.breaks) {
     for (TrueTime from = each.first; from < std::min(world.end(), plan.leave_at); from += each.every) {
       if (from + each.length <= plan.join_at) continue;
@@ -63,6 +97,11 @@ void note_viewer(const World& world, const ViewerPlan& plan, TrueTime start, Rec
 
 void note_world(const World& world, TrueTime start, RecordStore& store) {
   note_run(world, start, store);
+  for (std::uint32_t index = 0; index < world.scenario().lectures.size(); ++index) {
+    const Lecture& lecture = world.lectures()[index];
+    store.note(LectureNote{lecture.id, lecture.name, start + lecture.from, shifted(lecture.until, start),
+                           lecture.encoders, least_encoder_rtt(world, index)});
+  }
   for (const RelayPlan& relay : world.relays()) {
     store.note(RelayNote{relay.id, world.scenario().sites[relay.site].name,
                          world.sites()[relay.site].core_rtt, relay.max_viewers});
@@ -76,7 +115,7 @@ void note_fault(const World& world, const Fault& fault, TrueTime start, RecordSt
   if (fault.kind == Disruption::kSource && fault.source == SourceFault::kStill) return;
   FaultNote note{.kind = kNotedKinds.at(raw(fault.kind)),
                  .target = FaultTarget::kViewer,
-                 .id = fault.target.index,
+                 .id = fault.target.is_encoder() ? fault.target.slot() : fault.target.index,
                  .from = start + fault.from,
                  .until = shifted(fault.until, start),
                  .peer_all_viewers = fault.peers.all_viewers,
@@ -85,15 +124,9 @@ void note_fault(const World& world, const Fault& fault, TrueTime start, RecordSt
   if (fault.target.role == Party::Role::kEncoder) note.target = FaultTarget::kEncoder;
   if (fault.direction == Direction::kOut) note.direction = FaultDirection::kOut;
   if (fault.direction == Direction::kIn) note.direction = FaultDirection::kIn;
-  for (const Party peer : fault.peers.listed) {
-    if (peer.is_encoder() && world.encoder_count() > 1) {
-      note.peer_encoders.push_back(peer.index);
-    } else if (peer.is_server()) {
-      note.peer_servers.push_back(peer.is_encoder() ? kRoot : RelayId{peer.index});
-    } else {
-      note.peer_viewers.push_back(peer.index);
-    }
-  }
+  const std::optional<std::uint32_t> lecture = lecture_of(world, fault);
+  if (lecture) note.lecture = noted_id(world, *lecture);
+  note_peers(world, fault.peers, lecture, note);
   if (fault.target.role != Party::Role::kGroup) {
     store.note(note);
     return;

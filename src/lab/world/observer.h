@@ -29,8 +29,8 @@ class Observer {
 
   // Whether the viewer with that index holds a seat now.
   [[nodiscard]] virtual bool is_admitted(std::uint32_t viewer) const = 0;
-  // The encoder that made the newest frame, or 0 if none has been made.
-  [[nodiscard]] virtual std::uint32_t newest_maker() const = 0;
+  // The slot of the encoder that made that lecture's newest frame, or 0 if none has been made.
+  [[nodiscard]] virtual std::uint32_t newest_maker(std::uint32_t lecture) const = 0;
   [[nodiscard]] virtual RelayId hub() const = 0;
 };
 

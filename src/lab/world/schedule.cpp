@@ -51,15 +51,21 @@ std::vector<Party> relays_of(RelaySpan span) {
 }
 
 // Everyone whom `spec` can name, before any picking.
-std::vector<Party> candidates(const World& world, const TargetSpec& spec, const Observer& observer) {
+std::vector<Party> candidates(const World& world, const TargetSpec& spec, TrueTime now,
+                              const Observer& observer) {
   std::vector<Party> all;
   if (spec.kind == Kind::kSite) return relays_of(world.scenario().sites[spec.site].relays);
   if (spec.kind == Kind::kPickedRelays) return relays_of(spec.relays);
   if (spec.kind == Kind::kOtherServers) return world.servers();
   if (spec.kind == Kind::kHub) return {Party::relay(observer.hub())};
-  const bool has_standby = world.encoder_count() == 2;
-  if (spec.kind == Kind::kEncoder) return {Party::encoder(has_standby ? observer.newest_maker() : 0)};
-  if (spec.kind == Kind::kStandby && has_standby) return {Party::encoder(1 - observer.newest_maker())};
+  if (spec.kind == Kind::kEncoder || spec.kind == Kind::kStandby) {
+    const std::uint32_t lecture = spec.lecture.value_or(0);
+    if (!world.lectures()[lecture].is_on(now)) return {};
+    const bool has_standby = world.encoder_count(lecture) == 2;
+    const std::uint32_t leader = has_standby ? observer.newest_maker(lecture) : 0;
+    if (spec.kind == Kind::kEncoder) return {Party::encoder(leader, lecture)};
+    if (has_standby) return {Party::encoder(1 - leader, lecture)};
+  }
   for (const std::uint32_t id : spec.relay_ids) all.push_back(Party::relay(RelayId{id}));
   if (spec.kind == Kind::kViewers) {
     for (const ViewerPlan& viewer : world.viewers()) {
@@ -116,8 +122,9 @@ TrueTime Schedule::earliest_due(TrueTime now) const {
   return earliest;
 }
 
-void Schedule::on_key_frame(TrueTime made_at) {
+void Schedule::on_key_frame(TrueTime made_at, std::uint32_t lecture) {
   for (auto each = pending_.rbegin(); each != pending_.rend() && each->at <= made_at; ++each) {
+    if (world_.scenario().events[each->event].who.lecture.value_or(lecture) != lecture) continue;
     if (each->after_key) each->due = std::min(each->due, made_at + *each->after_key);
     each->after_key.reset();
   }
@@ -185,7 +192,7 @@ void Schedule::fire(const Occurrence& occurrence, TrueTime now, const Observer& 
 // Sorted. Each candidate's rank is drawn by itself, so who else is eligible does not change it.
 std::vector<Party> Schedule::choose(const TargetSpec& spec, Random random, TrueTime now,
                                     const Observer& observer, const std::set<Party>& passed_over) const {
-  std::vector<Party> chosen = candidates(world_, spec, observer);
+  std::vector<Party> chosen = candidates(world_, spec, now, observer);
   if (spec.picks()) {
     const auto admitted = [&](Party party) { return party.is_server() || observer.is_admitted(party.index); };
     const auto busy = [&](Party party) {

@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "core/fleet/timing.h"
-#include "core/fleet/voters.h"
+#include "core/wire/lecture_id.h"
 
 namespace holdfast::inline lab {
 namespace {
@@ -30,6 +30,10 @@ BreakPlan plan_break(const BreakSpec& spec, Random random) {
 }  // namespace
 
 World::World(Scenario scenario, std::uint64_t seed) : scenario_(std::move(scenario)), seed_(seed) {
+  for (const LectureSpec& spec : lectures_of(scenario_)) {
+    lectures_.push_back({spec, first_lecture_of(spec.name), from_seconds(spec.from_s),
+                         spec.to_s ? from_seconds(*spec.to_s) : kForever});
+  }
   plan_servers();
   for (std::uint32_t cohort = 0; cohort < scenario_.cohorts.size(); ++cohort) plan_cohort(cohort);
 }
@@ -44,23 +48,18 @@ std::uint64_t World::node_seed(Party party, std::uint32_t life) const {
 
 std::vector<Party> World::servers() const {
   std::vector<Party> all;
-  all.reserve(encoder_count() + relays_.size());
-  for (std::uint32_t encoder = 0; encoder < encoder_count(); ++encoder)
-    all.push_back(Party::encoder(encoder));
+  for (std::uint32_t lecture = 0; lecture < lectures_.size(); ++lecture) {
+    for (std::uint32_t slot = 0; slot < encoder_count(lecture); ++slot)
+      all.push_back(Party::encoder(slot, lecture));
+  }
   for (const RelayPlan& relay : relays_) all.push_back(Party::relay(relay.id));
   return all;
 }
 
-std::vector<RelayId> World::voters() const {
-  std::map<RelayId, std::string> site_of_relay;
-  for (const RelayPlan& relay : relays_) site_of_relay[relay.id] = scenario_.sites[relay.site].name;
-  return choose_voters(site_of_relay);
-}
-
 void World::plan_servers() {
   Random draws = random(Stream::kPlan);
-  for (std::uint32_t encoder = 0; encoder < encoder_count(); ++encoder) {
-    Random own = random(Stream::kPlan, Party::encoder(encoder));
+  for (std::uint32_t encoder = 0; encoder < 2 * lectures_.size(); ++encoder) {
+    Random own = random(Stream::kPlan, {Party::Role::kEncoder, encoder});
     encoder_rtts_.push_back(
         from_milliseconds(scenario_.encoder_link.rtt_ms.draw(encoder == 0 ? draws : own)));
   }
@@ -108,7 +107,10 @@ ViewerPlan World::plan_viewer(std::uint32_t cohort, const WaveSpec& wave,
                               const std::vector<double>& home_weights) const {
   const CohortSpec& spec = scenario_.cohorts[cohort];
   const LinkSpec& link = scenario_.links[spec.link];
-  ViewerPlan plan{.index = static_cast<std::uint32_t>(viewers_.size()), .cohort = cohort, .link = spec.link};
+  ViewerPlan plan{.index = static_cast<std::uint32_t>(viewers_.size()),
+                  .cohort = cohort,
+                  .link = spec.link,
+                  .lecture = spec.lecture};
   Random draws = random(Stream::kPlan, Party::viewer(plan.index));
   plan.join_at = draw_time(wave, draws);
   plan.rtt = from_milliseconds(link.rtt_ms.draw(draws));
@@ -210,7 +212,7 @@ bool World::inside_one_site(Party server, Party other_server) const {
 }
 
 SitePlan World::way_to_core(Party server) const {
-  return server.is_encoder() ? SitePlan{encoder_rtt(server.index), 0}
+  return server.is_encoder() ? SitePlan{encoder_rtts_.at(server.index), 0}
                              : sites_[relay(RelayId{server.index}).site];
 }
 

@@ -21,14 +21,19 @@ constexpr Duration from_milliseconds(double milliseconds) {
 struct Party {
   enum class Role : std::uint8_t { kEncoder, kRelay, kViewer, kGroup };
   Role role{};
-  std::uint32_t index =
-      0;  // an encoder's 0 or 1, a relay's id, or a place in World::viewers() or World::groups()
+  // An encoder's lecture and slot, a relay's id, or a place in World::viewers() or World::groups().
+  std::uint32_t index = 0;
 
-  static constexpr Party encoder(std::uint32_t index = 0) { return {Role::kEncoder, index}; }
+  static constexpr Party encoder(std::uint32_t slot = 0, std::uint32_t lecture = 0) {
+    return {Role::kEncoder, 2 * lecture + slot};
+  }
   static constexpr Party relay(RelayId id) { return {Role::kRelay, raw(id)}; }
   static constexpr Party viewer(std::uint32_t index) { return {Role::kViewer, index}; }
   [[nodiscard]] constexpr bool is_encoder() const { return role == Role::kEncoder; }
   [[nodiscard]] constexpr bool is_server() const { return is_encoder() || role == Role::kRelay; }
+  // Of an encoder: 0 or 1, and a place in World::lectures().
+  [[nodiscard]] constexpr std::uint32_t slot() const { return index % 2; }
+  [[nodiscard]] constexpr std::uint32_t lecture() const { return index / 2; }
   friend auto operator<=>(const Party&, const Party&) = default;
 };
 
@@ -47,6 +52,14 @@ struct RelayPlan {
   std::uint32_t site = 0;
   std::uint32_t max_viewers = 0;
   double egress_mbps = 0;
+};
+
+struct Lecture : LectureSpec {
+  LectureId id{};
+  TrueTime from{};
+  TrueTime until = kForever;
+
+  [[nodiscard]] bool is_on(TrueTime at) const { return from <= at && at < until; }
 };
 
 struct GroupPlan {
@@ -69,6 +82,7 @@ struct ViewerPlan {
   std::uint32_t index = 0;
   std::uint32_t cohort = 0;
   std::uint32_t link = 0;
+  std::uint32_t lecture = 0;
   std::optional<std::uint32_t> group;
   std::vector<RelayId> contacts;  // its home relay, then up to three others
   std::uint32_t home_site = 0;
@@ -97,12 +111,20 @@ class World {
   [[nodiscard]] const Scenario& scenario() const { return scenario_; }
   [[nodiscard]] std::uint64_t seed() const { return seed_; }
   [[nodiscard]] TrueTime end() const { return from_seconds(scenario_.duration_s); }
-  [[nodiscard]] std::uint32_t encoder_count() const { return scenario_.encoders; }
-  [[nodiscard]] Duration encoder_rtt(std::uint32_t encoder = 0) const { return encoder_rtts_.at(encoder); }
+  [[nodiscard]] const std::vector<Lecture>& lectures() const { return lectures_; }  // at least one
+  [[nodiscard]] bool names_lectures() const { return !scenario_.lectures.empty(); }
+  [[nodiscard]] std::uint32_t encoder_count(std::uint32_t lecture = 0) const {
+    return lectures_[lecture].encoders;
+  }
+  [[nodiscard]] Duration encoder_rtt(std::uint32_t slot = 0, std::uint32_t lecture = 0) const {
+    return encoder_rtts_.at(Party::encoder(slot, lecture).index);
+  }
   // The encoders, then the relays.
   [[nodiscard]] std::vector<Party> servers() const;
-  // What an operator's config would tell both encoders.
-  [[nodiscard]] std::vector<RelayId> voters() const;
+  // Both encoders of a lecture show the same screen.
+  [[nodiscard]] std::uint64_t content_seed(std::uint32_t lecture = 0) const {
+    return random(Stream::kContent, Party::encoder(0, lecture)).next();
+  }
   [[nodiscard]] const std::vector<SitePlan>& sites() const { return sites_; }
   [[nodiscard]] const std::vector<RelayPlan>& relays() const { return relays_; }  // by rising id
   [[nodiscard]] const std::vector<ViewerPlan>& viewers() const { return viewers_; }
@@ -134,6 +156,7 @@ class World {
 
   Scenario scenario_;
   std::uint64_t seed_;
+  std::vector<Lecture> lectures_;
   std::vector<Duration> encoder_rtts_;
   std::vector<SitePlan> sites_;
   std::vector<RelayPlan> relays_;

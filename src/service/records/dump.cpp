@@ -47,17 +47,31 @@ Subject find_subject(const Records& records, const std::string& name) {
   return subject;
 }
 
+LectureId find_lecture(const Records& records, const std::string& name) {
+  for (const LabNote& note : records.notes) {
+    const auto* lecture = std::get_if<LectureNote>(&note);
+    if (lecture != nullptr && lecture->name == name) return lecture->lecture;
+  }
+  for (const StoredLog& log : records.logs) {
+    if (fmt::format("{:016x}", raw(log.owner.lecture)) == name) return log.owner.lecture;
+  }
+  throw std::runtime_error(fmt::format("these records have no lecture '{}'", name));
+}
+
 class Selection {
  public:
   Selection(const Records& records, const DumpFilter& filter) : filter_(&filter), start_(start_of(records)) {
     if (!filter.viewer.empty()) {
       subject_ = find_subject(records, filter.viewer);
     }
+    if (!filter.lecture.empty()) lecture_ = find_lecture(records, filter.lecture);
   }
 
   [[nodiscard]] double seconds(TrueTime at) const { return to_seconds(at - start_); }
 
-  [[nodiscard]] bool has_node(const std::string& name) const { return allows(filter_->nodes, name); }
+  [[nodiscard]] bool has(const LogOwner& owner) const {
+    return allows(filter_->nodes, owner_name(owner)) && lecture_.value_or(owner.lecture) == owner.lecture;
+  }
 
   [[nodiscard]] bool has(const StampedEvent& stamped) const {
     return (!subject_ || subject_->lives.contains(stamped.event.viewer)) &&
@@ -96,6 +110,7 @@ class Selection {
   const DumpFilter* filter_;
   TrueTime start_;
   std::optional<Subject> subject_;
+  std::optional<LectureId> lecture_;
 };
 
 void require_known_events(const std::vector<std::string>& names) {
@@ -165,7 +180,7 @@ void dump_records(const Records& records, const DumpFilter& filter, std::ostream
   };
   for (const StoredLog& log : records.logs) {
     cursors.push_back({.reader = EventReader(log), .node = owner_name(log.owner)});
-    if (selection.has_node(cursors.back().node)) {
+    if (selection.has(log.owner)) {
       advance(cursors.size() - 1);
     }
   }
@@ -176,6 +191,8 @@ void dump_records(const Records& records, const DumpFilter& filter, std::ostream
     line.clear();
     fmt::format_to(fmt::appender(line), FMT_COMPILE(R"({{"t":{:.6f},"node":"{}",)"), selection.seconds(at),
                    cursors[index].node);
+    if (const LectureId lecture = records.logs[index].owner.lecture; lecture != LectureId{})
+      fmt::format_to(fmt::appender(line), FMT_COMPILE(R"("lecture":"{:016x}",)"), raw(lecture));
     append_event_json(cursors[index].head.event, line);
     fmt::format_to(fmt::appender(line), FMT_COMPILE(",\"log\":{},\"at_us\":{}}}\n"), index, at.count());
     out.write(line.data(), static_cast<std::streamsize>(line.size()));

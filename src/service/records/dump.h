@@ -16,6 +16,7 @@ struct DumpFilter {
   std::vector<std::string> events;  // as in "displayed"
   std::optional<double> from_s;     // from the start of the run
   std::optional<double> to_s;
+  std::string lecture;  // its name in a scenario, or its id in 16 hexadecimal digits
 };
 
 // The run's start by the lab's note, or else its first event.

@@ -22,6 +22,7 @@ struct Header {
   std::uint32_t version = kRecordVersion;
   std::uint32_t role = 0;
   std::uint32_t number = 0;  // of the relay or the encoder
+  std::array<std::uint8_t, sizeof(LectureId)> lecture{};
 };
 static_assert(sizeof(Header) == kLogHeaderBytes);
 
@@ -107,16 +108,17 @@ std::array<std::uint8_t, kSealBytes> seal_of(ByteView events) {
 
 void write_log_header(LogOwner owner, std::uint8_t* out) {
   put_fixed(Header{.role = raw(owner.role),
-                   .number = owner.role == NodeRole::kEncoder ? owner.encoder : raw(owner.relay)},
+                   .number = owner.role == NodeRole::kEncoder ? owner.encoder : raw(owner.relay),
+                   .lecture = std::bit_cast<decltype(Header::lecture)>(owner.lecture)},
             out);
 }
 
 StoredLog read_log_header(const std::string& name, ByteView file) {
   Header header{.magic = {}};
-  if (file.size() >= sizeof header) {
-    std::memcpy(&header, file.data(), sizeof header);
-  }
-  if (header.magic != Header{}.magic || header.role > raw(NodeRole::kViewers)) {
+  if (file.size() >= log_header_bytes(1))
+    std::memcpy(&header, file.data(), std::min(file.size(), sizeof header));
+  if (header.magic != Header{}.magic || header.role > raw(NodeRole::kViewers) ||
+      (is_known_version(header.version) && file.size() < log_header_bytes(header.version))) {
     throw std::runtime_error(fmt::format("{}: not a Holdfast log", name));
   }
   if (!is_known_version(header.version)) {
@@ -124,10 +126,11 @@ StoredLog read_log_header(const std::string& name, ByteView file) {
                                          name, header.version, kRecordVersion));
   }
   const auto role = static_cast<NodeRole>(header.role);
-  return {.name = name,
-          .owner = role == NodeRole::kEncoder ? LogOwner{.role = role, .encoder = header.number}
-                                              : LogOwner{.role = role, .relay = RelayId{header.number}},
-          .version = header.version};
+  LogOwner owner = role == NodeRole::kEncoder ? LogOwner{.role = role, .encoder = header.number}
+                                              : LogOwner{.role = role, .relay = RelayId{header.number}};
+  if (log_header_bytes(header.version) == sizeof header)
+    owner.lecture = std::bit_cast<LectureId>(header.lecture);
+  return {.name = name, .owner = owner, .version = header.version};
 }
 
 std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event, std::uint8_t* out) {
@@ -160,7 +163,7 @@ void EventReader::check_end_of_block() const {
   const ByteView block = log_->blocks[next_block_ - 1];
   const ByteView events = block.first(block.size() - rest_.size());
   const bool is_last = next_block_ == log_->blocks.size();
-  const std::size_t file_bytes = block.size() + (next_block_ == 1 ? kLogHeaderBytes : 0);
+  const std::size_t file_bytes = block.size() + (next_block_ == 1 ? log_header_bytes(log_->version) : 0);
   const bool is_whole = file_bytes >= kLogBlockBytes;
   // Its writer never closed the log, and may have been killed in the middle of an event, or still be at work.
   if (is_last && (is_whole || block.empty() || (is_blank(block) && file_bytes % kPageBytes == 0))) {

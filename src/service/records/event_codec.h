@@ -18,7 +18,10 @@ constexpr bool is_known_version(std::uint64_t version) {
 inline constexpr std::size_t kLogBlockBytes = std::size_t{256} << 10;
 // A kill can cut the growth of a file short, at a multiple of this.
 inline constexpr std::size_t kPageBytes = 4096;
-inline constexpr std::size_t kLogHeaderBytes = 20;
+constexpr std::size_t log_header_bytes(std::uint32_t version) {
+  return version < 3 ? 20 : 28;
+}
+inline constexpr std::size_t kLogHeaderBytes = log_header_bytes(kRecordVersion);
 inline constexpr std::size_t kMaxEncodedEventBytes = 160;
 // Over 2,000 years, and small enough that sums of times cannot overflow.
 inline constexpr TrueTime kLatestTime{std::int64_t{1} << 56};

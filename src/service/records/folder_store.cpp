@@ -148,7 +148,7 @@ StoredLog read_log(const fs::path& path, std::size_t size, LogStorage& storage) 
     --log.mapped_until;
     log.blocks.back() = storage.copies.emplace_back(copy_open_block(file, log.mapped_until * kLogBlockBytes));
   }
-  log.blocks.front() = log.blocks.front().subspan(kLogHeaderBytes);
+  log.blocks.front() = log.blocks.front().subspan(log_header_bytes(log.version));
   return log;
 }
 

@@ -45,6 +45,16 @@ struct RunEndNote {
   TrueTime at{};
 };
 
+// One of a scenario's `lectures`. Its last two fields stand in for those of the run.
+struct LectureNote {
+  LectureId lecture{};
+  std::string name;
+  TrueTime from{};
+  TrueTime until = kForever;
+  std::uint32_t encoders = 1;
+  Duration encoder_round_trip{};
+};
+
 struct RelayNote {
   RelayId relay{};
   std::string site;
@@ -63,6 +73,7 @@ struct ViewerNote {
   TrueTime joins{};
   TrueTime leaves = kForever;
   Duration retry = 4s;  // its wait after a refusal; the longest, if that varies
+  LectureId lecture{};  // none if the run has no LectureNote
 };
 
 // Written when a viewer's core is made: at its join, and after each reload.
@@ -112,6 +123,7 @@ struct FaultNote {
   bool peer_all_viewers = false;  // `its_viewers`
   double mbps = 0;                // kRate: the new downlink; kGroupRate: the viewer's equal share of it
   std::vector<std::uint32_t> peer_encoders;  // more of a partition's other side, by index
+  LectureId lecture{};  // of the encoders that it names; none if it touches every lecture
 };
 
 // UDP or TCP payload sent toward a viewer, lost or not. Notes for one viewer add up.
@@ -132,6 +144,6 @@ struct ServerBytesNote {
 };
 
 using LabNote = std::variant<RunStartNote, RunEndNote, RelayNote, ViewerNote, LifeNote, FaultNote,
-                             ViewerBytesNote, RelayCpuNote, ServerBytesNote>;
+                             ViewerBytesNote, RelayCpuNote, ServerBytesNote, LectureNote>;
 
 }  // namespace holdfast::inline service

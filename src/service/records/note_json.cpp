@@ -15,15 +15,16 @@ namespace {
 using Json = nlohmann::ordered_json;
 using namespace std::string_view_literals;
 
-constexpr std::array kNoteNames{"run_start"sv, "run_end"sv,      "relay"sv,     "viewer"sv,      "life"sv,
-                                "fault"sv,     "viewer_bytes"sv, "relay_cpu"sv, "server_bytes"sv};
+constexpr std::array kNoteNames{"run_start"sv,    "run_end"sv, "relay"sv,        "viewer"sv,
+                                "life"sv,         "fault"sv,   "viewer_bytes"sv, "relay_cpu"sv,
+                                "server_bytes"sv, "lecture"sv};
 static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 
 // So that an operator can note a fault by hand in a short line, and for the notes of version 1.
 constexpr std::array kOptionalFields{
-    "direction"sv, "peer_servers"sv,      "peer_viewers"sv, "peer_all_viewers"sv,
-    "mbps"sv,      "refusals_optional"sv, "links"sv,        "masked"sv,
-    "encoders"sv,  "retry_us"sv,          "peer_encoders"sv};
+    "direction"sv, "peer_servers"sv,      "peer_viewers"sv,  "peer_all_viewers"sv,
+    "mbps"sv,      "refusals_optional"sv, "links"sv,         "masked"sv,
+    "encoders"sv,  "retry_us"sv,          "peer_encoders"sv, "lecture"sv};
 
 constexpr auto names(FaultKind /*tag*/) {
   return std::array{"break"sv, "outage"sv,    "rate"sv,          "group_rate"sv, "bloat"sv,  "stall"sv,
@@ -62,6 +63,14 @@ void fields(RunStartNote& note, auto field) {
 void fields(RunEndNote& note, auto field) {
   field("at_us", note.at);
 }
+void fields(LectureNote& note, auto field) {
+  field("id", note.lecture);
+  field("name", note.name);
+  field("from_us", note.from);
+  field("until_us", note.until);
+  field("encoders", note.encoders);
+  field("encoder_round_trip_us", note.encoder_round_trip);
+}
 void fields(RelayNote& note, auto field) {
   field("relay", note.relay);
   field("site", note.site);
@@ -79,6 +88,7 @@ void fields(ViewerNote& note, auto field) {
   field("joins_us", note.joins);
   field("leaves_us", note.leaves);
   field("retry_us", note.retry);
+  field("lecture", note.lecture);
 }
 void fields(LifeNote& note, auto field) {
   field("number", note.number);
@@ -97,6 +107,7 @@ void fields(FaultNote& note, auto field) {
   field("peer_all_viewers", note.peer_all_viewers);
   field("mbps", note.mbps);
   field("peer_encoders", note.peer_encoders);
+  field("lecture", note.lecture);
 }
 void fields(ViewerBytesNote& note, auto field) {
   field("number", note.number);
@@ -110,6 +121,10 @@ void fields(ServerBytesNote& note, auto field) {
   field("bytes", note.bytes);
 }
 
+// As text, because many JSON readers round numbers above 2^53.
+template <typename Value>
+concept IsWideId = std::is_same_v<Value, ViewerId> || std::is_same_v<Value, LectureId>;
+
 std::size_t index_of(const auto& known, const Json& name) {
   const auto found = std::ranges::find(known, name.get<std::string>());
   if (found == known.end()) {
@@ -122,7 +137,7 @@ template <typename Value>
 Json encode(const Value& value) {
   if constexpr (std::is_same_v<Value, Duration>) {
     return value >= kForever ? Json(nullptr) : Json(value.count());
-  } else if constexpr (std::is_same_v<Value, ViewerId>) {
+  } else if constexpr (IsWideId<Value>) {
     return fmt::format("{:016x}", raw(value));
   } else if constexpr (requires { names(value); }) {
     return names(value).at(raw(value));
@@ -137,7 +152,12 @@ Json encode(const Value& value) {
   } else {
     Json object;
     Value copy = value;  // fields() serves reading too, so it takes no const
-    fields(copy, [&](const char* name, const auto& member) { object[name] = encode(member); });
+    fields(copy, [&](const char* name, const auto& member) {
+      if constexpr (std::is_same_v<decltype(member), const LectureId&>) {
+        if (member == LectureId{}) return;
+      }
+      object[name] = encode(member);
+    });
     return object;
   }
 }
@@ -149,8 +169,8 @@ void decode(const Json& json, Value& value) {
     if (!json.is_null() && (value < -kLatestTime || value > kLatestTime)) {
       throw std::runtime_error(fmt::format("the time {} is out of range", json.dump()));
     }
-  } else if constexpr (std::is_same_v<Value, ViewerId>) {
-    value = ViewerId{std::stoull(json.get<std::string>(), nullptr, 16)};
+  } else if constexpr (IsWideId<Value>) {
+    value = Value{std::stoull(json.get<std::string>(), nullptr, 16)};
   } else if constexpr (requires { names(value); }) {
     value = static_cast<Value>(index_of(names(value), json));
   } else if constexpr (std::is_scalar_v<Value> || std::is_same_v<Value, std::string>) {

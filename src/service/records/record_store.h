@@ -12,15 +12,17 @@
 
 namespace holdfast::inline service {
 
-inline constexpr std::uint32_t kRecordVersion = 2;
+inline constexpr std::uint32_t kRecordVersion = 3;
 
 enum class NodeRole : std::uint8_t { kEncoder, kRelay, kViewers };
 
-// Who writes a log. Each start of a server opens a new one; any number of viewers may share one.
+// Who writes a log. Each start of a server opens a new one for each lecture; any number of one lecture's
+// viewers may share one.
 struct LogOwner {
   NodeRole role{};
   RelayId relay{};
   std::uint32_t encoder = 0;  // its index
+  LectureId lecture{};        // none before version 3, and for a swarm's viewers
 };
 
 // One log of events, ready to be read with EventReader.

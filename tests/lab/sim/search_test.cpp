@@ -51,7 +51,7 @@ TEST(Search, InAMaskedSeedEveryFaultHasASpare) {
 // Encoder 0 leads throughout.
 struct FirstLeads final : Observer {
   [[nodiscard]] bool is_admitted(std::uint32_t /*viewer*/) const override { return true; }
-  [[nodiscard]] std::uint32_t newest_maker() const override { return 0; }
+  [[nodiscard]] std::uint32_t newest_maker(std::uint32_t /*lecture*/) const override { return 0; }
   [[nodiscard]] RelayId hub() const override { return {}; }
 };
 

@@ -17,7 +17,7 @@ World with_event(const std::string& fields) {
 
 struct Scene final : Observer {
   [[nodiscard]] bool is_admitted(std::uint32_t viewer) const override { return viewer < admitted; }
-  [[nodiscard]] std::uint32_t newest_maker() const override { return maker; }
+  [[nodiscard]] std::uint32_t newest_maker(std::uint32_t /*lecture*/) const override { return maker; }
   [[nodiscard]] RelayId hub() const override {
     return choose_hub(World(small_scenario(), 1), [&](RelayId relay) { return work.at(raw(relay)); });
   }

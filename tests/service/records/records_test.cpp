@@ -244,9 +244,12 @@ TEST_F(RecordsTest, BadFoldersAndLogsAreRefusedByName) {
   expect_refused("holds no records");
   write_file("a.hflog", "some other kind of file");
   expect_refused("a.hflog: not a Holdfast log");
-  std::string log = std::string("HOLDFAST\3") + std::string(11, '\0');
+  std::string log = std::string("HOLDFAST\4") + std::string(11, '\0');
   write_file("a.hflog", log);
-  expect_refused("record version 3");
+  expect_refused("record version 4");
+  log[8] = 3;
+  write_file("a.hflog", log);
+  expect_refused("a.hflog: not a Holdfast log");  // its header lacks the lecture
   log[8] = 1;
   write_file("a.hflog", log + "\1\1");
   expect_refused("an event cut short");

@@ -60,6 +60,12 @@ void ContactBook::put_first(Instant now, const std::string& contact, std::uint16
   entries_.front().redirected_at = now;
 }
 
+void ContactBook::forget(const std::string& contact) {
+  if (entries_.size() < 2) return;
+  std::erase_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
+  if (is_same_relay(contact, home_)) home_ = entries_.front().contact;
+}
+
 void ContactBook::start_from_home(Instant now) {
   put_first(now, std::string(home_));
 }

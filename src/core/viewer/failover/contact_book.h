@@ -28,6 +28,8 @@ class ContactBook {
   void add(Instant now, const std::string& contact, std::uint16_t site = 0);
   // It is also the next to be dialed.
   void put_first(Instant now, const std::string& contact, std::uint16_t site = 0);
+  // That relay does not carry the lecture. If it was the home, the first of the others now is.
+  void forget(const std::string& contact);
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
   void start_from_home(Instant now);
   // The same relay, with the newest pins that are known.

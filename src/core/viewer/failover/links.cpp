@@ -122,7 +122,18 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   alarm_.set(now);
 }
 
+void Links::on_sent_elsewhere(Instant now, Link& link, const wire::Refusal& refusal) {
+  ContactBook& contacts = dialer_.contacts();
+  for (const wire::Offer& offer : std::views::reverse(refusal.offers))
+    contacts.put_first(now, contacts.with_pins(offer.contact), offer.location.site);
+  contacts.forget(link.contact);
+  set_.leave(link);
+  alarm_.set(now);
+  if (set_.feeder() == nullptr && !refusal.offers.empty()) dialer_.begin_search(now);
+}
+
 void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
+  if (refusal.reason == RefusalReason::kElsewhere) return on_sent_elsewhere(now, link, refusal);
   if (link.state != State::kAsking) return;
   link.on_answer(now);
   FeederChoice::put_off(now, link);

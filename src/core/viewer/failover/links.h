@@ -52,6 +52,7 @@ class Links {
     kMove,    // its feeder is giving up
   };
 
+  void on_sent_elsewhere(Instant now, Link& link, const wire::Refusal& refusal);
   void on_no_key(Instant now, Link& link);
   Need find_need(Instant now);
   void begin_search(Instant now);

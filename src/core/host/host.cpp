@@ -1,0 +1,387 @@
+#include "core/host/host.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/neighbours.h"
+#include "core/fleet/directory.h"
+#include "core/fleet/holdings.h"
+#include "core/fleet/lecture_port.h"
+#include "core/relay/admission/ledger.h"
+#include "core/relay/link_share.h"
+#include "core/wire/lecture_id.h"
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kSharingPeriod = 250ms;
+constexpr Duration kRetryAfter = 3s;
+
+bool names(const LecturePlan& plan, RelayId relay) {
+  return plan.relays.empty() || std::ranges::count(plan.relays, relay, &PlannedRelay::id) > 0;
+}
+
+std::vector<Address> encoders_of(const LecturePlan& plan) {
+  std::vector<Address> encoders(plan.encoders.size());
+  std::ranges::transform(plan.encoders, encoders.begin(), &EncoderSlot::address);
+  return encoders;
+}
+
+std::vector<Address> neighbours_in(const LecturePlan& plan, RelayId self) {
+  std::vector<RelayId> ids(plan.relays.size());
+  std::ranges::transform(plan.relays, ids.begin(), &PlannedRelay::id);
+  std::vector<Address> neighbours;
+  for (const RelayId id : pick_neighbours(self, ids))
+    neighbours.push_back(std::ranges::find(plan.relays, id, &PlannedRelay::id)->address);
+  return neighbours;
+}
+
+// Its relays book equal parts of the class.
+std::uint32_t booked_here(const LecturePlan& plan) {
+  const auto relays = static_cast<std::uint32_t>(plan.relays.size());
+  return relays == 0 ? 0 : plan.booked_seats / relays + (plan.booked_seats % relays == 0 ? 0 : 1);
+}
+
+// What only ever rises.
+void add_totals(RelayStatus& sum, const RelayStatus& more) {
+  sum.failed_parents += more.failed_parents;
+  sum.stream_bytes += more.stream_bytes;
+  sum.redirects += more.redirects;
+  sum.sent_bytes += more.sent_bytes;
+  sum.repair_bytes += more.repair_bytes;
+  sum.dropped_connections += more.dropped_connections;
+  sum.own.refusals += more.own.refusals;
+  sum.own.freezes += more.own.freezes;
+}
+
+// Every lecture reports the same room as free, so that is not added.
+void add_lecture(RelayStatus& sum, const RelayStatus& more) {
+  add_totals(sum, more);
+  sum.own.members += more.own.members;
+  sum.own.guests += more.own.guests;
+  sum.own.lossy += more.own.lossy;
+  sum.children += more.children;
+  sum.connections += more.connections;
+  sum.only_counted += more.only_counted;
+  sum.drained = sum.drained && more.drained;
+}
+
+}  // namespace
+
+// A lecture's relay on this host.
+class Host::Attachment final : private RelayHost {
+ public:
+  Attachment(Instant now, Host& host, const LecturePlan& plan)
+      : id(plan.id),
+        turn(host.turns_.push({kNever, id})),
+        host_(host),
+        port_(host.driver_, id),
+        relay_(now, host.config_for(plan), *this, host.driver_.recorder_for(id)) {}
+
+  [[nodiscard]] Relay& relay() { return relay_; }
+
+  const LectureId id;
+  const Turns::handle_type turn;
+  Drain drain;  // of this lecture alone, once its plan no longer names the host
+  bool is_woken = false;
+
+ private:
+  void send_to_server(const Address& to, ByteView head, ByteView body) override {
+    port_.send_to_server(to, head, body);
+  }
+  void send_to_viewer(ConnectionId connection, ByteView head, ByteView body) override {
+    host_.driver_.send_to_viewer(connection, head, body);
+  }
+  void close_viewer(ConnectionId connection) override {
+    host_.connections_.erase(connection);
+    host_.driver_.close_viewer(connection);
+  }
+  void visit_ended(const Visit& visit) override { host_.driver_.visit_ended(visit); }
+
+  Host& host_;
+  LecturePort port_;
+  Relay relay_;
+};
+
+Host::Host(HostConfig config, HostDriver& driver)
+    : config_(std::move(config)), driver_(driver), random_(config_.relay.seed), usher_(driver) {
+  config_.relay.ledger = std::make_shared<Ledger>();
+  config_.relay.link = LinkShare::whole_link(config_.relay.egress_mbps);
+}
+
+Host::~Host() = default;
+
+bool Host::is_planned_here(const LecturePlan& plan) const {
+  return names(plan, config_.relay.id);
+}
+
+bool Host::is_superseded(LectureId id) const {
+  const auto later = lectures_.upper_bound(id);
+  return later != lectures_.end() && are_of_one_stream(later->first, id);
+}
+
+void Host::follow(Instant now, const LecturePlan& plan) {
+  if (is_superseded(plan.id)) return;
+  const auto [place, is_new] = lectures_.try_emplace(plan.id);
+  Lecture& lecture = place->second;
+  if (lecture.ends_at != kNever || (!is_new && !plan.is_newer_than(lecture.plan))) return;
+  const bool moves_encoders = plan.encoders != lecture.plan.encoders && !plan.encoders.empty();
+  lecture.plan = plan;
+  if (lecture.attachment && moves_encoders &&
+      plan.encoders.size() == lecture.attachment->relay().encoders().size())
+    wake(*lecture.attachment).set_encoders(encoders_of(plan));
+  if (place != lectures_.begin() && are_of_one_stream(std::prev(place)->first, plan.id))
+    end(now, std::prev(place)->first);
+  apply_plan(now, lecture);
+}
+
+void Host::apply_plan(Instant now, Lecture& lecture) {
+  const LecturePlan& plan = lecture.plan;
+  if (!lecture.attachment && is_planned_here(plan) && !drain_.has_begun()) attach(now, lecture);
+  if (!lecture.attachment) return;
+  Relay& relay = wake(*lecture.attachment);
+  relay.set_booked_seats(booked_here(plan));
+  relay.set_listed_relays(plan.relays.empty() ? listed_relays_ : neighbours_in(plan, config_.relay.id));
+  if (!is_planned_here(plan) && !lecture.attachment->drain.has_begun()) {
+    lecture.attachment->drain.begin(now, config_.drain_timeout);
+    relay.drain(now);
+  }
+}
+
+void Host::end(Instant now, LectureId id) {
+  Lecture& lecture = lectures_[id];
+  lecture.ends_at = std::min(lecture.ends_at, now + kLastFrames);
+  if (lecture.attachment) wake(*lecture.attachment);
+  forget_if_over(id);
+}
+
+// The next lecture of its stream shows that it is over.
+void Host::forget_if_over(LectureId id) {
+  if (lectures_.at(id).attachment || !is_superseded(id)) return;
+  lectures_.erase(id);
+  driver_.on_forgotten(id);
+}
+
+RelayConfig Host::config_for(const LecturePlan& plan) {
+  RelayConfig config = config_.relay;
+  // No two attachments may draw the same sessions.
+  config_.relay.seed = random_.next();
+  config.stream = plan.stream;
+  if (!plan.encoders.empty()) config.encoders = encoders_of(plan);
+  std::erase_if(config.listed, [&](const ListedContact& listed) { return !names(plan, listed.id); });
+  return config;
+}
+
+void Host::attach(Instant now, Lecture& lecture) {
+  lecture.attachment = std::make_unique<Attachment>(now, *this, lecture.plan);
+  Relay& relay = lecture.attachment->relay();
+  relay.set_cpu_budget(cpu_budget_);
+  relay.set_reachable(is_reachable_);
+  if (turns_.size() > 1) next_sharing_at_ = now;
+  driver_.on_attached(lecture.plan.id, relay);
+}
+
+void Host::detach(Instant now, Lecture& lecture) {
+  const std::unique_ptr<Attachment> attachment = std::move(lecture.attachment);
+  const LectureId id = attachment->id;
+  for (const Visit& visit : attachment->relay().open_visits(now)) driver_.visit_ended(visit);
+  add_totals(detached_, attachment->relay().status(now));
+  driver_.on_detached(id);
+  turns_.erase(attachment->turn);
+  std::vector<ConnectionId> left;
+  for (const auto& [connection, owner] : connections_) {
+    if (owner == attachment.get()) left.push_back(connection);
+  }
+  std::ranges::sort(left);
+  for (const ConnectionId connection : left) {
+    connections_.erase(connection);
+    usher_.take(now, connection, id);
+    usher_.tell(connection, refusal_for(id));
+  }
+}
+
+Relay& Host::wake(Attachment& attachment) {
+  if (!std::exchange(attachment.is_woken, true)) woken_.push_back(attachment.id);
+  return attachment.relay();
+}
+
+void Host::wake_all(const std::function<void(Relay&, const LecturePlan&)>& change) {
+  for (auto& [id, lecture] : lectures_) {
+    if (lecture.attachment) change(wake(*lecture.attachment), lecture.plan);
+  }
+}
+
+void Host::on_server_message(Instant now, LectureId id, const Address& from, ByteView datagram) {
+  const auto found = lectures_.find(id);
+  if (found != lectures_.end() && found->second.attachment)
+    wake(*found->second.attachment).on_server_message(now, from, datagram);
+}
+
+void Host::on_viewer_opened(Instant now, LectureId id, ConnectionId connection, Carrier carrier) {
+  const auto found = lectures_.find(id);
+  if (found == lectures_.end() || !found->second.attachment) {
+    usher_.take(now, connection, id);
+    return;
+  }
+  connections_[connection] = found->second.attachment.get();
+  wake(*found->second.attachment).on_viewer_opened(now, connection, carrier);
+}
+
+void Host::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
+  if (const auto found = connections_.find(connection); found != connections_.end()) {
+    wake(*found->second).on_viewer_message(now, connection, message);
+    return;
+  }
+  const std::optional<LectureId> id = usher_.hear(now, connection);
+  if (!id) return;
+  // It was early, and the lecture has come since.
+  if (relay(*id) != nullptr) {
+    usher_.on_closed(connection);
+    driver_.close_viewer(connection);
+    return;
+  }
+  const wire::Refusal refusal = refusal_for(*id);
+  wire::dispatch<wire::Hello>(message, [&](const wire::Hello& hello) {
+    if (refusal.reason == RefusalReason::kElsewhere && !hello.waits)
+      driver_.recorder_for(*id).record({.kind = EventKind::kRedirected, .viewer = hello.viewer});
+  });
+  usher_.tell(connection, refusal);
+}
+
+void Host::on_viewer_closed(Instant now, ConnectionId connection) {
+  usher_.on_closed(connection);
+  const auto found = connections_.find(connection);
+  if (found == connections_.end()) return;
+  Attachment& attachment = *found->second;
+  connections_.erase(found);
+  wake(attachment).on_viewer_closed(now, connection);
+}
+
+wire::Refusal Host::refusal_for(LectureId id) {
+  const auto found = lectures_.find(id);
+  if (is_superseded(id) || (found != lectures_.end() && found->second.ends_at != kNever))
+    return {RefusalReason::kEnded};
+  if (found == lectures_.end()) return {RefusalReason::kUnknownStream, kRetryAfter};
+  std::vector<ListedContact> carriers = config_.relay.listed;
+  std::erase_if(carriers, [&](const ListedContact& each) {
+    return each.id == config_.relay.id || !names(found->second.plan, each.id);
+  });
+  for (std::size_t at = 1; at < carriers.size(); ++at)
+    std::swap(carriers[at], carriers[random_.below(at + 1)]);
+  std::ranges::stable_partition(carriers,
+                                [&](const ListedContact& each) { return each.site == config_.relay.site; });
+  wire::Refusal refusal{RefusalReason::kElsewhere, kRetryAfter};
+  for (const auto& [relay, site, contact] :
+       std::span(carriers).first(std::min(carriers.size(), wire::kMaxOffers)))
+    refusal.offers.push_back({relay, 1, contact, locate(site, {})});
+  return refusal;
+}
+
+Instant Host::poll(Instant now) {
+  if (now >= next_sharing_at_) share_link(now);
+  while (!turns_.empty() && turns_.top().first <= now) {
+    Attachment& attachment = *lectures_.at(turns_.top().second).attachment;
+    turns_.update(attachment.turn, {kNever, attachment.id});
+    wake(attachment);
+  }
+  // By index, since a lecture that attaches again joins the list.
+  for (std::size_t at = 0; at < woken_.size(); ++at) run(now, woken_[at]);
+  woken_.clear();
+  usher_.poll(now);
+  if (now >= drain_.deadline()) drain_.look(now, status(now).drained);
+  return std::min(
+      {turns_.empty() ? kNever : turns_.top().first, next_sharing_at_, usher_.deadline(), drain_.deadline()});
+}
+
+void Host::run(Instant now, LectureId id) {
+  Lecture& lecture = lectures_.at(id);
+  Attachment& attachment = *lecture.attachment;
+  attachment.is_woken = false;
+  if (now >= attachment.drain.deadline()) attachment.drain.look(now, attachment.relay().status(now).drained);
+  if (now < lecture.ends_at && !attachment.drain.is_over()) {
+    const Instant due =
+        std::min({attachment.relay().poll(now), lecture.ends_at, attachment.drain.deadline()});
+    turns_.update(attachment.turn, {due, id});
+    return;
+  }
+  detach(now, lecture);
+  if (lecture.ends_at == kNever) apply_plan(now, lecture);
+  forget_if_over(id);
+}
+
+void Host::share_link(Instant now) {
+  next_sharing_at_ = turns_.size() > 1 ? now + kSharingPeriod : kNever;
+  double needed = 0;
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { needed += relay.link_need(); });
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) {
+    relay.set_link_part(now, relay.link_need() / needed);
+  });
+}
+
+void Host::set_encoders(const std::vector<Address>& named) {
+  config_.relay.encoders = named;
+  wake_all([&](Relay& relay, const LecturePlan& plan) {
+    if (plan.encoders.empty()) relay.set_encoders(named);
+  });
+}
+
+void Host::set_listed_relays(std::vector<Address> relays) {
+  listed_relays_ = std::move(relays);
+  wake_all([&](Relay& relay, const LecturePlan& plan) {
+    if (plan.relays.empty()) relay.set_listed_relays(listed_relays_);
+  });
+}
+
+void Host::set_cpu_budget(CpuBudget budget) {
+  cpu_budget_ = budget;
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { relay.set_cpu_budget(budget); });
+}
+
+void Host::set_contact(const std::string& contact) {
+  config_.relay.contact = contact;
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { relay.set_contact(contact); });
+}
+
+void Host::set_reachable(bool is_reachable) {
+  if (std::exchange(is_reachable_, is_reachable) == is_reachable) return;
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { relay.set_reachable(is_reachable); });
+}
+
+void Host::begin_drain(Instant now) {
+  if (drain_.has_begun()) return;
+  drain_.begin(now, config_.drain_timeout);
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { relay.drain(now); });
+}
+
+RelayStatus Host::status(Instant now) const {
+  std::vector<RelayStatus> each;
+  for (const auto& [id, lecture] : lectures_) {
+    if (lecture.attachment) each.push_back(lecture.attachment->relay().status(now));
+  }
+  if (each.empty()) each.push_back({.drained = true});
+  const auto fullest = std::ranges::max_element(
+      each, {}, [](const RelayStatus& one) { return one.own.members + one.own.guests; });
+  RelayStatus sum = *fullest;
+  for (const RelayStatus& other : each) {
+    if (&other != &*fullest) add_lecture(sum, other);
+  }
+  add_totals(sum, detached_);
+  sum.draining = drain_.has_begun();
+  sum.drained = sum.drained && sum.draining;
+  return sum;
+}
+
+std::vector<LectureId> Host::carried() const {
+  std::vector<LectureId> ids;
+  for (const auto& [id, lecture] : lectures_) {
+    if (lecture.attachment) ids.push_back(id);
+  }
+  return ids;
+}
+
+const Relay* Host::relay(LectureId id) const {
+  const auto found = lectures_.find(id);
+  return found == lectures_.end() || !found->second.attachment ? nullptr : &found->second.attachment->relay();
+}
+
+}  // namespace holdfast::inline core

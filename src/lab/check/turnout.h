@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "lab/check/occupancy.h"
+#include "lab/check/tally.h"
+
+namespace holdfast::inline lab::check {
+
+// What is summed over all the viewers of a run, whatever their lectures.
+struct Turnout {
+  explicit Turnout(const World& world)
+      : served(world.is_described() ? world.start->min_admitted.size() : 0) {}
+
+  void merge(const Turnout& other);
+  [[nodiscard]] Figures figures() const;
+  // Once all are in: judges `max_viewers`, `min_admitted` and required refusals.
+  void conclude(const World& world, Findings& findings, Report& report) const;
+
+  std::map<std::string, Tally> links;
+  Occupancy occupancy;
+  ViewerCounts counts;
+  std::vector<std::uint32_t> served;  // at each time in min_admitted
+};
+
+}  // namespace holdfast::inline lab::check

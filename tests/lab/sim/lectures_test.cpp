@@ -1,0 +1,208 @@
+// Several lectures on one fleet, and the checker's part in judging them.
+#include <nlohmann/json.hpp>
+
+#include "core/wire/lecture_id.h"
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+Json cohort(const std::string& lecture, int count, double from_s = 3) {
+  return {{"name", lecture},  {"lecture", lecture},
+          {"link", "plain"},  {"count", count},
+          {"relays", {0, 3}}, {"joins", {{{"from_s", from_s}, {"to_s", from_s + 1}, {"count", count}}}}};
+}
+
+// Algebra goes on throughout, while botany gives way to chemistry.
+Scenario timetable(const std::string& patch = "{}") {
+  Json json = Json::parse(R"({"duration_s": 18, "encoders": 2, "stream": {"sound": true, "max_mbps": 3.2},
+    "lectures": [{"name": "algebra"}, {"name": "botany", "to_s": 9, "first_frame": 77},
+                 {"name": "chemistry", "from_s": 9, "encoders": 1}]})");
+  json["cohorts"] = {cohort("algebra", 6), cohort("botany", 8), cohort("chemistry", 8, 12)};
+  json.merge_patch(Json::parse(patch));
+  return small_scenario(json.dump());
+}
+
+std::string sites_with(int max_viewers) {
+  return R"("sites": [{"name": "only", "relays": [0, 3], "core_rtt_ms": 1, "core_loss_pct": 0, "egress_mbps": 2000,
+             "max_viewers": )" +
+         std::to_string(max_viewers) + "}]";
+}
+
+const SimulatedRun& calm_run() {
+  static const SimulatedRun run(
+      timetable(R"({"checks": {"masked": true, "min_admitted": [{"at_s": 17, "count": 14}]}})"));
+  return run;
+}
+
+// The calm run's verdict, after `change` has seen each event of one lecture's viewers. False leaves it out.
+Report judge_changed(const std::string& lecture, const std::function<bool(StampedEvent&)>& change) {
+  struct Clock final : TrueClock {
+    [[nodiscard]] TrueTime now() const override { return at; }
+    TrueTime at{};
+  } clock;
+  const auto store = make_memory_store();
+  for (const LabNote& note : calm_run().records.notes) store->note(note);
+  for (const StoredLog& log : calm_run().records.logs) {
+    const bool is_changed =
+        log.owner.role == NodeRole::kViewers && log.owner.lecture == first_lecture_of(lecture);
+    const auto copy = store->open_log(log.owner, clock);
+    EventReader reader(log);
+    for (StampedEvent stamped; reader.next(stamped);) {
+      if (is_changed && !change(stamped)) continue;
+      clock.at = stamped.at;
+      copy->record(stamped.event);
+    }
+  }
+  return check_records(store->read(), {.threads = 1});
+}
+
+Event first_of_algebra(EventKind kind) {
+  for (const StoredLog& log : calm_run().records.logs) {
+    if (log.owner.lecture != first_lecture_of("algebra")) continue;
+    EventReader reader(log);
+    for (StampedEvent stamped; reader.next(stamped);) {
+      if (stamped.event.kind == kind) return stamped.event;
+    }
+  }
+  throw std::runtime_error("no such event");
+}
+
+TEST(Lectures, ComeAndGoBesideOneThatStays) {
+  const SimulatedRun& run = calm_run();
+  run.expect_all_checks();
+  EXPECT_EQ(run.report.viewers.admitted, 22U);
+  EXPECT_EQ(run.report.all.freezes, 0U);
+  ASSERT_EQ(run.report.lectures.size(), 3U);
+  std::uint64_t frames = 0;
+  for (const auto& [name, figures] : run.report.lectures) frames += figures.frames_displayed;
+  EXPECT_EQ(frames, run.report.all.frames_displayed);
+  EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 8U);
+  // Three of the four relays carry each, so some viewers' homes do not.
+  EXPECT_FALSE(run.events(EventKind::kRedirected).empty());
+}
+
+TEST(Lectures, ThreadsDoNotChangeTheResult) {
+  const SimulatedRun threaded(timetable(), 1, {.threads = 3});
+  EXPECT_EQ(threaded.report.events, calm_run().report.events);
+  EXPECT_EQ(threaded.report.all.sent_bytes, calm_run().report.all.sent_bytes);
+}
+
+TEST(Lectures, OneThatLosesItsEncodersCostsAnotherNothing) {
+  const SimulatedRun run(timetable(R"({"events": [
+    {"at_s": 6, "kind": "kill", "who": {"role": "standby", "lecture": "botany"}, "for_s": null},
+    {"at_s": 7, "kind": "kill", "who": {"role": "encoder", "lecture": "botany"}, "for_s": null}]})"));
+  run.expect_all_checks();
+  EXPECT_GT(run.report.lectures.at("botany").raw_gap_ms.max, 1500);
+  EXPECT_LT(run.report.lectures.at("algebra").raw_gap_ms.max, 100);
+  EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 8U);
+}
+
+TEST(Lectures, AnEndedOneLeavesItsSeatsToTheNext) {
+  const SimulatedRun run(timetable("{" + sites_with(5) + "}"));
+  run.expect_all_checks();
+  EXPECT_EQ(run.report.viewers.admitted, 22U);
+}
+
+TEST(Lectures, ShareEachRelaysSeats) {
+  const SimulatedRun run(timetable("{" + sites_with(2) + R"(, "checks": {"refusals": "required"}})"));
+  run.expect_all_checks();
+}
+
+TEST(Lectures, ARelayIsKilledAndAnotherDrainsUnseen) {
+  const SimulatedRun run(timetable(R"({"duration_s": 24, "checks": {"masked": true}, "events": [
+    {"at_s": 8, "kind": "kill", "who": {"relay_ids": [1]}, "for_s": 3},
+    {"at_s": 19, "kind": "drain", "who": {"relay_ids": [2]}}]})"));
+  run.expect_all_checks();
+}
+
+TEST(Lectures, AViewerThatComesAfterTheEndIsToldSo) {
+  const SimulatedRun run(
+      timetable(Json{{"cohorts", {cohort("algebra", 1), cohort("botany", 4, 12)}}}.dump()));
+  run.expect_all_checks();
+  EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 4U);
+}
+
+TEST(LecturesChecked, AFrameOrSoundOfAnotherBreaksCheck2) {
+  for (const EventKind kind : {EventKind::kDisplayed, EventKind::kPlayed}) {
+    const Event foreign = first_of_algebra(kind);
+    bool is_done = false;
+    const Report report = judge_changed("botany", [&](StampedEvent& stamped) {
+      if (stamped.event.kind != kind || std::exchange(is_done, true)) return true;
+      const ViewerId viewer = stamped.event.viewer;
+      stamped.event = foreign;
+      stamped.event.viewer = viewer;
+      return true;
+    });
+    ASSERT_EQ(report.violations(Rule::kOtherLecture), 1U);
+    EXPECT_THAT(report.rules.at(raw(Rule::kOtherLecture)).first.front().what,
+                testing::AllOf(HasSubstr("in botany"), HasSubstr("of lecture algebra")));
+  }
+}
+
+TEST(LecturesChecked, TheWordOfTheEndMustBeNeitherEarlyNorLate) {
+  const auto told_at = [](TrueTime at) {
+    return judge_changed("botany", [at](StampedEvent& stamped) {
+      if (stamped.event.kind == EventKind::kToldEnded) stamped.at = at;
+      return true;
+    });
+  };
+  EXPECT_EQ(told_at(8999ms).violations(Rule::kEarlyEnd), 8U);
+  EXPECT_TRUE(told_at(9000ms).passed());
+  EXPECT_TRUE(told_at(11'550ms).passed());
+  EXPECT_EQ(told_at(11'570ms).violations(Rule::kLateEnd), 8U);
+  const Report never = judge_changed(
+      "botany", [](StampedEvent& stamped) { return stamped.event.kind != EventKind::kToldEnded; });
+  EXPECT_EQ(never.violations(Rule::kLateEnd), 8U);
+}
+
+// The last picture is then 300 ms before the end, but what it misses was captured over 500 ms before.
+TEST(LecturesChecked, WhatWasCapturedBeforeTheEndIsOwed) {
+  const Report report = judge_changed("botany", [](StampedEvent& stamped) {
+    return stamped.event.kind != EventKind::kDisplayed || stamped.at < 8700ms;
+  });
+  EXPECT_EQ(report.violations(Rule::kGap), 8U);
+}
+
+// Three relays and three viewers of each lecture, who all have one home: no lecture alone has more than
+// three.
+TEST(LecturesChecked, SeatsAreSummedOverThem) {
+  Json patch = Json::parse(R"({"duration_s": 8, "lectures": [{"name": "algebra"}, {"name": "botany"}],
+    "sites": [{"name": "only", "relays": [0, 2], "core_rtt_ms": 1, "core_loss_pct": 0, "egress_mbps": 2000, "max_viewers": 6}]})");
+  patch["cohorts"] = {cohort("algebra", 3), cohort("botany", 3)};
+  for (Json& each : patch["cohorts"]) each["relays"] = {0, 0};
+  SimulatedRun run(small_scenario(patch.dump()));
+  run.expect_all_checks();
+  for (LabNote& note : run.records.notes) {
+    if (auto* relay = std::get_if<RelayNote>(&note)) relay->max_viewers = 5;
+  }
+  EXPECT_GT(check_records(run.records).violations(Rule::kMaxViewers), 0U);
+}
+
+TEST(LecturesRead, WhatNamesNoLectureOrAWrongOneIsRefused) {
+  const auto refusal = [](const std::string& patch) -> std::string {
+    try {
+      timetable(patch);
+      return "accepted";
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+  };
+  EXPECT_THAT(refusal(R"({"lectures": [{"name": "algebra"}]})"), HasSubstr("cohorts[1].lecture"));
+  EXPECT_THAT(refusal(R"({"lectures": null})"), HasSubstr("the scenario has no lectures"));
+  EXPECT_THAT(refusal(R"({"lectures": [{"name": "a"}, {"name": "a"}]})"), HasSubstr("already used"));
+  EXPECT_THAT(refusal(R"({"lectures": [{"name": "a", "from_s": 5, "to_s": 5}]})"),
+              HasSubstr("lectures[0].to_s"));
+  EXPECT_THAT(refusal(R"({"events": [{"at_s": 1, "kind": "kill", "who": {"role": "encoder"}, "for_s": 1}]})"),
+              HasSubstr("events[0].who.lecture"));
+  EXPECT_THAT(
+      refusal(
+          R"({"events": [{"at_s": 1, "kind": "kill", "who": {"role": "hub", "lecture": "botany"}, "for_s": 1}]})"),
+      HasSubstr("events[0].who.lecture"));
+}
+
+}  // namespace
+}  // namespace holdfast
