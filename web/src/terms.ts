@@ -173,6 +173,8 @@ export interface Said {
 /** The answer of the join endpoint. */
 export interface Invitation {
   stream: string;
+  lecture?: string;
+  tab?: string;
   contacts: string[];
   /** To show at each connection. An open fleet needs none. */
   ticket: string | null;
@@ -183,6 +185,14 @@ export function needsTls(contact: string): boolean {
   // The origin holds also in a Worker that runs from a blob, whose own protocol is "blob:".
   const isPagePlain = location.origin.startsWith("http:");
   return !isPagePlain || !/^(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(#|$)/.test(contact);
+}
+
+/** Leaves out what is not set. */
+export function queryOf(values: Record<string, string | null | undefined>): string {
+  const pairs = Object.entries(values).flatMap(([name, value]) =>
+    typeof value === "string" ? [`${name}=${encodeURIComponent(value)}`] : [],
+  );
+  return pairs.length === 0 ? "" : `?${pairs.join("&")}`;
 }
 
 /** Where a relay serves `path`, which has no leading slash. */

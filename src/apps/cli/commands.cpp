@@ -32,6 +32,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"dump", "holdfast-lab", "Print the records of a run as JSON Lines"},
     {"encoder", "holdfast-encoder", "Encode the stream and lead the fleet"},
     {"init", "holdfast", "Write a fleet's config file, with new credentials"},
+    {"lecture", "holdfast", "List, start or end the stream's lectures"},
     {"lossy-link", "holdfast-lab", "Put a real browser behind a lossy link"},
     {"relay", "holdfast-relay", "Serve the stream and the page to viewers"},
     {"search", "holdfast-lab", "Simulate small random fleets under random faults, and judge each"},

@@ -3,6 +3,7 @@
 
 #include "apps/cli/commands.h"
 #include "apps/cli/settings_flags.h"
+#include "service/console/lectures.h"
 #include "service/console/links.h"
 
 namespace holdfast::inline apps {
@@ -16,8 +17,15 @@ std::function<int()> declare_ticket(CLI::App& app) {
   app.add_option("--valid", order->valid, "How long it works, such as 90m, 4h or 120d")
       ->capture_default_str();
   app.add_option("--from", order->from, "When it starts to work, such as 2027-02-01T09:00+01:00; else now");
+  const auto lecture = std::make_shared<std::string>();
+  const auto admin = std::make_shared<std::string>();
+  const CLI::Option* only =
+      app.add_option("--lecture", *lecture, "For one lecture only: current, next or its id");
+  app.add_option("--admin", *admin,
+                 "The admin HOST:PORT of an encoder to ask for that; else that in the config");
   app.add_flag("--bare", order->bare, "Print the ticket alone, with no address");
-  return [sources, order] {
+  return [=] {
+    if (only->count() > 0) order->lecture = find_lecture(sources(), *admin, *lecture);
     for (const std::string& link : make_links(load_settings(sources()), *order)) std::cout << link << '\n';
     const auto now = std::chrono::system_clock::now();
     if (expiry_of(*order, now) > std::chrono::floor<std::chrono::seconds>(now)) return 0;

@@ -3,16 +3,15 @@
 #include <utility>
 
 #include "core/fleet/envelope.h"
-#include "core/wire/stream_tag.h"
 
 namespace holdfast::inline core {
 
-CaptionExchange::CaptionExchange(std::uint64_t seed, std::string_view stream, ServerPort& port)
-    : port_(port), log_(seed), transcript_(seed), stream_(wire::stream_tag(stream)), challenge_(~seed) {}
+CaptionExchange::CaptionExchange(std::uint64_t seed, ServerPort& port)
+    : port_(port), log_(seed), transcript_(seed), challenge_(~seed) {}
 
 wire::FleetCaptionRequest CaptionExchange::take(Instant now, const wire::FleetCaptions& message) {
   const wire::Captions& captions = message.captions;
-  if (!log_.is_reading(captions.log) && message.proof != proof_for(challenge_))
+  if (!log_.is_reading(captions.log) && message.proof != challenge_)
     return {{.log = captions.log, .next = captions.oldest}, challenge_};
   const wire::CaptionRequest place = log_.take(now, captions, message.are_posts);
   for (const wire::CaptionLine& line : captions.lines) {
@@ -37,7 +36,7 @@ std::optional<wire::FleetCaptionRequest> CaptionExchange::follow(Instant now,
 
 void CaptionExchange::answer(Instant now, const Address& to, const wire::FleetCaptionRequest& message) {
   for (wire::Captions& captions : log_.answer(now, message.request))
-    send_message(port_, to, {}, wire::FleetCaptions{std::move(captions), proof_for(message.challenge)});
+    send_message(port_, to, {}, wire::FleetCaptions{std::move(captions), message.challenge});
 }
 
 }  // namespace holdfast::inline core

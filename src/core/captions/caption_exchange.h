@@ -8,18 +8,17 @@
 namespace holdfast::inline core {
 
 // A server's log and transcript, and how they pass between servers. It reads no log whose owner has not
-// answered its challenge, which neither a recording nor a server of another stream can do.
+// answered its challenge, which a recording cannot do.
 class CaptionExchange {
  public:
   // `seed` must differ at each start.
-  CaptionExchange(std::uint64_t seed, std::string_view stream, ServerPort& port);
+  CaptionExchange(std::uint64_t seed, ServerPort& port);
 
   // Returns how far it has then read.
   wire::FleetCaptionRequest take(Instant now, const wire::FleetCaptions& message);
   // The same for a log that is announced. Returns a request if it lacks lines, and has not asked too often.
   std::optional<wire::FleetCaptionRequest> follow(Instant now, const wire::FleetCaptions& message);
   void answer(Instant now, const Address& to, const wire::FleetCaptionRequest& message);
-  [[nodiscard]] std::uint64_t proof_for(std::uint64_t challenge) const { return challenge ^ stream_; }
 
   // Of its transcript, if it is time to send that to every receiver.
   std::optional<wire::TranscriptSummary> summarize(Instant now);
@@ -39,7 +38,6 @@ class CaptionExchange {
   ServerPort& port_;
   CaptionLog log_;
   Transcript transcript_;
-  std::uint32_t stream_;
   std::uint64_t challenge_;
   TokenBucket requests_{4, 2};
   Instant summary_at_ = kLongAgo;

@@ -13,8 +13,7 @@ namespace holdfast::inline core {
 class EncoderCaptions {
  public:
   // `seed` must differ at each start.
-  EncoderCaptions(std::uint64_t seed, std::string_view stream, ServerPort& port)
-      : port_(port), exchange_(seed, stream, port) {}
+  EncoderCaptions(std::uint64_t seed, ServerPort& port) : port_(port), exchange_(seed, port) {}
 
   // False if the datagram is not about captions.
   bool on_server_message(Instant now, const Address& from, ByteView datagram);
@@ -40,8 +39,8 @@ class RelayCaptions {
   };
 
   // `seed` must differ at each start.
-  RelayCaptions(std::uint64_t seed, std::string_view stream, Host& host)
-      : host_(host), exchange_(seed, stream, host), posts_(seed + 1, kPostLife) {}
+  RelayCaptions(std::uint64_t seed, Host& host)
+      : host_(host), exchange_(seed, host), posts_(seed + 1, kPostLife) {}
 
   // The relay's own viewers get the line only as it comes back down, and so in the same order as all others.
   // Unless the line says which it follows, it follows the newest that this relay knows. One that names

@@ -53,6 +53,19 @@ class Encoder::Core {
   bool declare_peer_dead(Instant now) { return fence_.declare_peer_dead(now); }
   [[nodiscard]] std::vector<Address> children() const { return children_.relay_addresses(); }
 
+  void withhold_source(bool is_withheld) { inputs_.set_left_over(is_withheld); }
+
+  std::unique_ptr<Core> successor(Instant now, std::uint64_t seed) {
+    if ((producer_ && !producer_->wind_down(now)) || source_.following(now) == Following::kBusy)
+      return nullptr;
+    if (!standby_) producer_->record_term(EventKind::kSteppedDown);
+    config_.seed = seed;
+    auto next = std::make_unique<Core>(now, config_, source_, port_, recorder_);
+    next->counts_ = counts_;
+    next->fence_.inherit_declaration(fence_);
+    return next;
+  }
+
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
     const bool stands_aside = succession_.must_stand_aside(now, !children_.list().empty());
@@ -94,6 +107,7 @@ class Encoder::Core {
         standby_ && standby_->was_ready_lately(now) && !status.lacks_relays && !status.lacks_voters;
     status.keys_blocked = fence_.is_blocked(now);
     status.voters_differ = fence_.do_voters_differ();
+    status.speaks_for_fleet = !standby_ && !fence_.lacks_quorum(now) && !inputs_.may_be_outdone();
     status.peer_declared_dead = fence_.is_peer_declared_dead();
     if (succession_.is_retired()) status.successor = succession_.answer().move.to;
     status.term = standby_ ? term_of(cache_.newest()) : producer_->term();
@@ -241,6 +255,17 @@ void Encoder::set_peer(const Address& peer) {
 
 bool Encoder::declare_peer_dead(Instant now) {
   return core_->declare_peer_dead(now);
+}
+
+void Encoder::withhold_source(bool is_withheld) {
+  core_->withhold_source(is_withheld);
+}
+
+bool Encoder::begin_anew(Instant now, std::uint64_t seed) {
+  std::unique_ptr<Core> next = core_->successor(now, seed);
+  if (!next) return false;
+  core_ = std::move(next);
+  return true;
 }
 
 Instant Encoder::poll(Instant now) {

@@ -43,6 +43,8 @@ struct EncoderStatus {
       false;  // it leads, and hears neither the other encoder nor most voters, so joiners are refused
   bool voters_differ = false;  // the other encoder names other voters
   bool peer_declared_dead = false;
+  bool speaks_for_fleet = false;     // it leads, and the other encoder can be serving nobody from a source
+  bool has_begun = false;            // the lecture has had a source and is not over; its server knows that
   std::optional<Address> successor;  // it has been moved to that host, and serves nobody
   Term term{};
   Epoch epoch{};
@@ -72,6 +74,11 @@ class Encoder {
   // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it
   // has heard that one lately.
   bool declare_peer_dead(Instant now);
+  // While it is withheld, the source counts as not started.
+  void withhold_source(bool is_withheld);
+  // Forgets all of the lecture but its counts. False while the source is still at work on a frame: then give
+  // it nothing else, and call this again.
+  bool begin_anew(Instant now, std::uint64_t seed);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 

@@ -61,7 +61,7 @@ struct FleetCaptions {
   static constexpr std::uint8_t kType = Captions::kType;
   static constexpr std::size_t kAddedBytes = 9;
   Captions captions;
-  std::uint64_t proof = 0;  // the receiver's challenge XOR the stream's tag, if the sender knows it
+  std::uint64_t proof = 0;  // the receiver's challenge, if the sender knows it
   bool are_posts = false;   // no encoder need have taken them yet
 
   static void fields(auto& io, auto& self) {

@@ -7,7 +7,7 @@
 #include "core/fleet/envelope.h"
 #include "core/fleet/timing.h"
 #include "core/fleet/upward.h"
-#include "core/wire/stream_tag.h"
+#include "core/wire/lecture_id.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -19,6 +19,11 @@ constexpr Duration kLongestInterval = 5s;
 // A standby is behind for a moment after each spine frame.
 constexpr Duration kReadyFor = 1s;
 constexpr std::size_t kMostOtherVersions = 4096;
+
+// Heartbeats are heeded under any lecture's id, so that a relay of another stream is shown as such.
+std::uint32_t mark_of(std::string_view stream) {
+  return static_cast<std::uint32_t>(raw(first_lecture_of(stream)) >> 32);
+}
 
 std::optional<ByteView> outside_sessions(ByteView datagram) {
   const std::optional<Envelope> envelope = Envelope::open(datagram);
@@ -61,7 +66,7 @@ HeartbeatSender::HeartbeatSender(Instant now, std::uint64_t life, std::string_vi
       began_at_(now),
       due_at_(now),
       heartbeat_{
-          .stamp = {.life = life << 32 | wire::stream_tag(stream)},
+          .stamp = {.life = life << 32 | mark_of(stream)},
           .relay = relay,
           .site = std::move(site),
           .address = contact.substr(0, std::min(contact.find('#'), wire::RelayHeartbeat::kMaxAddressBytes))} {
@@ -183,7 +188,7 @@ HeartbeatCollector::HeartbeatCollector(Instant now, std::uint64_t life, std::str
     : port_(port),
       began_at_(now),
       life_(life),
-      stream_(wire::stream_tag(stream)),
+      stream_(mark_of(stream)),
       news_{.awake_at = now, .has_peer = has_peer} {}
 
 // A process that is not the one last heard must first give back a reply that is newer than that one's last

@@ -36,10 +36,10 @@ class AdminClient {
   [[nodiscard]] nlohmann::json status() const;
   void start_drain() const;
   void declare_peer_dead(const std::string& challenge) const;
-
- private:
+  // With a `command`, which is its proof, it is a POST.
   [[nodiscard]] std::string call(const std::string& path, const std::string& command) const;
 
+ private:
   std::optional<std::uint32_t> relay_;
   ServerSettings server_;
   bool knows_stream_;

@@ -64,7 +64,7 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
     throw std::invalid_argument("--for: must be 1 to 255 bytes");
   }
 
-  Ticket ticket{.stream = settings.relay.server.stream};
+  Ticket ticket{.stream = settings.relay.server.stream, .lecture = order.lecture};
   if (!order.from.empty()) ticket.starts = parse_time(order.from);
   ticket.expires = expiry_of(order, now);
   // A fragment is never sent, so the ticket stays out of proxies' logs and Referer headers.

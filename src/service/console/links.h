@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/ids.h"
 #include "service/config/keys.h"
 
 namespace holdfast::inline service {
@@ -13,6 +14,7 @@ struct LinkOrder {
   std::string valid = "7d";
   std::string from;
   bool bare = false;
+  LectureId lecture{};  // none: every lecture while it is valid
 };
 
 std::chrono::sys_seconds expiry_of(const LinkOrder& order, std::chrono::system_clock::time_point now);

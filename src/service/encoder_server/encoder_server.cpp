@@ -4,6 +4,7 @@
 #include <future>
 
 #include "core/fleet/envelope.h"
+#include "service/encoder_server/lecture_routes.h"
 #include "service/server/log.h"
 #include "transport/net/clock.h"
 
@@ -11,6 +12,7 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr Duration kLongestCommand = 1s;
+constexpr Duration kWindDownPoll = 2ms;
 
 // Logs each relay of `these` that is not among `those`.
 void log_difference(std::string_view event, const EncoderStatus& these, const EncoderStatus& those) {
@@ -55,27 +57,75 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
                 }
               }),
       fleet_(basics_.loop(), resolve_setting("listen", settings.listen), settings.server.fleet_secret,
-             [this](const Address& from, ByteView message) {
-               const Instant now = basics_.clock().now();
-               if (!heartbeats_.on_datagram(monotonic_now(), from, message) &&
-                   !take_holder_seats(from, message) && !captions_.on_server_message(now, from, message))
-                 encoder_.on_server_message(now, from, message);
-             }),
+             [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }),
+      lecture_(basics_.loop(), settings.server, "encoder-" + std::to_string(settings.index() + 1), fleet_,
+               lecture_hooks()),
+      life_(monotonic_now(), from_seconds(settings.ends_after_s)),
       sound_(settings.input.empty() ? std::nullopt : std::optional<SoundMeter>(std::in_place)),
       source_(open_source(basics_.loop(), [this](ByteView opus) { sound_->add(monotonic_now(), opus); })),
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
             [this] { encoder_.set_peer(peer_.addresses().front()); }),
-      encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, fleet_, basics_.recorder()),
-      heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1, fleet_),
-      captions_(draw_seed(), settings.server.stream, fleet_),
-      admin_(settings.server, encoder_admin(settings.server, admin_hooks(settings))) {
+      encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, lecture_, basics_.recorder()),
+      heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1,
+                  lecture_),
+      captions_(std::in_place, draw_seed(), lecture_),
+      admin_(settings.server, with_lecture_routes(
+                                  settings.server, lecture_, [this] { return published_.get().has_source; },
+                                  encoder_admin(settings.server, admin_hooks(settings)))) {
   peer_.follow(fleet_.local_address());
   if (const auto admin = parse_host_port(settings.server.admin_listen))
     heartbeats_.set_admin_address(format_host_port({admin->host, admin_port()}));
 }
 
+void EncoderServer::on_datagram(const Address& from, ByteView datagram) {
+  const bool is_in_doubt =
+      lecture_.plans().confirmed_at() == kLongAgo || life_.seems_over(monotonic_now(), lecture_.plans());
+  const auto [message, is_foreign] = lecture_.sort(from, datagram, is_in_doubt);
+  if (message.empty() || heartbeats_.on_datagram(monotonic_now(), from, message) || is_foreign ||
+      is_core_stale_)
+    return;
+  const Instant now = basics_.clock().now();
+  if (!take_holder_seats(from, message) && !captions_->on_server_message(now, from, message))
+    encoder_.on_server_message(now, from, message);
+}
+
+std::vector<Address> EncoderServer::peers() const {
+  return peer_.addresses();
+}
+
+std::vector<Address> EncoderServer::dependants() const {
+  std::vector<Address> all = encoder_.children();
+  std::ranges::copy(peers(), std::back_inserter(all));
+  return all;
+}
+
+LectureKeeper::Hooks EncoderServer::lecture_hooks() {
+  return {.send = [this](const Address& to, ByteView message) { send_in_session(lecture_, to, {}, message); },
+          .dependants = [this] { return dependants(); },
+          .on_ended = [this] { is_core_stale_ = true; }};
+}
+
+bool EncoderServer::follow_plan(Instant now) {
+  // Not one frame of a new source may go out as part of the old lecture.
+  if (life_.seems_over(monotonic_now(), lecture_.plans())) judge_lecture(encoder_.status(now));
+  if (is_core_stale_) {
+    if (!encoder_.begin_anew(now, draw_seed())) return false;
+    is_core_stale_ = false;
+    captions_.emplace(draw_seed(), lecture_);
+  }
+  encoder_.withhold_source(life_.is_left_over(lecture_.plans(), source_->state(), source_->live_since()));
+  return true;
+}
+
+void EncoderServer::judge_lecture(const EncoderStatus& status) {
+  if (is_core_stale_) return;
+  const LectureLife::Encoder encoder{status.leads, status.speaks_for_fleet, status.source};
+  if (const auto plan = life_.judge(monotonic_now(), lecture_.plans(), encoder)) lecture_.adopt(*plan);
+}
+
 EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
   // The first answer must be true too.
+  follow_plan(basics_.clock().now());
   keep_house(basics_.clock().now());
   const std::vector<std::string> others = other_encoders(settings);
   return {
@@ -106,7 +156,7 @@ bool EncoderServer::take_holder_seats(const Address& from, ByteView datagram) {
   const std::optional<Envelope> envelope = Envelope::open(datagram);
   return envelope && wire::dispatch<HolderSeats>(envelope->message, [&](const HolderSeats& told) {
            const FullHolders full = holders_.take(monotonic_now(), told);
-           if (!full.counts.empty()) send_message(fleet_, from, {}, full);
+           if (!full.counts.empty()) send_message(lecture_, from, {}, full);
          });
 }
 
@@ -117,18 +167,18 @@ void EncoderServer::run() {
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);
     const Instant next_wake = std::min(heartbeats_.on_wake(machine_now), heartbeats_.try_link(machine_now));
-    const Instant due = encoder_.poll(now);
-    if (now >= captions_.deadline()) {
-      std::vector<Address> receivers = encoder_.children();
-      std::ranges::copy(peer_.addresses(), std::back_inserter(receivers));
-      captions_.announce(now, receivers);
+    if (!follow_plan(now)) {
+      fleet_.flush();
+      return machine_now + kWindDownPoll;
     }
+    const Instant due = encoder_.poll(now);
+    if (now >= captions_->deadline()) captions_->announce(now, dependants());
     fleet_.flush();
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
     }
-    return std::min(next_wake, clock.to_machine(std::min({due, captions_.deadline(), housekeeping})));
+    return std::min(next_wake, clock.to_machine(std::min({due, captions_->deadline(), housekeeping})));
   });
   log_event(LogLevel::kInfo, "encoder stopped");
 }
@@ -136,6 +186,9 @@ void EncoderServer::run() {
 void EncoderServer::keep_house(Instant now) {
   const EncoderStatus before = published_.get().status;
   EncoderStatus status = encoder_.status(now);
+  judge_lecture(status);
+  lecture_.remind(peers());
+  status.has_begun = lecture_.plan().phase == LecturePhase::kBegun;
   log_difference("relay joined", status, before);
   log_difference("relay left", before, status);
   if (status.keys_blocked != before.keys_blocked) {
@@ -147,7 +200,7 @@ void EncoderServer::keep_house(Instant now) {
   heartbeats_.on_turn(
       monotonic_now(), status, only_address(peer_),
       sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
-  published_.publish({std::move(status), fleet_.refused_datagrams()});
+  published_.publish({std::move(status), fleet_.refused_datagrams(), source_->state() == SourceState::kLive});
 }
 
 }  // namespace holdfast::inline service

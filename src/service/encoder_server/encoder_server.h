@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "control/plan/lecture_life.h"
 #include "core/captions/caption_servers.h"
 #include "core/encoder/encoder.h"
 #include "media/input/sound_meter.h"
@@ -10,6 +11,7 @@
 #include "service/encoder_server/open_source.h"
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
+#include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
 #include "service/server/snapshot.h"
 #include "service/settings/settings.h"
@@ -36,8 +38,16 @@ class EncoderServer {
   struct Published {
     EncoderStatus status;
     std::uint64_t refused_datagrams = 0;
+    bool has_source = false;  // even if it is left over from the last lecture
   };
 
+  void on_datagram(const Address& from, ByteView datagram);
+  LectureKeeper::Hooks lecture_hooks();
+  [[nodiscard]] std::vector<Address> peers() const;
+  [[nodiscard]] std::vector<Address> dependants() const;
+  // False while the core is still that of a lecture which has ended. It must then not be run.
+  bool follow_plan(Instant now);
+  void judge_lecture(const EncoderStatus& status);
   EncoderHooks admin_hooks(const EncoderSettings& settings);
   // From the admin listener's thread.
   bool declare_peer_dead();
@@ -47,12 +57,15 @@ class EncoderServer {
 
   ServerBasics basics_;
   FleetSocket fleet_;
+  LectureKeeper lecture_;
+  LectureLife life_;
+  bool is_core_stale_ = false;
   std::optional<SoundMeter> sound_;  // of a real input
   std::unique_ptr<Source> source_;
   AddressBook peer_;  // the other encoder, if any
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
-  EncoderCaptions captions_;
+  std::optional<EncoderCaptions> captions_;
   HolderTally holders_;
   Snapshot<Published> published_;
   AdminListener admin_;

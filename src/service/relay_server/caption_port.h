@@ -12,10 +12,11 @@ namespace holdfast::inline service {
 class CaptionPort final : private RelayCaptions::Host {
  public:
   // `relay` and `host` are first used once the loop runs.
-  CaptionPort(const ServerClock& clock, std::string_view stream, CaptionDesk& desk,
-              std::optional<Relay>& relay, RelayHost& host);
+  CaptionPort(const ServerClock& clock, CaptionDesk& desk, std::optional<Relay>& relay, RelayHost& host);
 
-  [[nodiscard]] RelayCaptions& captions() { return captions_; }
+  [[nodiscard]] RelayCaptions& captions() { return *captions_; }
+  // Forgets every line of the last.
+  void begin_lecture();
   // Returns when to call it again, on the server's clock.
   Instant poll(Instant machine_now);
   [[nodiscard]] std::vector<Figure> figures();
@@ -38,7 +39,7 @@ class CaptionPort final : private RelayCaptions::Host {
   CaptionDesk& desk_;
   std::optional<Relay>& relay_;
   RelayHost& host_;
-  RelayCaptions captions_;
+  std::optional<RelayCaptions> captions_;
 };
 
 }  // namespace holdfast::inline service

@@ -82,15 +82,13 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       neighbours_(basics_.loop(), settings.neighbours, AddressBook::Start::kOnlyOnce,
                   [this] { relay_->set_listed_relays(neighbours_.addresses()); }),
       fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
-             [this](const Address& from, ByteView message) {
-               const Instant now = basics_.clock().now();
-               if (!heartbeats_->on_datagram(monotonic_now(), from, message) && !take_full_holders(message) &&
-                   !caption_port_.captions().on_server_message(now, from, message))
-                 relay_->on_server_message(now, from, message);
-             }),
-      caption_port_(basics_.clock(), settings.server.stream, router_.desk(), relay_, *this),
+             [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }),
+      lecture_(basics_.loop(), settings.server,
+               "relay-" + (settings.id ? std::to_string(*settings.id) : settings.listen), fleet_,
+               lecture_hooks()),
+      caption_port_(basics_.clock(), router_.desk(), relay_, *this),
       ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), router_, relay_,
-             caption_port_.captions()),
+             caption_port_),
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
       gauge_({.at = monotonic_now()}, settings.threads),
@@ -101,35 +99,67 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
     throw std::runtime_error("advertise: the host name is " +
                              std::to_string(contact().size() - kMaxContactBytes) + " characters too long");
   }
-  const Instant now = basics_.clock().now();
   const auto unix_time = [this] {
     return std::chrono::floor<Duration>(basics_.clock().wall().time_since_epoch());
   };
-  relay_.emplace(now,
-                 RelayConfig{.seed = draw_seed(),
-                             .id = id_,
-                             .stream = settings.server.stream,
-                             .site = settings.site,
-                             .contact = contact(),
-                             .encoders = encoders_.addresses(),
-                             .listed = listed_contacts(settings),
-                             .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
-                             .egress_mbps = egress_mbps_,
-                             .fleet_secret = settings.server.fleet_secret,
-                             .unix_time = unix_time},
-                 static_cast<RelayHost&>(*this), basics_.recorder());
+  core_config_ = {.id = id_,
+                  .stream = settings.server.stream,
+                  .site = settings.site,
+                  .listed = listed_contacts(settings),
+                  .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
+                  .egress_mbps = egress_mbps_,
+                  .fleet_secret = settings.server.fleet_secret,
+                  .unix_time = unix_time};
+  begin_lecture();
   heartbeats_.emplace(
-      monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(), fleet_,
+      monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(), lecture_,
       [this](const Address& to, ByteView message) {
         relay_->send_upward(basics_.clock().now(), to, message);
       },
       basics_.recorder());
   heartbeats_->set_listed(settings.is_listed);
-  relay_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
-  publish(relay_->status(now));
   encoders_.follow(fleet_.local_address());
-  relay_->set_listed_relays(neighbours_.addresses());
   neighbours_.follow(fleet_.local_address());
+}
+
+void RelayServer::on_datagram(const Address& from, ByteView datagram) {
+  const auto [message, is_foreign] = lecture_.sort(from, datagram);
+  if (message.empty() || heartbeats_->on_datagram(monotonic_now(), from, message) || is_foreign) return;
+  const Instant now = basics_.clock().now();
+  if (!take_full_holders(message) && !caption_port_.captions().on_server_message(now, from, message))
+    relay_->on_server_message(now, from, message);
+}
+
+LectureKeeper::Hooks RelayServer::lecture_hooks() {
+  return {.send = [this](const Address& to,
+                         ByteView message) { relay_->send_upward(basics_.clock().now(), to, message); },
+          .dependants = [this] { return relay_->children(); },
+          .on_ended = [this] { begin_lecture(); }};
+}
+
+void RelayServer::begin_lecture() {
+  const Instant now = basics_.clock().now();
+  router_.set_lecture(lecture_.plan().id);
+  ports_.expel_all();
+  if (relay_) at_last_end_ = status_at(now);
+  caption_port_.begin_lecture();
+  core_config_.seed = draw_seed();
+  core_config_.contact = contact();
+  core_config_.encoders = encoders_.addresses();
+  relay_.emplace(now, core_config_, static_cast<RelayHost&>(*this), basics_.recorder());
+  relay_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
+  relay_->set_listed_relays(neighbours_.addresses());
+  if (drain_deadline_ != kNever) relay_->drain(now);
+  publish(status_at(now));
+}
+
+RelayStatus RelayServer::status_at(Instant now) const {
+  RelayStatus status = relay_->status(now);
+  status.sent_bytes += at_last_end_.sent_bytes;
+  status.failed_parents += at_last_end_.failed_parents;
+  status.own.freezes += at_last_end_.own.freezes;
+  status.own.refusals += at_last_end_.own.refusals;
+  return status;
 }
 
 std::string RelayServer::contact() const {
@@ -162,7 +192,7 @@ void RelayServer::run() {
 }
 
 void RelayServer::send_to_server(const Address& to, ByteView head, ByteView body) {
-  fleet_.send_to_server(to, head, body);
+  lecture_.send_to_server(to, head, body);
 }
 
 void RelayServer::send_to_viewer(ConnectionId connection, ByteView head, ByteView body) {
@@ -232,7 +262,7 @@ void RelayServer::drain() {
     const Instant now = basics_.clock().now();
     drain_deadline_ = now + drain_timeout_;
     relay_->drain(now);
-    const RelayStatus status = relay_->status(now);
+    const RelayStatus status = status_at(now);
     log_event(LogLevel::kInfo, "draining",
               {{"relay", raw(id_)}, {"viewers", status.own.members + status.own.guests}});
     publish(status);
@@ -301,7 +331,8 @@ bool RelayServer::take_full_holders(ByteView datagram) {
 
 void RelayServer::keep_house(Instant now) {
   tell_of_holders(now);
-  RelayStatus status = relay_->status(now);
+  lecture_.remind(relay_->encoders());
+  RelayStatus status = status_at(now);
   measure_cpu(now, status);
   certificate_.advance(basics_.clock().wall());
   relay_->set_reachable(!certificate_.has_lapsed());

@@ -12,6 +12,7 @@
 #include "service/relay_server/viewer_ports.h"
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
+#include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
 #include "transport/net/addresses.h"
 #include "transport/srt/srt_splitter.h"
@@ -50,6 +51,12 @@ class RelayServer final : private RelayHost {
   void close_viewer(ConnectionId connection) override;
   void visit_ended(const Visit& visit) override;
 
+  void on_datagram(const Address& from, ByteView datagram);
+  LectureKeeper::Hooks lecture_hooks();
+  // With a new core, so that nothing of the last lecture is left.
+  void begin_lecture();
+  // Its totals are of all lectures so far.
+  [[nodiscard]] RelayStatus status_at(Instant now) const;
   RelayHooks admin_hooks();
   void on_signal(int signal);
   SideThread::Job read_keys(Reread reread, std::string fleet_secret);
@@ -73,6 +80,9 @@ class RelayServer final : private RelayHost {
   AddressBook encoders_;
   AddressBook neighbours_;
   FleetSocket fleet_;
+  LectureKeeper lecture_;
+  RelayConfig core_config_;
+  RelayStatus at_last_end_;
   std::optional<Relay> relay_;  // made last, once the contact is known
   CaptionPort caption_port_;
   ViewerPorts ports_;

@@ -39,6 +39,7 @@ class RequestRouter {
   void set_source(SourceState source) { source_ = source; }
   // The stream's earlier lectures have then ended.
   void set_lecture(LectureId lecture) { lecture_ = lecture; }
+  [[nodiscard]] LectureId lecture() const { return lecture_; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }
   [[nodiscard]] CaptionDesk& desk() { return desk_; }
 

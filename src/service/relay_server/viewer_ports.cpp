@@ -29,7 +29,7 @@ std::size_t tcp_connection_cap() {
 
 ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
                          const ServedCertificate& served, RequestRouter& router, std::optional<Relay>& relay,
-                         RelayCaptions& captions)
+                         CaptionPort& captions)
     : loop_(loop), clock_(clock), router_(router), relay_(relay), captions_(captions) {
   listen(settings, served);
   if (!http_->has_bbr()) {
@@ -86,6 +86,10 @@ void ViewerPorts::expel(ConnectionId connection) {
   relay_->on_viewer_closed(clock_.now(), connection);
 }
 
+void ViewerPorts::expel_all() {
+  while (!admitted_.empty()) expel(admitted_.begin()->first);
+}
+
 HolderRoll::Seated ViewerPorts::personal_seats() const {
   HolderRoll::Seated seated;
   for (const ConnectionId connection : relay_->seats()) {
@@ -110,7 +114,7 @@ void ViewerPorts::set_certificate(const ServedCertificate& served) {
 }
 
 void ViewerPorts::deliver(Instant now, ConnectionId connection, ByteView message) {
-  if (!captions_.on_viewer_message(now, connection, message))
+  if (!captions_.captions().on_viewer_message(now, connection, message))
     relay_->on_viewer_message(now, connection, message);
 }
 
@@ -119,12 +123,13 @@ int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std
   WatchDecision decision =
       router_.watch({.target = std::string(path), .headers = {{"origin", std::string(origin)}}});
   if (decision.response.status == kStatusOk) {
-    admitted_[connection] = {std::move(decision.hold), decision.holder, ++opened_};
+    admitted_[connection] = {std::move(decision.hold), decision.holder, ++opened_, decision.lecture};
   }
   return decision.response.status;
 }
 
 void ViewerPorts::on_opened(Instant now, ConnectionId connection) {
+  if (!admitted_.contains(connection)) return close(connection);
   relay_->on_viewer_opened(clock_.from_machine(now), connection, Carrier::kWebTransport);
 }
 
@@ -140,15 +145,17 @@ void ViewerPorts::on_closed(Instant now, ConnectionId connection) {
 HttpResponse ViewerPorts::on_upgrade(ConnectionId connection, const HttpRequest& request) {
   WatchDecision decision = router_.watch(request);
   if (decision.response.status == kStatusOk) {
-    websocket_tickets_[connection] = {std::move(decision.hold), decision.holder};
+    websocket_tickets_[connection] = {std::move(decision.hold), decision.holder, 0, decision.lecture};
   }
   return std::move(decision.response);
 }
 
 // If the loop is so far behind that it drops a post, the core or the viewer times the connection out.
 void ViewerPorts::on_opened(ConnectionId connection) {
-  loop_.post([this, connection, holder = websocket_tickets_[connection].holder] {
-    admitted_[connection] = {.holder = holder, .order = ++opened_};
+  const Admitted& ticket = websocket_tickets_[connection];
+  loop_.post([this, connection, holder = ticket.holder, lecture = ticket.lecture] {
+    if (lecture != router_.lecture()) return close(connection);
+    admitted_[connection] = {.holder = holder, .order = ++opened_, .lecture = lecture};
     relay_->on_viewer_opened(clock_.now(), connection, Carrier::kWebSocket);
   });
 }

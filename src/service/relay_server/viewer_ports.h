@@ -3,8 +3,8 @@
 #include <memory>
 #include <unordered_map>
 
-#include "core/captions/caption_servers.h"
 #include "core/relay/relay.h"
+#include "service/relay_server/caption_port.h"
 #include "service/relay_server/certificate_files.h"
 #include "service/relay_server/request_router.h"
 #include "transport/endpoint/quic_endpoint.h"
@@ -19,12 +19,14 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   // `relay` is first used once the loop runs.
   ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
               const ServedCertificate& served, RequestRouter& router, std::optional<Relay>& relay,
-              RelayCaptions& captions);
+              CaptionPort& captions);
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
   // As close(), for a connection that the core has not given up.
   void expel(ConnectionId connection);
+  // Expels them all, at a lecture's end.
+  void expel_all();
   [[nodiscard]] HolderRoll::Seated personal_seats() const;
   // As QuicEndpoint::flush(), on the machine's clock.
   Instant flush(Instant now);
@@ -42,6 +44,7 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
     TicketHold hold;
     std::optional<HolderTag> holder;
     std::uint64_t order = 0;
+    LectureId lecture{};
   };
 
   void listen(const RelaySettings& settings, const ServedCertificate& served);
@@ -63,7 +66,7 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   const ServerClock& clock_;
   RequestRouter& router_;
   std::optional<Relay>& relay_;
-  RelayCaptions& captions_;
+  CaptionPort& captions_;
   std::uint64_t opened_ = 0;
   std::unordered_map<ConnectionId, Admitted> admitted_;           // on either carrier
   std::unordered_map<ConnectionId, Admitted> websocket_tickets_;  // the HTTP thread's

@@ -4,7 +4,6 @@
 #include <cstring>
 #include <utility>
 
-#include "core/fleet/envelope.h"
 #include "service/server/log.h"
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
@@ -28,17 +27,6 @@ std::optional<Seal::Mark> read_greeting(ByteView message) {
   if (message.size() != sizeof mark) return std::nullopt;
   std::memcpy(&mark, message.data(), sizeof mark);
   return mark;
-}
-
-// Servers of earlier versions know no ids, and each side must still learn why it is not attached.
-bool tells_of_other_version(ByteView datagram) {
-  const std::optional<Envelope> envelope = Envelope::open(datagram);
-  if (!envelope || envelope->session != SessionId{} || envelope->message.size() < 2) return false;
-  bool tells = wire::offers_no_shared_version<wire::Attach>(envelope->message);
-  wire::dispatch<wire::Rejection>(envelope->message, [&](const wire::Rejection& rejection) {
-    tells = rejection.reason == RefusalReason::kVersion;
-  });
-  return tells;
 }
 
 }  // namespace
@@ -91,7 +79,6 @@ void FleetSocket::on_packet(const Address& from, ByteView packet) {
     on_fresh(from, *opened);
   } else if (opened->standing == Seal::Standing::kMisaddressed && !opened->message.empty()) {
     if (!read_greeting(opened->message)) greet(from, opened->sender, Seal::mark_of(packet));
-    if (tells_of_other_version(opened->message)) receiver_(from, opened->message);
   }
 }
 

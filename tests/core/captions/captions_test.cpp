@@ -27,9 +27,7 @@ class Fleet {
     for (std::uint16_t node = 0; node < kServers; ++node) start(node);
   }
 
-  void start(std::uint16_t node, std::string_view stream = "lecture") {
-    servers_[node] = std::make_unique<Server>(*this, node, stream);
-  }
+  void start(std::uint16_t node) { servers_[node] = std::make_unique<Server>(*this, node); }
   void kill(std::uint16_t node) { servers_.erase(node); }
   void seat(std::uint16_t viewer, std::uint16_t relay) { viewers_[viewer].relay = relay; }
   void post(std::uint16_t relay, std::uint64_t id, const std::string& text, std::uint64_t after = 0) {
@@ -68,11 +66,8 @@ class Fleet {
 
  private:
   struct Server final : RelayCaptions::Host {
-    Server(Fleet& own_fleet, std::uint16_t own_node, std::string_view stream)
-        : fleet(own_fleet),
-          node(own_node),
-          encoder(fleet.random_(), stream, *this),
-          relay(fleet.random_(), stream, *this) {}
+    Server(Fleet& own_fleet, std::uint16_t own_node)
+        : fleet(own_fleet), node(own_node), encoder(fleet.random_(), *this), relay(fleet.random_(), *this) {}
 
     void send_to_server(const Address& to, ByteView head, ByteView body) override {
       Bytes datagram(head.begin(), head.end());
@@ -453,18 +448,6 @@ TEST(Captions, ServersThatHaveRestartedPassOnNoRecordedLine) {
   EXPECT_EQ(fleet.shown(kViewer), Lines{"today's line"});
 }
 
-TEST(Captions, NoLinePassesBetweenServersOfTwoStreams) {
-  Fleet fleet(1, 0);
-  fleet.start(5, "chemistry");
-  fleet.seat(kViewer, 4);
-  fleet.seat(kViewer + 1, 5);
-  fleet.post(5, 1, "acids");
-  fleet.post(4, 2, "forces");
-  fleet.run(5s);
-  EXPECT_EQ(fleet.shown(kViewer), Lines{"forces"});
-  EXPECT_TRUE(fleet.shown(kViewer + 1).empty());
-}
-
 TEST(Captions, AViewerGetsTenAnswersASecondAndItsFloodIsLeftToTheCore) {
   struct Host final : RelayCaptions::Host {
     void send_to_server(const Address& /*to*/, ByteView /*head*/, ByteView /*body*/) override {}
@@ -475,7 +458,7 @@ TEST(Captions, AViewerGetsTenAnswersASecondAndItsFloodIsLeftToTheCore) {
     std::vector<ConnectionId> seats() override { return {}; }
     int answers = 0;
   } host;
-  RelayCaptions relay(7, "lecture", host);
+  RelayCaptions relay(7, host);
   const Instant now{1000s};
   relay.log().add(now, {.id = 1, .text = "hello"});
   const wire::Writer request = wire::write(wire::CaptionRequest{.log = 7});

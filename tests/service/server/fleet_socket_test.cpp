@@ -116,20 +116,5 @@ TEST_F(FleetSockets, CarryAPieceOfAFleetOfAnyAge) {
   EXPECT_THAT(receiver->heard, ElementsAre(Bytes{1, 1}, datagram));
 }
 
-TEST_F(FleetSockets, ARequestOfAnEarlierVersionNeedsNoId) {
-  Seal old(kSecret);
-  const auto attach = [](std::uint8_t version) {
-    Bytes datagram(sizeof(SessionId));
-    std::ranges::copy(wire::write(wire::Attach{.version = version}).view(), std::back_inserter(datagram));
-    return datagram;
-  };
-  for (const std::uint8_t version : {std::uint8_t{3}, kFleetProtocolVersion}) {
-    const ByteView packet = old.seal(std::nullopt, attach(version), {});
-    send_from_elsewhere({Bytes(packet.begin(), packet.end())});
-  }
-  send_and_wait({2, 2});
-  EXPECT_THAT(receiver->heard, ElementsAre(attach(3), Bytes{2, 2}));
-}
-
 }  // namespace
 }  // namespace holdfast

@@ -1,5 +1,5 @@
 // Asks the join endpoint where to watch, with the student's ticket.
-import { urlAt } from "../terms";
+import { queryOf, urlAt } from "../terms";
 import type { Invitation } from "../terms";
 import { recall, remember, ticketInLink } from "./memory";
 
@@ -7,6 +7,8 @@ export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticket
 
 export type JoinAnswer =
   | { outcome: "invited"; invitation: Invitation; hasStarted: boolean; hasEnded: boolean }
+  /** For good. With `hasNext`, the same link is for the stream's next lecture too. */
+  | { outcome: "ended"; hasNext: boolean }
   | { outcome: "denied"; denial: Denial; reason: string }
   /** A browser does not tell a closed port from the false certificate of a network that wants a sign-in. */
   | { outcome: "unreachable"; sign: "silence" | "turnedAway" | "strangePage" };
@@ -14,6 +16,7 @@ export type JoinAnswer =
 const timeoutMs = 4000;
 // A closed port or a proxy's error comes back within this. A missing router takes 3 s to give up on.
 const promptMs = 2500;
+const gone = 410;
 const networkAuthenticationRequired = 511;
 const maxReasonLength = 200;
 const maxContacts = 16;
@@ -32,20 +35,20 @@ function isStrangePage({ ok, status, headers }: Response): boolean {
   return status === networkAuthenticationRequired || (ok && /html/i.test(headers.get("content-type") ?? ""));
 }
 
-async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer> {
+async function ask(endpoint: string, ticket: string | null, lecture?: string): Promise<JoinAnswer> {
   if (ticket !== null && ticket.length > maxTicketLength) {
     const reason = "It is far too long. Copy the link again from your course page.";
     return { outcome: "denied", denial: "ticketInvalid", reason };
   }
   const askedAt = performance.now();
   try {
-    const query = ticket === null ? "" : `?ticket=${encodeURIComponent(ticket)}`;
-    const response = await fetch(endpoint + query, {
+    const response = await fetch(endpoint + queryOf({ ticket, lecture }), {
       cache: "no-store",
       signal: AbortSignal.timeout(timeoutMs),
     });
     if (isStrangePage(response)) return { outcome: "unreachable", sign: "strangePage" };
     const body = (await response.json()) as Record<string, unknown>;
+    if (response.status === gone && body.code === "ended") return { outcome: "ended", hasNext: false };
     if ([401, 403, 429].includes(response.status)) {
       const reason = typeof body.error === "string" ? body.error.slice(0, maxReasonLength) : "";
       return { outcome: "denied", denial: denialOf(response.status, body.code, ticket), reason };
@@ -54,7 +57,8 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
       const contacts = body.contacts.filter((contact) => typeof contact === "string").slice(0, maxContacts);
       const pass = typeof body.ticket === "string" && body.ticket !== "" ? body.ticket : ticket;
       if (contacts.length > 0) {
-        const invitation = { stream: body.stream, contacts, ticket: pass };
+        const id = typeof body.lecture === "string" ? body.lecture : undefined;
+        const invitation = { stream: body.stream, lecture: id, tab: recall().tab, contacts, ticket: pass };
         const [hasStarted, hasEnded] = [body.not_started !== true, body.ended === true];
         return { outcome: "invited", invitation, hasStarted, hasEnded };
       }
@@ -63,6 +67,19 @@ async function ask(endpoint: string, ticket: string | null): Promise<JoinAnswer>
     console.warn("The join endpoint gave no answer", error);
   }
   return { outcome: "unreachable", sign: performance.now() - askedAt < promptMs ? "turnedAway" : "silence" };
+}
+
+/** A page that has been invited to a lecture asks for no other. */
+async function askForOwnLecture(endpoint: string): Promise<JoinAnswer> {
+  const { pass, lecture } = recall();
+  const link = ticketInLink();
+  // A pass outlasts the link that it was given for.
+  const answer = await ask(endpoint, pass ?? link, lecture);
+  if (answer.outcome === "denied" && pass !== undefined) return ask(endpoint, link ?? pass, lecture);
+  if (answer.outcome !== "ended") return answer;
+  const next = await ask(endpoint, link);
+  if (lecture === undefined) return next.outcome === "denied" ? answer : next;
+  return { outcome: "ended", hasNext: next.outcome === "invited" };
 }
 
 export function joinEndpointOf(contact: string): string {
@@ -78,21 +95,22 @@ export class Joiner {
   /** Every relay is a front door, so one that does not answer is passed over until another fails. */
   async join(): Promise<JoinAnswer> {
     const endpoint = this.endpoints[this.failures % this.endpoints.length] ?? "join";
-    const { pass } = recall();
-    // A pass outlasts the link that it was given for.
-    let answer = await ask(endpoint, pass ?? ticketInLink());
-    if (answer.outcome === "denied" && pass !== undefined)
-      answer = await ask(endpoint, ticketInLink() ?? pass);
+    const answer = await askForOwnLecture(endpoint);
 
     if (answer.outcome === "unreachable") this.failures += 1;
     if (answer.outcome === "unreachable" && answer.sign === "strangePage") this.strangePage = answer;
     else if (answer.outcome !== "unreachable" || endpoint === "join") this.strangePage = undefined;
     if (answer.outcome === "invited") {
-      const { contacts, ticket } = answer.invitation;
+      const { contacts, ticket, lecture } = answer.invitation;
       const others = contacts.map(joinEndpointOf);
       this.endpoints = [...new Set([endpoint, "join", ...others.slice(1)])];
       this.failures = 0;
-      if (ticket !== null) remember({ pass: ticket });
+      remember({ lecture, pass: ticket ?? undefined });
+    }
+    // Once the student has been told, a reload is a wish for the next lecture.
+    if (answer.outcome === "ended") {
+      remember({ lecture: undefined, seat: undefined });
+      return answer;
     }
     return this.strangePage ?? answer;
   }

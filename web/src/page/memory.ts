@@ -4,6 +4,9 @@ import type { Seat } from "../terms";
 
 export interface Memory {
   pass?: string;
+  lecture?: string;
+  /** Lets a relay tell which of its connections are this tab's. */
+  tab?: string;
   reloadedToUpdate?: boolean;
   seat?: Seat;
 }
@@ -52,13 +55,18 @@ function takeNote(storage: Storage): Note | null {
   return JSON.parse(text ?? "null") as Note | null;
 }
 
+function drawTabKey(): string {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => (byte % 16).toString(16)).join("");
+}
+
 /** Takes over from the page before. A duplicated tab has the same history, and must not take the first one's seat. */
 export function inherit(): void {
   const note = withStorage(takeNote);
   const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  const { seat, pass } = recall();
+  const { seat, pass, tab } = recall();
   remember({
     seat: note?.seat ?? (navigation?.type === "reload" ? seat : undefined),
+    tab: note?.tab ?? (navigation?.type === "reload" ? tab : undefined) ?? drawTabKey(),
     pass: pass ?? (note?.ticket === ticket ? note.pass : undefined),
   });
   addEventListener("hashchange", () => remember({}));

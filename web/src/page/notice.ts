@@ -26,6 +26,8 @@ export interface Situation {
   state: PlayerState;
   /** A countdown, or the relay's own words. */
   aside?: string;
+  /** The lecture has ended, and the link is for the next one too. */
+  hasNext?: boolean;
 }
 
 type Tone = "live" | "wait" | "idle" | "trouble" | "warn" | "stop" | "over";
@@ -186,13 +188,14 @@ export class Notice {
     };
   }
 
-  show({ state, aside = "" }: Situation, stream: string, supportCode: string): void {
+  show({ state, aside = "", hasNext = false }: Situation, stream: string, supportCode: string): void {
     const [tone, badge, headline, advice] = wordings[state];
     Object.assign(this.player.dataset, { state, tone });
     const texts = { badge, headline, advice, aside, stream, "support-code": supportCode };
     for (const [id, text] of Object.entries(texts)) setText(element(id, HTMLElement), text);
     element("support", HTMLElement).hidden = supportCode === "" || state === "live";
-    this.reload.hidden = state !== "outdated";
+    this.reload.hidden = state !== "outdated" && !hasNext;
+    setText(this.reload, hasNext ? "Go to the next lecture" : "Reload the page");
     const title = `${badge} · ${stream === "" ? "Holdfast" : stream}`;
     if (document.title !== title) document.title = title;
   }

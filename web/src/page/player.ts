@@ -24,7 +24,7 @@ const renderMs = 250;
 // While the core finds no seat, its contacts or its ticket may be out of date. Otherwise they age slowly.
 const rejoinSeatlessMs = 3000;
 const rejoinDeniedMs = 15_000;
-// A refusal does not say that the lecture has ended, or that the next has begun.
+// A refusal does not say that the lecture has ended.
 const rejoinRefusedMs = 10_000;
 const rejoinSeatedMs = 600_000;
 const reloadMs = 2000;
@@ -62,6 +62,7 @@ export class Player {
   private invitation: Invitation | undefined;
   /** A state that nothing but a reload ends. */
   private final: PlayerState | undefined;
+  private hasNextLecture = false;
   private soundUnsupported = false;
 
   async run(): Promise<void> {
@@ -93,6 +94,11 @@ export class Player {
   }
 
   private accept(answer: JoinAnswer): void {
+    if (answer.outcome === "ended") {
+      this.hasNextLecture = answer.hasNext;
+      this.finish("ended");
+      return;
+    }
     this.witness.onAnswer(answer);
     if (answer.outcome === "invited") {
       this.invitation = answer.invitation;
@@ -138,7 +144,7 @@ export class Player {
 
   private onPicture(picture: Picture, dueAt: number): void {
     // It may have been held, or in the decoder, when the lecture ended.
-    if (hasNoLecture(this.witness.status)) return;
+    if (this.final === "ended" || hasNoLecture(this.witness.status)) return;
     const wasFresh = this.screen.isFresh();
     if (this.screen.paint(picture, dueAt, this.witness.status)) announce("picture", picture);
     if (!wasFresh) this.render();
@@ -190,7 +196,9 @@ export class Player {
   }
 
   private render(): void {
-    const situation = this.final ? { state: this.final } : this.witness.situation();
+    const situation = this.final
+      ? { state: this.final, hasNext: this.hasNextLecture }
+      : this.witness.situation();
     this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
     if (situation.state === "ended") this.screen.clear();
     this.screen.mark(situation.state);

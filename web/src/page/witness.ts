@@ -34,6 +34,8 @@ const unreachableStates = {
 // In these the page would not hear of the next lecture, and the student can do something about it.
 const statesThatOutrankTheEnd: PlayerState[] = ["offline", "signIn", "outdated", "unknownStream"];
 
+type Answer = Exclude<JoinAnswer, { outcome: "ended" }>;
+
 interface Pictures {
   hasPicture(): boolean;
   isFresh(): boolean;
@@ -42,7 +44,7 @@ interface Pictures {
 
 export class Witness {
   status: ViewerStatus | undefined;
-  answer: JoinAnswer | undefined;
+  answer: Answer | undefined;
   /** Why the Worker does not start, once that is more than bad luck. */
   startFailure: string | undefined;
   /** For how long the join endpoint has answered while the core, which runs, has had no seat. */
@@ -65,7 +67,7 @@ export class Witness {
     document.addEventListener("visibilitychange", () => (this.shownAt = performance.now()));
   }
 
-  onAnswer(answer: JoinAnswer): void {
+  onAnswer(answer: Answer): void {
     const now = performance.now();
     const since = this.seatless?.since ?? now;
     this.seatless = answer.outcome === "invited" && this.status ? { since, ms: now - since } : undefined;

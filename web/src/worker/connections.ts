@@ -1,6 +1,6 @@
 // The core's connections, over WebTransport datagrams or WebSocket messages.
-import { needsTls } from "../terms";
-import type { Carrier } from "../terms";
+import { needsTls, queryOf } from "../terms";
+import type { Carrier, Invitation } from "../terms";
 
 /** Never called from inside a method of Connections. */
 export interface ConnectionListener {
@@ -99,8 +99,8 @@ export class Connections {
 
   constructor(private readonly listener: ConnectionListener) {}
 
-  useTicket(ticket: string | null): void {
-    this.path = ticket === null ? "/watch" : `/watch?ticket=${encodeURIComponent(ticket)}`;
+  useInvitation({ ticket, lecture, tab }: Invitation): void {
+    this.path = `/watch${queryOf({ ticket, lecture, tab })}`;
   }
 
   connect(connection: number, contact: string, carrier: Carrier): void {

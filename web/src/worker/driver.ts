@@ -51,13 +51,13 @@ export class Driver implements Host {
     this.input((core) => {
       switch (order.type) {
         case "start":
-          this.connections.useTicket(order.invitation.ticket);
+          this.connections.useInvitation(order.invitation);
           core.start(order.invitation, order.formerSeat);
           core.setVisible(order.visible);
           setInterval(this.tick.bind(this), tickMs);
           break;
         case "renew":
-          this.connections.useTicket(order.invitation.ticket);
+          this.connections.useInvitation(order.invitation);
           core.addContacts(order.invitation.contacts);
           break;
         case "visible":

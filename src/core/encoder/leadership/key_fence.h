@@ -37,6 +37,7 @@ class KeyFence {
 
   // False while the other encoder is heard, here or by a relay that is.
   bool declare_peer_dead(Instant now);
+  void inherit_declaration(const KeyFence& last) { is_peer_declared_dead_ = last.is_peer_declared_dead_; }
   [[nodiscard]] bool is_peer_declared_dead() const { return is_peer_declared_dead_; }
   // It hears too few of those whose votes it needs.
   [[nodiscard]] bool lacks_quorum(Instant now) const { return !is_quorum(votes_within_reach(now)); }

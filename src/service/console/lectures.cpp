@@ -1,0 +1,119 @@
+#include "service/console/lectures.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/wire/lecture_id.h"
+#include "service/access/secrets.h"
+#include "service/console/admin_client.h"
+
+namespace holdfast::inline service {
+namespace {
+
+struct Lecture {
+  [[nodiscard]] std::string title() const {
+    return fmt::format("Lecture {} of {} ({})", number_of(id), stream, format_lecture_id(id));
+  }
+
+  std::string stream;
+  LectureId id{};
+  std::string phase;
+  std::string not_stored;
+};
+
+Lecture read_lecture(const AdminClient& encoder, const std::string& answer) try {
+  const auto json = nlohmann::json::parse(answer);
+  return {json.at("stream"), LectureId{parse_hex_id(json.at("lecture").get<std::string>()).value_or(0)},
+          json.at("phase"), json.value("not_stored", "")};
+} catch (const nlohmann::json::exception&) {
+  throw ServerError(encoder.address() + " does not say which lecture it has");
+}
+
+// Any encoder will do, since it tells all the other servers.
+class Fleet {
+ public:
+  Fleet(const Sources& sources, const std::string& admin) : settings_(load_settings(sources)) {
+    settings_.relay.id.reset();
+    std::optional<ServerError> failure;
+    for (const EncoderSettings& each : load_listed_encoders(sources)) {
+      settings_.encoder = each;
+      try {
+        encoder_.emplace(sources, settings_, admin);
+        if (encoder_->status()["role"] != "encoder")
+          throw ServerError(encoder_->address() + " is not an encoder");
+        current_ = read_lecture(*encoder_, encoder_->call("/lecture", ""));
+        return;
+      } catch (const ServerError& error) {
+        if (!failure) failure = error;
+      }
+    }
+    throw ServerError(failure->what());
+  }
+
+  [[nodiscard]] const Lecture& current() const { return current_; }
+
+  [[nodiscard]] Lecture order(const std::string& verb, LectureId lecture) const {
+    const std::string id = format_lecture_id(lecture);
+    return read_lecture(*encoder_,
+                        encoder_->call(fmt::format("/lecture/{}?lecture={}", verb, id),
+                                       lecture_proof(settings_.encoder.server.fleet_secret, verb, id)));
+  }
+
+ private:
+  Settings settings_;
+  std::optional<AdminClient> encoder_;
+  Lecture current_;
+};
+
+LectureId parse_lecture(const std::string& text, const std::string& stream, const char* others) {
+  const LectureId id{parse_hex_id(text).value_or(0)};
+  if (are_of_one_stream(id, first_lecture_of(stream)) && number_of(id) > 0) return id;
+  throw std::invalid_argument(fmt::format(
+      "the lecture must be {}the id of one of {}, as `holdfast lecture list` shows it", others, stream));
+}
+
+}  // namespace
+
+void list_lectures(const Sources& sources, const std::string& admin, std::ostream& out) {
+  const Lecture current = Fleet(sources, admin).current();
+  if (number_of(current.id) > 1)
+    out << Lecture{current.stream, LectureId{raw(current.id) - 1}}.title() << " has ended.\n";
+  out << current.title()
+      << (current.phase == "awaited" ? " has not begun.\n"
+          : current.phase == "begun" ? " has begun.\n"
+                                     : " has played to the end of its recording.\n");
+}
+
+bool end_lecture(const Sources& sources, const std::string& admin, const std::string& id, std::ostream& out) {
+  const Fleet fleet(sources, admin);
+  Lecture ended = fleet.current();
+  if (!id.empty()) {
+    ended.id = parse_lecture(id, ended.stream, "");
+  } else if (ended.phase == "awaited") {
+    out << ended.title() << " has not begun, so there is nothing to end.\n";
+    return true;
+  }
+  const Lecture next = fleet.order("end", ended.id);
+  out << ended.title() << " has ended.\n";
+  if (next.phase == "awaited")
+    out << "The next begins when a presenter connects anew, or with `holdfast lecture start`.\n";
+  if (!next.not_stored.empty())
+    out << "But the encoder could not store that, and may forget it if every server restarts: "
+        << next.not_stored << '\n';
+  return next.not_stored.empty();
+}
+
+void start_lecture(const Sources& sources, const std::string& admin, std::ostream& out) {
+  const Fleet fleet(sources, admin);
+  out << fleet.order("start", fleet.current().id).title() << " has begun.\n";
+}
+
+LectureId find_lecture(const Sources& sources, const std::string& admin, const std::string& which) {
+  if (which != "current" && which != "next")
+    return parse_lecture(which, load_settings(sources).relay.server.stream, "current, next or ");
+  const Lecture current = Fleet(sources, admin).current();
+  return which == "next" && current.phase != "awaited" ? next_lecture(current.id) : current.id;
+}
+
+}  // namespace holdfast::inline service

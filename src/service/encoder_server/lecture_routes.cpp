@@ -1,0 +1,71 @@
+#include "service/encoder_server/lecture_routes.h"
+
+#include <nlohmann/json.hpp>
+
+#include "control/plan/lecture_life.h"
+#include "core/wire/lecture_id.h"
+#include "service/access/secrets.h"
+#include "service/admin/guard.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::array kPhaseNames{"awaited", "begun", "played_out"};
+
+HttpResponse plain(int status, const std::string& line) {
+  return {.status = status, .body = line + '\n'};
+}
+
+HttpResponse describe(const LecturePlan& plan, const std::optional<std::string>& why_not_stored = {}) {
+  nlohmann::ordered_json body{{"stream", plan.stream},
+                              {"lecture", format_lecture_id(plan.id)},
+                              {"number", number_of(plan.id)},
+                              {"phase", kPhaseNames.at(raw(plan.phase))}};
+  if (why_not_stored) body["not_stored"] = *why_not_stored;
+  return {.content_type = "application/json",
+          .body = body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace)};
+}
+
+struct LectureRoutes {
+  HttpResponse operator()(const HttpRequest& request) const {
+    const std::string route = request.method + ' ' + std::string(request.path());
+    LecturePlan plan = keeper.published();
+    if (route == "GET /lecture") return describe(plan);
+    const bool ends = route == "POST /lecture/end";
+    if (!ends && route != "POST /lecture/start") return plain(404, "no such page");
+    const std::string named = request.query("lecture");
+    if (!same_secret(request.header("x-holdfast-command"),
+                     lecture_proof(fleet_secret, ends ? "end" : "start", named)))
+      return plain(403, "this needs fleet.secret; use `holdfast lecture`");
+    const LectureId id{parse_hex_id(named).value_or(0)};
+    if (!are_of_one_stream(id, plan.id) || id > plan.id)
+      return plain(409, "this stream has had no such lecture");
+    if (ends) {
+      if (id == plan.id) plan = successor_of(plan, /*is_cut_off=*/true);
+    } else if (id < plan.id) {
+      return plain(409, "that lecture has ended");
+    } else if (plan.phase == LecturePhase::kAwaited) {
+      if (!has_source()) return plain(409, "it has no source; the lecture starts by itself when one comes");
+      plan.phase = LecturePhase::kBegun;
+      ++plan.revision;
+    }
+    return describe(plan, keeper.commit(plan));
+  }
+
+  std::string fleet_secret;
+  LectureKeeper& keeper;
+  std::function<bool()> has_source;
+};
+
+}  // namespace
+
+HttpHandler with_lecture_routes(const ServerSettings& settings, LectureKeeper& keeper,
+                                std::function<bool()> has_source, HttpHandler others) {
+  return [own = guarded(settings.admin_token,
+                        LectureRoutes{settings.fleet_secret, keeper, std::move(has_source)}),
+          others = std::move(others)](const HttpRequest& request) {
+    return request.path().starts_with("/lecture") ? own(request) : others(request);
+  };
+}
+
+}  // namespace holdfast::inline service
