@@ -1,6 +1,7 @@
 """A presenter who can call only one address reaches both encoders through a relay."""
 
 import signal
+import re
 import unittest
 
 from rig import HOLDFAST, until
@@ -35,6 +36,15 @@ class SplitSourceTest(SplitFleetTest):
 
     def refusal(self, *arguments):
         return self.run_to_end(HOLDFAST, "relay", "--config", self.config, "--id", 1, *arguments, code=2)
+
+    def test_the_presenter_and_the_relay_may_each_call_a_hosts_second_address(self):
+        text = re.sub(r"srt://127.0.0.1:(\d+)\?mode=listener", r"srt://0.0.0.0:\1", self.config.read_text())
+        self.config.write_text(re.sub(r"""('| listen = ")127.0.0.1:""", r"\g<1>127.0.0.3:", text))
+        encoders = [self.serve("encoder", number) for number in (1, 2)]
+        self.serve("relay", 1)
+        self.present(to=self.url().replace("127.0.0.1", "127.0.0.2"))
+        self.await_sources("live")
+        self.assertIn("is called from 127.0.0.1 through 127.0.0.1", encoders[0].log.read_text())
 
     def test_it_listens_beyond_loopback_only_with_a_passphrase(self):
         self.config.write_text(self.config.read_text().replace(f'encoder.input_passphrase = "{PASSPHRASE}"', ""))

@@ -1,6 +1,7 @@
 #include "transport/srt/srt_call.h"
 
 #include <fmt/format.h>
+#include <srt/access_control.h>
 #include <srt/srt.h>
 
 #include <algorithm>
@@ -68,6 +69,9 @@ tl::expected<std::unique_ptr<SrtCall>, std::string> SrtCall::dial(const SrtUrl& 
   if (!socket->set(SRTO_STREAMID, stream_id)) return tl::unexpected<std::string>("bad value for streamid");
   if (url.option("enforced_encryption") == "0") socket->set(SRTO_ENFORCEDENCRYPTION, 0);
   if (!socket->connect(*address, stop)) {
+    const int reason = srt_getrejectreason(socket->id());
+    if (reason == SRT_REJ_PEER || reason == SRT_REJX_NOTFOUND || reason == SRT_REJX_FALLBACK)
+      return tl::unexpected<std::string>(kSrtCallRefused);
     return tl::unexpected<std::string>(
         "no answer, or a wrong passphrase (to wait for a sender, add mode=listener)");
   }

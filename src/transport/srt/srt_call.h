@@ -15,6 +15,9 @@ namespace holdfast::inline transport {
 
 class SrtSocket;
 
+// The error of a call to a gateway that has no such stream, or none yet.
+inline constexpr const char* kSrtCallRefused = "the server refuses the call";
+
 // Sets the options of the URL. Returns the name of one that is refused.
 std::optional<std::string> configure_receiver(const SrtSocket& socket, const SrtUrl& url);
 

@@ -13,7 +13,6 @@
 #include "transport/net/socket_address.h"
 #include "transport/srt/copy_name.h"
 #include "transport/srt/srt_latency.h"
-#include "transport/srt/srt_log.h"
 #include "transport/srt/srt_socket.h"
 
 namespace holdfast::inline transport {
@@ -21,10 +20,13 @@ namespace {
 
 constexpr std::size_t kRememberedCopies = 64;
 
-void fit_latency(SRTSOCKET call, bool is_one_of_a_pair) {
-  const auto latency =
-      static_cast<int>((is_one_of_a_pair ? kLatencyOfAPair : fitting_latency(srt_handshake_time())).count());
-  srt_setsockflag(call, SRTO_RCVLATENCY, &latency, sizeof latency);
+void set_latency(SRTSOCKET call, std::chrono::milliseconds latency) {
+  const auto milliseconds = static_cast<int>(latency.count());
+  srt_setsockflag(call, SRTO_RCVLATENCY, &milliseconds, sizeof milliseconds);
+}
+
+std::uint32_t alias_of(const sockaddr& peer) {
+  return ntohl(reinterpret_cast<const sockaddr_in&>(peer).sin_addr.s_addr);
 }
 
 std::string last_error() {
@@ -73,30 +75,35 @@ class SrtListener::Call final : public SrtCall {
 tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell) {
   const auto address = resolve_address(url.place);
   if (!address) return tl::unexpected(address.error());
-  time_srt_handshakes();
   std::unique_ptr<SrtListener> listener(
       new SrtListener(std::move(tell), !sets_latency(url), url.is_one_of_a_pair));
   const auto socket = listener->socket_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
   if (const auto refused = configure_receiver(*socket, url))
     return tl::unexpected("bad value for " + *refused);
 
-  const int family = is_ipv4(*address) ? AF_INET : AF_INET6;
-  if (family == AF_INET6) socket->set(SRTO_IPV6ONLY, 0);
-  const SocketAddress bound = to_socket_address(*address, family);
-  const auto screen = [](void* self, SRTSOCKET call, int, const sockaddr*, const char* stream_id) {
+  const auto screen = [](void* self, SRTSOCKET call, int, const sockaddr* peer, const char* stream_id) {
     auto& called = *static_cast<SrtListener*>(self);
     // A relay's copies must reach both encoders at the same time.
-    if (called.fits_latency_ && !presenter_of_copy(stream_id)) fit_latency(call, called.is_one_of_a_pair_);
+    if (called.fits_latency_ && !presenter_of_copy(stream_id)) {
+      const Duration round_trip = called.door_->caller(alias_of(*peer)).handshake;
+      set_latency(call, called.is_one_of_a_pair_ ? kLatencyOfAPair : fitting_latency(round_trip));
+    }
     if (!called.has_turned_away(stream_id)) return 0;
     srt_setrejectreason(call, SRT_REJX_CONFLICT);
     return -1;
   };
   srt_listen_callback(socket->id(), screen, listener.get());
-  constexpr int kBacklog = 4;
-  if (srt_bind(socket->id(), &bound.any, static_cast<int>(socket_address_size(family))) != 0 ||
-      srt_listen(socket->id(), kBacklog) != 0) {
+  SocketAddress inner{.v4 = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}}};
+  int size = sizeof inner.v4;
+  if (srt_bind(socket->id(), &inner.any, size) != 0 || srt_getsockname(socket->id(), &inner.any, &size) != 0)
     return tl::unexpected(last_error());
+  try {
+    listener->door_.emplace(*address, ntohs(inner.v4.sin_port));
+  } catch (const std::system_error& error) {
+    return tl::unexpected(error.code().message());
   }
+  constexpr int kBacklog = 4;
+  if (srt_listen(socket->id(), kBacklog) != 0) return tl::unexpected(last_error());
   return listener;
 }
 
@@ -106,7 +113,7 @@ void SrtListener::accept_caller() {
   int size = sizeof peer;
   const SRTSOCKET id = srt_accept(socket_->id(), &peer.any, &size);
   if (id == SRT_INVALID_SOCK) return;
-  Caller caller{std::make_shared<SrtSocket>(SRT_EPOLL_IN, id), from_socket_address(peer.any)};
+  Caller caller{std::make_shared<SrtSocket>(SRT_EPOLL_IN, id), door_->caller(alias_of(peer.any)).address};
   caller.label = format_ip(caller.peer);
   const std::string stream_id = stream_id_of(id);
   if (const auto presenter = presenter_of_copy(stream_id)) {

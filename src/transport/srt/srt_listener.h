@@ -9,6 +9,7 @@
 #include <tl/expected.hpp>
 
 #include "transport/srt/srt_call.h"
+#include "transport/srt/srt_door.h"
 
 namespace holdfast::inline transport {
 
@@ -46,6 +47,7 @@ class SrtListener {
   // libsrt's thread reads these, until `socket_` is closed.
   std::mutex mutex_;
   std::deque<std::string> turned_away_;
+  std::optional<SrtDoor> door_;
   std::shared_ptr<SrtSocket> socket_;
   // Connected, but not yet heard. It may be the presenter, back before the old call is known to be dead.
   std::optional<Caller> caller_;

@@ -2,10 +2,7 @@
 
 #include <srt/srt.h>
 
-#include <cstdio>
-#include <map>
 #include <mutex>
-#include <string_view>
 
 #include "core/base/token_bucket.h"
 #include "transport/net/clock.h"
@@ -16,43 +13,15 @@ namespace {
 // Anyone can cause a line, by calling with no passphrase.
 constexpr double kLinesPerSecond = 2;
 constexpr double kLinesAtOnce = 20;
-constexpr std::size_t kMaxHandshakes = 1024;
-// A caller repeats a request that has had no answer.
-constexpr Duration kRequestPeriod = 250ms;
-constexpr Duration kAbandonedHandshake = 1s;
 
 struct Route {
   std::mutex mutex;
-  void (*log)(const std::string&) = [](const std::string& line) {
-    std::fprintf(stderr, "%s\n", line.c_str());
-  };
+  void (*log)(const std::string&) = [](const std::string&) {};
   TokenBucket budget{kLinesPerSecond, kLinesAtOnce};
 };
 
-struct Handshake {
-  Instant began;
-  Instant last;
-};
-
-// Those of the port that this thread of libsrt's receives for, by the note that names their caller.
-thread_local std::map<std::string, Handshake> handshakes;
-thread_local Duration latest_handshake;
-
-void note_request(const char* note) {
-  const Instant now = monotonic_now();
-  if (handshakes.size() == kMaxHandshakes) handshakes.clear();
-  Handshake& handshake = handshakes.try_emplace(note, now, now).first->second;
-  if (now - handshake.last > kAbandonedHandshake) handshake = {now, now};
-  // A far caller would have been heard again meanwhile, so a whole period of silence was a lost request.
-  const Duration lost = (now - handshake.last) / kRequestPeriod * kRequestPeriod;
-  handshake.last = now;
-  latest_handshake = now - handshake.began - lost;
-}
-
-void pass_on(void* opaque, int level, const char* /*file*/, int /*line*/, const char* /*area*/,
+void pass_on(void* opaque, int /*level*/, const char* /*file*/, int /*line*/, const char* /*area*/,
              const char* message) {
-  if (std::string_view(message).starts_with(": PASSING request from")) note_request(message);
-  if (level > LOG_WARNING) return;
   Route& route = *static_cast<Route*>(opaque);
   const std::scoped_lock lock(route.mutex);
   if (route.budget.try_spend(monotonic_now(), 1)) route.log(std::string("libsrt") + message);
@@ -65,7 +34,7 @@ Route& the_route() {
     srt_setlogflags(SRT_LOGF_DISABLE_TIME | SRT_LOGF_DISABLE_THREADNAME | SRT_LOGF_DISABLE_SEVERITY |
                     SRT_LOGF_DISABLE_EOL);
     srt_setloghandler(made, pass_on);
-    srt_setloglevel(LOG_NOTICE);
+    srt_setloglevel(LOG_WARNING);
     return made;
   }();
   return *route;
@@ -77,14 +46,6 @@ void route_srt_log(void (*log)(const std::string& line)) {
   Route& route = the_route();
   const std::scoped_lock lock(route.mutex);
   route.log = log;
-}
-
-void time_srt_handshakes() {
-  the_route();
-}
-
-Duration srt_handshake_time() {
-  return latest_handshake;
 }
 
 }  // namespace holdfast::inline transport
