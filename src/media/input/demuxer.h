@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -10,21 +9,25 @@
 #include <string_view>
 #include <tl/expected.hpp>
 #include <utility>
-#include <vector>
 
 #include "core/base/time.h"
 #include "media/input/byte_feed.h"
-#include "media/input/dash_end.h"
 #include "media/input/ffmpeg.h"
 #include "media/input/held_picture.h"
 #include "media/input/input_place.h"
 #include "media/input/opened_sockets.h"
-#include "media/input/rendition_joint.h"
-#include "media/input/segment_watch.h"
+#include "media/input/segment_feed.h"
 #include "media/input/ts_gate.h"
+#include "media/input/two_lists.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline media {
+
+// An error that begins so is no fault: the input's server is there, and has no presenter yet.
+inline constexpr std::string_view kNobodyPublishes = "nobody is publishing there";
+inline constexpr std::string_view kForeignCodec =
+    "cannot decode its video, which is AV1 or another codec that FFmpeg cannot take from RTP; publish H.264 "
+    "or VP9";
 
 // One opening of an input. Its calls block until they are done, time out or are told to stop, unless a device
 // hangs. Its errors name their cause and no secret.
@@ -37,21 +40,22 @@ class Demuxer {
                                                                   std::function<void()> on_waiting = {},
                                                                   std::unique_ptr<ByteFeed> call = {});
   ~Demuxer();
-  [[nodiscard]] auto open_again() const { return open(place_, stop_); }
   void on_waiting(std::function<void()> on_waiting) { on_waiting_ = std::move(on_waiting); }
 
-  // It is replaced, and its streams with it, when the input brings new tables. Then generation() rises.
-  [[nodiscard]] AVFormatContext& context() const { return *context_; }
-  [[nodiscard]] int generation() const { return generation_; }
-  [[nodiscard]] bool is(std::string_view format) const { return context_->iformat->name == format; }
+  // That of the last packet. It is replaced, and its streams with it, when the input brings new tables or a
+  // playlist a new run. Then generation() rises.
+  [[nodiscard]] AVFormatContext& context() const { return *giver_->context_; }
+  [[nodiscard]] int generation() const { return giver_->generation_; }
+  [[nodiscard]] bool is(std::string_view format) const { return context().iformat->name == format; }
   [[nodiscard]] bool is_transport_stream() const { return is("mpegts"); }
   // One that serves JPEGs over HTTP, with no timestamps and no end.
   [[nodiscard]] bool is_web_camera() const;
-  [[nodiscard]] bool is_live_playlist() const { return is("hls") && context_->duration <= 0; }
-  [[nodiscard]] bool is_download_of_no_size() const { return has_no_size_ && !is("hls"); }
-  // It comes over HTTP, and states neither its size nor its length.
-  [[nodiscard]] bool is_endless_download() const;
-  [[nodiscard]] Instant opened_at() const { return opened_at_; }
+  [[nodiscard]] bool is_playlist() const { return segments_ != nullptr; }
+  [[nodiscard]] bool is_live_playlist() const { return is_live_playlist_; }
+  [[nodiscard]] bool lists_sound_apart() const { return sound_ != nullptr; }
+  // Its demuxer takes whatever follows an image for the next one.
+  [[nodiscard]] bool is_run_of_images() const;
+  [[nodiscard]] bool is_animation() const { return is("gif") || is("apng"); }
   // Whether its next packets may not exist yet.
   [[nodiscard]] bool may_be_live() const;
   // Whether a sender that is silent is still there.
@@ -65,16 +69,8 @@ class Demuxer {
 
   // Null at the end. A closed playlist's part is tried again while the reader has something `in_hand`.
   tl::expected<Owned<AVPacket>, std::string> read(Duration patience, Duration in_hand = {});
-  // The next read gives it again.
-  void put_back(Owned<AVPacket> packet) { put_back_.push_back(std::move(packet)); }
-  // Its bytes have ended in an error, though some packets may still be left.
-  [[nodiscard]] bool has_broken_off() const { return context_->pb != nullptr && context_->pb->error < 0; }
-  // That is how FFmpeg reports the orderly close of an answer with no length.
-  [[nodiscard]] bool was_closed() const { return has_broken_off() && context_->pb->error == AVERROR(EIO); }
-  // To FFmpeg, an answer in chunks ends alike with its last chunk and without, but it hangs up only at that.
-  [[nodiscard]] bool is_still_connected() const { return sockets_.has_connection(); }
-  // Why a part of a playlist was left out, if one was since the last call.
-  std::string take_lost_part() { return std::exchange(lost_part_, {}); }
+  // Why a part of a playlist could not be fetched, if that has happened since the last call.
+  std::string take_lost_part();
   // How long the input has kept the present read waiting. Time that this process was paused does not count.
   [[nodiscard]] Duration waited() const { return waited_; }
   [[nodiscard]] std::optional<Instant> heard_until() const {
@@ -85,27 +81,23 @@ class Demuxer {
 
  private:
   Demuxer(const InputPlace& place, std::stop_token stop)
-      : place_(place), url_(place.url), stop_(std::move(stop)), gate_(place.takes_any_sender) {}
+      : place_(place), stop_(std::move(stop)), gate_(place.takes_any_sender) {}
 
   tl::expected<void, std::string> connect();
-  int await_rtp(const AVDictionary* options);
+  int await_rtp();
   int follow_fragments();
+  int open_playlist(Opened first);
+  int open_run();
   int adjust();
-  int watch_playlist();
   void hear_rist(Duration step);
   int open_context(const AVInputFormat* format, AVDictionary** options);
   static int open_part(AVFormatContext* input, AVIOContext** opened, const char* url, int flags,
                        AVDictionary** options);
-  int open_watched_playlist();
-  bool open_at_joint();
-  bool wait_for_joint();
-  bool begin_at_near_joint();
-  bool read_tail(AVPacket& packet);
-  void pass_joint();
-  void skip_to_joint(AVIOContext& part);
-  bool has_come_before(const AVPacket& packet);
-  bool wait_to_try_part_again();
-  bool pause(Duration length);
+  [[nodiscard]] bool may_be_endless() const;
+  tl::expected<Owned<AVPacket>, std::string> read_own(Duration patience, Duration in_hand);
+  tl::expected<void, std::string> look_ahead(AVMediaType type, Duration patience, Duration in_hand);
+  int go_on();
+  int refuse(std::string cause);
   void start_waiting(Duration patience);
   static int read_feed(void* demuxer, std::uint8_t* into, int size);
   static int must_give_up(void* demuxer);
@@ -113,8 +105,6 @@ class Demuxer {
   [[nodiscard]] std::string explain(int error) const;
 
   const InputPlace place_;
-  std::string url_;  // of the one variant that is played, if that has to be watched
-  const Instant opened_at_ = monotonic_now();
   OpenedSockets sockets_;
   std::stop_token stop_;
   std::function<void()> on_waiting_;
@@ -126,23 +116,22 @@ class Demuxer {
   int new_senders_ = 0;
   bool is_opening_ = false;
   bool has_no_size_ = false;
-  Duration in_hand_{};  // as the present read began
   bool is_kept_alive_ = false;
-  int last_opening_ = 0;  // of a part, as an AVERROR
-  std::string lost_part_;
-  std::vector<Owned<AVPacket>> put_back_;
+  std::string refusal_;
 
-  // Only for live DASH.
-  std::deque<std::size_t> dash_packets_;  // hashes of the latest
-  std::optional<DashEnd> dash_end_;
+  // Only for a playlist.
+  Opened playlist_text_;  // while it is being opened
+  SegmentFeed* segments_ = nullptr;
+  bool is_live_playlist_ = false;
+  int lost_run_ = 0;  // why one could not be opened, as an AVERROR
 
-  std::string first_list_;                // a playlist's text, while it is being opened
-  std::optional<SegmentWatch> segments_;  // only for a playlist with a discontinuity
-
-  // Only for a master playlist that lists its sound apart.
-  std::optional<RenditionJoint> joint_;
-  enum class JointSearch : std::uint8_t { kNone, kLive, kClosed, kFailed, kOver };
-  JointSearch joint_search_ = JointSearch::kNone;
+  // Only if it lists its sound apart.
+  std::unique_ptr<Demuxer> sound_;
+  const Demuxer* giver_ = this;
+  TwoLists turns_;
+  Owned<AVPacket> next_;
+  Duration next_stamp_{};
+  bool has_ended_ = false;
 
   // Only for RIST, whose sender reports several times a second even if it has nothing to send.
   std::int64_t last_datagram_ = 0;
@@ -152,14 +141,13 @@ class Demuxer {
   std::optional<HeldPicture> held_picture_;
   bool flushes_ = false;
 
-  // Only for a pipe, an SRT call and MPEG-TS. FFmpeg reads other inputs itself.
+  // Only for a pipe, an SRT call, a playlist and MPEG-TS. FFmpeg reads other inputs itself.
   std::unique_ptr<ByteFeed> feed_;
   TsGate gate_;
   Owned<AVIOContext> io_;
 
   Owned<AVFormatContext> context_;
-  Owned<AVFormatContext> beyond_joint_;  // the next, while a list's tail is read
-  AVIOContext* connection_ = nullptr;    // the context's, or the feed's
+  AVIOContext* connection_ = nullptr;  // the context's, or the feed's
 };
 
 }  // namespace holdfast::inline media

@@ -15,6 +15,9 @@ extern "C" {
 }
 
 #include <memory>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "core/base/invariant.h"
 
@@ -38,6 +41,29 @@ struct FfmpegFree {
 
 template <typename Object>
 using Owned = std::unique_ptr<Object, FfmpegFree>;
+
+// A connection or a file that FFmpeg has opened.
+struct FfmpegClose {
+  void operator()(AVIOContext* io) const { avio_closep(&io); }
+};
+using Opened = std::unique_ptr<AVIOContext, FfmpegClose>;
+
+// FFmpeg takes out those that it uses.
+class Options {
+ public:
+  explicit Options(const std::vector<std::pair<std::string, std::string>>& options = {}) {
+    for (const auto& [name, value] : options) set(name.c_str(), value);
+  }
+  Options(const Options&) = delete;
+  Options& operator=(const Options&) = delete;
+  ~Options() { av_dict_free(&options_); }
+
+  void set(const char* name, const std::string& value) { av_dict_set(&options_, name, value.c_str(), 0); }
+  AVDictionary** get() { return &options_; }
+
+ private:
+  AVDictionary* options_ = nullptr;
+};
 
 inline Owned<AVFrame> allocate_frame(AVPixelFormat format, int width, int height) {
   Owned<AVFrame> frame(av_frame_alloc());

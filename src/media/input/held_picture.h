@@ -19,8 +19,7 @@ class HeldPicture {
 
  private:
   std::int64_t parsed_bytes_ = 0;
-  std::int64_t last_fragment_ = 0;
-  std::int64_t full_fragment_ = 0;
+  bool is_marked_ = false;  // the last packet that the parser was given
   std::int64_t first_stamp_ = AV_NOPTS_VALUE;
   Duration waited_{};
 };

@@ -199,6 +199,17 @@ bool is_network_url(const std::string& text, std::size_t colon) {
   return name == "rtsp" || name == "rtsps" || text.compare(colon, 3, "://") == 0;
 }
 
+// Only the operator knows whether an answer with no length is live.
+tl::expected<InputPlace, std::string> declared_place(const std::string& word, const std::string& url) {
+  if (!url.starts_with("http://") && !url.starts_with("https://"))
+    return tl::unexpected(word + ": goes only before an http:// or https:// URL");
+  return url_place(url.substr(0, url.find(':')), url).map([&](InputPlace place) {
+    place.is_said_to_end = word == "recorded";
+    if (!place.is_said_to_end) place.kind = InputKind::kNetwork;
+    return place;
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> InputPlace::option(const char* name) const {
@@ -228,6 +239,7 @@ tl::expected<InputPlace, std::string> parse_input(const std::string& text, const
   if (!exists && colon != std::string::npos) {
     const std::string prefix = text.substr(0, colon);
     if (prefix == "lavfi") return graph_place(text.substr(colon + 1));
+    if (prefix == "live" || prefix == "recorded") return declared_place(prefix, text.substr(colon + 1));
     if (is_device(prefix)) return device_place(prefix, text.substr(colon + 1));
     if (is_network_url(text, colon)) {
       const std::string url = with_two_slashes(text, colon);

@@ -32,6 +32,7 @@ struct InputPlace {
   bool listens = false;           // it waits for a sender
   bool tells_of_leaving = false;  // so a sender that is silent is still there
   bool takes_any_sender = false;  // a UDP port, which stays open from one to the next
+  bool is_said_to_end = false;    // it was given as recorded:URL
   std::optional<SrtUrl> srt_listener;
   std::optional<SrtUrl> srt_callee;
   std::string label;  // names it with no password, passphrase or stream key
@@ -40,7 +41,8 @@ struct InputPlace {
   [[nodiscard]] std::optional<std::string> option(const char* name) const;
 };
 
-// `text` is a path, a URL, or DEVICE:NAME[?OPTION=VALUE&...]. Only SRT uses `passphrase`, which may be empty.
+// `text` is a path, a URL, live:URL, recorded:URL, or DEVICE:NAME[?OPTION=VALUE&...]. Only SRT uses
+// `passphrase`, which may be empty.
 tl::expected<InputPlace, std::string> parse_input(const std::string& text, const std::string& passphrase);
 
 }  // namespace holdfast::inline media

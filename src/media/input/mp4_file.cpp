@@ -20,6 +20,11 @@ bool is_mp4(const AVFormatContext& input) {
   return std::string_view(input.iformat->name).starts_with("mov,") && input.nb_streams > 0;
 }
 
+// Its header lists no frames, since each of its fragments lists its own.
+bool is_in_fragments(const AVFormatContext& input) {
+  return is_mp4(input) && input.streams[0]->nb_frames == 0;
+}
+
 // A header may list the first frames itself, and leave the rest to fragments.
 bool has_a_fragment(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
@@ -37,10 +42,6 @@ bool has_a_fragment(const std::string& path) {
 }
 
 }  // namespace
-
-bool is_in_fragments(const AVFormatContext& input) {
-  return is_mp4(input) && input.streams[0]->nb_frames == 0;
-}
 
 bool may_get_more_fragments(const AVFormatContext& input, const std::string& path) {
   if (!is_mp4(input) || !(is_in_fragments(input) || has_a_fragment(path))) return false;

@@ -6,8 +6,6 @@
 
 namespace holdfast::inline media {
 
-// An MP4 whose header lists no frames, since each of its fragments lists its own.
-bool is_in_fragments(const AVFormatContext& input);
 // A file with fragments has just been written to, and lacks the index with which a recorder closes it.
 bool may_get_more_fragments(const AVFormatContext& input, const std::string& path);
 // Its index lies behind its frames, and the input cannot go back to those.

@@ -51,10 +51,6 @@ void OpenedSockets::close_list() {
   listed_udp_ = with_protocol(IPPROTO_UDP);
 }
 
-bool OpenedSockets::has_connection() const {
-  return !with_protocol(IPPROTO_TCP).empty();
-}
-
 std::int64_t OpenedSockets::last_datagram() const {
   std::int64_t latest = 0;
   for (const int socket : listed_udp_) {

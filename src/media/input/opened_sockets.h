@@ -23,7 +23,6 @@ class OpenedSockets {
   void hear_rtcp_from_any_port() const;
   // Leaves out all that are opened from now on.
   void close_list();
-  [[nodiscard]] bool has_connection() const;
   // A number that changes whenever one of its UDP sockets has been read, or zero if there is none.
   [[nodiscard]] std::int64_t last_datagram() const;
 

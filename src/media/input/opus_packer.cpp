@@ -19,8 +19,6 @@ constexpr Duration kLeastDrift = 3ms;
 constexpr int kCatchUpSeconds = 4;
 // The resampler's limit, which it does not check when it is given weights.
 constexpr int kMaxChannels = 64;
-// Some codecs have no sample for zero.
-constexpr float kLoudestSilence = 0.001F;
 
 enum class Mix : std::uint8_t { kByPlace, kEvenly };
 
@@ -103,7 +101,6 @@ std::vector<AudioPacket> OpusPacker::pack(std::span<const float> samples, Instan
 
   std::vector<AudioPacket> packets;
   for (const float sample : samples) {
-    has_had_sound_ = has_had_sound_ || std::abs(sample) > kLoudestSilence;
     waiting_.push_back(sample);
     if (waiting_.size() < kPacketSamples) continue;
     // After a step back, sound is dropped until its times are new again.

@@ -25,8 +25,6 @@ class OpusPacker {
   // `at` is the time of the first sample. The frame may have any rate, format and channels.
   std::vector<AudioPacket> pack(const AVFrame& frame, Instant at);
   std::vector<AudioPacket> pack(std::span<const float> samples, Instant at);
-  // Anything but a muted microphone's.
-  [[nodiscard]] bool has_had_sound() const { return has_had_sound_; }
 
  private:
   // How much later `at` is than the next sample would be.
@@ -40,7 +38,6 @@ class OpusPacker {
   std::vector<float> waiting_;  // less than a packet
   Instant waiting_at_ = kLongAgo;
   Instant packed_until_ = kLongAgo;
-  bool has_had_sound_ = false;
 };
 
 }  // namespace holdfast::inline media

@@ -1,7 +1,6 @@
 #include "media/input/playback.h"
 
 #include <cstdlib>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -25,22 +24,8 @@ constexpr Duration kLongestFramePeriod = 1500ms;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
-// A live sender may begin with so much at once.
-constexpr Duration kLiveBacklog = 10s;
-// A short recording may end in an orderly close, which FFmpeg takes for a break.
-constexpr Duration kAtOnce = 1s;
 // A photograph may have a few images behind it, such as a depth map, or any other bytes. More are a film.
 constexpr std::size_t kMaxPartsOfImage = 8;
-
-// These demuxers take whatever follows an image for the next one.
-bool is_run_of_images(const AVFormatContext& input) {
-  const std::string_view format = input.iformat->name;
-  return format.ends_with("_pipe") || format == "mjpeg";
-}
-
-bool is_animation(const Demuxer& demuxer) {
-  return demuxer.is("gif") || demuxer.is("apng");
-}
 
 // As long as two of its pictures, which may be few.
 Duration longest_pause_of(const Demuxer& device) {
@@ -50,10 +35,7 @@ Duration longest_pause_of(const Demuxer& device) {
 
 Timeline::Recording kind_of_recording(const Demuxer& demuxer, const InputPlace& place) {
   if (demuxer.is_live_playlist()) return Timeline::Recording::kBroadcast;
-  // An MP4 comes in fragments, which tell little of its pace.
-  const bool has_pace = demuxer.is_endless_download() && demuxer.context().duration <= 0;
-  const bool may_be_live = place.is_pipe || has_pace || (!place.is_file && demuxer.is_transport_stream());
-  return may_be_live ? Timeline::Recording::kMayBeLive : Timeline::Recording::kWhole;
+  return place.is_pipe ? Timeline::Recording::kMayBeLive : Timeline::Recording::kWhole;
 }
 
 // Whether a standby can hurry through it to where the leader is.
@@ -61,7 +43,7 @@ bool has_a_place(const Demuxer& demuxer, const InputPlace& place) {
   const auto names = [&](const char* word) { return place.url.find(word) != std::string::npos; };
   if (place.device == "lavfi") return names("movie") && !names("loop") && !names("realtime");
   return !place.is_pipe && !demuxer.is_live_playlist() && !demuxer.is("image2") &&
-         !is_run_of_images(demuxer.context());
+         !demuxer.is_run_of_images();
 }
 
 // How long SRT holds each packet back, to have time to resend it.
@@ -77,27 +59,26 @@ Duration latency_of(const InputPlace& place) {
 }  // namespace
 
 Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-                   WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark,
-                   DownloadBookmark& download, Tell tell)
+                   WantedTracks wanted, Av1Source& output, Tell tell)
     : demuxer_(std::move(demuxer)),
       device_thread_(device_thread),
       place_(place),
       wanted_(wanted),
       output_(output),
-      bookmark_(bookmark),
-      download_(download),
       latency_(latency_of(place)),
       tell_(std::move(tell)),
       display_(place.device == "x11grab" ? std::make_shared<DisplayWatch>(place) : nullptr),
       is_web_camera_(demuxer_->is_web_camera()),
       timeline_(place.kind, kind_of_recording(*demuxer_, place)) {
-  leave_other_renditions(*demuxer_, place);
-  const bool sets_state = wanted.pictures && place.kind != InputKind::kDevice;
-  demuxer_->on_waiting(sets_state ? [this] { notice_silence(demuxer_->waited()); } : std::function<void()>());
-  if (place.is_file && demuxer_->connection() != nullptr && !demuxer_->is("hls"))
-    file_.emplace(*demuxer_->connection());
+  if (device_thread_ == nullptr) {
+    demuxer_->on_waiting([this] {
+      notice_silence(demuxer_->waited());
+      tell_of_lost_part();
+    });
+  }
+  if (place.is_file && demuxer_->connection() != nullptr) file_.emplace(*demuxer_->connection());
   if (!wanted.pictures || place.kind != InputKind::kRecording) return;
-  if (is_animation(*demuxer_)) {
+  if (demuxer_->is_animation()) {
     output_.hold_still();
   } else if (has_a_place(*demuxer_, place)) {
     output_.step().begin(monotonic_now());
@@ -111,12 +92,9 @@ Playback::~Playback() {
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
-  read_for_ = monotonic_now() - demuxer_->opened_at();
+  tell_of_lost_part();
   play_out(stop);
-  note_change();
   if (!ended) return ended;
-  if (was_a_live_download() && demuxer_->is_still_connected())
-    return tl::unexpected<std::string>("its answer broke off");
   if (wanted_.pictures && !has_shown_a_picture()) {
     return tl::unexpected<std::string>("it had no picture that could be decoded");
   }
@@ -127,7 +105,7 @@ tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
 
 tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& stop) {
   bool may_be_one_image = place_.device.empty() && place_.kind == InputKind::kRecording && !place_.is_pipe &&
-                          is_run_of_images(demuxer_->context());
+                          demuxer_->is_run_of_images() && !demuxer_->is_playlist();
   std::vector<Owned<AVPacket>> undelivered;
   while (true) {
     auto packet = read(stop);
@@ -139,13 +117,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     const bool is_back = std::exchange(is_silent_, false) && has_sound_ && pictures_.track;
     const int joints_before = joints();
     new_senders_ = demuxer_->new_senders();
-    if (const std::string cause = demuxer_->take_lost_part(); !cause.empty()) {
-      tell_("cannot fetch one of its parts: " + cause);
-    }
     if (file_) file_->on_packet(**packet);
-    if (demuxer_->is_live_playlist()) bookmark_.on_played(**packet, *demuxer_);
-    if (may_come_again()) download_.on_played(**packet, *demuxer_);
-    note_change();
     undelivered.push_back(std::move(*packet));
     may_be_one_image = may_be_one_image && undelivered.size() < kMaxPartsOfImage;
     if (may_be_one_image && pictures_.track) continue;
@@ -154,15 +126,6 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     }
     if (is_back && joints() == joints_before) pictures_.track->show_again();
   }
-}
-
-bool Playback::may_come_again() const {
-  return place_.kind == InputKind::kRecording && demuxer_->is_download_of_no_size();
-}
-
-void Playback::note_change() {
-  const auto has_changed = [](const Route& route) { return route.track && route.track->has_changed(); };
-  if (may_come_again() && (has_changed(pictures_) || has_changed(sound_))) download_.on_change();
 }
 
 tl::expected<Owned<AVPacket>, std::string> Playback::read(const std::stop_token& stop) {
@@ -207,22 +170,17 @@ bool Playback::has_shown_a_picture() const {
 
 bool Playback::was_an_image() const {
   if (!has_shown_a_picture() || sound_.track) return false;
-  const AVFormatContext& input = demuxer_->context();
-  return is_animation(*demuxer_) ||
-         pictures_.track->packets() <= (is_run_of_images(input) ? kMaxPartsOfImage : 1);
+  return demuxer_->is_animation() ||
+         pictures_.track->packets() <= (demuxer_->is_run_of_images() ? kMaxPartsOfImage : 1);
 }
 
-// Its pace is not known in its first seconds, or if it comes in large fragments. Then it is live unless it
-// has outrun the clock: at worst, a recording is asked for again and passed over.
-bool Playback::was_a_live_download() {
-  if (!demuxer_->is_endless_download()) return false;
-  if (timeline_.has_been_live()) return true;
-  if (wanted_.pictures && (!has_shown_a_picture() || was_an_image())) return false;
-  return timeline_.length() <= read_for_ + kLiveBacklog && (read_for_ >= kAtOnce || !was_closed());
+void Playback::tell_of_lost_part() {
+  if (const std::string cause = demuxer_->take_lost_part(); !cause.empty())
+    tell_("cannot fetch one of its parts: " + cause);
 }
 
 Duration Playback::patience() {
-  if (demuxer_->is_live_playlist()) return bookmark_.patience(timeline_.in_hand(monotonic_now()));
+  if (demuxer_->is_live_playlist()) return kLongestStill;
   // A still screen with no sound sends nothing at all. A UDP port for MPEG-TS is open to the next sender as
   // it is.
   const bool can_wait =
@@ -260,7 +218,7 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
     // New tables may come between two keys, so a decoder that still fits is kept.
     const Bytes header(stream.codecpar->extradata,
                        stream.codecpar->extradata + stream.codecpar->extradata_size);
-    const bool has_new_header = std::exchange(route.header, header) != header && demuxer_->is("hls");
+    const bool has_new_header = std::exchange(route.header, header) != header && demuxer_->is_playlist();
     if (!route.track || route.codec != stream.codecpar->codec_id || has_new_header) {
       route.codec = stream.codecpar->codec_id;
       auto opened = Track::open_decoder(stream, demuxer_->may_be_live());
@@ -269,7 +227,6 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
     }
     if (!route.track) {
       route.track.emplace(type, place_.kind, timeline_, output_);
-      if (may_come_again()) route.track->watch_for_change();
     }
   }
   if (!route.choice.is(stream, *demuxer_)) return {};
@@ -306,13 +263,14 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   read_at_ = now;
   const Duration period = is_video ? slow_frame_period(Duration{packet.dts}) : Duration{};
   route.newest_stamp = Duration{packet.dts};
-  const bool has_waited =
-      is_video ? has_waited_out_a_still(Duration{packet.dts}, period)
-               : place_.kind == InputKind::kNetwork &&
-                     sound_pause_.has_waited_it_out(Duration{packet.dts}, pictures_.newest_stamp, now);
-  timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
-                    (demuxer_->was_held() && period == 0s) || has_waited || has_lost_stamp);
-  if (is_video) end_.on_picture(packet);
+  if (is_video) {
+    const bool has_waited = has_waited_out_a_still(Duration{packet.dts}, period);
+    timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
+                      (demuxer_->was_held() && period == 0s) || has_waited || has_lost_stamp);
+    end_.on_picture(packet);
+  } else {
+    timeline_.on_sound_read(Duration{packet.dts}, now, demuxer_->was_held());
+  }
   if (wanted_.pictures) output_.step().on_read(timeline_.length());
 }
 

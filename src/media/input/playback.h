@@ -11,11 +11,8 @@
 #include "media/input/demuxer.h"
 #include "media/input/device_thread.h"
 #include "media/input/display_watch.h"
-#include "media/input/download_bookmark.h"
 #include "media/input/growing_file.h"
-#include "media/input/playlist_bookmark.h"
 #include "media/input/recording_end.h"
-#include "media/input/sound_pause.h"
 #include "media/input/splicer.h"
 #include "media/input/stream_choice.h"
 #include "media/input/timeline.h"
@@ -37,8 +34,7 @@ class Playback {
 
   // A device is read on `device_thread`, which is null for other inputs.
   Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-           WantedTracks wanted, Av1Source& output, PlaylistBookmark& bookmark, DownloadBookmark& download,
-           Tell tell);
+           WantedTracks wanted, Av1Source& output, Tell tell);
   Playback(const Playback&) = delete;
   Playback& operator=(const Playback&) = delete;
   ~Playback();
@@ -48,9 +44,6 @@ class Playback {
 
   // After run(): its last picture is to stay up.
   [[nodiscard]] bool was_an_image() const;
-  // And: it had no end, and came no faster than real time, as from a capture box.
-  bool was_a_live_download();
-  [[nodiscard]] bool was_closed() const { return demuxer_->was_closed(); }
 
  private:
   // A track, and the stream that feeds it now.
@@ -65,8 +58,6 @@ class Playback {
   tl::expected<void, std::string> read_to_end(const std::stop_token& stop);
   tl::expected<Owned<AVPacket>, std::string> read(const std::stop_token& stop);
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
-  [[nodiscard]] bool may_come_again() const;
-  void note_change();
   void place_in_time(AVPacket& packet, Route& route);
   Duration slow_frame_period(Duration picture);
   bool has_waited_out_a_still(Duration picture, Duration period);
@@ -75,6 +66,7 @@ class Playback {
   [[nodiscard]] bool has_shown_a_picture() const;
   // After a silence, one more of these tells of the next sender.
   [[nodiscard]] int joints() const { return splicer_.joints() + new_senders_; }
+  void tell_of_lost_part();
   Duration patience();
   void notice_silence(Duration waited);
 
@@ -83,13 +75,10 @@ class Playback {
   const InputPlace& place_;
   WantedTracks wanted_;
   Av1Source& output_;
-  PlaylistBookmark& bookmark_;
-  DownloadBookmark& download_;
   const Duration latency_;
   Tell tell_;
   std::shared_ptr<DisplayWatch> display_;
   const bool is_web_camera_;
-  Duration read_for_{};       // from the request to the last packet
   Instant read_at_;           // of the last packet that had a place in time
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted
@@ -99,7 +88,6 @@ class Playback {
   Duration first_picture_{};
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();
-  SoundPause sound_pause_;
   std::optional<GrowingFile> file_;
   RecordingEnd end_;
   Splicer splicer_;

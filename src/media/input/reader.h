@@ -28,7 +28,7 @@ class Reader {
   void run(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> open(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> answer_srt(const std::stop_token& stop);
-  DownloadBookmark::Found pass_over_repeat(const std::stop_token& stop, Demuxer& demuxer, bool was_closed);
+  std::optional<Duration> play(const std::stop_token& stop, std::unique_ptr<Demuxer> demuxer);
   bool is_short_of_leader(const std::stop_token& stop);
   void end(const std::stop_token& stop);
   // Returns false if the first opening was reported before.
@@ -39,8 +39,7 @@ class Reader {
   const WantedTracks wanted_;
   Av1Source& output_;
   std::function<void(const std::string&)> notice_;
-  PlaylistBookmark bookmark_;
-  DownloadBookmark download_;
+  bool is_short_ = false;  // of the leader, when it was last played
   std::string last_news_;
   std::atomic<bool> reported_ = false;
   std::promise<tl::expected<void, std::string>> opened_;

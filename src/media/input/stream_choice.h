@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "media/input/demuxer.h"
 
 namespace holdfast::inline media {
@@ -9,8 +7,6 @@ namespace holdfast::inline media {
 // The stream of that type to play, or null. Two encoders that join a live input at different times agree on
 // it.
 const AVStream* preferred_stream(const Demuxer& demuxer, const InputPlace& place, AVMediaType type);
-// So that they are not downloaded.
-void leave_other_renditions(const Demuxer& demuxer, const InputPlace& place);
 
 // Keeps to one of an input's streams of a type, and chooses again when its tables change.
 class StreamChoice {
@@ -22,17 +18,9 @@ class StreamChoice {
   }
 
  private:
-  bool is_back(const AVPacket& packet, bool is_video);
-
   int generation_ = 0;
   int index_ = -1;
-  int streams_known_ = 0;
   int passed_over_ = 0;
-  struct Left {
-    int silence = 0;  // in packets of the chosen stream
-    bool has_returned = false;
-  };
-  std::map<int, Left> left_;  // the streams of a playlist that were chosen before
 };
 
 }  // namespace holdfast::inline media

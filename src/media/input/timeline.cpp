@@ -30,6 +30,15 @@ constexpr Duration kMaxReordering = 1s;
 
 void Timeline::on_read(Duration decoded, Duration shown, Instant now, bool was_held) {
   const std::scoped_lock lock(mutex_);
+  note_packet(decoded, shown, now, was_held, /*sets_delay=*/true);
+}
+
+void Timeline::on_sound_read(Duration stamp, Instant now, bool was_held) {
+  const std::scoped_lock lock(mutex_);
+  note_packet(stamp, stamp, now, was_held, !has_live_sender());
+}
+
+void Timeline::note_packet(Duration decoded, Duration shown, Instant now, bool was_held, bool sets_delay) {
   const Instant just_in_time = now - decoded;
   if (recording_ == Recording::kBroadcast && origin_ && first_stamp_ && now > *origin_ + newest_stamp_)
     ran_dry_ = true;
@@ -37,7 +46,7 @@ void Timeline::on_read(Duration decoded, Duration shown, Instant now, bool was_h
   newest_stamp_ = std::max(newest_stamp_, decoded);
   if (is_live_ && !origin_) origin_ = just_in_time;
   if (was_held) return;
-  if (is_live_) origin_ = std::max(*origin_, just_in_time);
+  if (is_live_ && sets_delay) origin_ = std::max(*origin_, just_in_time);
   if (recording_ == Recording::kBroadcast) undo_pauses(just_in_time, now);
   window_.earliest = std::min(window_.earliest, just_in_time);
   window_.latest = std::max(window_.latest, just_in_time);
@@ -48,13 +57,13 @@ void Timeline::close_window(Instant now) {
   const Window window = std::exchange(window_, {.ends = now + kWindow});
   if (recording_ == Recording::kMayBeLive)
     is_live_ = pace_.keeps_to_real_time(window.earliest, window.was_blocked) && origin_;
-  has_been_live_ = has_been_live_ || is_live_;
   const Duration spare = is_live_ ? *origin_ - window.latest : Duration{};
   if (spare > kLeastFall) {
     spared_ += spare;
     needed_ = std::max(needed_, window.latest);
     if (spared_ < kSpareToFall) return;
     origin_ = needed_;
+    late_sound_.forget();
     fell_at_ = now;
   } else if (spare > kJitter) {
     *origin_ -= kGlide;
@@ -89,11 +98,6 @@ void Timeline::start(Instant now) {
 bool Timeline::has_started() {
   const std::scoped_lock lock(mutex_);
   return origin_.has_value();
-}
-
-bool Timeline::has_been_live() {
-  const std::scoped_lock lock(mutex_);
-  return has_been_live_;
 }
 
 Instant Timeline::started_at() {
@@ -147,6 +151,17 @@ Instant Timeline::due(Duration stamp, Instant now) {
     origin_ = now - stamp + (refills ? kRefill : 0s);
   }
   return *origin_ + stamp;
+}
+
+Instant Timeline::sound_due(Duration stamp, Duration length, Instant read, Instant now) {
+  const Instant usual = due(stamp, now);
+  const std::scoped_lock lock(mutex_);
+  // What was read before a fall is late on purpose.
+  if (!has_live_sender() || !origin_ || read < fell_at_) return usual;
+  const LateSound::Time time =
+      late_sound_.place({.stamp = stamp, .length = length, .read = read, .due = usual});
+  *origin_ += time.longer_delay;
+  return time.at;
 }
 
 }  // namespace holdfast::inline media

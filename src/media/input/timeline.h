@@ -6,6 +6,7 @@
 
 #include "core/base/time.h"
 #include "media/input/input_place.h"
+#include "media/input/late_sound.h"
 #include "media/input/sender_pace.h"
 
 namespace holdfast::inline media {
@@ -29,13 +30,13 @@ class Timeline {
   // For each packet of either track, with the timestamps at which it is to be decoded and shown. One that
   // `was_held` in the demuxer says nothing of the link.
   void on_read(Duration decoded, Duration shown, Instant now, bool was_held);
+  // For a packet of sound, which sets a live sender's delay only as it is played, in sound_due().
+  void on_sound_read(Duration stamp, Instant now, bool was_held);
   // The reader had to wait for room, so it was not the sender who set the pace.
   void on_blocked();
   // A recording plays from the first call of start().
   void start(Instant now);
   bool has_started();
-  // A recording has kept to real time for a while, if not now.
-  bool has_been_live();
   // When a recording was at its beginning, had it never paused.
   Instant started_at();
   // Moves that to the leader's. While there is one, a recording that is late hurries, and does not pause.
@@ -52,6 +53,8 @@ class Timeline {
   Instant awaited_since(Duration stamp);
   // When to pass on a decoded frame, which is also its capture time.
   Instant due(Duration stamp, Instant now);
+  // The same, for each frame of sound in turn.
+  Instant sound_due(Duration stamp, Duration length, Instant read, Instant now);
 
  private:
   // The origins at which its packets would have been just in time.
@@ -62,6 +65,8 @@ class Timeline {
     bool was_blocked = false;
   };
 
+  void note_packet(Duration decoded, Duration shown, Instant now, bool was_held, bool sets_delay);
+  [[nodiscard]] bool has_live_sender() const { return is_live_ && kind_ != InputKind::kDevice; }
   void close_window(Instant now);
   void undo_pauses(Instant just_in_time, Instant now);
 
@@ -69,13 +74,13 @@ class Timeline {
   const Recording recording_;
   std::mutex mutex_;
   bool is_live_;
-  bool has_been_live_ = false;
   bool keeps_step_ = false;
   std::optional<Instant> origin_;  // the instant of timestamp 0
   std::optional<Duration> first_stamp_;
   Duration newest_stamp_ = Duration::min();
   Window window_;
   SenderPace pace_;
+  LateSound late_sound_;
   Instant fell_at_ = kLongAgo;
   // Of a broadcast.
   bool ran_dry_ = false;

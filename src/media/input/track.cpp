@@ -163,13 +163,12 @@ void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant 
     if (decoder_->corrector.is_bottom_field(*frame)) continue;
     if (frame->best_effort_timestamp != AV_NOPTS_VALUE) frame_stamp_ = Duration{frame->best_effort_timestamp};
     if (kind_ == InputKind::kRecording && !timeline_.has_started()) cue(stop, *frame);
-    const bool is_grabbed = is_video_ && kind_ == InputKind::kDevice;
-    const Instant at = is_grabbed ? read : timeline_.due(frame_stamp_, monotonic_now());
     if (is_video_) {
-      hold_picture(stop, std::move(frame), at);
+      hold_picture(stop, std::move(frame),
+                   kind_ == InputKind::kDevice ? read : timeline_.due(frame_stamp_, monotonic_now()));
       held_stamp_ = std::exchange(frame_stamp_, frame_stamp_ + kCapturePeriod);
     } else if (frame->sample_rate > 0) {
-      play(stop, *frame, wait_for_sound(stop, at));
+      play(stop, *frame, read);
     }
   }
 }
@@ -231,7 +230,6 @@ void Track::follow_recording() {
 void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   const Owned<AVFrame> frame = std::move(held_);
   SharedPicture picture = frame && decoder_->corrector.correct(*frame) ? converter_.convert(*frame) : nullptr;
-  if (picture && motion_ && !has_changed_) has_changed_ = motion_->has_moved(*picture);
   const Instant planned_at = held_at_;
   if (!picture || !wait_for_held_picture(stop)) return;
   if (next_at != kNever) next_at += held_at_ - planned_at;
@@ -247,16 +245,17 @@ void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
 }
 
 // A recording's pause may be taken back meanwhile, and all the sound that was slept through would be dropped.
-Instant Track::wait_for_sound(const std::stop_token& stop, Instant at) {
-  while (kind_ == InputKind::kRecording && at > monotonic_now() + (2 * kMaxHurry) &&
+void Track::wait_for_sound(const std::stop_token& stop) {
+  while (kind_ == InputKind::kRecording &&
+         timeline_.due(frame_stamp_, monotonic_now()) > monotonic_now() + (2 * kMaxHurry) &&
          sleep_until(stop, monotonic_now() + kMaxHurry)) {
-    at = timeline_.due(frame_stamp_, monotonic_now());
   }
-  return at;
 }
 
-void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant at) {
+void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant read) {
   const Duration length = Duration{1s} * frame.nb_samples / frame.sample_rate;
+  wait_for_sound(stop);
+  Instant at = timeline_.sound_due(frame_stamp_, length, read, monotonic_now());
   frame_stamp_ += length;
   // It was read once its last sample was there. But sound that is much older when it is passed on is not
   // sent.
@@ -264,7 +263,6 @@ void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant at) 
   for (AudioPacket& packet : packer_.pack(frame, at)) {
     if (sleep_until(stop, packet.at)) output_.play(std::move(packet));
   }
-  has_changed_ = packer_.has_had_sound();
 }
 
 }  // namespace holdfast::inline media

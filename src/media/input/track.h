@@ -11,7 +11,6 @@
 
 #include "media/av1/av1_source.h"
 #include "media/input/ffmpeg.h"
-#include "media/input/motion_watch.h"
 #include "media/input/opus_packer.h"
 #include "media/input/picture_converter.h"
 #include "media/input/picture_corrector.h"
@@ -34,9 +33,6 @@ class Track {
 
   [[nodiscard]] std::uint64_t packets() const { return packets_; }
   [[nodiscard]] bool has_shown_a_picture() const { return has_shown_; }
-  // Before the first packet. Then has_changed() tells if it has played more than one slide, or than silence.
-  void watch_for_change() { motion_.emplace(); }
-  [[nodiscard]] bool has_changed() const { return has_changed_; }
   // Its decoder has all that it needs for now.
   bool has_queued();
 
@@ -72,9 +68,8 @@ class Track {
   void follow_recording();
   // It is the right one until `next_at`.
   void show_held_picture(const std::stop_token& stop, Instant next_at = kNever);
-  // Gives the time at which the next sound is due by then.
-  Instant wait_for_sound(const std::stop_token& stop, Instant at);
-  void play(const std::stop_token& stop, const AVFrame& frame, Instant at);
+  void wait_for_sound(const std::stop_token& stop);
+  void play(const std::stop_token& stop, const AVFrame& frame, Instant read);
 
   const bool is_video_;
   const InputKind kind_;
@@ -100,8 +95,6 @@ class Track {
   std::optional<Duration> shown_stamp_;  // unless those after it were dropped
   Instant shown_really_ = kLongAgo;
   std::atomic<bool> has_shown_ = false;
-  std::atomic<bool> has_changed_ = false;
-  std::optional<MotionWatch> motion_;
   PictureConverter converter_;
   OpusPacker packer_;
   std::jthread thread_;

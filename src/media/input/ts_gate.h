@@ -62,7 +62,7 @@ class TsGate {
   bool remember_table(int pid, const TsTable& table);
   void follow_pes(const TsPacket& packet);
 
-  const bool takes_any_sender_;
+  bool takes_any_sender_;
   Bytes bytes_;
   std::size_t scanned_ = 0;
   int packets_in_step_ = 0;

@@ -22,7 +22,7 @@ class HeldSlide : public InputTest {
 
 TEST_F(HeldSlide, IsShownOverHttp) {
   const WebServer server(path(""));
-  ASSERT_EQ(driver.open({.url = server.url + "slides.ts?endless"}), "");
+  ASSERT_EQ(driver.open({.url = "live:" + server.url + "slides.ts?endless"}), "");
   expect_last_slide();
 }
 

@@ -3,9 +3,7 @@
 #include <fstream>
 #include <future>
 
-#include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
-#include "media/input/playlist_bookmark.h"
 #include "media/input/stream_choice.h"
 #include "tools.h"
 
@@ -72,6 +70,7 @@ class PlaylistJoint : public InputTest {
       if (!choices.at(track).is(stream, *demuxer_) || ((*packet)->flags & AV_PKT_FLAG_DISCARD) != 0) continue;
       all.pictures += is_video ? 1 : 0;
       all.sound_s += is_video ? 0 : 1024.0 / 48'000;
+      if ((*packet)->dts == AV_NOPTS_VALUE) continue;  // it follows on from the last
       const double at = static_cast<double>((*packet)->dts) * av_q2d(stream.time_base);
       const double step = at - std::exchange(last.at(track), at);
       if (step < -0.5) {
@@ -129,7 +128,6 @@ TEST_P(UnequalLists, AreBothReadToALiveJoint) {
   expect_whole(read(), 2);
 }
 
-// FFmpeg moves a live list on by a segment if another's number is one higher.
 TEST_F(PlaylistJoint, LosesNoSegmentWhenTheSoundHadOneMoreBeforeIt) {
   const std::string v = pictures(6);
   const std::string s = sound(5) + sound(1, "-output_ts_offset 5");
@@ -172,13 +170,9 @@ TEST_F(PlaylistJoint, IsNotTakenForTheOneBeforeItInAListThatIsLate) {
   list("v", v);
   list("s", s);
   open();
-  std::ofstream(path("all.m3u8.note")).flush();
   list("v", v + rest);
   auto reading = std::async(std::launch::async, [&] { return read(); });
-  while (std::filesystem::exists(path("all.m3u8.note")) &&
-         reading.wait_for(50ms) != std::future_status::ready) {
-  }
-  reading.wait_for(500ms);
+  reading.wait_for(2s);
   list("s", s + sound_rest);
   const Read all = reading.get();
   EXPECT_EQ(all.pictures, 8 * 30);
@@ -189,15 +183,24 @@ TEST_F(PlaylistJoint, AtWhichTheSoundChangesItsRateIsNotPlayedAgainWhenTheListSt
   const auto part = [&](const std::string& rate) {
     return segment("testsrc=s=64x64:r=30 -f lavfi -i anoisesrc=r=" + rate, 6, "-c:v libx264 -g 30 -c:a aac");
   };
-  list("v", part("48000") + kJoint + part("44100"));
-  const InputPlace place = parse_input(server.url + "v.m3u8", "").value();
-  PlaylistBookmark bookmark(AVMEDIA_TYPE_VIDEO);
-  const auto first = Demuxer::open(place, {}).value();
-  while (const auto packet = first->read(1s)) bookmark.on_played(**packet, *first);
-  InputPlace later = place;
-  later.options.emplace_back("live_start_index", "-1");
-  EXPECT_FALSE(bookmark.pass_over_played(*Demuxer::open(later, {}).value(), place).has_value())
-      << "it is played again";
+  const std::string parts = part("48000") + kJoint + part("44100");
+  list("v", parts);
+  open(server.url + "v.m3u8");
+  auto reading = std::async(std::launch::async, [&] { return read(); });
+  reading.wait_for(5s);
+  list("v", parts + kEnd);
+  EXPECT_EQ(reading.get().pictures, 12 * 30);
+}
+
+TEST_F(PlaylistJoint, IsReadThroughAKeyOfAes) {
+  std::ofstream(path("key")) << "0123456789abcdef";
+  std::ofstream(path("info")) << "key\n" << path("key") << "\n";
+  make("v.m3u8", "-f lavfi -i testsrc=s=64x64:r=30:d=3 -c:v libx264 -g 30 -hls_time 1 -hls_key_info_file " +
+                     path("info"));
+  for (const std::string& folder : {server.url, path("")}) {
+    open(folder + "v.m3u8");
+    EXPECT_EQ(read().pictures, 3 * 30);
+  }
 }
 
 // Only the sound goes back, so the pictures are beyond the joint already.
@@ -209,7 +212,6 @@ TEST_F(PlaylistJoint, WhereTheSoundOverlapsTheNextPartHasNoTailOfPictures) {
 }
 
 TEST_F(PlaylistJoint, ThatOneListOfARecordingDoesNotMarkKeepsThemTogether) {
-  const KnownIssue issue("hls-odd-joint", "one list is read alone");
   const std::string v = pictures(4);
   const std::string s = sound(4);
   list("v", v + kJoint + v + kEnd);
@@ -221,7 +223,6 @@ TEST_F(PlaylistJoint, ThatOneListOfARecordingDoesNotMarkKeepsThemTogether) {
 }
 
 TEST_F(PlaylistJoint, IsWaitedForInALiveListThatIsSecondsLate) {
-  const KnownIssue issue("hls-odd-joint", "its timestamps have started again");
   const std::string v = pictures(6);
   const std::string s = sound(6.5);
   list("v", v + kJoint + v);
@@ -231,11 +232,13 @@ TEST_F(PlaylistJoint, IsWaitedForInALiveListThatIsSecondsLate) {
   reading.wait_for(15s);
   list("v", v + kJoint + v + kEnd);
   list("s", s + kJoint + s + kEnd);
-  EXPECT_EQ(reading.get().error, "");
+  const Read all = reading.get();
+  EXPECT_EQ(all.error, "");
+  EXPECT_EQ(all.pictures, 12 * 30);
+  EXPECT_NEAR(all.sound_s, 13, 0.2);
 }
 
 TEST_F(PlaylistJoint, IsComeBackFromAfterAShortClipWithOtherPidsInALiveListThatHadNone) {
-  const KnownIssue issue("hls-odd-joint", "the rest is lost");
   const std::string before = pictures(6);
   const std::string clip = pictures(0.2, "-mpegts_start_pid 0x200");
   list("v", before);
@@ -245,7 +248,6 @@ TEST_F(PlaylistJoint, IsComeBackFromAfterAShortClipWithOtherPidsInALiveListThatH
 }
 
 TEST_F(PlaylistJoint, LosesNoRangeOfALocalMp4) {
-  const KnownIssue issue("hls-odd-joint", "a segment is lost");
   std::ifstream made(make("part.m3u8",
                           "-f lavfi -i testsrc=s=64x64:r=30:d=2 -c:v libx264 -g 30 -hls_time 1 "
                           "-hls_segment_type fmp4 -hls_flags single_file"));

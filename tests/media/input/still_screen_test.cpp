@@ -70,18 +70,44 @@ TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOneHasOtherPids) {
 }
 
 class Rtsp : public InputTest, public testing::WithParamInterface<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Over, Rtsp, testing::Values("tcp 0", "tcp 1", "udp 0", "udp 1"));
+INSTANTIATE_TEST_SUITE_P(Over, Rtsp,
+                         testing::Values("tcp 0", "tcp 1", "udp 0", "udp 1", "tcp 0 equal", "tcp 1 equal",
+                                         "udp 0 equal", "tcp 0 unmarked"));
 
 TEST_P(Rtsp, TheLastPictureIsShownWholeWithoutWaitingForTheNext) {
   const std::string file =
       make("screen.h264",
            "-f lavfi -i \"color=s=128x128,geq=lum='if(eq(N,2),200+20*random(1),16)':cb=128:cr=128\" "
            "-frames:v 3 -qp 10 " +
-               kLive);
+               kLive + " -threads 1");
   ToolCommand camera("python3 " INPUT_TESTS "/rtsp_camera.py " + file + " " + GetParam());
   ASSERT_EQ(driver.open({.url = camera.read_line(60s).value()}), "");
-  ASSERT_TRUE(driver.run_until([&] { return !flash_times().empty(); }));
+  ASSERT_TRUE(driver.run_until([&] { return !driver.frames.empty(); }));
+  ASSERT_TRUE(driver.run_until([&] { return !flash_times().empty(); },
+                               GetParam().ends_with("unmarked") ? 20s : 2500ms));
   EXPECT_GT(*shown().row(0, 127), 128);
+}
+
+class Gateway : public InputTest {
+ protected:
+  std::string open(const std::string& habit) {
+    const std::string file = make("screen.h264", "-f lavfi -i color=s=64x64 -frames:v 3 " + kLive);
+    camera_.emplace("python3 " INPUT_TESTS "/rtsp_camera.py " + file + " tcp 0 " + habit);
+    return driver.open({.url = camera_->read_line(60s).value()});
+  }
+
+ private:
+  std::optional<ToolCommand> camera_;
+};
+
+TEST_F(Gateway, IsWaitedForUntilSomebodyPublishes) {
+  ASSERT_EQ(open("idle"), "");
+  EXPECT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_THAT(driver.notices(), HasSubstr("nobody is publishing there"));
+}
+
+TEST_F(Gateway, ThatOffersAv1OverRtspIsRefusedWithTheCure) {
+  EXPECT_THAT(open("av1"), HasSubstr("publish H.264 or VP9"));
 }
 
 class BareRtspCamera : public InputTest {};

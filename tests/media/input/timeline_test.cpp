@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+#include <span>
+
 #include "media/input/opus_packer.h"
 
 namespace holdfast {
@@ -41,11 +44,11 @@ Heard play(InputKind kind, Duration length, const Arrival& arrival,
   Duration played{};
   for (Instant now = start; played < length; now += 1ms) {
     for (; read < length && start + arrival(read) <= now; read += kAudioPacketTime) {
-      timeline.on_read(read, read, now, /*was_held=*/false);
+      timeline.on_sound_read(read, now, /*was_held=*/false);
       timeline.start(now);
     }
     for (; played < read && busy_until <= now; played += kAudioPacketTime) {
-      const Instant at = timeline.due(played, now);
+      const Instant at = timeline.sound_due(played, kAudioPacketTime, start + arrival(played), now);
       heard.last_delay = at - (start + arrival(played));
       for (const AudioPacket& packet : packer.pack(*frame, at)) {
         heard.sound += kAudioPacketTime;
@@ -96,6 +99,61 @@ TEST(Timeline, AMicrophonesBunchesAreHeardWhole) {
         play(InputKind::kDevice, 10s, [&](Duration stamp) { return in_bunches(stamp, bunch); });
     EXPECT_EQ(heard.holes, 0) << bunch / 1ms;
     EXPECT_GT(heard.sound, 9950ms) << bunch / 1ms;
+  }
+}
+
+// Its pictures keep to real time. As FFmpeg's muxer does, it sends a bunch of sound only when a packet comes
+// that lies beyond it, and its reader's parser keeps a bunch's last packet until the next comes.
+class PausingSender : public testing::TestWithParam<std::tuple<int, int, int>> {};
+INSTANTIATE_TEST_SUITE_P(WithBunchPhraseAndPauseInMs, PausingSender,
+                         testing::Combine(testing::Values(100, 360, 1000),
+                                          testing::Values(200, 400, 1200, 4000),
+                                          testing::Values(200, 600, 4000, 15000)));
+
+TEST_P(PausingSender, LosesNoSpeechAndHoldsUpNoPicture) {
+  const auto [bunch_ms, phrase_ms, pause_ms] = GetParam();
+  const Duration bunch = bunch_ms * 1ms;
+  const Instant start{1h};
+  struct Packet {
+    Duration stamp;
+    Instant read;
+  };
+  Timeline timeline(InputKind::kNetwork);
+  std::vector<Duration> held;
+  std::deque<Packet> queue;
+  Instant played_until = start;
+  for (Duration time{}; time < 90s; time += kAudioPacketTime) {
+    const Instant now = start + time;
+    timeline.on_read(time, time, now, /*was_held=*/false);
+    ASSERT_LE(timeline.due(time, now) - now, bunch + 100ms) << "the picture is held up at " << time / 1ms;
+    if (time % ((phrase_ms + pause_ms) * 1ms) < phrase_ms * 1ms) {
+      if (held.size() > 1 && (time - held[1] >= bunch || time - held.back() > kAudioPacketTime)) {
+        for (const Duration stamp : std::span(held).first(held.size() - 1)) {
+          timeline.on_sound_read(stamp, now, /*was_held=*/false);
+          queue.push_back({stamp, now});
+        }
+        held = {held.back()};
+      }
+      held.push_back(time);
+    }
+    for (; !queue.empty() && played_until - kAudioPacketTime <= now; queue.pop_front()) {
+      const Instant at = timeline.sound_due(queue.front().stamp, kAudioPacketTime, queue.front().read, now);
+      ASSERT_GE(at, std::max(now, played_until) - 30ms) << "speech is lost at " << time / 1ms;
+      played_until = at + kAudioPacketTime;
+    }
+  }
+  EXPECT_LE(std::ssize(queue) * kAudioPacketTime, bunch + 100ms) << "the speech falls ever further behind";
+}
+
+TEST(Timeline, SoundInLongBunchesIsSoonInStepWithItsPictures) {
+  Timeline timeline(InputKind::kNetwork);
+  const Instant start{1h};
+  timeline.on_read({}, {}, start, /*was_held=*/false);
+  for (Duration stamp{}; stamp < 5s; stamp += kAudioPacketTime) {
+    const Instant read = start + in_bunches(stamp, 1s);
+    timeline.on_sound_read(stamp, read, /*was_held=*/false);
+    const Instant at = timeline.sound_due(stamp, kAudioPacketTime, read, read);
+    EXPECT_TRUE(stamp < 1200ms || at == timeline.due(stamp, read)) << stamp / 1ms;
   }
 }
 

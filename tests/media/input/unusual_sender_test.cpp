@@ -1,10 +1,10 @@
 // Recorders and senders whose habits FFmpeg's demuxers do not allow for.
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <thread>
 
-#include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
 #include "tools.h"
 #include "transport/net/clock.h"
@@ -48,64 +48,49 @@ TEST_F(Mp4, WithItsIndexAtItsEndIsRefusedOnlyIfItsServerTakesNoRanges) {
   EXPECT_THAT(refused.error(), HasSubstr("its index is at its end"));
 }
 
-using LiveDash = InputTest;
-
-TEST_F(LiveDash, IsReadOnceAndToItsEnd) {
-  const WebServer server(path(""));
-  const ToolCommand packager(kFfmpeg +
-                             "-re -f lavfi -i testsrc=s=64x64:r=30:d=8 -f lavfi -i sine=d=8 -c:v libx264 "
-                             "-tune zerolatency -g 30 -c:a aac -f dash -seg_duration 1 " +
-                             path("live.mpd"));
-  const Instant latest = monotonic_now() + 60s;
-  while (!std::filesystem::exists(path("chunk-stream0-00003.m4s")) && monotonic_now() < latest)
-    std::this_thread::sleep_for(50ms);
-  const auto demuxer = open(server.url + "live.mpd").value();
-  std::int64_t last = INT64_MIN;
-  auto packet = demuxer->read(20s);
-  for (; packet && *packet != nullptr; packet = demuxer->read(20s)) {
-    if ((*packet)->stream_index != 0) continue;
-    ASSERT_GT((*packet)->dts, std::exchange(last, std::max(last, (*packet)->dts))) << "a picture came again";
-  }
-  EXPECT_TRUE(packet.has_value()) << "it does not end";
-  EXPECT_GT(static_cast<double>(last) * av_q2d(demuxer->context().streams[0]->time_base), 7.5);
-}
-
-class OddLiveDash : public InputTest {
+class LiveDash : public InputTest {
  protected:
-  // How far the pictures of a broadcast of 12 s are read.
-  double last_picture_s(const std::string& options) {
-    const WebServer server(path(""));
-    const ToolCommand packager(kFfmpeg +
-                               "-re -f lavfi -i testsrc=s=64x64:r=30:d=12 -f lavfi -i sine=d=12 -c:v libx264 "
-                               "-tune zerolatency -g 30 -c:a aac -f dash -seg_duration 2 " +
-                               options + " " + path("live.mpd"));
+  // Gives the URL of a broadcast of 12 s that has begun.
+  std::string broadcast(const std::string& options) {
+    packager_.emplace(kFfmpeg +
+                      "-re -f lavfi -i testsrc=s=64x64:r=30:d=12 -f lavfi -i sine=d=12 -c:v libx264 "
+                      "-tune zerolatency -g 30 -c:a aac -f dash -seg_duration 2 -hls_playlist 1 " +
+                      options + " " + path("live.mpd"));
     const Instant latest = monotonic_now() + 60s;
-    while (!std::filesystem::exists(path("chunk-stream0-00003.m4s")) && monotonic_now() < latest)
+    while (!std::filesystem::exists(path("chunk-stream0-00002.m4s")) && monotonic_now() < latest)
       std::this_thread::sleep_for(50ms);
-    const auto demuxer = open(server.url + "live.mpd").value();
-    std::int64_t last = 0;
-    for (auto packet = demuxer->read(7s); packet && *packet != nullptr; packet = demuxer->read(7s)) {
-      if ((*packet)->stream_index == 0) last = std::max(last, (*packet)->dts);
-    }
-    return static_cast<double>(last) * av_q2d(demuxer->context().streams[0]->time_base);
+    return server.url + "live.mpd";
   }
+
+  const WebServer server{path("")};
+
+ private:
+  std::optional<ToolCommand> packager_;
 };
 
-TEST_F(OddLiveDash, IsReadToItsEndWithNoTimeline) {
-  const KnownIssue issue("odd-live-dash", "the pictures stop early", KnownIssue::kSometimes);
-  EXPECT_GT(last_picture_s("-window_size 5 -use_timeline 0"), 11.5) << "the pictures stop early";
+class AnyLiveDash : public LiveDash, public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(With, AnyLiveDash,
+                         testing::Values("", "-window_size 5 -use_timeline 0", "-af atrim=0:8"));
+
+TEST_P(AnyLiveDash, IsRefusedAndItsPlaylistIsReadOnceAndToItsEnd) {
+  EXPECT_THAT(driver.open({.url = broadcast(GetParam())}), HasSubstr("it is live DASH"));
+  const auto demuxer = open(server.url + "master.m3u8").value();
+  int pictures = 0;
+  while (const auto packet = demuxer->read(30s).value())
+    pictures += demuxer->context().streams[packet->stream_index]->codecpar->width > 0 ? 1 : 0;
+  EXPECT_EQ(pictures, 12 * 30);
 }
 
-TEST_F(OddLiveDash, IsReadToItsEndThoughItsSoundEndsFirst) {
-  const KnownIssue issue("odd-live-dash", "the pictures stop early", KnownIssue::kSometimes);
-  EXPECT_GT(last_picture_s("-af atrim=0:8"), 11.5) << "the pictures stop early";
-}
-
-TEST(DashManifest, HasALengthOnlyOnceItIsClosed) {
-  EXPECT_EQ(length_of_closed_manifest(R"(<MPD type="static" mediaPresentationDuration="PT1H2M3.5S">)"),
-            3723.5);
-  EXPECT_FALSE(length_of_closed_manifest(R"(<MPD type="dynamic" mediaPresentationDuration="PT9S">)"));
-  EXPECT_FALSE(length_of_closed_manifest(R"(<MPD type="static" mediaPresentationDuration="PT9)"));
+TEST_F(LiveDash, IsPlayedByTheCommandThatItsRefusalNames) {
+  const std::string url = broadcast("");
+  std::string command = driver.open({.url = url});
+  ASSERT_THAT(command, HasSubstr(" | holdfast encoder --input - "));
+  command = command.substr(0, command.find(" | ")).substr(command.find("ffmpeg -re"));
+  command.replace(command.find("URL"), 3, url);
+  ASSERT_EQ(mkfifo(path("pipe").c_str(), S_IRWXU), 0);
+  ASSERT_EQ(driver.open({.url = path("pipe")}), "");
+  const ToolCommand reader(command + " </dev/null 2>/dev/null >" + path("pipe"));
+  EXPECT_TRUE(driver.run_until([&] { return driver.audio.size() > 9 * 50; }));
 }
 
 // FFmpeg's muxer keeps its last bunch of sound until the next comes.
@@ -128,6 +113,25 @@ class MutedSender : public InputTest {
     return longest;
   }
 };
+
+// Phrases of 400 ms, one each second.
+TEST_F(MutedSender, IsHeardWholeThoughItSendsSoundOnlyWhileSomeoneSpeaks) {
+  make("talk.mkv",
+       "-f lavfi -i color=s=64x64:r=30:d=12 -f lavfi -i sine=d=12:r=48000:samples_per_frame=960 "
+       "-af \"aselect='lt(mod(t,1),0.399)'\" -c:v libx264 -tune zerolatency -c:a mp2 -b:a 48k");
+  const std::string url = "tcp://" + HeldPort(SOCK_STREAM).address;
+  ASSERT_EQ(driver.open({.url = url + "?listen=1"}), "");
+  const ToolCommand sender(kFfmpeg + "-re -i " + path("talk.mkv") +
+                           " -c copy -max_interleave_delta 100000 -f mpegts " + url);
+  std::size_t seen = 0;
+  int in_time = 0;
+  EXPECT_TRUE(driver.run_until([&] {
+    for (; seen < driver.audio.size(); ++seen)
+      in_time += monotonic_now() - driver.audio[seen].at < 150ms ? 1 : 0;
+    return driver.notices().find("has dropped") != std::string::npos;
+  }));
+  EXPECT_GE(in_time, 12 * 20 * 95 / 100);
+}
 
 TEST_F(MutedSender, KeepsItsPictureMovingWhenItsSoundIsBack) {
   EXPECT_LT(longest_step_at_a_mute_of("4"), 2500ms);

@@ -6,9 +6,7 @@
 #include <fstream>
 #include <thread>
 
-#include "kits/known_kit/known_issue.h"
 #include "media/input/demuxer.h"
-#include "media/input/playlist_bookmark.h"
 #include "tools.h"
 #include "transport/net/clock.h"
 
@@ -66,15 +64,14 @@ TEST_F(WebInput, ALivePlaylistThatFailsIsOpenedAgainAndEndsOnlyWhenItSaysSo) {
   list({"a.ts"}, "");
   ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
   std::filesystem::remove(path("list.m3u8"));
-  ASSERT_TRUE(driver.run_until([&] {
-    return driver.state() == SourceState::kEnded || driver.notices().find("has dropped") != std::string::npos;
-  }));
+  ASSERT_TRUE(driver.run_until(
+      [&] { return driver.state() == SourceState::kEnded || driver.state() == SourceState::kDisconnected; }));
   list({"b.ts"});
   ASSERT_TRUE(driver.run_until(SourceState::kEnded));
   EXPECT_EQ(shown().size(), (PictureSize{96, 64}));
 }
 
-// The list's numbers begin at 0 again, so FFmpeg would wait for a fourth segment.
+// The list's numbers begin at 0 again.
 TEST_F(WebInput, APresenterWhoStartsAfreshIsShownSoonAndFromTheStart) {
   make_segment("a.ts", "64x64");
   make_segment("b.ts", "96x64");
@@ -84,25 +81,16 @@ TEST_F(WebInput, APresenterWhoStartsAfreshIsShownSoonAndFromTheStart) {
   EXPECT_TRUE(driver.run_until([&] { return shown().size() == PictureSize{96, 64}; }, 20s));
 }
 
-// FFmpeg gives up its last packets only when it gives up on the list.
-TEST_F(WebInput, ALivePlaylistThatStandsIsNotLiveAgainWhenItIsGivenUp) {
+TEST_F(WebInput, ALivePlaylistThatStandsOrWhoseServerHasGoneIsNotLive) {
   make_segment("a.ts", "64x64");
   list({"a.ts"}, "");
-  const auto demuxer = Demuxer::open(parse_input(server.url + "list.m3u8", "").value(), {}).value();
-  int packets = 0;
-  for (; demuxer->read(2s).has_value(); ++packets) ASSERT_LT(demuxer->waited(), 2s) << "a late packet";
-  EXPECT_GT(packets, 0);
-}
-
-// Its requests are tried again for 11 s.
-TEST_F(WebInput, ALivePlaylistWhoseServerHasGoneIsNotLiveAgainWhenItFails) {
-  make_segment("a.ts", "64x64");
-  list({"a.ts"}, "");
-  const auto demuxer = Demuxer::open(parse_input(server.url + "list.m3u8", "").value(), {}).value();
+  ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
+  const auto has_changed = [&] { return driver.state() != SourceState::kDisconnected; };
+  EXPECT_FALSE(driver.run_until(has_changed, 5s));
   server.process.signal(SIGKILL);
-  int packets = 0;
-  for (; demuxer->read(60s).has_value(); ++packets) ASSERT_LT(demuxer->waited(), 5s) << "a late packet";
-  EXPECT_GT(packets, 0);
+  EXPECT_FALSE(driver.run_until(has_changed, 5s));
+  EXPECT_THAT(driver.notices(), HasSubstr("Connection refused"));
 }
 
 // Six segments of a second each, of which the third and the fourth are played before the list fails.
@@ -114,7 +102,7 @@ class DroppedPlaylist : public WebInput {
     list({"all2.ts", "all3.ts"}, "");
     ASSERT_EQ(driver.open({.url = server.url + "list.m3u8"}), "");
     std::filesystem::remove(path("list.m3u8"));
-    ASSERT_TRUE(driver.run_until([&] { return driver.notices().find("has dropped") != std::string::npos; }));
+    ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
     heard_ = driver.audio.size();
   }
 
@@ -149,24 +137,6 @@ TEST_F(DroppedPlaylist, SkipsNothingIfWhatWasPlayedIsNoLongerListed) {
   ASSERT_TRUE(driver.run_until(SourceState::kLive));
   list(all);
   EXPECT_EQ(seconds_until_the_end(), 4);
-}
-
-TEST_F(WebInput, APlaylistThatMovesOnBetweenTwoOpeningsIsPlayedFromItsStart) {
-  make("all.m3u8", flashes_and_beeps("64x64", 7) + "-c:v libx264 -g 30 -sc_threshold 0 -c:a aac -hls_time 1");
-  const InputPlace place = parse_input(server.url + "list.m3u8", "").value();
-  PlaylistBookmark bookmark(AVMEDIA_TYPE_VIDEO);
-  const auto open = [&](const std::vector<std::string>& segments) {
-    list(segments, "");
-    return Demuxer::open(bookmark.adjusted(place), {}).value();
-  };
-  const auto first = open({"all0.ts", "all1.ts"});
-  bookmark.on_played(*first->read(10s).value(), *first);
-  EXPECT_EQ(bookmark.pass_over_played(*open({"all3.ts", "all4.ts", "all5.ts"}), place),
-            PlaylistBookmark::Found::kOpenAgain);
-  const auto moved = open({"all4.ts", "all5.ts", "all6.ts"});
-  ASSERT_EQ(bookmark.pass_over_played(*moved, place), PlaylistBookmark::Found::kMore);
-  EXPECT_NEAR(static_cast<double>(moved->read(10s).value()->pts) / 90'000,
-              static_cast<double>(moved->context().start_time) / AV_TIME_BASE, 0.5);
 }
 
 TEST_F(DroppedPlaylist, PlaysOnlyItsRestIfItWasClosedMeanwhile) {
@@ -247,7 +217,6 @@ TEST_F(WebInput, ARenditionGoesOnWhenItsSegmentsHaveOtherCodecs) {
 }
 
 TEST_F(WebInput, ARenditionWithItsSoundApartGoesOnWhenItsSegmentsHaveOtherCodecs) {
-  const KnownIssue issue("hls-new-codec", "the first codec's picture stays");
   make_segment("a.ts", "64x64", "-an");
   make_segment("b.ts", "96x64", "-an -c:v mpeg2video");
   make("sound.m3u8", "-f lavfi -i sine=d=2");
@@ -304,11 +273,8 @@ class SoundApart : public WebInput {
     ASSERT_EQ(driver.open({.url = server.url + "all.m3u8"}), "");
     for (const int parts : {2, 3}) {
       const std::string ending = parts == 3 ? "#EXT-X-ENDLIST\n" : "";
-      // Only an opening asks for the master list, and so takes this away.
-      std::ofstream(path("all.m3u8.note")).flush();
       list_parts(parts, ending, {"v"});
-      ASSERT_TRUE(driver.run_until([&] { return !std::filesystem::exists(path("all.m3u8.note")); }));
-      const Instant late = monotonic_now() + 500ms;
+      const Instant late = monotonic_now() + 1s;
       ASSERT_TRUE(driver.run_until([&] { return monotonic_now() > late; }));
       list_parts(parts, ending, {"s"});
       if (parts == 2) {
@@ -321,7 +287,7 @@ class SoundApart : public WebInput {
     EXPECT_LT(driver.audio.size(), 540) << "a part's sound was played twice";
   }
 
-  std::optional<int> stated_length;  // of each part, after which FFmpeg reads a live list again
+  std::optional<int> stated_length;  // of each part
 };
 
 TEST_F(SoundApart, StaysWithItsPicturesWhenARecordingsTimestampsStartAgain) {
@@ -419,147 +385,56 @@ TEST_F(WebInput, ALiveStreamsPictureDoesNotWaitForLaterOnes) {
   make("live.ts", flashes_and_beeps("64x64", 12) +
                       "-c:v libx264 -tune zerolatency -c:a aac -muxdelay 0 "
                       "-vf \"trim=0:12,select='lt(n,5)+between(n,15,17)'\" -fps_mode passthrough");
-  ASSERT_EQ(driver.open({.url = server.url + "live.ts?endless"}), "");
+  ASSERT_EQ(driver.open({.url = "live:" + server.url + "live.ts?endless"}), "");
   EXPECT_TRUE(driver.run_until([&] { return !flash_times().empty() && brightness.back() < 128; }, 25s));
 }
 
-TEST_F(WebInput, ALiveStreamThatIsResetIsOpenedAgain) {
-  make("live.ts", flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
-  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
-  ASSERT_TRUE(driver.run_until([&] { return driver.notices().find(" has ") != std::string::npos; }));
-  EXPECT_THAT(driver.notices(), HasSubstr("has dropped"));
-}
-
-TEST_F(WebInput, ALiveStreamInChunksEndsOnlyWithItsLastChunk) {
-  make("live.ts", flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
-  for (const auto& [chunks, news] : {std::pair("cut", "has dropped"), std::pair("whole", "has ended")}) {
-    SourceDriver encoder;
-    ASSERT_EQ(encoder.open({.url = server.url + "live.ts?live=12&close&chunks=" + chunks}), "");
-    ASSERT_TRUE(encoder.run_until([&] { return encoder.notices().find(" has ") != std::string::npos; }));
-    EXPECT_THAT(encoder.notices(), HasSubstr(news));
-  }
-}
-
-class ShortAnswer : public WebInput, public testing::WithParamInterface<std::string> {
+// A format, and how its answer ends.
+class NoLength : public WebInput, public testing::WithParamInterface<std::tuple<std::string, std::string>> {
  protected:
-  std::string news_of(const std::string& options) {
-    make("live",
-         flashes_and_beeps("64x64", 3) + "-c:v libx264 -tune zerolatency -g 30 -c:a aac -f " + GetParam());
-    EXPECT_EQ(driver.open({.url = server.url + "live?close&" + options}), "");
-    EXPECT_TRUE(driver.run_until([&] { return driver.notices().find(" has ") != std::string::npos; }));
-    return driver.notices();
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Of, ShortAnswer,
-                         testing::Values("mpegts", "mp4 -movflags frag_keyframe+empty_moov",
-                                         "mp4 -movflags frag_keyframe"));
-
-TEST_P(ShortAnswer, WhoseSenderDiesIsAskedForAgain) {
-  EXPECT_THAT(news_of("live=3&chunks=cut"), HasSubstr("has dropped"));
-}
-
-TEST_P(ShortAnswer, WithItsLastChunkHasEnded) {
-  EXPECT_THAT(news_of("live=0&chunks=whole"), HasSubstr("has ended\n"));
-}
-
-TEST_F(WebInput, ALiveStreamGoesOnIfItBeginsAgainWithTheSameSlide) {
-  const std::string slide = "-f lavfi -i smptebars=s=64x64:r=30:d=12 -f lavfi -i anoisesrc=d=12:seed=";
-  const std::string coding = " -c:v libx264 -tune zerolatency -c:a aac -muxrate 400k";
-  make("live.ts", slide + "1" + coding);
-  make("later.ts", slide + "2" + coding);
-  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
-  std::filesystem::rename(path("later.ts"), path("live.ts"));
-  ASSERT_TRUE(driver.run_until(SourceState::kLive));
-  EXPECT_EQ(state_after_a_drop(), SourceState::kLive) << driver.notices();
-}
-
-TEST_F(WebInput, ADownloadInRealTimeGoesOnUntilItsServerBeginsTheSameAgain) {
-  make("live.ts", flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
-  make("later.ts", flashes_and_beeps("96x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k");
-  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12"}), "");
-  std::filesystem::rename(path("later.ts"), path("live.ts"));
-  ASSERT_TRUE(run_until_size({96, 64})) << driver.notices();
-  EXPECT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
-}
-
-TEST_F(WebInput, ALiveSlideInSilenceGoesOnThoughItsNextAnswerIsTheSame) {
-  make("live.ts",
-       "-f lavfi -i testsrc=s=160x90:r=30,trim=end_frame=1,loop=-1:1 -f lavfi -i anullsrc -t 12 "
-       "-c:v libx264 -tune zerolatency -g 30 -pix_fmt yuv420p -c:a aac -muxrate 400k");
-  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12&close"}), "");
-  ASSERT_TRUE(driver.run_until(SourceState::kLive));
-  EXPECT_EQ(state_after_a_drop(), SourceState::kLive) << driver.notices();
-}
-
-TEST_F(WebInput, ADownloadThatHasEndedIsAskedForAtLeisureUntilItHasSomethingNew) {
-  const std::string coding = "-af volume=0 -c:v libx264 -tune zerolatency -c:a aac -muxrate 400k";
-  make("live.ts", flashes_and_beeps("64x64", 12) + coding);
-  make("later.ts", flashes_and_beeps("96x64", 12) + coding);
-  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12&close"}), "");
-  ASSERT_TRUE(driver.run_until(SourceState::kLive));
-  std::ofstream(path("live.ts.hurry")).flush();
-  ASSERT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
-  const Instant ended = monotonic_now();
-  std::ofstream(path("live.ts.note")).flush();
-  while (std::filesystem::exists(path("live.ts.note")) && monotonic_now() < ended + 60s)
-    std::this_thread::sleep_for(50ms);
-  EXPECT_GT(monotonic_now() - ended, 2s);
-  std::this_thread::sleep_for(500ms);  // the server reads the file after it has taken the note
-  std::filesystem::rename(path("later.ts"), path("live.ts"));
-  EXPECT_TRUE(run_until_size({96, 64})) << driver.notices();
-}
-
-TEST_F(WebInput, ADownloadInRealTimeEndsThoughItsServerCodesItAnew) {
-  const KnownIssue issue("live-or-recorded", "it is played again");
-  const std::string coding =
-      flashes_and_beeps("64x64", 12) + "-c:v libx264 -tune zerolatency -c:a aac -muxrate 400k";
-  make("live.ts", coding);
-  make("later.ts", coding + " -crf 24");
-  ASSERT_EQ(driver.open({.url = server.url + "live.ts?live=12&close"}), "");
-  std::filesystem::rename(path("later.ts"), path("live.ts"));
-  ASSERT_TRUE(driver.run_until(SourceState::kLive));
-  EXPECT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
-}
-
-class PacedDownload : public WebInput, public testing::WithParamInterface<std::string> {
- protected:
-  // Its first 12 seconds are the same bytes whatever its length, and its pictures turn white after 13.
   void SetUp() override {
-    const std::string whole = make(
-        "whole." + GetParam(),
-        "-f lavfi -i "
-        "\"color=s=64x64:r=30:d=16,noise=alls=20:allf=t,drawbox=c=white:t=fill:enable='gt(t,13)'\" "
-        "-f lavfi -i sine=d=16 -c:v libx264 -tune zerolatency -g 999 -sc_threshold 0 -b:v 200k -minrate 200k "
-        "-maxrate 200k -bufsize 20k -nal-hrd cbr -c:a pcm_alaw -ar 8000 " +
-            std::string(GetParam() == "ts" ? "-c:a aac -ar 48000 -muxrate 400k"
-                                           : "-flvflags no_duration_filesize"));
-    std::filesystem::copy_file(whole, path(name_));
-    std::filesystem::resize_file(path(name_), std::filesystem::file_size(whole) * 3 / 4);
-    ASSERT_EQ(driver.open({.url = server.url + name_ + "?live=12&close"}), "");
-    ASSERT_TRUE(driver.run_until(SourceState::kLive));
+    make("talk", flashes_and_beeps("64x64", 3) + "-c:v libx264 -tune zerolatency -g 30 -c:a aac -f " +
+                     std::get<0>(GetParam()));
   }
 
-  const std::string name_ = "live." + GetParam();
+  const std::string url = server.url + "talk?live=3" + std::get<1>(GetParam());
 };
-INSTANTIATE_TEST_SUITE_P(Of, PacedDownload, testing::Values("ts", "flv"));
+INSTANTIATE_TEST_SUITE_P(
+    Of, NoLength,
+    testing::Combine(testing::Values("mpegts", "flv -flvflags no_duration_filesize",
+                                     "mp4 -movflags frag_keyframe+empty_moov", "mp4 -movflags frag_keyframe"),
+                     testing::Values("", "&close", "&close&chunks=cut", "&close&chunks=whole")));
 
-TEST_P(PacedDownload, IsPlayedOnceAndEndsBeforeItHasComeAgain) {
-  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected)) << driver.notices();
-  const Instant dropped = monotonic_now();
-  ASSERT_EQ(state_after_a_drop(), SourceState::kEnded) << "it is played again";
-  EXPECT_LT(monotonic_now() - dropped, 11s);
-  EXPECT_FALSE(driver.run_until([&] { return driver.state() != SourceState::kEnded; }, 10s))
-      << driver.notices();
+TEST_P(NoLength, IsRefusedUntilItIsSaidToBeRecordedAndIsThenPlayedOnce) {
+  EXPECT_THAT(driver.open({.url = url}), HasSubstr("give it as live:URL or as recorded:URL"));
+  ASSERT_EQ(driver.open({.url = "recorded:" + url}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+  EXPECT_THAT(flash_times(), testing::SizeIs(3));
 }
 
-TEST_P(PacedDownload, GoesOnWithWhatIsNewEvenAfterItSeemedToHaveEnded) {
-  std::filesystem::rename(path("whole." + GetParam()), path(name_));
-  ASSERT_TRUE(driver.run_until(SourceState::kEnded)) << driver.notices();
-  const std::size_t heard = driver.audio.size();
-  ASSERT_TRUE(driver.run_until(SourceState::kLive)) << driver.notices();
-  ASSERT_TRUE(driver.run_until(SourceState::kDisconnected));
-  EXPECT_NEAR(static_cast<double>(driver.audio.size() - heard), 200, 40);
-  EXPECT_THAT(flash_times(), testing::SizeIs(1)) << "the pictures after the last key were not decoded";
+TEST_P(NoLength, ThatIsSaidToBeLiveIsAskedForAgainThoughItIsTheSame) {
+  ASSERT_EQ(driver.open({.url = "live:" + url}), "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_EQ(state_after_a_drop(), SourceState::kLive) << driver.notices();
+}
+
+TEST_F(WebInput, ALiveInputIsWaitedForWhileItsServerHasNone) {
+  ASSERT_EQ(driver.open({.url = "live:" + server.url + "list.m3u8"}), "");
+  EXPECT_EQ(driver.state(), SourceState::kNotStarted);
+  make_segment("a.ts", "64x64");
+  list({"a.ts"}, "");
+  EXPECT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_THAT(driver.notices(), HasSubstr("nobody is publishing there"));
+}
+
+TEST_F(WebInput, ADownloadThatStallsIsNotLive) {
+  const std::string file =
+      make("talk.ts", flashes_and_beeps("64x64", 6) + "-c:v libx264 -c:a aac -muxrate 400k");
+  ASSERT_EQ(driver.open({.url = server.url + "talk.ts?whole&stall=8&cut=" +
+                                std::to_string(std::filesystem::file_size(file) / 2)}),
+            "");
+  ASSERT_TRUE(driver.run_until(SourceState::kLive));
+  EXPECT_EQ(state_after_a_drop(), SourceState::kLive);
 }
 
 TEST_F(WebInput, ByteRangesAreEachPlayedWhenTheirFirstBytesComeAlone) {
