@@ -1,6 +1,6 @@
 # 100,000 viewers on real hosts
 
-The latest runs are under [A bounded tree](#a-bounded-tree).
+The latest runs are under [Two runs of 0.5.0](#two-runs-of-050).
 
 **Problem.** The largest real run had been 10,000 viewers in one region. The targets for 100,000 were: no violation of checks 1, 2, 3, 9 or 10, nor of check 4's
 rules on who may be counted; at most 1% of viewers with a raw gap over 400 ms; a first picture within 1.5 s at p99; and no more CPU or traffic at the root than at 10,000.
@@ -133,3 +133,37 @@ Checks 1, 2, 3, 9 and 10 held in every run. In runs 9 and 10 the queues made the
 - **A takeover still fills the spares.** It took 31,829 seats in one second of run 11, and about 2,900 in run 7. In `sim` they are taken 110 to 230 ms after the new leader's first frame, and given up about 40 ms later. The new leader is then coding
   the captures that were missed, so every frame looks overdue to a spare. Having spares refuse for longer after a takeover would slow the rescue when a relay and the leader fail together, so we left it.
 - **Nothing damps a surge.** A viewer whose frames are late asks for them twice, whether or not the network is what made them late.
+
+## Two runs of 0.5.0
+
+**The first question, written before the run.** Both runs before 0.4.0 collapsed when a hub died, and two cures had since been tried only in `sim`, which had passed the runs that collapsed. Does e217a50f hold the twelve checks with
+100,000 viewers on 1,000 relays, through the faults of `bench/fleet`? One machine carries about 6,000 real viewers, and the collapse did not show at 10,000. So it took 100 hosts of 8 cores, and two for the encoders.
+
+**The second, written before the second run.** Ten relays kept the median host 43% busy with no viewers. Do the same viewers hold on the same hosts with four relays each?
+
+**No, to both.** Checks 1, 2, 3, 9 and 10 held, as did check 4's rules on who may be counted. The timing did not. The hosts were VMs of 8 vCPUs of Zen 5 at an MTU of 1500, in regions 2, 40 and 90 ms from the encoders.
+Frames had a fifth of the lecture's size, and each host also ran 1,000 viewers. Each column is one run.
+
+| | 1,000 relays, seed 77 | 400 relays, seed 78 |
+|---|---|---|
+| viewers admitted; ever refused | 100,000; 922 | 77,477; 28,259 |
+| viewers with a raw gap over 250 ms | 29% | 48% |
+| worst raw gap | 40 s | 63 s |
+| `join.evicted` | 1,033 | 5,838 |
+| `return.stuck` | 14,947 | 7,924 |
+| hosts over 90% busy at 20, 40, 55 and 90 s | 1, 2, 5, 25 | 1, 31, 36, 53 |
+| Gbit/s between hosts at 15 s and at 90 s | 3.6, 12.4 | 2.3, 10.2 |
+| seats taken each second while nobody joins, at 35 s and at 95 s | 2,500, 13,300 | 300, 50 |
+| redirects and refusals each second at 95 s | 2,100 | 56,000 |
+| relay CPU for a viewer's second | 2.1 ms | 2.3 ms |
+
+- One or two hosts were full by 20 s, and the first fault comes at 42 s. The second run collapsed before it, and the first once the hubs' faults began at 54 s. Neither recovered.
+- A late viewer takes a seat at a spare, whatever made it late. By the end of the first run, 13% of the class did so each second.
+- In the second, relays on a host that was 69% busy cut their seats to between 172 and 210, where 250 were needed, so it was right to refuse. But about 22,000 viewers with no seat drew 56,000 answers a second, where their retry time allows about 7,000.
+- One relay with 185 seats held 30,363, and watchers lost their only seat to make room, which breaks the fifth promise.
+
+The test shares the blame, and these runs cannot say how much: its viewers take the relays' cores, and its network is a tunnel on those cores that queues for seconds. The causes are read from counts, and no viewer was traced.
+Starving 900 viewers and six relays on one machine for 5 s drew 4,800 redirects and 1,200 refusals, but all was well within about 5 s, so that alone does not repeat the collapse.
+
+**The benchmark itself had rotted.** As released, every swarm of `bench/fleet` exited at once, since swarms had learned not to show a ticket to a relay with no certificate. These runs gave the relays certificates by hand.
+Nothing had run the scripts in between. Now `plan.py` makes a certificate, and `operations.many_hosts` rehearses 30 s on five namespaces in every CI run.

@@ -18,10 +18,10 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from layout import (ADMIN_PORTS, ENCODER_ADMIN_PORT, ENCODER_HOSTS, FLEET_PORTS, RECORDS_PORT, VIEWER_PORTS, Layout)
+from layout import (ADMIN_PORTS, ENCODER_ADMIN_PORT, ENCODER_HOSTS, FLEET_PORTS, PROGRAM, RECORDS_PORT,
+                    VIEWER_PORTS, Layout)
 from probe import Probe
 
-ROOT = Path(__file__).resolve().parents[2]
 # Seconds before the start. The first relays to attach become hubs, so each host starts one ahead of its others.
 CLOCK_SET_S, ENCODERS_S, FIRST_RELAY_S, OTHER_RELAYS_S, SWARM_S = 30, 28, 25, 22, 15
 EVERY_ENCODER = 0xFFFFFFFF
@@ -38,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--set-clock", action="store_true", help="first step this host's clock to the first host's")
     parser.add_argument("--keep", action="store_true", help="leave the records in place, for you to copy")
-    parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
+    parser.add_argument("--program", type=Path, default=PROGRAM)
     return parser.parse_args()
 
 
@@ -76,14 +76,16 @@ class Host:
                 "--screen-started-us", (self.arguments.start_at - CLOCK_SET_S) * 1_000_000)
         else:
             self.servers[number] = self.launch(
-                f"relay-{number}", "relay", "--config", plan / "holdfast.toml", "--id", number)
+                f"relay-{number}", "relay", "--config", plan / "holdfast.toml", "--id", number,
+                "--certificate", plan / "chain.pem", "--private-key", plan / "key.pem")
 
     def start_swarm(self) -> None:
         layout = self.layout
         self.swarm = self.launch(
             "swarm", "swarm", self.arguments.plan / "scenario.json", "--seed", self.arguments.seed, "--by-home",
             "--share", f"{self.index - ENCODER_HOSTS + 1}/{layout.relay_hosts}", "--start-at", self.arguments.start_at,
-            "--relay", ",".join(f"{layout.host_of(relay)}:{VIEWER_PORTS + relay}" for relay in layout.relays))
+            "--ca-file", self.arguments.plan / "chain.pem", "--relay",
+            ",".join(f"https://{layout.host_of(relay)}:{VIEWER_PORTS + relay}" for relay in layout.relays))
 
     def note(self, name: str, **fields: Any) -> None:
         with open(self.arguments.records / "host.hfnotes", "a") as notes:

@@ -17,9 +17,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from layout import ENCODER_HOSTS, RECORDS_PORT, Layout
+from layout import ENCODER_HOSTS, PROGRAM, RECORDS_PORT, Layout
 
-ROOT = Path(__file__).resolve().parents[2]
 HOSTS_AT_ONCE = 12
 HOST_PATIENCE_S = 300
 CLOCK_MARGIN_MS = 2  # for an echo that takes longer one way than the other
@@ -31,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("plan", type=Path, help="the folder that plan.py wrote")
     parser.add_argument("--records", required=True, type=Path, help="where to gather them: 1.3 kB a viewer and second")
     parser.add_argument("--results", required=True, type=Path, help="for report.json, hosts.json and faults.jsonl")
-    parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
+    parser.add_argument("--program", type=Path, default=PROGRAM)
     return parser.parse_args()
 
 

@@ -1,10 +1,13 @@
 """Where everything is in a load test on many hosts, as plan.py wrote it down."""
 
 import json
+import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("HOLDFAST", ROOT / "build/holdfast"))
 ENCODER_HOSTS = 2  # the first two hosts run an encoder each, and nothing else
 ENCODER_PORT = 7400
 ENCODER_ADMIN_PORT = 7410

@@ -17,13 +17,14 @@ constexpr int kShardShift = 56;
 }  // namespace
 
 QuicEndpoint::QuicEndpoint(EventLoop& loop, const Address& local, const Certificate& certificate,
-                           SessionListener& listener, const WebTransportLimits& limits, std::uint32_t threads)
-    : last_counters_(threads) {
+                           SessionListener& listener, const WebTransportLimits& limits,
+                           std::uint32_t threads) {
   invariant(threads >= 1 && threads <= kMaxThreads, "an endpoint has 1 to 64 threads");
   std::vector<UdpSocket> sockets = open_steered_sockets(local, threads);
+  last_counters_.resize(sockets.size());
   local_ = sockets[0].local_address();
   shard_ = std::make_unique<EndpointShard>(loop, std::move(sockets[0]), certificate, listener, limits);
-  for (std::uint64_t shard = 1; shard < threads; ++shard) {
+  for (std::uint64_t shard = 1; shard < sockets.size(); ++shard) {
     threads_.push_back(std::make_unique<ShardThread>(loop, std::move(sockets[shard]), certificate, listener,
                                                      limits, shard << kShardShift));
   }

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 
-#include "transport/net/descriptor.h"
 #include "transport/quic/terms.h"
 
 namespace holdfast::inline transport {
@@ -23,7 +22,7 @@ constexpr std::uint32_t divide_up(std::uint32_t amount, std::uint32_t parts) {
 }
 
 // Lays the relay's work and then the byte's values in a row, and cuts that into equal shares.
-void steer(const UdpSocket& socket, std::uint32_t count) {
+bool steer(const UdpSocket& socket, std::uint32_t count) {
   const std::uint32_t share = divide_up(kByteValues + kRelayWork, count);
   // With enough threads, the relay has the first to itself.
   const std::uint32_t width = share > kRelayWork ? share : divide_up(kByteValues, count - 1);
@@ -38,9 +37,8 @@ void steer(const UdpSocket& socket, std::uint32_t count) {
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
   const sock_fprog program{.len = code.size(), .filter = code.data()};
-  check_system(
-      setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)),
-      "cannot share a port between threads");
+  return setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) ==
+         0;
 }
 
 }  // namespace
@@ -49,7 +47,8 @@ std::vector<UdpSocket> open_steered_sockets(const Address& local, std::uint32_t 
   std::vector<UdpSocket> sockets;
   sockets.emplace_back(local);
   while (sockets.size() < count) sockets.push_back(sockets.front().open_sibling());
-  if (count > 1) steer(sockets.front(), count);
+  // Unsteered, a viewer whose address changes would reach a thread that does not know it.
+  if (count > 1 && !steer(sockets.front(), count)) sockets.erase(sockets.begin() + 1, sockets.end());
   return sockets;
 }
 

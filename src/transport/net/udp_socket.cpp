@@ -102,10 +102,12 @@ class UdpSocket::State {
                              "cannot open a UDP socket for " + format_address(local))) {
     set_option(SOL_SOCKET, SO_RCVBUF, kKernelBufferBytes);
     set_option(SOL_SOCKET, SO_SNDBUF, kKernelBufferBytes);
-    set_option(SOL_UDP, UDP_GRO, 1);
+    try_option(SOL_UDP, UDP_GRO, 1);
+    // A kernel that does not know of segments would ignore their size, and send a run as one packet.
+    segmenting_ = try_option(SOL_UDP, UDP_SEGMENT, 0);
     // Otherwise one ICMP message that claims a narrow path makes the kernel refuse every batch to that peer
     // for ten minutes (RFC 9000, section 14.2.1). IPv6 believes no claim under 1,280 bytes.
-    set_option(SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+    try_option(SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
     if (shared) share_port();
     if (family_ == AF_INET6) set_option(SOL_IPV6, IPV6_V6ONLY, 0);
     if (is_wildcard(local) && family_ == AF_INET6) set_option(SOL_IPV6, IPV6_RECVPKTINFO, 1);
@@ -159,12 +161,8 @@ class UdpSocket::State {
     for (std::size_t i = 0; i < runs_.size(); ++i) messages[i].msg_hdr = address(runs_[i], envelopes[i]);
     for (std::size_t next = 0; next < runs_.size();) {
       const int sent = sendmmsg(socket_.get(), &messages[next], runs_.size() - next, 0);
-      if (sent < 0) give_up_on(runs_[next++]);
-      for (int i = 0; i < sent; ++i, ++next) {
-        ++counters_.sent_batches;
-        counters_.sent_packets += runs_[next].segments;
-        counters_.sent_bytes += runs_[next].bytes;
-      }
+      if (sent < 0) on_refused(runs_[next++]);
+      for (int i = 0; i < sent; ++i) count_sent(runs_[next++]);
     }
     runs_.clear();
     queue_.clear();
@@ -195,7 +193,11 @@ class UdpSocket::State {
   };
 
   void set_option(int level, int name, int value) const {
-    check_system(setsockopt(socket_.get(), level, name, &value, sizeof(value)), "setsockopt");
+    check_system(try_option(level, name, value) ? 0 : -1, "setsockopt");
+  }
+
+  bool try_option(int level, int name, int value) const {
+    return setsockopt(socket_.get(), level, name, &value, sizeof(value)) == 0;
   }
 
   // Returns the size of the packets that the kernel coalesced into `message`.
@@ -255,10 +257,32 @@ class UdpSocket::State {
     return header;
   }
 
+  void count_sent(const Run& run) {
+    ++counters_.sent_batches;
+    counters_.sent_packets += run.segments;
+    counters_.sent_bytes += run.bytes;
+  }
+
+  // Kernels, cards and tunnels refuse segments with many different errors, so the packets are tried alone.
+  void on_refused(const Run& run) {
+    if (run.segments == 1 || errno == EAGAIN || errno == ENOBUFS) return give_up_on(run);
+    for (std::size_t at = 0; at < run.bytes; at += run.segment_bytes) {
+      const Run packet{.to = run.to,
+                       .start = run.start + at,
+                       .bytes = std::min(run.segment_bytes, run.bytes - at),
+                       .segments = 1};
+      Envelope envelope{};
+      const msghdr header = address(packet, envelope);
+      if (sendmsg(socket_.get(), &header, 0) < 0) {
+        return give_up_on({.to = run.to, .segments = run.segments - (at / run.segment_bytes)});
+      }
+      count_sent(packet);
+      segmenting_ = false;
+    }
+  }
+
   void give_up_on(const Run& run) {
-    // So answers a kernel before 6.11 for a device that cannot compute checksums, such as a tunnel.
-    if (errno == EIO && run.segments > 1) segmenting_ = false;
-    // So it answers for a source address that this host no longer has, in IPv4 and in IPv6.
+    // So the kernel answers for a source address that this host no longer has, in IPv4 and in IPv6.
     if (errno == ENETUNREACH || errno == EINVAL) reached_at_.erase(run.to);
     counters_.unsent_packets += run.segments;
   }
@@ -266,7 +290,7 @@ class UdpSocket::State {
   int family_;
   Descriptor socket_;
   Address local_;
-  bool segmenting_ = true;
+  bool segmenting_ = false;
   Bytes queue_;
   std::vector<Run> runs_;
   // On a wildcard, the address of ours that each peer wrote to, which is the only one that it will listen to.

@@ -50,6 +50,7 @@ ClientStreams::Outcome ClientStreams::on_request_frame(const Frame& frame) {
   if (!request_bytes_.add(frame.offset, frame.bytes) || !request_.read(request_bytes_.take())) {
     return Outcome::kMalformed;
   }
+  if (request_.is_other_request()) return Outcome::kOtherRequest;
   return request_.closed() ? Outcome::kSessionClosed : Outcome::kGoesOn;
 }
 

@@ -25,7 +25,7 @@ class StreamBuffer {
 // What a client says on its streams: its SETTINGS, one request, and the end of its session.
 class ClientStreams {
  public:
-  enum class Outcome : std::uint8_t { kGoesOn, kSessionClosed, kMalformed };
+  enum class Outcome : std::uint8_t { kGoesOn, kSessionClosed, kOtherRequest, kMalformed };
 
   // Takes a STREAM, RESET_STREAM or STOP_SENDING frame.
   Outcome on_frame(const Frame& frame);

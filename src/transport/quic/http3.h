@@ -48,6 +48,8 @@ class SessionStreamReader {
   // Gives the headers once, when they have all come.
   std::optional<Headers> take();
   [[nodiscard]] bool has_headers() const { return has_headers_; }
+  // Its headers have come, and are a request for something other than WebTransport.
+  [[nodiscard]] bool is_other_request() const { return headers_ && !asks_for_webtransport(*headers_); }
   // The capsule that closes the session has come.
   [[nodiscard]] bool closed() const { return closed_; }
 

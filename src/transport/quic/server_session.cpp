@@ -127,6 +127,7 @@ void ServerSession::on_stream_frame(const Frame& frame) {
   const ClientStreams::Outcome outcome = streams_.on_frame(frame);
   if (outcome == ClientStreams::Outcome::kMalformed) end(End::kMalformed);
   if (outcome == ClientStreams::Outcome::kSessionClosed) end(End::kSessionClosed);
+  if (outcome == ClientStreams::Outcome::kOtherRequest) end(End::kOtherRequest);
   recheck_datagrams();
 }
 
@@ -242,7 +243,9 @@ Bytes ServerSession::close() {
   if (end_ == End::kConnectionClosed || end_ == End::kSilent || codec_.exhausted()) return {};
   Bytes& frames = start_frames();
   frames.push_back(kApplicationCloseFrame);
-  append_varint(frames, end_ == End::kMalformed ? kHttpProtocolError : kHttpNoError);
+  // A browser may be led here for the page too, by DNS or by Alt-Svc. This has it ask over TCP.
+  const std::uint64_t unless_malformed = end_ == End::kOtherRequest ? kHttpVersionFallback : kHttpNoError;
+  append_varint(frames, end_ == End::kMalformed ? kHttpProtocolError : unless_malformed);
   append_varint(frames, 0);
   PacketBuffer buffer;
   const ByteView packet = codec_.seal(frames, buffer);

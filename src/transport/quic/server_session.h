@@ -46,7 +46,14 @@ class ServerSession {
   [[nodiscard]] bool failed() const { return end_ == End::kMalformed || end_ == End::kSilent; }
 
  private:
-  enum class End : std::uint8_t { kNone, kSessionClosed, kConnectionClosed, kMalformed, kSilent };
+  enum class End : std::uint8_t {
+    kNone,
+    kSessionClosed,
+    kOtherRequest,
+    kConnectionClosed,
+    kMalformed,
+    kSilent
+  };
 
   // What the frames of one packet came to.
   struct Reading {

@@ -31,6 +31,7 @@ inline constexpr std::uint8_t kSessionPrefix = 0;
 
 inline constexpr std::uint64_t kHttpNoError = 0x100;
 inline constexpr std::uint64_t kHttpProtocolError = 0x101;
+inline constexpr std::uint64_t kHttpVersionFallback = 0x110;
 
 // From a client's transport parameters.
 struct PeerLimits {

@@ -21,7 +21,6 @@ using quic::kServerIdBytes;
 using quic::route_key;
 
 constexpr int kStatusBadRequest = 400;
-constexpr int kStatusNotFound = 404;
 constexpr int kStatusUnavailable = 503;
 // Firefox opens a second connection that never asks for a session.
 constexpr Duration kTimeToOpen = 10s;
@@ -199,9 +198,7 @@ class WebTransportServer::State {
     if (!request || session.ended()) return;
     const ConnectionId id = peer.id;
     int status = kStatusUnavailable;
-    if (!quic::asks_for_webtransport(*request)) {
-      status = kStatusNotFound;
-    } else if (!session.can_carry_messages()) {
+    if (!session.can_carry_messages()) {
       // The viewer turns to WebSocket at once, where it would otherwise lose every full piece.
       status = kStatusBadRequest;
     } else if (counters_.sessions < limits_.max_sessions) {

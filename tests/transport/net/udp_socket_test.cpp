@@ -1,12 +1,15 @@
 #include "transport/net/udp_socket.h"
 
 #include <gmock/gmock.h>
+#include <netinet/udp.h>
 #include <sched.h>
+#include <sys/socket.h>
 
 #include <cstdlib>
 #include <system_error>
 #include <thread>
 
+#include "old_kernel.h"
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
 
@@ -53,6 +56,32 @@ TEST(UdpSocket, ABatchHoldsAtMostEight) {
   socket.flush();
   EXPECT_EQ(socket.counters().sent_packets, 17U);
   EXPECT_EQ(socket.counters().sent_batches, 3U);
+}
+
+void expect_a_run_to_arrive(UdpSocket& sender) {
+  UdpSocket receiver(loopback_address(0));
+  const std::vector<Bytes> run{Bytes(1200, 1), Bytes(1200, 2), Bytes(700, 3)};
+  for (const Bytes& packet : run) sender.send(receiver.local_address(), packet);
+  sender.flush();
+  EXPECT_EQ(receive(receiver, run.size()).packets, run);
+  EXPECT_EQ(sender.counters().unsent_packets, 0U);
+}
+
+// With no checksums the kernel refuses segments, as it does for some cards and tunnels.
+TEST(UdpSocket, LosesNothingWhenSegmentsAreRefused) {
+  UdpSocket sender(loopback_address(0));
+  const int yes = 1;
+  ASSERT_EQ(setsockopt(sender.descriptor(), SOL_SOCKET, SO_NO_CHECK, &yes, sizeof yes), 0);
+  expect_a_run_to_arrive(sender);
+  expect_a_run_to_arrive(sender);
+}
+
+TEST(UdpSocket, WorksOnAKernelWithNoFastPaths) {
+  on_a_kernel_without(SOL_UDP, std::nullopt, [] {
+    UdpSocket sender(loopback_address(0));
+    expect_a_run_to_arrive(sender);
+    EXPECT_EQ(sender.counters().sent_batches, 3U);
+  });
 }
 
 TEST(UdpSocket, ARefusedPacketCostsOnlyItself) {
