@@ -13,6 +13,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Students are watching, and the source gives no pictures.
+      - alert: HoldfastStudentsFreeze
+        expr: holdfast_trouble{area="students"} == 2 and on (instance) holdfast_encoder_leads == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Many students keep freezing, or a class was cut off. The fleet page says what is known of the cause.
       - alert: HoldfastRelayTrouble
         expr: holdfast_trouble{area="relays"} == 2
         for: 30s
@@ -91,9 +97,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps getting datagrams that its fleet secret does not open."
-      # A pinned certificate is replaced with 2 days left.
+      # Clients renew with a third or a half of a certificate's life left. A relay renews a pinned one itself.
       - alert: HoldfastCertificateExpiring
-        expr: holdfast_relay_certificate_expiry_timestamp_seconds - time() < 6 * 86400 unless holdfast_relay_certificate_pinned == 1
+        expr: >
+          holdfast_relay_certificate_expiry_timestamp_seconds - time() < clamp_max(
+            (holdfast_relay_certificate_expiry_timestamp_seconds - holdfast_relay_certificate_start_timestamp_seconds) / 4, 30 * 86400)
+          unless holdfast_relay_certificate_pinned == 1
         labels: { severity: warning }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} ends within 6 days."
+          summary: "The certificate of {{ $labels.instance }} has under a quarter of its life left."

@@ -103,9 +103,17 @@ tests:
             exp_annotations: { summary: "a keeps getting datagrams that its fleet secret does not open." }
   - interval: 15s
     input_series:
-      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="a"}', values: 400000x40 }
-      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="b"}', values: 604800x40 }
-      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="c"}', values: 200000x40 }
+      # 20 days of 90 are left.
+      - { series: 'holdfast_relay_certificate_start_timestamp_seconds{instance="a"}', values: -6048000x40 }
+      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="a"}', values: 1728000x40 }
+      # 80 hours of 160, when it is due to be renewed.
+      - { series: 'holdfast_relay_certificate_start_timestamp_seconds{instance="b"}', values: -288000x40 }
+      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="b"}', values: 288000x40 }
+      - { series: 'holdfast_relay_certificate_start_timestamp_seconds{instance="c"}', values: -950400x40 }
+      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="c"}', values: 172800x40 }
+      # A year of ten.
+      - { series: 'holdfast_relay_certificate_start_timestamp_seconds{instance="d"}', values: -283824000x40 }
+      - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="d"}', values: 31536000x40 }
       - { series: 'holdfast_relay_certificate_pinned{instance="a"}', values: 0x40 }
       - { series: 'holdfast_relay_certificate_pinned{instance="c"}', values: 1x40 }
     alert_rule_test:
@@ -113,7 +121,20 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
-            exp_annotations: { summary: "The certificate of a ends within 6 days." }
+            exp_annotations: { summary: "The certificate of a has under a quarter of its life left." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_trouble{area="students",instance="a"}', values: 2x40 }
+      - { series: 'holdfast_trouble{area="students",instance="b"}', values: 2x40 }
+      - { series: 'holdfast_encoder_leads{instance="a"}', values: 1x40 }
+      - { series: 'holdfast_encoder_leads{instance="b"}', values: 0x40 }
+    alert_rule_test:
+      - alertname: HoldfastStudentsFreeze
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { area: students, instance: a, severity: warning }
+            exp_annotations:
+              summary: Many students keep freezing, or a class was cut off. The fleet page says what is known of the cause.
   - interval: 15s
     input_series:
       - { series: 'holdfast_trouble{area="encoder",instance="a"}', values: 2x40 }

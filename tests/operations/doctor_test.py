@@ -5,6 +5,7 @@ import secrets
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -40,12 +41,20 @@ class DoctorTest(ProcessTest):
         self.start(HOLDFAST, "encoder", "--config", self.config, "--admin-listen", self.admin)
         self.relays = {number: self.serve(number) for number in (1, 2)}
 
-    def certify(self, number, *names, days=90):
-        chain = self.folder / f"{number}.crt"
-        self.run_to_end("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
-                        "-days", days, "-subj", f"/CN={secrets.token_hex(4)}", "-out", chain,
-                        "-addext", "subjectAltName=" + ",".join(f"DNS:{name}.example.edu" for name in names),
-                        "-keyout", chain.with_suffix(".key"))
+    def certify(self, number, *names, hours=2160, hours_used=0):
+        chain, key = self.folder / f"{number}.crt", self.folder / f"{number}.key"
+        start = time.time() - 3600 * hours_used
+        dates = [time.strftime("%Y%m%d%H%M%SZ", time.gmtime(at)) for at in (start, start + 3600 * hours)]
+        index, settings, request = (self.folder / name for name in ("index", "ca.cnf", "request"))
+        index.write_text("")
+        settings.write_text(f"[own]\ndatabase = {index}\nrand_serial = yes\npolicy = any\ncopy_extensions = copy\n"
+                            "[any]\ncommonName = supplied")
+        self.run_to_end("openssl", "req", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
+                        "-subj", f"/CN={secrets.token_hex(4)}", "-out", request, "-keyout", key,
+                        "-addext", "subjectAltName=" + ",".join(f"DNS:{name}.example.edu" for name in names))
+        self.run_to_end("openssl", "ca", "-batch", "-notext", "-selfsign", "-config", settings, "-name", "own",
+                        "-md", "sha256", "-keyfile", key, "-in", request, "-outdir", self.folder, "-out", chain,
+                        "-startdate", dates[0], "-enddate", dates[1])
         with self.ca.open("a") as trusted:
             trusted.write(chain.read_text())
 
@@ -69,11 +78,21 @@ class DoctorTest(ProcessTest):
 
     def test_each_address_of_the_shared_name_and_each_served_certificates_end(self):
         self.stop(2)
-        self.certify(2, "relay2", days=3)
+        self.certify(2, "relay2", hours_used=1800)
         self.serve(2)
         report = self.doctor()
         self.assertRegex(report, r"FAIL +students +page .* at 127.0.0.2")
-        self.assertRegex(report, r"warn +relay 2 +certificate +the one served by .* has 2 days left")
+        self.assertRegex(report, r"warn +relay 2 +certificate +the one served by .* has 14 days left")
+
+    def test_a_short_lived_certificate_is_judged_by_the_share_of_its_life(self):
+        for hours_used, verdict in ((0, "ok .* 6 days"), (80, "ok .* 3 days"), (130, "warn .* 29 hours")):
+            self.stop(2)
+            self.certify(2, "lecture", "relay2", hours=160, hours_used=hours_used)
+            self.relays[2] = self.serve(2)
+            lines = [line for line in self.doctor("--id", 2, code=0).splitlines() if " left" in line]
+            self.assertGreaterEqual(len(lines), 2, "the file's, and the one that is served")
+            for line in (line for line in lines if "relay 2" in line):
+                self.assertRegex(line, verdict)
 
     def test_certificate_files_that_the_relay_does_not_serve(self):
         self.doctor("--id", 1, code=0)

@@ -20,6 +20,7 @@ class MonitoringTest(SecuredFleetTest):
         text = text.replace("/usr/share/holdfast", str(SOURCE / "packaging"))
         (self.folder / "prometheus.yml").write_text(text.replace("/etc/prometheus", str(self.folder)))
         (self.folder / "holdfast-token").write_text(self.setting("fleet", "admin_token"))
+        (self.folder / "holdfast-admin.pem").write_text(self.holdfast("admin-certificate"))
         port = free_port()
         self.start("prometheus", f"--config.file={self.folder}/prometheus.yml",
                    f"--storage.tsdb.path={self.folder}/data", f"--web.listen-address=127.0.0.1:{port}")

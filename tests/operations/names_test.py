@@ -2,6 +2,7 @@
 
 Being beyond loopback, they also show what crosses a network in the clear."""
 
+import http.client
 import http.server
 import json
 import os
@@ -12,6 +13,7 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 import unittest
 
 from known_issue import known_issue
@@ -22,6 +24,7 @@ SERVFAIL = 2
 QUIC_LONG_HEADER = 0x80
 NAME = "host.example.edu"
 ADDRESSES = {A: "192.0.2.1", AAAA: "2001:db8::1"}
+OTHER_HOST = "192.0.2.2"
 
 
 class NameServer(threading.Thread):
@@ -209,11 +212,32 @@ class NamesTest(ProcessTest):
         self.assertIn("/join", "".join(heard))
         self.assertNotIn("ticket=", "".join(heard))
 
-    @known_issue("admin-port-has-no-tls", "'Bearer' unexpectedly found")
     def test_the_admin_token_does_not_cross_a_network_in_the_clear(self):
         heard = self.eavesdrop(7411)
         self.start(HOLDFAST, "status", "--config", self.config, "--admin", f"{ADDRESSES[A]}:7411").wait()
         self.assertNotIn("Bearer", "".join(heard))
+
+    def test_the_admin_port_speaks_tls_to_other_hosts(self):
+        self.serve("encoder", "--admin-listen", "[::]:7411")
+        self.serve("relay", "--id", 1, "--admin-listen", f"{ADDRESSES[A]}:7412")
+        operator = (HOLDFAST, "status", "--config", self.config, "--wait", 60, "--admin")
+        self.assertIn(f"{NAME}:443", self.run_to_end(*operator, f"{NAME}:7411"))
+        stranger = os.environ | {"HOLDFAST_FLEET_ADMIN_TOKEN": "x" * 32}
+        self.assertIn("has another fleet.admin_token",
+                      self.run_to_end(*operator[:4], "--admin", f"{NAME}:7411", env=stranger, code=1))
+
+        token = {"Authorization": "Bearer " + tomllib.loads(self.config.read_text())["fleet"]["admin_token"]}
+
+        def ask_in_the_clear(path, source):
+            connection = http.client.HTTPConnection(ADDRESSES[A], 7411, source_address=(source, 0))
+            self.addCleanup(connection.close)
+            connection.request("GET", path, headers=token)
+            return connection.getresponse().status
+        self.assertEqual(ask_in_the_clear("/metrics", OTHER_HOST), 403)
+        self.assertEqual(ask_in_the_clear("/healthz", OTHER_HOST), 200)
+        self.assertEqual(ask_in_the_clear("/metrics", ADDRESSES[A]), 200, "as through an SSH tunnel")
+        self.assertIn("has stopped", self.run_to_end(HOLDFAST, "drain", "--config", self.config, "--id", 1,
+                                                     "--admin", f"{ADDRESSES[A]}:7412"))
 
 
 if __name__ == "__main__":
@@ -229,5 +253,6 @@ if __name__ == "__main__":
             mount --bind {resolver.name} /etc/resolv.conf
             ip link set lo up
             ip address add {ADDRESSES[A]} dev lo
+            ip address add {OTHER_HOST} dev lo
             ip address add {ADDRESSES[AAAA]} dev lo nodad"""], check=True)
         unittest.main(argv=sys.argv[:1] + sys.argv[2:])

@@ -10,6 +10,7 @@ import json
 import os
 import re
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -41,6 +42,9 @@ class Host:
         events = [each for each in scenario["events"] if each["who"] != {"role": "hub"}]
         self.scenario_file.write_text(json.dumps(scenario | {"events": events}))
         self.config_file.write_text(config(self.scenario, self.servers, self.secret))
+        self.admin_tls = ssl.create_default_context(cadata=subprocess.check_output(
+            [arguments.program, "admin-certificate", "--config", self.config_file], text=True))
+        self.admin_tls.check_hostname = False
 
     async def until(self, at_s: float) -> None:
         await asyncio.sleep(self.start_at + at_s - time.time())
@@ -70,10 +74,12 @@ class Host:
             await asyncio.to_thread(swarm.wait)
 
     def metric(self, server: Server, name: str) -> float:
-        request = urllib.request.Request(f"http://{server.host}:{server.admin_port}/metrics",
+        request = urllib.request.Request(f"https://{server.host}:{server.admin_port}/metrics",
                                          headers={"Authorization": f"Bearer {derived(self.secret, 'admin')}"})
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                             urllib.request.HTTPSHandler(context=self.admin_tls))
         try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=0.5) as answer:
+            with opener.open(request, timeout=0.5) as answer:
                 return sum(map(float, re.findall(rf"^{name}\S* (\S+)", answer.read().decode(), re.M)))
         except OSError:
             return 0

@@ -1,10 +1,12 @@
 // The fleet page calls nothing good that it does not know, and no students who freeze.
 import assert from "node:assert/strict";
+import { launch, Tab } from "./rig/browser.js";
 import { sideBySide } from "./rig/checks.js";
 import { startViewers } from "./rig/crowd.js";
 import { cleanLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
 import { FleetPage, runStatus } from "./rig/fleet_page.js";
-import { sleep, until } from "./rig/processes.js";
+import { makeClapper } from "./rig/media.js";
+import { freePort, sleep, start, until } from "./rig/processes.js";
 import { startStandbyFleet } from "./rig/standby_fleet.js";
 
 const scopedTest = sideBySide(3);
@@ -29,7 +31,8 @@ scopedTest("students who freeze behind a relay's thin link are not good, and cou
     counts.add(fleet.viewers);
     if (second === 15) await page.screenshot("fleet-thin-relay");
   }
-  assert.ok(Math.max(...counts) <= 19, [...counts].join());
+  // Relays report at different moments, so one who moves between two reports is off by one.
+  assert.ok(Math.min(...counts) >= 16 && Math.max(...counts) <= 20, [...counts].join());
 });
 
 scopedTest("the loss of both encoders is on show once they are back", async (scope) => {
@@ -66,6 +69,37 @@ scopedTest("a leader that wakes replaced never says that it leads", async (scope
   leader.resume();
   for (const end = Date.now() + 3000; Date.now() < end; await sleep(20))
     assert.equal((await leader.status()).encoder.leads, false);
+});
+
+scopedTest("students are told of the presenter, and not of an encoder that runs", async (scope) => {
+  const inputs = [await freePort(), await freePort()].map((port) => `srt://127.0.0.1:${port}`);
+  const unused = [...inputs];
+  const fleet = await startStandbyFleet(scope, {
+    encoderArgs: () => ["--input", `${unused.shift()}?mode=listener`],
+  });
+  const clip = [
+    "-re",
+    "-stream_loop",
+    -1,
+    "-i",
+    await makeClapper(scope, 12),
+    "-c:v",
+    "copy",
+    "-f",
+    "mpegts",
+  ];
+  const presenters = inputs.map((input) => start(scope, "ffmpeg", [...clip, input]));
+  const leader = await fleet.leader();
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  await tab.watch();
+  await Promise.all([fleet.encoders.find((each) => each !== leader).kill(), fleet.relays[2].kill()]);
+  await sleep(4000);
+  await Promise.all(presenters.map((each) => each.stop()));
+  await tab.untilState("sourceDisconnected");
+  await sleep(5000);
+  assert.equal((await tab.look()).state, "sourceDisconnected");
+  await leader.kill();
+  await tab.untilState("encoderLost");
 });
 
 /** Runs in the page. The words of the table that lie on more than one line. */

@@ -23,6 +23,7 @@ struct Command {
 };
 
 constexpr auto kCommands = std::to_array<Command>({
+    {"admin-certificate", "holdfast", "Print the certificate of the admin ports, for Prometheus to trust"},
     {"caption", "holdfast", "Show each line of standard input to the students as a caption"},
     {"check", "holdfast-lab", "Judge the records of a run by the twelve checks"},
     {"declare-dead", "holdfast", "Tell an encoder that the other is dead, so that students can join again"},

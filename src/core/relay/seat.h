@@ -49,6 +49,8 @@ class Seat final : private PieceSink {
   [[nodiscard]] ConnectionId connection() const { return connection_; }
   // Its viewer has a seat elsewhere, and is expected to go back to it.
   [[nodiscard]] bool is_lent() const { return is_borrowed_ && watched_at_ == kLongAgo; }
+  // Its viewer still heard its last relay when it came.
+  [[nodiscard]] bool is_borrowed() const { return is_borrowed_; }
   [[nodiscard]] Instant admitted_at() const { return admitted_at_; }
   [[nodiscard]] Attendee& attendee() { return attendee_; }
   [[nodiscard]] const Attendee& attendee() const { return attendee_; }

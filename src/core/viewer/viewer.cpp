@@ -139,7 +139,9 @@ class Viewer::Core {
       status.seated = true;
       status.has_spare = links_.has_spare();
       status.member = links_.is_member();
-      status.starved = link->seat.notice.starved || link->seat.notice.cut_off;
+      // A leader with no source also has its relays say so, to send viewers where the other encoder may be.
+      const wire::Notice& notice = link->seat.notice;
+      status.starved = notice.cut_off || (notice.starved && notice.source == SourceState::kLive);
       status.relay = link->seat.notice.relay;
       status.contact = link->contact;
       status.carrier = link->carrier;

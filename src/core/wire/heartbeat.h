@@ -85,7 +85,6 @@ struct RelayHeartbeat {
   bool slow_link = false;            // it carries less than the relay was told
   bool may_be_viewers_link = false;  // or one that all its viewers share does
   bool is_listed = false;            // by its own config file
-  bool is_in_lecture = false;        // it has students who have seen the source live, and it has not ended
   bool hears_other = false;          // the other of the two encoders answers it
   bool has_lapsed_certificate = false;
   bool copies_source = false;  // from the presenter to the encoders
@@ -110,7 +109,7 @@ struct RelayHeartbeat {
     io.text(self.address, kMaxAddressBytes);
     io.flags(self.attached, self.has_spare_parent, self.rejected, self.draining, self.overloaded,
              self.to_second, self.slow_link);
-    io.flags(self.is_listed, self.is_in_lecture, self.is_detoured, self.may_be_viewers_link, self.hears_other,
+    io.flags(self.is_listed, self.is_detoured, self.may_be_viewers_link, self.hears_other,
              self.has_lapsed_certificate, self.copies_source);
     Episode::fields(io, self.pause);
     Episode::fields(io, self.starved);

@@ -1,5 +1,6 @@
 #include "lab/demo/fleet_page.h"
 
+#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
@@ -23,19 +24,28 @@ constexpr std::array<Button, 7> kButtons{{{"add-loss", "Add loss", &Stage::add_l
                                           {"kill-encoder", "Kill the encoder", &Stage::kill_encoder},
                                           {"kill-standby", "Kill the standby", &Stage::kill_standby}}};
 
-std::string with_buttons(const std::string& status_text) {
-  nlohmann::json status = nlohmann::json::parse(status_text);
-  for (const Button& button : kButtons)
-    status["controls"].push_back({{"name", button.name}, {"label", button.label}});
-  return status.dump();
-}
-
 }  // namespace
 
 DemoFleetPage::DemoFleetPage(Stage& stage)
     : stage_(stage),
       server_({.listen = loopback_address(0),
                .handler = guarded("", [this](const HttpRequest& request) { return handle(request); })}) {}
+
+std::string DemoFleetPage::dress(const std::string& status_text) {
+  nlohmann::json status = nlohmann::json::parse(status_text);
+  for (const Button& button : kButtons)
+    status["controls"].push_back({{"name", button.name}, {"label", button.label}});
+  const int teller = status["encoder"]["id"];
+  for (const char* name : {"anchors", "keys", "freezes", "refusals"}) {
+    Total& total = totals_[name];
+    const std::uint64_t told = status[name];
+    if (teller == teller_) total.shown += told < total.last_told ? told : told - total.last_told;
+    total = {std::max(total.shown, told), told};
+    status[name] = total.shown;
+  }
+  teller_ = teller;
+  return status.dump();
+}
 
 HttpResponse DemoFleetPage::handle(const HttpRequest& request) {
   if (request.method != "GET") {
@@ -54,7 +64,7 @@ HttpResponse DemoFleetPage::handle(const HttpRequest& request) {
   }
   return {.status = static_cast<int>(reply->status),
           .content_type = reply->content_type,
-          .body = request.path() == "/status" ? with_buttons(reply->body) : reply->body};
+          .body = request.path() == "/status" ? dress(reply->body) : reply->body};
 }
 
 }  // namespace holdfast::inline lab

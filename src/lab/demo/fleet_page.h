@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "lab/demo/stage.h"
 #include "transport/http/server.h"
 
@@ -15,8 +17,17 @@ class DemoFleetPage {
 
  private:
   HttpResponse handle(const HttpRequest& request);
+  std::string dress(const std::string& status_text);
+
+  // Each encoder counts from its own start, and the page counts on from where the last one was.
+  struct Total {
+    std::uint64_t shown = 0;
+    std::uint64_t last_told = 0;
+  };
 
   Stage& stage_;
+  std::map<std::string, Total> totals_;
+  int teller_ = 0;  // the encoder that was last asked
   HttpServer server_;
 };
 

@@ -6,11 +6,14 @@
 
 namespace holdfast::inline service {
 
+// The name in the certificate of every admin port, which follows from the admin token.
+inline constexpr const char* kAdminCertificateName = "holdfast-admin";
+
 // 256 random bits, in hexadecimal.
 std::string make_secret();
 
-// What a relay demands before it drains. The admin token only reads, since it crosses the network at every
-// scrape. `life` is drawn at each start, so a proof that was overheard is good for nothing later.
+// What a relay demands before it drains. The admin token only reads, since every scraper holds
+// it. `life` is drawn at each start, so a proof that was overheard is good for nothing later.
 std::string drain_proof(std::string_view fleet_secret, std::string_view life);
 // What an encoder demands before it takes the other for dead. Each `challenge` is good once.
 std::string death_proof(std::string_view fleet_secret, std::string_view challenge);

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "service/access/secrets.h"
 #include "service/admin/guard.h"
@@ -39,7 +40,7 @@ class EncoderAdmin {
       : settings_(std::move(settings)),
         hooks_(std::move(hooks)),
         watch_(monotonic_now(), hooks_.relays, hooks_.id) {
-    observe();
+    observe_if_due();
     sampler_ = std::jthread([this](const std::stop_token& stop) { sample(stop); });
   }
 
@@ -54,8 +55,7 @@ class EncoderAdmin {
                                                           : plain(503, "the source is not live");
     }
     const std::lock_guard lock(mutex_);
-    // After a pause of the whole process, a request may come before the sampler has run.
-    if (monotonic_now() - watch_.now() > kWatchPeriod + kPauseGap) observe();
+    observe_if_due();
     if (route == "GET /status") {
       return answer(kJson,
                     encoder_status_json(settings_.stream, watch_, hooks_, challenge_, monotonic_now()));
@@ -84,13 +84,18 @@ class EncoderAdmin {
     return plain(200, "declared dead");
   }
 
-  void observe() { watch_.observe(monotonic_now(), hooks_.status(), hooks_.news()); }
+  // What was seen before a pause of the whole process is not told after it.
+  void observe_if_due() {
+    const Instant now = monotonic_now();
+    const bool has_paused = std::exchange(ran_at_, now) < now - kPauseGap;
+    if (has_paused || now - watch_.now() >= kWatchPeriod) watch_.observe(now, hooks_.status(), hooks_.news());
+  }
 
   void sample(const std::stop_token& stop) {
     std::condition_variable_any sleep;
     std::unique_lock lock(mutex_);
-    while (!sleep.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); }))
-      if (monotonic_now() - watch_.now() > kWatchPeriod / 2) observe();
+    const auto wait = [&] { return std::min(kPauseGap / 3, watch_.now() + kWatchPeriod - monotonic_now()); };
+    while (!sleep.wait_for(lock, stop, wait(), [&] { return stop.stop_requested(); })) observe_if_due();
   }
 
   ServerSettings settings_;
@@ -98,6 +103,7 @@ class EncoderAdmin {
   EncoderHooks hooks_;
   std::mutex mutex_;
   FleetWatch watch_;
+  Instant ran_at_ = kLongAgo;
   std::jthread sampler_;
 };
 

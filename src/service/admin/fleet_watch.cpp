@@ -37,17 +37,18 @@ void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) 
   hosts_.observe(news, encoders_.stops(), jam.was_just_seen(now));
   encoders_.set_attached_relays(hosts_.totals().attached);
 
-  LectureSample sample{.at = now,
-                       .source = encoders_.source(),
-                       .is_source_awaited = is_source_awaited(),
-                       .output = output,
-                       .lacks_single_leader = encoders_.peer() && !encoders_.leader_id(),
-                       .is_peer_silent = encoders_.peer() && encoders_.peer()->is_silent,
-                       .shortfall = encoders_.shortfall(),
-                       .are_keys_blocked = encoders_.are_keys_blocked(),
-                       .is_feed_full = now - jam.episode().ended_at <= kLasting,
-                       .is_loss_shared = is_loss_shared(hosts_),
-                       .relays = hosts_.totals()};
+  LectureSample sample{
+      .at = now,
+      .source = encoders_.source(),
+      .is_source_awaited = encoders_.status().has_begun && encoders_.source() == SourceState::kNotStarted,
+      .output = output,
+      .lacks_single_leader = encoders_.peer() && !encoders_.leader_id(),
+      .is_peer_silent = encoders_.peer() && encoders_.peer()->is_silent,
+      .shortfall = encoders_.shortfall(),
+      .are_keys_blocked = encoders_.are_keys_blocked(),
+      .is_feed_full = now - jam.episode().ended_at <= kLasting,
+      .is_loss_shared = is_loss_shared(hosts_),
+      .relays = hosts_.totals()};
   for (auto missed = std::min(span, Duration{5min}) / kWatchPeriod; missed > 1; --missed) timeline_.add({});
   sample.pace = pace_with(sample);
   add_relays(sample);
@@ -75,23 +76,6 @@ std::optional<LectureSample::Pace> FleetWatch::pace_with(const LectureSample& ne
     pace.skipped += sample.output.made.skipped;
   }
   return pace;
-}
-
-// An encoder that has restarted does not know that there was a lecture, but the relays do.
-bool FleetWatch::is_source_awaited() const {
-  const auto is_in_lecture = [](const WatchedRelay& relay) {
-    return relay.is_present() && relay.heartbeat.is_in_lecture;
-  };
-  // Relays that restart in their turn forget it too, and their students take a moment to come back.
-  const auto is_restarting = [&](const WatchedRelay& relay) {
-    return relay.is_present() ? relay.heartbeat.stamp.uptime < 2 * kSettling
-                              : relay.heard_at > now() - kFaultMemory;
-  };
-  const auto relays = std::views::values(hosts_.relays());
-  const bool has_class_stayed = census().viewers > 0 || std::ranges::any_of(relays, is_restarting);
-  const bool was_awaited = timeline_.sum(&LectureSample::is_source_awaited, 1) > 0;
-  return encoders_.source() == SourceState::kNotStarted &&
-         (std::ranges::any_of(relays, is_in_lecture) || (was_awaited && has_class_stayed));
 }
 
 void FleetWatch::add_relays(LectureSample& sample) const {
@@ -123,10 +107,11 @@ Spell FleetWatch::underfed(const WatchedRelay& relay) const {
 
 // No process remembers the one before it, but relays that went hungry across its start do.
 void FleetWatch::observe_start() {
+  if (!encoders_.status().has_begun) return;
   std::vector<Outage> told;
   for (const auto& [id, relay] : hosts_.relays()) {
     const Outage& starved = relay.told_starved;
-    if (!relay.heartbeat.is_in_lecture || !overlap(starved, {.ended_at = watcher_.started_at()})) continue;
+    if (!overlap(starved, {.ended_at = watcher_.started_at()})) continue;
     const Instant began_at = starved.ended_at - starved.length;
     if (began_at < watcher_.started_at() && began_at > *relay.heard_at - relay.heartbeat.stamp.uptime)
       told.push_back(starved);

@@ -77,7 +77,6 @@ class FleetWatch {
 
  private:
   [[nodiscard]] std::optional<LectureSample::Pace> pace_with(const LectureSample& newest) const;
-  [[nodiscard]] bool is_source_awaited() const;
   void add_relays(LectureSample& sample) const;
   void observe_start();
   void observe_class();

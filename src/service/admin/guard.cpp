@@ -21,6 +21,11 @@ std::string shown_token(const HttpRequest& request) {
 
 std::optional<HttpResponse> refusal(const std::string& admin_token, const HttpRequest& request) {
   if (request.path() == "/healthz" || request.path() == "/readyz") return std::nullopt;
+  if (request.is_exposed) {
+    return HttpResponse{
+        .status = 403,
+        .body = "From another host, use https://. `holdfast admin-certificate` prints what to trust.\n"};
+  }
   if (admin_token.empty()) {
     // Any web page can make its own name resolve to loopback.
     const auto host = parse_advertised(request.header("host"), 80);

@@ -124,11 +124,6 @@ void HeartbeatSender::on_turn(Instant now, const RelayStatus& status, std::span<
 
 void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<const Address> encoders) {
   watch_uplink(now, status);
-  // A relay that gets nothing goes on saying what the source was last.
-  if (status.source == SourceState::kLive && status.attached && !status.starved)
-    heartbeat_.is_in_lecture = true;
-  if (status.source == SourceState::kEnded || status.connections + status.census.viewers == 0)
-    heartbeat_.is_in_lecture = false;
   // A relay that drains may stop at any turn.
   const bool is_news = status.draining || status.attached != heartbeat_.attached;
   if (now < due_at_ && !is_news) return;

@@ -25,7 +25,10 @@ bool overlap(const Outage& one, const Outage& other) {
 HostWatch::HostWatch(const Watcher& watcher, const std::vector<ListedRelay>& listed) : watcher_(watcher) {
   for (const ListedRelay& entry : listed) {
     WatchedRelay& relay = relays_[RelayId{entry.id}];
-    relay.heartbeat = {.relay = RelayId{entry.id}, .site = entry.site, .address = entry.advertise};
+    relay.heartbeat = {.relay = RelayId{entry.id},
+                       .site = entry.site,
+                       .address = entry.advertise,
+                       .copies_source = entry.copies_source};
     relay.is_listed = true;
   }
 }

@@ -42,7 +42,7 @@ Finding judge_pictures(const FleetWatch& watch, SourceState source) {
     return Finding{"source", kBad, fmt::format("{} {}", how, where_to_look(watch))};
   };
   if (latest.is_source_awaited)
-    return lost("Students were watching, and the source has not reached this leader.");
+    return lost("The lecture has begun, and the source has not reached this leader.");
   if (source == SourceState::kDisconnected) return lost("The source is disconnected.");
   if (is_stalled(latest)) return lost("The source is connected, but no frame has been made for 3 s.");
   if (source == SourceState::kNotStarted)

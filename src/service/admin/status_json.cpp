@@ -95,7 +95,7 @@ json describe_other(const FleetWatch& watch, const std::string& peer_host) {
   if (is_wildcard(*admin)) admin->host = peer_host;
   other["admin"] = format_host_port(*admin);
   if (!is_loopback(*admin) || is_loopback(HostPort{peer_host}))
-    other["page"] = "http://" + format_host_port(*admin) + '/';
+    other["page"] = (is_loopback(*admin) ? "http://" : "https://") + format_host_port(*admin) + '/';
   return other;
 }
 

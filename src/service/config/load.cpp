@@ -298,7 +298,8 @@ Settings load_settings(const Sources& sources) {
   }
   for (const RelaySettings& relay : relays) {
     if (relay.id == settings.relay.id) settings.relay.is_listed = true;
-    settings.encoder.relays.push_back({relay.id.value_or(0), relay.site, relay.advertise});
+    settings.encoder.relays.push_back(
+        {relay.id.value_or(0), relay.site, relay.advertise, !relay.input.empty()});
     // No file has the pins of a relay's own certificate, but WebSocket needs none.
     if (relay.advertise.empty() || relay.max_viewers == 0) continue;
     const HostPort place =

@@ -58,7 +58,8 @@ caption_token = "{caption_token}"
 
 [encoder]
 listen = {encoder_listen}
-# The fleet page and metrics, on plain HTTP. Reach it by SSH, or name an address on a management network.
+# The fleet page and metrics. Reach it by SSH, or name another address, where other hosts must use HTTPS
+# and trust what `holdfast admin-certificate` prints.
 admin_listen = "127.0.0.1:7401"
 # What FFmpeg opens. Without it the stream is a synthetic test picture.
 # input = "srt://127.0.0.1:9000?mode=listener"

@@ -6,9 +6,16 @@
 
 #include "service/access/secrets.h"
 #include "service/console/http_client.h"
+#include "transport/http/derived_certificate.h"
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
+
+std::string admin_certificate(const Sources& sources) {
+  const std::string token = load_settings(sources).encoder.server.admin_token;
+  if (token.empty()) throw std::invalid_argument("fleet.admin_token is not set; give --config");
+  return derive_certificate(token, kAdminCertificateName).certificate.chain_pem;
+}
 
 AdminClient::AdminClient(const Sources& sources, const Settings& settings, const std::string& address)
     : relay_(settings.relay.id),
@@ -21,16 +28,23 @@ AdminClient::AdminClient(const Sources& sources, const Settings& settings, const
   }
   auto place = parse_host_port(address.empty() ? server_.admin_listen : address);
   if (!place) throw std::invalid_argument("--admin: " + place.error());
-  // The token crosses plain HTTP, so it leaves this host only for an address that was named for it.
   if (is_wildcard(*place)) place->host = "localhost";
   address_ = format_host_port(*place);
+  if (is_loopback(*place)) return;
+  if (server_.admin_token.empty())
+    throw OtherToken(address_ + " is beyond loopback, which needs fleet.admin_token; give --config");
+  key_pin_ = derive_certificate(server_.admin_token, kAdminCertificateName).key_pin;
 }
 
 std::string AdminClient::call(const std::string& path, const std::string& command) const {
-  Call call{.url = "http://" + address_ + path, .post = !command.empty()};
+  Call call{.url = (key_pin_.empty() ? "http://" : "https://") + address_ + path,
+            .post = !command.empty(),
+            .key_pin = key_pin_};
   if (!server_.admin_token.empty()) call.headers.push_back("Authorization: Bearer " + server_.admin_token);
   if (call.post) call.headers.push_back("X-Holdfast-Command: " + command);
   const auto reply = fetch(call);
+  if (!reply && reply.error() == kOtherKey)
+    throw OtherToken(address_ + " has another fleet.admin_token, or is no Holdfast admin port");
   if (!reply) throw ServerError(fmt::format("{} does not answer: {}", address_, reply.error()));
   if (reply->status == 200) return reply->body;
   const std::string refusal = fmt::format("{} says {}: {:.200}", address_, reply->status,

@@ -44,6 +44,7 @@ class AdminClient {
   ServerSettings server_;
   bool knows_stream_;
   std::string address_;
+  std::string key_pin_;  // for a server beyond loopback
 };
 
 }  // namespace holdfast::inline service

@@ -21,6 +21,9 @@ struct StatusOptions {
 // Of the relay that the settings select, or else of the whole fleet as its leading encoder sees it.
 bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out);
 
+// The PEM text of the certificate that all admin ports show, for Prometheus to trust.
+std::string admin_certificate(const Sources& sources);
+
 // Returns once the relay has handed its viewers and child relays over, and stopped.
 bool drain_relay(const Sources& sources, const std::string& admin, std::ostream& out);
 

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <memory>
@@ -39,6 +40,14 @@ CURLcode trust(CURL* /*curl*/, SSL_CTX* context, const std::string* ca_file) {
   return CURLE_OK;
 }
 
+// The clock's range ends in 2262, and some certificates' in 9999.
+WallTime to_wall_time(const ASN1_TIME* time) {
+  std::tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return std::chrono::system_clock::from_time_t(
+      std::clamp<time_t>(timegm(&parts), 0, std::chrono::system_clock::to_time_t(WallTime::max())));
+}
+
 struct HeaderWatch {
   CURL* curl;
   Reply* reply;
@@ -52,11 +61,9 @@ std::size_t note_certificate(const char* /*line*/, std::size_t /*one*/, std::siz
   if (watch->reply->certificate || tls == nullptr || tls->internals == nullptr) return size;
   const X509* leaf = SSL_get0_peer_certificate(static_cast<const SSL*>(tls->internals));
   PeerCertificate certificate;
-  if (std::tm end{}; leaf != nullptr && ASN1_TIME_to_tm(X509_get0_notAfter(leaf), &end) == 1 &&
-                     X509_digest(leaf, EVP_sha256(), certificate.hash.data(), nullptr) == 1) {
-    // The clock's range ends in 2262, and some certificates' in 9999.
-    certificate.expires = std::chrono::system_clock::from_time_t(
-        std::min(timegm(&end), std::chrono::system_clock::to_time_t(WallTime::max())));
+  if (leaf != nullptr && X509_digest(leaf, EVP_sha256(), certificate.hash.data(), nullptr) == 1) {
+    certificate.starts = to_wall_time(X509_get0_notBefore(leaf));
+    certificate.expires = to_wall_time(X509_get0_notAfter(leaf));
     watch->reply->certificate = certificate;
   }
   return size;
@@ -98,9 +105,16 @@ tl::expected<Reply, std::string> HttpClient::fetch(const Call& call) {
   }
   curl_easy_setopt(curl, CURLOPT_CAINFO, nullptr);
   curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
-  curl_easy_setopt(curl, CURLOPT_SSL_CTX_FUNCTION, &trust);
-  curl_easy_setopt(curl, CURLOPT_SSL_CTX_DATA, &call.ca_file);
+  if (call.key_pin.empty()) {
+    curl_easy_setopt(curl, CURLOPT_SSL_CTX_FUNCTION, &trust);
+    curl_easy_setopt(curl, CURLOPT_SSL_CTX_DATA, &call.ca_file);
+  } else {
+    curl_easy_setopt(curl, CURLOPT_PINNEDPUBLICKEY, ("sha256//" + call.key_pin).c_str());
+    curl_easy_setopt(curl, CURLOPT_SSL_VERIFYPEER, 0L);
+    curl_easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
+  }
   if (const CURLcode result = curl_easy_perform(curl); result != CURLE_OK) {
+    if (result == CURLE_SSL_PINNEDPUBKEYNOTMATCH) return tl::unexpected<std::string>(kOtherKey);
     return tl::unexpected<std::string>(cause[0] != '\0' ? cause.data() : curl_easy_strerror(result));
   }
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status);

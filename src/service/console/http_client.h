@@ -12,18 +12,23 @@
 
 namespace holdfast::inline service {
 
+// The error for a server that lacks the pinned key. It has been sent nothing.
+inline constexpr const char* kOtherKey = "it has another key";
+
 struct Call {
   std::string url;
   std::vector<std::string> headers;  // whole lines
   bool post = false;
   std::string body;
   std::string ca_file;  // if empty, the system's CAs are trusted
+  std::string key_pin;  // if set, the server must have that key, and nothing else about it is checked
   Duration timeout = 5s;
   std::optional<Address> address;  // dialled in place of the URL's host, whose name is still verified
 };
 
 struct PeerCertificate {
   CertificateHash hash{};
+  WallTime starts;
   WallTime expires;
 };
 

@@ -22,7 +22,9 @@ using nlohmann::json;
 using std::chrono::days;
 using std::chrono::system_clock;
 
-constexpr days kRenewWithin{14};
+// Clients renew with a third or a half of a certificate's life left. packaging/alerts.yml has the same rule.
+constexpr int kLifeOverRest = 4;
+constexpr days kLongestRest{30};
 
 // Where students ask to join, and what they should find there.
 struct Door {
@@ -48,10 +50,13 @@ std::string short_ticket(const RelaySettings& relay) {
                      relay.access.signing_keys.front());
 }
 
-void check_expiry(Checkup& checkup, const std::string& name, WallTime expires) {
-  const days left = std::chrono::floor<days>(expires - system_clock::now());
-  const std::string text = fmt::format("{} has {} days left", name, left.count());
-  left < kRenewWithin ? checkup.warn("certificate", text) : checkup.ok("certificate", text);
+void check_expiry(Checkup& checkup, const std::string& name, WallTime starts, WallTime expires) {
+  const auto left = expires - system_clock::now();
+  const std::string text = left < days{3} ? fmt::format("{} has {} hours left", name, left / 1h)
+                                          : fmt::format("{} has {} days left", name, left / days{1});
+  const bool is_overdue = left < kLongestRest && left < (expires - starts) / kLifeOverRest;
+  is_overdue ? checkup.warn("certificate", text + ", under a quarter of its life; renew it")
+             : checkup.ok("certificate", text);
 }
 
 // Gives the contact of the relay that answers.
@@ -87,7 +92,8 @@ std::optional<Contact> check_join_at(Checkup& checkup, const Door& door,
   }
   checkup.ok("page", name + " answers");
   if (reply->certificate) {
-    check_expiry(checkup, "the one served by " + name, reply->certificate->expires);
+    check_expiry(checkup, "the one served by " + name, reply->certificate->starts,
+                 reply->certificate->expires);
     if (door.certificate && *door.certificate != reply->certificate->hash) {
       checkup.fail("certificate",
                    fmt::format("it does not serve {}; reload it, and if that does not help, see "
@@ -146,7 +152,7 @@ std::optional<CertificateHash> check_certificate_files(Checkup& checkup, const R
   }
   make_https_identity(*certificate);
   if (const auto fault = find_leaf_fault(*certificate)) checkup.fail("certificate", *fault);
-  check_expiry(checkup, relay.certificate, certificate->expires);
+  check_expiry(checkup, relay.certificate, certificate->starts, certificate->expires);
   if (certificate->is_rsa) {
     checkup.warn("certificate",
                  "its key is RSA, so a crowd joins several times more slowly; use ECDSA P-256");

@@ -48,8 +48,9 @@ HostPort advertised_place(const RelaySettings& settings, std::uint16_t listening
 
 std::vector<ListedContact> listed_contacts(const RelaySettings& settings) {
   std::vector<ListedContact> listed;
-  for (const auto& [id, site, advertise] : settings.reachable) {
-    if (advertise.size() <= kMaxContactBytes) listed.push_back({RelayId{id}, site, advertise});
+  for (const ListedRelay& relay : settings.reachable) {
+    if (relay.advertise.size() <= kMaxContactBytes)
+      listed.push_back({RelayId{relay.id}, relay.site, relay.advertise});
   }
   return listed;
 }
@@ -118,6 +119,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       },
       basics_.recorder());
   heartbeats_->set_listed(settings.is_listed);
+  heartbeats_->set_copies_source(!settings.input.empty());
   encoders_.follow(fleet_.local_address());
   neighbours_.follow(fleet_.local_address());
 }
@@ -352,21 +354,24 @@ void RelayServer::publish(RelayStatus status) {
 
   const WebTransportCounters quic = ports_.endpoint().counters();
   std::vector<Figure> figures = log_.figures();
-  figures.insert(figures.end(),
-                 {refused_datagrams_figure(fleet_.refused_datagrams()),
-                  {"relay_cpu_busy_ratio", "Share of time that the relay's thread is busy", gauge_.busy()},
-                  {"relay_cpu_seats", "Viewers that the CPU can carry, as measured",
-                   static_cast<double>(gauge_.seats())},
-                  {"relay_certificate_expiry_timestamp_seconds", "When its certificate ends",
-                   static_cast<double>(
-                       std::chrono::system_clock::to_time_t(certificate_.current().certificate.expires))},
-                  {"relay_certificate_pinned", "1 if it makes and renews its own certificates",
-                   certificate_.pins().empty() ? 0.0 : 1.0},
-                  {"relay_handshakes_total", "QUIC handshakes", static_cast<double>(quic.handshakes)},
-                  {"relay_shed_handshakes_total", "QUIC handshakes dropped in a storm",
-                   static_cast<double>(quic.shed_handshakes)},
-                  {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
-                   static_cast<double>(ports_.endpoint().udp_counters().unsent_packets)}});
+  figures.insert(
+      figures.end(),
+      {refused_datagrams_figure(fleet_.refused_datagrams()),
+       {"relay_cpu_busy_ratio", "Share of time that the relay's thread is busy", gauge_.busy()},
+       {"relay_cpu_seats", "Viewers that the CPU can carry, as measured",
+        static_cast<double>(gauge_.seats())},
+       {"relay_certificate_start_timestamp_seconds", "When its certificate began",
+        static_cast<double>(std::chrono::system_clock::to_time_t(certificate_.current().certificate.starts))},
+       {"relay_certificate_expiry_timestamp_seconds", "When its certificate ends",
+        static_cast<double>(
+            std::chrono::system_clock::to_time_t(certificate_.current().certificate.expires))},
+       {"relay_certificate_pinned", "1 if it makes and renews its own certificates",
+        certificate_.pins().empty() ? 0.0 : 1.0},
+       {"relay_handshakes_total", "QUIC handshakes", static_cast<double>(quic.handshakes)},
+       {"relay_shed_handshakes_total", "QUIC handshakes dropped in a storm",
+        static_cast<double>(quic.shed_handshakes)},
+       {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
+        static_cast<double>(ports_.endpoint().udp_counters().unsent_packets)}});
   std::ranges::move(caption_port_.figures(), std::back_inserter(figures));
   const Duration drain_left =
       drain_deadline_ == kNever ? drain_timeout_ : drain_deadline_ - basics_.clock().now();

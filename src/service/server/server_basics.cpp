@@ -3,7 +3,9 @@
 #include <random>
 #include <stdexcept>
 
+#include "service/access/secrets.h"
 #include "service/server/log.h"
+#include "transport/http/derived_certificate.h"
 #include "transport/net/addresses.h"
 
 namespace holdfast::inline service {
@@ -47,10 +49,15 @@ ServerBasics::ServerBasics(const ServerSettings& settings, ServerClock& clock, L
 }
 
 AdminListener::AdminListener(const ServerSettings& settings, const HttpHandler& handler) {
-  if (!settings.admin_listen.empty()) {
-    server_ = std::make_unique<HttpServer>(HttpServerConfig{
-        .listen = resolve_setting("admin-listen", settings.admin_listen), .handler = handler});
+  if (settings.admin_listen.empty()) return;
+  HttpServerConfig config{.listen = resolve_setting("admin-listen", settings.admin_listen),
+                          .handler = handler,
+                          .also_plain = true};
+  if (!settings.admin_token.empty()) {
+    config.identity =
+        make_https_identity(derive_certificate(settings.admin_token, kAdminCertificateName).certificate);
   }
+  server_ = std::make_unique<HttpServer>(std::move(config));
 }
 
 }  // namespace holdfast::inline service

@@ -20,6 +20,7 @@ struct ListedRelay {
   std::uint32_t id = 0;
   std::string site;
   std::string advertise;
+  bool copies_source = false;  // it has an input
 };
 
 }  // namespace holdfast::inline service

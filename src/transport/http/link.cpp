@@ -29,18 +29,20 @@ HttpLink::HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, In
       hello_(input.hellos, [this] { close(); }),
       tls_(input.tls, [this] { close(); }) {}
 
-void HttpLink::handshake(std::function<void(Error)> done) {
+void HttpLink::handshake(bool may_be_plain, std::function<void(Error)> done) {
   // A connection that says nothing costs no TLS state.
-  socket_.plain().async_wait(Socket::wait_read, [self = shared_from_this(), done = std::move(done)](Error) {
-    self->persist(
-        Lane::kArrivals,
-        [self] {
-          const TlsSocket::Outcome outcome = self->socket_.handshake();
-          self->claim_tls();
-          return outcome;
-        },
-        [done](Error error, std::size_t /*bytes*/) { done(error); });
-  });
+  socket_.plain().async_wait(Socket::wait_read,
+                             [self = shared_from_this(), may_be_plain, done = std::move(done)](Error) {
+                               if (may_be_plain) self->socket_.follow_peer();
+                               self->persist(
+                                   Lane::kArrivals,
+                                   [self] {
+                                     const TlsSocket::Outcome outcome = self->socket_.handshake();
+                                     self->claim_tls();
+                                     return outcome;
+                                   },
+                                   [done](Error error, std::size_t /*bytes*/) { done(error); });
+                             });
 }
 
 void HttpLink::claim_tls() {

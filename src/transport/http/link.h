@@ -31,7 +31,8 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   // `identity` may be null.
   HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudgets& input);
 
-  void handshake(std::function<void(Error)> done);
+  void handshake(bool may_be_plain, std::function<void(Error)> done);
+  [[nodiscard]] bool is_exposed() const { return socket_.is_exposed(); }
   void become_websocket();
   void set_streaming(bool is_streaming) { is_streaming_ = is_streaming; }
   // What the WebSocket's bytes turned out to be.

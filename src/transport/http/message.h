@@ -12,6 +12,7 @@ struct HttpRequest {
   std::string target;  // the path and the query: keep it out of logs
   std::map<std::string, std::string, std::less<>> headers;  // names in lower case
   std::string body;
+  bool is_exposed = false;  // it came from another host, with no TLS
 
   [[nodiscard]] std::string_view path() const;
   // Percent-decoded. Empty if absent.

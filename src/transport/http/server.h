@@ -31,6 +31,7 @@ struct HttpServerConfig {
   HttpHandler handler;
   WebSocketListener* websockets = nullptr;
   HttpsIdentity identity;             // plain HTTP without it
+  bool also_plain = false;            // a client that does not begin with TLS is answered without it
   std::size_t max_connections = 256;  // at the cap, the oldest that is not a WebSocket makes room
 };
 

@@ -101,8 +101,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
       : id_(id), link_(std::move(link)), config_(config), on_end_(std::move(on_end)) {}
 
   void begin() {
-    link_->handshake(
-        [self = shared_from_this()](HttpLink::Error error) { error ? self->end() : self->read_request(); });
+    link_->handshake(config_.also_plain, [self = shared_from_this()](HttpLink::Error error) {
+      error ? self->end() : self->read_request();
+    });
   }
 
   [[nodiscard]] bool is_websocket() const override { return websocket_.has_value(); }
@@ -193,7 +194,8 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     const bool upgrades = config_.websockets != nullptr && beast::websocket::is_upgrade(parsed);
     HttpResponse response;
     try {
-      const HttpRequest request = to_request(parsed);
+      HttpRequest request = to_request(parsed);
+      request.is_exposed = link_->is_exposed();
       response = upgrades ? config_.websockets->on_upgrade(id_, request) : config_.handler(request);
     } catch (const std::exception&) {
       response = {.status = 500, .body = "internal error\n"};

@@ -60,6 +60,25 @@ TlsSocket::Outcome TlsSocket::call_tls(Call call) {
   }
 }
 
+void TlsSocket::follow_peer() {
+  std::uint8_t first = SSL3_RT_HANDSHAKE;
+  boost::system::error_code ignored;
+  socket_.receive(asio::buffer(&first, 1), Plain::message_peek, ignored);
+  if (first != SSL3_RT_HANDSHAKE) identity_.reset();
+}
+
+bool TlsSocket::is_exposed() const {
+  if (identity_) return false;
+  boost::system::error_code error;
+  const asio::ip::address peer = socket_.remote_endpoint(error).address();
+  if (error) return true;
+  const bool is_mapped = peer.is_v6() && peer.to_v6().is_v4_mapped();
+  const bool is_loopback = is_mapped
+                               ? asio::ip::make_address_v4(asio::ip::v4_mapped, peer.to_v6()).is_loopback()
+                               : peer.is_loopback();
+  return !is_loopback && peer != socket_.local_endpoint(error).address();
+}
+
 TlsSocket::Outcome TlsSocket::handshake() {
   if (!identity_) return {};
   if (!socket_.is_open()) return {.error = asio::error::operation_aborted};

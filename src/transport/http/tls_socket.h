@@ -29,6 +29,8 @@ class TlsSocket {
   // With no TLS if `identity` is null.
   TlsSocket(Plain socket, HttpsIdentity identity);
 
+  // Once the peer has sent something: goes without TLS, unless that is what it has begun.
+  void follow_peer();
   Outcome handshake();
   Outcome read(std::span<char> into);
   Outcome write(std::string_view bytes);
@@ -37,6 +39,8 @@ class TlsSocket {
   // Frees what TLS holds, too.
   void close();
 
+  // Its bytes cross a network in the clear.
+  [[nodiscard]] bool is_exposed() const;
   // As they came, before TLS. Zero without it.
   [[nodiscard]] std::size_t received_bytes() const;
   [[nodiscard]] bool awaits_hello() const;

@@ -76,10 +76,10 @@ class Chain {
   }
 
   // Whether `other` leads to a CA that browsers may know this chain by. The leaf's own issuer is none, if the
-  // chain goes on. A lone leaf does not say what its root is, so any chain that joins up may lead there.
+  // chain goes on. A lone leaf does not say whether its issuer is a root, so only a restart can leave that
+  // one.
   [[nodiscard]] bool may_share_root_with(const Chain& other) const {
     const std::vector<std::string> own = issuers();
-    if (own.size() == 1 && other.issuers().size() > 1) return true;
     const std::span roots = std::span(own).subspan(own.size() > 1 ? 1 : 0);
     return std::ranges::find_first_of(roots, other.issuers()) != roots.end();
   }

@@ -1,5 +1,4 @@
 // What is said of the source, of a lone encoder and of capacity.
-#include "kits/known_kit/known_issue.h"
 #include "staged_fleet.h"
 
 namespace holdfast {
@@ -106,8 +105,7 @@ TEST_F(DiagnosisTest, AVoterWithNoViewersIsNoFaultAndNoLimitToRaise) {
 }
 
 TEST_F(DiagnosisTest, ALoneEncoderThatRestartsDuringALectureIsAmberForAMinute) {
-  for_all([](RelayStatus& relay) { relay.source = SourceState::kLive; });
-  pass(1s);
+  status.has_begun = true;
   encoder_runs = false;
   for_all([](RelayStatus& relay) { relay.starved = true; });
   pass(3s);
@@ -122,68 +120,22 @@ TEST_F(DiagnosisTest, ALoneEncoderThatRestartsDuringALectureIsAmberForAMinute) {
   EXPECT_THAT(blamed(), IsEmpty());
 }
 
-TEST_F(DiagnosisTest, ASourceThatIsLostAcrossARestartIsRedUnlessTheLectureHadEnded) {
-  const auto restart_after = [&](SourceState last) {
-    for_all([&](RelayStatus& relay) { relay.source = SourceState::kLive; });
-    pass(1s);
-    for_all([&](RelayStatus& relay) { relay.source = last; });
-    pass(1s);
-    status.source = SourceState::kNotStarted;
-    fps = 0;
-    start_encoder();
-    for_all([](RelayStatus& relay) { relay.source = SourceState::kNotStarted; });
-    pass(30s);
-  };
-  restart_after(SourceState::kDisconnected);
-  EXPECT_THAT(blamed(), only("source bad: Students were watching"));
+TEST_F(DiagnosisTest, ASourceThatIsLostAcrossARestartOfEveryServerIsRedUntilTheLectureEnds) {
+  status = {.leads = true, .source = SourceState::kNotStarted};
+  status.has_begun = true;
+  fps = 0;
+  start_encoder();
+  for (std::uint32_t place = 0; place < relays.size(); ++place) start_relay(place);
+  for_all([](RelayStatus& relay) { relay.census = {}; });
+  pass(4s);
+  for_all([](RelayStatus& relay) { relay.census = {.viewers = 9}; });
+  pass(70s);
+  EXPECT_THAT(blamed(), only("source bad: The lecture has begun"));
   EXPECT_FALSE(is_well());
-  restart_after(SourceState::kEnded);
+  status.has_begun = false;
+  pass(1s);
   EXPECT_THAT(blamed(), only("source warning: Waiting"));
-  restart_after(SourceState::kLive);
-  EXPECT_FALSE(is_well());
-  for_all([](RelayStatus& relay) { relay.census = {}; });
-  pass(2s);
-  for_all([](RelayStatus& relay) { relay.census = {.viewers = 9}; });
-  pass(2s);
   EXPECT_TRUE(is_well()) << "these have come for the next lecture";
-}
-
-// The source was lost, and a lone encoder has restarted.
-class AwaitedSourceTest : public DiagnosisTest {
- protected:
-  AwaitedSourceTest() {
-    for_all([](RelayStatus& relay) { relay.source = SourceState::kLive; });
-    pass(1s);
-    for_all([](RelayStatus& relay) { relay.source = SourceState::kNotStarted; });
-    status.source = SourceState::kNotStarted;
-    fps = 0;
-    start_encoder();
-  }
-
-  void restart_relays() {
-    for (std::uint32_t place = 0; place < relays.size(); ++place) start_relay(place);
-    for_all([](RelayStatus& relay) { relay.census = {}; });
-    pass(4s);
-    for_all([](RelayStatus& relay) { relay.census = {.viewers = 9}; });
-    pass(70s);
-  }
-};
-
-TEST_F(AwaitedSourceTest, StaysRedThroughARestartOfTheRelaysUntilTheClassLeaves) {
-  pass(7s);
-  restart_relays();
-  EXPECT_THAT(blamed(), only("source bad: Students were watching"));
-  for_all([](RelayStatus& relay) { relay.census = {}; });
-  pass(2s);
-  for_all([](RelayStatus& relay) { relay.census = {.viewers = 9}; });
-  pass(2s);
-  EXPECT_TRUE(is_well()) << "these have come for the next lecture";
-}
-
-TEST_F(AwaitedSourceTest, IsRedAfterEveryServerHasRestartedAtOnce) {
-  const KnownIssue issue("source-lost-in-a-reboot", "is_well");
-  restart_relays();
-  EXPECT_FALSE(is_well());
 }
 
 TEST_F(DiagnosisTest, ALostSourceStaysOnShowForAMinute) {

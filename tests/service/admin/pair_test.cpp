@@ -159,7 +159,7 @@ TEST_F(PairTest, EachLinksToTheOthersPageWhereABrowserCouldReachIt) {
     return status_json(host)["encoder"]["other"];
   };
   EXPECT_EQ(status_json()["encoder"]["leader"], 1);
-  EXPECT_EQ(other_at("0.0.0.0:7401", "b.example.edu")["page"], "http://b.example.edu:7401/");
+  EXPECT_EQ(other_at("0.0.0.0:7401", "b.example.edu")["page"], "https://b.example.edu:7401/");
   EXPECT_EQ(other_at("127.0.0.1:7399", "127.0.0.1")["page"], "http://127.0.0.1:7399/");
   EXPECT_EQ(other_at("127.0.0.1:7401", "b.example.edu")["page"], nullptr);
 }

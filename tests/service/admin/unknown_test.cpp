@@ -43,8 +43,7 @@ TEST_F(DiagnosisTest, StudentsWithNoPictureAreNotGood) {
 }
 
 TEST_F(DiagnosisTest, TheLossOfBothEncodersIsToldByTheOneThatStarts) {
-  for_all([](RelayStatus& relay) { relay.source = SourceState::kLive; });
-  pass(1s);
+  status.has_begun = true;
   encoder_runs = false;
   for_all([](RelayStatus& relay) { relay.starved = true; });
   pass(8s);

@@ -104,14 +104,18 @@ TEST_F(Demo, ItsControlsAct) {
 
 TEST_F(Demo, ItsPageAndItsViewersOutliveEachEncoderInTurn) {
   const auto encoder = [&] { return json::parse(get(fleet_page + "status"), nullptr, false)["encoder"]; };
+  const auto keys = [&] { return json::parse(get(fleet_page + "status"))["keys"].get<int>(); };
+  int keys_before = 0;
   for (const int leader : {1, 2}) {
     ASSERT_TRUE(eventually([&] { return encoder()["other"]["ready"] == true && fleet("members") == 3; }));
+    ASSERT_TRUE(eventually([&] { return (keys_before = keys()) > 0; }));
     EXPECT_THAT(press("kill-encoder"),
                 testing::HasSubstr("Encoder " + std::to_string(leader) + " is killed"));
     EXPECT_TRUE(eventually([&] {
       const auto reply = fetch({.url = fleet_page + "status"}).value();
       return reply.status == 200 && json::parse(reply.body)["encoder"]["id"] == 3 - leader;
     }));
+    EXPECT_GE(keys(), keys_before) << "a total went backwards";
     EXPECT_TRUE(eventually([&] { return encoder()["other"]["present"] == true; }));
   }
   EXPECT_THAT(press("kill-standby"), testing::HasSubstr("Encoder 2"));

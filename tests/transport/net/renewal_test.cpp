@@ -5,8 +5,6 @@
 
 #include <cstdlib>
 
-#include "kits/known_kit/known_issue.h"
-
 namespace holdfast {
 namespace {
 
@@ -104,7 +102,8 @@ TEST_F(Renewal, ALoneLeafDoesNotSayWhatItsRootIs) {
     return find_setback(current, issue("next", signer + kNames, rest), hosts, folder / "stranger.pem");
   };
   const std::string by_later = "-CA later.pem -CAkey later.key ";
-  EXPECT_EQ(judge(by_later, "later.pem"), std::nullopt);
+  EXPECT_THAT(judge(by_later, "later.pem"), Optional(HasSubstr("restart to change the CA")));
+  EXPECT_EQ(judge(kByIntermediate, "middle.pem"), std::nullopt);
   EXPECT_EQ(judge(kByIntermediate, "/dev/null"), std::nullopt);
   for (const char* rest : {"/dev/null", "middle.pem", "root.pem"})
     EXPECT_THAT(judge(by_later, rest), Optional(HasSubstr("full chain"))) << rest;
@@ -112,7 +111,6 @@ TEST_F(Renewal, ALoneLeafDoesNotSayWhatItsRootIs) {
 }
 
 TEST_F(Renewal, ALoneLeafOfAnUnknownRootIsKeptAgainstAnotherCasChain) {
-  const KnownIssue known("foreign-chain-after-a-lone-leaf", "has_value");
   issue("stranger", "");
   issue("staging", "");
   issue("link", "-CA staging.pem -CAkey staging.key");

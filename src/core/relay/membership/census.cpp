@@ -35,11 +35,15 @@ Census CensusTaker::take(Instant now, std::span<Seat* const> seats) const {
   std::uint32_t silent = 0;
   const Instant woke_at = now - ran_at_ > kAbsence ? now : woke_at_;
   for (const Seat* seat : seats) {
-    // The last heartbeat of the relay that it has just left may still include it.
-    if (!seat->attendee().asks_to_count() && now - seat->admitted_at() < kHeartbeatLife) continue;
+    // A viewer tells each of its relays which one feeds it.
+    if (!seat->gate().report().settled) continue;
+    // If the one that it has just left cannot hear that, its last heartbeat still includes the viewer.
+    if (!seat->is_borrowed() && !seat->attendee().asks_to_count() &&
+        now - seat->admitted_at() < kHeartbeatLife)
+      continue;
     if (now - seat->watched_at() > kAbsence) {
       // What a relay reads as it wakes was sent long before.
-      if (seat->gate().report().settled && seat->watched_at() > woke_at + kAbsence) ++silent;
+      if (seat->watched_at() > woke_at + kAbsence) ++silent;
       continue;
     }
     ++census.viewers;
