@@ -48,6 +48,7 @@ class TimedSource final : public Source {
     source_.encode(now, request);
   }
 
+  void encode_merge_key(Instant now, FrameId id) override { source_.encode_merge_key(now, id); }
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = source_.take_encoded(now);
     if (!encoded) return encoded;

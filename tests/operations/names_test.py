@@ -6,6 +6,7 @@ import http.client
 import http.server
 import json
 import os
+import re
 import socket
 import struct
 import subprocess
@@ -85,7 +86,7 @@ class NamesTest(ProcessTest):
         until("both to follow", lambda: all(self.found(relay) for relay in relays))
         self.assertEqual([self.found(relay) for relay in relays], [["192.0.2.2:7400"]] * 2)
 
-    def test_the_presenters_stream_follows_a_moved_encoder_while_the_old_host_runs(self):
+    def test_an_encoder_moves_in_mid_lecture_with_no_key_and_the_presenters_stream_follows(self):
         self.names.records = {A: "127.0.0.2", AAAA: None}
         ports = {name: free_port() for name in ("fleet", "input", "presenter", "admin")}
         self.config.write_text(f"""
@@ -97,22 +98,42 @@ class NamesTest(ProcessTest):
             relays.1.max_viewers = 0
             relays.1.input = "srt://127.0.0.1:{ports["presenter"]}?mode=listener"
             """)
-        admin_ports = {host: free_port() for host in ("127.0.0.2", "127.0.0.3")}
-        for host, port in admin_ports.items():
-            self.serve("encoder", "--listen", f"{host}:{ports['fleet']}", "--admin-listen", f"127.0.0.1:{port}",
-                       "--input", f"srt://{host}:{ports['input']}?mode=listener")
-        self.serve("relay", "--id", 1)
-        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=size=320x180:rate=30",
-                   "-c:v", "libx264", "-tune", "zerolatency", "-g", 30, "-pix_fmt", "yuv420p", "-f", "mpegts",
-                   f"srt://127.0.0.1:{ports['presenter']}?passphrase=four-random-words-here")
+        old, new = "127.0.0.2", "127.0.0.3"
+        admin_ports = {old: free_port(), new: free_port()}
+
+        def start_encoder(host, *more):
+            return self.serve("encoder", "--listen", f"{host}:{ports['fleet']}", *more,
+                              "--admin-listen", f"127.0.0.1:{admin_ports[host]}",
+                              "--input", f"srt://{host}:{ports['input']}?mode=listener")
 
         def says(host, words):
             return words in get(admin_ports[host], "/status")[1]
 
-        until("the old host to be live", lambda: says("127.0.0.2", "Live, at"))
-        self.names.records[A] = "127.0.0.3"
-        until("the new host to be live", lambda: says("127.0.0.3", "Live, at"))
-        until("the old host to say so", lambda: says("127.0.0.2", "has been moved to 127.0.0.3"))
+        def metric(host, name):
+            return float(re.search(rf"(?m)^holdfast_{name}\S* (\S+)$", get(admin_ports[host], "/metrics")[1])[1])
+
+        old_encoder = start_encoder(old)
+        relay = self.serve("relay", "--id", 1)
+        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=size=320x180:rate=30",
+                   "-c:v", "libx264", "-tune", "zerolatency", "-g", 30, "-pix_fmt", "yuv420p", "-f", "mpegts",
+                   f"srt://127.0.0.1:{ports['presenter']}?passphrase=four-random-words-here")
+        until("the old host to make frames", lambda: metric(old, "frames_total") > 30)
+
+        start_encoder(new, "--generation", 1, "--replaces", f"{old}:{ports['fleet']}")
+        until("the old host to say so", lambda: says(old, f"has been moved to {new}"))
+        until("the new host to make frames", lambda: metric(new, "frames_total") > 90)
+        self.assertEqual(metric(new, "key_frames_total"), 0)
+        until("the new host to be live", lambda: says(new, "Live, at"))
+
+        # A relay that starts while its record still names the old host.
+        self.serve("relay", "--id", 2, "--listen", "127.0.0.1:0")
+        until("both relays at the new host", lambda: metric(new, "fleet_relays") == 2)
+        self.names.records[A] = new
+        until("the record to be seen", lambda: self.found(relay))
+        old_encoder.kill()
+        frames = metric(new, "frames_total")
+        until("more frames", lambda: metric(new, "frames_total") > frames + 60)
+        self.assertEqual(metric(new, "fleet_relays"), 2)
 
     def test_a_relay_serves_webtransport_at_every_address_of_its_name_and_doctor_tries_each(self):
         self.serve("encoder")

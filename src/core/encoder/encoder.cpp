@@ -4,10 +4,11 @@
 
 #include "core/encoder/leadership/inputs.h"
 #include "core/encoder/leadership/rivalry.h"
+#include "core/encoder/leadership/standby.h"
+#include "core/encoder/leadership/tenure.h"
 #include "core/encoder/production/producer.h"
 #include "core/encoder/production/sound_feed.h"
 #include "core/fleet/recent_audience.h"
-#include "core/fleet/succession.h"
 #include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
@@ -15,8 +16,6 @@ namespace {
 
 // A standby leaves its captures untaken for this long, so that it can code those that the leader never sent.
 constexpr Duration kCapturesKept = 400ms;
-// The encoder whose place this one takes may make a key until a relay has come here, and has told it so.
-constexpr Duration kRetirementTakes = 500ms;
 
 }  // namespace
 
@@ -30,26 +29,35 @@ class Encoder::Core {
         random_(config_.seed),
         directory_(random_.fork(1)),
         children_(now, kRoot, config_.stream, random_.fork(2), cache_, directory_, port, recorder),
-        fence_(now, random_.fork(3).next() | 1U, config_, children_, port),
-        inputs_(config_, source, cache_, children_, fence_),
+        life_(random_.fork(3).next() | 1U),
+        tenure_(now, life_, config_, children_, port),
+        peer_(now, life_, config_, port),
+        fence_(now, life_, config_, children_, peer_, port),
+        inputs_(config_, source, cache_, roster_, peer_, fence_),
         replica_(source, cache_, recorder) {
-    if (config_.peer) children_.set_voters(config_.voters);
-    acknowledge_wait(now);
+    if (fence_.needs_votes()) children_.set_voters(config_.voters);
+    stand_by(now);
   }
 
   void on_server_message(Instant now, const Address& from, ByteView message) {
     const std::optional<Envelope> envelope = Envelope::open(message);
-    if (!envelope || takes_part_in_move(now, from, *envelope) ||
+    if (!envelope || takes_slot_news(now, from, *envelope) ||
         (standby_ && standby_->on_message(now, from, *envelope)))
       return;
-    fence_.on_message(now, from, envelope->message);
+    if (tenure_.holds(now)) {
+      wire::dispatch<wire::PeerHello>(envelope->message,
+                                      [&](const auto& hello) { peer_.on_hello(now, hello); });
+      fence_.on_message(now, from, envelope->message);
+    }
     if (children_.on_message(now, from, *envelope)) {
       ++counts_.reports;
       if (producer_) producer_->on_report();
     }
   }
 
-  void set_peer(const Address& peer) { config_.peer = peer; }
+  void set_peer(const Address& named) { peer_.on_name_changed(named); }
+  void set_replaced(const Address& host) { config_.replaces = host; }
+  [[nodiscard]] std::optional<Address> peer() const { return config_.peer; }
   bool declare_peer_dead(Instant now) { return fence_.declare_peer_dead(now); }
   [[nodiscard]] std::vector<Address> children() const { return children_.relay_addresses(); }
 
@@ -68,39 +76,41 @@ class Encoder::Core {
 
   Instant poll(Instant now) {
     fence_.limiter().on_clock_read(now, !standby_ && producer_->is_key_on_its_way());
-    const bool stands_aside = succession_.must_stand_aside(now, !children_.list().empty());
-    if (succession_.take_doubt() || stands_aside)
-      fence_.limiter().on_others_wait(now, kRetirementTakes + kKeySpacing);
-    inputs_.poll(now, run());
-    if (stands_aside ||
-        (!standby_ && !producer_->is_elected(now) && is_needless(now, children_, run(), inputs_.own()))) {
-      if (!standby_) producer_->record_term(EventKind::kSteppedDown);
-      acknowledge_wait(now);
+    note_pause(now);
+    roster_.call(now, run(), peer_.heard_at());
+    inputs_.poll(now);
+    poll_tenure(now);
+    if (!standby_ &&
+        (!tenure_.holds(now) || (!producer_->is_elected(now) &&
+                                 is_needless(now, children_, run(), inputs_.merit_if_leading(now))))) {
+      producer_->record_term(EventKind::kSteppedDown);
+      stand_by(now);
     }
     if (standby_) poll_standby(now);
-    fence_.poll(now, run(), inputs_.own(), inputs_.has_more(), inputs_.copy_mark(now, !standby_));
+    fence_.set_run(now, run());
+    if (now >= next_hello_at_) say_hello(now);
+    peer_.poll(now, [&] { return children_.relay_addresses(); });
     if (!standby_) {
-      inputs_.is_withheld() ? sound_.acknowledge_wait(now) : sound_.lead(now, producer_->source_time(now));
+      inputs_.is_withheld() ? sound_.stand_by(now) : sound_.lead(now, producer_->source_time(now));
       producer_->poll(now);
       replica_.poll(now);
     }
     if (now >= children_.deadline()) {
       const wire::StreamStatus news = stream_status(now);
-      const bool has_leader = standby_ && standby_->hears_of_leader();
-      children_.set_welcome({.leader = has_leader ? config_.peer : std::nullopt,
+      children_.set_welcome({.leader = other_leader(now),
                              .bridge = pick_bridge(now, children_, news, random_),
                              .own_run = news.run});
       children_.poll(now, news, {.cut_off = standby_.has_value(), .lag_limit = kRootLagLimit});
     }
     // A standby looks at its source often enough anyway.
     const Instant source_due = standby_ && source_.deadline() <= now ? now + 2ms : source_.deadline();
-    return std::min({children_.deadline(), source_due, fence_.deadline(),
+    return std::min({children_.deadline(), source_due, next_hello_at_, tenure_.deadline(), peer_.deadline(),
                      standby_ ? standby_->deadline() : producer_->deadline()});
   }
 
   [[nodiscard]] EncoderStatus status(Instant now) const {
     EncoderStatus status = counts_;
-    status.leads = !standby_;
+    status.leads = !standby_ && !may_be_deposed(now);
     status.lacks_relays = standby_ && !standby_->hears_enough_to_be_elected();
     status.lacks_voters = standby_ && !fence_.hears_most_voters(now);
     status.ready =
@@ -109,7 +119,9 @@ class Encoder::Core {
     status.voters_differ = fence_.do_voters_differ();
     status.speaks_for_fleet = !standby_ && !fence_.lacks_quorum(now) && !inputs_.may_be_outdone();
     status.peer_declared_dead = fence_.is_peer_declared_dead();
-    if (succession_.is_retired()) status.successor = succession_.answer().move.to;
+    status.successor = tenure_.replacement(now);
+    status.is_twin = tenure_.is_twin(now);
+    status.awaits_slot = !tenure_.holds(now) && !status.successor;
     status.term = standby_ ? term_of(cache_.newest()) : producer_->term();
     status.epoch = cache_.epoch();
     status.source = inputs_.state();
@@ -132,53 +144,95 @@ class Encoder::Core {
   }
 
  private:
-  [[nodiscard]] Run run() const { return standby_ ? Run{} : Run{cache_.epoch(), producer_->term()}; }
+  [[nodiscard]] Run run() const {
+    return standby_ ? Run{} : Run{cache_.epoch(), producer_->term(), config_.generation};
+  }
 
-  // False if the message is for the rest of it. Once it is retired none is, so it neither serves nor votes.
-  bool takes_part_in_move(Instant now, const Address& from, const Envelope& envelope) {
-    const bool is_news = wire::dispatch<wire::MoveNews>(envelope.message, [&](const wire::MoveNews& news) {
-      const std::uint64_t relays =
-          std::max<std::uint64_t>(children_.load(now).relays, children_.list().size());
+  // False if the message is for the rest of it. Once it is replaced none is, so it neither serves nor votes.
+  bool takes_slot_news(Instant now, const Address& from, const Envelope& envelope) {
+    const bool is_news = wire::dispatch<wire::SlotNews>(envelope.message, [&](const wire::SlotNews& news) {
       if (news.stream != config_.stream) return;
-      if (const auto answer = succession_.hear(now, from, news, relays))
-        send_message(port_, from, {}, *answer);
+      news.slot == config_.index ? tenure_.hear(now, from, news) : peer_.hear(now, from, news);
     });
-    if (!succession_.is_retired()) return is_news;
+    const std::optional<Address> replacement = tenure_.replacement(now);
+    if (!replacement) return is_news;
     for (const Address& relay : children_.relay_addresses())
-      send_message(port_, relay, {}, succession_.answer());
+      send_message(port_, relay, {}, tenure_.news(now));
     children_.hand_over_all();
-    const auto send_on = [&] { send_message(port_, from, {}, succession_.answer()); };
-    wire::dispatch<wire::Receipt>(envelope.message, [&](const auto& /*receipt*/) { send_on(); });
     wire::dispatch<wire::Attach>(envelope.message, [&](const wire::Attach& attach) {
-      if (attach.stream == config_.stream) send_on();
+      if (attach.stream != config_.stream) return;
+      send_message(port_, from, {}, tenure_.news(now));
+      if (attach.role == wire::ChildRole::kCounted)
+        send_message(port_, from, {}, wire::Referral{.nonce = attach.nonce, .to = *replacement});
     });
     return true;
   }
 
-  void acknowledge_wait(Instant now) {
-    standby_.emplace(now, config_, Random(random_.next()), children_, cache_, replica_, port_);
+  void poll_tenure(Instant now) {
+    const bool is_contested =
+        tenure_.poll(now, {.input = inputs_.own(),
+                           .hears_most_relays = standby_ && standby_->hears_enough_to_be_elected(),
+                           .has_picture = standby_ && standby_->has_picture()});
+    // The other host may make a key until it has heard of this one. Voters, where they are needed, see to
+    // that.
+    if (is_contested && !config_.is_replaceable)
+      fence_.limiter().on_others_wait(now, kCutOffAfter + kKeySpacing);
+  }
+
+  void say_hello(Instant now) {
+    next_hello_at_ = now + kHelloInterval;
+    if (!tenure_.holds(now)) return;
+    peer_.say_hello(now, run(), inputs_.own());
+    fence_.review(now);
+  }
+
+  [[nodiscard]] bool has_stood_still(Instant now) const {
+    return next_hello_at_ != kLongAgo && now - next_hello_at_ > kCutOffAfter;
+  }
+
+  void note_pause(Instant now) {
+    if (has_stood_still(now)) woken_at_ = now;
+    const auto still_follows = [&](const auto& child) {
+      return child->is_heard(now) && child->echoed_at() >= woken_at_ && child->progress()->run == run();
+    };
+    const bool is_peer_standby =
+        peer_.heard_at() >= woken_at_ && peer_.word(now) != nullptr && peer_.word(now)->run == Run{};
+    if (standby_ || is_peer_standby || std::ranges::any_of(children_.list(), still_follows))
+      woken_at_ = kLongAgo;
+  }
+
+  // The other encoder may have taken over while this process stood still.
+  [[nodiscard]] bool may_be_deposed(Instant now) const {
+    return config_.peer && (woken_at_ != kLongAgo || has_stood_still(now));
+  }
+
+  [[nodiscard]] std::optional<Address> other_leader(Instant now) const {
+    if (!tenure_.holds(now)) return config_.replaces;
+    return standby_ && standby_->hears_of_leader() ? config_.peer : std::nullopt;
+  }
+
+  void stand_by(Instant now) {
+    standby_.emplace(now, config_, Random(random_.next()), roster_, cache_, replica_, source_, port_);
     children_.set_feeding(now, false);
   }
 
   void poll_standby(Instant now) {
     if (producer_ && producer_->wind_down(now)) producer_.reset();
     while (!producer_ && source_.take_capture(now - kCapturesKept)) continue;
-    sound_.acknowledge_wait(now);
+    sound_.stand_by(now);
     replica_.poll(now);
-    if (std::optional<RecordingPlace> place = standby_->take_leaders_place()) {
-      place->copy = inputs_.leaders_copy_mark(now);
-      source_.keep_step(now, *place);
-    }
-    const std::optional<Inheritance> inheritance = standby_->poll(now, inputs_, !producer_);
+    const std::optional<Inheritance> inheritance =
+        standby_->poll(now, inputs_, tenure_.holds(now), !producer_);
     if (inheritance) lead(now, *inheritance);
   }
 
-  void lead(Instant now, Inheritance inheritance) {
-    inheritance.term = succession_.own_term(now, inheritance.term);
+  void lead(Instant now, const Inheritance& inheritance) {
+    // The other encoder may be about to lead too.
+    next_hello_at_ = now;
     standby_.reset();
     if (!inheritance.source_now) cache_ = FrameCache(Epoch{random_.next() | 1U});
 
-    const Instant origin = now - inheritance.source_now.value_or(Producer::kFirstSourceTime);
+    const Instant origin = now - inheritance.source_now.value_or(kFirstSourceTime);
     producer_.emplace(
         Producer::Parts{source_, cache_, children_, fence_, inputs_, replica_, recorder_, counts_}, config_,
         inheritance, origin);
@@ -196,19 +250,18 @@ class Encoder::Core {
     if (standby_) return stream_status;
     stream_status.run = run();
     stream_status.standing = audience_of(now, children_, run());
-    stream_status.standing.input = inputs_.standing(now);
+    stream_status.standing.merit = inputs_.merit(now);
     stream_status.standing.is_elected = producer_->is_elected(now);
     stream_status.beat = stream_status.source_now = producer_->source_time(now);
     stream_status.lacks_quorum = fence_.lacks_quorum(now);
     stream_status.keys_blocked = fence_.is_blocked(now);
+    stream_status.has_just_merged = producer_->has_just_merged(now);
     stream_status.may_be_outdone = inputs_.may_be_outdone();
     const SourceState source = inputs_.state();
     stream_status.source =
         source == SourceState::kLive && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source;
     stream_status.live_since = producer_->live_since(now);
-    const RecordingPlace place = source_.place(now);
-    stream_status.recording = place.recording;
-    stream_status.played = place.played;
+    stream_status.played = source_.played(now);
     stream_status.next_key_at = producer_->next_key_at(now);
     stream_status.playout = config_.playout;
     stream_status.newest_key = cache_.newest_key_id();
@@ -228,13 +281,18 @@ class Encoder::Core {
   FrameCache cache_;
   Directory directory_;
   Children children_;
-  Succession succession_{config_.index};
+  Roster roster_{children_};
+  std::uint64_t life_;
+  Tenure tenure_;
+  Peer peer_;
   KeyFence fence_;
   Inputs inputs_;
   Replica replica_;
   SoundFeed sound_{source_, cache_, children_, recorder_};
   RecentAudience recent_audience_;
   EncoderStatus counts_;
+  Instant next_hello_at_ = kLongAgo;
+  Instant woken_at_ = kLongAgo;       // from a pause, unless it has since learned that it still leads
   std::optional<Standby> standby_;    // unless it leads
   std::optional<Producer> producer_;  // while it leads, and then until the source is idle
 };
@@ -249,8 +307,16 @@ void Encoder::on_server_message(Instant now, const Address& from, ByteView messa
   core_->on_server_message(now, from, message);
 }
 
-void Encoder::set_peer(const Address& peer) {
-  core_->set_peer(peer);
+void Encoder::set_peer(const Address& named) {
+  core_->set_peer(named);
+}
+
+void Encoder::set_replaced(const Address& host) {
+  core_->set_replaced(host);
+}
+
+std::optional<Address> Encoder::peer() const {
+  return core_->peer();
 }
 
 bool Encoder::declare_peer_dead(Instant now) {

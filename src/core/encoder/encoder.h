@@ -16,10 +16,13 @@ namespace holdfast::inline core {
 struct EncoderConfig {
   std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
   std::string stream = "lecture";
-  double max_mbps = kDefaultMaxMbps;   // captures are skipped to stay under it
-  std::uint32_t index = 0;             // 0 or 1. Of two that start together, 0 leads.
-  std::optional<Address> peer;         // the other encoder
-  std::vector<RelayId> voters;         // sorted, and at most wire::kMaxVoters
+  double max_mbps = kDefaultMaxMbps;  // captures are skipped to stay under it
+  std::uint32_t index = 0;            // 0 or 1. Of two that start together, 0 leads.
+  std::uint32_t generation = 0;  // of its slot. The fleet refuses a lower one once this has taken the slot.
+  std::optional<Address> replaces;  // the host of the generation before, which may still be running
+  bool is_replaceable = false;  // hosts may be replaced while they are cut off, so only voters allow a key
+  std::optional<Address> peer;  // the other encoder
+  std::vector<RelayId> voters;  // sorted, and at most wire::kMaxVoters
   Duration playout = kDefaultPlayout;  // the delay from capture to display that the operator asks for
   bool has_only_test_picture = false;  // the operator gave it no input
 };
@@ -45,7 +48,9 @@ struct EncoderStatus {
   bool peer_declared_dead = false;
   bool speaks_for_fleet = false;     // it leads, and the other encoder can be serving nobody from a source
   bool has_begun = false;            // the lecture has had a source and is not over; its server knows that
-  std::optional<Address> successor;  // it has been moved to that host, and serves nobody
+  std::optional<Address> successor;  // that host has its slot, so it serves nobody
+  bool is_twin = false;              // and has the same generation, which is a mistake
+  bool awaits_slot = false;          // it is getting ready to replace a host that still runs
   Term term{};
   Epoch epoch{};
   SourceState source{};
@@ -69,8 +74,11 @@ class Encoder {
   ~Encoder();
 
   void on_server_message(Instant now, const Address& from, ByteView message);
-  // After its name has been resolved again.
-  void set_peer(const Address& peer);
+  // After their names have been resolved again.
+  void set_peer(const Address& named);
+  void set_replaced(const Address& host);
+  // Where the fleet has the other encoder, which after a move need not be what its name means here.
+  [[nodiscard]] std::optional<Address> peer() const;
   // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it
   // has heard that one lately.
   bool declare_peer_dead(Instant now);

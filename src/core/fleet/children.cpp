@@ -106,7 +106,7 @@ Placement Children::placement_of(Instant now, const wire::Attach& attach) const 
   if (attach.role == wire::ChildRole::kSpare)
     return {.here = welcome_.spares && (self_ == kRoot ? has_room : has_room_for_spare(children_))};
   // An encoder that has only just started has no run yet.
-  const bool is_rivals = self_ == kRoot && attach.fed_by != Run{} && !attach.follows_move &&
+  const bool is_rivals = self_ == kRoot && attach.fed_by != Run{} &&
                          !have_same_encoder(attach.fed_by, welcome_.own_run.value_or(Run{}));
   if (!welcome_.counted || is_rivals || (welcome_.only_referred && !attach.is_referred)) return {};
   if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
@@ -332,6 +332,7 @@ wire::Requests Children::requests(Instant now, wire::Requests own) const {
     const wire::Requests its = child->requests(now);
     if (child->progress() && child->progress()->run.epoch == cache_.epoch())
       own.least_term = std::max(own.least_term, its.least_term);
+    own.merge = own.merge || (its.merge && (self_ == kRoot || child->is_counted()));
     // Spares may feed each other in a ring, around which these would go for ever.
     if (child->attach().role == wire::ChildRole::kSpare) continue;
     own.key = own.key || (its.key && !child->awaits_key(cache_));

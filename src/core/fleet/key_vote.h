@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "core/base/time.h"
@@ -7,7 +8,8 @@
 namespace holdfast::inline core {
 
 inline constexpr Duration kKeySpacing = 2030ms;  // clocks drift
-// A key may go out only this soon after the vote request that was consented to.
+// A key may go out only this soon after the vote request that was consented to. An encoder whose voters are
+// far away asks for longer, of which the request's way to them has used up the rest.
 inline constexpr Duration kConsentLife = 330ms;
 
 // One voter's part in keeping two encoders' keys apart. Having consented to one encoder's key, it consents to
@@ -17,10 +19,10 @@ class KeyVote {
   // It may have consented just before it restarted.
   explicit KeyVote(Instant now) : bound_until_(now + kConsentLife + kKeySpacing) {}
 
-  bool consent(Instant now, std::uint64_t life) {
+  bool consent(Instant now, std::uint64_t life, Duration lasts = kConsentLife) {
     if (life == 0 || now < free_at(life)) return false;
     life_ = life;
-    bound_until_ = now + kConsentLife + kKeySpacing;
+    bound_until_ = std::max(bound_until_, now + std::min(lasts, 2 * kConsentLife) + kKeySpacing);
     return true;
   }
 

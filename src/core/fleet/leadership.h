@@ -1,10 +1,10 @@
-// The one rule for who leads: relays choose, and an encoder leads while relays need it.
+// Relays choose who leads, and an encoder leads while relays need it.
 //
 // A relay stays with its run while that delivers frames, unless it hears a live one of greater standing. An
 // encoder starts to lead when most relays that it hears need a leader, or most of the fleet votes for it, and
 // stops when a rival serves them all. Terms only order the runs for viewers, who never go back to an earlier
 // one. So a leader whom someone cannot follow takes a new term, and goes on from its own picture.
-// No encoder starts to lead while the other may have something better to show (encoder/leadership/inputs.h).
+// The encoder's side of this is in encoder/leadership/election.h and rivalry.h.
 #pragma once
 
 #include <tuple>
@@ -27,17 +27,17 @@ inline bool is_starved(const wire::Progress& relay) {
 
 // `index` is that of the encoder that asks.
 inline bool is_fed_by_other_encoder(const wire::Progress& relay, std::uint32_t index) {
-  return relay.run != Run{} && !is_starved(relay) && raw(relay.run.term) % 2 != index;
+  return relay.run != Run{} && !is_starved(relay) && slot_of(relay.run.term) != index;
 }
 
-// `input` is that of the encoder that asks.
-inline bool needs_leader(const wire::Progress& relay, wire::Input input) {
-  return is_starved(relay) || relay.cut_off || input > relay.standing.input;
+// `own` is that of the encoder that asks.
+inline bool needs_leader(const wire::Progress& relay, const wire::Merit& own) {
+  return is_starved(relay) || relay.cut_off || own > relay.standing.merit;
 }
 
 // Such a relay would follow an elected leader, and no other.
-inline bool wants_better_leader(const wire::Progress& relay, wire::Input input) {
-  return relay.underfed && input == relay.standing.input;
+inline bool wants_better_leader(const wire::Progress& relay, const wire::Merit& own) {
+  return relay.underfed && own == relay.standing.merit;
 }
 
 }  // namespace holdfast::inline core

@@ -30,6 +30,11 @@ inline constexpr Duration kSessionSilence = 1500ms;
 inline constexpr Duration kParentLease = 1700ms;
 inline constexpr Duration kChildLease = 1800ms;
 
+// Encoders say this often that they live, and one that has not for several times that and a long round trip
+// is taken to be gone.
+inline constexpr Duration kHelloInterval = 200ms;
+inline constexpr Duration kEncoderSilence = 6 * kHelloInterval;
+
 // Another site is near if going through it adds no more than this to a viewer's round trip.
 inline constexpr Duration kNearDetour = 30ms;
 

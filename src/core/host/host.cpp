@@ -168,6 +168,7 @@ RelayConfig Host::config_for(const LecturePlan& plan) {
   config_.relay.seed = random_.next();
   config.stream = plan.stream;
   if (!plan.encoders.empty()) config.encoders = encoders_of(plan);
+  for (const auto& [address, generation] : plan.encoders) config.appointed.push_back({generation, address});
   std::erase_if(config.listed, [&](const ListedContact& listed) { return !names(plan, listed.id); });
   return config;
 }

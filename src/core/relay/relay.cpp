@@ -56,6 +56,14 @@ const std::vector<Address>& Relay::encoders() const {
   return trunk_->config().encoders;
 }
 
+std::vector<wire::Appointment> Relay::appointed() const {
+  return trunk_->tree().slots().appointed();
+}
+
+std::vector<Address> Relay::successors(Instant now) const {
+  return trunk_->tree().slots().successors(now);
+}
+
 void Relay::set_listed_relays(std::vector<Address> relays) {
   trunk_->tree().uplink().set_listed_relays(std::move(relays));
 }

@@ -11,6 +11,7 @@
 #include "core/relay/membership/census.h"
 #include "core/relay/relay_host.h"
 #include "core/wire/frame.h"
+#include "core/wire/slot_news.h"
 
 namespace holdfast::inline core {
 
@@ -29,7 +30,9 @@ struct RelayConfig {
   std::string stream = "lecture";
   std::string site;     // at most kMaxNameBytes
   std::string contact;  // how viewers reach this relay; opaque to the cores, at most kMaxContactBytes
-  std::vector<Address> encoders;      // one or two
+  std::vector<Address> encoders;  // one or two
+  // Who holds each of their slots, as known from the last lecture or from a plan. It may be empty.
+  std::vector<wire::Appointment> appointed;
   std::vector<ListedContact> listed;  // the fleet's relays, which it names to viewers while it is cut off
   std::uint32_t max_viewers = 1000;
   double egress_mbps = 10000;
@@ -109,6 +112,9 @@ class Relay {
   void set_encoders(const std::vector<Address>& named);
   // Where the fleet has them, which in a move need not be what their names mean here.
   [[nodiscard]] const std::vector<Address>& encoders() const;
+  [[nodiscard]] std::vector<wire::Appointment> appointed() const;
+  // For each of those, the host that is getting ready to replace it, or none.
+  [[nodiscard]] std::vector<Address> successors(Instant now) const;
   // The fleet ports of some other relays, which it asks if no encoder answers after its start.
   void set_listed_relays(std::vector<Address> relays);
   // After a certificate rotates.

@@ -34,7 +34,7 @@ struct Stream {
   }
   // Its leader has a picture to send, and cannot make the key for it.
   [[nodiscard]] bool is_stopped_by_fence(Instant now) const {
-    return stream_status.keys_blocked && stream_status.standing.input != wire::Input::kNone &&
+    return stream_status.keys_blocked && stream_status.standing.merit.input != wire::Input::kNone &&
            !is_starved(now) && clock.at(now) - cache.newest_captured() > 1s;
   }
   [[nodiscard]] bool can_get_key(Instant now) const {

@@ -7,7 +7,6 @@
 #include "core/base/bytes.h"
 #include "core/base/event.h"
 #include "core/base/ids.h"
-#include "core/base/recording_marks.h"
 #include "core/base/terms.h"
 #include "core/base/time.h"
 
@@ -57,20 +56,6 @@ struct AudioPacket {
   Bytes opus;  // at most kMaxOpusBytes
 };
 
-// How far a recording has been played.
-struct RecordingPlace {
-  RecordingMarks recording;  // none for any other input, or before it has begun
-  Duration played{};         // it runs on past the end
-  CopyMark copy;             // in the leader's word to a standby: the one that the standby asked for
-};
-
-// What is left of a recording.
-enum class Remainder : std::uint8_t {
-  kUnknown,
-  kNone,  // its last picture is over, or is about to be
-  kMore,  // it is in step with the leader's copy, and not near its own end
-};
-
 struct SourceFormat {
   CodecId codec{};
   int fps = 30;
@@ -91,12 +76,10 @@ class Source {
   [[nodiscard]] virtual Instant live_since() const { return kLongAgo; }
   // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.
   [[nodiscard]] virtual Instant heard_until() const { return kNever; }
-  [[nodiscard]] virtual RecordingPlace place(Instant /*now*/) const { return {}; }
-  [[nodiscard]] virtual Remainder remainder() const { return Remainder::kUnknown; }
-  // Of so many stretches of its file. With the largest number, it names those that a standby asks about.
-  [[nodiscard]] virtual CopyMark copy_mark(std::uint32_t /*at_most*/) const { return {}; }
-  // The leader is at that place. A source with the same recording is not live unless it is there too.
-  virtual void keep_step(Instant /*now*/, const RecordingPlace& /*leaders*/) {}
+  // How far its recording has been played, or zero for any other input.
+  [[nodiscard]] virtual Duration played(Instant /*now*/) const { return {}; }
+  // The leader had played its own so far at that time.
+  virtual void keep_step(Instant /*said_at*/, Duration /*played*/) {}
 
   // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
   // It takes none while an encode() is unfinished.
@@ -104,6 +87,9 @@ class Source {
   virtual void encode(Instant now, const EncodeRequest& request) = 0;
   // Makes a lossless key of the newest finished frame that is not kInner, which is `spine`.
   virtual void encode_join_key(Instant now, FrameId spine) = 0;
+  // In a join key's turn, and given back as one: a shared key of the capture taken last, which is `id`. It
+  // fills no slot, so the stream can go on meanwhile. To go on from that key, follow() it and resume().
+  virtual void encode_merge_key(Instant now, FrameId id) = 0;
   virtual std::optional<Encoded> take_encoded(Instant now) = 0;
   virtual std::optional<AudioPacket> take_audio(Instant now) = 0;
 

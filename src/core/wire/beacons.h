@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/base/recording_marks.h"
 #include "core/wire/offers.h"
 #include "core/wire/sessions.h"
 
@@ -11,9 +10,17 @@ namespace holdfast::inline core::wire {
 // rests.
 enum class Input : std::uint8_t { kNone, kStillImage, kMoving };
 
+// What an encoder can do for the fleet, whoever follows it.
+struct Merit {
+  Input input{};            // it may have made no picture of it yet
+  bool has_voters = false;  // it can make keys, or has not long been unable to
+
+  friend auto operator<=>(const Merit&, const Merit&) = default;
+};
+
 // What a leader delivers. Of two that are alive, relays follow the greater.
 struct Standing {
-  Input input{};  // it may have made no picture of it yet
+  Merit merit;
   bool is_elected =
       false;  // most relays have only just lost the last leader, and are on their way to this one
   std::uint32_t viewers = 0;
@@ -22,8 +29,8 @@ struct Standing {
   friend auto operator<=>(const Standing&, const Standing&) = default;
 
   static void fields(auto& io, auto& self) {
-    io.number(self.input, Input::kMoving);
-    io.flags(self.is_elected);
+    io.number(self.merit.input, Input::kMoving);
+    io.flags(self.is_elected, self.merit.has_voters);
     io.number(self.viewers);
     io.number(self.relays);
   }
@@ -33,14 +40,14 @@ struct Standing {
 struct StreamStatus {
   Run run;  // none from an encoder that does not lead
   Standing standing;
-  SourceTime beat{};            // when the leader said this. Relays pass it on unchanged.
-  bool lacks_quorum = false;    // it is out of touch with those who must consent to a key
-  bool keys_blocked = false;    // and has been for some time
-  bool may_be_outdone = false;  // it has no source, and the other encoder may be serving relays from one
+  SourceTime beat{};             // when the leader said this. Relays pass it on unchanged.
+  bool lacks_quorum = false;     // it is out of touch with those who must consent to a key
+  bool keys_blocked = false;     // and has been for some time
+  bool may_be_outdone = false;   // it has no source, and the other encoder may be serving relays from one
+  bool has_just_merged = false;  // this run has just begun with a shared key, so anyone can change to it
   SourceState source{};
-  SourceTime live_since{};   // what was captured before this may be of another lecture
-  RecordingMarks recording;  // none for any other input
-  Duration played{};         // of that recording, at `beat`
+  SourceTime live_since{};  // what was captured before this may be of another lecture
+  Duration played{};        // of its input at `beat`, if that is a recording
   SourceTime source_now{};
   SourceTime next_key_at{};  // the earliest that a new one can leave, if it is asked for now
   FrameId newest_key{};
@@ -58,13 +65,9 @@ struct StreamStatus {
     Run::fields(io, self.run);
     Standing::fields(io, self.standing);
     io.duration(self.beat);
-    io.flags(self.keys_blocked, self.may_be_outdone, self.lacks_quorum);
+    io.flags(self.keys_blocked, self.may_be_outdone, self.lacks_quorum, self.has_just_merged);
     io.number(self.source, SourceState::kEnded);
     io.duration(self.live_since);
-    io.number(self.recording.whole);
-    io.number(self.recording.beginning);
-    io.number(self.recording.stretches);
-    io.number(self.recording.read);
     io.duration(self.played);
     io.duration(self.source_now);
     io.duration(self.next_key_at);
@@ -137,7 +140,8 @@ struct Beacon {
 struct Requests {
   bool key = false;
   bool anchor = false;
-  Term least_term{};  // someone has seen a later run than the leader's, and can follow none before this
+  bool merge = false;  // its viewers follow the other encoder, and a shared key would bring them over
+  Term least_term{};   // someone has seen a later run than the leader's, and can follow none before this
 };
 
 // What a child has of the stream. Parents feed it from there, and encoders judge by it who should lead.
@@ -188,7 +192,7 @@ struct Receipt {
   static void fields(auto& io, auto& self) {
     io.duration(self.stamp);
     io.duration(self.echo);
-    io.flags(self.requests.key, self.requests.anchor);
+    io.flags(self.requests.key, self.requests.anchor, self.requests.merge);
     io.number(self.requests.least_term);
     Progress::fields(io, self.progress);
     Arrivals::fields(io, self.arrivals);

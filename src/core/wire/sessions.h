@@ -25,10 +25,9 @@ struct Attach {
   RelayId relay{};
   std::string site;
   ChildRole role{};
-  Run fed_by;                 // none if it is starved. A leader does not count a relay that its rival feeds.
-  bool is_stranded = false;   // it is starved, and has been asking for a while
-  bool is_referred = false;   // another server sent it here
-  bool follows_move = false;  // an encoder's name has just come to mean another address
+  Run fed_by;                // none if it is starved. A leader does not count a relay that its rival feeds.
+  bool is_stranded = false;  // it is starved, and has been asking for a while
+  bool is_referred = false;  // another server sent it here
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.version);
@@ -38,7 +37,7 @@ struct Attach {
     io.text(self.site, kMaxNameBytes);
     io.number(self.role, ChildRole::kFollower);
     Run::fields(io, self.fed_by);
-    io.flags(self.is_stranded, self.is_referred, self.follows_move);
+    io.flags(self.is_stranded, self.is_referred);
     io.tagged(1, self.older_versions);
   }
 };

@@ -6,7 +6,7 @@
 namespace holdfast::inline core::wire {
 
 // The relays whose majority lets an encoder make a key while the other is out of reach. A lone encoder has
-// none.
+// none, unless it can be replaced.
 using Voters = std::vector<RelayId>;
 inline constexpr std::size_t kMaxVoters = 9;
 
@@ -15,38 +15,28 @@ void voter_list(auto& io, auto& voters) {
 }
 
 // An encoder's request to publish a key. With no `wants_vote` it only tells the other encoder and the relays
-// of its voters, and shows that it lives. Neither this nor its answer belongs to a session.
+// of its voters. Neither this nor its answer belongs to a session.
 struct VoteRequest {
   static constexpr std::uint8_t kType = 25;
 
   std::uint64_t life = 0;  // drawn at random when the encoder starts
   Duration stamp{};
-  // The same of the newest vote request that it has had from the other encoder, who thus knows a replay.
-  std::uint64_t echoed_life = 0;
-  Duration echo{};
+  Duration lasts{};  // a consent is good for so long from `stamp`
   std::uint8_t index = 0;
   Run run;              // none if it does not lead
   Duration key_wait{};  // until its last key is old enough for another
-  Input input{};
   bool wants_vote = false;
-  bool has_only_test_picture = false;  // it was given no input
-  bool has_more = false;               // it is in step with the leader's recording, and its copy goes on
   Voters voters;
-  CopyMark copy;  // a standby asks for the mark of so many stretches, and a leader answers
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
     io.duration(self.stamp);
-    io.fixed(self.echoed_life);
-    io.duration(self.echo);
+    io.duration(self.lasts);
     io.number(self.index, std::uint8_t{1});
     Run::fields(io, self.run);
     io.duration(self.key_wait);
-    io.number(self.input, Input::kMoving);
-    io.flags(self.wants_vote, self.has_only_test_picture, self.has_more);
+    io.flags(self.wants_vote);
     voter_list(io, self.voters);
-    io.tagged(1, self.copy.stretches);
-    io.tagged(2, self.copy.mark);
   }
 };
 
@@ -55,6 +45,7 @@ struct KeyConsent {
 
   std::uint64_t life = 0;  // as in the vote request
   Duration stamp{};
+  Duration lasts{};
   RelayId voter = kRoot;  // kRoot is the other encoder
   Voters others;  // the other encoder's voters, as this relay last heard them, or else the vote request's own
   Duration wait{};  // unless it is zero, this is no consent: the voter is bound for so long
@@ -62,6 +53,7 @@ struct KeyConsent {
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
     io.duration(self.stamp);
+    io.duration(self.lasts);
     io.number(self.voter);
     voter_list(io, self.others);
     io.duration(self.wait);

@@ -151,6 +151,13 @@ void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
       [this, spine, from = spine_] { finish({to_encoded(spine, true, join_keys_.encode(from))}); });
 }
 
+void Av1Source::encode_merge_key(Instant /*now*/, FrameId id) {
+  invariant(taken_.picture && id == taken_.capture.id, "the capture encoded is the one taken last");
+  join_key_thread_.post([this, id, picture = taken_.picture] {
+    finish({to_encoded(id, true, JoinKeyCoder::encode_lossy(picture))});
+  });
+}
+
 void Av1Source::follow(Instant /*now*/, const FollowedFrame& frame) {
   follower_.follow(frame);
   note_streaming();  // so that a standby's recording starts with the leader's

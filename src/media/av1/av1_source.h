@@ -47,16 +47,13 @@ class Av1Source : public Source {
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
-  [[nodiscard]] Duration played(Instant now) const;
-  void keep_step(Instant said_at, Duration played);
-  [[nodiscard]] RecordingPlace place(Instant now) const override {
-    return {.recording = {.whole = played(now) > 0s ? 1U : 0U}, .played = played(now)};
-  }
-  void keep_step(Instant now, const RecordingPlace& leaders) override { keep_step(now, leaders.played); }
+  [[nodiscard]] Duration played(Instant now) const override;
+  void keep_step(Instant said_at, Duration played) override;
 
   std::optional<Capture> take_capture(Instant until) override;
   void encode(Instant now, const EncodeRequest& request) override;
   void encode_join_key(Instant now, FrameId spine) override;
+  void encode_merge_key(Instant now, FrameId id) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio(Instant now) override;
   void follow(Instant /*now*/, const FollowedFrame& frame) override;

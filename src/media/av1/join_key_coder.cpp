@@ -127,6 +127,12 @@ std::optional<Bytes> JoinKeyCoder::encode(const Spine& spine) {
   return std::nullopt;
 }
 
+std::optional<Bytes> JoinKeyCoder::encode_lossy(const SharedPicture& picture) {
+  SlotCoder coder(picture->size());
+  Bytes key = coder.encode_key(picture, Quantizer::kUsual);
+  return Dav1dDecoder().show(key) == coder.reconstruction() ? std::optional(std::move(key)) : std::nullopt;
+}
+
 std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {
   const Page& page = spine.page;
   if (!has_stayed(spine)) return std::nullopt;

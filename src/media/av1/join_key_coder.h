@@ -14,6 +14,8 @@ class JoinKeyCoder {
  public:
   // Gives nothing if dav1d does not arrive at that picture.
   std::optional<Bytes> encode(const Spine& spine);
+  // A key of the usual quality, for two leaders to merge at. Nothing if dav1d makes another picture of it.
+  static std::optional<Bytes> encode_lossy(const SharedPicture& picture);
 
  private:
   struct Replay {

@@ -92,6 +92,13 @@ void SyntheticSource::encode_join_key(Instant now, FrameId spine) {
   start({now + kModelledKeyTime, spine, kJoinKeyFactor * costs_.model().key_bytes, FrameKind::kJoinKey});
 }
 
+void SyntheticSource::encode_merge_key(Instant now, FrameId id) {
+  invariant(std::ranges::count(jobs_, FrameKind::kJoinKey, &Job::kind) == 0,
+            "one key is encoded aside at a time");
+  invariant(id == taken_, "the capture encoded is the one taken last");
+  start({now + kModelledKeyTime, id, costs_.model().key_bytes, FrameKind::kJoinKey});
+}
+
 std::optional<Encoded> SyntheticSource::take_encoded(Instant now) {
   if (jobs_.empty() || now < jobs_.front().done) return std::nullopt;
   const Job job = jobs_.front();

@@ -41,6 +41,7 @@ class SyntheticSource : public Source {
   std::optional<Capture> take_capture(Instant now) override;
   void encode(Instant now, const EncodeRequest& request) override;
   void encode_join_key(Instant now, FrameId spine) override;
+  void encode_merge_key(Instant now, FrameId id) override;
   std::optional<Encoded> take_encoded(Instant now) override;
   std::optional<AudioPacket> take_audio(Instant now) override;
   void follow(Instant now, const FollowedFrame& frame) override;

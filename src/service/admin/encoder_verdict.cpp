@@ -227,10 +227,21 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
   Finding& finding = verdict.finding;
   if (const std::optional<Address>& successor = watch.encoders().status().successor) {
     add(finding, kBad,
-        fmt::format(
-            "This encoder has been moved to {}, and serves nobody. Stop it. Or, if that host is gone for "
-            "good, point the name back here and restart this encoder and the relays.",
-            format_address(*successor)));
+        watch.encoders().status().is_twin
+            ? fmt::format(
+                  "This encoder serves nobody, since {} has its id and generation. Stop one of them. To "
+                  "move the encoder here, set encoder.generation and encoder.replaces.",
+                  format_address(*successor))
+            : fmt::format(
+                  "This encoder has been moved to {}, and serves nobody. Stop it. Or, if that host is gone "
+                  "for good, restart this one with a higher encoder.generation than that host's.",
+                  format_address(*successor)));
+    return verdict;
+  }
+  if (watch.encoders().status().awaits_slot) {
+    add(finding, kWarning,
+        "This encoder is to replace another that still runs. It will once it hears most relays, and has the "
+        "picture and as good an input.");
     return verdict;
   }
   if (watch.encoders().peer()) verdict.can_fail_over = judge_pair(watch, finding);

@@ -321,7 +321,7 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
   const bool ready = !status.leads && !lacks_link && now - ready_at_ < kReadyFor;
   const Duration queue = link_queue(now);
   // After a move, the new host speaks for this encoder.
-  if (peer && !status.successor) {
+  if (peer && !status.successor && !status.awaits_slot) {
     const wire::EncoderHeartbeat heartbeat{.stamp = stamp(now),
                                            .echo = peers_reply_.echo(),
                                            .leads = status.leads,

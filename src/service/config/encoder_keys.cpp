@@ -7,6 +7,10 @@ std::vector<Key> bind_encoder_keys(EncoderSettings& encoder) {
   return {
       {"encoder", "id", &encoder.id, kAny, "Which of two encoders this is, which selects [encoders.ID]", 1,
        2},
+      {"encoder", "generation", &encoder.generation, kAny,
+       "One more than that of the host that this one replaces", 0, 1'000'000},
+      {"encoder", "replaces", &encoder.replaces, kPeer,
+       "HOST:PORT of that host, whether or not it still runs"},
       {"encoder", "site", &encoder.site, kLabel},
       {"encoder", "listen", &encoder.listen, kListen, "HOST:PORT for relays, on UDP"},
       {"encoder", "admin_listen", &encoder.server.admin_listen, kListen,

@@ -56,6 +56,15 @@ void require_fit(const EncoderSettings& settings) {
     throw std::invalid_argument(
         "two encoders need the relays listed as [relays.N], since some of them vote on key frames");
   }
+  if ((settings.generation == 0) != settings.replaces.empty()) {
+    throw std::invalid_argument(
+        "to move an encoder, give both encoder.generation, which is higher than the old host's, and "
+        "encoder.replaces, which is that host's address");
+  }
+  if (!settings.needs_most_voters() && settings.key_consent != "either")
+    throw std::invalid_argument(R"(fleet.key_consent must be "either" or "voters")");
+  if (settings.needs_most_voters() && settings.relays.empty())
+    throw std::invalid_argument(R"(fleet.key_consent = "voters" needs the relays listed as [relays.N])");
   // A retired voter is one that never answers, which is no reason to stay down while the rest can decide.
   if (2 * unlisted_voters(settings).size() >= settings.voters.size()) require_listed_voters(settings);
   require_credential("encoder.admin_listen", server.admin_listen, "fleet.admin_token",

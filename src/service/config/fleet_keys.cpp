@@ -14,6 +14,7 @@ std::vector<Key> bind_fleet_keys(Settings& settings) {
       {"fleet", "encoder", &relay.encoders, kPeer,
        "HOST:PORT where relays reach the encoder; two, with a comma, for a standby"},
       {"fleet", "voters", &encoder.voters, kAny, "", 0, 4'294'967'294},
+      {"fleet", "key_consent", &encoder.key_consent},
       {"fleet", "secret", &relay.server.fleet_secret, kSecret},
       {"fleet", "admin_token", &relay.server.admin_token, kSecret},
       {"fleet", "state_dir", &relay.server.state_dir, kPath, "A folder for what must outlast a restart"},

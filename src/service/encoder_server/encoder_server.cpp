@@ -29,19 +29,27 @@ std::vector<std::string> other_encoders(const EncoderSettings& settings) {
   return others;
 }
 
+std::vector<std::string> replaced_hosts(const EncoderSettings& settings) {
+  return settings.replaces.empty() ? std::vector<std::string>{} : std::vector{settings.replaces};
+}
+
 std::optional<Address> only_address(const AddressBook& book) {
   return book.addresses().empty() ? std::nullopt : std::optional(book.addresses().front());
 }
 
-EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& peer) {
+EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& peer,
+                          const AddressBook& replaced) {
   EncoderConfig config{.seed = draw_seed(),
                        .stream = settings.server.stream,
                        .max_mbps = settings.max_mbps,
                        .index = settings.index(),
+                       .generation = settings.generation,
+                       .replaces = only_address(replaced),
+                       .is_replaceable = settings.needs_most_voters(),
                        .peer = only_address(peer),
                        .has_only_test_picture = settings.input.empty()};
   if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
-  if (!config.peer) return config;
+  if (!config.peer && !config.is_replaceable) return config;
   for (const std::uint32_t voter : settings.voters) config.voters.push_back(RelayId{voter});
   return config;
 }
@@ -65,7 +73,10 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
       source_(open_source(basics_.loop(), [this](ByteView opus) { sound_->add(monotonic_now(), opus); })),
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
             [this] { encoder_.set_peer(peer_.addresses().front()); }),
-      encoder_(basics_.clock().now(), core_config(settings, peer_), *source_, lecture_, basics_.recorder()),
+      replaced_(basics_.loop(), replaced_hosts(settings), AddressBook::Start::kOnlyOnce,
+                [this] { encoder_.set_replaced(replaced_.addresses().front()); }),
+      encoder_(basics_.clock().now(), core_config(settings, peer_, replaced_), *source_, lecture_,
+               basics_.recorder()),
       heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1,
                   lecture_),
       captions_(std::in_place, draw_seed(), lecture_),
@@ -73,6 +84,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
                                   settings.server, lecture_, [this] { return published_.get().has_source; },
                                   encoder_admin(settings.server, admin_hooks(settings)))) {
   peer_.follow(fleet_.local_address());
+  replaced_.follow(fleet_.local_address());
   if (const auto admin = parse_host_port(settings.server.admin_listen))
     heartbeats_.set_admin_address(format_host_port({admin->host, admin_port()}));
 }
@@ -90,7 +102,8 @@ void EncoderServer::on_datagram(const Address& from, ByteView datagram) {
 }
 
 std::vector<Address> EncoderServer::peers() const {
-  return peer_.addresses();
+  const std::optional<Address> peer = encoder_.peer();
+  return peer ? std::vector{*peer} : std::vector<Address>{};
 }
 
 std::vector<Address> EncoderServer::dependants() const {
@@ -198,7 +211,7 @@ void EncoderServer::keep_house(Instant now) {
   if (status.wrong_pictures > before.wrong_pictures)
     log_event(LogLevel::kError, "wrong picture held back", {{"count", status.wrong_pictures}});
   heartbeats_.on_turn(
-      monotonic_now(), status, only_address(peer_),
+      monotonic_now(), status, encoder_.peer(),
       sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
   published_.publish({std::move(status), fleet_.refused_datagrams(), source_->state() == SourceState::kLive});
 }

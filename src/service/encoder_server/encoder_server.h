@@ -63,6 +63,7 @@ class EncoderServer {
   std::optional<SoundMeter> sound_;  // of a real input
   std::unique_ptr<Source> source_;
   AddressBook peer_;  // the other encoder, if any
+  AddressBook replaced_;
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
   std::optional<EncoderCaptions> captions_;

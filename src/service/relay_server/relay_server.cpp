@@ -148,6 +148,7 @@ void RelayServer::begin_lecture() {
   core_config_.seed = draw_seed();
   core_config_.contact = contact();
   core_config_.encoders = encoders_.addresses();
+  if (relay_) core_config_.appointed = relay_->appointed();
   relay_.emplace(now, core_config_, static_cast<RelayHost&>(*this), basics_.recorder());
   relay_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
   relay_->set_listed_relays(neighbours_.addresses());
@@ -341,7 +342,7 @@ void RelayServer::keep_house(Instant now) {
   heartbeats_->set_certificate_lapsed(certificate_.has_lapsed());
   log_.observe(now, status);
   heartbeats_->on_turn(monotonic_now(), status, relay_->encoders());
-  if (splitter_) splitter_->set_hosts(relay_->encoders());
+  if (splitter_) splitter_->set_hosts(relay_->encoders(), relay_->successors(now));
   stop_if_drained(now, status);
   publish(std::move(status));
 }

@@ -12,6 +12,8 @@ struct EncoderSettings {
   // Where it stands in `encoders`.
   [[nodiscard]] std::uint32_t index() const { return id.value_or(1) - 1; }
 
+  [[nodiscard]] bool needs_most_voters() const { return key_consent == "voters"; }
+
   ServerSettings server;
   std::optional<std::uint32_t> id;                      // 1 or 2
   std::vector<std::string> encoders{"127.0.0.1:7400"};  // where others reach it, and the other one if any
@@ -24,6 +26,12 @@ struct EncoderSettings {
   double max_mbps = kDefaultMaxMbps;
   std::optional<std::uint32_t> playout_ms;
   double ends_after_s = 300;  // with no source; zero for never
+  std::uint32_t generation = 0;
+  std::string replaces;  // HOST:PORT of the generation before
+  // With "voters", keys stay apart even if an encoder is replaced while it is cut off. That is off since it
+  // refuses joiners while most voters are down. Turn it on if anything but a person replaces encoders. See
+  // journal/generations.md.
+  std::string key_consent = "either";
   std::string site;
   std::vector<std::uint32_t> voters;  // sorted; among `relays`
   std::vector<ListedRelay> relays;    // those that the fleet should have

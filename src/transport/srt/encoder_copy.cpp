@@ -81,12 +81,17 @@ void EncoderCopy::run(const std::stop_token& stop) {
   };
   const std::string trouble = "cannot be copied to " + url_.label + ": ";
   while (await_bytes(stop)) {
-    const Address host = find_host_();
-    const auto call = dial(stop, name, host);
+    const std::optional<Address> host = find_host_();
+    if (!host) {
+      state_ = State::kAway;
+      if (!sleep_until(stop, monotonic_now() + kRedialPause)) return;
+      continue;
+    }
+    const auto call = dial(stop, name, *host);
     if (call) {
       tell("is copied to " + url_.label);
       state_ = State::kTaken;
-      send_until_it_ends(stop, **call, host);
+      send_until_it_ends(stop, **call, *host);
       state_ = State::kAway;
     } else if (call.error() == Failure::kOtherPresenter) {
       tell(trouble + "it has another presenter");

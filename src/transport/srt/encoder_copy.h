@@ -16,8 +16,8 @@ namespace holdfast::inline transport {
 class EncoderCopy {
  public:
   enum class State : std::uint8_t { kAway, kTaken, kTurnedAway };
-  // Where the encoder's host is now, or Address{} if it was never found.
-  using FindHost = std::function<Address()>;
+  // Where the encoder's host is now, or Address{} if it was never found. With nothing, no copy is wanted.
+  using FindHost = std::function<std::optional<Address>()>;
 
   EncoderCopy(const SrtUrl& url, FindHost find_host, const Address& presenter, const SrtListener::Tell& tell)
       : url_(url), find_host_(std::move(find_host)), presenter_(presenter), tell_(tell) {}

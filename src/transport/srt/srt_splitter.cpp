@@ -82,23 +82,29 @@ SrtSplitter::SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtU
       tell_(std::move(tell)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void SrtSplitter::set_hosts(const std::vector<Address>& hosts) {
+void SrtSplitter::set_hosts(const std::vector<Address>& hosts, const std::vector<Address>& successors) {
   const std::scoped_lock lock(mutex_);
-  hosts_ = hosts;
+  lanes_.resize(2 * hosts.size());
+  for (std::size_t target = 0; target < hosts.size(); ++target) {
+    const std::size_t own = (2 * target) + (lanes_[(2 * target) + 1] == hosts[target] ? 1 : 0);
+    const bool has_successor = target < successors.size() && successors[target] != Address{};
+    lanes_[own] = hosts[target];
+    lanes_[own ^ 1U] = has_successor ? std::optional(successors[target]) : std::nullopt;
+  }
 }
 
-Address SrtSplitter::host(std::size_t target) {
+std::optional<Address> SrtSplitter::host(std::size_t lane) {
   const std::scoped_lock lock(mutex_);
-  return target < hosts_.size() ? hosts_[target] : Address{};
+  return lane < lanes_.size() ? lanes_[lane] : std::nullopt;
 }
 
 // The encoders are called afresh for each presenter, so they see just what a direct call would show them, and
 // they decide who presents. Returns how the call ended.
 std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
   std::list<EncoderCopy> copies;
-  for (const SrtUrl& url : copies_) {
-    copies.emplace_back(url, std::bind_front(&SrtSplitter::host, this, copies.size()), call.peer(), tell_);
-  }
+  for (std::size_t lane = 0; lane < 2 * copies_.size(); ++lane)
+    copies.emplace_back(copies_[lane / 2], std::bind_front(&SrtSplitter::host, this, lane), call.peer(),
+                        tell_);
   const auto any_is = [&](EncoderCopy::State state) {
     return std::ranges::find(copies, state, &EncoderCopy::state) != copies.end();
   };

@@ -32,12 +32,13 @@ class SrtSplitter {
   static std::optional<std::string> find_fault(const std::string& input,
                                                const std::vector<CopyTarget>& targets);
 
-  // Where the targets' hosts are, in their order. The splitter looks up no name itself.
-  void set_hosts(const std::vector<Address>& hosts);
+  // Where the targets' hosts are, in their order. The splitter looks up no name itself. A host that is about
+  // to replace a target's is sent a copy too, which goes on unbroken when it has.
+  void set_hosts(const std::vector<Address>& hosts, const std::vector<Address>& successors = {});
 
  private:
   SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies, SrtListener::Tell tell);
-  [[nodiscard]] Address host(std::size_t target);
+  [[nodiscard]] std::optional<Address> host(std::size_t lane);
   std::string pass_on(const std::stop_token& stop, SrtCall& call);
   void run(const std::stop_token& stop);
 
@@ -45,7 +46,7 @@ class SrtSplitter {
   std::vector<SrtUrl> copies_;
   SrtListener::Tell tell_;
   std::mutex mutex_;
-  std::vector<Address> hosts_;
+  std::vector<std::optional<Address>> lanes_;  // two for each target
   std::jthread thread_;
 };
 

@@ -68,6 +68,22 @@ TEST(Encoder, ThatLeadsAgainAfterASuspensionTakesUpTheClockOfItsSuccessor) {
   EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
 }
 
+TEST(Encoder, ThatWakesFromAPauseClaimsToLeadOnlyOnceARelayHasSaidSo) {
+  MiniFleet fleet(steady_screen(4000), 2);
+  for (int count = 0; count < 3; ++count) fleet.add_viewer(fleet.add_relay());
+  fleet.run(8s);
+  const auto leads = [&](std::size_t index) { return fleet.encoder(index).status(fleet.now()).leads; };
+  fleet.sleep(1s);
+  EXPECT_FALSE(leads(0));
+  fleet.run(500ms);
+  ASSERT_TRUE(leads(0));
+
+  fleet.pause_encoder(3s);
+  fleet.run(2990ms);
+  ASSERT_TRUE(leads(1));
+  for (int step = 0; step < 200; ++step, fleet.run(10ms)) ASSERT_FALSE(leads(0)) << step;
+}
+
 // As its relay passes them on, when the viewer takes a new seat for each.
 TEST(Encoder, TakesFewNewTermsForAViewerThatAsksWithoutEnd) {
   MiniFleet fleet(steady_screen(4000));

@@ -1,54 +1,76 @@
-// When an encoder's name is pointed at a new host, the whole fleet follows, and only one host serves.
+// A new generation of an encoder takes its slot over, the whole fleet follows, and only one host serves.
 #include <gtest/gtest.h>
 
+#include "core/wire/slot_news.h"
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
 
-// Three relays with a member each. Only the first has heard that the encoder's name means a new host.
+constexpr std::size_t kSecond = MiniFleet::kSecondEncoder;
+constexpr std::size_t kThird = 2 * kSecond;
+
+EncoderConfig in_place_of(std::size_t host, std::uint32_t generation = 1) {
+  return {.seed = 10 + generation, .generation = generation, .replaces = MiniFleet::address_of(host)};
+}
+
+bool is_between_servers(const Packet& packet) {
+  return packet.hop <= Hop::kServerToRelay;
+}
+
+Duration least_key_spacing(const MiniFleet& fleet, Instant from) {
+  std::set<FrameId> seen;
+  std::vector<Instant> times;
+  for (const auto& [at, accepted] : fleet.events(EventKind::kKeyAccepted, from)) {
+    if (seen.insert(accepted.frame).second) times.push_back(at);
+  }
+  EXPECT_GE(times.size(), 2U);
+  Duration least = 1h;
+  for (std::size_t next = 1; next < times.size(); ++next)
+    least = std::min(least, times[next] - times[next - 1]);
+  return least;
+}
+
+// A change of size makes each encoder that serves anyone send a key as soon as it may.
+void run_asking_for_keys(MiniFleet& fleet, Duration span) {
+  for (const Instant end = fleet.now() + span; fleet.now() < end; fleet.run(700ms)) fleet.resize_screen();
+}
+
+// A lone encoder, and three relays with a member each.
 class MovedEncoder : public testing::Test {
  protected:
-  explicit MovedEncoder(bool has_source = true) {
+  MovedEncoder() {
     for (int count = 0; count < 3; ++count) fleet.add_viewer(fleet.add_relay());
-    fleet.run(3s);
-    fleet.add_encoder_on_new_host(screen);
-    fleet.end_source(1, !has_source);
-    fleet.run(5s);
+    fleet.run(8s);
   }
 
-  void point_name_at(std::uint16_t encoder) { fleet.relay(1).set_encoders({MiniFleet::address_of(encoder)}); }
-
-  void cut_off_new_encoder(Duration span) {
-    fleet.tamper = [](Packet& packet) {
-      return packet.from != MiniFleet::kSecondEncoder && packet.to != MiniFleet::kSecondEncoder;
+  EncoderStatus status(std::size_t index) { return fleet.encoder(index).status(fleet.now()); }
+  void start_new_host() { fleet.add_encoder_on_new_host(screen, in_place_of(0)); }
+  void point_name_at(std::size_t host, std::initializer_list<std::size_t> relays = {1, 2, 3}) {
+    for (const std::size_t relay : relays) fleet.relay(relay).set_encoders({MiniFleet::address_of(host)});
+  }
+  void cut(const std::function<bool(std::size_t, std::size_t)>& is_cut) {
+    fleet.tamper = [=](Packet& packet) {
+      return !is_between_servers(packet) ||
+             !(is_cut(packet.from, packet.to) || is_cut(packet.to, packet.from));
     };
-    fleet.run(span);
+  }
+  void heal() {
     fleet.tamper = [](Packet& /*packet*/) { return true; };
   }
 
-  void expect_all_at(std::size_t index) {
-    EXPECT_EQ(fleet.encoder(index).status(fleet.now()).fleet.members, 3U);
-    EXPECT_EQ(fleet.encoder(1 - index).status(fleet.now()).fleet.relays, 0U);
-    for (std::size_t viewer = 0; viewer < 3; ++viewer)
+  void expect_all_at(std::size_t index, std::uint32_t viewers = 3) {
+    EXPECT_EQ(status(index).fleet.members, viewers);
+    EXPECT_EQ(status(1 - index).fleet.relays, 0U);
+    for (std::size_t viewer = 0; viewer < viewers; ++viewer)
       EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).state, ViewerState::kLive);
   }
 
-  void expect_keys_apart(Instant from) {
-    std::map<FrameId, Instant> keys;
-    for (const auto& [at, accepted] : fleet.events(EventKind::kKeyAccepted, from))
-      keys.try_emplace(accepted.frame, at);
-    std::vector<Instant> times;
-    for (const auto& [frame, at] : keys) times.push_back(at);
-    std::ranges::sort(times);
-    ASSERT_GE(times.size(), 2U);
-    for (std::size_t next = 1; next < times.size(); ++next) EXPECT_GE(times[next] - times[next - 1], 2s);
-  }
-
-  // A change of size makes each encoder that serves anyone send a key as soon as it may.
-  void run_asking_for_keys(Duration span) {
-    for (const Instant end = fleet.now() + span; fleet.now() < end; fleet.run(700ms)) fleet.resize_screen();
+  void expect_nobody_noticed() {
+    for (std::size_t viewer = 0; viewer < 3; ++viewer) {
+      EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).keys, 1U);
+      EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).freezes, 0U);
+    }
   }
 
   ScreenModel screen = steady_screen(4000);
@@ -56,337 +78,351 @@ class MovedEncoder : public testing::Test {
 };
 
 TEST_F(MovedEncoder, TakesTheWholeFleetFromTheOldOneThatStillRuns) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(500ms);
-  EXPECT_EQ(fleet.encoder(1).status(fleet.now()).fleet.relays, 3U);
-  fleet.run(5s);
+  start_new_host();
+  fleet.run(3s);
   expect_all_at(1);
-  for (std::size_t viewer = 0; viewer < 3; ++viewer)
-    EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).keys, 1U);
-}
-
-TEST_F(MovedEncoder, CanMoveBack) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  expect_all_at(1);
-  point_name_at(0);
-  fleet.run(8s);
-  expect_all_at(0);
-  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).keys, 1U);
+  expect_nobody_noticed();
+  EXPECT_EQ(status(0).successor, MiniFleet::address_of(kSecond));
+  EXPECT_FALSE(status(0).leads);
 }
 
 TEST_F(MovedEncoder, NeedsNoKeyThoughTheLastIsOld) {
   fleet.run(90s);
-  point_name_at(MiniFleet::kSecondEncoder);
+  start_new_host();
   fleet.run(8s);
   expect_all_at(1);
-  const KnownIssue issue("key-at-a-move", "keys");
-  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).keys, 1U);
+  expect_nobody_noticed();
 }
 
-TEST_F(MovedEncoder, SendsNoKeyThatItMadeWhileItWaited) {
-  fleet.suspend_encoder(1h, 0);
-  fleet.run(2s);
-  const Instant from = fleet.now();
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(8s);
-  for (const auto& [at, accepted] : fleet.events(EventKind::kKeyAccepted, from)) EXPECT_GE(at - from, 2s);
-  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
-}
-
-TEST_F(MovedEncoder, ThatIsLostGivesTheFleetBackToTheOneThatMostNamesMean) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  expect_all_at(1);
-  fleet.suspend_encoder(1h, 1);
+// Only that relay's record names the new host, which has no source yet.
+TEST_F(MovedEncoder, GivesNoSecondStreamToARelayThatStartsInTheMiddle) {
+  start_new_host();
+  fleet.end_source(1);
+  fleet.add_viewer(fleet.add_relay(kSecond));
   fleet.run(15s);
-  EXPECT_GE(fleet.encoder(0).status(fleet.now()).fleet.members, 2U);
-  for (const std::size_t viewer : {1, 2})
-    EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).state, ViewerState::kLive);
-}
+  expect_all_at(0, 4);
+  EXPECT_TRUE(status(1).awaits_slot);
+  EXPECT_EQ(status(1).frames, 0U);
 
-TEST_F(MovedEncoder, ThatIsBrieflyCutOffKeepsTheFleet) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  cut_off_new_encoder(3s);
-  fleet.run(12s);
-  expect_all_at(1);
-}
-
-TEST_F(MovedEncoder, ThatSeemedLostGetsTheWholeFleetAgain) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  const Instant from = fleet.now();
-  cut_off_new_encoder(8s);
-  EXPECT_GE(fleet.encoder(0).status(fleet.now()).fleet.relays, 2U);
-  // A move needs no key by itself, so a page that keeps reloading asks for them.
-  for (int count = 0; count < 8; ++count) {
-    fleet.reload_viewer(1, 2);
-    fleet.run(1s);
-  }
-  fleet.run(12s);
-  expect_all_at(1);
-  expect_keys_apart(from);
-}
-
-TEST_F(MovedEncoder, ThatSeemedLostNeedsNoPathToTheOldOne) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  cut_off_new_encoder(10s);
-  const Instant from = fleet.now();
-  fleet.tamper = [](Packet& packet) {
-    return packet.hop != Hop::kToEncoder || packet.from % MiniFleet::kSecondEncoder != 0;
-  };
-  run_asking_for_keys(10s);
-  fleet.run(6s);
-  expect_all_at(1);
-  expect_keys_apart(from);
-}
-
-TEST_F(MovedEncoder, TakesTheFleetThoughTheFirstRelayToKnowIsCutOffThen) {
-  const Instant from = fleet.now();
-  fleet.tamper = [](Packet& packet) { return packet.from != 1 && packet.to != 1; };
-  point_name_at(MiniFleet::kSecondEncoder);
-  run_asking_for_keys(3s);
-  fleet.tamper = [](Packet& /*packet*/) { return true; };
-  run_asking_for_keys(10s);
-  fleet.run(6s);
-  expect_all_at(1);
-  expect_keys_apart(from);
-}
-
-TEST_F(MovedEncoder, TakesTheFleetFromAnOldOneThatRestartedWhileItWasAway) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.restart_lone_encoder(screen, 0);
-  const Instant from = fleet.now();
-  cut_off_new_encoder(6s);
-  run_asking_for_keys(10s);
-  fleet.run(6s);
-  expect_all_at(1);
-  expect_keys_apart(from);
-}
-
-TEST_F(MovedEncoder, TakesTheFleetThoughTheFirstRelayToKnowCannotReachTheOldOne) {
-  fleet.tamper = [](Packet& packet) {
-    return packet.hop != Hop::kToEncoder || packet.from != 1 || packet.to != 0;
-  };
-  fleet.run(5s);
-  const Instant from = fleet.now();
-  point_name_at(MiniFleet::kSecondEncoder);
-  run_asking_for_keys(10s);
-  fleet.run(6s);
-  expect_all_at(1);
-  expect_keys_apart(from);
-}
-
-TEST_F(MovedEncoder, KeepsTheFleetWhenBothHostsRestart) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  const Instant from = fleet.now();
-  fleet.restart_lone_encoder(screen, 0);
+  fleet.end_source(1, false);
   fleet.run(3s);
-  fleet.restart_lone_encoder(screen, 1);
-  run_asking_for_keys(10s);
-  fleet.run(6s);
-  expect_all_at(1);
-  expect_keys_apart(from);
-  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).successor, MiniFleet::address_of(MiniFleet::kSecondEncoder));
+  expect_all_at(1, 4);
+  expect_nobody_noticed();
 }
 
-TEST(AMovedStandby, IsTheOnlyOneToLeadWhenTheLeaderDies) {
-  const ScreenModel screen = steady_screen(4000);
-  const std::vector voters{RelayId{1}, RelayId{2}, RelayId{3}};
-  MiniFleet fleet(screen, {voters, voters});
-  for (int count = 0; count < 4; ++count) fleet.add_viewer(fleet.add_relay());
-  fleet.run(5s);
-  fleet.add_encoder_on_new_host(screen,
-                                {.seed = 3, .index = 1, .peer = MiniFleet::address_of(0), .voters = voters});
-  for (const std::size_t relay : {1, 2}) {
-    fleet.relay(relay).set_encoders(
-        {MiniFleet::address_of(0), MiniFleet::address_of(2 * MiniFleet::kSecondEncoder)});
-  }
-  fleet.run(5s);
-  fleet.suspend_encoder(1h, 0);
+TEST_F(MovedEncoder, IsFoundByARelayThatStartsWithTheOldRecord) {
+  start_new_host();
+  fleet.run(3s);
+  fleet.add_viewer(fleet.add_relay(0, {.max_viewers = 100}, 1));
   fleet.run(6s);
-  EXPECT_FALSE(fleet.encoder(1).status(fleet.now()).leads);
-  EXPECT_EQ(fleet.encoder(2).status(fleet.now()).fleet.members, 4U);
-  for (std::size_t viewer = 0; viewer < 4; ++viewer)
-    EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).freezes, 0U);
+  expect_all_at(1, 4);
 }
 
-TEST(AMovedStandby, SharesNoTermWithAnOldHostThatCannotBeTold) {
-  const ScreenModel screen = steady_screen(4000);
-  const std::vector voters{RelayId{1}, RelayId{2}, RelayId{3}};
-  MiniFleet fleet(screen, {voters, voters});
-  for (int count = 0; count < 4; ++count) fleet.add_viewer(fleet.add_relay());
-  fleet.run(5s);
-  constexpr std::size_t kNewHost = 2 * MiniFleet::kSecondEncoder;
-  fleet.add_encoder_on_new_host(screen,
-                                {.seed = 3, .index = 1, .peer = MiniFleet::address_of(0), .voters = voters});
-  fleet.tamper = [](Packet& packet) {
-    const auto is_north = [](std::size_t server) { return server == 1 || server == 2 || server == kNewHost; };
-    return packet.hop == Hop::kToViewer || packet.hop == Hop::kViewerToRelay || packet.from == 0 ||
-           packet.to == 0 || is_north(packet.from) == is_north(packet.to);
-  };
-  for (const std::size_t relay : {1, 2})
-    fleet.relay(relay).set_encoders({MiniFleet::address_of(0), MiniFleet::address_of(kNewHost)});
-  fleet.run(5s);
+// As when a relay begins the next lecture.
+TEST_F(MovedEncoder, IsRememberedByANewCoreThoughTheOldHostIsGone) {
+  start_new_host();
+  fleet.run(3s);
   fleet.suspend_encoder(1h, 0);
+  fleet.add_viewer(fleet.add_relay(0, {.appointed = fleet.relay(1).appointed()}, 1));
+  fleet.run(6s);
+  EXPECT_EQ(status(1).fleet.members, 4U);
+}
+
+TEST_F(MovedEncoder, GoesOnFromThePictureOfAnOldHostThatIsDead) {
+  fleet.suspend_encoder(1h, 0);
+  start_new_host();
   fleet.run(4s);
-  ASSERT_TRUE(fleet.encoder(1).status(fleet.now()).leads);
-  EXPECT_GT(fleet.encoder(2).status(fleet.now()).term, fleet.encoder(1).status(fleet.now()).term);
-}
-
-TEST_F(MovedEncoder, IsNotTakenBackByOneOldAnswer) {
-  for (const std::size_t relay : {1, 2, 3})
-    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
-  fleet.run(5s);
-  point_name_at(0);
-  fleet.run(5s);
-  expect_all_at(1);
-}
-
-TEST_F(MovedEncoder, IsNotTakenBackByOneOldAnswerWhileItHearsNoRelay) {
-  for (const std::size_t relay : {1, 2, 3})
-    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
-  fleet.run(5s);
-  point_name_at(0);
-  fleet.tamper = [](Packet& packet) { return packet.to != MiniFleet::kSecondEncoder; };
-  fleet.run(3s);
-  fleet.tamper = [](Packet& /*packet*/) { return true; };
+  point_name_at(kSecond, {1});
   fleet.run(8s);
-  expect_all_at(1);
+  EXPECT_EQ(status(1).fleet.members, 3U);
+  EXPECT_EQ(status(1).epoch, status(0).epoch);
+}
+
+TEST_F(MovedEncoder, CanMoveBack) {
+  start_new_host();
+  fleet.run(5s);
+  fleet.restart_encoder(screen, 0, in_place_of(kSecond, 2));
+  fleet.run(5s);
+  expect_all_at(0);
+  expect_nobody_noticed();
 }
 
 TEST_F(MovedEncoder, CanMoveBackWhileTheRelaysAreStopped) {
-  point_name_at(MiniFleet::kSecondEncoder);
+  start_new_host();
   fleet.run(5s);
-  fleet.tamper = [](Packet& packet) { return packet.from == 0 || packet.from > 3; };
+  cut([](std::size_t one, std::size_t /*other*/) { return one >= 1 && one <= 3; });
   fleet.run(5s);
-  for (int count = 0; count < 3; ++count) fleet.add_relay();
-  fleet.run(30s);
-  const auto returned = fleet.encoder(0).status(fleet.now()).fleet.relays;
+  fleet.restart_encoder(screen, 0, in_place_of(kSecond, 2));
+  fleet.run(5s);
+  for (int count = 0; count < 3; ++count) fleet.add_relay(0, {.max_viewers = 100}, 1);
+  fleet.run(5s);
+  EXPECT_EQ(status(0).fleet.relays, 3U);
+  EXPECT_TRUE(status(0).leads);
+  EXPECT_TRUE(status(1).successor);
+}
+
+TEST_F(MovedEncoder, ThatIsLostIsReplacedForTheOneRelayThatIsLeft) {
+  start_new_host();
+  fleet.run(5s);
   fleet.suspend_encoder(1h, 1);
-  fleet.run(6s);
-  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.relays, 3U);
-  const KnownIssue issue("move-undone-unseen", "returned");
-  EXPECT_EQ(returned, 3U);
-}
-
-TEST_F(MovedEncoder, CanMoveBackThoughMostRelaysAreOff) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  fleet.tamper = [](Packet& packet) { return packet.from != 2 && packet.from != 3; };
-  fleet.run(5s);
-  point_name_at(0);
-  fleet.run(5s);
-  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.relays, 1U);
-}
-
-TEST_F(MovedEncoder, KeepsAnOldHostThatRestartedFromServingAFew) {
-  for (const std::size_t relay : {1, 2})
-    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
-  fleet.run(5s);
-  fleet.restart_lone_encoder(screen, 0);
-  fleet.run(5s);
-  fleet.tamper = [](Packet& packet) {
-    const auto is_cut_off = [](std::size_t server) { return server == 0 || server == 3; };
-    return is_cut_off(packet.from) == is_cut_off(packet.to);
-  };
+  cut([](std::size_t one, std::size_t /*other*/) { return one == 1 || one == 2; });
   fleet.run(10s);
-  EXPECT_EQ(fleet.encoder(0).status(fleet.now()).fleet.relays, 0U);
+  EXPECT_EQ(status(0).fleet.relays, 0U) << "it cannot tell that from a split";
+  fleet.restart_encoder(screen, 0, in_place_of(kSecond, 2));
+  fleet.run(8s);
+  EXPECT_EQ(status(0).fleet.relays, 1U);
+  EXPECT_EQ(fleet.viewer(2).status(fleet.now()).state, ViewerState::kLive);
+}
+
+TEST_F(MovedEncoder, KeepsTheFleetThroughALongCut) {
+  start_new_host();
+  fleet.run(5s);
+  const std::uint64_t old_frames = status(0).frames;
+  cut([](std::size_t one, std::size_t /*other*/) { return one == kSecond; });
+  fleet.run(20s);
+  heal();
+  fleet.run(12s);
+  expect_all_at(1);
+  EXPECT_EQ(status(0).frames, old_frames);
+}
+
+TEST_F(MovedEncoder, NeedsNoPathToTheOldOne) {
+  cut([](std::size_t one, std::size_t other) { return one == 0 && other == kSecond; });
+  const Instant from = fleet.now();
+  point_name_at(kSecond, {1});
+  start_new_host();
+  run_asking_for_keys(fleet, 10s);
+  fleet.run(6s);
+  expect_all_at(1);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
+}
+
+TEST_F(MovedEncoder, TakesARelayThatWasCutOffThen) {
+  const Instant from = fleet.now();
+  cut([](std::size_t one, std::size_t /*other*/) { return one == 1; });
+  start_new_host();
+  run_asking_for_keys(fleet, 5s);
+  heal();
+  run_asking_for_keys(fleet, 10s);
+  fleet.run(6s);
+  expect_all_at(1);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
+}
+
+TEST_F(MovedEncoder, ThatNoRelayReachesLeavesTheFleetWhereItIs) {
+  cut([](std::size_t one, std::size_t other) { return one == kSecond && other != 0; });
+  start_new_host();
+  fleet.run(20s);
+  expect_all_at(0);
+  expect_nobody_noticed();
+}
+
+// The old host may have been given the new file too.
+TEST_F(MovedEncoder, KeepsTheFleetWhenBothHostsRestart) {
+  start_new_host();
+  fleet.run(5s);
+  for (const EncoderConfig& old_file : {EncoderConfig{}, in_place_of(0)}) {
+    const Instant from = fleet.now();
+    fleet.restart_encoder(screen, 0, old_file);
+    fleet.run(3s);
+    fleet.restart_encoder(screen, 1, in_place_of(0));
+    run_asking_for_keys(fleet, 10s);
+    fleet.run(6s);
+    expect_all_at(1);
+    EXPECT_GE(least_key_spacing(fleet, from), 2s);
+    EXPECT_EQ(status(0).successor, MiniFleet::address_of(kSecond));
+  }
+}
+
+// Nothing tells the old host, and only the relays' own memory keeps its frames out.
+TEST_F(MovedEncoder, HasItsRelaysRefuseAnOldHostThatHearsNoNews) {
+  start_new_host();
+  fleet.run(5s);
+  fleet.suspend_encoder(1h, 1);
+  fleet.tamper = [](Packet& packet) {
+    if (packet.hop != Hop::kToEncoder) return true;
+    packet.to = 0;
+    return packet.bytes.at(sizeof(SessionId)) != wire::SlotNews::kType;
+  };
+  fleet.restart_encoder(screen, 0, {});
+  const Instant from = fleet.now();
+  run_asking_for_keys(fleet, 10s);
+  ASSERT_GT(status(0).frames, 0U);
+  EXPECT_TRUE(fleet.events(EventKind::kKeyAccepted, from).empty());
+  EXPECT_TRUE(fleet.events(EventKind::kDisplayed, from + 1s).empty());
 }
 
 TEST_F(MovedEncoder, IsReachedByEachRelayAtTheAddressOfItsOwnRecord) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5ms);
-  fleet.wall_clock_ahead = 1s;
-  Address outside = MiniFleet::address_of(MiniFleet::kSecondEncoder);
+  start_new_host();
+  fleet.run(3s);
+  Address outside = MiniFleet::address_of(kSecond);
   outside.ip[1] = 1;
   fleet.relay(2).set_encoders({outside});
   fleet.run(5s);
-  EXPECT_EQ(fleet.relay(1).encoders().front(), MiniFleet::address_of(MiniFleet::kSecondEncoder));
+  EXPECT_EQ(fleet.relay(1).encoders().front(), MiniFleet::address_of(kSecond));
   EXPECT_EQ(fleet.relay(2).encoders().front(), outside);
   expect_all_at(1);
 }
 
-TEST_F(MovedEncoder, RetiresTheOldHostThoughAFailedMoveWasDatedLater) {
-  fleet.wall_clock_ahead = 2min;
-  point_name_at(MiniFleet::kSecondEncoder);
+TEST_F(MovedEncoder, MakesNoKeyWithinTwoSecondsOfTheOldOnesLast) {
+  start_new_host();
+  fleet.end_source(1);
   fleet.run(5s);
-  fleet.suspend_encoder(1h, 1);
-  fleet.run(10s);
-  fleet.wall_clock_ahead = 1min;
-  fleet.add_encoder_on_new_host(screen, {.seed = 3});
-  fleet.relay(2).set_encoders({MiniFleet::address_of(2 * MiniFleet::kSecondEncoder)});
-  fleet.run(10s);
-  EXPECT_TRUE(fleet.encoder(0).status(fleet.now()).successor);
-  EXPECT_EQ(fleet.encoder(2).status(fleet.now()).fleet.members, 3U);
+  const Instant from = fleet.now();
+  fleet.resize_screen();
+  fleet.run(500ms);
+  fleet.end_source(1, false);
+  fleet.run(500ms);
+  fleet.resize_screen();
+  fleet.run(5s);
+  ASSERT_TRUE(status(1).leads);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
 }
 
-TEST_F(MovedEncoder, ThatIsLostLeavesNoLoneRelayDark) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  fleet.suspend_encoder(1h, 1);
-  fleet.tamper = [](Packet& packet) { return packet.hop != Hop::kToEncoder || packet.from == 3; };
-  fleet.run(30s);
-  const KnownIssue issue("retired-with-few-relays", "fleet.relays");
-  EXPECT_GE(fleet.encoder(0).status(fleet.now()).fleet.relays, 1U);
-}
+using ChangedName = MovedEncoder;
 
-TEST_F(MovedEncoder, ThatMostNamesMeanKeepsTheFleetThroughALongCut) {
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.relay(2).set_encoders({Address{.port = MiniFleet::kSecondEncoder}});
+TEST_F(ChangedName, ThatLeadsNowhereLeavesTheFleetWhereItIs) {
+  point_name_at(kSecond);
   fleet.run(5s);
-  cut_off_new_encoder(20s);
-  fleet.run(12s);
-  expect_all_at(1);
-}
-
-TEST_F(MovedEncoder, ThatDoesNotAnswerLeavesTheFleetWhereItIs) {
-  fleet.suspend_encoder(1h, 1);
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(5s);
-  expect_all_at(0);
+  EXPECT_EQ(status(0).fleet.members, 3U);
   EXPECT_EQ(fleet.relay(1).encoders().front(), MiniFleet::address_of(0));
 }
 
-TEST_F(MovedEncoder, ThatIsTheOldOneAtASecondAddressGoesOn) {
-  fleet.suspend_encoder(1h, 1);
+TEST_F(ChangedName, ThatLeadsToTheSameEncoderByAnotherWayIsTaken) {
   fleet.tamper = [](Packet& packet) {
     if (packet.hop == Hop::kToEncoder) packet.to = 0;
     return true;
   };
-  point_name_at(MiniFleet::kSecondEncoder);
+  point_name_at(kSecond, {1});
   fleet.run(5s);
-  expect_all_at(0);
-  EXPECT_EQ(fleet.relay(1).encoders().front().port, MiniFleet::kSecondEncoder);
+  EXPECT_EQ(status(0).fleet.members, 3U);
+  EXPECT_EQ(fleet.relay(1).encoders().front().port, kSecond);
+  expect_nobody_noticed();
 }
 
-// It has so made no key of its own that it would have to wait after.
-class MovedEncoderThatWaitedForItsSource : public MovedEncoder {
+TEST_F(ChangedName, ThatLeadsToAHostOfTheSameGenerationIsTakenOnlyOnceTheFirstHasStopped) {
+  fleet.add_encoder_on_new_host(screen);
+  point_name_at(kSecond, {1});
+  fleet.run(1s);
+  fleet.add_viewer(fleet.add_relay(kSecond));
+  fleet.run(10s);
+  expect_all_at(0, 4);
+  EXPECT_TRUE(status(1).is_twin);
+
+  point_name_at(kSecond);
+  fleet.suspend_encoder(1h, 0);
+  fleet.run(12s);
+  EXPECT_EQ(status(1).fleet.members, 4U);
+}
+
+// Four relays with a member each, of which three vote.
+class MovedOneOfAPair : public testing::Test {
  protected:
-  MovedEncoderThatWaitedForItsSource() : MovedEncoder(false) {}
+  explicit MovedOneOfAPair(bool is_replaceable = false) : is_replaceable_(is_replaceable) {
+    for (const std::uint32_t index : {0, 1}) fleet.restart_encoder(screen, index, config_of(index));
+    for (int count = 0; count < 4; ++count) fleet.add_viewer(fleet.add_relay());
+    fleet.run(8s);
+  }
+
+  [[nodiscard]] EncoderConfig config_of(std::uint32_t index, EncoderConfig config = {}) const {
+    config.index = index;
+    config.is_replaceable = is_replaceable_;
+    config.peer = MiniFleet::address_of((1 - index) * kSecond);
+    config.voters = {RelayId{1}, RelayId{2}, RelayId{3}};
+    return config;
+  }
+  EncoderStatus status(std::size_t index) { return fleet.encoder(index).status(fleet.now()); }
+  void split_off(const std::set<std::size_t>& side, std::size_t but_for = SIZE_MAX) {
+    fleet.tamper = [=](Packet& packet) {
+      return !is_between_servers(packet) || packet.from == but_for || packet.to == but_for ||
+             side.contains(packet.from) == side.contains(packet.to);
+    };
+  }
+  void expect_no_freeze() {
+    for (std::size_t viewer = 0; viewer < 4; ++viewer)
+      EXPECT_EQ(fleet.viewer(viewer).status(fleet.now()).freezes, 0U);
+  }
+
+  ScreenModel screen = steady_screen(4000);
+  MiniFleet fleet{screen, 2};
+
+ private:
+  bool is_replaceable_;
 };
 
-TEST_F(MovedEncoderThatWaitedForItsSource, MakesNoKeyWithinTwoSecondsOfTheOldOnesLast) {
-  const Instant from = fleet.now();
-  fleet.resize_screen();
-  fleet.run(300ms);
-  point_name_at(MiniFleet::kSecondEncoder);
-  fleet.run(500ms);
-  fleet.end_source(1, false);
-  fleet.run(300ms);
-  fleet.resize_screen();
+TEST_F(MovedOneOfAPair, ThatStandsByIsTheOnlyOneToLeadWhenTheLeaderDies) {
+  fleet.add_encoder_on_new_host(screen, config_of(1, in_place_of(kSecond)));
   fleet.run(5s);
-  std::vector<Instant> keys;
-  for (const auto& [at, made] : fleet.events(EventKind::kMade, from)) {
-    const auto is_it = [&, id = made.frame](const auto& accepted) { return accepted.event.frame == id; };
-    if (is_key(made.frame_kind) && std::ranges::any_of(fleet.events(EventKind::kKeyAccepted, from), is_it))
-      keys.push_back(at);
-  }
-  ASSERT_GE(keys.size(), 2U);
-  EXPECT_GE(keys[1] - keys[0], 2s);
+  EXPECT_EQ(fleet.encoder(0).peer(), MiniFleet::address_of(kThird));
+  fleet.suspend_encoder(1h, 0);
+  fleet.run(6s);
+  EXPECT_FALSE(status(1).leads);
+  EXPECT_EQ(status(2).fleet.members, 4U);
+  expect_no_freeze();
+}
+
+TEST_F(MovedOneOfAPair, ThatLeadsLeavesOneLeaderAndAReadyStandby) {
+  fleet.add_encoder_on_new_host(screen, config_of(0, in_place_of(0)));
+  fleet.run(8s);
+  EXPECT_TRUE(status(0).successor);
+  EXPECT_EQ(status(1).fleet.members + status(2).fleet.members, 4U);
+  EXPECT_NE(status(1).leads, status(2).leads);
+  EXPECT_TRUE(status(1).ready || status(2).ready);
+  expect_no_freeze();
+}
+
+TEST_F(MovedOneOfAPair, SharesNoTermWithAnOldHostThatCannotBeTold) {
+  split_off({1, 2, kThird}, 0);
+  fleet.add_encoder_on_new_host(screen, config_of(1, in_place_of(kSecond)));
+  fleet.tamper = [inner = fleet.tamper](Packet& packet) {
+    const bool is_news =
+        is_between_servers(packet) && packet.bytes.at(sizeof(SessionId)) == wire::SlotNews::kType;
+    return inner(packet) && !(is_news && (packet.to == 3 || packet.to == 4 || packet.to == kSecond));
+  };
+  fleet.run(5s);
+  fleet.suspend_encoder(1h, 0);
+  fleet.run(4s);
+  ASSERT_TRUE(status(1).leads);
+  ASSERT_TRUE(status(2).leads);
+  EXPECT_NE(raw(status(2).term) % kTermsPerTick, raw(status(1).term) % kTermsPerTick);
+}
+
+class ReplaceablePair : public MovedOneOfAPair {
+ protected:
+  ReplaceablePair() : MovedOneOfAPair(true) {}
+};
+
+// The two that are cut off would give each other their votes.
+TEST_F(ReplaceablePair, KeepsKeysApartWhenBothAreCutOffWithARelayAndOneIsReplaced) {
+  const Instant from = fleet.now();
+  split_off({0, kSecond, 3});
+  fleet.add_encoder_on_new_host(screen, config_of(0, in_place_of(0)));
+  for (const std::size_t relay : {1, 2, 4})
+    fleet.relay(relay).set_encoders({MiniFleet::address_of(kThird), MiniFleet::address_of(kSecond)});
+  run_asking_for_keys(fleet, 20s);
+  ASSERT_TRUE(status(2).leads);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
+  EXPECT_TRUE(status(0).keys_blocked);
+  EXPECT_FALSE(fleet.encoder(2).declare_peer_dead(fleet.now()));
+  EXPECT_EQ(fleet.viewer(2).status(fleet.now()).state, ViewerState::kLive) << "frames need no votes";
+
+  split_off({});
+  fleet.run(10s);
+  EXPECT_TRUE(status(0).successor);
+  EXPECT_EQ(status(1).fleet.members + status(2).fleet.members, 4U);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
+}
+
+TEST(AReplaceableLoneEncoder, MakesKeysOnlyWithMostVoters) {
+  const ScreenModel screen = steady_screen(4000);
+  MiniFleet fleet(screen);
+  fleet.restart_encoder(screen, 0, {.is_replaceable = true, .voters = {RelayId{1}, RelayId{2}, RelayId{3}}});
+  fleet.add_viewer(fleet.add_relay());
+  fleet.run(6s);
+  EXPECT_EQ(fleet.encoder().status(fleet.now()).keys, 0U);
+  fleet.add_relay();
+  fleet.run(10s);
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
 }
 
 }  // namespace

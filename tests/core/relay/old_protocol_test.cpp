@@ -2,6 +2,7 @@
 // sender can read.
 #include <gmock/gmock.h>
 
+#include "core/wire/hello.h"
 #include "kits/core_kit/mini_fleet.h"
 
 namespace holdfast {

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -38,22 +37,6 @@ TEST(ANewRelay, AsksNoOtherWhileAFarEncodersAnswerIsOnItsWay) {
   fleet.relay(fleet.add_relay()).set_listed_relays({MiniFleet::address_of(1)});
   fleet.run(1s);
   EXPECT_EQ(fleet.events(EventKind::kAttached, started_at).at(0).event.relay, kRoot);
-}
-
-// Only it has heard that the encoder's name means a new host.
-TEST(ANewRelay, InTheMiddleOfAMoveTakesNoSecondStream) {
-  const ScreenModel screen = steady_screen(4000);
-  MiniFleet fleet(screen);
-  fleet.add_viewer(fleet.add_relay());
-  fleet.run(3s);
-  fleet.add_encoder_on_new_host(screen);
-  fleet.add_viewer(fleet.add_relay(MiniFleet::kSecondEncoder));
-  fleet.run(10s);
-  const auto feeds_members = [&](std::size_t index) {
-    return fleet.encoder(index).status(fleet.now()).fleet.members > 0;
-  };
-  const KnownIssue issue("second-stream-in-a-move", "feeds_members");
-  EXPECT_NE(feeds_members(0), feeds_members(1));
 }
 
 }  // namespace

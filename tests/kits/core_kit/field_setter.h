@@ -3,7 +3,9 @@
 #include <functional>
 #include <utility>
 
-#include "core/wire/moves.h"
+#include "core/wire/peer_hello.h"
+#include "core/wire/server_messages.h"
+#include "core/wire/slot_news.h"
 #include "core/wire/viewer_messages.h"
 
 namespace holdfast {
@@ -14,7 +16,7 @@ using EveryMessage =
     Use<wire::Hello, wire::Refusal, wire::Piece, wire::Sound, wire::Notice, wire::Feedback, wire::Goodbye,
         wire::WaitAck, wire::Attach, wire::Rejection, wire::Grant, wire::Referral, wire::Dismissal,
         wire::Beacon, wire::Report, wire::Receipt, wire::CapacityOffer, wire::VoteRequest, wire::KeyConsent,
-        wire::MoveNews, wire::MoveAnswer>;
+        wire::SlotNews, wire::PeerHello>;
 
 // Walks a message as a Writer does, and sets each field to what `change` makes of it, within its limit.
 class FieldSetter {

@@ -59,6 +59,9 @@ class AdjustableSource final : public Source {
   void encode_join_key(Instant now, FrameId spine) override {
     inner_.encode_join_key(now + extra_key_time_, spine);
   }
+  void encode_merge_key(Instant now, FrameId id) override {
+    inner_.encode_merge_key(now + extra_key_time_, id);
+  }
   std::optional<Encoded> take_encoded(Instant now) override {
     std::optional<Encoded> encoded = inner_.take_encoded(now);
     if (encoded && to_spoil_ > 0) {
@@ -200,15 +203,16 @@ MiniFleet::MiniFleet(const ScreenModel& screen, const std::vector<std::vector<Re
 
 MiniFleet::~MiniFleet() = default;
 
-std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits) {
+std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits, std::size_t slots) {
   const auto number = static_cast<std::uint32_t>(relays_.size() + 1);
   std::vector<Address> encoders{address_of(parent)};
-  if (parent == 0 && encoders_.size() > 1) encoders.push_back(address_of(kSecondEncoder));
+  if (parent == 0 && std::min(encoders_.size(), slots) > 1) encoders.push_back(address_of(kSecondEncoder));
   relays_.push_back(
       std::make_unique<RelayNode>(*this, RelayConfig{.seed = 100 + number,
                                                      .id = RelayId{number},
                                                      .contact = contact_of(number),
                                                      .encoders = encoders,
+                                                     .appointed = limits.appointed,
                                                      .listed = limits.listed,
                                                      .max_viewers = limits.max_viewers,
                                                      .egress_mbps = limits.egress_mbps,
@@ -223,9 +227,9 @@ void MiniFleet::add_encoder_on_new_host(const ScreenModel& screen, const Encoder
   encoders_.push_back(std::make_unique<EncoderNode>(*this, screen, config, encoders_.size()));
 }
 
-void MiniFleet::restart_lone_encoder(const ScreenModel& screen, std::size_t index) {
-  const auto seed = static_cast<std::uint64_t>(now_.time_since_epoch().count());
-  encoders_.at(index) = std::make_unique<EncoderNode>(*this, screen, EncoderConfig{.seed = seed}, index);
+void MiniFleet::restart_encoder(const ScreenModel& screen, std::size_t index, EncoderConfig config) {
+  config.seed = static_cast<std::uint64_t>(now_.time_since_epoch().count()) + index;
+  encoders_.at(index) = std::make_unique<EncoderNode>(*this, screen, config, index);
 }
 
 void MiniFleet::set_decode_time(std::size_t viewer, Duration each) {
@@ -323,8 +327,8 @@ void MiniFleet::spoil_next_frames(int count) {
   encoders_.front()->source.spoil(count);
 }
 
-void MiniFleet::slow_join_keys(Duration each) {
-  encoders_.front()->source.slow_down_join_keys(each);
+void MiniFleet::slow_join_keys(Duration each, std::size_t index) {
+  encoders_.at(index)->source.slow_down_join_keys(each);
 }
 
 void MiniFleet::slow_encoder(std::size_t index, Duration each) {
@@ -337,6 +341,10 @@ void MiniFleet::show_still_image(std::size_t index, bool is_still) {
 
 void MiniFleet::end_source(std::size_t index, bool has_ended) {
   encoders_.at(index)->source.end(has_ended);
+}
+
+void MiniFleet::pause_encoder(Duration span, std::size_t index) {
+  encoders_.at(index)->wakes_at = now_ + span;
 }
 
 void MiniFleet::suspend_encoder(Duration span, std::size_t index) {

@@ -48,13 +48,15 @@ class MiniFleet final : private Recorder {
   MiniFleet(const ScreenModel& screen, const std::vector<std::vector<RelayId>>& voters);
   ~MiniFleet() override;
 
-  // Each returns the newcomer's number.
-  std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100});
+  // Each returns the newcomer's number. A relay of parent 0 is told of so many `slots`, if they have
+  // encoders.
+  std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100},
+                        std::size_t slots = 2);
   std::size_t add_viewer(std::size_t relay);
 
   // Starts an encoder once more, at the next index and the next multiple of kSecondEncoder.
   void add_encoder_on_new_host(const ScreenModel& screen, const EncoderConfig& config = {.seed = 2});
-  void restart_lone_encoder(const ScreenModel& screen, std::size_t index);
+  void restart_encoder(const ScreenModel& screen, std::size_t index, EncoderConfig config);
   static Address address_of(std::size_t server);
 
   // A new core with the same seat pass takes its place.
@@ -75,10 +77,11 @@ class MiniFleet final : private Recorder {
   void spoil_next_frames(int count);
   // Each frame takes that much longer to encode.
   void slow_encoder(std::size_t index, Duration each);
-  void slow_join_keys(Duration each);
+  void slow_join_keys(Duration each, std::size_t index = 0);
   void show_still_image(std::size_t index, bool is_still);
   // Its source makes no more captures.
   void end_source(std::size_t index = 0, bool has_ended = true);
+  void pause_encoder(Duration span, std::size_t index = 0);
   // Its clock stands still too, as when a laptop's lid is closed.
   void suspend_encoder(Duration span, std::size_t index = 0);
 

@@ -67,7 +67,6 @@ TEST(Leadership, NorDoesALeaderThatRestartsAsTheStandbysSiteIsLost) {
 
 // Both begin to lead as the split begins, and only the first can get the votes for a key.
 TEST(Leadership, IsNotYieldedToAnEncoderThatReachesOnlyOneRelay) {
-  const KnownIssue issue("minority-keeps-the-lead", "live_after", KnownIssue::kSometimes);
   const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 26, "stream": {"playout_ms": 300},
     "sites": [
       {"name": "near", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 2000},
@@ -187,7 +186,6 @@ TEST(Leadership, MakesKeysWithVotersThatAreFarAway) {
 }
 
 TEST(Leadership, MakesKeysWithVotersOnTheOtherSideOfTheWorld) {
-  const KnownIssue issue("no-key-from-afar", "live_after");
   const SimulatedRun run(small_scenario(R"({"encoders": 2, "encoder_link": {"rtt_ms": 350}})"));
   EXPECT_EQ(live_after(run, 19s), 10);
 }

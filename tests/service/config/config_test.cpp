@@ -404,6 +404,18 @@ TEST_F(ConfigTest, AnEncoderStartsWithoutARetiredVoterWhileMostAreLeft) {
   EXPECT_THAT(settings.encoder.voters, ElementsAre(1, 2, 3)) << "the other encoder still has these";
 }
 
+TEST_F(ConfigTest, AMoveNeedsBothItsKeysAndVotersNeedRelays) {
+  const auto verdict = [&](const std::string& file) {
+    return complaint([&] { require_fit(load(file).encoder); });
+  };
+  EXPECT_EQ(verdict("encoder.generation = 1\nencoder.replaces = '127.0.0.1:7401'\n"), "accepted");
+  EXPECT_THAT(verdict("encoder.generation = 1\n"), HasSubstr("encoder.replaces"));
+  EXPECT_THAT(verdict("encoder.replaces = '127.0.0.1:7401'\n"), HasSubstr("encoder.generation"));
+  EXPECT_EQ(verdict("fleet.key_consent = 'voters'\nrelays.1.site = 'a'\n"), "accepted");
+  EXPECT_THAT(verdict("fleet.key_consent = 'voters'\n"), HasSubstr("[relays.N]"));
+  EXPECT_THAT(verdict("fleet.key_consent = 'voter'\n"), HasSubstr("must be"));
+}
+
 TEST_F(ConfigTest, ALinkSaysWhatWasOrdered) {
   write_starter_config(sources.file, {});
   const Settings settings = load_settings(sources);

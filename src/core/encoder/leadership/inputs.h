@@ -1,23 +1,21 @@
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "core/encoder/encoder.h"
 #include "core/encoder/leadership/key_fence.h"
-#include "core/fleet/children.h"
+#include "core/encoder/leadership/roster.h"
 
 namespace holdfast::inline core {
 
 // What this encoder has to show, and what the other one may have.
 class Inputs {
  public:
-  Inputs(const EncoderConfig& config, const Source& source, const FrameCache& cache, const Children& children,
-         const KeyFence& fence)
-      : config_(config), source_(source), cache_(cache), children_(children), fence_(fence) {}
+  Inputs(const EncoderConfig& config, const Source& source, const FrameCache& cache, const Roster& roster,
+         const Peer& peer, const KeyFence& fence)
+      : config_(config), source_(source), cache_(cache), roster_(roster), peer_(peer), fence_(fence) {}
 
-  // `led` is the run that it leads, or none.
-  void poll(Instant now, const Run& led);
+  void poll(Instant now);
 
   // The test picture is no part of a lecture, so it is not shown in a fleet that has a real input.
   [[nodiscard]] bool is_withheld() const { return is_withheld_ || is_left_over_; }
@@ -28,13 +26,11 @@ class Inputs {
   }
   [[nodiscard]] wire::Input own() const;
   [[nodiscard]] Instant heard_until() const { return source_.heard_until(); }
-  [[nodiscard]] bool has_more() const { return source_.remainder() == Remainder::kMore; }
-  // A standby cannot look up the mark of what lies beyond its file, so it asks for that of its own end.
-  [[nodiscard]] CopyMark copy_mark(Instant now, bool leads) const;
-  // The answer, if there is one.
-  [[nodiscard]] CopyMark leaders_copy_mark(Instant now) const;
   // As it tells the relays while it leads.
-  [[nodiscard]] wire::Input standing(Instant now) const;
+  [[nodiscard]] wire::Merit merit(Instant now) const;
+  [[nodiscard]] wire::Merit merit_if_leading(Instant now) const {
+    return {own(), fence_.hears_most_voters(now)};
+  }
   // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to
   // its relays. Or the other encoder has only just begun to.
   [[nodiscard]] bool must_give_way() const { return lately_ > own() || is_rival_new_; }
@@ -44,17 +40,13 @@ class Inputs {
   [[nodiscard]] bool may_be_outdone() const;
 
  private:
-  struct Subtree {
-    Instant at;  // when it was last heard
-    std::uint32_t relays = 0;
-  };
-
-  [[nodiscard]] wire::Input judge_rival(Instant now, const Run& led);
+  [[nodiscard]] wire::Input judge_rival(Instant now);
 
   const EncoderConfig& config_;
   const Source& source_;
   const FrameCache& cache_;
-  const Children& children_;
+  const Roster& roster_;
+  const Peer& peer_;
   const KeyFence& fence_;
   // The other encoder's input, if that one has been known to live since this one started.
   std::optional<wire::Input> last_known_;
@@ -62,9 +54,6 @@ class Inputs {
   wire::Input lately_{};  // the best of those
   Instant lately_at_ = kLongAgo;
   Instant moving_at_ = kLongAgo;
-  Instant counted_at_ = kLongAgo;
-  std::uint32_t fleet_ = 0;  // relays, when the other encoder was last heard of
-  std::map<RelayId, Subtree> heard_;
   // And the other encoder too. That is the only sign of a split for servers that all started behind it.
   bool misses_voter_ = false;
   Instant peer_stood_by_at_ = kLongAgo;

@@ -5,31 +5,34 @@
 
 #include "core/encoder/encoder.h"
 #include "core/encoder/leadership/key_limiter.h"
+#include "core/encoder/leadership/peer.h"
 #include "core/fleet/children.h"
 
 namespace holdfast::inline core {
 
 // Keeps all keys of a fleet over 2 s apart. With two encoders, a key needs this encoder's own vote, and also
 // the other's or those of most voters. If the two name different voters, it needs most of each set. So any
-// two keys share a vote.
+// two keys share a vote. Where an encoder can be replaced there may be more than two, and only voters count.
 class KeyFence {
  public:
   KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config, const Children& children,
-           ServerPort& port);
+           const Peer& peer, ServerPort& port);
 
   void on_message(Instant now, const Address& from, ByteView message);
-  // `led` is the run that it leads, or none. While it leads, it keeps its vote for itself. Its hellos
-  // name its `input`, whether it `has_more` of the leader's recording, and the mark of its `copy`.
-  void poll(Instant now, const Run& led, wire::Input input, bool has_more, CopyMark copy);
-  [[nodiscard]] Instant deadline() const { return next_hello_at_; }
+  // `led` is the run that it leads, or none. While it leads, it keeps its vote for itself.
+  void set_run(Instant now, const Run& led);
+  // At each hello. It names its voters to all, and learns how long they are bound.
+  void review(Instant now);
 
   // Whether it has the votes. Call it by next_vote_request_at() from when a key is ready until a relay has
   // that key.
   bool seek_votes(Instant now);
-  [[nodiscard]] Instant next_vote_request_at() const { return config_.peer ? next_vote_request_at_ : kNever; }
+  [[nodiscard]] Instant next_vote_request_at() const {
+    return needs_votes() ? next_vote_request_at_ : kNever;
+  }
   // No key can go out sooner. Voters may make it later.
   [[nodiscard]] Instant opens_at() const {
-    return std::max(limiter_.opens_at(), config_.peer ? own_vote_.free_at(life_) : kLongAgo);
+    return std::max(limiter_.opens_at(), needs_votes() ? own_vote_.free_at(life_) : kLongAgo);
   }
   // With the waits that voters have told of. It is only a forecast, and lets no key out.
   [[nodiscard]] Instant likely_opens_at(Instant now) const;
@@ -45,11 +48,10 @@ class KeyFence {
   [[nodiscard]] bool is_blocked(Instant now) const;
   // If it led, it would not need the other encoder's vote.
   [[nodiscard]] bool hears_most_voters(Instant now) const;
+  // As a leader tells the relays.
+  [[nodiscard]] bool has_voters(Instant now) const;
   [[nodiscard]] bool do_voters_differ() const { return electorates_.size() > 1; }
-  [[nodiscard]] bool has_peer() const { return config_.peer.has_value(); }
-  // What the other encoder said last, or null if it has not been heard lately.
-  [[nodiscard]] const wire::VoteRequest* peer(Instant now) const;
-  [[nodiscard]] Instant peer_heard_at() const { return peer_heard_at_; }
+  [[nodiscard]] bool needs_votes() const { return config_.peer || config_.is_replaceable; }
 
  private:
   void on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request);
@@ -57,28 +59,26 @@ class KeyFence {
   [[nodiscard]] bool is_peer_followed(Instant now) const;
   [[nodiscard]] bool is_quorum(const std::vector<RelayId>& votes) const;
   [[nodiscard]] std::vector<RelayId> votes_within_reach(Instant now) const;
+  [[nodiscard]] Duration consent_life(Instant now) const;
 
   Instant began_at_;
   std::uint64_t life_;
   const EncoderConfig& config_;
   const Children& children_;
+  const Peer& peer_;
   ServerPort& port_;
   KeyLimiter limiter_;
   KeyVote own_vote_;
   Run led_;
-  wire::Input input_{};
-  bool has_more_ = false;
-  CopyMark copy_;
   std::map<wire::Voters, Instant>
       electorates_;                      // its own voters and the other's, with when each set was last named
-  std::map<RelayId, Instant> consents_;  // when the vote request that each answered was sent
+  std::map<RelayId, Instant> consents_;  // until when each is good
   std::map<RelayId, Instant> bound_until_;
-  wire::VoteRequest peer_;            // the newest from the other encoder
-  Instant peer_heard_at_ = kLongAgo;  // when the newest of our vote requests that it has returned was sent
   bool is_peer_declared_dead_ = false;
   Instant had_quorum_at_;
   Instant next_vote_request_at_ = kLongAgo;
-  Instant next_hello_at_ = kLongAgo;
+  Instant reviewed_at_;
+  Instant woken_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

@@ -5,8 +5,8 @@
 namespace holdfast::inline core {
 namespace {
 
-bool is_served_by_rival(const wire::Progress& relay, const Run& own, wire::Input input) {
-  return !have_same_encoder(relay.run, own) && !needs_leader(relay, input);
+bool is_served_by_rival(const wire::Progress& relay, const Run& own, const wire::Merit& merit) {
+  return !have_same_encoder(relay.run, own) && !needs_leader(relay, merit);
 }
 
 }  // namespace
@@ -23,14 +23,14 @@ wire::Standing audience_of(Instant now, const Children& children, const Run& own
   return sum;
 }
 
-bool is_needless(Instant now, const Children& children, const Run& own, wire::Input input) {
+bool is_needless(Instant now, const Children& children, const Run& own, const wire::Merit& merit) {
   bool hears_any = false;
   for (const auto& child : children.list()) {
     if (!child->is_heard(now)) continue;
     const wire::Progress& relay = *child->progress();
     // A new term would go on from a picture that none of its viewers holds.
     const bool is_on_later_line = relay.run.epoch == own.epoch && term_of(relay.newest_spine) > own.term;
-    if (!is_served_by_rival(relay, own, input) && !is_on_later_line) return false;
+    if (!is_served_by_rival(relay, own, merit) && !is_on_later_line) return false;
     hears_any = true;
   }
   return hears_any;
@@ -40,8 +40,7 @@ Address pick_bridge(Instant now, const Children& children, const wire::StreamSta
   Address bridge;
   std::uint64_t seen = 0;
   for (const auto& child : children.list()) {
-    if (!child->is_heard(now) || !is_served_by_rival(*child->progress(), own.run, wire::Input::kNone))
-      continue;
+    if (!child->is_heard(now) || !is_served_by_rival(*child->progress(), own.run, {})) continue;
     if (outranks(*child->progress(), own) && random.below(++seen) == 0) bridge = child->address();
   }
   return bridge;

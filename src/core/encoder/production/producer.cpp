@@ -64,25 +64,31 @@ void Producer::poll(Instant now) {
       publish(now, *encoded);
     }
   }
-  if (held_key_) release_key(now);
+  if (held_key_) is_making_merge_key() ? release_merge_key(now) : release_key(now);
   if (std::exchange(holdings_changed_, false)) declare_common(now);
   if (!encoding_ || (held_key_ && !held_key_->is_join_key)) take_captures(now);
-  if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key) start_join_key(now);
+  if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key && !is_merge_wanted(now))
+    start_join_key(now);
 }
 
 Instant Producer::deadline() const {
   if (is_key_unaccepted_) return fence_.next_vote_request_at();
-  if (!held_key_) return kNever;
-  return std::max(fence_.limiter().opens_at(), fence_.has_peer() ? fence_.next_vote_request_at() : kLongAgo);
+  if (!held_key_ || (is_making_merge_key() && encoding_)) return kNever;
+  return std::max(fence_.limiter().opens_at(),
+                  fence_.needs_votes() ? fence_.next_vote_request_at() : kLongAgo);
 }
 
 void Producer::record_term(EventKind kind) {
   recorder_.record(
-      {.kind = kind, .epoch = cache_.epoch(), .frame = frame_id(term_, 0), .count = raw(term_) % 2});
+      {.kind = kind, .epoch = cache_.epoch(), .frame = frame_id(term_, 0), .count = slot_of(term_)});
 }
 
 bool Producer::is_elected(Instant now) const {
-  return inheritance_.is_elected && time_led(now) < kElectionLasts;
+  return (inheritance_.is_elected && time_led(now) < kElectionLasts) || has_just_merged(now);
+}
+
+bool Producer::has_just_merged(Instant now) const {
+  return now - merged_at_ < kElectionLasts;
 }
 
 Duration Producer::time_led(Instant now) const {
@@ -148,9 +154,10 @@ void Producer::take_captures(Instant now) {
   if (!newest || encoding_) return;
   if (!has_begun_) begin_term(now, *newest);
   if (mending_ == Mending::kDue) {
-    if (replica_.is_busy()) return;
+    if (replica_.is_busy() || merged_at_ == now) return;
     mend(now);
   }
+  if (is_merge_wanted(now)) start_merge_key(now, *newest);
   if (needs_shared_key_) {
     if (held_key_ || now + kKeyLead < fence_.opens_at()) return;
     needs_shared_key_ = has_new_size_ = false;
@@ -226,18 +233,22 @@ void Producer::renew_term(Instant now, Capture& capture) {
   const bool is_soon = now < next_renewal_at_ + kLongestRenewalWait;
   renewal_wait_ = is_soon ? std::min(4 * renewal_wait_, kLongestRenewalWait) : kFirstRenewalWait;
   next_renewal_at_ = now + renewal_wait_;
+  // The old term's frames can no longer become common, and would keep the slots of those that can.
+  if (!needs_shared_key_) planner_.resume(picture->id, slot_of(*picture));
+  change_term(now, children_.requests(now, {}).least_term);
+  capture.id = frame_id(term_, capture_of(capture.id));
+  source_.renumber(capture.id);
+}
+
+void Producer::change_term(Instant now, Term known) {
   // If this machine was suspended, the other encoder has taken the epoch's clock further.
   for (const auto& child : children_.list()) {
     if (child->is_heard(now) && child->progress()->run.epoch == cache_.epoch())
       origin_ = std::min(origin_, child->progress_at() - child->progress()->source_now);
   }
   record_term(EventKind::kSteppedDown);
-  // The old term's frames can no longer become common, and would keep the slots of those that can.
-  if (!needs_shared_key_) planner_.resume(picture->id, slot_of(*picture));
-  term_ = next_term(source_time(now), children_.requests(now, {}).least_term, raw(term_) % 2);
+  term_ = next_term(source_time(now), known, slot_of(term_), raw(term_) / 2);
   record_term(EventKind::kLed);
-  capture.id = frame_id(term_, capture_of(capture.id));
-  source_.renumber(capture.id);
   children_.hurry_beacons(now);
 }
 
@@ -408,7 +419,8 @@ void Producer::account(Instant now, const Frame& frame) {
 void Producer::declare_common(Instant now) {
   const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit, common_age(now));
   if (tally.holdings.abstains && tally.skipped_some) return;
-  if (tally.cited.empty() && fence_.has_peer()) return;
+  if (now - merged_at_ < kCutOffAfter) return;
+  if (tally.cited.empty() && fence_.needs_votes()) return;
   const std::vector<FrameId>& held = tally.holdings.frames;
   FrameId common{};
   for (const FrameId id : planner_.candidates()) {

@@ -6,7 +6,7 @@
 #include "core/base/token_bucket.h"
 #include "core/encoder/leadership/inputs.h"
 #include "core/encoder/leadership/key_fence.h"
-#include "core/encoder/leadership/standby.h"
+#include "core/encoder/leadership/spine_fetcher.h"
 #include "core/encoder/production/reference_planner.h"
 
 namespace holdfast::inline core {
@@ -14,12 +14,6 @@ namespace holdfast::inline core {
 // Makes the frames while this encoder leads, and declares which of them are common.
 class Producer {
  public:
-  // Someone waits for every key, so it is begun in time to be ready when it may go out.
-  static constexpr Duration kKeyLead = 400ms;
-
-  // An epoch's clock begins here, since a source may offer a capture from just before.
-  static constexpr SourceTime kFirstSourceTime = 1s;
-
   struct Parts {
     Source& source;
     FrameCache& cache;
@@ -45,6 +39,8 @@ class Producer {
 
   [[nodiscard]] Term term() const { return term_; }
   [[nodiscard]] bool is_elected(Instant now) const;
+  // Its run has just begun with a key for the relays of the other encoder, which are on their way.
+  [[nodiscard]] bool has_just_merged(Instant now) const;
   // The newest key is being sent, and no relay is known to have it.
   [[nodiscard]] bool is_key_on_its_way() const;
   // The earliest that a new key can leave, if it is asked for now.
@@ -61,7 +57,8 @@ class Producer {
   [[nodiscard]] SourceTime live_since(Instant now) const;
 
  private:
-  // Of the stream, after a frame that the source found wrong. If the next is wrong too, it takes a key.
+  // Of the stream, after a merge key or a frame that the source found wrong. If the next is wrong too, it
+  // takes a key.
   enum class Mending : std::uint8_t { kNone, kDue, kTried };
 
   std::optional<Capture> next_capture(Instant now);
@@ -72,12 +69,18 @@ class Producer {
   [[nodiscard]] bool is_term_too_low(Instant now) const;
   [[nodiscard]] bool may_renew_term(Instant now) const;
   [[nodiscard]] bool is_new_term_due(Instant now) const;
+  void change_term(Instant now, Term known);
   void renew_term(Instant now, Capture& capture);
   [[nodiscard]] Duration time_led(Instant now) const;
   void note_capture(Instant now, const Capture& capture);
   void start_frame(Instant now, const Capture& capture, const Plan& plan);
   void start_join_key(Instant now);
   [[nodiscard]] bool is_join_key_outdated(Instant now) const;
+  [[nodiscard]] bool is_merge_wanted(Instant now) const;
+  [[nodiscard]] bool is_making_merge_key() const { return keying_ && keying_->kind == FrameKind::kSharedKey; }
+  void start_merge_key(Instant now, const Capture& capture);
+  void release_merge_key(Instant now);
+  void publish_merge_key(Instant now);
   void release_key(Instant now);
   void escort_key(Instant now);
   void put_off(const Encoded& encoded);
@@ -123,6 +126,7 @@ class Producer {
   std::optional<FrameHeader> keying_;
   std::optional<Encoded> held_key_;  // until the fence lets it out
   Instant held_since_ = kLongAgo;
+  Instant merged_at_ = kLongAgo;
   Instant key_begun_at_ = kLongAgo;
   Duration key_takes_{};            // as the last one did
   bool is_key_unaccepted_ = false;  // it is out, and no relay has said that it has it

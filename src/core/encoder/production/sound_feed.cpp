@@ -7,7 +7,7 @@ void SoundFeed::take(Instant now) {
   while (!unsent_.empty() && now - unsent_.front().at > SoundTrack::kUseful) unsent_.pop_front();
 }
 
-void SoundFeed::acknowledge_wait(Instant now) {
+void SoundFeed::stand_by(Instant now) {
   take(now);
   shift_.reset();
 }

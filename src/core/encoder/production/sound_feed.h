@@ -14,7 +14,7 @@ class SoundFeed {
   SoundFeed(Source& source, FrameCache& cache, Children& children, Recorder& recorder)
       : source_(source), cache_(cache), children_(children), recorder_(recorder) {}
 
-  void acknowledge_wait(Instant now);
+  void stand_by(Instant now);
   void lead(Instant now, SourceTime source_now);
 
  private:

@@ -7,29 +7,27 @@ TreeNode::TreeNode(Instant now, RelayConfig& config, Stream& stream, Directory& 
     : config_(config),
       stream_(stream),
       listener_(listener),
+      port_(port),
+      slots_(now, config),
       upward_(port, recorder),
       children_(now, config.id, config.stream, Random(config.seed).fork(2), stream.cache, directory, port,
                 recorder),
-      uplink_(config, stream, directory, *this, upward_, port, recorder),
+      uplink_(config, slots_, stream, directory, *this, upward_, port, recorder),
       voter_(now, config.id) {
-  for (const Address& encoder : config_.encoders) {
-    whereabouts_.emplace_back(config_.stream, config_.id, static_cast<std::uint8_t>(whereabouts_.size()),
-                              encoder);
-  }
+  config_.encoders = slots_.holders();
 }
 
 bool TreeNode::on_message(Instant now, const Address& from, ByteView message) {
   const std::optional<Envelope> envelope = Envelope::open(message);
   if (!envelope || uplink_.on_message(now, from, *envelope)) return false;
   wire::dispatch<wire::VoteRequest>(envelope->message, [&](const wire::VoteRequest& vote_request) {
+    if (slots_.is_outdated(vote_request.run)) return;
     const std::optional<wire::KeyConsent> consent =
-        voter_.on_vote_request(now, vote_request, stream_.stream_status.run);
+        voter_.on_vote_request(now, vote_request, uplink_.favoured_run());
     if (consent && now >= upward_.ready_at(from, Upward::kUrgent)) upward_.send(now, from, {}, *consent);
   });
-  wire::dispatch<wire::MoveAnswer>(envelope->message, [&](const wire::MoveAnswer& answer) {
-    if (answer.move.index < whereabouts_.size()) whereabouts_[answer.move.index].on_answer(now, from, answer);
-    follow_moves();
-  });
+  wire::dispatch<wire::SlotNews>(envelope->message,
+                                 [&](const wire::SlotNews& news) { slots_.hear(now, from, news); });
   children_.set_footing(uplink_.footing());
   children_.on_message(now, from, *envelope);
   return true;
@@ -47,29 +45,30 @@ void TreeNode::request(Instant now, const wire::Requests& own) {
 }
 
 void TreeNode::poll_upward(Instant now) {
-  for (Whereabouts& each : whereabouts_) {
-    if (now >= each.deadline())
-      each.poll(now, uplink_.parent_relays(), stream_.stream_status.fleet.relays, upward_);
-  }
+  if (now >= slots_.deadline()) spread_slot_news(now);
   uplink_.poll(now);
 }
 
 Instant TreeNode::deadline() const {
-  Instant due = std::min(children_.deadline(), uplink_.deadline());
-  for (const Whereabouts& each : whereabouts_) due = std::min(due, each.deadline());
-  return due;
+  return std::min({children_.deadline(), uplink_.deadline(), slots_.deadline()});
 }
 
 void TreeNode::set_encoders(const std::vector<Address>& named) {
-  for (std::size_t index = 0; index < named.size(); ++index)
-    whereabouts_.at(index).on_name_changed(named[index], config_.unix_time());
-  follow_moves();
+  slots_.on_names_changed(named);
 }
 
-void TreeNode::follow_moves() {
-  const std::vector<Address> before = config_.encoders;
-  std::ranges::transform(whereabouts_, config_.encoders.begin(), &Whereabouts::address);
-  uplink_.on_encoders_moved(before);
+// Any neighbour may be the only way to a host that has been replaced, or to a relay that still follows it.
+void TreeNode::spread_slot_news(Instant now) {
+  for (SlotRecord& slot : slots_.each()) {
+    if (now < slot.deadline()) continue;
+    for (const auto& [to, news] : slot.take_letters(now)) upward_.send(now, to, {}, news);
+    const wire::SlotNews news = slot.news(now);
+    if (news.holder.generation + news.successor.generation == 0) continue;
+    for (const Address& parent : uplink_.parent_relays()) upward_.send(now, parent, {}, news);
+    for (const Address& child : children_.relay_addresses()) send_message(port_, child, {}, news);
+  }
+  const std::vector<Address> before = std::exchange(config_.encoders, slots_.holders());
+  if (before != config_.encoders) uplink_.on_encoders_moved();
 }
 
 void TreeNode::send_upward(Instant now, const Address& to, ByteView message) {

@@ -3,7 +3,6 @@
 #include "core/fleet/children.h"
 #include "core/relay/uplink/uplink.h"
 #include "core/relay/uplink/voter.h"
-#include "core/relay/uplink/whereabouts.h"
 
 namespace holdfast::inline core {
 
@@ -35,6 +34,7 @@ class TreeNode final : private Uplink::Listener {
   [[nodiscard]] Instant deadline() const;
 
   void set_encoders(const std::vector<Address>& named);
+  [[nodiscard]] const EncoderSlots& slots() const { return slots_; }
   void send_upward(Instant now, const Address& to, ByteView message);
   void describe(Instant now, RelayStatus& status) const;
 
@@ -53,16 +53,17 @@ class TreeNode final : private Uplink::Listener {
   void on_new_run(Instant now) override { children_.hurry_beacons(now); }
   void on_frame(Instant now, const SharedFrame& frame) override;
   void on_sound(Instant now) override;
-  void follow_moves();
+  void spread_slot_news(Instant now);
 
   RelayConfig& config_;
   Stream& stream_;
   Listener& listener_;
+  ServerPort& port_;
+  EncoderSlots slots_;
   Upward upward_;
   Children children_;
   Uplink uplink_;
   Voter voter_;
-  std::vector<Whereabouts> whereabouts_;  // of each encoder
 };
 
 }  // namespace holdfast::inline core

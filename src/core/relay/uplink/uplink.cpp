@@ -22,21 +22,20 @@ constexpr Duration kStandInSilence = 300ms;
 
 }  // namespace
 
-Uplink::Uplink(const RelayConfig& config, Stream& stream, Directory& directory, Listener& listener,
-               Upward& upward, ServerPort& port, Recorder& recorder)
+Uplink::Uplink(const RelayConfig& config, const EncoderSlots& encoder_slots, Stream& stream,
+               Directory& directory, Listener& listener, Upward& upward, ServerPort& port, Recorder& recorder)
     : config_(config),
+      encoder_slots_(encoder_slots),
       stream_(stream),
       directory_(directory),
       listener_(listener),
       upward_(upward),
       port_(port),
       recorder_(recorder),
-      random_(Random(config.seed).fork(3)) {
-  invariant(!config.encoders.empty() && config.encoders.size() <= encoders_.size(), "one or two encoders");
-}
+      random_(Random(config.seed).fork(3)) {}
 
-std::array<Uplink::Slot*, 5> Uplink::slots() {
-  return {&counted_, &successor_, encoders_.data(), &encoders_[1], &spare_};
+std::array<Uplink::Slot*, 7> Uplink::slots() {
+  return {&counted_, &successor_, encoders_.data(), &encoders_[1], &encoders_[2], &encoders_[3], &spare_};
 }
 
 bool Uplink::on_message(Instant now, const Address& from, const Envelope& envelope) {
@@ -83,7 +82,7 @@ void Uplink::on_session_message(Instant now, Slot& slot, ByteView message) {
 }
 
 void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon) {
-  if (!link.on_beacon(now, beacon)) return;
+  if (!link.on_beacon(now, beacon) || encoder_slots_.is_outdated(beacon.stream_status.run)) return;
   const wire::StreamStatus& news = beacon.stream_status;
   wire::StreamStatus& stream_status = stream_.stream_status;
   const bool is_counted = link.session() == stream_.session;
@@ -118,8 +117,17 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
 }
 
 bool Uplink::offers_better_run(Instant now, const ParentLink& link) const {
+  return has_better_run(now, link) && (!needs_merge(now, link) || merge_.is_overdue(now));
+}
+
+bool Uplink::needs_merge(Instant now, const ParentLink& link) const {
+  return !stream_.is_starved(now) && Merge::is_needed(stream_.stream_status, link.beacon()->stream_status);
+}
+
+bool Uplink::has_better_run(Instant now, const ParentLink& link) const {
   if (!link.beacon() || link.beacon()->stream_status.run == Run{} || is_in_own_run(link)) return false;
   const wire::Beacon& beacon = *link.beacon();
+  if (encoder_slots_.is_outdated(beacon.stream_status.run)) return false;
   const bool is_live = is_fresh(now, link) && now - link.heard_at() < kStarvedAfter && !beacon.place.starved;
   return is_live && (stream_.is_starved(now) || outranks(beacon.stream_status, stream_.stream_status));
 }
@@ -170,7 +178,8 @@ void Uplink::begin_epoch(Epoch epoch) {
 
 // Frames of any term are taken only from a parent that is in this relay's run.
 void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
-  if (!is_in_own_run(link) || term_of(piece.frame.id) > stream_.stream_status.run.term) {
+  const Run& run = stream_.stream_status.run;
+  if (!is_in_own_run(link) || term_of(piece.frame.id) > run.term || encoder_slots_.is_outdated(run)) {
     if (link.beacon()) link.discard(now, piece);
     return;
   }
@@ -221,20 +230,28 @@ void Uplink::poll(Instant now) {
     if (slot != &counted_ && *slot && now >= (*slot)->lease_end()) close(now, *slot);
   }
   follow_the_leader(now);
+  if (successor_ && successor_->is_granted()) on_successors_grant(now);
   find_successor(now);
   keep_spare(now);
-  keep_spare_parent(now);
+  keep_encoder_links(now);
 
   const wire::Progress told = progress(now);
   const Instant starves_at = stream_.heard_at + kStarvedAfter;
+  std::optional<Run> awaited;
   for (Slot* slot : slots()) {
     if (!*slot) continue;
     wire::Requests requests = requests_;
+    requests.merge = requests.merge && is_in_own_run(**slot);
+    if (has_better_run(now, **slot) && needs_merge(now, **slot)) {
+      requests.merge = merge_.awaited().has_value();
+      awaited = (*slot)->beacon()->stream_status.run;
+    }
     // Only a lower term can have kept it from that run.
     if (offers_better_run(now, **slot) && (*slot)->beacon()->stream_status.run.epoch == stream_.cache.epoch())
       requests.least_term = stream_.stream_status.run.term;
     (*slot)->poll(now, requests, told);
   }
+  merge_.await(now, awaited);
   for (Slot& slot : encoders_) {
     if (slot && starves_at > now) slot->request_receipt(starves_at);
   }
@@ -262,7 +279,7 @@ Address Uplink::stand_in(Instant now) {
   Address bridge;
   for (const Slot* slot : slots()) {
     if (!*slot || !(*slot)->beacon()) continue;
-    if (offers_better_run(now, **slot)) return {};
+    if (has_better_run(now, **slot)) return slot == &successor_ && borrows_ ? (*slot)->address() : Address{};
     const Address& named = (*slot)->beacon()->place.bridge;
     if (named.port != 0 && is_fresh(now, **slot) && (stream_.is_starved(now) || is_in_own_run(**slot)))
       bridge = named;
@@ -277,8 +294,9 @@ void Uplink::find_successor(Instant now) {
   const bool borrows = relay.port != 0;
   const bool is_hub_failing =
       parent_ != kRoot && is_failing(now) && !(stream_.is_starved(now) && is_fresh(now, *counted_));
-  const bool needs_parent = borrows || !counted_ || must_move_ || moved_encoder_ || is_hub_failing;
-  const bool is_unanswered = borrows && successor_ && successor_->stamp(now) > kStandInSilence;
+  const bool needs_parent = borrows || !counted_ || must_move_ || is_hub_failing;
+  const bool is_unanswered =
+      borrows && successor_ && !has_better_run(now, *successor_) && successor_->stamp(now) > kStandInSilence;
   if (borrows != std::exchange(borrows_, borrows) || !needs_parent || is_unanswered) successor_.reset();
   if (!needs_parent || successor_) return;
   // One that has never had a parent has heard of no relay.
@@ -291,8 +309,6 @@ void Uplink::find_successor(Instant now) {
   std::ranges::copy(last_relays_, std::back_inserter(servers));
   if (borrows) {
     servers = {relay};
-  } else if (counted_ && moved_encoder_) {
-    servers = {config_.encoders[*moved_encoder_]};
   } else if (!counted_ || (is_dismissed_ && parent_ != kRoot)) {
     servers = known_relays_.between_rounds_of(servers);
   }
@@ -301,6 +317,9 @@ void Uplink::find_successor(Instant now) {
 
 // A referral may be out of date, and lead to a relay that this one counts.
 void Uplink::on_successors_grant(Instant now) {
+  // Were it counted through a bridge before the merge, its own leader would step down and leave its viewers.
+  const bool has_living_leader = counted_ && !is_failing(now) && !stream_.is_starved(now);
+  if (borrows_ && has_living_leader && !is_in_own_run(*successor_)) return;
   const wire::Footing its = successor_->footing();
   if (its.rank < rank_ || its.is_settled || !listener_.counts_children()) {
     count_through(now, successor_);
@@ -333,16 +352,26 @@ void Uplink::keep_spare(Instant now) {
     dial(now, spare_, {std::exchange(place_.spare, {})}, wire::ChildRole::kSpare);
 }
 
-void Uplink::keep_spare_parent(Instant now) {
+void Uplink::keep_encoder_links(Instant now) {
   const bool is_at_top = parent_ == kRoot && attached_at_ != kLongAgo;
   stream_.cache.keep_replay(is_at_top);
-  for (std::size_t index = 0; index < config_.encoders.size(); ++index) {
-    const Address& encoder = config_.encoders[index];
-    if (!is_at_top || config_.encoders.size() == 1 || (counted_ && counted_->address() == encoder)) {
-      close(now, encoders_[index]);
-    } else if (!encoders_[index]) {
-      dial(now, encoders_[index], {encoder}, wire::ChildRole::kSpare);
-    }
+  std::vector<Address> wanted;
+  if (is_at_top) {
+    wanted = encoder_slots_.successors(now);
+    // A relay that has no parent is asking a lone encoder for a session anyway.
+    if (counted_ || config_.encoders.size() > 1)
+      std::ranges::copy(config_.encoders, std::back_inserter(wanted));
+    std::erase(wanted, Address{});
+    if (counted_) std::erase(wanted, counted_->address());
+  }
+  for (Slot& slot : encoders_) {
+    if (slot && std::erase(wanted, slot->address()) == 0) close(now, slot);
+  }
+  for (Slot& slot : encoders_) {
+    if (slot || wanted.empty()) continue;
+    const Address host = wanted.back();
+    std::erase(wanted, host);
+    dial(now, slot, {host}, wire::ChildRole::kSpare);
   }
 }
 
@@ -353,15 +382,9 @@ std::vector<Address> Uplink::parent_relays() const {
   return relays;
 }
 
-void Uplink::on_encoders_moved(const std::vector<Address>& before) {
-  for (std::size_t index = 0; index < before.size(); ++index) {
-    if (before[index] == config_.encoders[index]) continue;
-    if (counted_ ? counted_->address() == before[index] : before[index] != Address{}) moved_encoder_ = index;
-    if (counted_ && counted_->address() == config_.encoders[index]) moved_encoder_.reset();
-    successor_.reset();
-    encoders_[index].reset();
-    deadline_ = kLongAgo;
-  }
+void Uplink::on_encoders_moved() {
+  successor_.reset();
+  deadline_ = kLongAgo;
 }
 
 void Uplink::count_through(Instant now, Slot& slot) {
@@ -370,7 +393,6 @@ void Uplink::count_through(Instant now, Slot& slot) {
   const bool is_move = counted_.has_value();
   if (is_failing(now)) ++failed_parents_;
   const SessionId left = stream_.session;
-  moved_encoder_.reset();
   const auto rank = static_cast<std::uint8_t>(std::min(slot->footing().rank + 1, UINT8_MAX));
   rank_ = listener_.counts_children() ? std::min(rank_, rank) : rank;
   if (is_move) {
@@ -421,8 +443,7 @@ void Uplink::dial(Instant now, Slot& slot, std::vector<Address> servers, wire::C
                             .stream = config_.stream,
                             .relay = config_.id,
                             .site = config_.site,
-                            .role = role,
-                            .follows_move = moved_encoder_ && &slot == &successor_};
+                            .role = role};
   slot.emplace(now, std::move(servers), attach, upward_);
 }
 

@@ -9,7 +9,9 @@
 #include "core/fleet/parent_link.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
+#include "core/relay/uplink/encoder_slots.h"
 #include "core/relay/uplink/known_relays.h"
+#include "core/relay/uplink/merge.h"
 
 namespace holdfast::inline core {
 
@@ -33,12 +35,12 @@ class Uplink {
     virtual void on_sound(Instant now) = 0;
   };
 
-  Uplink(const RelayConfig& config, Stream& stream, Directory& directory, Listener& listener, Upward& upward,
-         ServerPort& port, Recorder& recorder);
+  Uplink(const RelayConfig& config, const EncoderSlots& encoder_slots, Stream& stream, Directory& directory,
+         Listener& listener, Upward& upward, ServerPort& port, Recorder& recorder);
 
   // Returns false if the message is not from a parent.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
-  void on_encoders_moved(const std::vector<Address>& before);
+  void on_encoders_moved();
   void set_listed_relays(std::vector<Address> relays) { listed_relays_ = std::move(relays); }
   // Ends a counted session whose lease has run out. Comes before any other use of the Stream at a new
   // instant.
@@ -75,17 +77,21 @@ class Uplink {
   [[nodiscard]] double delivery() const { return delivery_.share(); }
   [[nodiscard]] Duration upward_queue() const { return counted_ ? counted_->upward_queue() : Duration{}; }
   [[nodiscard]] std::uint32_t failed_parents() const { return failed_parents_; }
+  [[nodiscard]] Run favoured_run() const { return merge_.awaited().value_or(stream_.stream_status.run); }
   // This relay's place, as its children need to know it.
   [[nodiscard]] wire::Place place(Instant now) const;
 
  private:
   using Slot = std::optional<ParentLink>;
 
-  [[nodiscard]] std::array<Slot*, 5> slots();
+  [[nodiscard]] std::array<Slot*, 7> slots();
   void on_session_message(Instant now, Slot& slot, ByteView message);
   void on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon);
   void on_counted_beacon(Instant now);
   void on_piece(Instant now, ParentLink& link, const wire::Piece& piece);
+  [[nodiscard]] bool has_better_run(Instant now, const ParentLink& link) const;
+  [[nodiscard]] bool needs_merge(Instant now, const ParentLink& link) const;
+  // And the relay can change to it now.
   [[nodiscard]] bool offers_better_run(Instant now, const ParentLink& link) const;
   [[nodiscard]] bool is_in_own_run(const ParentLink& link) const;
   void begin_epoch(Epoch epoch);
@@ -95,7 +101,7 @@ class Uplink {
   void find_successor(Instant now);
   void on_successors_grant(Instant now);
   void keep_spare(Instant now);
-  void keep_spare_parent(Instant now);
+  void keep_encoder_links(Instant now);
   void count_through(Instant now, Slot& slot);
   void detach(Instant now);
   void dial(Instant now, Slot& slot, std::vector<Address> servers, wire::ChildRole role);
@@ -109,6 +115,7 @@ class Uplink {
   wire::Writer seal_report(Instant now, wire::Report& report, std::uint32_t view, std::size_t citations);
 
   const RelayConfig& config_;
+  const EncoderSlots& encoder_slots_;
   Stream& stream_;
   Directory& directory_;
   Listener& listener_;
@@ -121,7 +128,8 @@ class Uplink {
   Slot left_;  // Its last report holds the common frame back until the new parent's has reached the root.
   Slot successor_;  // asks to be counted
   Slot spare_;
-  std::array<Slot, 2> encoders_;  // of a relay at the top of the tree: to each encoder that does not count it
+  // Of a relay at the top of the tree: to each encoder that does not count it, and to their successors.
+  std::array<Slot, 4> encoders_;
 
   RelayId parent_ = kRoot;
   wire::Place place_;
@@ -131,7 +139,6 @@ class Uplink {
   std::vector<Address> listed_relays_;
   bool has_asked_ = false;  // for a counted session
   std::uint8_t rank_ = 0;
-  std::optional<std::size_t> moved_encoder_;  // it has not been reached at its new host yet
   bool must_move_ = false;
   bool is_dismissed_ = false;  // its parent has asked it to
   bool borrows_ = false;       // the successor is a relay that stands in for the root
@@ -147,6 +154,7 @@ class Uplink {
   std::uint32_t failed_parents_ = 0;
   std::uint32_t subtree_ = 1;
   wire::Requests requests_;
+  Merge merge_;
   DeliveryShare delivery_;
   Assembler assembler_;
   Instant deadline_ = kLongAgo;

@@ -14,19 +14,23 @@ class Voter {
  public:
   Voter(Instant now, RelayId self) : self_(self), vote_(now) {}
 
-  // It consents only for the run that it follows, or a deposed leader that hears nothing would bind the votes
-  // for ever. While it is bound, it answers that leader's hellos with its wait.
+  // It consents only for the encoder that it follows or is about to, or a deposed leader that hears nothing
+  // would bind the votes for ever. While it is bound, it answers that leader's hellos with its wait.
   std::optional<wire::KeyConsent> on_vote_request(Instant now, const wire::VoteRequest& vote_request,
                                                   const Run& followed) {
     voters_of_.at(vote_request.index) = vote_request.voters;
-    if (vote_request.run != followed) return std::nullopt;
+    if (!have_same_encoder(vote_request.run, followed)) return std::nullopt;
     const Duration wait = std::max(vote_.free_at(vote_request.life), now) - now;
-    const bool answers = vote_request.wants_vote ? vote_.consent(now, vote_request.life)
+    const bool answers = vote_request.wants_vote ? vote_.consent(now, vote_request.life, vote_request.lasts)
                                                  : wait > Duration{} && followed != Run{} &&
                                                        std::ranges::count(vote_request.voters, self_) > 0;
     if (!answers) return std::nullopt;
-    return wire::KeyConsent{vote_request.life, vote_request.stamp, self_,
-                            voters_of_.at(1 - vote_request.index).value_or(vote_request.voters), wait};
+    return wire::KeyConsent{vote_request.life,
+                            vote_request.stamp,
+                            vote_request.lasts,
+                            self_,
+                            voters_of_.at(1 - vote_request.index).value_or(vote_request.voters),
+                            wait};
   }
 
  private:

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "core/fleet/key_vote.h"
+#include "core/fleet/timing.h"
+#include "core/wire/beacons.h"
+
+namespace holdfast::inline core {
+
+// When two encoders have led apart, neither's viewers can decode the other's frames. So a relay that hears a
+// better leader than its own goes on serving its own, and asks the better one for a shared key to change at.
+class Merge {
+ public:
+  // A leader that was only just elected goes on from this relay's picture, and a better input is worth a
+  // freeze.
+  [[nodiscard]] static bool is_needed(const wire::StreamStatus& own, const wire::StreamStatus& better) {
+    return own.standing.viewers > 0 && !have_same_encoder(own.run, better.run) &&
+           better.standing.merit.input == own.standing.merit.input && !better.standing.is_elected &&
+           !better.has_just_merged;
+  }
+
+  void await(Instant now, const std::optional<Run>& better) {
+    since_ = better ? std::min(since_, now) : kNever;
+    awaited_ = since_ <= now - kSettling ? better : std::nullopt;
+  }
+
+  // It asks this one for the key, and votes for it.
+  [[nodiscard]] const std::optional<Run>& awaited() const { return awaited_; }
+  [[nodiscard]] bool is_overdue(Instant now) const { return since_ < now - kPatience; }
+
+ private:
+  // Just after a heal, whichever leader first hears the other side seems the better. Votes for both would
+  // bind the voters for nothing.
+  static constexpr Duration kSettling = 3 * kReportInterval;
+  // The voters are free within one spacing of keys, and the key has one more to come.
+  static constexpr Duration kPatience = 2 * kKeySpacing;
+
+  std::optional<Run> awaited_;
+  Instant since_ = kNever;
+};
+
+}  // namespace holdfast::inline core
