@@ -45,7 +45,7 @@ freezes from 15 a run to 2. Holding two frames did no better, and added 14 ms at
   frames' serial numbers counts as a sample just past the present point.
 - Confirming every frame at once seemed necessary. Nothing waits on a leaf, so it is confirmed with the next frame. That took out half of the frames'
   feedback messages, for 2 ms of median delay.
-- Heavy reordering (20% by 30 ms) read as 20% loss and collapsed the rate. A packet that turns out to be late now excuses the next missing one.
+- Heavy reordering (20% by 30 ms) read as 20% loss and collapsed the rate. A packet that turns out to be late now excuses the next missing one. [That was later lost, and made again](reordering.md).
 
 **The tail, by kind of fault.** Each row is one fault repeated some hundreds of times on the worst covered links, as in `rate-controller.md`, over four
 seeds. The figures are the worst gap and the mean of the ten worst, in ms.

@@ -15,8 +15,11 @@ constexpr Duration kRemembered = 200ms;
 
 void ArrivalLog::add(Instant now, std::uint64_t sequence) {
   if (sequence > newest()) {
-    const std::uint64_t hole = sequence - newest() - 1;
-    loss_ += kLossWeight * (static_cast<double>(std::min(hole, kLongestCountedHole)) * (1 - loss_) - loss_);
+    const std::uint64_t hole = std::min(sequence - newest() - 1, kLongestCountedHole);
+    loss_ += kLossWeight * (static_cast<double>(hole - late_.excuse(hole)) * (1 - loss_) - loss_);
+  } else if (is_missing(sequence)) {
+    late_.add();
+    loss_ -= kLossWeight * loss_;
   }
   // The first span that holds it, touches it or lies above it.
   auto span =
@@ -33,6 +36,12 @@ void ArrivalLog::add(Instant now, std::uint64_t sequence) {
          (spans_.size() > 1 && spans_.front().at + kRemembered < now)) {
     spans_.erase(spans_.begin());
   }
+}
+
+bool ArrivalLog::is_missing(std::uint64_t sequence) const {
+  const auto span =
+      std::ranges::partition_point(spans_, [&](const Span& each) { return each.last < sequence; });
+  return span != spans_.begin() && span != spans_.end() && sequence < span->first;
 }
 
 void ArrivalLog::on_echo(Instant now, wire::Echo echo) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/repair/late_packets.h"
 #include "core/wire/link_messages.h"
 
 namespace holdfast::inline core {
@@ -27,10 +28,13 @@ class ArrivalLog {
     Instant at;  // when `last` came
   };
 
+  [[nodiscard]] bool is_missing(std::uint64_t sequence) const;
+
   Instant origin_;
   Instant answered_at_;
   wire::Echo echo_{};
   std::vector<Span> spans_;  // rising, with a gap between each two; only the newest are kept
+  LatePackets late_;
   double loss_ = 0;
 };
 

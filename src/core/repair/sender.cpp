@@ -132,11 +132,11 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
   for (std::uint64_t at = std::max(newest_arrived_ + 1, first_logged_); at <= arrivals.newest; ++at) {
     Sent& sent = log_[at - first_logged_];
     settle(sent, Fate::kLost);
-    const bool is_lost = sent.fate == Fate::kLost;
+    const bool is_lost = sent.fate == Fate::kLost && late_.excuse(1) == 0;
     ++(is_lost ? lost : arrived);
     (is_lost ? delivery.lost_bytes : delivery.arrived_bytes) += sent.bytes;
     if (std::exchange(burst_sent_at_, sent.at) != sent.at) burst_arrived_bytes_ = 0;
-    if (!is_lost) burst_arrived_bytes_ += sent.bytes;
+    if (sent.fate == Fate::kArrived) burst_arrived_bytes_ += sent.bytes;
   }
   delivery.burst_bytes = burst_arrived_bytes_;
   outcomes_.arrived_bytes += delivery.arrived_bytes;
@@ -167,7 +167,11 @@ void Sender::settle(Sent& sent, Fate fate) {
   if (sent.fate == fate || sent.fate == Fate::kArrived) return;
   const bool was_in_flight = sent.fate == Fate::kInFlight;
   sent.fate = fate;
-  if (was_in_flight) bytes_in_flight_ -= sent.bytes;
+  if (was_in_flight) {
+    bytes_in_flight_ -= sent.bytes;
+  } else {
+    late_.add();
+  }
   for (Transfer& transfer : transfers_) {
     if (transfer.number() != sent.transfer) continue;
     if (fate == Fate::kArrived) {

@@ -9,6 +9,7 @@
 #include "core/repair/allowance.h"
 #include "core/repair/clearance.h"
 #include "core/repair/full_queue.h"
+#include "core/repair/late_packets.h"
 #include "core/repair/rate_controller.h"
 #include "core/repair/transfer.h"
 
@@ -125,6 +126,7 @@ class Sender {
   Path path_;
   RateController rate_;
   FullQueue full_queue_;
+  LatePackets late_;
   TokenBucket pacer_;
   TokenBucket key_pacer_;
   bool is_key_held_ = false;

@@ -50,6 +50,18 @@ TEST(ArrivalLog, AsItForgetsItStaysSmallAndClaimsNothingThatDidNotArrive) {
   });
 }
 
+TEST(ArrivalLog, CountsAsLostOnlyWhatNeverComes) {
+  for (const bool loses : {false, true}) {
+    ArrivalLog log(Instant{});
+    // Every other packet is overtaken by the next three.
+    for (std::uint64_t sequence = 4; sequence < 4000; sequence += 2) {
+      if (!loses || sequence % 10 != 0) log.add(Instant{}, sequence);
+      log.add(Instant{}, sequence - 3);
+    }
+    EXPECT_NEAR(log.loss(), loses ? 0.1 : 0, 0.01);
+  }
+}
+
 TEST(ArrivalLog, ALateOrRepeatedPacketDoesNotMoveTheNewestArrival) {
   ArrivalLog log(Instant{1s});
   log.add(Instant{1010ms}, 5);

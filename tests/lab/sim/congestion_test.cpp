@@ -24,6 +24,12 @@ TEST_P(ThinEncoderLink, CarriesEveryFrameAndEveryJoin) {
 
 INSTANTIATE_TEST_SUITE_P(Mbps, ThinEncoderLink, testing::Values(50, 170));
 
+TEST(Reordering, IsNotTakenForCongestion) {
+  const SimulatedRun run(small_scenario(R"({"links": {"plain": {"reorder": {"pct": 50, "ms": 30}}}})"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_GT(*run.report.all.fps_min, 28);
+}
+
 // Relay 0 has 32 viewers when its link falls to `mbps` at 10 s, and four more ask it later.
 Scenario with_slow_relay(double mbps, double for_s, double duration_s) {
   Scenario scenario = small_scenario(R"({
