@@ -75,9 +75,17 @@ TEST(ADeepQueue, IsNotFilledByTheSpare) {
   EXPECT_LT(*SimulatedRun(named("deep-queues")).report.all.net_gap_ms.max, 1000);
 }
 
-TEST(ALinkThatCannotKeepUp, CausesNoKeys) {
-  const SimulatedRun run(named("satellite"));
-  EXPECT_EQ(run.failures(), "");
+TEST(ALinkThatIsTooThin, CausesNoKeys) {
+  Scenario scenario = named("satellite");
+  scenario.checks.key_free = {{28, 70}};
+  LinkSpec& thin = *std::ranges::find(scenario.links, "geostationary", &LinkSpec::name);
+  thin.rtt_ms = {40, 40};
+  thin.down.mbps = {2, 2};
+  EXPECT_EQ(SimulatedRun(scenario).failures(), "");
+}
+
+TEST(ALinkThatIsTooLong, CostsNoOtherViewerAKey) {
+  EXPECT_EQ(SimulatedRun(named("satellite")).failures(), "");
 }
 
 }  // namespace

@@ -82,8 +82,15 @@ TEST(Sound, StaysWithAPictureThatIsOver600MillisecondsBehind) {
   EXPECT_EQ(run.report.all.sound.holes_per_min, 0);
 }
 
+TEST(Sound, IsNeverFarAheadOfAPictureThatCannotKeepUp) {
+  const SimulatedRun run =
+      run_with_sound(R"("duration_s": 60, "links": {"plain": {"covered": false, "rtt_ms": 600}})");
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_LT(run.report.all.sound.skew_ms.p99.value_or(1e9), 2500);
+}
+
 TEST(Sound, StaysWithThePictureOnAVeryLongLink) {
-  const KnownIssue issue("sound-ahead-on-a-long-link", "skew_ms");
+  const KnownIssue issue("slide-show-on-a-long-link", "skew_ms");
   const SimulatedRun run = run_with_sound(R"("links": {"plain": {"covered": false, "rtt_ms": 600}})");
   EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(0), 80);
 }

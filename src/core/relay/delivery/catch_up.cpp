@@ -35,6 +35,13 @@ Duration longest_key_wait(const FeedView& view, const RecoveryCase& known) {
   return view.attendee.was_seated_elsewhere() ? kLongestKeyWaitAtALaterSeat : kLongestKeyWait;
 }
 
+// Each spine step waits a round trip at the gate. Where that alone takes most of a step, no replay gains
+// ground, and only a key brings the picture back to its sound.
+bool is_outrun(const FeedView& view) {
+  const Path& path = view.sender.path();
+  return path.is_measured() && path.least_round_trip() > view.spine_period() * 3 / 4;
+}
+
 }  // namespace
 
 void CatchUp::plan(const FeedView& view, bool can_replay) {
@@ -76,9 +83,9 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
   wants_.faster_link = behind > 1500ms && replay_load(known) >= 1;
   // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
   wants_.new_key = has_just_begun_key && known.cached_key.age > kAgingKey;
-  // A link that can never keep up would ask for keys without end, so it makes do with those that others
+  // A link that is too thin would only fall further behind by a key, so it makes do with those that others
   // cause.
-  if (can_replay && replay_load(known) >= 1) known.may_use_next_key = false;
+  if (can_replay && replay_load(known) >= 1 && !is_outrun(view)) known.may_use_next_key = false;
   // Nobody waits for two keys in a row.
   if (passed_over && cache.newest_key_id() > *passed_over && known.may_use_cached_key)
     known.may_use_next_key = false;
@@ -114,8 +121,8 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   // Only lost ground counts, so one that is still catching up from a key is not sent another.
   const bool is_lost = view.position == FrameId{} || (!can_replay && cache.is_abandoned(view.position));
   // Whether a replay is cut short is for the feeder to choose, and not for a spare that helps with it.
-  const bool is_owed_key =
-      is_lost || (behind > least_behind_ + kAlwaysReplayed && (view.gate.report().settled || !can_replay));
+  const Duration longest_lag = is_outrun(view) ? kRootLagLimit : least_behind_ + kAlwaysReplayed;
+  const bool is_owed_key = is_lost || (behind > longest_lag && (view.gate.report().settled || !can_replay));
   const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
