@@ -46,6 +46,24 @@ for (const file of ["worker.js", "viewer.wasm", "dav1d.wasm"]) {
   });
 }
 
+scopedTest("a page of another release gets none of this one's files, and reloads itself", async (scope) => {
+  const [fleet, browser] = await Promise.all([startFleet(scope), launch(scope)]);
+  const script = /v\/\w+\/player.js/.exec(await (await fetch(fleet.url)).text())[0];
+  const answer = await fetch(fleet.url + script);
+  assert.match(answer.headers.get("cache-control"), /immutable/);
+  const player = await answer.text();
+  let pages = 0;
+  // The relay is upgraded just after it has served the page and its script.
+  const url = await startProxy(scope, fleet.url, (path, headers, body) => {
+    if (path === "/player.js") return [200, { "content-type": "text/javascript" }, player];
+    if (path === "/" && ++pages === 1)
+      return [200, headers, String(body).replace(script, "v/0123/player.js")];
+  });
+  const tab = await Tab.open(browser, url);
+  await tab.page.waitForSelector("[data-state=live]", { timeout: 60_000 });
+  assert.equal(pages, 2);
+});
+
 scopedTest("a download that stalls half-way is made again at another relay", async (scope) => {
   const source = fileURLToPath(new URL("../src/worker/download.ts", import.meta.url));
   const script = execFileSync("esbuild", [source, "--bundle", "--global-name=exported", "--log-level=error"]);

@@ -1,6 +1,7 @@
 // What one page leaves to the next in the same tab.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { runInNewContext } from "node:vm";
@@ -13,6 +14,7 @@ function openTab(hasStorage) {
   const stored = new Map();
   const tab = {
     URLSearchParams,
+    crypto: webcrypto,
     location: { hash: "#ticket=first", search: "" },
     history: { state: null, replaceState: (state) => (tab.history.state = structuredClone(state)) },
     performance: { getEntriesByType: () => [{ type: "reload" }] },
@@ -44,6 +46,8 @@ for (const hasStorage of [true, false]) {
     page.fire("hashchange");
     page.remember({ pass: "for the first, renewed" });
     page.fire("pagehide");
-    assert.deepEqual(structuredClone(tab.load().recall()), { seat, pass: undefined });
+    const { tab: key, ...kept } = structuredClone(tab.load().recall());
+    assert.deepEqual(kept, { seat, pass: undefined });
+    assert.equal(key, page.recall().tab);
   });
 }

@@ -167,6 +167,7 @@ RelayConfig Host::config_for(const LecturePlan& plan) {
   // No two attachments may draw the same sessions.
   config_.relay.seed = random_.next();
   config.stream = plan.stream;
+  config.lecture = plan.id;
   if (!plan.encoders.empty()) config.encoders = encoders_of(plan);
   for (const auto& [address, generation] : plan.encoders) config.appointed.push_back({generation, address});
   std::erase_if(config.listed, [&](const ListedContact& listed) { return !names(plan, listed.id); });

@@ -28,6 +28,7 @@ struct RelayConfig {
   std::uint64_t seed = 0;  // must differ at each start
   RelayId id{};
   std::string stream = "lecture";
+  LectureId lecture{};
   std::string site;     // at most kMaxNameBytes
   std::string contact;  // how viewers reach this relay; opaque to the cores, at most kMaxContactBytes
   std::vector<Address> encoders;  // one or two

@@ -172,7 +172,7 @@ std::optional<HostPort> fixed_place(const std::string& listen) {
 void check_attachment(Checkup& checkup, const Sources& sources, const RelaySettings& relay) try {
   if (fixed_place(relay.server.admin_listen)) {
     const json status = AdminClient(sources, {.relay = relay}, "").status();
-    const std::string cause = status.value("why_unready", "it runs an older version; upgrade and restart it");
+    const std::string cause = status.value("why_unready", "it is not a relay");
     return checkup.judge(cause.empty(), "fleet",
                          cause.empty() ? "attached, on version " + status.value("version", "") : cause);
   }

@@ -17,6 +17,14 @@ add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder
   COMMENT "Bundling the player"
   VERBATIM)
 
+set(named_by_hash ${web}/static/player.css ${built}/player.js ${built}/worker.js ${built}/viewer.wasm
+  ${built}/decoder.js ${dav1d_wasm} ${opus_wasm})
+add_custom_command(OUTPUT ${built}/index.html ${built}/folder.txt
+  COMMAND ${CMAKE_COMMAND} "-Dfiles=${named_by_hash}" -Dpage=${web}/static/index.html -Dbuilt=${built}
+    -P ${CMAKE_CURRENT_SOURCE_DIR}/name_files.cmake
+  DEPENDS ${named_by_hash} ${web}/static/index.html name_files.cmake
+  VERBATIM)
+
 function(embed_asset name file)
   set(packed ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
   add_custom_command(OUTPUT ${packed} COMMAND ${GZIP} -9nc ${file} > ${packed} DEPENDS ${file} VERBATIM)
@@ -26,7 +34,8 @@ endfunction()
 
 holdfast_library(holdfast_base)
 add_dependencies(holdfast_page viewer_wasm dav1d_wasm opus_wasm colour_wasm)
-embed_asset(player_html ${web}/static/index.html)
+holdfast_embed(holdfast_page page_folder ${built}/folder.txt)
+embed_asset(player_html ${built}/index.html)
 embed_asset(player_css ${web}/static/player.css)
 embed_asset(licenses_txt ${player_licenses})
 embed_asset(player_icon ${web}/static/icon.svg)

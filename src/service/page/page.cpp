@@ -7,6 +7,7 @@
 namespace holdfast::inline service {
 
 namespace embedded {
+std::string_view page_folder();
 std::string_view player_html(), player_html_gz();
 std::string_view player_css(), player_css_gz();
 std::string_view licenses_txt(), licenses_txt_gz();
@@ -35,6 +36,10 @@ struct PageFile {
 
 }  // namespace
 
+bool is_of_other_release(std::string_view path) {
+  return path.starts_with("/v/") && !path.starts_with(embedded::page_folder());
+}
+
 std::optional<PageAsset> find_page_asset(std::string_view path, bool gzip) {
   static const std::array files{
       PageFile{"/", "text/html; charset=utf-8", {embedded::player_html()}, {embedded::player_html_gz()}},
@@ -61,11 +66,13 @@ std::optional<PageAsset> find_page_asset(std::string_view path, bool gzip) {
       PageFile{"/dav1d.wasm", "application/wasm", {embedded::dav1d_wasm()}, {embedded::dav1d_wasm_gz()}},
       PageFile{"/opus.wasm", "application/wasm", {embedded::opus_wasm()}, {embedded::opus_wasm_gz()}},
   };
+  const bool is_immutable = path.starts_with(embedded::page_folder()) && !path.ends_with('/');
+  if (is_immutable) path.remove_prefix(embedded::page_folder().size());
   for (const PageFile& file : files) {
     const Encoding& chosen = gzip ? file.gzipped : file.plain;
     // A decoder that the build could not fetch is empty.
     if (file.path == path && !file.plain.body.empty())
-      return PageAsset{file.content_type, chosen.body, chosen.etag};
+      return PageAsset{file.content_type, chosen.body, chosen.etag, is_immutable};
   }
   return std::nullopt;
 }

@@ -146,6 +146,7 @@ void RelayServer::begin_lecture() {
   if (relay_) at_last_end_ = status_at(now);
   caption_port_.begin_lecture();
   core_config_.seed = draw_seed();
+  core_config_.lecture = lecture_.plan().id;
   core_config_.contact = contact();
   core_config_.encoders = encoders_.addresses();
   if (relay_) core_config_.appointed = relay_->appointed();

@@ -51,20 +51,23 @@ std::optional<HttpResponse> mend_link(std::string_view path) {
 
 HttpResponse page_file(const HttpRequest& request) {
   if (std::optional<HttpResponse> redirect = mend_link(request.path())) return *std::move(redirect);
+  if (is_of_other_release(request.path()))
+    return {.status = 410, .body = "that file is of another release\n"};
   const bool gzip = request.accepts_gzip();
   const std::optional<PageAsset> asset = find_page_asset(request.path(), gzip);
   if (!asset) {
     return not_found();
   }
   const bool cached = request.header("if-none-match") == asset->etag;
-  HttpResponse response{.status = cached ? 304 : 200,
-                        .content_type = std::string(asset->content_type),
-                        .headers = {{"Access-Control-Allow-Origin", "*"},
-                                    {"Cache-Control", "no-cache"},
-                                    {"Content-Security-Policy", std::string(kPagePolicy)},
-                                    {"ETag", std::string(asset->etag)},
-                                    {"Vary", "Accept-Encoding"}},
-                        .file = cached ? "" : asset->body};
+  HttpResponse response{
+      .status = cached ? 304 : 200,
+      .content_type = std::string(asset->content_type),
+      .headers = {{"Access-Control-Allow-Origin", "*"},
+                  {"Cache-Control", asset->is_immutable ? "max-age=31536000, immutable" : "no-cache"},
+                  {"Content-Security-Policy", std::string(kPagePolicy)},
+                  {"ETag", std::string(asset->etag)},
+                  {"Vary", "Accept-Encoding"}},
+      .file = cached ? "" : asset->body};
   if (gzip) response.headers["Content-Encoding"] = "gzip";
   return response;
 }

@@ -1,6 +1,7 @@
 // A viewer holds its own seat and no other, whatever it says on however many connections.
 #include <gtest/gtest.h>
 
+#include "core/relay/admission/passes.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
 
@@ -78,6 +79,14 @@ class SeatPasses : public testing::Test {
   std::uint64_t numbers = kFirstConnection;
   SeatPass newest_pass;
 };
+
+TEST(SeatPass, IsGoodForNoOtherLecture) {
+  RelayConfig config{.lecture = LectureId{1}, .unix_time = [] { return Duration{}; }};
+  const SeatPass pass = Passes(config).issue(ViewerId{7});
+  EXPECT_TRUE(Passes(config).is_valid(pass));
+  config.lecture = LectureId{2};
+  EXPECT_FALSE(Passes(config).is_valid(pass));
+}
 
 TEST_F(SeatPasses, ThatAreMadeUpHoldNothing) {
   for (const bool waits : {true, false}) {

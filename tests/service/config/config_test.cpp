@@ -253,9 +253,12 @@ TEST_F(ConfigTest, TheFileAndTheLinksOfVersion020StillWork) {
   expect_sample_links(samples, relays[0].access);
 }
 
-// The same commands of version 0.3.0, with a standby. The file names no voters.
-TEST_F(ConfigTest, TheFileAndTheLinksOfVersion030StillWork) {
-  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/service/config/0.3.0";
+class ConfigOfRelease : public ConfigTest, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Earlier, ConfigOfRelease, testing::Values("0.3.0", "0.5.0"));
+
+// The same commands, with a standby. The file of 0.3.0 names no voters.
+TEST_P(ConfigOfRelease, AndItsLinksStillWork) {
+  const auto samples = std::filesystem::path(HOLDFAST_SOURCE_DIR) / "tests/service/config" / GetParam();
   sources.file = samples / "holdfast.toml";
   for (const char* id : {"1", "2"}) {
     sources.flags["encoder.id"] = id;

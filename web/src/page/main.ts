@@ -1,3 +1,4 @@
+import { useFolder } from "../worker/download";
 import { inherit } from "./memory";
 import { Player } from "./player";
 
@@ -10,6 +11,7 @@ addEventListener("pageshow", ({ persisted }) => {
   if (persisted) reload();
 });
 
+useFolder(new URL(".", (document.currentScript as HTMLScriptElement).src).href);
 inherit();
 // A new link that differs only in its fragment carries a new ticket. By now the seat is in its history.
 addEventListener("hashchange", reload);

@@ -35,10 +35,13 @@ export function recall(): Memory {
   return memory;
 }
 
-/** The seat goes with the tab to a new link, and the pass does not. */
+/** The seat goes with the tab to a new link, and the pass and the lecture do not. */
 export function remember(change: Memory): void {
   memory = { ...memory, ...change };
-  history.replaceState(ticketInLink() === ticket ? memory : { ...inHistory(), seat: memory.seat }, "");
+  history.replaceState(
+    ticketInLink() === ticket ? memory : { ...inHistory(), seat: memory.seat, tab: memory.tab },
+    "",
+  );
 }
 
 function withStorage<Result>(use: (storage: Storage) => Result): Result | undefined {

@@ -54,6 +54,7 @@ export class Player {
   private readonly worker = new Supervisor({
     started: this.greet.bind(this),
     heard: this.hear.bind(this),
+    outdated: this.update.bind(this),
     failed: (reason) => {
       this.witness.status = undefined;
       this.witness.startFailure = reason;

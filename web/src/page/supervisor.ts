@@ -1,6 +1,6 @@
 // Keeps one Worker running, and replaces it when it fails or does not start.
 import type { FromWorker, Stamped, ToWorker } from "../terms";
-import { download } from "../worker/download";
+import { download, folder, Outdated } from "../worker/download";
 import { spread } from "./dom";
 import { WorkerClock } from "./worker_clock";
 
@@ -9,6 +9,7 @@ export interface WorkerListener {
   heard(message: FromWorker): void;
   /** It has a `reason` if the Worker before it had not come to life either. */
   failed(reason: string | undefined): void;
+  outdated(): void;
 }
 
 const firstPauseMs = 1000;
@@ -45,7 +46,7 @@ export class Supervisor {
       this.replace("A download has stalled.");
     }, this.startLimitMs);
     try {
-      this.worker = new Worker(this.copy ?? "worker.js");
+      this.worker = new Worker(this.copy ?? `${folder}worker.js`, { name: folder });
     } catch (error) {
       this.replace(String(error));
       return;
@@ -77,7 +78,10 @@ export class Supervisor {
     );
     download("worker.js").then(
       (script) => this.keepCopy(script),
-      (error: unknown) => console.warn("No relay gave the Worker's script", error),
+      (error: unknown) => {
+        if (error instanceof Outdated) this.listener.outdated();
+        else console.warn("No relay gave the Worker's script", error);
+      },
     );
     const pauseMs = Math.min(firstPauseMs * 2 ** this.failures++, longestPauseMs);
     clearTimeout(this.timer);

@@ -1,7 +1,9 @@
 import type { ToWorker } from "../terms";
-import { useMirrors } from "./download";
+import { useFolder, useMirrors } from "./download";
 import { Driver } from "./driver";
 
+// It may run from a blob, whose own address says nothing.
+useFolder(self.name);
 const driver = new Driver();
 let loading: Promise<void> | undefined;
 

@@ -5,6 +5,7 @@ import { buffer } from "node:stream/consumers";
 import { gzipSync } from "node:zlib";
 import { launch, observe, Tab } from "./browser.js";
 import { launchWebKit } from "./webkit.js";
+import { withoutHash } from "./site.js";
 
 // These three run in the page and in its Workers.
 export function withoutAv1() {
@@ -47,13 +48,15 @@ async function download(url) {
 async function serveWithPreludes(scope, relayUrl, preludes) {
   const fetched = [];
   const server = createServer(async (request, response) => {
-    fetched.push(request.url);
+    fetched.push(withoutHash(request.url));
     const answer = await download(new URL(request.url, relayUrl)).catch(() => ({
       status: 502,
       headers: {},
       bytes: Buffer.alloc(0),
     }));
-    const scripts = (preludes[request.url] ?? []).map((each) => (each.call ? `(${each})();` : each));
+    const scripts = (preludes[withoutHash(request.url)] ?? []).map((each) =>
+      each.call ? `(${each})();` : each,
+    );
     const kept = ["content-type", "content-security-policy"].map((name) => [
       name,
       answer.headers[name] ?? "",

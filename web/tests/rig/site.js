@@ -3,6 +3,9 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { Tab } from "./browser.js";
 
+/** As "/worker.js". */
+export const withoutHash = (path) => path.replace(/^\/v\/\w+/, "");
+
 export async function serve(scope, answer) {
   const server = createServer(answer).listen(0, "127.0.0.1");
   await once(server, "listening");
@@ -35,7 +38,7 @@ export async function startProxy(scope, url, meddle) {
     const answer = await fetch(new URL(request.url, url));
     const body = Buffer.from(await answer.arrayBuffer());
     const headers = { "content-type": answer.headers.get("content-type") };
-    const sent = meddle(request.url, headers, body) ?? [answer.status, headers, body];
+    const sent = meddle(withoutHash(request.url), headers, body) ?? [answer.status, headers, body];
     response.writeHead(sent[0], sent[1]).end(sent[2]);
   });
   server.on("upgrade", (_, socket) => socket.on("error", () => {}).end("HTTP/1.1 403 Forbidden\r\n\r\n"));

@@ -19,7 +19,8 @@ std::int64_t Passes::period() const {
 
 SeatPass Passes::issue(ViewerId holder, std::int64_t period) const {
   return {holder, sign(config_.fleet_secret, "holdfast seat pass " + std::to_string(raw(holder)) + " " +
-                                                 std::to_string(period) + " " + config_.stream)};
+                                                 std::to_string(period) + " " + config_.stream + " " +
+                                                 std::to_string(raw(config_.lecture)))};
 }
 
 // Its signer's clock may be ahead.

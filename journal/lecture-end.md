@@ -1,0 +1,52 @@
+# How a lecture ends
+
+## The problem
+
+A fleet had a stream, and no lectures. When the physics lecturer stopped and the maths lecturer called, a physics student's open page showed maths as "Live physics". A link that was valid for 5 s still played
+after 72 s, on its four-hour pass. And `status` exited 1 for as long as one page stayed open.
+
+## Where the boundary is enforced
+
+| option | verdict |
+|---|---|
+| Keep the cores running. Spread the end, and have each relay close its connections. | Not built. A relay that has missed the news is still fed, and shows maths to physics. Captions, the transcript and the frame cache would each need a reset of their own. |
+| Restart the server's whole object at an end. | Not built. It reopens the input, so a recording would play again from its start. |
+| **Each lecture has its own cores, and each datagram names its lecture.** | A relay that has missed the end gets nothing of the next lecture, by construction. It is also what a host with many lectures needs. |
+
+The encoder keeps its source across the change, so the old core first waits for the frame that is being coded.
+
+## Ids
+
+Random ids fail in two ways. Two encoders that end a lecture together would choose two successors. And a relay that is shown an id that it does not know cannot tell "ended" from "I am behind", and
+"ended" is final for a page. So an id is a hash of the stream and then a count. The price is that a fleet which loses every disk counts from 1 again.
+
+## Who ends it
+
+A presenter who reconnects and the next presenter look the same: the same passphrase, often the same hall, and an orderly close in both cases. No rule can part them, so there is a command, and an absence of 5 minutes for those who do not use it.
+That is longer than a laptop's reboot, and shorter than a change of rooms. It is a judgement and was not measured.
+
+The absence must count across restarts, or encoders that are switched off between lectures would join two into one. The leader therefore revises the plan while its source is live, and the plan's age is the absence. Passing on "last live" as an age
+that each server takes the maximum of was dropped on paper: each hop adds its delay, so the age creeps.
+
+Three ways to end a live lecture by mistake turned up in the design, and each has a test:
+
+- A leader that is paused for over 5 minutes wakes with an old plan and a queue of old messages. It now needs an answer to a question that it asked in the last 1.5 s.
+- An encoder on the small side of a split has had no source for 5 minutes. It must have a quorum, and know that the other has no source.
+- A step of the wall clock. Ages go by the monotonic clock, and the wall clock counts only across a restart.
+
+If a restarted encoder has a live source and cannot get its end confirmed within 2 s, the lecture goes on. The next presenter is then shown to old pages. That needs a split at the very change of lectures, and ending a live lecture is the worse error.
+
+## A wrong first guess
+
+At first the next lecture began as soon as its source was live. But an operator naturally ends the lecture while OBS is still sending. The tail of physics would then have begun the maths lecture, used up links that were made for it, and
+paged someone when OBS stopped. So a source that outlasts the command is withheld until it comes anew, and `holdfast lecture start` exists for cameras that never do.
+
+## Timed links
+
+The manual called a link with `--from` and `--valid` one for a single lecture. Two rules to make that true were weighed: it dies with a lecture that began after its start, or with one that ends after its middle. The first kills it at a sound check and
+misses a presenter who is early. The second misses a lecture that ends early. So such a link stays a window in time, its pass and its page end with the lecture, and `--lecture` makes a link for one.
+
+## The page's files
+
+The page, its Worker and its WebAssembly were fetched by fixed names, from any relay, so a fleet in mid-upgrade could mix two releases. They now lie under one hash of them all. One hash for each file would need each script rewritten with the names of the next,
+and would save a download only when a release leaves a file unchanged. A relay answers 410 for another hash, and the page then reloads once.
