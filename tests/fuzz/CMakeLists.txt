@@ -14,6 +14,7 @@ add_custom_target(fuzzers)
 
 holdfast_fuzzer(ticket holdfast_access)
 holdfast_fuzzer(plan holdfast_plan)
+holdfast_fuzzer(timetable holdfast_timetable)
 holdfast_fuzzer(records holdfast_check)
 holdfast_fuzzer(contact holdfast_net)
 holdfast_fuzzer(quic_server holdfast_quic)

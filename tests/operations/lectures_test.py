@@ -25,7 +25,7 @@ class LecturesTest(ProcessTest):
         self.servers = {}
         self.serve(*self.ports)
         self.link = self.holdfast("ticket", "--bare").strip()
-        self.until_told("Lecture 1 of lecture .* has begun")
+        self.until_told("01 of lecture has begun")
 
     def holdfast(self, *arguments, code=0):
         return self.run_to_end(HOLDFAST, *arguments, "--config", self.config, code=code)
@@ -56,20 +56,20 @@ class LecturesTest(ProcessTest):
         first = self.holdfast("ticket", "--bare", "--lecture", "current").strip()
         self.kill("encoder 1")
         self.servers["relay 3"].send_signal(signal.SIGSTOP)
-        self.assertRegex(self.holdfast("lecture", "end"), "Lecture 1 .* has ended")
+        self.assertRegex(self.holdfast("lecture", "end"), "01 of lecture has ended")
         self.assertIn("nothing to end", self.holdfast("lecture", "end"))
         self.servers["relay 3"].send_signal(signal.SIGCONT)
         self.until_ended_everywhere(first)
         self.serve("encoder 1")
-        self.until_told("Lecture 1 .* has ended")
+        self.until_told("02 of lecture")
         self.holdfast("status", "--wait", "30")
 
     def test_a_source_that_goes_on_waits_for_a_start(self):
         self.holdfast("lecture", "end")
         until("the relay's word", lambda: self.join("relay 1", self.link)[1].get("not_started"))
         self.holdfast("status", "--wait", "30")
-        self.assertRegex(self.holdfast("lecture", "list"), "Lecture 2 .* has not begun")
-        self.assertRegex(self.holdfast("lecture", "start"), "Lecture 2 .* has begun")
+        self.assertRegex(self.holdfast("lecture", "list"), "02 of lecture has not begun")
+        self.assertRegex(self.holdfast("lecture", "start"), "02 of lecture has begun")
         until("frames", lambda: "not_started" not in self.join("relay 1", self.link)[1])
         self.holdfast("status", "--wait", "30")
 
@@ -102,7 +102,7 @@ class LecturesTest(ProcessTest):
         self.assertIn("current, next or", self.holdfast("ticket", "--bare", "--lecture", "3", code=2))
         self.config.write_text(self.config.read_text().replace("s" * 32, "t" * 32))
         self.assertIn("needs fleet.secret", self.holdfast("lecture", "end", code=1))
-        self.assertNotIn("has ended", self.holdfast("lecture", "list"))
+        self.assertIn("01 of lecture has begun", self.holdfast("lecture", "list"))
 
 
 if __name__ == "__main__":

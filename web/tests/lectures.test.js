@@ -39,7 +39,7 @@ function watchColours() {
 async function startHall(scope, encoderArgs = []) {
   const config = join(makeFolder(scope), "fleet.toml");
   const place = async () => `127.0.0.1:${await freePort()}`;
-  const [fleet, admin, srt, ...viewers] = await Promise.all(Array.from({ length: 5 }, place));
+  const [fleet, admin, control, srt, ...viewers] = await Promise.all(Array.from({ length: 6 }, place));
   writeFileSync(
     config,
     `fleet = { stream = "hall", encoder = "${fleet}", url = "http://${viewers[0]}" }
@@ -54,6 +54,21 @@ async function startHall(scope, encoderArgs = []) {
     async start() {
       await hall.startEncoder(...encoderArgs);
       hall.relays = await Promise.all([1, 2].map((id) => serve("relay", "--id", id)));
+    },
+    startControl: () => serve("control", "--address", control),
+    book: async (from, until) => {
+      const at = (seconds) => new Date(Date.now() + 1000 * seconds).toISOString().replace(/\.\d+/, "");
+      const told = await hall.command(
+        "lecture",
+        "add",
+        "--address",
+        control,
+        "--from",
+        at(from),
+        "--until",
+        at(until),
+      );
+      return hall.command("ticket", "--lecture", told.split(" ")[0]);
     },
     kill: () => Promise.all([hall.encoder, ...hall.relays].map((server) => server.stop("SIGKILL"))),
     command: async (...args) => (await run(holdfast, [...args, "--config", config])).stdout.trim(),
@@ -101,7 +116,7 @@ scopedTest("no page, pass or link of an ended lecture shows the next", async (sc
   await course.watch();
   assert.ok(!(await course.seen("states")).includes("ended"), "a presenter who reconnects ends nothing");
 
-  assert.match(await hall.command("lecture", "end"), /Lecture 1 of hall .* has ended/);
+  assert.match(await hall.command("lecture", "end"), /Lecture \w+01 of hall has ended/);
   for (const tab of [course, once]) await expectEndedAfter(tab, ["red"]);
   // The physics lecturer is still sending, and that is no part of the next lecture.
   await early.untilState("notStarted");
@@ -178,4 +193,19 @@ scopedTest("a recording that is played after another's end is another lecture", 
   await hall.startEncoder("--input", blue);
   await expectToWatch(await hall.open(link), "blue");
   await expectEndedAfter(tab, ["red"]);
+});
+
+scopedTest("a timetable parts two lectures that follow each other at once", async (scope) => {
+  const hall = await startHall(scope);
+  await hall.startControl();
+  const [physicsLink, mathsLink] = [await hall.book(-30, 40), await hall.book(42, 3600)];
+  const presenter = hall.present("red");
+  const physics = await expectToWatch(await hall.open(physicsLink), "red");
+  const maths = await hall.open(mathsLink);
+  await expectEndedAfter(physics, ["red"]);
+  await maths.untilState("notStarted");
+  await presenter.stop();
+  hall.present("blue");
+  await expectToWatch(maths, "blue");
+  await expectEndedAfter(physics, ["red"]);
 });

@@ -43,8 +43,9 @@ std::function<EncoderSettings()> add_encoder_settings(CLI::App& app) {
 }
 
 std::function<RelaySettings()> add_relay_settings(CLI::App& app) {
-  const auto sources =
-      add_flags(app, "", [](const Key& key) { return key.section != "encoder" && key.name != "url"; });
+  const auto sources = add_flags(app, "", [](const Key& key) {
+    return key.section != "encoder" && key.section != "control" && key.name != "url";
+  });
   return [sources] {
     RelaySettings settings = load_settings(sources()).relay;
     require_fit(settings);

@@ -3,34 +3,56 @@
 
 #include "apps/cli/commands.h"
 #include "apps/cli/settings_flags.h"
+#include "service/console/bookings.h"
 #include "service/console/lectures.h"
 
 namespace holdfast::inline apps {
 namespace {
 
+CLI::App* declare_add(CLI::App& app, BookingOrder& order) {
+  CLI::App* add = app.add_subcommand("add", "Book a lecture, or all those of a CSV file");
+  CLI::Option* file = add->add_option("--csv", order.file, "A file with the columns stream, from and until");
+  add->add_option("--from", order.from, "Its start, such as 2027-02-01T09:00+01:00")->excludes(file);
+  add->add_option("--until", order.until, "When it is ended, even if its presenter goes on")->excludes(file);
+  add->add_option("--title", order.title, "For the list")->excludes(file);
+  add->add_flag("--always-on", order.is_always_on, "Its source never stops, so it begins at --from")
+      ->excludes(file);
+  return add;
+}
+
 std::function<int()> declare_lecture(CLI::App& app) {
-  const auto sources = add_operator_settings(app, {"fleet.stream"});
+  const auto sources = add_operator_settings(app, {"fleet.stream", "control.address"});
   const auto admin = std::make_shared<std::string>();
   const auto id = std::make_shared<std::string>();
   app.add_option("--admin", *admin, "An encoder's admin HOST:PORT; else that in the config");
   app.require_subcommand(1);
   app.fallthrough();
-  const CLI::App* list = app.add_subcommand("list", "Show the stream's lecture, and the one before it");
+  const auto order = std::make_shared<BookingOrder>();
+  const CLI::App* add = declare_add(app, *order);
+  const CLI::App* list = app.add_subcommand("list", "Show the timetable, or with none the stream's lecture");
   const CLI::App* start =
       app.add_subcommand("start", "Begin the next lecture with a source that has never stopped");
-  app.add_subcommand("end", "End the lecture for every student, and for good")
+  app.add_subcommand("end", "End a lecture for every student, and for good")
       ->add_option("id", *id, "Which one; else the one that has begun");
+  CLI::App* remove =
+      app.add_subcommand("remove", "Take a lecture out of the timetable, and end it if it is on");
+  remove->add_option("id", *id, "Which one")->required();
   app.fallthrough(false);
-  return [=] {
+  const auto run = [=] {
+    const bool asks_control = admin->empty() && has_control(sources());
+    if (add->parsed()) return add_bookings(sources(), *order, std::cout, std::cerr);
+    if (remove->parsed()) return close_booking(sources(), "remove", *id, std::cout);
     if (list->parsed()) {
-      list_lectures(sources(), *admin, std::cout);
+      asks_control ? list_bookings(sources(), std::cout) : list_lectures(sources(), *admin, std::cout);
     } else if (start->parsed()) {
       start_lecture(sources(), *admin, std::cout);
-    } else if (!end_lecture(sources(), *admin, *id, std::cout)) {
-      return kExitFailed;
+    } else {
+      return asks_control && !id->empty() ? close_booking(sources(), "end", *id, std::cout)
+                                          : end_lecture(sources(), *admin, *id, std::cout);
     }
-    return 0;
+    return true;
   };
+  return [run] { return run() ? 0 : kExitFailed; };
 }
 
 const RegisterCommand kRegistered("lecture", declare_lecture);

@@ -1,5 +1,7 @@
 #include "control/plan/lecture_life.h"
 
+#include <utility>
+
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
@@ -18,6 +20,7 @@ LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off) {
   next.revision = 0;
   next.phase = LecturePhase::kAwaited;
   next.needs_new_source = is_cut_off;
+  next.held_until = 0;
   return next;
 }
 
@@ -28,8 +31,9 @@ bool LectureLife::is_abandoned(Instant now, const PlanExchange& plans) const {
 
 // An encoder that is started after a recording's end plays another, or the same from its start.
 bool LectureLife::seems_over(Instant now, const PlanExchange& plans) const {
-  return is_abandoned(now, plans) ||
-         (plans.plan().phase == LecturePhase::kPlayedOut && plans.revised_at() < started_at_);
+  const bool is_replayed = plans.plan().phase == LecturePhase::kPlayedOut && plans.revised_at() < started_at_;
+  return (is_replayed || is_abandoned(now, plans)) &&
+         std::cmp_greater_equal(wall_().time_since_epoch().count(), plans.plan().held_until);
 }
 
 bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant live_since) const {

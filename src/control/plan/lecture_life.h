@@ -19,7 +19,8 @@ class LectureLife {
   };
 
   // With an `ends_after` of zero, no absence ends a lecture.
-  LectureLife(Instant now, Duration ends_after) : started_at_(now), ends_after_(ends_after) {}
+  LectureLife(Instant now, Duration ends_after, std::function<std::chrono::sys_seconds()> wall)
+      : started_at_(now), ends_after_(ends_after), wall_(std::move(wall)) {}
 
   // By what this server knows, which others have then to confirm.
   [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
@@ -34,6 +35,7 @@ class LectureLife {
 
   Instant started_at_;
   Duration ends_after_;
+  std::function<std::chrono::sys_seconds()> wall_;
   Instant live_in_doubt_since_ = kNever;
 };
 

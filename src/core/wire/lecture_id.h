@@ -6,11 +6,11 @@
 
 #include "core/base/ids.h"
 
-// A lecture's id is a hash of its stream's name in 40 bits, and then its number in that stream, from 1. So
+// A lecture's id is a hash of its stream's name in 32 bits, and then its number in that stream, from 1. So
 // servers that end a lecture at the same time agree on the next, and the id alone shows which came first.
 namespace holdfast::inline core {
 
-inline constexpr unsigned kLectureNumberBits = 24;
+inline constexpr unsigned kLectureNumberBits = 32;
 
 LectureId first_lecture_of(std::string_view stream);
 
@@ -19,7 +19,7 @@ constexpr LectureId next_lecture(LectureId id) {
 }
 
 constexpr std::uint32_t number_of(LectureId id) {
-  return static_cast<std::uint32_t>(raw(id) & ((1U << kLectureNumberBits) - 1));
+  return static_cast<std::uint32_t>(raw(id));
 }
 
 constexpr bool are_of_one_stream(LectureId one, LectureId other) {

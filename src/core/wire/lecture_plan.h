@@ -44,6 +44,7 @@ struct LecturePlan {
   std::string stream;  // the course, which has one lecture at a time
   LecturePhase phase{};
   bool needs_new_source = false;  // the last lecture was cut off, so a source that goes on does not begin it
+  std::uint64_t held_until = 0;   // in seconds since 1970. Before then it does not end by itself.
   // Whatever is left empty is as each server's config file has it.
   std::uint32_t max_kbps = 0;
   std::uint32_t booked_seats = 0;
@@ -71,6 +72,7 @@ struct LecturePlan {
     io.tagged(6, self.encoders, std::size_t{2});
     io.tagged(7, self.is_replaceable);
     io.tagged(8, self.needs_new_source);
+    io.tagged(9, self.held_until);
   }
 };
 

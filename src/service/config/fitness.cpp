@@ -71,6 +71,20 @@ void require_fit(const EncoderSettings& settings) {
                      !server.admin_token.empty());
 }
 
+void require_fit(const ControlSettings& settings) {
+  const ServerSettings& server = settings.server;
+  if (server.admin_listen.empty()) throw std::invalid_argument("control.address is not set");
+  require_credential("control.address", server.admin_listen, "fleet.admin_token",
+                     !server.admin_token.empty());
+  // The admin token only reads, since every scrape carries it.
+  require_together(!server.admin_token.empty(), "with fleet.admin_token, control.address",
+                   !settings.token.empty(), "control.token");
+  for (const auto& [stream, encoders] : settings.encoders) {
+    for (const std::string& encoder : encoders)
+      require_credential("fleet.encoder", encoder, "fleet.secret", !server.fleet_secret.empty());
+  }
+}
+
 void require_fit(const RelaySettings& settings) {
   const ServerSettings& server = settings.server;
   const AccessSettings& access = settings.access;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "service/settings/control_settings.h"
 #include "service/settings/settings.h"
 
 namespace holdfast::inline service {
@@ -8,6 +9,7 @@ namespace holdfast::inline service {
 // Each throws std::invalid_argument with one line that says what is missing.
 void require_fit(const EncoderSettings& settings);
 void require_fit(const RelaySettings& settings);
+void require_fit(const ControlSettings& settings);
 
 // Those with no [relays.N] section.
 std::vector<std::uint32_t> unlisted_voters(const EncoderSettings& settings);

@@ -28,6 +28,11 @@ std::vector<Key> bind_fleet_keys(Settings& settings) {
       {"access", "max_devices", &access.max_devices, kAny, "", 1, 1000},
       {"access", "visit_hours", &access.visit_hours, kAny, "", 1, 168},
       {"access", "caption_token", &access.caption_token, kSecret},
+
+      {"control", "address", &settings.control.server.admin_listen, kListen,
+       "HOST:PORT of the control service"},
+      {"control", "token", &settings.control.token, kSecret},
+      {"control", "database", &settings.control.database, kPath, "The SQLite file of the timetable"},
   };
 }
 

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "service/settings/control_settings.h"
 #include "service/settings/settings.h"
 
 namespace holdfast::inline service {
@@ -14,6 +15,7 @@ struct Settings {
   std::uint32_t class_size = 0;  // the most viewers that are expected; zero if it is not known
   EncoderSettings encoder;
   RelaySettings relay;
+  ControlSettings control;
 };
 
 // What a value must look like, beyond its type.
@@ -60,7 +62,7 @@ struct Key {
 // Every key, bound to its field of `settings`. Those of [fleet] that both servers read are bound to the
 // relay's copy.
 std::vector<Key> bind_keys(Settings& settings);
-// Its parts: [fleet] and [access], [encoder], and [relay].
+// Its parts: [fleet], [access] and [control], [encoder], and [relay].
 std::vector<Key> bind_fleet_keys(Settings& settings);
 std::vector<Key> bind_encoder_keys(EncoderSettings& encoder);
 std::vector<Key> bind_relay_keys(RelaySettings& relay);

@@ -115,7 +115,7 @@ class ConfigFile {
   }
 
  private:
-  static constexpr std::array<std::string_view, 6> kSections{"fleet",    "access", "encoder",
+  static constexpr std::array<std::string_view, 7> kSections{"fleet",    "access", "control", "encoder",
                                                              "encoders", "relay",  "relays"};
 
   [[nodiscard]] std::string read() const {
@@ -262,6 +262,8 @@ Settings merge(const ConfigFile& file, const Sources& sources, const Reader& rea
   ServerSettings shared = settings.relay.server;
   shared.admin_listen = settings.encoder.server.admin_listen;
   settings.encoder.server = shared;
+  shared.admin_listen = settings.control.server.admin_listen;
+  settings.control.server = shared;
   return settings;
 }
 
@@ -309,6 +311,12 @@ Settings load_settings(const Sources& sources) {
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;
+}
+
+ControlSettings load_control_settings(const Sources& sources) {
+  Settings settings = load_settings(sources);
+  settings.control.encoders[settings.relay.server.stream] = settings.relay.encoders;
+  return settings.control;
 }
 
 std::vector<EncoderSettings> load_listed_encoders(const Sources& sources) {

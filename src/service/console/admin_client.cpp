@@ -36,9 +36,11 @@ AdminClient::AdminClient(const Sources& sources, const Settings& settings, const
   key_pin_ = derive_certificate(server_.admin_token, kAdminCertificateName).key_pin;
 }
 
-std::string AdminClient::call(const std::string& path, const std::string& command) const {
+std::string AdminClient::call(const std::string& path, const std::string& command,
+                              const std::string& body) const {
   Call call{.url = (key_pin_.empty() ? "http://" : "https://") + address_ + path,
             .post = !command.empty(),
+            .body = body,
             .key_pin = key_pin_};
   if (!server_.admin_token.empty()) call.headers.push_back("Authorization: Bearer " + server_.admin_token);
   if (call.post) call.headers.push_back("X-Holdfast-Command: " + command);

@@ -37,7 +37,8 @@ class AdminClient {
   void start_drain() const;
   void declare_peer_dead(const std::string& challenge) const;
   // With a `command`, which is its proof, it is a POST.
-  [[nodiscard]] std::string call(const std::string& path, const std::string& command) const;
+  [[nodiscard]] std::string call(const std::string& path, const std::string& command,
+                                 const std::string& body = "") const;
 
  private:
   std::optional<std::uint32_t> relay_;

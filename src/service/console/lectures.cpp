@@ -13,7 +13,7 @@ namespace {
 
 struct Lecture {
   [[nodiscard]] std::string title() const {
-    return fmt::format("Lecture {} of {} ({})", number_of(id), stream, format_lecture_id(id));
+    return fmt::format("Lecture {} of {}", format_lecture_id(id), stream);
   }
 
   std::string stream;
@@ -77,8 +77,6 @@ LectureId parse_lecture(const std::string& text, const std::string& stream, cons
 
 void list_lectures(const Sources& sources, const std::string& admin, std::ostream& out) {
   const Lecture current = Fleet(sources, admin).current();
-  if (number_of(current.id) > 1)
-    out << Lecture{current.stream, LectureId{raw(current.id) - 1}}.title() << " has ended.\n";
   out << current.title()
       << (current.phase == "awaited" ? " has not begun.\n"
           : current.phase == "begun" ? " has begun.\n"

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <ctime>
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "control/timetable/times.h"
 #include "service/access/ticket.h"
 #include "transport/net/places.h"
 
@@ -26,17 +26,6 @@ seconds parse_span(std::string_view text) {
   return count * unit->second;
 }
 
-sys_seconds parse_time(const std::string& text) {
-  std::tm fields{};
-  const char* end = strptime(text.c_str(), "%Y-%m-%dT%H:%M%z", &fields);
-  const year_month_day day = year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
-  if (end == nullptr || *end != '\0' || !day.ok()) {
-    throw std::invalid_argument(
-        "--from: must be a date and time with its zone, such as 2027-02-01T09:00+01:00");
-  }
-  return sys_days(day) + hours(fields.tm_hour) + minutes(fields.tm_min) - seconds(fields.tm_gmtoff);
-}
-
 std::string sign(const Ticket& ticket, const std::string& key) try {
   return sign_ticket(ticket, key);
 } catch (const nlohmann::json::exception&) {
@@ -46,7 +35,8 @@ std::string sign(const Ticket& ticket, const std::string& key) try {
 }  // namespace
 
 sys_seconds expiry_of(const LinkOrder& order, system_clock::time_point now) {
-  return (order.from.empty() ? floor<seconds>(now) : parse_time(order.from)) + parse_span(order.valid);
+  return (order.from.empty() ? floor<seconds>(now) : parse_time("--from", order.from)) +
+         parse_span(order.valid);
 }
 
 std::vector<std::string> make_links(const Settings& settings, const LinkOrder& order,
@@ -65,7 +55,7 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
   }
 
   Ticket ticket{.stream = settings.relay.server.stream, .lecture = order.lecture};
-  if (!order.from.empty()) ticket.starts = parse_time(order.from);
+  if (!order.from.empty()) ticket.starts = parse_time("--from", order.from);
   ticket.expires = expiry_of(order, now);
   // A fragment is never sent, so the ticket stays out of proxies' logs and Referer headers.
   const std::string page =

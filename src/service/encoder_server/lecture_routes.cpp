@@ -19,7 +19,6 @@ HttpResponse plain(int status, const std::string& line) {
 HttpResponse describe(const LecturePlan& plan, const std::optional<std::string>& why_not_stored = {}) {
   nlohmann::ordered_json body{{"stream", plan.stream},
                               {"lecture", format_lecture_id(plan.id)},
-                              {"number", number_of(plan.id)},
                               {"phase", kPhaseNames.at(raw(plan.phase))}};
   if (why_not_stored) body["not_stored"] = *why_not_stored;
   return {.content_type = "application/json",

@@ -44,7 +44,10 @@ class Plans : public testing::Test {
   std::deque<PlanNews> sent;
   PlanExchange encoder = make();
   PlanExchange relay = make();
-  LectureLife life{now, kEndsAfter};
+  std::function<std::chrono::sys_seconds()> wall = [this] {
+    return std::chrono::sys_seconds(std::chrono::floor<std::chrono::seconds>(now - kStart));
+  };
+  LectureLife life{now, kEndsAfter, wall};
 };
 
 TEST_F(Plans, AnOlderOneIsRefusedAndAnsweredWithTheNewer) {
@@ -98,8 +101,20 @@ TEST_F(Plans, ALectureEndsOnlyAfterAnUnbrokenAbsenceOfItsSource) {
   EXPECT_EQ(number(), 2U);
 }
 
+TEST_F(Plans, ABookedLectureOutlastsABreak) {
+  LecturePlan booked = successor_of(encoder.plan(), false);
+  booked.held_until = 3600;
+  encoder.adopt(now, booked);
+  run(1s, kLive);
+  run(3590s, kSourceless);
+  EXPECT_EQ(number(), 2U);
+  run(11s, kSourceless);
+  EXPECT_EQ(number(), 3U);
+  EXPECT_EQ(encoder.plan().held_until, 0U);
+}
+
 TEST_F(Plans, NoAbsenceEndsALectureIfTheOperatorSaysSo) {
-  life = LectureLife(now, {});
+  life = LectureLife(now, {}, wall);
   run(1s, kLive);
   run(1h, kSourceless);
   EXPECT_EQ(number(), 1U);
@@ -131,7 +146,7 @@ TEST_F(Plans, AnEncoderWithNoDiskLearnsFromARelayThatItsSourceIsOfAnotherLecture
   run(1s, kLive);
   now += 1h;
   encoder = make();
-  life = LectureLife(now, kEndsAfter);
+  life = LectureLife(now, kEndsAfter, wall);
   run(250ms, kLive);
   EXPECT_EQ(number(), 2U);
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 1s));

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "control/timetable/booking.h"
+
+namespace holdfast::inline control {
+
+inline constexpr std::size_t kMaxTimetableBytes = std::size_t{4} << 20;
+
+struct TimetableRow {
+  std::size_t line = 0;
+  Booking booking;  // with no id
+};
+
+// CSV as spreadsheets save it. Its first line names the columns: stream, from and until, and perhaps title
+// and always_on. Others are passed over. Throws std::invalid_argument that names the line and the cause.
+std::vector<TimetableRow> parse_timetable(std::string_view text);
+
+}  // namespace holdfast::inline control

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+holdfast_library(holdfast_server holdfast_store PRIVATE nlohmann_json::nlohmann_json)
