@@ -2,8 +2,10 @@
 """Measures a relay's HTTPS port over loopback: requests a second, and CPU and memory for each."""
 
 import argparse
+import asyncio
 import json
 import multiprocessing
+import resource
 import signal
 import socket
 import ssl
@@ -26,6 +28,7 @@ CASES = [("/join on an open connection", ["/join"] * 1000, 12, 1000),
          ("a new WebSocket", ["/watch"], 1500, 1)]
 CLIENTS = 4
 IDLE_CONNECTIONS = 500
+CROWD_COMES_IN_S = 2
 
 
 @cache
@@ -50,6 +53,42 @@ def fetch(certificate: Path, port: int, paths: list[str]) -> ssl.SSLSocket:
 
 def visit(certificate: Path, port: int, paths: list[str]) -> None:
     fetch(certificate, port, paths).close()
+
+
+async def load_page(certificate: Path, port: int, after_s: float) -> float:
+    """Returns the student's wait, which is endless if the page failed."""
+    due = time.monotonic() + after_s
+    await asyncio.sleep(after_s)
+    try:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=browser_tls(certificate),
+                                                       server_hostname="localhost")
+        for path in PAGE:
+            writer.write(f"GET {path} HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: gzip\r\n\r\n".encode())
+            head = await reader.readuntil(b"\r\n\r\n")
+            assert head.split()[1] == b"200", head
+            await reader.readexactly(int(head.partition(b"Content-Length:")[2].split()[0]))
+    except (OSError, EOFError):
+        return float("inf")
+    writer.transport.abort()
+    return time.monotonic() - due
+
+
+def come_together(certificate: Path, port: int, count: int) -> list[float]:
+    async def come() -> list[float]:
+        return await asyncio.gather(*(load_page(certificate, port, CROWD_COMES_IN_S * place / count)
+                                      for place in range(count)))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    return asyncio.run(come())
+
+
+def measure_crowd(relay: Path, certificate: Path, port: int, count: int) -> None:
+    used = cpu_seconds(relay)
+    with multiprocessing.Pool(CLIENTS) as clients:
+        waits = sorted(sum(clients.map(partial(come_together, certificate, port), [count // CLIENTS] * CLIENTS), []))
+    loaded = [wait for wait in waits if wait < float("inf")]
+    print(f"{len(waits)} load the page within {CROWD_COMES_IN_S} s: {len(waits) - len(loaded)} fail;",
+          f"the rest wait {loaded[len(loaded) // 2]:.1f} s at the median and {loaded[-1]:.1f} s at most;",
+          f"{len(loaded) / (cpu_seconds(relay) - used):.0f} pages for a second of CPU")
 
 
 def cpu_seconds(process: Path) -> float:
@@ -85,6 +124,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
     parser.add_argument("--key", default="ec", help="the certificate's: ec, or rsa:BITS")
+    parser.add_argument("--crowd", type=int, help="measure only this many students, who load the page together")
+    parser.add_argument("--egress-mbps", type=float, default=10_000)
     options = parser.parse_args()
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -94,8 +135,12 @@ def main() -> None:
                         "-keyout", key, "-out", certificate], check=True, capture_output=True)
         _, encoder = start(stack, options.program, "encoder")
         relay, ready = start(stack, options.program, "relay", f"--encoder=127.0.0.1:{encoder['fleet_port']}",
-                             f"--certificate={certificate}", f"--private-key={key}")
-        measure(relay, certificate, ready["viewer_port"])
+                             f"--certificate={certificate}", f"--private-key={key}",
+                             f"--egress-mbps={options.egress_mbps}")
+        if options.crowd:
+            measure_crowd(relay, certificate, ready["viewer_port"], options.crowd)
+        else:
+            measure(relay, certificate, ready["viewer_port"])
 
 
 if __name__ == "__main__":

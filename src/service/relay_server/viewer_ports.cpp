@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <thread>
 
 #include "core/wire/link_messages.h"
 #include "core/wire/viewer_messages.h"
@@ -14,6 +15,8 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr int kFreePortTries = 20;
+// Four serve pages faster than half of a 10 Gbit/s link takes them.
+constexpr unsigned kMostDoors = 4;
 constexpr std::size_t kMaxTcpConnections = 8192;
 
 bool is_websocket(ConnectionId connection) {
@@ -51,7 +54,8 @@ void ViewerPorts::listen(const RelaySettings& settings, const ServedCertificate&
                            .handler = [this](const HttpRequest& request) { return router_.answer(request); },
                            .websockets = this,
                            .identity = served.https,
-                           .max_connections = tcp_connection_cap()});
+                           .max_connections = tcp_connection_cap(),
+                           .doors = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDoors)});
     } catch (const std::system_error&) {
       // A port that is free for UDP may be taken for TCP.
       if (wanted.port != 0 || tries == kFreePortTries) {

@@ -43,10 +43,14 @@ class InputBudget {
 
 // Apart, so that a flood of what is cheap to send does not displace those who have come further.
 struct InputBudgets {
-  InputBudget hellos{32 << 20};  // a browser is here only between two packets
-  InputBudget tls{96 << 20};     // 1,500 handshakes, each of which lasts a round trip
+  // Each of a server's `threads` has its part.
+  explicit InputBudgets(std::size_t threads)
+      : hellos((32 << 20) / threads), tls((96 << 20) / threads), requests((4 << 20) / threads) {}
+
+  InputBudget hellos;  // a browser is here only between two packets
+  InputBudget tls;     // 1,500 handshakes, each of which lasts a round trip
   // Thousands of usual requests. Parsed, the shortest headers take some twenty times their size.
-  InputBudget requests{4 << 20};
+  InputBudget requests;
 };
 
 }  // namespace holdfast::inline transport

@@ -22,12 +22,13 @@ constexpr std::size_t kMessageWork = 16 * kReadWork;
 // Beast reads 1,536 bytes ahead, a message may be unfinished, and TLS decrypts up to 16 KiB at once.
 constexpr std::size_t kMaxUnexplained = 5 << 10;
 
-HttpLink::HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudgets& input)
-    : socket_(std::move(socket), std::move(identity)),
-      share_(share),
-      input_(input.requests, [this] { close(); }),
-      hello_(input.hellos, [this] { close(); }),
-      tls_(input.tls, [this] { close(); }) {}
+HttpLink::HttpLink(TlsSocket socket, InputBudgets& input, Downloads& downloads)
+    : socket_(std::move(socket)),
+      claims_(std::in_place, input, [this] { close(); }),
+      downloads_(&downloads) {}
+
+HttpLink::HttpLink(TlsSocket socket, ThreadShare& share)
+    : socket_(std::move(socket)), share_(&share), is_websocket_(true) {}
 
 void HttpLink::handshake(bool may_be_plain, std::function<void(Error)> done) {
   // A connection that says nothing costs no TLS state.
@@ -35,7 +36,6 @@ void HttpLink::handshake(bool may_be_plain, std::function<void(Error)> done) {
                              [self = shared_from_this(), may_be_plain, done = std::move(done)](Error) {
                                if (may_be_plain) self->socket_.follow_peer();
                                self->persist(
-                                   Lane::kArrivals,
                                    [self] {
                                      const TlsSocket::Outcome outcome = self->socket_.handshake();
                                      self->claim_tls();
@@ -46,16 +46,10 @@ void HttpLink::handshake(bool may_be_plain, std::function<void(Error)> done) {
 }
 
 void HttpLink::claim_tls() {
-  // A viewer is never given up to make room.
-  const std::size_t held = is_websocket_ ? 0 : socket_.held_bytes();
+  if (!claims_) return;
   const bool is_hello = socket_.awaits_hello();
-  (is_hello ? tls_ : hello_).release();
-  (is_hello ? hello_ : tls_).set(held);
-}
-
-void HttpLink::become_websocket() {
-  is_websocket_ = true;
-  claim_tls();
+  (is_hello ? claims_->tls : claims_->hello).release();
+  (is_hello ? claims_->hello : claims_->tls).set(socket_.held_bytes());
 }
 
 void HttpLink::note_message(std::size_t bytes) {
@@ -73,7 +67,7 @@ bool HttpLink::is_plain_websocket() const {
 }
 
 void HttpLink::note_work() {
-  if (is_plain_websocket()) is_streaming_ ? share_.note_websocket_work() : share_.note_work(Lane::kWaiters);
+  if (is_plain_websocket()) is_streaming_ ? share_->note_websocket_work() : share_->note_work(Lane::kWaiters);
 }
 
 void HttpLink::write_file(std::string_view bytes) {
@@ -99,30 +93,33 @@ void HttpLink::when_drained(std::function<void()> then) {
 }
 
 void HttpLink::keep_input(std::size_t bytes) {
-  input_.release();
-  input_.add(bytes);
+  claims_->input.release();
+  claims_->input.add(bytes);
 }
 
-void HttpLink::linger(std::function<void()> then) {
-  is_websocket_ = false;
-  socket_.stop_sending();
-  claim_tls();
-  drop_input(std::move(then));
+void HttpLink::finish(std::function<void()> then) {
+  when_drained([this, then = std::move(then)] {
+    is_websocket_ = false;
+    socket_.stop_sending();
+    claim_tls();
+    drop_input([this, then] {
+      close();
+      then();
+    });
+  });
 }
 
 void HttpLink::drop_input(std::function<void()> then) {
   thread_local std::array<char, 64 << 10> dropped;
-  persist(
-      Lane::kRequests, [this] { return socket_.read(dropped); },
-      [this, then = std::move(then)](Error error, std::size_t /*bytes*/) {
-        error ? then() : drop_input(then);
-      });
+  persist([this] { return socket_.read(dropped); },
+          [this, then = std::move(then)](Error error, std::size_t /*bytes*/) {
+            error ? then() : drop_input(then);
+          });
 }
 
 void HttpLink::close() {
   socket_.close();
-  hello_.release();
-  tls_.release();
+  claim_tls();
 }
 
 void HttpLink::read(asio::mutable_buffer into, Completion done) {
@@ -135,44 +132,44 @@ void HttpLink::read(asio::mutable_buffer into, Completion done) {
     if (is_websocket_) {
       unexplained_ +=
           kReadWork + outcome.bytes + (socket_.received_bytes() - before) / kDecryptedBytesPerWork;
-    } else {
-      input_.add(outcome.bytes);
+    } else if (claims_) {
+      claims_->input.add(outcome.bytes);
       claim_tls();
     }
     return outcome;
   };
-  persist(Lane::kRequests, attempt, std::move(done));
+  persist(attempt, std::move(done));
 }
 
 void HttpLink::complete(Error error, std::size_t bytes, Completion done) {
-  in_turn(Lane::kRequests, [error, bytes, done = std::move(done)] { done(error, bytes); });
+  in_turn([error, bytes, done = std::move(done)] { done(error, bytes); });
 }
 
-void HttpLink::persist(Lane lane, Attempt attempt, Completion done) {
-  in_turn(lane,
-          [self = shared_from_this(), lane, attempt = std::move(attempt), done = std::move(done)]() mutable {
-            const TlsSocket::Outcome outcome = attempt();
-            if (!outcome.awaits) return done(outcome.error, outcome.bytes);
-            self->socket_.plain().async_wait(*outcome.awaits, [self, lane, attempt = std::move(attempt),
-                                                               done = std::move(done)](Error) mutable {
-              self->note_work();
-              self->persist(lane, std::move(attempt), std::move(done));
-            });
-          });
+void HttpLink::persist(Attempt attempt, Completion done) {
+  in_turn([self = shared_from_this(), attempt = std::move(attempt), done = std::move(done)]() mutable {
+    const TlsSocket::Outcome outcome = attempt();
+    if (!outcome.awaits) return done(outcome.error, outcome.bytes);
+    self->socket_.plain().async_wait(
+        *outcome.awaits, [self, attempt = std::move(attempt), done = std::move(done)](Error) mutable {
+          self->note_work();
+          self->persist(std::move(attempt), std::move(done));
+        });
+  });
 }
 
-void HttpLink::in_turn(Lane lane, std::function<void()> step) {
-  if (!is_plain_websocket()) return share_.in_turn(lane, std::move(step));
-  if (!is_streaming_) return share_.in_turn(Lane::kWaiters, std::move(step));
-  asio::post(get_executor(), [&share = share_, step = std::move(step)] {
-    share.note_websocket_work();
+void HttpLink::in_turn(std::function<void()> step) {
+  if (share_ == nullptr) return asio::post(get_executor(), std::move(step));
+  if (!is_plain_websocket()) return share_->in_turn(Lane::kRest, std::move(step));
+  if (!is_streaming_) return share_->in_turn(Lane::kWaiters, std::move(step));
+  asio::post(get_executor(), [share = share_, step = std::move(step)] {
+    share->note_websocket_work();
     step();
   });
 }
 
 void HttpLink::wake_writer() {
   if (!std::exchange(writer_awake_, true)) {
-    in_turn(Lane::kRequests, [self = shared_from_this()] { self->write_outbox(); });
+    in_turn([self = shared_from_this()] { self->write_outbox(); });
   }
 }
 
@@ -195,7 +192,7 @@ void HttpLink::write_outbox() {
   if (backlog() == 0) {
     const std::string_view part = file_.substr(0, kFileStepBytes);
     file_.remove_prefix(part.size());
-    return share_.in_download_turn(part.size(), [self = shared_from_this(), part] { self->send(part); });
+    return downloads_->in_turn(part.size(), [self = shared_from_this(), part] { self->send(part); });
   }
   writing_.swap(urgent_);
   if (!outbox_.empty()) {
@@ -207,12 +204,11 @@ void HttpLink::write_outbox() {
 }
 
 void HttpLink::send(std::string_view bytes) {
-  persist(
-      Lane::kRequests, [this, bytes] { return socket_.write(bytes); },
-      [this, bytes](Error error, std::size_t sent) {
-        if (error) close();
-        error || sent == bytes.size() ? write_outbox() : send(bytes.substr(sent));
-      });
+  persist([this, bytes] { return socket_.write(bytes); },
+          [this, bytes](Error error, std::size_t sent) {
+            if (error) close();
+            error || sent == bytes.size() ? write_outbox() : send(bytes.substr(sent));
+          });
 }
 
 }  // namespace holdfast::inline transport

@@ -10,8 +10,10 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "transport/http/downloads.h"
 #include "transport/http/input_budget.h"
 #include "transport/http/thread_share.h"
 #include "transport/http/tls_socket.h"
@@ -20,20 +22,23 @@ namespace holdfast::inline transport {
 
 // A TCP connection, plain or TLS, as one stream type for Beast. A write is taken whole and at once into an
 // outbox, so that many small messages share one system call and one TLS record. Its owner bounds backlog().
-// Until it becomes a WebSocket, each of its reads and writes waits for a turn. So do those of a WebSocket
-// for as long as it has caused much more reading than its messages explain, or is not streamed to.
+// A WebSocket's reads and writes wait for their turns for as long as it has caused much more reading than its
+// messages explain, or is not streamed to.
 class HttpLink : public std::enable_shared_from_this<HttpLink> {
  public:
   using executor_type = boost::asio::io_context::executor_type;  // NOLINT(readability-identifier-naming)
   using Socket = TlsSocket::Plain;
   using Error = boost::system::error_code;
 
-  // `identity` may be null.
-  HttpLink(Socket socket, HttpsIdentity identity, ThreadShare& share, InputBudgets& input);
+  // For requests.
+  HttpLink(TlsSocket socket, InputBudgets& input, Downloads& downloads);
+  // For a WebSocket. A viewer is never given up to make room, so it is in no budget.
+  HttpLink(TlsSocket socket, ThreadShare& share);
 
   void handshake(bool may_be_plain, std::function<void(Error)> done);
   [[nodiscard]] bool is_exposed() const { return socket_.is_exposed(); }
-  void become_websocket();
+  // Gives up the connection, once it has drained and nothing is being read.
+  TlsSocket take_socket() { return std::move(socket_); }
   void set_streaming(bool is_streaming) { is_streaming_ = is_streaming; }
   // What the WebSocket's bytes turned out to be.
   void note_message(std::size_t bytes);
@@ -51,9 +56,9 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void allow_reading(std::size_t bytes) { readable_bytes_ = bytes; }
   // Its owner has dealt with all that it read, but for this much.
   void keep_input(std::size_t bytes);
-  // Stops sending, and drops what comes until the peer closes or close() is called. Closing on unread bytes
-  // would reset the connection, and cost the peer our last answer.
-  void linger(std::function<void()> then);
+  // Drains, stops sending, drops what comes until the peer closes or close() is called, and closes. Closing
+  // on unread bytes would reset the connection, and cost the peer our last answer.
+  void finish(std::function<void()> then);
   void close();
 
   executor_type get_executor() { return socket_.plain().get_executor(); }
@@ -78,6 +83,15 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   using Lane = ThreadShare::Lane;
   using Attempt = std::function<TlsSocket::Outcome()>;
 
+  struct Claims {
+    Claims(InputBudgets& budgets, const std::function<void()>& give_up)
+        : input(budgets.requests, give_up), hello(budgets.hellos, give_up), tls(budgets.tls, give_up) {}
+
+    InputBudget::Claim input;
+    InputBudget::Claim hello;
+    InputBudget::Claim tls;
+  };
+
   template <typename Handler>
   static Completion copyable(Handler handler) {
     return [shared = std::make_shared<Handler>(std::move(handler))](Error error, std::size_t bytes) {
@@ -93,19 +107,18 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void note_work();
   void complete(Error error, std::size_t bytes, Completion done);
   // Tries `attempt` in its turns, until it has no more to wait for.
-  void persist(Lane lane, Attempt attempt, Completion done);
-  void in_turn(Lane lane, std::function<void()> step);
+  void persist(Attempt attempt, Completion done);
+  void in_turn(std::function<void()> step);
   void drop_input(std::function<void()> then);
   void wake_writer();
   void write_outbox();
   void send(std::string_view bytes);
 
   TlsSocket socket_;
-  ThreadShare& share_;
-  InputBudget::Claim input_;
-  InputBudget::Claim hello_;
-  InputBudget::Claim tls_;
-  bool is_websocket_ = false;
+  std::optional<Claims> claims_;  // for requests, as is the next
+  Downloads* downloads_ = nullptr;
+  ThreadShare* share_ = nullptr;  // for a WebSocket
+  bool is_websocket_ = false;     // until it stops sending
   bool is_streaming_ = false;
   std::size_t unexplained_ = 0;     // a WebSocket's work that no message accounts for, in bytes
   std::deque<std::string> outbox_;  // in batches of whole writes, between which urgent bytes may go

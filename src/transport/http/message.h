@@ -33,7 +33,7 @@ struct HttpResponse {
   std::function<HttpResponse()> later;
 };
 
-// Runs on the server's own thread. An exception becomes status 500.
+// Runs on the server's threads, for one request at a time. An exception becomes status 500.
 using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
 
 }  // namespace holdfast::inline transport

@@ -24,7 +24,10 @@ void Pacer::in_turn(std::function<void()> step) {
 
 void Pacer::charge(Duration time) {
   const Instant now = monotonic_now();
-  free_at_ = std::min(std::max(free_at_, now - burst_) + time, now + kLongestWait);
+  const auto after = [&](Instant free_at) {
+    return std::min(std::max(free_at, now - burst_) + time, now + kLongestWait);
+  };
+  for (Instant seen = *free_at_; !free_at_->compare_exchange_weak(seen, after(seen));) continue;
 }
 
 void Pacer::open() {
@@ -33,7 +36,7 @@ void Pacer::open() {
 }
 
 void Pacer::wait() {
-  const Duration left = free_at_ - monotonic_now();
+  const Duration left = free_at_->load() - monotonic_now();
   if (is_open_ || left <= Duration{})
     return boost::asio::post(timer_.get_executor(), [this] { take_turn(); });
   timer_.expires_after(std::max(left, kLeastSleep));
@@ -41,10 +44,12 @@ void Pacer::wait() {
 }
 
 void Pacer::take_turn() {
-  if (!is_open_ && free_at_ > monotonic_now()) return wait();
-  const std::function<void()> step = std::move(steps_.front());
-  steps_.pop_front();
-  step();
+  for (int taken = 0; taken < steps_at_once_ && !steps_.empty(); ++taken) {
+    if (!is_open_ && free_at_->load() > monotonic_now()) break;
+    const std::function<void()> step = std::move(steps_.front());
+    steps_.pop_front();
+    step();
+  }
   is_waiting_ = !steps_.empty();
   if (is_waiting_) wait();
 }

@@ -2,17 +2,18 @@
 
 #include <netinet/tcp.h>
 
-#include <algorithm>
 #include <atomic>
 #include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <csignal>
+#include <deque>
+#include <optional>
+#include <ranges>
 #include <system_error>
-#include <thread>
 #include <utility>
 
+#include "transport/http/door.h"
 #include "transport/http/link.h"
-#include "transport/http/session.h"
+#include "transport/http/websocket_session.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline transport {
@@ -49,35 +50,32 @@ tcp::endpoint to_endpoint(const Address& address) {
 
 class HttpServer::Core {
  public:
-  explicit Core(HttpServerConfig config) : config_(std::move(config)) {
-    listen();
-    accept();
-    tick();
-    thread_ = std::thread([this] {
-      // OpenSSL writes with no MSG_NOSIGNAL.
-      sigset_t broken_pipe;
-      sigemptyset(&broken_pipe);
-      sigaddset(&broken_pipe, SIGPIPE);
-      pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
-      share_.run();
-    });
-    pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
+  explicit Core(HttpServerConfig config)
+      : commons_{.config = std::move(config),
+                 .hand_over = [this](Upgrade upgrade) { take_over(std::move(upgrade)); }} {
+    // No thread starts until it listens, since that may fail.
+    tcp::acceptor listening = listen();
+    streams_.start([this] { share_.run(); });
+    pthread_getcpuclockid(streams_.handle(), &cpu_clock_);
+    while (doors_.size() < commons_.config.doors) doors_.emplace_back(commons_);
+    asio::io_context& first = doors_.front().io();
+    const tcp protocol = listening.local_endpoint().protocol();
+    acceptor_.emplace(first, protocol, listening.release());
+    accept_timer_.emplace(first);
+    asio::post(first, [this] { accept(); });
   }
 
+  // Each thread stops after those that hand it connections.
   ~Core() {  // NOLINT(bugprone-exception-escape): only if memory has run out
-    asio::post(io_, [this] {
-      acceptor_.close();
-      share_.open();
-      accept_timer_.cancel();
-      tick_timer_.cancel();
-      for (const auto& [id, session] : sessions_) {
-        session->abort();
-      }
+    doors_.front().stop([this] {
+      acceptor_->close();
+      accept_timer_->cancel();
     });
-    thread_.join();
+    for (Door& door : doors_ | std::views::drop(1)) door.stop([] {});
+    streams_.stop([this] { share_.open(); });
   }
 
-  [[nodiscard]] std::uint16_t port() const { return config_.listen.port; }
+  [[nodiscard]] std::uint16_t port() const { return commons_.config.listen.port; }
 
   [[nodiscard]] bool has_bbr() const { return has_bbr_; }
 
@@ -85,8 +83,11 @@ class HttpServer::Core {
 
   [[nodiscard]] ThreadShare& share() { return share_; }
 
+  void limit_downloads(double mbps) { commons_.downloads.mbps = mbps; }
+
   void set_identity(HttpsIdentity identity) {
-    asio::post(io_, [this, identity = std::move(identity)] { config_.identity = identity; });
+    asio::post(doors_.front().io(),
+               [this, identity = std::move(identity)] { commons_.config.identity = identity; });
   }
 
   void send(Batch::Item item, ByteView head, ByteView body) {
@@ -103,76 +104,66 @@ class HttpServer::Core {
   void flush() {
     if (!batch_.items.empty()) {
       handed_over_bytes_ += batch_.bytes.size();
-      asio::post(io_, [this, batch = std::exchange(batch_, {})] { deliver(batch); });
+      asio::post(streams_.io(), [this, batch = std::exchange(batch_, {})] { deliver(batch); });
     }
   }
 
  private:
-  void listen() {
-    const tcp::endpoint endpoint = to_endpoint(config_.listen);
-    acceptor_.open(endpoint.protocol());
-    acceptor_.set_option(tcp::acceptor::reuse_address(true));
-    if (endpoint.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
+  tcp::acceptor listen() {
+    tcp::acceptor acceptor(streams_.io());
+    const tcp::endpoint endpoint = to_endpoint(commons_.config.listen);
+    acceptor.open(endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
     // Connections inherit these three.
-    acceptor_.set_option(tcp::no_delay(true));
-    setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentLowWaterBytes, sizeof(int));
-    has_bbr_ = setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) == 0;
+    acceptor.set_option(tcp::no_delay(true));
+    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentLowWaterBytes, sizeof(int));
+    has_bbr_ = setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) == 0;
     HttpLink::Error error;
-    if (acceptor_.bind(endpoint, error) || acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
+    if (acceptor.bind(endpoint, error) || acceptor.listen(tcp::acceptor::max_listen_connections, error)) {
       throw std::system_error(error.value(), std::generic_category(),
                               "cannot listen on TCP " + endpoint.address().to_string() + " port " +
                                   std::to_string(endpoint.port()));
     }
-    config_.listen.port = acceptor_.local_endpoint().port();
+    commons_.config.listen.port = acceptor.local_endpoint().port();
+    return acceptor;
   }
 
+  // One for each round of the first door's work. So a crowd that the doors cannot keep up with waits in the
+  // kernel, where it has no time limit.
   void accept() {
-    acceptor_.async_accept(io_.get_executor(), [this](HttpLink::Error error, HttpLink::Socket socket) {
-      if (!acceptor_.is_open()) {
-        return;
-      }
-      if (!error && make_room()) {
-        const ConnectionId id{kWebSocketIdBit | ++accepted_};
-        sessions_[id] = HttpSession::start(
-            id, std::make_shared<HttpLink>(std::move(socket), config_.identity, share_, input_), config_,
-            [this, id] { sessions_.erase(id); });
-      }
-      // In the lane of the handshakes, so that a crowd waits in the kernel, where it has no time limit.
-      if (!error) return share_.in_turn(ThreadShare::Lane::kArrivals, [this] { accept(); });
-      accept_timer_.expires_after(kAcceptErrorGap);
-      accept_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
+    Door& door = doors_[accepted_ % doors_.size()];
+    acceptor_->async_accept(door.io().get_executor(),
+                            [this, &door](HttpLink::Error error, HttpLink::Socket socket) {
+                              if (!acceptor_->is_open()) return;
+                              if (!error) {
+                                door.admit(ConnectionId{kWebSocketIdBit | ++accepted_},
+                                           TlsSocket(std::move(socket), commons_.config.identity));
+                                return accept();
+                              }
+                              accept_timer_->expires_after(kAcceptErrorGap);
+                              accept_timer_->async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
+                            });
+  }
+
+  // On a door's thread.
+  void take_over(Upgrade upgrade) {
+    ++commons_.websockets;
+    upgrade.socket.move_to(streams_.io());
+    asio::post(streams_.io(), [this, upgrade = std::move(upgrade)]() mutable {
+      share_.note_work(ThreadShare::Lane::kWaiters);
+      const ConnectionId id = upgrade.id;
+      streams_.sessions()[id] = WebSocketSession::start(std::move(upgrade), share_, commons_, [this, id] {
+        commons_.websockets -= streams_.sessions().erase(id);
+      });
     });
-  }
-
-  bool make_room() {
-    if (sessions_.size() < config_.max_connections) {
-      return true;
-    }
-    const auto oldest =
-        std::ranges::find_if(sessions_, [](auto& entry) { return !entry.second->is_websocket(); });
-    if (oldest == sessions_.end()) {
-      return false;
-    }
-    oldest->second->abort();
-    sessions_.erase(oldest);
-    return true;
-  }
-
-  void tick() {
-    for (const auto& [id, session] : sessions_) {
-      session->tick();
-    }
-    if (acceptor_.is_open()) {
-      tick_timer_.expires_after(1s);
-      tick_timer_.async_wait([this](HttpLink::Error /*cancelled*/) { tick(); });
-    }
   }
 
   void deliver(const Batch& batch) {
     share_.note_work(ThreadShare::Lane::kWaiters);
     ByteView rest = batch.bytes;
     for (const Batch::Item& item : batch.items) {
-      if (const auto found = sessions_.find(item.connection); found != sessions_.end()) {
+      if (const auto found = streams_.sessions().find(item.connection); found != streams_.sessions().end()) {
         if (!item.closes && !item.is_answer) {
           share_.note_websocket_work();
           found->second->note_streaming();
@@ -184,20 +175,18 @@ class HttpServer::Core {
     handed_over_bytes_ -= batch.bytes.size();
   }
 
-  HttpServerConfig config_;
+  HttpCommons commons_;
   bool has_bbr_ = false;
   Batch batch_;  // the sending thread's
   std::atomic<std::size_t> handed_over_bytes_ = 0;
 
-  InputBudgets input_;
-  asio::io_context io_{1};
-  tcp::acceptor acceptor_{io_};
-  asio::steady_timer accept_timer_{io_};
-  asio::steady_timer tick_timer_{io_};
-  ThreadShare share_{io_};
+  SessionThread<WebSocketSession> streams_;
+  ThreadShare share_{streams_.io()};
+  std::deque<Door> doors_;
+  // These three, and the identity, belong to the first door's thread.
+  std::optional<tcp::acceptor> acceptor_;
+  std::optional<asio::steady_timer> accept_timer_;
   std::uint64_t accepted_ = 0;
-  std::map<ConnectionId, std::shared_ptr<HttpSession>> sessions_;  // oldest first
-  std::thread thread_;
   clockid_t cpu_clock_{};
 };
 
@@ -226,7 +215,7 @@ void HttpServer::set_identity(HttpsIdentity identity) {
 }
 
 void HttpServer::limit_downloads(double mbps) {
-  core_->share().limit_downloads(mbps);
+  core_->limit_downloads(mbps);
 }
 
 void HttpServer::send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {

@@ -12,7 +12,8 @@
 
 namespace holdfast::inline transport {
 
-// Told of WebSocket sessions, on the server's own thread.
+// Told of WebSocket sessions on the server's threads. Of the handler and these, only on_message() may run
+// while another does.
 class WebSocketListener {
  public:
   virtual ~WebSocketListener() = default;
@@ -33,9 +34,11 @@ struct HttpServerConfig {
   HttpsIdentity identity;             // plain HTTP without it
   bool also_plain = false;            // a client that does not begin with TLS is answered without it
   std::size_t max_connections = 256;  // at the cap, the oldest that is not a WebSocket makes room
+  std::size_t doors = 1;              // threads for handshakes, requests and files
 };
 
-// HTTP/1.1 and WebSocket on a thread of its own. No method waits for that thread, except the destructor.
+// HTTP/1.1 on threads of its own, and WebSockets on one more. No method waits for those, except the
+// destructor.
 class HttpServer {
  public:
   // Listens at once. Throws std::system_error if it cannot.
@@ -45,7 +48,7 @@ class HttpServer {
   [[nodiscard]] std::uint16_t port() const;
   // Whether the kernel granted it. Without it, TCP takes all loss for congestion.
   [[nodiscard]] bool has_bbr() const;
-  // What its thread has used so far, in all and for the WebSockets that it streams to.
+  // What the WebSockets' thread has used so far, in all and for those that it streams to.
   [[nodiscard]] Duration cpu_time() const;
   [[nodiscard]] Duration websocket_cpu_time() const;
   // For new connections.

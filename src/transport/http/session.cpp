@@ -1,34 +1,20 @@
 #include "transport/http/session.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/role.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
-#include <boost/beast/websocket/stream.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
 #include <sstream>
 #include <utility>
 
-#include "core/base/terms.h"
 #include "transport/http/link.h"
 
 namespace holdfast::inline transport {
-
-// Beast finds these two by argument. The session itself closes the link, once the outbox has drained.
-template <typename Handler>
-void async_teardown(boost::beast::role_type /*role*/, HttpLink& link, Handler handler) {
-  boost::asio::post(link.get_executor(), [done = std::move(handler)]() mutable { done(HttpLink::Error{}); });
-}
-
-void beast_close_socket(HttpLink& link) {  // NOLINT(misc-use-internal-linkage)
-  link.close();
-}
-
 namespace {
 
 namespace beast = boost::beast;
@@ -37,18 +23,8 @@ using Request = http::request<http::string_body>;
 
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr std::size_t kMaxBodyBytes = 16 << 10;
-constexpr int kRequestSeconds = 10;
 constexpr int kResponseSeconds = 60;
-constexpr int kSilentSeconds = 30;
-constexpr int kClosingSeconds = 2;
-constexpr int kStreamingSeconds = 2;
 constexpr std::chrono::milliseconds kAskAgainAfter{10};
-// Past this, a message would arrive too late to help, and the relay's own repair does better.
-constexpr std::size_t kMaxQueuedBytes = 64 << 10;
-constexpr std::size_t kMaxUrgentBytes = 4 << 10;
-// Only answers to a flood of pings can pass this.
-constexpr std::size_t kMaxBacklogBytes = 2 * kMaxQueuedBytes;
-constexpr int kMessagesPerSecond = 1000;
 
 // A target may begin with a scheme and a host, as it does for a proxy (RFC 9112, section 3.2.2).
 std::string origin_form(std::string_view target) {
@@ -96,45 +72,13 @@ std::string serialize_head(const HttpResponse& response, bool keep_alive) {
 
 class Session final : public HttpSession, public std::enable_shared_from_this<Session> {
  public:
-  Session(ConnectionId id, std::shared_ptr<HttpLink> link, const HttpServerConfig& config,
-          std::function<void()> on_end)
-      : id_(id), link_(std::move(link)), config_(config), on_end_(std::move(on_end)) {}
+  Session(ConnectionId id, std::shared_ptr<HttpLink> link, HttpCommons& commons, std::function<void()> on_end)
+      : id_(id), link_(std::move(link)), commons_(commons), on_end_(std::move(on_end)) {}
 
   void begin() {
-    link_->handshake(config_.also_plain, [self = shared_from_this()](HttpLink::Error error) {
+    link_->handshake(commons_.config.also_plain, [self = shared_from_this()](HttpLink::Error error) {
       error ? self->end() : self->read_request();
     });
-  }
-
-  [[nodiscard]] bool is_websocket() const override { return websocket_.has_value(); }
-
-  void note_streaming() override {
-    streaming_seconds_left_ = kStreamingSeconds;
-    link_->set_streaming(true);
-  }
-
-  // Frames it here: Beast takes one message at a time, and a wake-up for each.
-  void send(ByteView message, bool is_urgent) override {
-    const bool is_behind = is_urgent ? link_->urgent_backlog() > kMaxUrgentBytes
-                                     : link_->backlog() + message.size() > kMaxQueuedBytes;
-    if (!open_ || is_behind) {
-      return;
-    }
-    constexpr std::size_t kTwoByteLength = 126;
-    const std::array<char, 4> header{'\x82', static_cast<char>(std::min(message.size(), kTwoByteLength)),
-                                     static_cast<char>(message.size() >> 8),
-                                     static_cast<char>(message.size())};
-    std::string frame(header.data(), message.size() < kTwoByteLength ? 2 : header.size());
-    frame.append(reinterpret_cast<const char*>(message.data()), message.size());
-    is_urgent ? link_->write_urgent(frame) : link_->write(frame);
-  }
-
-  void close() override {
-    if (websocket_ && std::exchange(open_, false)) {
-      seconds_left_ = kClosingSeconds;
-      websocket_->async_close(beast::websocket::close_code::normal,
-                              [self = shared_from_this()](HttpLink::Error) {});
-    }
   }
 
   void abort() override { link_->close(); }
@@ -142,10 +86,6 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   void tick() override {
     if (--seconds_left_ < 0) {
       abort();
-    }
-    if (streaming_seconds_left_ > 0) link_->set_streaming(--streaming_seconds_left_ > 0);
-    if (std::exchange(allowance_, kMessagesPerSecond) == 0) {
-      read_message();
     }
   }
 
@@ -191,17 +131,19 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void on_request(const Request& parsed) {
-    const bool upgrades = config_.websockets != nullptr && beast::websocket::is_upgrade(parsed);
+    const bool upgrades = commons_.config.websockets != nullptr && beast::websocket::is_upgrade(parsed);
     HttpResponse response;
     try {
       HttpRequest request = to_request(parsed);
       request.is_exposed = link_->is_exposed();
-      response = upgrades ? config_.websockets->on_upgrade(id_, request) : config_.handler(request);
+      const std::lock_guard lock(commons_.owners_turn);
+      response =
+          upgrades ? commons_.config.websockets->on_upgrade(id_, request) : commons_.config.handler(request);
     } catch (const std::exception&) {
       response = {.status = 500, .body = "internal error\n"};
     }
     if (upgrades && response.status == 200) {
-      upgrade(parsed);
+      upgrade();
     } else {
       respond(response, parsed.keep_alive() && !upgrades, parsed.method() != http::verb::head);
     }
@@ -212,8 +154,10 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     forget_request();
     if (response.later) {
       const auto pause = std::make_shared<boost::asio::steady_timer>(link_->get_executor(), kAskAgainAfter);
-      pause->async_wait([self = shared_from_this(), pause, later = response.later, keep_alive,
-                         with_body](HttpLink::Error) { self->respond(later(), keep_alive, with_body); });
+      pause->async_wait(
+          [self = shared_from_this(), pause, later = response.later, keep_alive, with_body](HttpLink::Error) {
+            self->respond(self->ask_again(later), keep_alive, with_body);
+          });
       return;
     }
     link_->write(serialize_head(response, keep_alive));
@@ -225,93 +169,46 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
         [self = shared_from_this(), keep_alive] { keep_alive ? self->read_request() : self->end(); });
   }
 
+  HttpResponse ask_again(const std::function<HttpResponse()>& later) {
+    const std::lock_guard lock(commons_.owners_turn);
+    return later();
+  }
+
   void forget_request() {
     parser_.reset();
     buffer_.shrink_to_fit();
     link_->keep_input(buffer_.size());
   }
 
-  void upgrade(const Request& parsed) {
-    buffer_.clear();
-    link_->become_websocket();
-    websocket_.emplace(*link_);
-    websocket_->read_message_max(kMaxMessageBytes);
-    websocket_->control_callback([this](auto /*kind*/, auto /*payload*/) {
-      link_->note_control_frame();
-      if (link_->backlog() > kMaxBacklogBytes || ++pings_ > kMessagesPerSecond) {
-        abort();
-      }
+  // What the client sent beyond its request is lost, since it had to wait for the answer.
+  void upgrade() {
+    link_->when_drained([self = shared_from_this()] {
+      self->commons_.hand_over({self->id_, self->link_->take_socket(), self->parser_->release()});
+      self->on_end_();
     });
-    websocket_->async_accept(parsed, [self = shared_from_this()](HttpLink::Error error) {
-      error ? self->end() : self->on_open();
-    });
-  }
-
-  void on_open() {
-    forget_request();
-    open_ = true;
-    config_.websockets->on_opened(id_);
-    read_message();
-  }
-
-  void read_message() {
-    if (websocket_) {
-      websocket_->async_read(buffer_, [self = shared_from_this()](HttpLink::Error error, std::size_t) {
-        error ? self->end() : self->on_message();
-      });
-    }
-  }
-
-  void on_message() {
-    link_->note_message(buffer_.size());
-    pings_ = 0;
-    if (open_) {
-      seconds_left_ = kSilentSeconds;
-      config_.websockets->on_message(
-          id_, {static_cast<const std::uint8_t*>(buffer_.data().data()), buffer_.size()});
-    }
-    buffer_.clear();
-    if (--allowance_ > 0) {
-      read_message();
-    }
   }
 
   void end() {
     buffer_.clear();
     forget_request();
-    open_ = false;
     seconds_left_ = kClosingSeconds;
-    if (websocket_) {
-      config_.websockets->on_closed(id_);
-    }
-    link_->when_drained([self = shared_from_this()] {
-      self->link_->linger([self] {
-        self->link_->close();
-        self->on_end_();
-      });
-    });
+    link_->finish([self = shared_from_this()] { self->on_end_(); });
   }
 
   ConnectionId id_;
   std::shared_ptr<HttpLink> link_;
-  const HttpServerConfig& config_;
+  HttpCommons& commons_;
   std::function<void()> on_end_;
   beast::flat_buffer buffer_{kMaxHeaderBytes + kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
-  std::optional<beast::websocket::stream<HttpLink&, false>> websocket_;
-  bool open_ = false;
   int seconds_left_ = kRequestSeconds;
-  int streaming_seconds_left_ = 0;
-  int allowance_ = kMessagesPerSecond;  // at zero, reading waits for the next tick
-  int pings_ = 0;                       // since the last message
 };
 
 }  // namespace
 
 std::shared_ptr<HttpSession> HttpSession::start(ConnectionId id, std::shared_ptr<HttpLink> link,
-                                                const HttpServerConfig& config,
-                                                std::function<void()> on_end) {
-  auto session = std::make_shared<Session>(id, std::move(link), config, std::move(on_end));
+                                                HttpCommons& commons, std::function<void()> on_end) {
+  auto session = std::make_shared<Session>(id, std::move(link), commons, std::move(on_end));
   session->begin();
   return session;
 }

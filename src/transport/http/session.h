@@ -1,32 +1,52 @@
 #pragma once
 
+#include <atomic>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
 #include <functional>
 #include <memory>
+#include <mutex>
 
+#include "transport/http/downloads.h"
 #include "transport/http/server.h"
+#include "transport/http/tls_socket.h"
 
 namespace holdfast::inline transport {
 
 class HttpLink;
 
-// One accepted connection: HTTP requests, and perhaps then a WebSocket.
+// How long a peer has for its request, and for taking the last of what it is sent.
+inline constexpr int kRequestSeconds = 10;
+inline constexpr int kClosingSeconds = 2;
+
+// A connection whose request for a WebSocket has been granted, on its way to the WebSockets' thread.
+struct Upgrade {
+  ConnectionId id;
+  TlsSocket socket;
+  boost::beast::http::request<boost::beast::http::string_body> request;
+};
+
+// What the threads of one server share.
+struct HttpCommons {
+  HttpServerConfig config;
+  std::function<void(Upgrade)> hand_over;
+  std::mutex owners_turn;  // held for each call to the server's owner, but for a WebSocket's messages
+  DownloadLimit downloads;
+  std::atomic<std::size_t> requesters = 0;  // connections that are not WebSockets
+  std::atomic<std::size_t> websockets = 0;
+};
+
+// One accepted connection, until it ends or is handed over as a WebSocket.
 class HttpSession {
  public:
   virtual ~HttpSession() = default;
 
   // `on_end` is called once, and never from within a method of the session.
   static std::shared_ptr<HttpSession> start(ConnectionId id, std::shared_ptr<HttpLink> link,
-                                            const HttpServerConfig& config, std::function<void()> on_end);
+                                            HttpCommons& commons, std::function<void()> on_end);
 
-  [[nodiscard]] virtual bool is_websocket() const = 0;
-  // Lapses at the second tick from now.
-  virtual void note_streaming() = 0;
-  // Drops the message if the peer is behind.
-  virtual void send(ByteView message, bool is_urgent) = 0;
-  // Delivers what is queued first.
-  virtual void close() = 0;
   virtual void abort() = 0;
-  // Once a second: enforces timeouts and renews the allowance of messages.
+  // Once a second: enforces timeouts.
   virtual void tick() = 0;
 };
 

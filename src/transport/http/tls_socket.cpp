@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -58,6 +59,18 @@ TlsSocket::Outcome TlsSocket::call_tls(Call call) {
     default:
       return {.error = asio::error::connection_reset};
   }
+}
+
+void TlsSocket::move_to(asio::io_context& io) {
+  Plain moved(io.get_executor());
+  boost::system::error_code error;
+  const asio::ip::tcp protocol = socket_.local_endpoint(error).protocol();
+  if (!error) {
+    const int descriptor = socket_.release();
+    if (moved.assign(protocol, descriptor, error)) ::close(descriptor);
+    moved.non_blocking(true, error);
+  }
+  socket_ = std::move(moved);
 }
 
 void TlsSocket::follow_peer() {

@@ -29,6 +29,8 @@ class TlsSocket {
   // With no TLS if `identity` is null.
   TlsSocket(Plain socket, HttpsIdentity identity);
 
+  // Leaves it to the thread of `io`. Nothing may be waiting on it.
+  void move_to(boost::asio::io_context& io);
   // Once the peer has sent something: goes without TLS, unless that is what it has begun.
   void follow_peer();
   Outcome handshake();

@@ -386,13 +386,52 @@ TEST_F(HttpServerTest, AgreesOnlyToCheapKeyExchanges) {
   EXPECT_FALSE(agrees("ffdhe8192"));
 }
 
-TEST_F(HttpServerTest, HandshakesWithACostlyKeyLeaveMostOfTheThreadFree) {
+TEST_F(HttpServerTest, HandshakesCostTheWebSocketsThreadNothing) {
   use_rsa_certificate(4096);
   start();
-  const Instant began = monotonic_now();
   for (int made = 0; made < 40; ++made) connect_tls();
-  // A busy machine only makes the share smaller.
-  EXPECT_LT(server->cpu_time(), (monotonic_now() - began) / 2);
+  EXPECT_LT(server->cpu_time(), 10ms);
+}
+
+TEST_F(HttpServerTest, AWebSocketIsServedWhileADoorIsBusy) {
+  std::promise<void> entered;
+  std::promise<void> streamed;
+  config.handler = [&](const HttpRequest& /*request*/) {
+    entered.set_value();
+    return HttpResponse{.status =
+                            streamed.get_future().wait_for(5s) == std::future_status::ready ? 200 : 504};
+  };
+  start();
+  const ConnectionId connection = open_websocket();
+  tcp::socket socket = connect();
+  asio::write(socket, asio::buffer(kLastRequest));
+  entered.get_future().wait();
+  stream_to(connection);
+  streamed.set_value();
+  EXPECT_THAT(exchange(socket, ""), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, ItsDoorsShareOneLimitOnDownloadsAndCallTheHandlerInTurn) {
+  std::atomic<int> callers = 0;
+  config.handler = [&](const HttpRequest& request) {
+    EXPECT_EQ(++callers, 1);
+    std::this_thread::sleep_for(20ms);
+    --callers;
+    return echo(request);
+  };
+  config.doors = 4;
+  start();
+  server->limit_downloads(40);
+  const Instant began = monotonic_now();
+  std::vector<tcp::socket> sockets;
+  for (int count = 0; count < 4; ++count)
+    asio::write(sockets.emplace_back(connect()),
+                asio::buffer(std::string_view("GET /file HTTP/1.0\r\n\r\n")));
+  std::vector<std::jthread> readers;
+  for (tcp::socket& socket : sockets)
+    readers.emplace_back([&socket] { EXPECT_TRUE(exchange(socket, "").ends_with(large_file())); });
+  readers.clear();
+  EXPECT_GT(monotonic_now() - began, 750ms);
 }
 
 TEST_F(HttpServerTest, ReloadsItsCertificateAndKeepsOpenConnections) {
@@ -458,19 +497,18 @@ TEST_F(HttpServerTest, SendsAFileWholeAndNoFasterThanItMay) {
   EXPECT_GT(monotonic_now() - began, 350ms);
 }
 
-TEST_F(HttpServerTest, AFloodOfRequestsLeavesMostOfTheThreadFreeAndIsNotPutDownToWebSockets) {
+TEST_F(HttpServerTest, AFloodOfRequestsCostsTheWebSocketsThreadNothing) {
   start();
   std::string requests;
   while (requests.size() < 400'000) requests += "HEAD / HTTP/1.1\r\n\r\n";
   requests += kLastRequest;
   tcp::socket socket = connect();
-  const Instant began = monotonic_now();
   const std::jthread writer(
       [&] { std::ignore = ::send(socket.native_handle(), requests.data(), requests.size(), 0); });
   std::string answers;
   asio::read(socket, asio::dynamic_buffer(answers), last_error);
   EXPECT_THAT(answers.substr(answers.size() - 20), EndsWith("GET /last "));
-  EXPECT_LT(server->cpu_time(), (monotonic_now() - began) / 2);
+  EXPECT_LT(server->cpu_time(), 10ms);
   EXPECT_EQ(server->websocket_cpu_time(), Duration{});
 }
 
@@ -577,6 +615,7 @@ TEST_F(HttpServerTest, SpendsNoHandshakeOnAClientThatHasGivenUp) {
 
 TEST_F(HttpServerTest, AnswersTheLastOfACrowdWithinTheWaitThatAJoinerIsPromised) {
   const KnownIssue issue("crowd-on-tcp", "poll", KnownIssue::kSometimes);
+  config.doors = 4;
   config.max_connections = 1000;
   // Its slow signatures stand in for a larger crowd.
   use_rsa_certificate(4096);
