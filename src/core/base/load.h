@@ -9,12 +9,29 @@
 
 namespace holdfast::inline core {
 
-// The bandwidth that a seat reserves, over the stream's cap. Each frame is due at all viewers at once, so a
-// link should be only 80% full. An audience on mixed links then fits, with its parity, resends and headers.
-inline constexpr double kSeatToCap = 1.45;
+// The bandwidth that a seat reserves, over the stream's cap. The encoder keeps its bursts within the playout
+// delay, so this is only for the sound, and for the parity, resends and headers of an audience on mixed
+// links.
+inline constexpr double kSeatToCap = 1.25;
 // An audience that all loses 8% still fits, but is late. So a relay keeps one seat empty for this many such
 // viewers.
 inline constexpr std::uint32_t kLossyViewersPerEmptySeat = 5;
+
+// Slides, scrolling and film keep their frame rate down to this cap.
+inline constexpr double kLeastDefaultMbps = 3.2;
+
+// The highest cap by default, in tenths of a Mbit/s, at which `fits` says that there are seats enough. It is
+// the lowest if there is none.
+template <typename Fits>
+double default_cap_mbps(Fits fits) {
+  int tenths = static_cast<int>(kDefaultMaxMbps * 10);
+  while (tenths / 10.0 > kLeastDefaultMbps && !fits(tenths / 10.0)) --tenths;
+  return tenths / 10.0;
+}
+
+constexpr bool link_seats(double egress_mbps, double cap_mbps, std::uint32_t viewers) {
+  return viewers * cap_mbps * kSeatToCap <= egress_mbps;
+}
 
 // How many viewers a relay can carry, and which of its limits is the lowest.
 struct Capacity {

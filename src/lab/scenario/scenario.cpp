@@ -7,6 +7,7 @@
 #include <fstream>
 #include <system_error>
 
+#include "core/base/load.h"
 #include "core/base/terms.h"
 #include "lab/scenario/sections.h"
 
@@ -41,10 +42,13 @@ ScreenModel read_screen(const Field& field) {
   return model;
 }
 
-void read_stream(const Field& field, auto& owner) {
+void read_stream(const Field& field, const std::vector<SiteSpec>& sites, auto& owner) {
   owner.stream = read_screen(field);
   const auto cap = field.find("max_mbps");
-  owner.max_mbps = cap ? cap->number(kStreamMbps) : kDefaultMaxMbps;
+  owner.max_mbps = cap ? cap->number(kStreamMbps) : default_cap_mbps([&](double mbps) {
+    return std::ranges::all_of(
+        sites, [&](const SiteSpec& site) { return link_seats(site.egress_mbps, mbps, site.max_viewers); });
+  });
   owner.playout_ms.reset();
   if (const auto delay = field.find("playout_ms"))
     owner.playout_ms = static_cast<std::uint32_t>(delay->number({0, kMaxPlayoutMs}));
@@ -68,7 +72,7 @@ LectureSpec read_lecture(const Field& field, const Scenario& scenario) {
   lecture.name = read_new_name(field["name"], scenario.lectures);
   if (lecture.name.size() > kMaxNameBytes)
     field["name"].refuse(fmt::format("is over {} bytes", kMaxNameBytes));
-  if (const auto stream = field.find("stream")) read_stream(*stream, lecture);
+  if (const auto stream = field.find("stream")) read_stream(*stream, scenario.sites, lecture);
   if (const auto encoders = field.find("encoders")) lecture.encoders = encoders->whole({1, 2});
   if (const auto first = field.find("first_frame"))
     lecture.first_frame = first->whole({0, kLatestFirstFrame});
@@ -225,15 +229,15 @@ Scenario parse_scenario(std::string_view text) {
   scenario.duration_s = top["duration_s"].number(kPeriodSeconds);
   if (const auto encoders = top.find("encoders")) scenario.encoders = encoders->whole({1, 2});
   if (const auto own = top.find("own_certificates")) scenario.own_certificates = own->flag();
-  read_stream(top["stream"], scenario);
+  for (const Field& site : top["sites"].items(1, kMaxListEntries)) {
+    scenario.sites.push_back(read_site(site, scenario.sites));
+  }
+  read_stream(top["stream"], scenario.sites, scenario);
   if (const auto lectures = top.find("lectures")) {
     for (const Field& lecture : lectures->items(1, kMaxListEntries))
       scenario.lectures.push_back(read_lecture(lecture, scenario));
   }
   scenario.encoder_link = read_encoder_link(top["encoder_link"]);
-  for (const Field& site : top["sites"].items(1, kMaxListEntries)) {
-    scenario.sites.push_back(read_site(site, scenario.sites));
-  }
   for (const std::string& name : top["links"].names())
     scenario.links.push_back(read_link(top["links"][name], name));
   for (const Field& cohort : top["cohorts"].items(0, kMaxCohorts)) {

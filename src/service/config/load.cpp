@@ -11,6 +11,7 @@
 
 #include "service/config/dotted_keys.h"
 #include "service/config/neighbours.h"
+#include "service/config/sizing.h"
 #include "service/config/voters.h"
 #include "transport/net/places.h"
 #include "transport/net/quoting.h"
@@ -252,6 +253,7 @@ std::string default_state_dir(const Sources& sources) {
 Settings merge(const ConfigFile& file, const Sources& sources, const Reader& reader) {
   Settings settings;
   const std::vector<Key> keys = bind_keys(settings);
+  settings.encoder.max_mbps = 0;  // until it is set, or chosen to suit the fleet
   file.apply(keys, reader);
   apply_overrides(keys, sources);
   if (settings.relay.server.state_dir.empty()) settings.relay.server.state_dir = default_state_dir(sources);
@@ -308,6 +310,9 @@ Settings load_settings(const Sources& sources) {
         parse_advertised(relay.advertise, parse_host_port(relay.listen).value().port).value();
     settings.relay.reachable.push_back({relay.id.value_or(0), relay.site, format_host_port(place)});
   }
+  if (settings.encoder.max_mbps == 0)
+    settings.encoder.max_mbps =
+        default_cap_mbps(settings.class_size, relays.empty() ? std::vector{settings.relay} : relays);
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;

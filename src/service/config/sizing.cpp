@@ -15,8 +15,8 @@ namespace {
 constexpr std::size_t kChildren = 2;
 // Of a campus's viewers, those who lose over 5%.
 constexpr double kLossyShare = 0.2;
-// Slides, scrolling and film keep their frame rate down to this cap.
-constexpr int kLowestGoodCapTenths = 32;
+// A player whose spare relays are both full must look for a third.
+constexpr double kSeatsPerStudent = 1.15;
 
 struct Seats {
   [[nodiscard]] std::uint64_t with_a_relay_lost() const { return total - largest.seats; }
@@ -25,14 +25,17 @@ struct Seats {
   Capacity largest;
 };
 
+double egress_mbps(const RelaySettings& relay) {
+  return relay.egress_mbps > 0 ? relay.egress_mbps : kDefaultEgressMbps;
+}
+
 Seats count_seats(const std::vector<RelaySettings>& relays, double max_mbps) {
   Seats seats;
   for (const RelaySettings& relay : relays) {
-    const double egress_mbps = relay.egress_mbps > 0 ? relay.egress_mbps : kDefaultEgressMbps;
     const Capacity own =
         capacity_of({.max_viewers = relay.max_viewers.value_or(UINT32_MAX),
                      .cpu_seats = cpu_seats(relay.threads, max_mbps),
-                     .egress_mbps = egress_mbps / (1 + kLossyShare / kLossyViewersPerEmptySeat),
+                     .egress_mbps = egress_mbps(relay) / (1 + kLossyShare / kLossyViewersPerEmptySeat),
                      .stream_cap_mbps = max_mbps,
                      .children = relays.size() > 1 ? kChildren : 0});
     seats.total += own.seats;
@@ -45,7 +48,7 @@ Seats count_seats(const std::vector<RelaySettings>& relays, double max_mbps) {
 std::string advise(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays) {
   const Seats seats = count_seats(relays, max_mbps);
   std::vector<std::string> cures;
-  for (int tenths = static_cast<int>(max_mbps * 10); tenths >= kLowestGoodCapTenths && cures.empty();
+  for (int tenths = static_cast<int>(max_mbps * 10); tenths / 10.0 >= kLeastDefaultMbps && cures.empty();
        --tenths) {
     if (count_seats(relays, tenths / 10.0).with_a_relay_lost() >= class_size)
       cures.push_back(fmt::format("set encoder.max_mbps = {:g}", tenths / 10.0));
@@ -68,6 +71,17 @@ std::string advise(std::uint32_t class_size, double max_mbps, const std::vector<
 }
 
 }  // namespace
+
+double default_cap_mbps(std::uint32_t class_size, const std::vector<RelaySettings>& relays) {
+  return core::default_cap_mbps([&](double mbps) {
+    if (class_size > 0)
+      return static_cast<double>(count_seats(relays, mbps).with_a_relay_lost()) >=
+             kSeatsPerStudent * class_size;
+    return std::ranges::all_of(relays, [&](const RelaySettings& relay) {
+      return relay.max_viewers && link_seats(egress_mbps(relay), mbps, *relay.max_viewers);
+    });
+  });
+}
 
 Sizing size_fleet(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays) {
   using enum Sizing::Fit;

@@ -63,14 +63,15 @@ listen = {encoder_listen}
 admin_listen = "127.0.0.1:7401"
 # What FFmpeg opens. Without it the stream is a synthetic test picture.
 # input = "srt://127.0.0.1:9000?mode=listener"
-max_mbps = {max_mbps:g}
+# The stream's cap. Without it, this is the highest from 3.2 to 8 at which fleet.class_size fits.
+# max_mbps = 8
 
 # What all relays have in common. Each key may be set again under [relays.ID].
 [relay]
 admin_listen = "127.0.0.1:7402"
 {transport}
 # A relay seats as many viewers as its link and its CPU can serve at encoder.max_mbps.
-# Its link is taken to carry 1000 Mbit/s, which is about 80 viewers. Say so if it carries more.
+# Its link is taken to carry 1000 Mbit/s, which is up to 250 viewers. Say so if it carries more.
 # egress_mbps = 10000
 # max_viewers = 500
 )";
@@ -186,7 +187,6 @@ std::string starter_text(const FleetPlan& plan) {
       fmt::arg("caption_token", make_secret()),
       fmt::arg("class_size",
                plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size) : "# class_size = 300"),
-      fmt::arg("max_mbps", kDefaultMaxMbps),
       fmt::arg("transport", is_local ? std::string(kOnLoopback)
                                      : fmt::format(kWithCertificate, listen_everywhere(widest, 7403))));
   if (standby) text += standby_section(encoder, *standby);

@@ -11,9 +11,9 @@ namespace {
 
 TEST(Capacity, IsTheLowestLimitAndNamesIt) {
   Limits limits{.max_viewers = 1500, .cpu_seats = 600, .egress_mbps = 1000, .stream_cap_mbps = 8};
-  EXPECT_EQ(capacity_of(limits), (Capacity{86, RefusalReason::kEgress}));
+  EXPECT_EQ(capacity_of(limits), (Capacity{100, RefusalReason::kEgress}));
   limits.children = 11;
-  EXPECT_EQ(capacity_of(limits), (Capacity{75, RefusalReason::kEgress}));
+  EXPECT_EQ(capacity_of(limits), (Capacity{89, RefusalReason::kEgress}));
   limits.children = 100;
   EXPECT_EQ(capacity_of(limits), (Capacity{0, RefusalReason::kEgress}));
   limits.egress_mbps = 25'000;

@@ -303,7 +303,7 @@ TEST(BadViewers, ThatNeverWatchedCannotReserveSeatsAsIfTheyHad) {
 
 TEST(BadViewers, OnHalfTheSeatsOfAFullLinkCostTheRestNoPicture) {
   MiniFleet fleet(steady_screen(22'000));
-  fleet.add_relay(0, {.egress_mbps = 93});
+  fleet.add_relay(0, {.egress_mbps = 80.2});
   for (int count = 0; count < 10; ++count) fleet.add_viewer(1);
   fleet.run(8s);
   ASSERT_EQ(fleet.relay(1).status(fleet.now()).own.free_seats, 0U);

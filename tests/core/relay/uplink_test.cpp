@@ -103,7 +103,7 @@ TEST(Follower, LeavesTheViewersOfASmallRelayTheirPartOfItsLink) {
   fleet.tamper = [](Packet& packet) {
     return packet.from != MiniFleet::kSecondEncoder && packet.to != MiniFleet::kSecondEncoder;
   };
-  fleet.add_relay(0, {.egress_mbps = 50});
+  fleet.add_relay(0, {.egress_mbps = 43.1});
   for (int count = 0; count < 3; ++count) fleet.add_viewer(1);
   fleet.run(25s);
   fleet.tamper = [](Packet& /*packet*/) { return true; };

@@ -18,7 +18,7 @@ function(holdfast_play seeds share)
   endforeach()
 endfunction()
 
-foreach(name faults full-house quarrybend rough-day rough-tree small-fleet)
+foreach(name faults full-house quarrybend quarrybend-full rough-day rough-tree small-fleet small-fleet-full)
   holdfast_play(1 5 scenarios/${name}.json)
 endforeach()
 holdfast_play(1 100 scenarios/open-day.json)

@@ -46,8 +46,8 @@ TEST(ADrain, ThatTimesOutWithNoSeatElsewhereIsJudgedAsAKill) {
 }
 
 TEST(ADrain, ThatTimesOutIsNoKillOnTheRelaysOwnWordThatTheyAreFull) {
-  const SimulatedRun run(small_scenario(R"({"duration_s": 30,
-    "sites": [{"name": "near", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 50, "egress_mbps": 60}],
+  const SimulatedRun run(small_scenario(R"({"duration_s": 30, "stream": {"max_mbps": 8},
+    "sites": [{"name": "near", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 50, "egress_mbps": 52}],
     "cohorts": [{"name": "class", "link": "plain", "count": 20, "relays": [0, 1],
                  "joins": [{"from_s": 3, "to_s": 4, "count": 20}]}],
     "events": [{"at_s": 7, "kind": "drain", "who": {"relay_ids": [0]}}]})"));

@@ -129,11 +129,11 @@ TEST(FieldCases, ANatChangesThePortAndNoKeyIsNeeded) {
   }
 }
 
-// A seat takes 11.6 Mbit/s, which is 1.45 times the cap of 8.
+// A seat takes 10 Mbit/s, which is 1.25 times the cap of 8.
 TEST(FieldCases, LoadPassesWhatTheRelaysLinkCarries) {
-  for (const auto& [mbps, seats] : {std::pair{80, 6}, {92, 7}, {93, 8}}) {
+  for (const auto& [mbps, seats] : {std::pair{69, 6}, {79, 7}, {80, 8}}) {
     const SimulatedRun run(small_scenario(fmt::format(
-        R"({{"duration_s": 25,
+        R"({{"duration_s": 25, "stream": {{"max_mbps": 8}},
       "sites": [{{"name": "near", "relays": [0, 0], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 1000, "egress_mbps": {}}}],
       "cohorts": [{{"name": "class", "link": "plain", "count": 60, "relays": [0, 0], "joins": [{{"from_s": 3, "to_s": 15, "count": 60}}]}}],
       "checks": {{"refusals": "required", "min_admitted": [{{"at_s": 20, "count": {}}}]}}}})",

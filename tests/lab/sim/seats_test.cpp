@@ -33,7 +33,7 @@ TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
   const auto roomy = delay_with(64);
   EXPECT_LE(*full.p50, 1.15 * *roomy.p50);
   EXPECT_LE(*full.p99, 1.15 * *roomy.p99);
-  EXPECT_LE(*full.p50, 224);
+  EXPECT_LE(*full.p50, 232);
 }
 
 TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {

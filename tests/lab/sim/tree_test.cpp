@@ -60,7 +60,7 @@ TEST(LargeFleet, BoundsWhatEachServerFeedsAndHidesAHubsDeath) {
 TEST(FullFleet, DoesNotMakeTheEncoderHoldBackTheNextFlip) {
   const SimulatedRun run(small_scenario(R"({"duration_s": 10,
       "stream": {"max_mbps": 3.2, "phases": [{"kind": "still", "frames": 25}, {"kind": "flip", "frames": 1}]},
-      "sites": [{"name": "all", "relays": [0, 15], "core_rtt_ms": 2, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 100}],
+      "sites": [{"name": "all", "relays": [0, 15], "core_rtt_ms": 2, "core_loss_pct": 0, "max_viewers": 40, "egress_mbps": 86.3}],
       "cohorts": [{"name": "class", "link": "plain", "count": 280, "relays": [0, 15], "zipf": 0,
                    "joins": [{"from_s": 1, "to_s": 3, "count": 280}]}]})"));
   EXPECT_EQ(run.failures(), "");

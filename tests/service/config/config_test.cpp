@@ -154,6 +154,8 @@ TEST_F(ConfigTest, BothServersShareTheFleetSectionOnly) {
   EXPECT_EQ(settings.relay.server.stream, "optics");
   EXPECT_EQ(settings.encoder.server.admin_listen, "");
   EXPECT_EQ(settings.encoder.max_mbps, 3);
+  EXPECT_EQ(load("").encoder.max_mbps, 3.2);
+  EXPECT_EQ(load("fleet.class_size = 60\n[relays.1]\n[relays.2]").encoder.max_mbps, 8);
 }
 
 TEST_F(ConfigTest, ReadsAFileSavedOnWindows) {

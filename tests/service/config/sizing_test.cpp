@@ -18,11 +18,26 @@ TEST(Sizing, GivesCuresThatAreEachJustEnough) {
   const Sizing sizing = size_fleet(3000, 8, Relays(16));
   EXPECT_EQ(sizing.fit, kNot);
   EXPECT_THAT(sizing.text,
-              HasSubstr("set encoder.max_mbps = 3.2, or add 23 relays, or raise relay.egress_mbps"));
-  EXPECT_EQ(size_fleet(3000, 3.2, Relays(16)).fit, kWithARelayLost);
-  EXPECT_EQ(size_fleet(3000, 3.3, Relays(16)).fit, kOnlyWithEveryRelay);
-  EXPECT_EQ(size_fleet(3000, 8, Relays(16 + 23)).fit, kWithARelayLost);
-  EXPECT_EQ(size_fleet(3000, 8, Relays(16 + 22)).fit, kOnlyWithEveryRelay);
+              HasSubstr("set encoder.max_mbps = 3.8, or add 17 relays, or raise relay.egress_mbps"));
+  EXPECT_EQ(size_fleet(3000, 3.8, Relays(16)).fit, kWithARelayLost);
+  EXPECT_EQ(size_fleet(3000, 3.9, Relays(16)).fit, kOnlyWithEveryRelay);
+  EXPECT_EQ(size_fleet(3000, 8, Relays(16 + 17)).fit, kWithARelayLost);
+  EXPECT_EQ(size_fleet(3000, 8, Relays(16 + 16)).fit, kOnlyWithEveryRelay);
+}
+
+TEST(DefaultCap, IsTheHighestAtWhichTheClassFitsWithARelayLostAndSeatsToSpare) {
+  EXPECT_EQ(default_cap_mbps(100, Relays(3)), 8);
+  EXPECT_EQ(default_cap_mbps(300, Relays(3)), 4.3);
+  EXPECT_EQ(size_fleet(345, 4.3, Relays(3)).fit, kWithARelayLost);
+  EXPECT_EQ(size_fleet(345, 4.4, Relays(3)).fit, kOnlyWithEveryRelay);
+  EXPECT_EQ(default_cap_mbps(3000, Relays(3)), 3.2);
+}
+
+TEST(DefaultCap, WithNoClassSizeIsTheHighestAtWhichEachLinkCarriesItsSeats) {
+  EXPECT_EQ(default_cap_mbps(0, {{.max_viewers = 100}, {.max_viewers = 0}}), 8);
+  EXPECT_EQ(default_cap_mbps(0, {{.max_viewers = 100}, {.max_viewers = 400, .egress_mbps = 2500}}), 5);
+  EXPECT_EQ(default_cap_mbps(0, {{.max_viewers = 1000}}), 3.2);
+  EXPECT_EQ(default_cap_mbps(0, {{.max_viewers = 100}, {}}), 3.2);
 }
 
 TEST(Sizing, AdvisesNoCapAtWhichALectureWouldStutter) {

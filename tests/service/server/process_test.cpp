@@ -8,6 +8,7 @@
 #include <fstream>
 #include <set>
 
+#include "core/base/load.h"
 #include "rig.h"
 #include "service/access/secrets.h"
 #include "service/access/ticket.h"
@@ -78,7 +79,7 @@ TEST(Servers, SeatNoMoreThanAGigabitCarriesByDefaultAndNameTheSetting) {
   const Server encoder = start_encoder();
   for (const Texts& flags : {Texts{}, Texts{"--max-viewers=1500"}}) {
     const json capacity = capacity_of(start_relay(encoder, flags));
-    EXPECT_LE(capacity["seats"].get<double>() * kDefaultMaxMbps * 1.4, 1000);
+    EXPECT_LE(capacity["seats"].get<double>() * kLeastDefaultMbps * 1.25, 1000);
     EXPECT_THAT(capacity["cure"].get<std::string>(), HasSubstr("relay.egress_mbps"));
   }
 }
