@@ -424,9 +424,8 @@ TEST_F(HttpServerTest, ItsDoorsShareOneLimitOnDownloadsAndCallTheHandlerInTurn) 
   server->limit_downloads(40);
   const Instant began = monotonic_now();
   std::vector<tcp::socket> sockets;
-  for (int count = 0; count < 4; ++count)
-    asio::write(sockets.emplace_back(connect()),
-                asio::buffer(std::string_view("GET /file HTTP/1.0\r\n\r\n")));
+  const std::string_view request = "GET /file HTTP/1.0\r\n\r\n";
+  while (sockets.size() < 4) asio::write(sockets.emplace_back(connect()), asio::buffer(request));
   std::vector<std::jthread> readers;
   for (tcp::socket& socket : sockets)
     readers.emplace_back([&socket] { EXPECT_TRUE(exchange(socket, "").ends_with(large_file())); });
