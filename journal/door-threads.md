@@ -23,7 +23,7 @@ The doors share one limit on downloads. A door runs up to 64 download steps for 
 | one rationed thread | 18.6 s | 19.0 s | 460 |
 | doors | 6.0 s | 7.9 s | 571 |
 
-With a lighter client in C++, 3,000 waited at most 3.8 and 4.2 s in two runs. Of 10,000 none failed, and the last waited 15 s.
+With a lighter client in C++, 3,000 waited at most 2.9, 3.8 and 4.2 s in three runs. In the first, Chromium watched by WebSocket at that relay, and had no freeze. Of 10,000 none failed, and the last waited 15 s.
 
 **Not reached.** The aims were 10 s for 10,000, and 800 pages a second from one core. The doors got little more than one core of the busy machine, so the first needs a quiet one to judge.
 Over 40% of the samples of that run were in libcrypto, most likely in the handshakes, so the second needs work there. On a link of 1 Gbit/s the limit on downloads allows 480 pages a second, whatever the threads do.

@@ -18,3 +18,5 @@ The relay [now notices](k35-unseen-slow-link.md) such a link after about 4 s, an
 
 **What failed.** The page withheld its verdict on the students for 7 s, when most poor links were at a relay where they had just turned poor. That is too short: in six runs, viewers were poor for 4 to 12 s before they moved, and were blamed for 1 to 9 s of that.
 It is also too long, since `BlamesTheWiFiWhenTheSameViewersLosePackets` wants a room's Wi-Fi named within 6 s, on the same evidence. It was undone.
+
+**Since then.** Closed: the page [calls it unknown](../unknown-status.md) until the relay can tell.

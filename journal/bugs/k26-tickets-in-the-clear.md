@@ -17,3 +17,5 @@ TLS there needs a certificate for each encoder, which a fleet does not have, and
 **Two more senders.** `holdfast swarm` sent its ticket to any plain address, and a page that was opened on loopback used plain HTTP and WebSocket at every relay.
 The swarm now does as `doctor` does, and the page uses TLS at any relay beyond loopback. The tests are `test_swarm_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone` in `operations.names`, and `web/tests/tickets.test.js`.
 The cost is that neither has WebSocket at a remote relay with no certificate, and that the swarm does not learn at its start that such a relay refuses its ticket. Pins that come over plain HTTP keep out only those who listen, and not one who can forge the answer.
+
+**Since then.** Closed: admin ports [speak TLS](../admin-tls.md).

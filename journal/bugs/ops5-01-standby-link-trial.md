@@ -20,3 +20,5 @@ A new trial now also waits out the burst that calls for it. On a shared link wit
 **Cost.** A trial sends 300 kB or more to each of up to four relays, and 16 small messages back from each. While it fails, a short train goes out every 750 ms. A standby that was ready stays so for up to 8 s after the stream has outgrown its link.
 
 **Still open** (`policed-standby`). A policer passes the start of each train at full speed and drops the rest. So does a wide link with a short queue, which would carry the stream. Only a paced stream tells them apart, with the harm above.
+
+**Since then.** The trial [finds a policer](../unknown-status.md). From relays that are 100 ms away its trains load the link to only about 60% of the need, so it misses one that passes over half. Longer trains would hold a leader on the same link up for over 110 ms, and cause a takeover.

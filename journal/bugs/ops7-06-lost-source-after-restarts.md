@@ -20,3 +20,5 @@ Two cures were weighed, and neither was built:
 Both fail on OBS, whose Stop only closes the SRT call, so that its lectures never end but are "disconnected". Then the manual's own upgrade, which restarts every server between lectures with pages still open,
 leaves the players and the file just as this bug does. So does a fleet that is off overnight, with one page left open or one early student. Either cure would page the operator there, and no restart would clear it.
 A limit on the memory's age would only guess, since an upgrade may follow a lecture at once. A right answer needs a word from the presenter that the lecture is over, which is a new feature.
+
+**Since then.** Closed: a lecture [has an end, and is kept on disk](../unknown-status.md).

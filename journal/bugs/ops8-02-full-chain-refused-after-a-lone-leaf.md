@@ -15,3 +15,5 @@
 **Still open** (`foreign-chain-after-a-lone-leaf`). A later independent test showed that cost in Chromium: a campus root had signed the leaf itself, and a staging CA's chain replaced it.
 A leaf does not say whether its issuer is a root, so the relay sees the same in both cases, and any rule gets one of them wrong. A host that trusts the campus root refuses the chain.
 `Renewal.ALoneLeafOfAnUnknownRootIsKeptAgainstAnotherCasChain` shows it.
+
+**Since then.** The choice was [reversed](../admin-tls.md): another issuer needs a restart.

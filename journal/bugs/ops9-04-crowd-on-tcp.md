@@ -14,3 +14,5 @@ The same crowd now all have their answer 40 s after the last asked, and the page
 **Still open** (`crowd-on-tcp`). The jam ends, but slowly, at about 10 students a second. Probably that is because the queue is served oldest first, so most handshakes go to dials that are about to be given up.
 Closing all that have waited some seconds would turn a slow load of the page into a failed one, for a class that opens its link together. Serving the newest first means moving the queue out of the kernel, under the limits on time and connections. Neither was built.
 `AnswersTheLastOfACrowdWithinTheWaitThatAJoinerIsPromised` shows the wait.
+
+**Since then.** Handshakes and pages have [threads of their own](../door-threads.md).

@@ -14,7 +14,7 @@ class RebootTest(ProcessTest):
         return [self.start(HOLDFAST, "encoder", "--config", self.config, *encoder_arguments),
                 self.start(HOLDFAST, "relay", "--config", self.config, "--id", 1)]
 
-    def test_a_lecture_that_had_begun_is_a_fault_until_it_is_ended(self):
+    def cut_power_in_mid_lecture(self, more_settings=""):
         self.config, encoder = self.folder / "fleet.toml", f"127.0.0.1:{free_port()}"
         self.config.write_text(f"""
             fleet = {{encoder = "{encoder}", secret = "{"s" * 32}"}}
@@ -28,7 +28,16 @@ class RebootTest(ProcessTest):
         for server in servers:
             server.kill()
             server.wait()
+        with self.config.open("a") as config:
+            config.write(more_settings)
         self.boot("--input", f"srt://127.0.0.1:{free_port()}?mode=listener")
+
+    def test_the_relay_that_copies_the_source_is_named_if_it_stays_down(self):
+        self.cut_power_in_mid_lecture(f'relays.2.input = "srt://127.0.0.1:{free_port()}?mode=listener"')
+        self.assertRegex(self.holdfast("status", "--wait", 8, code=1), r"source +bad .*Relay 2, which copies it")
+
+    def test_a_lecture_that_had_begun_is_a_fault_until_it_is_ended(self):
+        self.cut_power_in_mid_lecture()
         self.assertRegex(self.holdfast("status", "--wait", 8, code=1),
                          re.compile(r"source +bad +The lecture has begun.*1 relay attached", re.S))
         self.holdfast("lecture", "end")
